@@ -53,7 +53,7 @@ shuffle that is 23% smaller on the first row's reads. ARM runs the same source, 
 | A path's counts are decoded from a register. | The same code, and the same check of each count's class. | `no_count_along_a_path_leaves_its_class` |
 | Only a path that has lost a slot is compared with models. | The others were never variants. | `paths_that_meet_are_accepted_only_as_the_writer_joins_them` |
 | [Slices](full-buckets.md) hold both classes. | Each is full, and their spans ascend without overlap, so equal k-mers are in one slice, where they meet. | `a_large_bucket_is_cut_in_one_way`, `no_kmer_stands_twice_in_a_large_bucket_in_any_class_or_slice`, `a_shards_paths_stop_where_a_junction_may_straddle_slices` |
-| A reducer neither counts nor links a segment that meets no other: 1.3 s of its 9 at 2x. | It is not in a seal, and changes no byte. | `honest_tasks_make_well_formed_outputs_of_segments_that_no_read_has` |
+| A reducer neither counts nor links a segment that meets no other: 1.3 s of its 9 at 2x. | It is not in a seal, and changes no byte. | `honest_tasks_make_well_formed_outputs_of_super_kmers_that_no_read_has` |
 
 We broke 21 guards of this and the day's other changes, one at a time. Sixteen failed the tests that we had run for them. Three got new tests, one was caught by
 another old test, and one guard turned out to be needless and is gone.

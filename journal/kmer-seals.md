@@ -7,41 +7,53 @@
 - **Result.** Sealing takes 57% less CPU for tables and 46% less for shards. The two checks agreed on a million random outputs and over 100,000 damaged ones.
 - **Status.** Current. Read [why-seals.md](why-seals.md) first. [output-limits.md](output-limits.md) adds limits on an output's length.
 
-## One encoding
+A reducer's output is a *table* of counted k-mers, and a graph task's is a *shard* of the de Bruijn graph. A notary proves each with a seal that has two halves.
+The **tally** shows that the output holds the right k-mers. The check of **form** shows that it writes them in the one permitted way.
+[kmer-formats.md](kmer-formats.md) explains the words for the formats: bucket, junction, path, model, solid and weak.
 
-A table of paths, variants and Rice codes has many ways to be not quite canonical: a k-mer twice, a path cut short, a
-worse model, a slack bit. At first the seal decoded an output, handed its k-mers to the writer that honest tasks use,
-and compared bytes. That needs no list of rules, but sealing the graph cost as much as running it. I estimated that a
-direct checker would save a quarter. Built (f54bbf6), it saves [57% on tables and 46% on shards](kmer-speed.md), and
-it needs no scratch file for a large bucket.
+## The tally: what is added up
 
-**Why it is sound.** The writer is a function of the multiset, in four steps. Suppose that some bytes pass. Each check
-shows that one step, applied to what the bytes hold, gives what the bytes say. So they are the writer's bytes.
+The tally is a keyed multiset hash: the sum of a secret AES value for each item, times the item's count. An item is one stored copy of a k-mer, and has four
+fields: its bucket, its position relative to the minimizer, its other bases, and which of its two junctions lie in another bucket. Leave out a field, and a liar
+could change that field unseen. For example, without the bucket it could move a k-mer to the wrong one, which would cut the graph there.
 
-| The writer | The check | Why that is enough |
+- **For a table,** the notary gets the expected tally from the reads, as they are uploaded.
+- **For a shard,** it gets it from the table, while sealing that. Shards use the same items as tables, so this costs nothing more.
+
+A shard's junctions need no items of their own. A k-mer's copy determines its entries at both of its junctions, and the form allows each copy only once. The second
+side of a palindromic junction is derived and not stored, so nobody can make the two sides differ. The histogram of counts also passes through the graph
+task, and it covers weak k-mers that the shard lacks. So each of its lines is an item too.
+
+## The form: one encoding
+
+The same k-mers can be written in many slightly wrong ways: a k-mer twice with its count split, a path cut in two, a worse model, a stray bit of padding. Each has the
+right tally, and would give the result another root than an honest machine's.
+
+At first the seal decoded an output, gave its k-mers to the writer that honest tasks use, and compared the bytes. That is right by construction, but sealing a shard then
+cost as much as running its task. I estimated that checking the rules directly would save a quarter. Built (f54bbf6), it saves
+[57% on tables and 46% on shards](kmer-speed.md), and needs no scratch file for a large bucket.
+
+**Why the direct check is sound.** The writer is a function of the counted k-mers, in four steps. For each step, the seal checks that the output is what
+that step would make of the output's own k-mers. If all four pass, the bytes are the writer's.
+
+| The writer | The seal checks that | Why that is enough |
 |---|---|---|
-| Counts each k-mer once, and cuts a bucket into [slices](full-buckets.md) in a fixed order. | No k-mer stands twice in a slice's solid block and its weak one together. Counts are of their class. Slices ascend without overlap, and all but the last are full. | Two equal k-mers leave the same junction, so they meet in a table of junctions. Two slices cannot share a k-mer, as their spans in that order are disjoint. |
-| Links k-mers at each junction, by a rule. | Wherever two visits of one class meet, the linker's own `Meeting` is asked, and exactly the path that it picks goes through. | Paths are determined by their links. A junction with one visit has at most one k-mer on each side, and every rule agrees with it. (In part of a large shard's bucket some are closed, which is checked apart.) |
-| Gives each path a model. | The writer's own `Models` gives the same list. | That choice no longer depends on the order of the paths, which is the one change to the format. |
-| Spells the block in bits. | The reader takes one spelling: ascending paths and substitutions, shortest shapes and numbers, no empty block, zero padding. | Every field is then a one-to-one code. |
+| 1. Counts each k-mer once, and cuts a large bucket into [slices](full-buckets.md) of 65,536 k-mers, in a fixed order. | No k-mer occurs twice in a slice, as solid or as weak. Solid k-mers have solid counts, and weak ones weak. Slices ascend without overlap, and all but the last are full. | Two equal k-mers start at the same junction, so a hash table of junctions brings them together. Two slices cannot share a k-mer, since their ranges are disjoint. |
+| 2. Joins k-mers into paths. At each junction, a rule picks at most one pair to join. | At every junction that paths touch more than once, the writer's own rule (`LinkCandidates`) picks exactly the pair that is joined there. | The joins determine the paths. A junction that is touched once has at most one k-mer on each side, so there is nothing to choose. In a shard, paths must also end where a junction could continue in another slice, and that is checked separately. |
+| 3. Chooses a model for each path. | The writer's own `ModelChooser` gives the same models. | The choice does not depend on the order of the paths. Making that so was the one change to the format. |
+| 4. Encodes the block in bits. | Paths and substitutions ascend, numbers have their shortest form, no block is empty, and padding is zero. | Every field is then a one-to-one code. |
 
-The table's hash is secret and only finds candidates, which are compared in full. So it adds no chance of error.
-Spectra, degrees and hashes are derived again and compared as bytes. The tally is as it was: the same items, AES and
-128-bit sums. Only the order of the additions changed.
+The hash table only finds candidates, which are then compared in full, so it adds no chance of error. Its hash is secret, so that a liar cannot make it slow.
+Histograms, degrees and Merkle hashes are computed again, and compared as bytes.
 
-**Writing it again is now the oracle.** The tests' harness asks both about every table and shard that it judges, and fails if they
-differ. Random damage seldom makes a table that is subtly wrong, so one fuzzer writes random paths that differ from
-a run of `A` in a few bases, and so meet and overlap. A million such drafts and over 100,000 damaged outputs showed no
-disagreement. Buckets of several blocks are too large to fuzz, and have attacks made by hand.
-
-## The items
-
-An item is (bucket, place, bases, which junctions are foreign), weighted by its count. Shards use the same item,
-rather than one for each slot of a junction: a copy fixes both of its slots, the form check allows it once, and a
-palindrome's mirrored slots are derived and not stored. So the tally that a table implies for a shard is free. The
-spectrum passes through the graph stage as items of its own.
+**The first design is now the tests' reference.** For every table and shard that they judge, the tests run both the direct check and the rewriting, and fail if the two disagree.
+Random damage seldom makes a table that is only subtly wrong. So one property test writes random paths that differ from a run of `A` in a few bases, and therefore
+meet and overlap. A million of those, and over 100,000 damaged outputs, showed no disagreement.
+Buckets of several slices are too large for either, and have attacks that were made by hand.
 
 ## Breaking each guard
+
+To show that the tests can fail, each condition of the seal was removed in turn.
 
 | Broken on purpose | A test that failed |
 |---|---|
@@ -57,8 +69,7 @@ spectrum passes through the graph stage as items of its own.
 | Ties or branches ignored | `any_plan_gives_the_result_of_a_naive_counter` |
 | Paths through a junction that straddles two blocks | none at first; `a_bucket_of_many_blocks_is_still_right` now has such junctions |
 
-Then 27 rules of the direct check and the new tally were broken, one at a time. The tests in `tests/forms.rs`, `no_bit_is_slack` and
-the flood caught 22. The other five got tests, which fail as they should:
+Later, 27 rules of the direct check and of the faster tally were broken, one at a time. The existing tests caught 22. The other five got tests, which now fail as they should:
 
 | Broken on purpose | The test that it took |
 |---|---|
@@ -69,8 +80,8 @@ the flood caught 22. The other five got tests, which fail as they should:
 
 ## Bugs found
 
-- A cycle made only of boundary k-mers was missing from the GFA export. The naive counter found it.
-- A dozen bits of a hostile table can stand for 21 k-mers, which take 336 bytes when spilled. Spilling, and what a seal
-  reads, are now bounded by the size of the job's input.
-- A first count that wrapped to zero panicked the decoder. A review found it, after thousands of randomly damaged
-  pieces had not: it takes 127 particular bits. A second fuzzer now builds frames from extreme numbers, and finds it.
+- The GFA export left out a cycle that consisted only of k-mers stored in two buckets. The comparison with a naive counter found it.
+- A hostile table could fill a disk: a dozen of its bits can stand for 21 k-mers, which take 336 bytes in a scratch file. The k-mers that a task or a seal will decode
+  are now limited by the size of the job's input.
+- A count that wrapped around to zero made the decoder panic. A review found it. Thousands of randomly damaged pieces had not, since it takes 127 particular bits.
+  A property test now builds its frames from extreme numbers, and finds it.

@@ -8,6 +8,8 @@
 - **Status.** The approach is current, but the figures are not. [kernel-cpu.md](kernel-cpu.md) and [full-buckets.md](full-buckets.md) have since reworked the
   scan and the reducer.
 
+[kmer-formats.md](kmer-formats.md) explains the stages, and the words used here.
+
 The machine was shared and heavily loaded, and the same binary varied by half from one minute to the next. So
 small changes were compared by running both versions *at once on one core*, which repeats to about 2%. Seconds
 below are for 450 Mbases on one thread, from different minutes: read them as a trend.
@@ -15,7 +17,7 @@ below are for 450 Mbases on one thread, from different minutes: read them as a t
 | | Tally of reads | Count | Shuffle | Its seal | Graph | Its seal |
 |---|---|---|---|---|---|---|
 | First version | 4.2 | 4.6 | 6.1 | 5.1 | 1.2 | 1.4 |
-| Vector scan, spaced anchors | 2.9 | 3.4 | 5.5 | 3.7 | 1.1 | 1.2 |
+| Vector scan, spaced minimizers | 2.9 | 3.4 | 5.5 | 3.7 | 1.1 | 1.2 |
 | Stretches, radix sort | 1.8 | 2.8 | 3.1 | 1.9 | 0.8 | 0.8 |
 | Variants included | 1.4 | 1.9 | 2.7 | 1.9 | 0.6 | 0.7 |
 
@@ -42,12 +44,12 @@ same summary. Sizes did not change in their fourth decimal. Compare within a pai
 The last row is a loss, on processors from before about 2011. It is why there is now a level for SSE4.2.
 
 - **The form is [checked directly](kmer-seals.md)**, which is three quarters of the gain.
-- **Segments of one length go through the cipher side by side.** I expected wider AES to be the gain, but the `aes`
+- **Super-k-mers of one length go through the cipher side by side.** I expected wider AES to be the gain, but the `aes`
   crate already chose VAES, and the rounds were 0.15 s of the tally's 1.3. Filling and summing its blocks were three times that.
-- **The scan reads sixteen stripes of a chunk side by side**, so it loads no vector across a cache line, and it turns
-  a chunk's segments upright together. Written as many short loops over a row, it stayed scalar and was four times
+- **The scan reads sixteen stripes of a chunk side by side**, so it loads no vector across a cache line, and it orients
+  a chunk's super-k-mers together. Written as many short loops over a row, it stayed scalar and was four times
   slower than before. As one long loop over copies of its inputs, it is about 55 vector operations for 16 bases.
-- **The sorter deals records into piles as they come**, from pages of one buffer. It touches half the memory.
+- **The sorter scatters records into partitions as they come**, from pages of one buffer. It touches half the memory.
 
 These changes alone, on the whole grid: `assay lab bench local` before and after, alternately on an idle machine. The
 median and range of three seeds, all with the right root:
@@ -65,12 +67,12 @@ That is short of a quarter for the trusted nodes, and of a half for all. Seals a
 the three kernels a fifth. The rest is moving, hashing and storing the bytes, and running tasks again.
 
 Tried and dropped, as none moved its stage by more than 3%: a hash table that is never cleared; adding up equal
-records without a branch; tables half and four times the size; piles and batches of other sizes.
+records without a branch; tables half and four times the size; partitions and batches of other sizes.
 
-Not built. *Merging equal segments before the cipher* needs a look-up for each, to save part of 0.4 s, and at full size
+Not built. *Merging equal super-k-mers before the cipher* needs a look-up for each, to save part of 0.4 s, and at full size
 a part has next to no repeats. *One value for both copies of a k-mer* saves 8% of the blocks, and takes the bucket
 out of the item. *Giving tables the shards' paths* would make the graph's seal a comparison of hashes, but only by having
-the notary do the graph's work. *Counting a segment at a time* against a heavier one I put at 0.15 s of the shuffle's 2.6.
+the notary do the graph's work. *Counting a super-k-mer at a time* against a heavier one I put at 0.15 s of the shuffle's 2.6.
 
 ## One source for every processor
 
@@ -88,7 +90,7 @@ the baseline source, and has not been tried. The compiler needed watching:
 - **Linking** looked up both junctions of every k-mer, and was the largest cost. K-mers arrive mostly in path order,
   so a pass that only leaves marks now proves most junctions unbranched. With the same sort, that took the tables'
   linking from 3.9 s to 1.4.
-- **Runs of one base** have an anchor for every junction. They are scanned once and weighted, and settled ties are
+- **Runs of one base** have a minimizer for every junction. They are scanned once and weighted, and settled ties are
   remembered. Before the latter, reads with a hot k-mer were slower to scan than even ones.
 
 ## What did not

@@ -19,7 +19,7 @@ cuts every read into segments as it tallies them, and so knows each reducer's tr
 
 | Output | Options | Chosen |
 |---|---|---|
-| A mapper's piece | The sum of its segments' longest codes, and a bound on the gaps between buckets. [The proof](../crates/programs/tidewater/src/format/segments.rs) is five lines. | Yes |
+| A mapper's piece | The sum of its segments' longest codes, and a bound on the gaps between buckets. [The proof](../crates/programs/tidewater/src/format/super_kmers.rs) is five lines. | Yes |
 | A table | A proven limit. Reads can be contrived in which nearly every k-mer needs a path of its own, at 8 bytes. That is 11 times the pieces read and 60 times a table of 30x reads, by arithmetic, so it would have stopped little. | No |
 | | A limit that is tight but not proven, beyond which a notary runs the task. If its run agrees, the output is fetched and sealed as usual. | Yes |
 | | The number of distinct k-mers, from a HyperLogLog sketch at intake. It would be tight at any coverage, but costs a memory access for each k-mer, on the machines that we most want to spare. | No |

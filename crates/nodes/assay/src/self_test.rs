@@ -8,7 +8,7 @@ use assay_program::{Cutting, InputFile, collect_parts};
 use assay_sandbox::Sample;
 use assay_tidewater::{
     Params,
-    plan::{self, Fleet, Overrides},
+    plan::{self, FleetSize, Overrides},
 };
 use assay_worker::KnownAnswer;
 
@@ -29,7 +29,7 @@ pub fn known_answers() -> anyhow::Result<Vec<KnownAnswer>> {
 }
 
 fn tidewater() -> anyhow::Result<KnownAnswer> {
-    let draft = plan::draft(Params::new(31, 3)?, 0, Fleet::default(), WIDTHS);
+    let draft = plan::draft(Params::new(31, 3)?, 0, FleetSize::default(), WIDTHS);
     let reads = READS.map(|(name, bytes)| InputFile::in_memory(name, bytes));
     let program = assay_tidewater::load(&draft.pipeline)?;
     let parts = collect_parts(|emit| program.cut(&reads, &Cutting::new(draft.part_bytes), emit))?;

@@ -97,9 +97,9 @@ impl JobPlanner for TidewaterPlanner {
     }
 }
 
-fn narrow(fleet: Fleet) -> plan::Fleet {
+fn narrow(fleet: Fleet) -> plan::FleetSize {
     let narrow = |count: u64| count.try_into().unwrap_or(u32::MAX);
-    plan::Fleet { workers: narrow(fleet.workers), cores: narrow(fleet.cores) }
+    plan::FleetSize { workers: narrow(fleet.workers), cores: narrow(fleet.cores) }
 }
 
 /// An estimate of the bases in the files. Pipes count as empty.

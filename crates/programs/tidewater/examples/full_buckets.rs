@@ -23,7 +23,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let reducers = Some(BUCKETS / buckets as u32);
     let widths = plan::Overrides { mappers: Some(2000), reducers, graph_tasks: reducers };
-    let draft = plan::draft(Params::default(), job_bases, plan::Fleet::default(), widths);
+    let draft = plan::draft(Params::default(), job_bases, plan::FleetSize::default(), widths);
     let pipeline = plan::finish(&draft.pipeline, widths, &[job_bases / 4 / 2000; 2000]);
     let program = load(&pipeline)?;
     let (seal, key) = (program.seal().ok_or("no seal")?, TallyKey::new([7; 16]));

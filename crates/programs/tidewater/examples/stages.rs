@@ -31,7 +31,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         reducers: Some(reducers.parse()?),
         graph_tasks: None,
     };
-    let draft = plan::draft(Params::default(), bases, plan::Fleet::default(), widths);
+    let draft = plan::draft(Params::default(), bases, plan::FleetSize::default(), widths);
     let (files, program, mut seconds) = ([InputFile::at(&path)?], load(&draft.pipeline)?, 0.0);
     let cutting = Cutting::new(draft.part_bytes);
     let parts = timed(&mut seconds, || collect_parts(|emit| program.cut(&files, &cutting, emit)))?;

@@ -7,6 +7,7 @@
 
 use std::cell::Cell;
 
+/// A set of instructions that the code is compiled for.
 #[derive(Clone, Copy)]
 enum Level {
     Baseline,
@@ -22,7 +23,9 @@ thread_local! {
     static LEVEL: Cell<Level> = Cell::new(available().last().unwrap_or(Level::Baseline));
 }
 
-/// Only code that is inlined into `work` gains, which is why so much of this crate is `inline(always)`.
+/// Runs `work`, compiled for the best instruction set of this processor.
+///
+/// Only code that is inlined into `work` is compiled again, which is why so much of this crate is `inline(always)`.
 #[inline(always)]
 pub fn fastest<R>(work: impl FnOnce() -> R) -> R {
     match LEVEL.get() {

@@ -15,13 +15,14 @@ use crate::{
     plan::{self, GRAPH, SHUFFLE},
 };
 
-pub struct Job {
+/// One job's parameters and validated pipeline. It is the [`Program`](assay_program::Program) that runners call.
+pub struct KmerJob {
     pub params: Params,
     pub geometry: Geometry,
     pub pipeline: Pipeline,
 }
 
-impl Job {
+impl KmerJob {
     pub fn new(pipeline: &Pipeline) -> Result<Self, Fault> {
         let program = &pipeline.program;
         if (program.name.as_str(), program.version) != (NAME, VERSION) {
@@ -76,7 +77,8 @@ impl Job {
         first.start..last.end
     }
 
-    /// At least twice the k-mer copies that the input can hold, since the planner allows 64 bytes a base.
+    /// A limit on the k-mers that a task may decode, which no honest input reaches. The planner allows 64 bytes of
+    /// output for each base of input, and a base makes at most two copies of a k-mer, so this is twice what is needed.
     pub fn kmers_max(&self) -> u64 {
         self.pipeline.stage(SHUFFLE).output_bytes_max / 16
     }
@@ -85,17 +87,19 @@ impl Job {
         self.pipeline.consumer_stage(task.stage).is_none()
     }
 
-    /// Only the reference, which nobody seals, does without.
+    /// Whether reducers also write their weak k-mers, for the seal. Only the reference, which nobody seals, does not.
     pub fn has_witnesses(&self) -> bool {
         self.pipeline.stage(SHUFFLE).extras.contains(&Extra::Witness)
     }
 }
 
+/// The reducer whose range holds `bucket`: the inverse of [`KmerJob::reducer_buckets`].
 #[inline(always)]
 pub fn reducer_of(bucket: u32, reducers: u32) -> u32 {
     (((u64::from(bucket) + 1) * u64::from(reducers) - 1) / u64::from(BUCKETS)) as u32
 }
 
+/// Packs the files' reads into parts.
 pub fn cut(
     params: Params,
     files: &[InputFile],

@@ -1,14 +1,25 @@
-//! The Tidewater job: exact k-mer counts, their spectrum, and the overlap graph of the solid k-mers.
+//! The built-in k-mer job. From DNA reads it makes the exact count of every k-mer, the histogram of those counts (the
+//! *spectrum*), and the de Bruijn graph of the k-mers that are frequent enough to be believed (the *solid* ones).
+//!
+//! It is a MapReduce job that partitions by minimizer, as the k-mer counter KMC and the graph builder BCALM do:
 //!
 //! ```text
-//! reads --cut--> parts --count--> segments --shuffle--> tables --graph--> shards --summarize--> root
-//!                  |                                      |                 |
-//!                  +------------- one tally --------------+--- one tally ---+
+//! reads --cut--> parts --count--> super-k-mers --shuffle--> tables --graph--> shards --summarize--> Merkle root
+//!                  |                                          |                 |
+//!                  +--------------- one tally ----------------+--- one tally ---+
 //! ```
 //!
-//! Start with `kmer`, which has the idea that the rest builds on. `format` has the bytes, `stage` the kernels,
-//! and `seal` the proof that a table or a shard is right. The result depends on the reads and the [`Params`]
-//! alone: not on the [`plan`], the processor or the memory at hand.
+//! A *tally* is a keyed multiset hash of the k-mers. Notaries compute it on both sides of a stage, and so prove that
+//! stage's output without running it.
+//!
+//! Start with `kmer`, which defines the terms that the rest uses. `format` has the encodings, `stage` the kernels, and
+//! `seal` the notaries' checks. The result depends on the reads and the [`Params`] alone: not on the [`plan`], the
+//! processor or the memory at hand.
+//!
+//! **k is at most 31.** That limit is built into the formats and the tally, and is not just a check in [`Params`].
+//! `journal/kmer-formats.md` says what raising it would take.
+
+#![warn(missing_docs)]
 
 mod cpu;
 mod format;
@@ -32,11 +43,12 @@ use std::{io, path::PathBuf, sync::Arc};
 use assay_dataflow::Pipeline;
 use assay_program::{CutError, Fault, Program};
 pub use params::{BadParams, Params};
-pub use reference::{Machine, reference};
+pub use reference::{Resources, reference};
 pub use result::{Export, export, query, root_of};
 
+/// The name by which pipelines, runners and receipts refer to this program.
 pub const NAME: &str = "tidewater";
-/// Changes whenever any output byte could.
+/// The version of the kernels. It changes whenever any byte of any task's output could.
 pub const VERSION: u32 = 5;
 /// The version of a result's files, and of how its root is computed. It is apart from [`VERSION`] so that a kernel can
 /// change, and its results still have the same root. Published results must verify for ever, so code for an earlier
@@ -45,11 +57,13 @@ const RESULT_FORMAT: u32 = 5;
 
 /// The kernels for a pipeline that [`plan`] made. Any other pipeline is rejected.
 pub fn load(pipeline: &Pipeline) -> Result<Arc<dyn Program>, Fault> {
-    Ok(Arc::new(job::Job::new(pipeline)?))
+    Ok(Arc::new(job::KmerJob::new(pipeline)?))
 }
 
-/// Whether a grid may sign for this pipeline's result as a Tidewater result. The kernels would run under any covers,
-/// but only those that [`plan`] gives hold against every worker at once.
+/// Refuses a pipeline unless its stages are proven as [`plan`] prescribes.
+///
+/// The kernels would also run under weaker proof methods. But a receipt that names this program promises a right result
+/// even if every worker lies, and only these methods keep that promise.
 pub fn vet(pipeline: &Pipeline) -> Result<(), Fault> {
     load(pipeline)?;
     format::require(
@@ -61,20 +75,37 @@ pub fn vet(pipeline: &Pipeline) -> Result<(), Fault> {
 /// Why [`reference()`], [`root_of`], [`export`] or [`query`] failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// An input file could not be read, or holds no reads.
     #[error(transparent)]
     Input(#[from] CutError),
+    /// A file of the result is damaged, or could not be read or written.
     #[error("{}: {cause}", path.display())]
-    File { path: PathBuf, cause: Fault },
+    File {
+        /// The file or folder.
+        path: PathBuf,
+        /// What is wrong with it.
+        cause: Fault,
+    },
+    /// A kernel failed, usually for lack of scratch space.
     #[error(transparent)]
     Kernel(#[from] Fault),
+    /// An export as GFA needs more memory than it was allowed.
     #[error("the graph needs {bytes} bytes of memory")]
-    TooLarge { bytes: u64 },
+    TooLarge {
+        /// The memory that would be enough.
+        bytes: u64,
+    },
     /// The writer that an export was given failed, as when a pipe is closed.
     #[error(transparent)]
     Output(io::Error),
     /// A query named something other than a k-mer of the result.
     #[error("\"{text}\" is not a k-mer of this result: give {k} letters, each A, C, G or T")]
-    NotAKmer { text: String, k: u32 },
+    NotAKmer {
+        /// What was asked for.
+        text: String,
+        /// The length of the result's k-mers.
+        k: u32,
+    },
     /// A query needs a shard that is not in this folder.
     #[error("{} lacks a shard that the query needs; fetch the whole graph", .0.display())]
     ShardAbsent(PathBuf),

@@ -5,19 +5,26 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NAME, VERSION};
 
+/// What a user chooses for a k-mer job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Params {
+    /// The bases in a k-mer: an odd number from 11 to 31. It is odd so that no k-mer is its own reverse complement, and
+    /// at most 31 so that one fits in 64 bits. See the crate's documentation before raising that.
     pub k: u32,
     /// A k-mer is solid, and part of the graph, if it was seen at least this often.
     pub min_count: u64,
 }
 
+/// Why some parameters cannot be used.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadParams {
+    /// This k is even, or out of range.
     #[error("k must be odd and from 11 to 31, not {0}")]
     K(u32),
+    /// The least count of a solid k-mer is zero.
     #[error("min-count must be at least 1")]
     MinCount,
+    /// The JSON is malformed, or lacks a field.
     #[error("unreadable parameters: {0}")]
     Unreadable(String),
 }
@@ -29,6 +36,7 @@ impl Default for Params {
 }
 
 impl Params {
+    /// Checks the two numbers.
     pub fn new(k: u32, min_count: u64) -> Result<Self, BadParams> {
         if !(11..=31).contains(&k) || k.is_multiple_of(2) {
             return Err(BadParams::K(k));

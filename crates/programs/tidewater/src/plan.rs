@@ -4,7 +4,7 @@
 //! fixes the reducers from an estimate, and [`finish`] fits the rest to the parts that were really cut. No plan
 //! changes the result.
 //!
-//! A pipe has no size to estimate. Its reads are tallied for [`PIPE_REDUCERS`], and [`finish_for_pipes`] chooses a
+//! A pipe has no size to estimate. Its reads are tallied for `PIPE_REDUCERS`, and [`finish_for_pipes`] chooses a
 //! divisor of that: the tallies of neighbouring reducers add up to that of one that has the buckets of them all.
 
 use std::ops::RangeInclusive;
@@ -14,15 +14,16 @@ use assay_program::Growth;
 
 use crate::Params;
 
-/// Each side of the shuffle has several tasks a slot, so that work can be dealt in proportion to uneven uplinks, and a
-/// lost task is cheap. It has more than the least only while a piece stays long enough to dwarf its request.
+/// How many mappers, and how many reducers, there are for each core of the fleet. With several, work can be shared out
+/// in proportion to uneven uplinks, and a lost task is cheap. There are more than the minimum only if each piece still
+/// holds `PIECE_BASES_COMFORTABLE`, so that requests stay a small part of the traffic.
 const TASKS_PER_SLOT: RangeInclusive<u64> = 3..=6;
 const PIECE_BASES_COMFORTABLE: u64 = 40_000;
 /// Below about a million bases, a task costs more to schedule than to run.
 const TASK_BASES_MIN: u64 = 1_000_000;
-/// A small fleet still gets tasks that sort in memory: 64 million bases are about 160 MB of segments.
+/// A small fleet still gets tasks that sort in memory: 64 million bases are about 160 MB of super-k-mers.
 const TASK_BASES_COMFORTABLE: u64 = 64_000_000;
-/// Pieces grow with the square of this: 4 million.
+/// The most mappers, and the most reducers. There is a piece for each pair, so this makes 4 million.
 const SHUFFLE_WIDTH_MAX: u64 = 2_000;
 /// The 9.5 trillion bases of 20 TB of FASTQ make 396,000 graph tasks.
 const GRAPH_TASK_BASES: u64 = 24_000_000;
@@ -30,7 +31,8 @@ const GRAPH_TASKS_MAX: u64 = 1_600_000;
 /// Digests are a few kilobytes each, so the summary of 400,000 takes two levels.
 const SUMMARY_FAN_IN: u32 = 1_024;
 
-/// Close to the widest shuffle, and with 32 divisors, each at most half again the one before, but for the first and last.
+/// The reducers that a pipe's reads are tallied for. The job gets a divisor of this, so it should have many: it has 32,
+/// and from 2 to 960 each is at most 1.5 times the one before.
 const PIPE_REDUCERS: u32 = 1_920;
 /// A pipe's largest part is this fraction of a mapper's input, so that mappers can be given about the same.
 const PIPE_PARTS_PER_MAPPER: u64 = 4;
@@ -50,6 +52,7 @@ const OUTPUT_BYTES_FIXED: u64 = 1 << 20;
 /// The longest spectrum, at 42 bytes a line.
 const SUMMARY_BYTES_MAX: u64 = 256 << 20;
 
+/// The numbers of the stages. All later ones summarize.
 pub(crate) const COUNT: u8 = 0;
 pub(crate) const SHUFFLE: u8 = 1;
 pub(crate) const GRAPH: u8 = 2;
@@ -59,24 +62,31 @@ pub(crate) const SUMMARY_FILE: &str = "summary.json";
 pub(crate) const SHARD_FOLDER: &str = "graph";
 pub(crate) const SHARD_FILES: &str = "graph/{}.shard";
 
-/// Who is there to do the work.
+/// How many volunteers are online to do the work.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Fleet {
+pub struct FleetSize {
+    /// The number of workers.
     pub workers: u32,
-    /// In all, not for each worker.
+    /// The cores of all those workers together.
     pub cores: u32,
 }
 
 /// Widths that the user chose. They are used exactly as given, so validate the pipeline that comes of them.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Overrides {
+    /// The number of tasks in the `count` stage.
     pub mappers: Option<u32>,
+    /// The number of tasks in the `shuffle` stage.
     pub reducers: Option<u32>,
+    /// The number of tasks in the `graph` stage, and so of shards in the result.
     pub graph_tasks: Option<u32>,
 }
 
-pub struct Draft {
+/// A plan that was made before the input was cut.
+pub struct DraftPlan {
+    /// Its number of reducers is final. [`finish`] fits the other stages to the input.
     pub pipeline: Pipeline,
+    /// The size that the input should be cut to.
     pub part_bytes: usize,
 }
 
@@ -91,7 +101,7 @@ pub fn estimate_bases(file_bytes: u64, head: &[u8]) -> u64 {
 }
 
 /// Plans a job of about `bases` bases, before its input is cut.
-pub fn draft(params: Params, bases: u64, fleet: Fleet, overrides: Overrides) -> Draft {
+pub fn draft(params: Params, bases: u64, fleet: FleetSize, overrides: Overrides) -> DraftPlan {
     let slots = u64::from(fleet.workers.max(fleet.cores));
     let width = {
         let affordable = (bases / PIECE_BASES_COMFORTABLE).isqrt() / slots.max(1);
@@ -105,7 +115,7 @@ pub fn draft(params: Params, bases: u64, fleet: Fleet, overrides: Overrides) -> 
     let reducers = overrides.reducers.unwrap_or(width);
     let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases, reducers));
     let pipeline = assemble(params.program(), Risk::default(), [mappers, reducers, graph_tasks], &[]);
-    Draft { part_bytes: part_bytes(&pipeline, bases), pipeline }
+    DraftPlan { part_bytes: part_bytes(&pipeline, bases), pipeline }
 }
 
 /// The size to cut parts to. A resumed upload calls this on the first draft, and so cuts identically.
@@ -134,7 +144,7 @@ pub fn finish(draft: &Pipeline, overrides: Overrides, part_sizes: &[u64]) -> Pip
 }
 
 /// Plans a job whose size will be known only once it is cut. Its mappers say only how finely to cut.
-pub fn draft_for_pipes(params: Params, fleet: Fleet, overrides: Overrides) -> Pipeline {
+pub fn draft_for_pipes(params: Params, fleet: FleetSize, overrides: Overrides) -> Pipeline {
     let for_fleet =
         (u64::from(fleet.workers.max(fleet.cores)) * TASKS_PER_SLOT.end()).min(SHUFFLE_WIDTH_MAX) as u32;
     let mappers = overrides.mappers.or(Some(for_fleet.max(PIPE_MAPPERS_MIN)));
@@ -157,7 +167,7 @@ pub fn pipe_growth(draft: &Pipeline, pipes: usize) -> [Growth; 2] {
 pub fn finish_for_pipes(
     tallied: &Pipeline,
     params: Params,
-    fleet: Fleet,
+    fleet: FleetSize,
     overrides: Overrides,
     part_sizes: &[u64],
 ) -> Pipeline {
@@ -181,7 +191,7 @@ pub fn interleave<T>(mut parts: Vec<T>, size: impl Fn(&T) -> u64) -> Vec<T> {
     ranked.into_iter().map(|(_, part)| part).collect()
 }
 
-/// Whether a pipeline is one that [`finish`] could have made, whatever its widths, limits and covers.
+/// Whether a pipeline is one that [`finish`] could have made, whatever its widths, limits and proof methods.
 pub(crate) fn has_our_shape(pipeline: &Pipeline) -> bool {
     is_like_ours(pipeline, |ours, theirs| {
         (ours.tasks, ours.edge, &ours.extras) == (theirs.tasks, theirs.edge, &theirs.extras)

@@ -5,12 +5,12 @@ use assay_dataflow::TaskId;
 use assay_program::{CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Seal, Sink};
 
 use crate::{
-    job::{Job, cut},
+    job::{KmerJob, cut},
     plan::{COUNT, GRAPH, SHUFFLE},
     stage::{count, graph, shuffle, summarize},
 };
 
-impl Program for Job {
+impl Program for KmerJob {
     fn cut(
         &self,
         files: &[InputFile],

@@ -24,8 +24,8 @@ use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
     Error, Params,
-    job::{self, Job},
-    plan::{self, COUNT, Fleet, Overrides, SHARD_FOLDER, SHUFFLE},
+    job::{self, KmerJob},
+    plan::{self, COUNT, FleetSize, Overrides, SHARD_FOLDER, SHUFFLE},
     result::at,
     stage::summarize::ROOT_PIECE,
 };
@@ -45,15 +45,15 @@ const WRITE_BYTES: usize = 256 << 10;
 
 /// How much of this machine [`reference()`] may use.
 #[derive(Clone, Copy, Debug)]
-pub struct Machine {
-    /// How many kernels run at once. Fewer do if each would have less than [`Machine::THREAD_BYTES_MIN`].
+pub struct Resources {
+    /// How many kernels run at once. Fewer do if each would have less than [`Resources::THREAD_BYTES_MIN`].
     pub threads: usize,
     /// For all threads together. What does not fit goes to scratch files. The list of those is extra: under 1 MB for
     /// each Gbase.
     pub memory_bytes: u64,
 }
 
-impl Machine {
+impl Resources {
     /// The least memory that a thread can work in.
     pub const THREAD_BYTES_MIN: u64 = 64_000_000;
     /// More than this for each thread makes only a terabyte of input any faster.
@@ -67,10 +67,15 @@ impl Machine {
 
 /// Writes the result's files to `out`, and returns its root. It needs under a byte of scratch space in `out` for each
 /// base. After an error, `out` holds no summary.
-pub fn reference(files: &[InputFile], params: Params, out: &Path, machine: Machine) -> Result<Hash, Error> {
+pub fn reference(
+    files: &[InputFile],
+    params: Params,
+    out: &Path,
+    resources: Resources,
+) -> Result<Hash, Error> {
     let is_new = !out.exists();
     at(out, |out| Ok(fs::create_dir_all(out)?))?;
-    let result = run(files, params, out, machine);
+    let result = run(files, params, out, resources);
     if result.is_err() && is_new {
         // This removes only an empty folder, and the first error is the one to report.
         let _ = fs::remove_dir(out);
@@ -78,18 +83,18 @@ pub fn reference(files: &[InputFile], params: Params, out: &Path, machine: Machi
     result
 }
 
-fn run(files: &[InputFile], params: Params, out: &Path, machine: Machine) -> Result<Hash, Error> {
+fn run(files: &[InputFile], params: Params, out: &Path, resources: Resources) -> Result<Hash, Error> {
     let scratch = at(out, |out| Ok(tempfile::Builder::new().prefix(".scratch").tempdir_in(out)?))?;
     let (scratch, staged) = (scratch.path(), &scratch.path().join("result"));
     at(staged, |staged| Ok(fs::create_dir_all(staged.join(SHARD_FOLDER))?))?;
-    let memory_bytes = machine.memory_bytes.max(Machine::THREAD_BYTES_MIN);
-    let threads = (machine.threads as u64).clamp(1, memory_bytes / Machine::THREAD_BYTES_MIN) as usize;
+    let memory_bytes = resources.memory_bytes.max(Resources::THREAD_BYTES_MIN);
+    let threads = (resources.threads as u64).clamp(1, memory_bytes / Resources::THREAD_BYTES_MIN) as usize;
     let room_bytes = usize::try_from(memory_bytes).unwrap_or(usize::MAX) / threads - THREAD_OVERHEAD_BYTES;
-    let host = Host { scratch, staged, threads, room_bytes };
+    let executor = LocalExecutor { scratch, staged, threads, room_bytes };
 
-    let (job, mut outputs) = host.map(files, params)?;
+    let (job, mut outputs) = executor.map(files, params)?;
     for stage in SHUFFLE..job.pipeline.stages.len() as u8 {
-        let run = |index| host.run_on_outputs(&job, TaskId::new(stage, index), &outputs);
+        let run = |index| executor.run_on_outputs(&job, TaskId::new(stage, index), &outputs);
         outputs = in_parallel(job.pipeline.stage(stage).tasks, threads, run)?;
     }
     let root = outputs[0].read(ROOT_PIECE).map_err(Fault::from)?;
@@ -97,8 +102,8 @@ fn run(files: &[InputFile], params: Params, out: &Path, machine: Machine) -> Res
     Ok(Hash(root[..].try_into().expect("the last task writes a hash")))
 }
 
-/// Where tasks run.
-struct Host<'a> {
+/// Runs tasks on this machine's threads, and keeps their outputs in scratch files.
+struct LocalExecutor<'a> {
     scratch: &'a Path,
     /// The result's files, until all are there.
     staged: &'a Path,
@@ -107,14 +112,14 @@ struct Host<'a> {
     room_bytes: usize,
 }
 
-impl Host<'_> {
+impl LocalExecutor<'_> {
     /// Cuts the files and counts the parts, side by side. Returns a job with as many mappers as that took, and their
     /// outputs. Neither the order of the parts nor which mapper took which shows in the result.
-    fn map(&self, files: &[InputFile], params: Params) -> Result<(Job, Vec<Output>), Error> {
+    fn map(&self, files: &[InputFile], params: Params) -> Result<(KmerJob, Vec<SpooledOutput>), Error> {
         let reducers = (REDUCERS_PER_THREAD * self.threads).clamp(REDUCERS_MIN, 2000) as u32;
         let mut widths = Overrides { mappers: Some(1), reducers: Some(reducers), graph_tasks: None };
-        let draft = plan::draft(params, 0, Fleet::default(), widths).pipeline;
-        let (job, has_failed) = (&Job::new(&draft)?, &AtomicBool::new(false));
+        let draft = plan::draft(params, 0, FleetSize::default(), widths).pipeline;
+        let (job, has_failed) = (&KmerJob::new(&draft)?, &AtomicBool::new(false));
         let mapped = &Mutex::new((Vec::new(), Vec::new()));
         thread::scope(|scope| {
             let (sender, parts) = mpsc::sync_channel(self.threads);
@@ -140,11 +145,11 @@ impl Host<'_> {
             sizes.push(0);
             outputs.push(self.run(job, TaskId::new(COUNT, 0), &[], 0)?);
         }
-        let fleet = Fleet { workers: 1, cores: self.threads as u32 };
+        let fleet = FleetSize { workers: 1, cores: self.threads as u32 };
         let usual = plan::draft(params, 4 * sizes.iter().sum::<u64>(), fleet, Overrides::default()).pipeline;
         (widths.mappers, widths.graph_tasks) =
             (Some(outputs.len() as u32), Some(usual.stage(plan::GRAPH).tasks));
-        let mut job = Job::new(&plan::finish(&draft, widths, &sizes))?;
+        let mut job = KmerJob::new(&plan::finish(&draft, widths, &sizes))?;
         job.pipeline.stages[usize::from(SHUFFLE)].extras.clear();
         Ok((job, outputs))
     }
@@ -152,9 +157,9 @@ impl Host<'_> {
     /// Runs one mapper after another until the parts end, and lists the bytes that each read, and its output.
     fn map_parts(
         &self,
-        job: &Job,
+        job: &KmerJob,
         parts: &Mutex<mpsc::Receiver<Vec<u8>>>,
-        mapped: &Mutex<(Vec<u64>, Vec<Output>)>,
+        mapped: &Mutex<(Vec<u64>, Vec<SpooledOutput>)>,
     ) -> Result<(), Fault> {
         let parts_max = (self.room_bytes / MEMORY_PER_PART_BYTE / PART_BYTES).max(1);
         loop {
@@ -171,12 +176,17 @@ impl Host<'_> {
     }
 
     /// Runs a task on the outputs of the stage before. Inputs that take a small share of the room are read in one go.
-    fn run_on_outputs(&self, job: &Job, task: TaskId, before: &[Output]) -> Result<Output, Fault> {
+    fn run_on_outputs(
+        &self,
+        job: &KmerJob,
+        task: TaskId,
+        before: &[SpooledOutput],
+    ) -> Result<SpooledOutput, Fault> {
         let reads = job.pipeline.reads(task);
         let producers = &before[reads.producers.start as usize..reads.producers.end as usize];
         let bytes: u64 = producers.iter().map(|output| output.bytes(reads.piece)).sum();
         let fit = bytes <= self.room_bytes as u64 / 4;
-        let load = |output: &Output| match fit {
+        let load = |output: &SpooledOutput| match fit {
             true => output.read(reads.piece).map(Piece::from_bytes),
             false => output.open(reads.piece),
         };
@@ -185,7 +195,13 @@ impl Host<'_> {
     }
 
     /// Runs a task whose inputs take so much memory already.
-    fn run(&self, job: &Job, task: TaskId, inputs: &[Piece], bytes_held: usize) -> Result<Output, Fault> {
+    fn run(
+        &self,
+        job: &KmerJob,
+        task: TaskId,
+        inputs: &[Piece],
+        bytes_held: usize,
+    ) -> Result<SpooledOutput, Fault> {
         let memory_bytes = self.room_bytes.saturating_sub(bytes_held);
         let room = Room { memory_bytes, scratch: Scratch::unlimited(self.scratch) };
         let mut sink = Spool {
@@ -203,7 +219,7 @@ impl Host<'_> {
         job.run(task, inputs, &mut sink, &room)?;
         sink.results.iter_mut().try_for_each(|(_, file)| file.flush())?;
         let file = sink.scratch.into_inner().map_err(io::Error::from)?.into_temp_path().into();
-        Ok(Output { file, pieces: sink.pieces })
+        Ok(SpooledOutput { file, pieces: sink.pieces })
     }
 }
 
@@ -249,12 +265,12 @@ impl Sink for Spool {
 }
 
 /// A task's scratch file, which is deleted with this, and where each piece lies in it.
-struct Output {
+struct SpooledOutput {
     file: Arc<TempPath>,
     pieces: Vec<Range<u64>>,
 }
 
-impl Output {
+impl SpooledOutput {
     fn bytes(&self, piece: u32) -> u64 {
         self.pieces[piece as usize].end - self.pieces[piece as usize].start
     }

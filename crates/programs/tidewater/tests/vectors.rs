@@ -6,7 +6,7 @@ use std::{
 };
 
 use assay_program::InputFile;
-use assay_tidewater::{Export, Machine, Params, export, reference, root_of};
+use assay_tidewater::{Export, Params, Resources, export, reference, root_of};
 
 fn check(name: &str) {
     let vector = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/vectors").join(name);
@@ -24,7 +24,7 @@ fn check(name: &str) {
         &files,
         Params::new(flags[0] as u32, flags[1]).unwrap(),
         out.path(),
-        Machine::with_threads(2),
+        Resources::with_threads(2),
     )
     .unwrap();
 

@@ -13,7 +13,7 @@ use assay_program::{Cutting, InputFile, Program, Seal, Tallied, Tally, TallyKey,
 use assay_tidewater::{
     Export, Params, export,
     lab::{self, Shape},
-    plan::{self, Fleet, Overrides},
+    plan::{self, FleetSize, Overrides},
     query, root_of,
 };
 
@@ -135,7 +135,7 @@ impl Job {
         let mut reads = Vec::new();
         lab::write_reads(Shape::Hot, 750, 1, &mut reads).unwrap();
         let widths = Overrides { mappers: Some(1), reducers: Some(1), graph_tasks: Some(1) };
-        let draft = plan::draft(Params::new(k, min_count).unwrap(), 0, Fleet::default(), widths);
+        let draft = plan::draft(Params::new(k, min_count).unwrap(), 0, FleetSize::default(), widths);
         // So large a part that no input of the fuzzer's exceeds the job's limits.
         let pipeline = plan::finish(&draft.pipeline, widths, &[1 << 20]);
         let program = assay_tidewater::load(&pipeline).unwrap();

@@ -12,7 +12,7 @@ use assay_program::{Catalog, TallyKey};
 use assay_sandbox::{Sandbox, UserPipeline};
 use assay_tidewater::{
     Params,
-    plan::{self, Fleet, Overrides},
+    plan::{self, FleetSize, Overrides},
 };
 
 use crate::{Folder, Target, piece, room, unless_rejected};
@@ -23,7 +23,7 @@ pub const SUBMISSION: Target = Target {
     name: "submission",
     seeds: || {
         let widths = Overrides { mappers: Some(2), reducers: Some(3), graph_tasks: Some(7) };
-        let draft = plan::draft(Params::default(), 0, Fleet::default(), widths).pipeline;
+        let draft = plan::draft(Params::default(), 0, FleetSize::default(), widths).pipeline;
         let seed = |draft| {
             serde_json::to_vec(&NewUpload {
                 key: "key".into(),

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use assay_client::cli::UsageError;
-use assay_tidewater::lab::{Encoding, Reads, Shape};
+use assay_tidewater::lab::{Encoding, Shape, SyntheticReads};
 
 /// Which reads. The same three values give the same reads on every machine.
 #[derive(Clone, Copy, clap::Args)]
@@ -63,8 +63,8 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 impl Recipe {
-    pub fn reads(self) -> Reads {
-        Reads::new(self.shape, self.bases.0, self.seed)
+    pub fn reads(self) -> SyntheticReads {
+        SyntheticReads::new(self.shape, self.bases.0, self.seed)
     }
 
     /// Splits a share of the reads evenly among `files`. Each has its own writer, so a pipe that is not read yet
@@ -86,7 +86,7 @@ impl Recipe {
 }
 
 fn write_file(
-    reads: &Reads,
+    reads: &SyntheticReads,
     numbers: Range<u64>,
     encoding: Encoding,
     threads: NonZero<usize>,

@@ -6,7 +6,7 @@ use assay_dataflow::{Edge, Extra, ProofMethod};
 use assay_ledger::AuditPolicy;
 use assay_tidewater::{
     Params,
-    plan::{self, Fleet, Overrides},
+    plan::{self, FleetSize, Overrides},
 };
 
 pub use crate::run::RunReport;
@@ -227,7 +227,8 @@ impl Profile {
 
     /// The same fleet with a job of this many bases, as wide as the real planner would make it.
     pub fn planned(self, bases: f64, overrides: Overrides) -> Self {
-        let fleet = Fleet { workers: self.workers as u32, cores: self.workers as u32 * self.worker.cores };
+        let fleet =
+            FleetSize { workers: self.workers as u32, cores: self.workers as u32 * self.worker.cores };
         let draft = plan::draft(Params::default(), bases as u64, fleet, overrides);
         let parts = (bases * INPUT_BYTES_PER_BASE / draft.part_bytes as f64).ceil() as u32;
         let part_bytes = (bases * INPUT_BYTES_PER_BASE) as u64 / u64::from(parts);

@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use assay_api::numeric_params;
 use assay_dataflow::Risk;
-use assay_tidewater::{Export, Machine};
+use assay_tidewater::{Export, Resources};
 use bytesize::ByteSize;
 use serde_json::json;
 
@@ -187,9 +187,9 @@ impl Reference {
         set_length(&bar, files.iter().map(|file| file.bytes));
         let files: Vec<_> = files.iter().map(|file| file.counted(&bar)).collect();
         let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
-        let mut machine = Machine::with_threads(threads);
+        let mut machine = Resources::with_threads(threads);
         machine.memory_bytes = self.memory.map_or(machine.memory_bytes, |memory| memory.0);
-        ensure!(machine.memory_bytes >= Machine::THREAD_BYTES_MIN, "--memory must be at least 64MB");
+        ensure!(machine.memory_bytes >= Resources::THREAD_BYTES_MIN, "--memory must be at least 64MB");
         let root = match user {
             Some(user) => assay_sandbox::reference(&verbose_sandbox(), &user, &files, &self.out, threads)
                 .map(|listing| listing.hash())

@@ -1,6 +1,7 @@
-//! Streams of bits, lowest first, and three codes for numbers.
+//! Streams of bits, lowest first, with three codes for numbers: unary, Rice and Exp-Golomb.
 //!
-//! No function that is not inlined takes a reference to a reader or a writer, so both can stay in registers.
+//! Every function that takes a reference to a reader or a writer is inlined, so that their fields can stay in
+//! registers. That is why the cold paths take them by value.
 
 /// The most bits that one unaligned word is sure to hold.
 const WORD_BITS: u32 = 56;
@@ -11,6 +12,7 @@ pub fn gap_bits(bound: u64, numbers: usize) -> u32 {
     (bound | 1).ilog2().saturating_sub((numbers | 1).ilog2() + 1)
 }
 
+/// Appends bits to a buffer.
 #[derive(Default)]
 pub struct BitWriter {
     /// Longer than what has been written, so that a whole word can always be stored.
@@ -104,7 +106,8 @@ impl BitWriter {
     }
 }
 
-/// Past the end it reads zeros, so that callers need to ask only now and then whether they have overrun.
+/// Reads bits from a slice. Past the end it reads zeros, so a caller need only ask [`has_overrun`](Self::has_overrun)
+/// once for each record.
 pub struct BitReader<'a> {
     bytes: &'a [u8],
     position: usize,
@@ -225,7 +228,7 @@ fn grown(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes
 }
 
-/// Returns it, and where it ends.
+/// Reads an Exp-Golomb number that does not fit in one word. Returns it, and the position after it.
 #[cold]
 fn large_number(bytes: &[u8], position: usize, order: u32) -> (u64, usize) {
     let mut from = BitReader { bytes, position };

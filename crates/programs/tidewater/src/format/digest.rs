@@ -11,16 +11,18 @@ use super::{
     require,
     spectrum::Spectrum,
 };
-use crate::result::tree::Forest;
+use crate::result::tree::MerkleForest;
 
 /// How many junctions have each number of k-mers on their left, and on their right.
 pub type Degrees = [[u64; 5]; 5];
 
+/// The figures and Merkle hashes of the graph in a range of buckets.
 pub struct Digest {
     pub spectrum: Spectrum,
     pub degrees: Degrees,
+    /// The pairs of solid k-mers that overlap in a junction.
     pub overlaps: u64,
-    pub forest: Forest,
+    pub forest: MerkleForest,
 }
 
 impl Digest {
@@ -29,7 +31,7 @@ impl Digest {
             spectrum: Spectrum::default(),
             degrees: Degrees::default(),
             overlaps: 0,
-            forest: Forest::new(buckets),
+            forest: MerkleForest::new(buckets),
         }
     }
 

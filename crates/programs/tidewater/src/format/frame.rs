@@ -11,8 +11,10 @@ use super::{malformed, require};
 
 /// Over the largest block: 65,536 paths of one k-mer, each with a 64-bit count, at 24 bytes.
 const PAYLOAD_BYTES_MAX: u64 = 2 << 20;
+/// Ends a list that something follows.
 pub const END: u8 = 0;
 
+/// Puts a bucket and a length before each payload.
 pub struct FrameWriter {
     bucket: u32,
     frame: Vec<u8>,
@@ -37,6 +39,7 @@ impl FrameWriter {
     }
 }
 
+/// Reads one frame at a time, and holds its payload.
 pub struct FrameReader<R> {
     source: R,
     /// From the last frame's bucket on.
@@ -104,6 +107,7 @@ pub fn at_end(source: &mut impl BufRead) -> Result<bool, Fault> {
     Ok(source.fill_buf()?.is_empty())
 }
 
+/// Writes a number as LEB128.
 pub fn put_varint(to: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         to.push(value as u8 | 0x80);
@@ -112,6 +116,7 @@ pub fn put_varint(to: &mut Vec<u8>, mut value: u64) {
     to.push(value as u8);
 }
 
+/// Reads a number as LEB128, and accepts only its shortest form.
 pub fn get_varint(source: &mut impl BufRead) -> Result<u64, Fault> {
     let mut value = 0;
     for shift in (0..64).step_by(7) {

@@ -4,32 +4,34 @@
 //! |---|---|---|
 //! | [`text`] | FASTA and FASTQ | the user, the client |
 //! | [`part`] | reads at two bits a base | the client, a mapper |
-//! | [`segments`] | sorted, weighted segments | a mapper, a reducer |
+//! | [`super_kmers`] | sorted, weighted super-k-mers | a mapper, a reducer |
 //! | [`block`] | counted k-mers, as paths | a reducer, a graph task; and the shards of the result |
 //! | [`spectrum`], [`digest`] | figures and hashes | a graph task, the summary |
 //!
 //! Decoders take hostile bytes. They hold one bounded frame at a time, do work in proportion to the bytes read,
-//! and reject what they cannot make sense of. Those of sealed outputs take one spelling only of what they read.
+//! and reject what they cannot make sense of. Those of sealed outputs accept only one encoding of each value.
 
 pub mod bits;
 pub mod block;
 pub mod digest;
 pub mod frame;
 pub mod part;
-pub mod segments;
 pub mod shape;
 pub mod shard;
 pub mod spectrum;
+pub mod super_kmers;
 pub mod text;
 mod variant;
 
 use assay_program::Fault;
 
+/// The rejection of bytes that no honest task writes.
 #[cold]
 pub fn malformed(why: &str) -> Fault {
     Fault::Rejected(why.into())
 }
 
+/// Rejects the bytes being read, for this reason, unless the condition holds.
 #[inline(always)]
 pub fn require(holds: bool, otherwise: &str) -> Result<(), Fault> {
     if holds { Ok(()) } else { Err(malformed(otherwise)) }

@@ -17,14 +17,16 @@ use crate::cpu;
 pub const CHUNK_BASES: usize = 4096;
 const CHUNK_BASES_MIN: usize = 128;
 
+/// One chunk of a part: some reads, or stretches of them, with their bases end to end.
 #[derive(Default)]
-pub struct Chunk {
-    /// Each is at least k.
+pub struct ReadChunk {
+    /// The bases in each sequence, at least k.
     pub lengths: Vec<usize>,
+    /// Four bases a byte.
     pub packed: Vec<u8>,
 }
 
-impl Chunk {
+impl ReadChunk {
     /// Reads the next chunk, if there is one.
     pub fn read(&mut self, part: &mut impl BufRead, k: u32) -> Result<bool, Fault> {
         if at_end(part)? {
@@ -46,16 +48,17 @@ impl Chunk {
 
 /// Counts of what a [`Packer`] was given.
 #[derive(Clone, Copy, Default)]
-pub struct Seen {
+pub struct LetterCounts {
     pub letters: u64,
     /// The letters that are `ACGT`.
     pub bases: u64,
     pub kmers: u64,
 }
 
-/// Turns the text of sequences into chunks, which are the units of parts. How the text is split between calls makes no difference.
+/// Turns the text of sequences into chunks, which are the units of parts. How the text is split between calls makes no
+/// difference.
 pub struct Packer<'a, 'p> {
-    pub seen: Seen,
+    pub seen: LetterCounts,
     k: usize,
     chunk_bases: usize,
     /// The chunk so far: whole sequences, and from `open` on, the one being read.
@@ -151,7 +154,8 @@ impl<'a, 'p> Packer<'a, 'p> {
     }
 }
 
-/// Goes by whole blocks, the last of which overlaps the one before, since a read is too short for a loop with a tail.
+/// Whether all of the text is `ACGT`. It checks blocks of 32 letters, and lets the last overlap the one before: a read
+/// is so short that a scalar loop over the remainder would take most of the time.
 #[inline(always)]
 fn are_bases(text: &[u8]) -> bool {
     let Some(last) = text.last_chunk::<32>() else { return text.iter().all(|&letter| is_base(letter)) };

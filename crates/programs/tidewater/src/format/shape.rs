@@ -1,4 +1,4 @@
-//! How a segment or a path says where on its flanks it starts and ends.
+//! How a super-k-mer or a path says where on its flanks it starts and ends.
 //!
 //! An end is its *inset*, the number of places by which it falls short of the furthest that a k-mer can reach, and
 //! whether its junction is foreign. Nearly half of all ends have no inset, and then they must be foreign. Most others
@@ -10,7 +10,7 @@ use super::{
     bits::{BitReader, BitWriter},
     require,
 };
-use crate::kmer::{Geometry, Kmer, Segment, Side};
+use crate::kmer::{Geometry, Kmer, Side, SuperKmer};
 
 const END_BITS_MAX: u32 = 8;
 /// The length of the longest shape.
@@ -30,7 +30,7 @@ struct EndCode {
 }
 
 impl ShapeCode {
-    /// For segments, and for the paths of a bucket that is one block. A shape takes about 7.4 bits.
+    /// For super-k-mers, and for the paths of a bucket that is one block. A shape takes about 7.4 bits.
     pub fn whole() -> Self {
         let length = |inset, foreign| match (inset, foreign) {
             (0, _) => 1,
@@ -55,7 +55,7 @@ impl ShapeCode {
     }
 
     #[inline(always)]
-    pub fn put(&self, to: &mut BitWriter, Segment { head, more, .. }: Segment, geometry: Geometry) {
+    pub fn put(&self, to: &mut BitWriter, SuperKmer { head, more, .. }: SuperKmer, geometry: Geometry) {
         let code = |side: Side, inset: u32| {
             let symbol = inset << 1 | u32::from(head.is_foreign(side) | (inset == 0));
             self.0[side as usize].codes[symbol as usize % 64]
@@ -65,17 +65,17 @@ impl ShapeCode {
         to.put(u64::from(left) | u64::from(right) << left_bits, (left_bits + right_bits).into());
     }
 
-    /// A segment of the shape read, as yet without bases.
+    /// A super-k-mer of the shape read, as yet without bases.
     #[inline(always)]
-    pub fn get(&self, from: &mut BitReader, bucket: u32, geometry: Geometry) -> Result<Segment, Fault> {
+    pub fn get(&self, from: &mut BitReader, bucket: u32, geometry: Geometry) -> Result<SuperKmer, Fault> {
         let word = from.peek();
         let (left, left_bits) = self.0[0].symbols[usize::from(word as u8)];
         let (right, right_bits) = self.0[1].symbols[usize::from((word >> left_bits) as u8)];
         from.skip((left_bits + right_bits).into());
         let (first, inset) = (u32::from(left >> 1), u32::from(right >> 1));
-        require(first + inset <= geometry.flank, "a segment ends before it starts")?;
+        require(first + inset <= geometry.flank, "a super-k-mer ends before it starts")?;
         let head = Kmer::new(first, 0, [left & 1 == 1, right & 1 == 1]);
-        Ok(Segment { bucket, head, more: geometry.flank - inset - first, tail: 0 })
+        Ok(SuperKmer { bucket, head, more: geometry.flank - inset - first, tail: 0 })
     }
 }
 

@@ -12,12 +12,13 @@ use crate::{Params, RESULT_FORMAT, kmer::BUCKETS};
 
 const MAGIC: &[u8] = b"TIDE";
 
-pub struct Header {
+/// Says which job's parameters and which buckets a shard is for, so that it can be read by itself.
+pub struct ShardHeader {
     pub params: Params,
     pub buckets: Range<u32>,
 }
 
-impl Header {
+impl ShardHeader {
     pub fn encode(&self) -> Vec<u8> {
         let Self { params, buckets } = self;
         let mut bytes = MAGIC.to_vec();

@@ -11,12 +11,13 @@ use super::{
 };
 use crate::kmer::Kmer;
 
-/// Bounds memory, at about 120 MB. So many different counts add up to nine trillion k-mers, and only if the reads
-/// were made for the purpose.
+/// Bounds memory, at about 120 MB. To have so many different counts, an input needs at least nine trillion k-mers, and
+/// would have to be made for the purpose.
 const LINES_MAX: usize = 1 << 22;
 /// Nearly every count is below this, and goes to an array.
 const COMMON_COUNTS: usize = 1024;
 
+/// A histogram of k-mers by count. Each count with its number of k-mers is a *line*.
 #[derive(Clone, Debug, Default)]
 pub struct Spectrum {
     common: Vec<u64>,

@@ -5,7 +5,7 @@ use assay_program::{
     text::{Contents, Line, Records, Stop, read_records},
 };
 
-use super::part::{Packer, Seen};
+use super::part::{LetterCounts, Packer};
 
 /// Feeds every sequence of a file, or of a slice of one, to `packer`.
 pub fn read(contents: Contents, mut packer: Packer) -> Result<InputSummary, CutError> {
@@ -13,13 +13,13 @@ pub fn read(contents: Contents, mut packer: Packer) -> Result<InputSummary, CutE
     let summary = read_records(contents, None, &mut packer)?;
     // A large file is judged by its first slice, so that the warning comes once, and early.
     if is_first {
-        warn_if_barren(file, packer.seen, is_whole);
+        warn_if_not_dna(file, packer.seen, is_whole);
     }
     packer.finish().map_err(CutError::Emit)?;
     Ok(summary)
 }
 
-fn warn_if_barren(file: &InputFile, Seen { letters, bases, kmers }: Seen, is_whole: bool) {
+fn warn_if_not_dna(file: &InputFile, LetterCounts { letters, bases, kmers }: LetterCounts, is_whole: bool) {
     let scope = if is_whole { "" } else { "to judge by its start, " };
     if bases < letters / 2 {
         let percent = 100 * bases / letters;

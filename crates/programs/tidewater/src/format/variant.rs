@@ -1,7 +1,7 @@
-//! A path or a segment, told by how it differs from another around the same anchor.
+//! Delta coding: a path or a super-k-mer is written as a *variant* of a similar one in its bucket, its *model*.
 //!
-//! That is the number of substitutions where the two overlap, each one's place and kind, and then the bases that
-//! reach further than the model's, on the left and on the right.
+//! The encoding is the number of substitutions where the two overlap, each one's place and kind, and then the bases
+//! that reach further than the model's, on the left and on the right.
 
 use assay_program::Fault;
 
@@ -10,13 +10,13 @@ use crate::{
         bits::{BitReader, BitWriter},
         malformed, require,
     },
-    kmer::{Geometry, Segment, dna::mask},
+    kmer::{Geometry, SuperKmer, dna::mask},
 };
 
 /// The numbers of substitutions that can be written, commonest first, and the code of each.
 const SUBSTITUTIONS: [u32; 5] = [1, 2, 0, 3, 4];
 const SUBSTITUTIONS_CODE: [u32; 5] = [2, 0, 1, 3, 4];
-/// Forty places, and three other bases.
+/// A substitution is at one of 40 places, and to one of three other bases.
 const SUBSTITUTION_BITS: u32 = 7;
 /// The low bit of every base.
 const LOW_BITS: u64 = 0x5555_5555_5555_5555;
@@ -32,7 +32,7 @@ pub struct Flanks {
 
 impl Flanks {
     #[inline(always)]
-    pub fn of(path: Segment, geometry: Geometry) -> Self {
+    pub fn of(path: SuperKmer, geometry: Geometry) -> Self {
         let (first, window, all) = (path.head.place(), path.head.window(), mask(geometry.flank));
         let right = window >> (2 * (geometry.flank - first)) | path.tail << (2 * first);
         Self {
@@ -41,14 +41,15 @@ impl Flanks {
         }
     }
 
-    /// The few bases next to the anchor on one side, and whether the path has them. Paths of one locus mostly share them.
+    /// The few bases next to the minimizer on one side, and whether the path has them. Paths of one locus mostly share
+    /// them.
     #[inline(always)]
     pub fn near(self, side: usize, near: u32, geometry: Geometry) -> (u64, bool) {
         let wanted = mask(near) << if side == 0 { 2 * (geometry.flank - near) } else { 0 };
         (self.bases[side] & wanted, self.known[side] & wanted == wanted)
     }
 
-    /// How many bits fewer than its bases it takes to tell this path from `model`. It may be negative.
+    /// How many bits it saves to write this path as a variant of `model`. It may be negative.
     #[inline(always)]
     pub fn saving(self, model: Self) -> i32 {
         let shared =
@@ -73,7 +74,7 @@ impl Flanks {
     }
 }
 
-/// The saving must not be negative.
+/// Writes how `path` differs from `model`. Its [`saving`](Flanks::saving) must not be negative.
 #[inline(always)]
 pub fn put(bits: &mut BitWriter, path: Flanks, model: Flanks) {
     // Forty bits on each side, of which every second is used, interleave into one word.
@@ -96,8 +97,8 @@ pub fn put(bits: &mut BitWriter, path: Flanks, model: Flanks) {
 #[inline(always)]
 pub fn get(
     bits: &mut BitReader,
-    path: &mut Segment,
-    model: Segment,
+    path: &mut SuperKmer,
+    model: SuperKmer,
     geometry: Geometry,
 ) -> Result<(), Fault> {
     let (shape, model) = (Flanks::of(*path, geometry), Flanks::of(model, geometry));

@@ -1,17 +1,17 @@
 //! Lists of k-mers and of paths, with their counts.
 
-use super::{Geometry, Kmer, SPREAD, Segment};
+use super::{Geometry, Kmer, SPREAD, SuperKmer};
 
 /// K-mers, and a count for each.
 #[derive(Clone, Debug, Default)]
-pub struct Counted {
+pub struct CountedKmers {
     pub kmers: Vec<Kmer>,
     pub counts: Vec<u64>,
     /// The list may end with whole paths that are known to meet no other k-mer. This is where each of those starts.
-    pub lone_paths: Vec<u32>,
+    pub isolated_paths: Vec<u32>,
 }
 
-impl Counted {
+impl CountedKmers {
     pub fn len(&self) -> usize {
         self.kmers.len()
     }
@@ -22,7 +22,7 @@ impl Counted {
 
     pub fn clear(&mut self) {
         self.kmers.clear();
-        self.lone_paths.clear();
+        self.isolated_paths.clear();
         self.counts.clear();
     }
 
@@ -38,9 +38,9 @@ impl Counted {
     }
 
     #[inline(always)]
-    pub fn push_segment(&mut self, segment: Segment, weight: u64, geometry: Geometry) {
-        append(&mut self.kmers, segment.spread(geometry), segment.len());
-        append(&mut self.counts, [weight; SPREAD], segment.len());
+    pub fn push_super_kmer(&mut self, super_kmer: SuperKmer, weight: u64, geometry: Geometry) {
+        append(&mut self.kmers, super_kmer.spread(geometry), super_kmer.len());
+        append(&mut self.counts, [weight; SPREAD], super_kmer.len());
     }
 
     #[inline(always)]
@@ -60,7 +60,7 @@ pub fn append<T: Copy>(to: &mut Vec<T>, items: [T; SPREAD], wanted: u32) {
 /// Paths, and the counts of their k-mers, path after path.
 #[derive(Clone, Debug, Default)]
 pub struct Paths {
-    pub paths: Vec<Segment>,
+    pub paths: Vec<SuperKmer>,
     pub counts: Vec<u64>,
     /// Whether they are from one of several slices of their bucket.
     pub is_cut: bool,
@@ -73,7 +73,7 @@ impl Paths {
     }
 
     #[inline(always)]
-    pub fn iter(&self) -> impl Iterator<Item = (Segment, &[u64])> {
+    pub fn iter(&self) -> impl Iterator<Item = (SuperKmer, &[u64])> {
         let mut counts = &self.counts[..];
         self.paths
             .iter()

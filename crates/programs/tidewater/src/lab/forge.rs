@@ -8,25 +8,26 @@ use super::reads::Random;
 use crate::{
     format::{
         add,
-        block::{BlockReader, Class, Decoded},
+        block::{BlockReader, DecodedBlock, KmerClass},
         digest::Digest,
         malformed,
-        segments::{self, SegmentWriter},
-        shard::Header,
+        shard::ShardHeader,
         spectrum::Spectrum,
+        super_kmers::{self, SuperKmerWriter},
     },
-    job::Job,
-    kmer::{Kmer, Segment},
+    job::KmerJob,
+    kmer::{Kmer, SuperKmer},
     plan::{COUNT, GRAPH, SHUFFLE},
     result::local_room,
     stage::{
-        graph::{DIGEST_PIECE, SHARD_PIECE, Shard},
-        shuffle::Table,
+        graph::{DIGEST_PIECE, SHARD_PIECE, ShardWriter},
+        shuffle::TableWriter,
         slicer::slice_order,
         summarize::{ROOT_PIECE, SPECTRUM_PIECE},
     },
 };
 
+/// A way to falsify an output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lie {
     /// One count is too high by one. An output with no k-mers gains one.
@@ -35,10 +36,12 @@ pub enum Lie {
     MoveOne,
     /// `ChangeOne` in exactly this many of a mapper's pieces. In later stages, in one.
     InPieces(u32),
+    /// `ChangeOne` in every piece of a mapper's. In later stages, in one.
     InEveryPiece,
-    /// A mapper's true k-mers, with one segment of every piece split in two. In later stages, `ChangeOne`.
+    /// A mapper's true k-mers, with one super-k-mer of every piece split in two. In later stages, `ChangeOne`.
     Respell,
-    /// A mapper's true k-mers, each as a segment of its own. In later stages, the truth and a million invented k-mers.
+    /// A mapper's true k-mers, each as a super-k-mer of its own. In later stages, the truth and a million invented
+    /// k-mers.
     Pad,
 }
 
@@ -54,11 +57,11 @@ pub fn forge(
     seed: u64,
     lie: Lie,
 ) -> Option<Vec<Vec<u8>>> {
-    let job = Job::new(pipeline).ok().filter(|_| honest.len() == pipeline.pieces(task) as usize)?;
+    let job = KmerJob::new(pipeline).ok().filter(|_| honest.len() == pipeline.pieces(task) as usize)?;
     let mut forger = Forger { job: &job, random: Random(seed), lie };
     match task.stage {
         COUNT => forger.pieces(honest),
-        SHUFFLE | GRAPH => Contents::of(&job, task, honest).and_then(|mut contents| {
+        SHUFFLE | GRAPH => DecodedOutput::of(&job, task, honest).and_then(|mut contents| {
             forger.miscount(&mut contents.kmers, task);
             contents.encode(&job, task)
         }),
@@ -71,12 +74,13 @@ pub fn forge(
 /// Decodes a table or a shard, and writes its k-mers again as an honest task would. An output is canonical exactly if
 /// this gives the same bytes, so this is the reference against which the seal's faster check is tested.
 pub fn rewrite(pipeline: &Pipeline, task: TaskId, output: &[Piece]) -> Option<Vec<Vec<u8>>> {
-    let job = Job::new(pipeline).ok().filter(|_| output.len() == pipeline.pieces(task) as usize)?;
-    Contents::of(&job, task, output).and_then(|contents| contents.encode(&job, task)).ok()
+    let job = KmerJob::new(pipeline).ok().filter(|_| output.len() == pipeline.pieces(task) as usize)?;
+    DecodedOutput::of(&job, task, output).and_then(|contents| contents.encode(&job, task)).ok()
 }
 
+/// Makes one lie about one job.
 struct Forger<'a> {
-    job: &'a Job,
+    job: &'a KmerJob,
     random: Random,
     lie: Lie,
 }
@@ -101,41 +105,42 @@ impl Forger<'_> {
     fn piece(&mut self, reducer: u32, honest: &Piece) -> Result<Vec<u8>, Fault> {
         let (geometry, buckets) = (self.job.geometry, self.job.reducer_buckets(reducer));
         let mut all = Vec::new();
-        segments::read(honest, buckets.clone(), geometry, |segment, weight| {
-            all.push((segment, weight));
+        super_kmers::read(honest, buckets.clone(), geometry, |super_kmer, weight| {
+            all.push((super_kmer, weight));
             Ok(())
         })?;
         if self.lie == Lie::Pad {
-            let singly = |(segment, weight): (Segment, u64)| {
-                segment.kmers(geometry).map(move |kmer| (alone(segment.bucket, kmer), weight))
+            let singly = |(super_kmer, weight): (SuperKmer, u64)| {
+                super_kmer.kmers(geometry).map(move |kmer| (alone(super_kmer.bucket, kmer), weight))
             };
             all = all.into_iter().flat_map(singly).collect();
         } else if self.lie == Lie::Respell {
-            if let Some(at) = self.pick(&all, |(segment, _)| segment.more > 0) {
-                let (whole @ Segment { bucket, more, .. }, weight) = all[at];
+            if let Some(at) = self.pick(&all, |(super_kmer, _)| super_kmer.more > 0) {
+                let (whole @ SuperKmer { bucket, more, .. }, weight) = all[at];
                 let [second, last] = [1, more].map(|index| whole.kmer(index, geometry));
-                all[at].0 = Segment::between(bucket, second, last, geometry);
+                all[at].0 = SuperKmer::between(bucket, second, last, geometry);
                 all.push((alone(bucket, whole.first()), weight));
             }
-        } else if let Some(at) = self.pick(&all, |(segment, _)| segment.len() >= 4) {
-            // One sighting of the segment is taken apart. Its inner k-mers have no other copy to disagree with.
-            let segment = all[at].0;
+        } else if let Some(at) = self.pick(&all, |(super_kmer, _)| super_kmer.len() >= 4) {
+            // One sighting of the super-k-mer is taken apart. Its inner k-mers have no other copy to disagree with.
+            let super_kmer = all[at].0;
             all[at].1 -= 1;
             let moved = u64::from(self.lie == Lie::MoveOne);
             let weights = [1, 2, 1 - moved].into_iter().chain(std::iter::repeat(1));
-            all.extend(segment.kmers(geometry).map(|kmer| alone(segment.bucket, kmer)).zip(weights));
+            all.extend(super_kmer.kmers(geometry).map(|kmer| alone(super_kmer.bucket, kmer)).zip(weights));
         } else {
             all.push((alone(buckets.start, invented()), 1));
         }
         all.retain(|&(_, weight)| weight > 0);
-        all.sort_by_key(|(segment, _)| segment.sort_key(geometry));
-        let (mut writer, mut output) = (SegmentWriter::new(geometry, 0, buckets.start), vec![Vec::new()]);
-        all.into_iter().try_for_each(|(segment, weight)| writer.push(segment, weight, &mut output))?;
+        all.sort_by_key(|(super_kmer, _)| super_kmer.sort_key(geometry));
+        let (mut writer, mut output) = (SuperKmerWriter::new(geometry, 0, buckets.start), vec![Vec::new()]);
+        all.into_iter().try_for_each(|(super_kmer, weight)| writer.push(super_kmer, weight, &mut output))?;
         writer.flush(&mut output)?;
         Ok(output.remove(0))
     }
 
-    /// Alters only solid k-mers, whose counts are in the graph: two weak ones could trade places in the spectrum unseen.
+    /// Alters only solid k-mers, whose counts are in the graph: two weak ones could trade places in the spectrum
+    /// unseen.
     fn miscount(&mut self, kmers: &mut Vec<(u32, Kmer, u64)>, task: TaskId) {
         let min_count = self.job.params.min_count;
         let is_whole_and_solid =
@@ -198,26 +203,26 @@ impl Forger<'_> {
 
 /// What a table or a shard holds, laid open for editing.
 #[derive(Clone, Default)]
-pub(crate) struct Contents {
+pub(crate) struct DecodedOutput {
     /// Bucket, k-mer and count.
     pub kmers: Vec<(u32, Kmer, u64)>,
     /// The spectrum that a graph task passes on. A table's follows from its k-mers.
     pub spectrum: Spectrum,
 }
 
-impl Contents {
-    pub fn of(job: &Job, task: TaskId, output: &[Piece]) -> Result<Self, Fault> {
+impl DecodedOutput {
+    pub fn of(job: &KmerJob, task: TaskId, output: &[Piece]) -> Result<Self, Fault> {
         let mut contents = Self::default();
-        let mut keep = |block: &Decoded| {
+        let mut keep = |block: &DecodedBlock| {
             contents.kmers.extend(block.iter().map(|(kmer, count)| (block.bucket, kmer, count)));
         };
         if task.stage == SHUFFLE {
             read_table(job, task.index, output, keep)?;
         } else {
             let mut shard = output[SHARD_PIECE as usize].reader();
-            Header::read(&mut shard)?;
+            ShardHeader::read(&mut shard)?;
             let buckets = job.graph_buckets(task.index);
-            let mut blocks = BlockReader::new(shard, buckets, job.params, Class::Solid)?;
+            let mut blocks = BlockReader::new(shard, buckets, job.params, KmerClass::Solid)?;
             while let Some(block) = blocks.next(&[])? {
                 keep(block);
             }
@@ -227,18 +232,19 @@ impl Contents {
     }
 
     /// Writes it in canonical form, with spectra, degrees and hashes to match.
-    pub fn encode(mut self, job: &Job, task: TaskId) -> Result<Vec<Vec<u8>>, Fault> {
+    pub fn encode(mut self, job: &KmerJob, task: TaskId) -> Result<Vec<Vec<u8>>, Fault> {
         self.kmers.sort_by_key(|&(bucket, kmer, _)| (bucket, slice_order(kmer, job.geometry)));
         let (mut output, room) =
             (vec![Vec::new(); job.pipeline.pieces(task) as usize], local_room(&std::env::temp_dir()));
         if task.stage == SHUFFLE {
-            let mut table = Table::start(job, task.index, &mut output, &room);
+            let mut table = TableWriter::start(job, task.index, &mut output, &room);
             for (bucket, kmer, count) in self.kmers {
-                table.add_segment(alone(bucket, kmer), count)?;
+                table.add_super_kmer(alone(bucket, kmer), count)?;
             }
             table.finish()?.finish()?;
         } else {
-            let mut shard = Shard::start(job.params, job.graph_buckets(task.index), &mut output, &room)?;
+            let mut shard =
+                ShardWriter::start(job.params, job.graph_buckets(task.index), &mut output, &room)?;
             for same in self.kmers.chunk_by(|one, next| (one.0, one.1) == (next.0, next.1)) {
                 let ((bucket, kmer, _), count) =
                     (same[0], same.iter().try_fold(0, |sum, it| add(sum, it.2))?);
@@ -250,11 +256,17 @@ impl Contents {
     }
 }
 
-fn read_table(job: &Job, reducer: u32, table: &[Piece], mut each: impl FnMut(&Decoded)) -> Result<(), Fault> {
+fn read_table(
+    job: &KmerJob,
+    reducer: u32,
+    table: &[Piece],
+    mut each: impl FnMut(&DecodedBlock),
+) -> Result<(), Fault> {
     let (witness, pieces) = table.split_last().expect("a table has a witness");
-    let mut weak = BlockReader::new(witness.reader(), job.reducer_buckets(reducer), job.params, Class::Weak)?;
+    let mut weak =
+        BlockReader::new(witness.reader(), job.reducer_buckets(reducer), job.params, KmerClass::Weak)?;
     for (piece, buckets) in pieces.iter().zip(job.table_pieces(reducer)) {
-        let mut solid = BlockReader::new(piece.reader(), buckets.clone(), job.params, Class::Solid)?;
+        let mut solid = BlockReader::new(piece.reader(), buckets.clone(), job.params, KmerClass::Solid)?;
         while let Some(bucket) =
             solid.peek().into_iter().chain(weak.peek()).min().filter(|&at| at < buckets.end)
         {
@@ -268,9 +280,9 @@ fn read_table(job: &Job, reducer: u32, table: &[Piece], mut each: impl FnMut(&De
     Ok(())
 }
 
-/// A segment of one k-mer.
-pub(crate) fn alone(bucket: u32, kmer: Kmer) -> Segment {
-    Segment { bucket, head: kmer, more: 0, tail: 0 }
+/// A super-k-mer of one k-mer.
+pub(crate) fn alone(bucket: u32, kmer: Kmer) -> SuperKmer {
+    SuperKmer { bucket, head: kmer, more: 0, tail: 0 }
 }
 
 fn invented() -> Kmer {

@@ -1,26 +1,26 @@
 //! What one reducer of a very large job receives, made without the rest of the job.
 //!
-//! A bucket of a 20 TB job holds up to ten million k-mers, and no input that fits one machine fills any bucket so.
-//! But a segment depends only on the 20 bases on each side of its anchor. So it is enough to make the stretches of
-//! reads around each place in the genome where one of a few chosen anchors stands.
+//! A bucket of a 20 TB job holds up to ten million k-mers, and no input that fits one machine fills any bucket so. But
+//! a super-k-mer depends only on the 20 bases on each side of its minimizer. So it is enough to make the stretches of
+//! reads around each place in the genome where one of a few chosen minimizers occurs.
 
 use assay_commitment::Piece;
 use assay_dataflow::Pipeline;
 use assay_program::{CutError, Fault, Parts, Sink, collect_parts, in_parallel};
 
 use super::reads::Random;
-use crate::{format::part::Packer, job::Job, kmer::dna, plan::COUNT, result::local_room, stage::count};
+use crate::{format::part::Packer, job::KmerJob, kmer::dna, plan::COUNT, result::local_room, stage::count};
 
 const READ_BASES: u64 = 150;
 const BASES_PER_ERROR: u64 = 200;
 const COVERAGE: u64 = 30;
-/// An anchor that wins no junction at this many loci is left out.
+/// A minimizer that wins no junction at this many loci is left out.
 const TRIAL_LOCI: u64 = 300;
 
 /// Each mapper's piece for the first reducer, in a job of `bases` bases of reads like those of
 /// [`Shape::Genome`](super::Shape). The time that it takes grows with that reducer's share alone.
 pub fn first_reducers_pieces(pipeline: &Pipeline, bases: u64, threads: usize) -> Result<Vec<Piece>, Fault> {
-    let job = &Job::new(pipeline)?;
+    let job = &KmerJob::new(pipeline)?;
     let loci = (2 * bases / COVERAGE) >> (2 * job.geometry.m);
     let mut buckets = Vec::new();
     for bucket in job.reducer_buckets(0) {
@@ -37,7 +37,7 @@ pub fn first_reducers_pieces(pipeline: &Pipeline, bases: u64, threads: usize) ->
 }
 
 /// Runs a mapper on so many reads for each bucket, drawn from its loci.
-fn map(job: &Job, buckets: &[u32], loci: u64, reads: u64, seed: u64) -> Result<Vec<u8>, Fault> {
+fn map(job: &KmerJob, buckets: &[u32], loci: u64, reads: u64, seed: u64) -> Result<Vec<u8>, Fault> {
     let pack = |parts: &mut Parts| {
         let (mut packer, random) = (Packer::new(job.params.k, usize::MAX, parts), &mut Random(seed));
         for &bucket in buckets {
@@ -55,17 +55,17 @@ fn map(job: &Job, buckets: &[u32], loci: u64, reads: u64, seed: u64) -> Result<V
     Ok(piece.0)
 }
 
-/// The letters of one read that lie within a flank of the anchor.
-fn read(job: &Job, bucket: u32, loci: u64, random: &mut Random) -> Vec<u8> {
+/// The letters of one read that lie within a flank of the minimizer.
+fn read(job: &KmerJob, bucket: u32, loci: u64, random: &mut Random) -> Vec<u8> {
     let [k, m, flank] = [job.geometry.k, job.geometry.m, job.geometry.flank].map(u64::from);
-    // Errors spoil as many anchors as they make. One that they make has flanks that no other read shares.
+    // Errors spoil as many minimizers as they make. One that they make has flanks that no other read shares.
     let is_made_by_error = random.below(BASES_PER_ERROR) < m;
     let locus =
         if is_made_by_error { random.below(u64::MAX) } else { u64::from(bucket) << 32 | random.below(loci) };
     let mut genome = Random(Random(locus).below(u64::MAX));
     let [left, right] = [(); 2].map(|()| u128::from(genome.below(1 << (2 * flank))));
     let mut bases =
-        left | u128::from(job.geometry.anchor_bases(bucket)) << (2 * flank) | right << (2 * (flank + m));
+        left | u128::from(job.geometry.minimizer_bases(bucket)) << (2 * flank) | right << (2 * (flank + m));
     if random.below(BASES_PER_ERROR + flank) < 2 * flank {
         // One error or two, with about the mean and the variance of independent ones.
         for _ in 0..1 + u64::from(random.below(BASES_PER_ERROR) < flank) {

@@ -8,7 +8,7 @@ mod stream;
 
 pub use forge::{Lie, forge, rewrite};
 pub use loci::{first_reducers_pieces, spectrum_of};
-pub use reads::{Read, Reads, Shape};
+pub use reads::{Shape, SyntheticRead, SyntheticReads};
 pub use stream::{Encoding, write_reads};
 
 pub use crate::result::export_shard;

@@ -9,7 +9,7 @@
 //! A genome is a function of position, computed 32 bases at a time with integers only. So nothing is stored, any
 //! read can be made without the others, and the bytes are the same on every machine.
 
-use super::reads::{READ_BASES, Random, Read};
+use super::reads::{READ_BASES, Random, SyntheticRead};
 
 const MEAN_COVERAGE: u64 = 50;
 const SPECIES_MAX: u64 = 256;
@@ -57,14 +57,15 @@ impl Community {
         }
     }
 
-    pub fn read(&self, index: u64) -> Read {
+    pub fn read(&self, index: u64) -> SyntheticRead {
         let mut random = Random(Random::at(self.read_seed, index));
         let species = random.weighted(&self.abundance);
         let start = species * self.species_bases + random.below(self.species_bases - READ_BASES as u64 + 1);
-        let mut read = Read { bases: self.stretch(start, random.below(2) == 1), quality: [GOOD_QUALITY; _] };
+        let mut read =
+            SyntheticRead { bases: self.stretch(start, random.below(2) == 1), quality: [GOOD_QUALITY; _] };
 
-        let capability = random.below(1_024);
-        for _ in READS_WITH_ERRORS_UP_TO.iter().filter(|&&reads| reads <= capability) {
+        let draw = random.below(1_024);
+        for _ in READS_WITH_ERRORS_UP_TO.iter().filter(|&&reads| reads <= draw) {
             let at = random.below(READ_BASES as u64).max(random.below(READ_BASES as u64)) as usize;
             let others = match read.bases[at] {
                 b'A' => b"CGT",

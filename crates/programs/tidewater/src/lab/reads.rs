@@ -42,30 +42,32 @@ impl FromStr for Shape {
 }
 
 /// A set of reads, any one of which can be made without the others.
-pub struct Reads {
+pub struct SyntheticReads {
     count: u64,
-    source: Source,
+    source: Genomes,
 }
 
-enum Source {
-    Uniform(Sample),
+enum Genomes {
+    Uniform(UniformGenomes),
     Natural(Community),
 }
 
 /// One read, in the letters of FASTQ.
-pub struct Read {
+pub struct SyntheticRead {
+    /// Its letters.
     pub bases: [u8; READ_BASES],
+    /// A Phred score for each letter, plus 33.
     pub quality: [u8; READ_BASES],
 }
 
-impl Reads {
+impl SyntheticReads {
     /// `bases` bases, rounded up to whole reads.
     pub fn new(shape: Shape, bases: u64, seed: u64) -> Self {
         let source = match shape {
-            Shape::Genome => Source::Uniform(Sample::new(shape, 1, bases, seed)),
-            Shape::Metagenome => Source::Uniform(Sample::new(shape, SPECIES, bases, seed)),
-            Shape::Hot => Source::Uniform(Sample::new(shape, 1, bases / 3 * 2, seed)),
-            Shape::Natural => Source::Natural(Community::new(bases, seed)),
+            Shape::Genome => Genomes::Uniform(UniformGenomes::new(shape, 1, bases, seed)),
+            Shape::Metagenome => Genomes::Uniform(UniformGenomes::new(shape, SPECIES, bases, seed)),
+            Shape::Hot => Genomes::Uniform(UniformGenomes::new(shape, 1, bases / 3 * 2, seed)),
+            Shape::Natural => Genomes::Natural(Community::new(bases, seed)),
         };
         Self { count: bases.div_ceil(READ_BASES as u64), source }
     }
@@ -77,12 +79,13 @@ impl Reads {
     }
 
     /// Makes the read with this number.
-    pub fn get(&self, index: u64) -> Read {
+    pub fn get(&self, index: u64) -> SyntheticRead {
         match &self.source {
-            Source::Natural(community) => community.read(index),
-            Source::Uniform(sample) => {
-                Read { bases: sample.read(index).map(|base| b"ACGT"[usize::from(base)]), quality: [b'I'; _] }
-            }
+            Genomes::Natural(community) => community.read(index),
+            Genomes::Uniform(sample) => SyntheticRead {
+                bases: sample.read(index).map(|base| b"ACGT"[usize::from(base)]),
+                quality: [b'I'; _],
+            },
         }
     }
 }
@@ -97,7 +100,7 @@ pub(super) fn harmonic_totals(terms: u64) -> Vec<u64> {
 }
 
 /// Genomes of uniformly random bases.
-struct Sample {
+struct UniformGenomes {
     shape: Shape,
     genome_seed: u64,
     read_seed: u64,
@@ -106,7 +109,7 @@ struct Sample {
     abundance: Vec<u64>,
 }
 
-impl Sample {
+impl UniformGenomes {
     fn new(shape: Shape, species: u64, sequenced: u64, seed: u64) -> Self {
         let mut random = Random(seed);
         Self {
@@ -166,7 +169,7 @@ impl Random {
 
     /// An index, drawn by weights whose running total is given.
     pub fn weighted(&mut self, totals: &[u64]) -> u64 {
-        let capability = self.below(totals[totals.len() - 1]);
-        totals.partition_point(|&total| total <= capability) as u64
+        let draw = self.below(totals[totals.len() - 1]);
+        totals.partition_point(|&total| total <= draw) as u64
     }
 }

@@ -12,7 +12,7 @@ use std::{
 
 use flate2::{Compress, Compression, Crc, FlushCompress};
 
-use super::reads::{READ_BASES, Reads, Shape};
+use super::reads::{READ_BASES, Shape, SyntheticReads};
 
 /// About 2.6 MB of FASTQ.
 const BATCH_READS: u64 = 8_192;
@@ -32,11 +32,11 @@ pub struct Encoding {
 
 /// Writes `bases` bases as plain FASTQ, rounded up to whole reads.
 pub fn write_reads(shape: Shape, bases: u64, seed: u64, to: &mut dyn Write) -> io::Result<()> {
-    let reads = Reads::new(shape, bases, seed);
+    let reads = SyntheticReads::new(shape, bases, seed);
     reads.write(reads.share(0, 1), Encoding::default(), thread::available_parallelism()?, to)
 }
 
-impl Reads {
+impl SyntheticReads {
     /// Writes the reads with these numbers, in order.
     pub fn write(
         &self,
@@ -111,7 +111,7 @@ mod tests {
 
     #[test]
     fn threads_shares_and_gzip_all_give_the_same_reads() {
-        let reads = Reads::new(Shape::Natural, 5_000_000, 3);
+        let reads = SyntheticReads::new(Shape::Natural, 5_000_000, 3);
         let written = |numbers, gzip, threads| {
             let (mut bytes, threads) = (Vec::new(), NonZero::new(threads).unwrap());
             reads.write(numbers, Encoding { fasta: false, gzip }, threads, &mut bytes).unwrap();

@@ -8,17 +8,18 @@ use std::{
 use assay_program::Fault;
 
 use super::{
-    Folder,
+    ResultFolder,
     gfa::{BYTES_PER_FRAGMENT, Fragments},
     junctions::{Junction, Junctions},
     local_room,
 };
 use crate::{
     Error,
-    format::block::{BlockReader, Class},
+    format::block::{BlockReader, KmerClass},
     kmer::{Geometry, Paths, Side, dna},
 };
 
+/// A text format for the graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Export {
     /// A line for each junction: its bases, the four counts on its left, and the four on its right.
@@ -27,12 +28,15 @@ pub enum Export {
     Kmers,
     /// Unitigs and their links, as GFA 1. Unlike the others this holds the graph in memory, at about 10 bytes for
     /// each solid k-mer, so it writes nothing if that would take more than is allowed.
-    Gfa { memory_bytes_max: u64 },
+    Gfa {
+        /// The most memory that the graph may take.
+        memory_bytes_max: u64,
+    },
 }
 
 /// Writes the result in a folder as text. The order of the lines does not depend on how the job was planned.
 pub fn export(what: Export, result: &Path, to: &mut dyn Write) -> Result<(), Error> {
-    let folder = Folder::open(result)?;
+    let folder = ResultFolder::open(result)?;
     let geometry = Geometry::new(folder.params.k);
     let mut to = BufWriter::with_capacity(64 << 10, to);
     match what {
@@ -48,9 +52,9 @@ pub fn export(what: Export, result: &Path, to: &mut dyn Write) -> Result<(), Err
 pub fn export_shard(shard: &Path, to: &mut impl Write) -> Result<(), Error> {
     super::at(shard, |path| {
         let mut file = io::BufReader::new(std::fs::File::open(path)?);
-        let header = crate::format::shard::Header::read(&mut file)?;
+        let header = crate::format::shard::ShardHeader::read(&mut file)?;
         let geometry = Geometry::new(header.params.k);
-        let mut blocks = BlockReader::new(file, header.buckets, header.params, Class::Solid)?;
+        let mut blocks = BlockReader::new(file, header.buckets, header.params, KmerClass::Solid)?;
         while let Some(block) = blocks.next(&[])? {
             write_kmers(block.bucket, &block.paths, geometry, to)?;
         }
@@ -58,12 +62,12 @@ pub fn export_shard(shard: &Path, to: &mut impl Write) -> Result<(), Error> {
     })
 }
 
-impl Folder {
+impl ResultFolder {
     /// An error from `each` is the output's, and not the shard's.
     fn each_block(&self, mut each: impl FnMut(u32, &Paths) -> io::Result<()>) -> Result<(), Error> {
         let mut failed_to_write = false;
         let read = self.each_shard(|header, blocks| {
-            let mut blocks = BlockReader::new(blocks, header.buckets, header.params, Class::Solid)?;
+            let mut blocks = BlockReader::new(blocks, header.buckets, header.params, KmerClass::Solid)?;
             while let Some(block) = blocks.next(&[])? {
                 each(block.bucket, &block.paths).inspect_err(|_| failed_to_write = true)?;
             }
@@ -91,7 +95,12 @@ fn write_kmers(bucket: u32, paths: &Paths, geometry: Geometry, to: &mut impl Wri
     Ok(())
 }
 
-fn write_gfa(folder: &Folder, geometry: Geometry, bytes_max: u64, to: &mut impl Write) -> Result<(), Error> {
+fn write_gfa(
+    folder: &ResultFolder,
+    geometry: Geometry,
+    bytes_max: u64,
+    to: &mut impl Write,
+) -> Result<(), Error> {
     let (mut fragments, mut bytes) = (Fragments::new(geometry), 0);
     folder.each_block(|_, paths| {
         bytes += paths.paths.len() as u64 * BYTES_PER_FRAGMENT;
@@ -107,7 +116,7 @@ fn write_gfa(folder: &Folder, geometry: Geometry, bytes_max: u64, to: &mut impl 
     fragments.write(to).map_err(Error::Output)
 }
 
-fn write_graph(folder: &Folder, geometry: Geometry, to: &mut impl Write) -> Result<(), Error> {
+fn write_graph(folder: &ResultFolder, geometry: Geometry, to: &mut impl Write) -> Result<(), Error> {
     let room = local_room(&std::env::temp_dir());
     let (mut ends, mut last_bucket) = (Junctions::new(geometry, &room), 0);
     let mut write = |junction: Junction| {

@@ -6,7 +6,7 @@
 use std::io::{self, Write};
 
 use crate::kmer::{
-    Geometry, Segment, Side,
+    Geometry, Side, SuperKmer,
     dna::{self, mask, reverse_complement},
 };
 
@@ -20,12 +20,13 @@ struct Fragment {
 }
 
 /// One end of a fragment or a unitig: twice its number, plus one for the right end.
-type End = usize;
-const NO_END: End = End::MAX;
+type FragmentEnd = usize;
+const NO_END: FragmentEnd = FragmentEnd::MAX;
 
 /// The most that a fragment takes at once: itself, and for each end a partner, a junction and a meeting.
 pub const BYTES_PER_FRAGMENT: u64 = (size_of::<Fragment>() + 2 * (8 + 8 + 16) + 1) as u64;
 
+/// All paths of a graph, in memory.
 pub struct Fragments {
     geometry: Geometry,
     fragments: Vec<Fragment>,
@@ -36,7 +37,7 @@ impl Fragments {
         Self { geometry, fragments: Vec::new() }
     }
 
-    pub fn add(&mut self, path: Segment, counts: &[u64]) {
+    pub fn add(&mut self, path: SuperKmer, counts: &[u64]) {
         let geometry = self.geometry;
         let weighed =
             path.kmers(geometry).zip(counts).map(|(kmer, count)| count.saturating_mul(kmer.halves()));
@@ -74,7 +75,7 @@ impl Fragments {
     }
 
     /// For each end, the end that continues it.
-    fn partners(&self) -> Vec<End> {
+    fn partners(&self) -> Vec<FragmentEnd> {
         let mut partners = vec![NO_END; 2 * self.fragments.len()];
         for foreign in [true, false] {
             let length = self.geometry.k - u32::from(!foreign);
@@ -94,8 +95,13 @@ impl Fragments {
         partners
     }
 
-    /// Spells the unitig that is entered at `entry`. Also returns the sum of its counts, and its other end.
-    fn follow(&self, mut entry: End, partners: &[End], used: &mut [bool]) -> (Vec<u8>, u64, End) {
+    /// Writes out the unitig that is entered at `entry`. Also returns the sum of its counts, and its other end.
+    fn follow(
+        &self,
+        mut entry: FragmentEnd,
+        partners: &[FragmentEnd],
+        used: &mut [bool],
+    ) -> (Vec<u8>, u64, FragmentEnd) {
         let k = self.geometry.k;
         let (mut letters, mut doubled_counts, mut overlap) = (Vec::new(), 0u64, 0);
         loop {
@@ -118,7 +124,7 @@ impl Fragments {
         let mut meetings: Vec<_> =
             junctions.iter().map(|&bases| dna::canonical(bases, length)).zip(0..).collect();
         meetings.sort_unstable();
-        for meeting in meetings.chunk_by(|a: &(u64, End), b| a.0 == b.0) {
+        for meeting in meetings.chunk_by(|a: &(u64, FragmentEnd), b| a.0 == b.0) {
             for (at, &(_, from)) in meeting.iter().enumerate() {
                 let mirror = reverse_complement(junctions[from], length);
                 for &(_, into) in meeting[at..].iter().filter(|(_, into)| junctions[*into] == mirror) {
@@ -130,17 +136,17 @@ impl Fragments {
         Ok(())
     }
 
-    fn is_foreign(&self, end: End) -> bool {
+    fn is_foreign(&self, end: FragmentEnd) -> bool {
         self.fragments[end / 2].foreign[end % 2]
     }
 
     /// The last k-mer, as read on the way out through `end`.
-    fn kmer_leaving(&self, end: End) -> u64 {
+    fn kmer_leaving(&self, end: FragmentEnd) -> u64 {
         let kmer = self.fragments[end / 2].ends[end % 2];
         if end % 2 == 1 { kmer } else { reverse_complement(kmer, self.geometry.k) }
     }
 
-    fn junction_leaving(&self, end: End) -> u64 {
+    fn junction_leaving(&self, end: FragmentEnd) -> u64 {
         self.kmer_leaving(end) >> 2 & mask(self.geometry.k - 1)
     }
 }

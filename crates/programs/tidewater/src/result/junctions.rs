@@ -4,12 +4,13 @@ use assay_program::{Fault, Room};
 
 use crate::{
     kmer::{
-        Geometry, Kmer, Segment, Side,
+        Geometry, Kmer, Side, SuperKmer,
         dna::{mask, reverse_complement},
     },
     sorter::Sorter,
 };
 
+/// A node of the de Bruijn graph, with the counts of its edges.
 pub struct Junction {
     /// A canonical (k-1)-mer.
     pub bases: u64,
@@ -64,7 +65,7 @@ impl<'a> Junctions<'a> {
         Self { geometry, slots: Sorter::new(room.memory_bytes / 2, &room.scratch) }
     }
 
-    pub fn add_ends(&mut self, path: Segment, counts: &[u64]) -> Result<(), Fault> {
+    pub fn add_ends(&mut self, path: SuperKmer, counts: &[u64]) -> Result<(), Fault> {
         for (side, index) in [(Side::Left, 0), (Side::Right, path.len() - 1)] {
             if !path.head.is_foreign(side) {
                 let kmer = path.kmer(index, self.geometry).bases(path.bucket, self.geometry);

@@ -19,10 +19,10 @@ pub use export::export_shard;
 pub use export::{Export, export};
 pub use query::query;
 
-use self::tree::Forest;
+use self::tree::MerkleForest;
 use crate::{
     Error, Params, RESULT_FORMAT,
-    format::{digest::Digest, malformed, require, shard::Header},
+    format::{digest::Digest, malformed, require, shard::ShardHeader},
     kmer::BUCKETS,
     plan::{SHARD_FOLDER, SPECTRUM_FILE, SUMMARY_FILE},
     seal::check_shard,
@@ -33,7 +33,8 @@ const MEMORY_BYTES: usize = 192 << 20;
 /// A summary is some thirty numbers.
 const SUMMARY_BYTES_MAX: u64 = 4096;
 
-pub fn root(spectrum: Hash, summary: Hash, graph: Forest) -> Hash {
+/// The result's Merkle root: a hash of its two text files and of the tree over its graph.
+pub fn root(spectrum: Hash, summary: Hash, graph: MerkleForest) -> Hash {
     let graph = graph.finish().pop().map(|(_, hash)| hash);
     Hash::of_value("assay tidewater result", &(RESULT_FORMAT, spectrum, summary, graph))
 }
@@ -41,7 +42,7 @@ pub fn root(spectrum: Hash, summary: Hash, graph: Forest) -> Hash {
 /// Computes the root of the result in a folder, and checks that every shard is in canonical form. A changed,
 /// missing or added byte in the spectrum, the summary or `graph/` gives an error or another root.
 pub fn root_of(result: &Path) -> Result<Hash, Error> {
-    let folder = Folder::open(result)?;
+    let folder = ResultFolder::open(result)?;
     let mut whole = Digest::new(0..BUCKETS);
     let room = local_room(&std::env::temp_dir());
     folder.each_shard(|header, blocks| {
@@ -54,12 +55,13 @@ pub fn root_of(result: &Path) -> Result<Hash, Error> {
     Ok(root(hash(SPECTRUM_FILE)?.into(), hash(SUMMARY_FILE)?.into(), whole.forest))
 }
 
-struct Folder {
+/// A result on disk whose summary has been read.
+struct ResultFolder {
     params: Params,
     graph: PathBuf,
 }
 
-impl Folder {
+impl ResultFolder {
     fn open(result: &Path) -> Result<Self, Error> {
         let params = at(&result.join(SUMMARY_FILE), |path| {
             let mut summary = String::new();
@@ -80,13 +82,13 @@ impl Folder {
     /// Visits the shards in order, each opened past its header. Together they must hold every bucket once.
     fn each_shard(
         &self,
-        mut each: impl FnMut(Header, BufReader<File>) -> Result<(), Fault>,
+        mut each: impl FnMut(ShardHeader, BufReader<File>) -> Result<(), Fault>,
     ) -> Result<(), Error> {
         let mut covered = 0;
         for shard in self.shards()? {
             at(&shard, |path| {
                 let mut blocks = BufReader::new(File::open(path)?);
-                let header = Header::read(&mut blocks)?;
+                let header = ShardHeader::read(&mut blocks)?;
                 require(header.params == self.params, "its parameters are not the summary's")?;
                 require(header.buckets.start == covered, "it does not start where the previous shard ends")?;
                 covered = header.buckets.end;

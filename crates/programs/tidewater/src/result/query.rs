@@ -12,13 +12,13 @@ use std::{
 
 use assay_program::Fault;
 
-use super::{Folder, at};
+use super::{ResultFolder, at};
 use crate::{
     Error,
     format::{
-        block::{BlockReader, Class},
+        block::{BlockReader, KmerClass},
         require,
-        shard::Header,
+        shard::ShardHeader,
     },
     kmer::{Geometry, dna},
 };
@@ -27,7 +27,7 @@ use crate::{
 ///
 /// The folder may hold only some of the shards. A k-mer whose shard is absent is an error, and never a count of 0.
 pub fn query(result: &Path, kmers: &[impl AsRef<str>]) -> Result<Vec<u64>, Error> {
-    let folder = Folder::open(result)?;
+    let folder = ResultFolder::open(result)?;
     let (geometry, shards) = (Geometry::new(folder.params.k), folder.shards()?);
     let canonical =
         kmers.iter().map(|text| parse(text.as_ref(), geometry.k)).collect::<Result<Vec<_>, _>>()?;
@@ -51,7 +51,7 @@ fn parse(text: &str, k: u32) -> Result<u64, Error> {
 /// The one of the sorted `shards` that holds `bucket`.
 fn find_shard(mut shards: &[PathBuf], bucket: u32) -> Result<Option<&PathBuf>, Error> {
     while let (before, [middle, after @ ..]) = shards.split_at(shards.len() / 2) {
-        let held = at(middle, |path| Header::read(&mut BufReader::new(File::open(path)?)))?.buckets;
+        let held = at(middle, |path| ShardHeader::read(&mut BufReader::new(File::open(path)?)))?.buckets;
         if held.contains(&bucket) {
             return Ok(Some(middle));
         }
@@ -60,7 +60,7 @@ fn find_shard(mut shards: &[PathBuf], bucket: u32) -> Result<Option<&PathBuf>, E
     Ok(None)
 }
 
-impl Folder {
+impl ResultFolder {
     /// Removes this shard's buckets from `buckets`, and fills in those of `counts` that it finds in them.
     fn scan(
         &self,
@@ -69,10 +69,10 @@ impl Folder {
         counts: &mut BTreeMap<u64, u64>,
     ) -> Result<(), Fault> {
         let mut file = BufReader::new(File::open(shard)?);
-        let (header, geometry) = (Header::read(&mut file)?, Geometry::new(self.params.k));
+        let (header, geometry) = (ShardHeader::read(&mut file)?, Geometry::new(self.params.k));
         require(header.params == self.params, "its parameters are not the summary's")?;
         let wanted: BTreeSet<u32> = buckets.extract_if(header.buckets.clone(), |_| true).collect();
-        let mut blocks = BlockReader::new(file, header.buckets, header.params, Class::Solid)?;
+        let mut blocks = BlockReader::new(file, header.buckets, header.params, KmerClass::Solid)?;
         while let Some(block) = blocks.next(&[])?
             && Some(&block.bucket) <= wanted.last()
         {

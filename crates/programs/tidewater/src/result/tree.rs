@@ -1,4 +1,4 @@
-//! The hash tree over the graph, which no plan can change.
+//! The Merkle tree over the graph. Its shape depends on the buckets alone, so every plan gives the same root.
 //!
 //! It is the binary trie of the buckets' numbers, with empty buckets left out and every node that has one child
 //! replaced by that child. A task hashes the subtrees that lie wholly in its range, at most 40, and passes them on.
@@ -30,13 +30,13 @@ impl Leaf {
 }
 
 /// The subtrees of a range of buckets, built from left to right.
-pub struct Forest {
+pub struct MerkleForest {
     buckets: Range<u32>,
     /// Each with the last bucket that was pushed into it.
     subtrees: Vec<(u32, Hash)>,
 }
 
-impl Forest {
+impl MerkleForest {
     pub fn new(buckets: Range<u32>) -> Self {
         Self { buckets, subtrees: Vec::new() }
     }

@@ -1,43 +1,48 @@
 //! Checks that lists of blocks are the ones that an honest task would write for their k-mers.
 //!
-//! Writing takes four steps, and each has its check. Counting leaves no k-mer twice, and linking makes paths:
-//! [`Links`] checks both. A large bucket is cut into slices, and each path gets a model: both are checked here.
-//! Last, each block is spelled in bits, and its reader takes no other spelling.
+//! An honest task takes four steps, and each has its check:
+//!
+//! 1. It counts each k-mer once, and cuts a large bucket into slices. [`LinkChecker`] finds a k-mer that occurs twice,
+//!    and the slices are checked here.
+//! 2. It joins k-mers into paths. [`LinkChecker`] checks those too.
+//! 3. It chooses a model for each path. They are chosen again here, and compared.
+//! 4. It encodes each block in bits. The block's reader accepts no other encoding.
 
 use std::{io::BufRead, ops::RangeInclusive};
 
 use assay_program::Fault;
 
-use super::links::{Links, Pair};
+use super::links::{LinkChecker, SliceBlocks};
 use crate::{
     cpu,
     format::{
-        block::{BlockReader, Class, Decoded, Models, SLICE_KMERS},
+        block::{BlockReader, DecodedBlock, KmerClass, ModelChooser, SLICE_KMERS},
         require,
     },
-    kmer::{Geometry, Kmer, Segment},
+    kmer::{Geometry, Kmer, SuperKmer},
     stage::{
-        linker::{Rule, closed_junctions},
+        linker::{LinkRule, closed_junctions},
         slicer::{neighbourhood, slice_order},
     },
 };
 
 const MISCUT: &str = "a bucket is cut in the wrong place";
 
-pub struct Form {
+/// Checks the blocks of one table or shard.
+pub struct FormChecker {
     geometry: Geometry,
-    rule: Rule,
-    links: Links,
-    models: Models,
+    rule: LinkRule,
+    links: LinkChecker,
+    models: ModelChooser,
     /// How many more k-mers there may be. A few hostile bytes can stand for many.
-    allowance: u64,
+    kmers_left: u64,
 }
 
-impl Form {
-    /// A table is linked by [`Rule::Heaviest`], and has both classes. A shard has no weak blocks.
-    pub fn new(geometry: Geometry, rule: Rule, kmers_max: u64) -> Self {
-        let (links, models) = (Links::new(geometry, rule), Models::new(geometry));
-        Self { geometry, rule, links, models, allowance: kmers_max }
+impl FormChecker {
+    /// A table is linked by [`LinkRule::Heaviest`], and has both classes. A shard has no weak blocks.
+    pub fn new(geometry: Geometry, rule: LinkRule, kmers_max: u64) -> Self {
+        let (links, models) = (LinkChecker::new(geometry, rule), ModelChooser::new(geometry));
+        Self { geometry, rule, links, models, kmers_left: kmers_max }
     }
 
     /// Checks every block below the bucket `end`, and hands each to `each`, with its payload.
@@ -46,9 +51,9 @@ impl Form {
         solid: &mut BlockReader<S>,
         weak: &mut BlockReader<W>,
         end: u32,
-        mut each: impl FnMut(Class, &Decoded, &[u8]) -> Result<(), Fault>,
+        mut each: impl FnMut(KmerClass, &DecodedBlock, &[u8]) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
-        let none = &Decoded::default();
+        let none = &DecodedBlock::default();
         // Where the bucket's previous slice ended, in `slice_order`.
         let mut previous = None;
         while let Some(bucket) = solid.peek().into_iter().chain(weak.peek()).min().filter(|&next| next < end)
@@ -56,18 +61,18 @@ impl Form {
             let (has_solid, has_weak) = (solid.peek() == Some(bucket), weak.peek() == Some(bucket));
             if has_solid {
                 self.read(solid, none)?;
-                each(Class::Solid, solid.last(), solid.last_payload())?;
+                each(KmerClass::Solid, solid.last(), solid.last_payload())?;
             }
             let solid_block = if has_solid { solid.last() } else { none };
             if has_weak {
                 self.read(weak, solid_block)?;
-                each(Class::Weak, weak.last(), weak.last_payload())?;
+                each(KmerClass::Weak, weak.last(), weak.last_payload())?;
             }
             let blocks = [solid_block, if has_weak { weak.last() } else { none }];
             let has_more = solid.peek() == Some(bucket) || weak.peek() == Some(bucket);
             let is_cut = has_more || previous.is_some();
             // In a cut bucket each list has a block for every slice, even an empty one. That is what pairs them.
-            let are_due = [is_cut, is_cut && self.rule == Rule::Heaviest];
+            let are_due = [is_cut, is_cut && self.rule == LinkRule::Heaviest];
             require(blocks.map(|block| block.paths.is_cut) == are_due, MISCUT)?;
             let kmers = blocks[0].kmers.len() + blocks[1].kmers.len();
             require(
@@ -85,11 +90,11 @@ impl Form {
     }
 
     /// Reads a block, and checks its models.
-    fn read(&mut self, blocks: &mut BlockReader<impl BufRead>, solid: &Decoded) -> Result<(), Fault> {
+    fn read(&mut self, blocks: &mut BlockReader<impl BufRead>, solid: &DecodedBlock) -> Result<(), Fault> {
         blocks.next(&solid.paths.paths)?;
         let block = blocks.last();
-        require(block.kmers.len() as u64 <= self.allowance, "it has more k-mers than the whole input")?;
-        self.allowance -= block.kmers.len() as u64;
+        require(block.kmers.len() as u64 <= self.kmers_left, "it has more k-mers than the whole input")?;
+        self.kmers_left -= block.kmers.len() as u64;
         let has_its_models = cpu::fastest(
             #[inline(always)]
             || self.models.choose(&block.paths, &solid.paths.paths) == block.models,
@@ -99,17 +104,17 @@ impl Form {
 
     fn check_links(
         &mut self,
-        [solid, weak]: [&Decoded; 2],
+        [solid, weak]: [&DecodedBlock; 2],
         span: Option<RangeInclusive<u128>>,
     ) -> Result<(), Fault> {
         let geometry = self.geometry;
-        let closed = span.filter(|_| self.rule == Rule::Unbranched).map(|span| {
+        let closed = span.filter(|_| self.rule == LinkRule::Unbranched).map(|span| {
             let outermost = [span.start(), span.end()].map(|&key| Kmer::of_low_bits(key));
             closed_junctions(outermost.map(|kmer| neighbourhood(kmer, geometry)), geometry)
         });
         if let Some(is_closed) = &closed {
             // Unless it passes the middle, all of a path's k-mers have the neighbourhood of its first.
-            let is_open = |path: &Segment| {
+            let is_open = |path: &SuperKmer| {
                 path.more == 0
                     || !is_closed(path.head) && path.split_after(geometry.middle(), geometry).is_none()
             };
@@ -117,12 +122,12 @@ impl Form {
             require(are_open, "a path goes through a junction that is not all in its slice")?;
         }
         let is_closed = &|kmer| closed.as_ref().is_some_and(|is_closed| is_closed(kmer));
-        self.links.check(&Pair { solid, weak, is_closed })
+        self.links.check(&SliceBlocks { solid, weak, is_closed })
     }
 }
 
 /// The first and the last of a slice's k-mers in [`slice_order`].
-fn span(blocks: [&Decoded; 2], geometry: Geometry) -> RangeInclusive<u128> {
+fn span(blocks: [&DecodedBlock; 2], geometry: Geometry) -> RangeInclusive<u128> {
     let (mut first, mut last) = (u128::MAX, 0);
     for path in blocks.into_iter().flat_map(|block| &block.paths.paths) {
         // A path's neighbourhoods are those of its two ends. Few paths have one that could move the span.

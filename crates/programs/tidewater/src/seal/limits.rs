@@ -1,16 +1,16 @@
 //! How long each output may claim to be. Without these limits a liar could pad one, and send it slowly.
 //!
 //! Each follows from a size that no worker chooses, which travels with the tallies: for pieces and tables, the bits
-//! of the segments that a notary found in the reads; for shards, the bits of the proven table that was read.
+//! of the super-k-mers that a notary found in the reads; for shards, the bits of the proven table that was read.
 //!
 //! The limit for a mapper's piece is proven. The other two cannot be both proven and tight: reads can be contrived in
 //! which solid and weak k-mers alternate, so that each needs a path of its own, and the table is several times its
 //! input. So they are set above all that we have seen, and a task that exceeds one is run by a notary, which convicts
 //! its worker only if the output was false.
 
-use crate::{format::segments, job::Job};
+use crate::{format::super_kmers, job::KmerJob};
 
-/// A block's frame and header. A bucket with a single segment pays for them where a piece does not.
+/// A block's frame and header. A bucket with a single super-k-mer pays for them where a piece does not.
 const BLOCK_OVERHEAD_BYTES: u64 = 4;
 /// The end of a table's piece, with a short spectrum.
 const PIECE_OVERHEAD_BYTES: u64 = 64;
@@ -20,17 +20,17 @@ const FIXED_BYTES: u64 = 4 << 10;
 const SHARD_BYTES_PER_TABLE_BYTE: u64 = 4;
 
 /// The longest that an honest mapper's piece for this reducer can be.
-pub fn piece_bytes_max(job: &Job, reducer: u32, segment_bits: u64) -> u64 {
-    segments::piece_bytes_max(segment_bits, job.reducer_buckets(reducer).len() as u64, job.geometry)
+pub fn piece_bytes_max(job: &KmerJob, reducer: u32, super_kmer_bits: u64) -> u64 {
+    super_kmers::piece_bytes_max(super_kmer_bits, job.reducer_buckets(reducer).len() as u64, job.geometry)
 }
 
-/// A table with its witness may be half as long again as one piece of all its segments.
-pub fn table_bytes_max(job: &Job, reducer: u32, segment_bits: u64) -> u64 {
+/// A table with its witness may be half as long again as one piece of all its super-k-mers.
+pub fn table_bytes_max(job: &KmerJob, reducer: u32, super_kmer_bits: u64) -> u64 {
     let buckets = job.reducer_buckets(reducer).len() as u64;
-    let blocks = segments::segments_max(segment_bits, job.geometry).min(2 * buckets);
+    let blocks = super_kmers::super_kmers_max(super_kmer_bits, job.geometry).min(2 * buckets);
     let overhead =
         blocks * BLOCK_OVERHEAD_BYTES + job.table_pieces(reducer).len() as u64 * PIECE_OVERHEAD_BYTES;
-    piece_bytes_max(job, reducer, segment_bits) / 2 * 3 + overhead + FIXED_BYTES
+    piece_bytes_max(job, reducer, super_kmer_bits) / 2 * 3 + overhead + FIXED_BYTES
 }
 
 /// The limit for a shard with its digest.

@@ -1,22 +1,23 @@
-//! Checks that no k-mer of a bucket stands twice, and that its paths are those that the linker would make.
+//! Checks that no k-mer of a slice occurs twice, and that its paths are those that the linker would make.
 //!
-//! Both are questions about junctions that are visited more than once: two equal k-mers leave the same junction,
-//! and where a path is alone no rule can end it or lead it elsewhere. So every visit goes into a hash table, and
-//! only the few that meet another are looked at.
+//! Call it a *visit* when a path passes through a junction, or starts or ends there. Both checks concern only junctions
+//! with several visits: two equal k-mers start at the same junction, and where a path is alone, no rule could have
+//! ended it or led it elsewhere. So every visit goes into a hash table, and only the few that collide are examined.
 
 use assay_program::Fault;
 
 use crate::{
     cpu,
-    format::{block::Decoded, require},
+    format::{block::DecodedBlock, require},
     kmer::{Geometry, Kmer, Side},
     stage::{
         index::secret_factor,
-        linker::{Meeting, Rule},
+        linker::{LinkCandidates, LinkRule},
     },
 };
 
-/// A visit is a k-mer that leaves its left junction, or the name of a junction at which a path ends, under these.
+/// Flags above the bits of a visit. Those bits are a k-mer, for a visit to its left junction, or with `END` the name of
+/// a junction at which a path ends.
 const WEAK: u64 = 1 << Kmer::BITS;
 const LAST_OF_PATH: u64 = WEAK << 1;
 const END: u64 = WEAK << 2;
@@ -24,9 +25,10 @@ const SLOTS_PER_VISIT: usize = 8;
 /// These stay in the fastest cache, so fewer would only collide more.
 const SLOTS_MIN: usize = 4096;
 
-pub struct Links {
+/// The hash table of visits, which is reused for each slice.
+pub struct LinkChecker {
     geometry: Geometry,
-    rule: Rule,
+    rule: LinkRule,
     factor: u64,
     /// The solid k-mers, the weak ones, and then the ends of paths.
     visits: Vec<u64>,
@@ -39,19 +41,19 @@ pub struct Links {
     /// For each visit, the one before it with the same hash. If there is none, it is out of range.
     earlier: Vec<u32>,
     /// The visits that have an earlier one.
-    suspects: Vec<u32>,
+    collisions: Vec<u32>,
 }
 
-/// A bucket's blocks of both classes, and for [`Rule::Unbranched`] the k-mers after which no path goes on.
-pub struct Pair<'a> {
-    pub solid: &'a Decoded,
-    pub weak: &'a Decoded,
+/// A bucket's blocks of both classes, and for [`LinkRule::Unbranched`] the k-mers after which no path goes on.
+pub struct SliceBlocks<'a> {
+    pub solid: &'a DecodedBlock,
+    pub weak: &'a DecodedBlock,
     pub is_closed: &'a dyn Fn(Kmer) -> bool,
 }
 
-impl Links {
-    pub fn new(geometry: Geometry, rule: Rule) -> Self {
-        let (visits, ends, slots, earlier, suspects) = Default::default();
+impl LinkChecker {
+    pub fn new(geometry: Geometry, rule: LinkRule) -> Self {
+        let (visits, ends, slots, earlier, collisions) = Default::default();
         Self {
             geometry,
             rule,
@@ -62,25 +64,25 @@ impl Links {
             first: 1,
             shift: 0,
             earlier,
-            suspects,
+            collisions,
         }
     }
 
-    pub fn check(&mut self, pair: &Pair) -> Result<(), Fault> {
+    pub fn check(&mut self, pair: &SliceBlocks) -> Result<(), Fault> {
         cpu::fastest(
             #[inline(always)]
             || self.list_visits(pair),
         );
-        let suspects = self.chain();
+        let collisions = self.chain();
         let junction = self.junction_mask() | WEAK;
-        for &suspect in &self.suspects[..suspects] {
-            let (visit, mut has_company) = (self.visits[suspect as usize], false);
-            for other in self.chain_from(self.earlier[suspect as usize]) {
+        for &collision in &self.collisions[..collisions] {
+            let (visit, mut shares_junction) = (self.visits[collision as usize], false);
+            for other in self.chain_from(self.earlier[collision as usize]) {
                 let differs = visit ^ self.visits[other];
-                require(differs & !(WEAK | LAST_OF_PATH) | visit & END != 0, "a k-mer stands twice")?;
-                has_company |= differs & junction == 0;
+                require(differs & !(WEAK | LAST_OF_PATH) | visit & END != 0, "a k-mer occurs twice")?;
+                shares_junction |= differs & junction == 0;
             }
-            if has_company {
+            if shares_junction {
                 require(self.is_linked_by_the_rule(visit, pair), "paths are not joined as they should be")?;
             }
         }
@@ -89,7 +91,7 @@ impl Links {
     }
 
     #[inline(always)]
-    fn list_visits(&mut self, Pair { solid, weak, .. }: &Pair) {
+    fn list_visits(&mut self, SliceBlocks { solid, weak, .. }: &SliceBlocks) {
         self.visits.clear();
         self.visits.extend(solid.kmers.iter().map(|kmer| kmer.0));
         self.visits.extend(weak.kmers.iter().map(|kmer| kmer.0 | WEAK));
@@ -121,18 +123,19 @@ impl Links {
         }
         if self.earlier.len() < visits {
             self.earlier.resize(visits, 0);
-            self.suspects.resize(visits, 0);
+            self.collisions.resize(visits, 0);
         }
         self.shift = 64 - slots.ilog2();
         let (slot_of, first, all) = (self.slot_of(), self.first, &self.visits[..]);
-        let (slots, earlier, suspects) = (&mut self.slots[..], &mut self.earlier[..], &mut self.suspects[..]);
+        let (slots, earlier, collisions) =
+            (&mut self.slots[..], &mut self.earlier[..], &mut self.collisions[..]);
         cpu::fastest(
             #[inline(always)]
             move || {
                 let (earlier, mut found) = (&mut earlier[..all.len()], 0);
                 for (at, &visit) in all.iter().enumerate() {
                     let latest = std::mem::replace(&mut slots[slot_of(visit)], first + at as u32);
-                    (earlier[at], suspects[found]) = (latest.wrapping_sub(first), at as u32);
+                    (earlier[at], collisions[found]) = (latest.wrapping_sub(first), at as u32);
                     found += usize::from(latest >= first);
                 }
                 found
@@ -143,10 +146,14 @@ impl Links {
     /// Whether the one path that goes through this visit's junction is the one that the rule picks, or else
     /// none does and the rule picks none.
     #[inline(never)]
-    fn is_linked_by_the_rule(&self, visit: u64, Pair { solid, weak, is_closed }: &Pair) -> bool {
+    fn is_linked_by_the_rule(
+        &self,
+        visit: u64,
+        SliceBlocks { solid, weak, is_closed }: &SliceBlocks,
+    ) -> bool {
         let kmers = self.visits.len() - self.ends.len();
         let (block, start) = if visit & WEAK == 0 { (solid, 0) } else { (weak, solid.kmers.len()) };
-        let (mut meeting, mut through, mut paths_through) = (Meeting::default(), None, 0);
+        let (mut meeting, mut through, mut paths_through) = (LinkCandidates::default(), None, 0);
         let mut offer = |side, at: usize| {
             let (kmer, count) = (block.kmers[at - start], block.paths.counts[at - start]);
             meeting.offer(self.rule, side, (at - start) as u32 + 1, kmer, count, self.geometry);

@@ -1,12 +1,15 @@
-//! Proves tables and shards, without the inputs that they were made from.
+//! The notaries' checks that prove a table or a shard right, without the inputs that it was made from.
 //!
-//! **What is conserved.** An item is a bucket and one copy of a k-mer in it: its place, its bases, and which of its
-//! junctions the bucket holds. Its weight is the count. The reads imply these items for each reducer, so a k-mer in
-//! the wrong bucket, or with one copy missing, breaks a seal like any other miscount. A table implies its solid
-//! items for each graph task, and an item for each line of the spectrum that passes through.
+//! An output is right if it has the right tally and the canonical form. `journal/kmer-seals.md` has the argument.
 //!
-//! **The form.** A multiset has exactly one encoding that passes: the bytes that an honest task would write. [`form`]
-//! checks the blocks. All that derives from them (spectra, degrees, hashes) is derived again, and compared.
+//! **The tally** is a keyed multiset hash. Its items are the copies of k-mers, each with its bucket, its place, its
+//! bases and its foreign sides, and weighted by its count. A notary tallies the reads for each reducer as they are
+//! uploaded, so a k-mer that is miscounted, in the wrong bucket or missing a copy changes a table's tally. In the same
+//! way, a proven table gives the tally that each of its graph tasks must have: its solid k-mers, and the lines of its
+//! spectrum.
+//!
+//! **The form.** Only one encoding of each multiset is accepted: the bytes that an honest task would write. [`form`]
+//! checks the blocks. Everything that follows from them (spectra, degrees, hashes) is computed again, and compared.
 
 mod batches;
 mod form;
@@ -22,40 +25,42 @@ use assay_commitment::Piece;
 use assay_dataflow::TaskId;
 use assay_program::{Fault, Room, Seal, Tallied, Tallier, Tally, TallyKey};
 
-use self::{batches::SegmentTallier, form::Form};
+use self::{batches::SuperKmerTallier, form::FormChecker};
 use crate::{
     Params, cpu,
     format::{
-        block::{BlockReader, Class, Decoded},
+        block::{BlockReader, DecodedBlock, KmerClass},
         digest::Digest,
         frame::at_end,
-        malformed, require, segments,
-        shard::Header,
+        malformed, require,
+        shard::ShardHeader,
         spectrum::Spectrum,
+        super_kmers,
     },
-    job::{Job, reducer_of},
+    job::{KmerJob, reducer_of},
     kmer::Geometry,
     plan::{GRAPH, SHUFFLE},
     stage::{
         count,
         graph::{DIGEST_PIECE, Digester, SHARD_PIECE},
-        linker::Rule,
+        linker::LinkRule,
     },
 };
 
-/// The kind of a k-mer's item is its bucket. This is no bucket.
+/// Each item of a tally has a kind, which for a k-mer is its bucket. Lines of the spectrum get a kind that no bucket
+/// has.
 const SPECTRUM_KIND: u64 = u64::MAX;
 
-impl Seal for Job {
+impl Seal for KmerJob {
     fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault> {
         let (reducers, geometry) = (self.reducers(), self.geometry);
-        let mut tallier = SegmentTallier::new(key, reducers as usize, geometry);
+        let mut tallier = SuperKmerTallier::new(key, reducers as usize, geometry);
         count::scan(
             part,
             geometry,
             #[inline(always)]
-            |segment, weight| {
-                tallier.add(reducer_of(segment.bucket, reducers), segment, weight);
+            |super_kmer, weight| {
+                tallier.add(reducer_of(super_kmer.bucket, reducers), super_kmer, weight);
                 Ok(())
             },
         )?;
@@ -68,9 +73,9 @@ impl Seal for Job {
     }
 
     fn tally_input(&self, key: &TallyKey, task: TaskId, piece: &Piece) -> Result<Tally, Fault> {
-        let mut tallier = SegmentTallier::new(key, 1, self.geometry);
-        let each = |segment, weight| tallier.add(0, segment, weight);
-        segments::read_canonical(piece, self.reducer_buckets(task.index), self.geometry, each)?;
+        let mut tallier = SuperKmerTallier::new(key, 1, self.geometry);
+        let each = |super_kmer, weight| tallier.add(0, super_kmer, weight);
+        super_kmers::read_canonical(piece, self.reducer_buckets(task.index), self.geometry, each)?;
         Ok(tallier.finish()[0])
     }
 
@@ -101,21 +106,21 @@ impl Seal for Job {
     }
 }
 
-impl Job {
+impl KmerJob {
     fn tally_table(&self, key: &TallyKey, reducer: u32, output: &[Piece]) -> Result<Tallied, Fault> {
         let (witness, pieces) = output.split_last().expect("a table has a witness");
         // An account for the k-mers of each piece, and then one for the spectrum of each but the witness.
         let mut tallier = Tallier::new(key, output.len() + pieces.len());
-        let mut form = Form::new(self.geometry, Rule::Heaviest, self.kmers_max());
+        let mut form = FormChecker::new(self.geometry, LinkRule::Heaviest, self.kmers_max());
         let mut weak =
-            BlockReader::new(witness.reader(), self.reducer_buckets(reducer), self.params, Class::Weak)?;
+            BlockReader::new(witness.reader(), self.reducer_buckets(reducer), self.params, KmerClass::Weak)?;
         for ((index, piece), buckets) in (0..).zip(pieces).zip(self.table_pieces(reducer)) {
-            let mut solid = BlockReader::new(piece.reader(), buckets.clone(), self.params, Class::Solid)?;
+            let mut solid = BlockReader::new(piece.reader(), buckets.clone(), self.params, KmerClass::Solid)?;
             let mut spectrum = Spectrum::default();
             form.check(&mut solid, &mut weak, buckets.end, |class, block, _| {
                 tally_block(
                     &mut tallier,
-                    if class == Class::Solid { index } else { pieces.len() as u32 },
+                    if class == KmerClass::Solid { index } else { pieces.len() as u32 },
                     block,
                 );
                 cpu::fastest(
@@ -125,7 +130,7 @@ impl Job {
             })?;
             let mut trailer = Vec::new();
             spectrum.encode(&mut trailer);
-            require(is_just(solid.rest()?, &trailer)?, "its spectrum is not that of its k-mers")?;
+            require(holds_exactly(solid.rest()?, &trailer)?, "its spectrum is not that of its k-mers")?;
             tally_spectrum(&mut tallier, output.len() as u32 + index, &spectrum);
         }
         weak.finish()?;
@@ -145,14 +150,14 @@ impl Job {
         room: &Room,
     ) -> Result<Tallied, Fault> {
         let (mut shard, digest) = (output[SHARD_PIECE as usize].reader(), &output[DIGEST_PIECE as usize]);
-        let Header { params, buckets } = Header::read(&mut shard)?;
+        let ShardHeader { params, buckets } = ShardHeader::read(&mut shard)?;
         require(params == self.params && buckets == self.graph_buckets(index), "it is another task's shard")?;
         let mut tallier = Tallier::new(key, 1);
-        let each = |block: &Decoded| tally_block(&mut tallier, 0, block);
+        let each = |block: &DecodedBlock| tally_block(&mut tallier, 0, block);
         let mut derived = check_shard(shard, params, buckets, self.kmers_max(), room, each)?;
         derived.spectrum.absorb(&mut digest.reader())?;
         tally_spectrum(&mut tallier, 0, &derived.spectrum);
-        require(is_just(digest.reader(), &derived.encode())?, "its digest is not that of its shard")?;
+        require(holds_exactly(digest.reader(), &derived.encode())?, "its digest is not that of its shard")?;
         Ok(Tallied { tally: tallier.finish()[0], implied: Vec::new() })
     }
 }
@@ -164,13 +169,13 @@ pub fn check_shard(
     buckets: Range<u32>,
     kmers_max: u64,
     room: &Room,
-    mut each: impl FnMut(&Decoded),
+    mut each: impl FnMut(&DecodedBlock),
 ) -> Result<Digest, Fault> {
     let geometry = Geometry::new(params.k);
-    let mut solid = BlockReader::new(blocks, buckets.clone(), params, Class::Solid)?;
-    let mut no_weak = BlockReader::new(io::empty(), buckets.clone(), params, Class::Weak)?;
+    let mut solid = BlockReader::new(blocks, buckets.clone(), params, KmerClass::Solid)?;
+    let mut no_weak = BlockReader::new(io::empty(), buckets.clone(), params, KmerClass::Weak)?;
     let mut digester = Digester::new(geometry, buckets.clone(), room);
-    Form::new(geometry, Rule::Unbranched, kmers_max).check(
+    FormChecker::new(geometry, LinkRule::Unbranched, kmers_max).check(
         &mut solid,
         &mut no_weak,
         buckets.end,
@@ -183,7 +188,7 @@ pub fn check_shard(
     digester.finish()
 }
 
-fn tally_block(tallier: &mut Tallier, account: u32, block: &Decoded) {
+fn tally_block(tallier: &mut Tallier, account: u32, block: &DecodedBlock) {
     cpu::fastest(
         #[inline(always)]
         || tallier.add_each(account, block.bucket.into(), &block.kmers, &block.paths.counts),
@@ -196,7 +201,7 @@ fn tally_spectrum(tallier: &mut Tallier, account: u32, spectrum: &Spectrum) {
 }
 
 /// Whether `source` holds these bytes, and no more.
-fn is_just(mut source: impl BufRead, mut bytes: &[u8]) -> Result<bool, Fault> {
+fn holds_exactly(mut source: impl BufRead, mut bytes: &[u8]) -> Result<bool, Fault> {
     while !bytes.is_empty() {
         let available = source.fill_buf()?;
         let length = available.len().min(bytes.len());

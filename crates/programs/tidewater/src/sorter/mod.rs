@@ -1,9 +1,9 @@
-//! Sorts weighted keys and adds up the weights of equal ones, within a budget of memory.
+//! An external sort of weighted keys, which also adds up the weights of equal keys.
 //!
-//! Beyond the budget it writes sorted runs to nameless files and merges them. The output is the same either way,
-//! which is why no kernel's bytes depend on its room.
+//! Within its budget of memory it is a radix sort. Beyond that it writes sorted runs to temporary files and merges
+//! them. The output is the same either way, which is why no kernel's bytes depend on how much memory it has.
 
-mod piles;
+mod partitions;
 mod radix;
 mod run;
 
@@ -16,7 +16,7 @@ use std::{
 
 use assay_program::{Fault, Scratch};
 
-use self::{piles::Piles, run::Run};
+use self::{partitions::Partitions, run::SortedRun};
 use crate::format::add;
 
 /// A record is a key of up to 113 bits and one digit of its weight: twelve bits, and three for their position.
@@ -30,46 +30,48 @@ const RECORDS_MAX: usize = 1 << 30;
 /// Runs merged at once. With 256 MB of memory, two levels sort 87 GB.
 const MERGE_WAYS: usize = 32;
 
+/// Takes keys with [`push`](Self::push), and gives them back in order with [`drain`](Self::drain).
 pub struct Sorter<'a> {
     scratch: &'a Scratch,
     records_max: usize,
-    piles: Piles,
+    partitions: Partitions,
     /// The sorted records that are being handed over.
     records: Vec<u128>,
     /// Sorted runs, each with the number of merges that it has been through. That number never rises along the list.
-    runs: Vec<(u32, Run)>,
+    runs: Vec<(u32, SortedRun)>,
 }
 
 impl<'a> Sorter<'a> {
     pub fn new(memory_bytes: usize, scratch: &'a Scratch) -> Self {
-        // At worst all records are in one pile, which is copied to be sorted, and needs as much again for that.
+        // At worst all records are in one partition, which is copied to be sorted, and needs as much again for that.
         let records_max = (memory_bytes / (3 * RECORD_BYTES)).clamp(RECORDS_MIN, RECORDS_MAX);
-        Self { scratch, records_max, piles: Piles::new(), records: Vec::new(), runs: Vec::new() }
+        Self { scratch, records_max, partitions: Partitions::new(), records: Vec::new(), runs: Vec::new() }
     }
 
     /// Makes an empty sorter faster for about so many records, spread evenly over `keys`. It also allocates once, so
     /// that the memory can be used again by the next task rather than mapped afresh.
     pub fn expect(&mut self, records: u64, keys: Range<u128>) {
         let high = |key: u128| u64::try_from(key >> (64 - WEIGHT_BITS)).unwrap_or(u64::MAX);
-        self.piles.expect(records.min(self.records_max as u64) as usize, high(keys.start)..high(keys.end));
+        self.partitions
+            .expect(records.min(self.records_max as u64) as usize, high(keys.start)..high(keys.end));
     }
 
     #[inline(always)]
     pub fn push(&mut self, key: u128, weight: u64) -> io::Result<()> {
-        if weight < 1 << DIGIT_BITS && self.piles.try_push(key << WEIGHT_BITS | u128::from(weight)) {
+        if weight < 1 << DIGIT_BITS && self.partitions.try_push(key << WEIGHT_BITS | u128::from(weight)) {
             return Ok(());
         }
-        self.push_with_care(key, weight)
+        self.push_slowly(key, weight)
     }
 
     #[inline(never)]
-    fn push_with_care(&mut self, key: u128, weight: u64) -> io::Result<()> {
-        if self.piles.size() >= self.records_max {
+    fn push_slowly(&mut self, key: u128, weight: u64) -> io::Result<()> {
+        if self.partitions.size() >= self.records_max {
             self.spill()?;
         }
         for at in 0..(64 - weight.leading_zeros()).div_ceil(DIGIT_BITS) {
             let digit = weight >> (at * DIGIT_BITS) & ((1 << DIGIT_BITS) - 1);
-            self.piles.push(key << WEIGHT_BITS | u128::from(at << DIGIT_BITS) | u128::from(digit));
+            self.partitions.push(key << WEIGHT_BITS | u128::from(at << DIGIT_BITS) | u128::from(digit));
         }
         Ok(())
     }
@@ -103,11 +105,11 @@ impl<'a> Sorter<'a> {
         Merge::new(self.runs.drain(..).map(|(_, run)| run)).map(Some)
     }
 
-    /// Replaces `records` with the next few of the merge, or else of the piles. Returns whether there were any.
+    /// Replaces `records` with the next few of the merge, or else of the partitions. Returns whether there were any.
     fn refill(&mut self, merge: &mut Option<Merge>) -> io::Result<bool> {
         match merge {
             Some(merge) => merge.refill(&mut self.records)?,
-            None => self.piles.refill(&mut self.records),
+            None => self.partitions.refill(&mut self.records),
         }
         Ok(!self.records.is_empty())
     }
@@ -125,7 +127,7 @@ impl<'a> Sorter<'a> {
     }
 
     fn write_run(&mut self, level: u32, mut merge: Option<Merge>) -> io::Result<()> {
-        let mut run = Run::new(self.scratch)?;
+        let mut run = SortedRun::new(self.scratch)?;
         while self.refill(&mut merge)? {
             self.records.iter().try_for_each(|&record| run.push(record))?;
         }
@@ -135,13 +137,14 @@ impl<'a> Sorter<'a> {
     }
 }
 
+/// A merge of several sorted runs.
 struct Merge {
-    runs: Vec<Run>,
+    runs: Vec<SortedRun>,
     heads: BinaryHeap<Reverse<(u128, usize)>>,
 }
 
 impl Merge {
-    fn new(runs: impl IntoIterator<Item = Run>) -> io::Result<Self> {
+    fn new(runs: impl IntoIterator<Item = SortedRun>) -> io::Result<Self> {
         let mut merge = Self { runs: Vec::new(), heads: BinaryHeap::new() };
         for (index, mut run) in runs.into_iter().enumerate() {
             merge.heads.extend(run.pop()?.map(|record| Reverse((record, index))));

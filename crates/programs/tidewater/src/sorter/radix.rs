@@ -1,13 +1,13 @@
 //! Sorts 128-bit records whose high words are spread evenly, and any others more slowly.
 //!
-//! If there are many, one pass deals the records into piles that fit the cache. Two more put a pile in order by its next bits, after
-//! which few neighbours are left to compare.
+//! If there are many, one pass scatters the records into partitions that fit the cache. Two more put a partition in
+//! order by its next bits, after which few neighbours are left to compare.
 
 /// Up to here, comparing is faster.
 const FEW: usize = 128;
-/// 256 KiB, and as much again to deal into.
-const PILE_RECORDS_MAX: usize = 16_384;
-const PILES_BITS_MAX: u32 = 11;
+/// 256 KiB, and as much again to scatter into.
+const PARTITION_RECORDS_MAX: usize = 16_384;
+const PARTITIONS_BITS_MAX: u32 = 11;
 const DIGIT_BITS: u32 = 10;
 
 pub fn sort(records: &mut Vec<u128>, spare: &mut Vec<u128>) {
@@ -26,25 +26,25 @@ pub fn sort(records: &mut Vec<u128>, spare: &mut Vec<u128>) {
 /// Returns whether the result is in `spare`.
 #[inline(always)]
 fn sort_slice(records: &mut [u128], spare: &mut [u128]) -> bool {
-    if records.len() <= PILE_RECORDS_MAX {
-        sort_pile(records, spare);
+    if records.len() <= PARTITION_RECORDS_MAX {
+        sort_partition(records, spare);
         return false;
     }
-    let bits = (records.len().ilog2() - 11).min(PILES_BITS_MAX);
-    let pile = scale(records, bits);
+    let bits = (records.len().ilog2() - 11).min(PARTITIONS_BITS_MAX);
+    let partition = scale(records, bits);
     let mut ends = vec![0; 1 << bits];
-    records.iter().for_each(|&record| ends[pile(record)] += 1);
-    deal(records, spare, &mut ends, pile);
+    records.iter().for_each(|&record| ends[partition(record)] += 1);
+    scatter(records, spare, &mut ends, partition);
     let mut start = 0;
     for end in ends {
-        sort_pile(&mut spare[start..end as usize], &mut records[..end as usize - start]);
+        sort_partition(&mut spare[start..end as usize], &mut records[..end as usize - start]);
         start = end as usize;
     }
     true
 }
 
 #[inline(always)]
-fn sort_pile(records: &mut [u128], spare: &mut [u128]) {
+fn sort_partition(records: &mut [u128], spare: &mut [u128]) {
     if records.len() <= FEW {
         return records.sort_unstable();
     }
@@ -58,8 +58,8 @@ fn sort_pile(records: &mut [u128], spare: &mut [u128]) {
         lows[low(record)] += 1;
         highs[high(record)] += 1;
     }
-    deal(records, spare, &mut lows, low);
-    deal(spare, records, &mut highs, high);
+    scatter(records, spare, &mut lows, low);
+    scatter(spare, records, &mut highs, high);
     let mut at = 1;
     while at < records.len() {
         if records[at] < records[at - 1] {
@@ -84,15 +84,15 @@ fn scale(records: &[u128], bits: u32) -> impl Fn(u128) -> usize + Copy + use<> {
     move |record| ((high(record) - least) >> shift) as usize
 }
 
-/// A stable pass. It takes each pile's size in `piles`, and leaves there where each pile ends.
+/// A stable pass. It takes each partition's size in `partitions`, and leaves there where each partition ends.
 #[inline(always)]
-fn deal(from: &[u128], to: &mut [u128], piles: &mut [u32], pile: impl Fn(u128) -> usize) {
+fn scatter(from: &[u128], to: &mut [u128], partitions: &mut [u32], partition: impl Fn(u128) -> usize) {
     let mut start = 0;
-    for size in piles.iter_mut() {
+    for size in partitions.iter_mut() {
         start += std::mem::replace(size, start);
     }
     for &record in from {
-        let end = &mut piles[pile(record)];
+        let end = &mut partitions[partition(record)];
         to[*end as usize] = record;
         *end += 1;
     }

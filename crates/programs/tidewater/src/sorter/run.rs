@@ -12,8 +12,8 @@ use super::RECORD_BYTES;
 
 const BLOCK_BYTES: usize = 32 << 10;
 
-/// It is written whole, rewound, and then read.
-pub struct Run {
+/// Sorted records on disk. A run is written whole, rewound, and then read.
+pub struct SortedRun {
     file: ScratchFile,
     block: Vec<u8>,
     read_bytes: usize,
@@ -21,7 +21,7 @@ pub struct Run {
     blocks: VecDeque<(usize, [u8; 8])>,
 }
 
-impl Run {
+impl SortedRun {
     pub fn new(scratch: &Scratch) -> io::Result<Self> {
         let file = scratch.file()?;
         Ok(Self { file, block: Vec::new(), read_bytes: 0, blocks: VecDeque::new() })
@@ -77,7 +77,7 @@ mod tests {
     use super::*;
 
     fn read_back(records: usize, damage: impl FnOnce(&File)) -> io::Result<Vec<u128>> {
-        let mut run = Run::new(&Scratch::unlimited(std::env::temp_dir()))?;
+        let mut run = SortedRun::new(&Scratch::unlimited(std::env::temp_dir()))?;
         (0..records as u128).try_for_each(|record| run.push(record))?;
         run.rewind()?;
         damage(run.file.as_ref());

@@ -1,66 +1,68 @@
 //! Adds up the k-mers of one bucket after another, and hands them to a [`Slicer`], solid apart from weak.
 //!
-//! K-mers are counted in a hash table that fits the processor's cache, a batch of segments at a time. A small bucket
-//! is one batch. In a large one, each segment is split at the middle place. All k-mers of such a half have the same
-//! [`neighbourhood`], so sorting the halves by that brings equal k-mers together, at a tenth of the cost of sorting
-//! k-mers. Only a neighbourhood that is itself too large for the table has its k-mers sorted.
+//! K-mers are counted in a hash table that fits the processor's cache, a batch of super-k-mers at a time. A small
+//! bucket is one batch. In a large one, each super-k-mer is split at the middle place. All k-mers of such a half have
+//! the same [`neighbourhood`], so sorting the halves by that brings equal k-mers together, at a tenth of the cost of
+//! sorting k-mers. Only a neighbourhood that is itself too large for the table has its k-mers sorted.
 
 use assay_program::{Fault, Room};
 
 use super::{
-    index::Index,
-    loners::Loners,
+    index::KeyIndex,
+    isolated::IsolationFilter,
     slicer::{SliceSink, Slicer, neighbourhood, slice_order},
 };
 use crate::{
     Params, cpu,
     format::require,
-    kmer::{Counted, Geometry, Kmer, Segment},
+    kmer::{CountedKmers, Geometry, Kmer, SuperKmer},
     sorter::Sorter,
 };
 
-/// A bucket is large if its segments have more k-mers than this, repeats and all.
+/// A bucket is large if its super-k-mers have more k-mers than this, repeats and all.
 const SMALL_BUCKET_KMERS_MAX: usize = 1 << 15;
 /// A batch of halves ends with the neighbourhood in which it reaches this many k-mers.
 const BATCH_KMERS: usize = 1 << 9;
-/// A guess at the halves of a large bucket. It only sets how many piles they are dealt to.
+/// A guess at the halves of a large bucket. It only sets how many partitions they are scattered to.
 const HALVES_EXPECTED: u64 = 1 << 20;
 
-pub struct Counter<'a, S> {
+/// Takes super-k-mers in the order of their buckets, and gives slices of counted k-mers to its sink.
+pub struct KmerCounter<'a, S> {
     bucket: u32,
-    /// The bucket's latest segments, and the number of their k-mers.
-    segments: Vec<(Segment, u64)>,
+    /// The bucket's latest super-k-mers, and the number of their k-mers.
+    super_kmers: Vec<(SuperKmer, u64)>,
     kmers: usize,
     is_large: bool,
-    loners: Loners,
-    /// The halves of a large bucket's earlier segments. Each has its neighbourhood in place of its bucket.
+    isolation: IsolationFilter,
+    /// The halves of a large bucket's earlier super-k-mers. Each has its neighbourhood in place of its bucket.
     halves: Sorter<'a>,
-    batch: Batch<'a, S>,
+    batch: KmerBatch<'a, S>,
 }
 
-impl<'a, S: SliceSink> Counter<'a, S> {
-    /// Takes a quarter of the room. It rejects its input rather than take more than `kmers_max` k-mers of large buckets.
+impl<'a, S: SliceSink> KmerCounter<'a, S> {
+    /// Takes a quarter of the room. It rejects its input rather than take more than `kmers_max` k-mers of large
+    /// buckets.
     pub fn new(params: Params, kmers_max: u64, room: &'a Room, sink: S) -> Self {
         let geometry = Geometry::new(params.k);
         let mut halves = Sorter::new(room.memory_bytes / 32 * 7, &room.scratch);
-        halves.expect(HALVES_EXPECTED, Segment::keys(0..2 << geometry.flank));
-        let batch = Batch {
+        halves.expect(HALVES_EXPECTED, SuperKmer::keys(0..2 << geometry.flank));
+        let batch = KmerBatch {
             geometry,
             min_count: params.min_count,
-            pending: Counted::default(),
-            index: Index::new(),
+            pending: CountedKmers::default(),
+            index: KeyIndex::new(),
             totals: Vec::new(),
             overflow: Sorter::new(room.memory_bytes / 32, &room.scratch),
             has_overflowed: false,
-            allowance: kmers_max,
+            kmers_left: kmers_max,
             slicer: Slicer::new(geometry, sink),
         };
         Self {
             bucket: 0,
-            segments: Vec::new(),
+            super_kmers: Vec::new(),
             kmers: 0,
             is_large: false,
-            loners: Loners::new(),
+            isolation: IsolationFilter::new(),
             halves,
             batch,
         }
@@ -68,15 +70,15 @@ impl<'a, S: SliceSink> Counter<'a, S> {
 
     /// Buckets must come in order.
     #[inline(always)]
-    pub fn add_segment(&mut self, segment: Segment, weight: u64) -> Result<(), Fault> {
-        if segment.bucket != self.bucket {
+    pub fn add_super_kmer(&mut self, super_kmer: SuperKmer, weight: u64) -> Result<(), Fault> {
+        if super_kmer.bucket != self.bucket {
             self.end_bucket()?;
-            self.bucket = segment.bucket;
+            self.bucket = super_kmer.bucket;
         } else if self.kmers > SMALL_BUCKET_KMERS_MAX {
-            self.split_segments()?;
+            self.split_super_kmers()?;
         }
-        self.segments.push((segment, weight));
-        self.kmers += segment.len() as usize;
+        self.super_kmers.push((super_kmer, weight));
+        self.kmers += super_kmer.len() as usize;
         Ok(())
     }
 
@@ -91,51 +93,52 @@ impl<'a, S: SliceSink> Counter<'a, S> {
             return self.end_large_bucket();
         }
         self.kmers = 0;
-        let (segments, batch) = (&self.segments[..], &mut self.batch);
+        let (super_kmers, batch) = (&self.super_kmers[..], &mut self.batch);
         let (geometry, min_count) = (batch.geometry, batch.min_count);
         cpu::fastest(
             #[inline(always)]
             || {
-                let (meeting, lone) = self.loners.divide(segments, geometry);
-                for (segment, weight) in meeting.iter().map(|&at| segments[at as usize]) {
-                    batch.pending.push_segment(segment, weight, geometry);
+                let (meeting, isolated) = self.isolation.divide(super_kmers, geometry);
+                for (super_kmer, weight) in meeting.iter().map(|&at| super_kmers[at as usize]) {
+                    batch.pending.push_super_kmer(super_kmer, weight, geometry);
                 }
                 batch.end(self.bucket)?;
                 batch.slicer.add(
                     self.bucket,
                     #[inline(always)]
                     |classes| {
-                        for (segment, weight) in lone.iter().map(|&at| segments[at as usize]) {
+                        for (super_kmer, weight) in isolated.iter().map(|&at| super_kmers[at as usize]) {
                             let class = &mut classes[usize::from(weight < min_count)];
-                            class.lone_paths.push(class.len() as u32);
-                            class.push_segment(segment, weight, geometry);
+                            class.isolated_paths.push(class.len() as u32);
+                            class.push_super_kmer(super_kmer, weight, geometry);
                         }
                     },
                 )
             },
         )?;
-        self.segments.clear();
+        self.super_kmers.clear();
         Ok(())
     }
 
     #[inline(never)]
-    fn split_segments(&mut self) -> Result<(), Fault> {
+    fn split_super_kmers(&mut self) -> Result<(), Fault> {
         (self.is_large, self.kmers) = (true, 0);
         let geometry = self.batch.geometry;
-        for (segment, weight) in self.segments.drain(..) {
-            let mut push = |half: Segment| {
-                self.halves.push(Segment { bucket: neighbourhood(half.head, geometry), ..half }.key(), weight)
+        for (super_kmer, weight) in self.super_kmers.drain(..) {
+            let mut push = |half: SuperKmer| {
+                self.halves
+                    .push(SuperKmer { bucket: neighbourhood(half.head, geometry), ..half }.key(), weight)
             };
-            match segment.split_after(geometry.middle(), geometry) {
+            match super_kmer.split_after(geometry.middle(), geometry) {
                 Some([left, right]) => push(left).and_then(|()| push(right))?,
-                None => push(segment)?,
+                None => push(super_kmer)?,
             }
         }
         Ok(())
     }
 
     fn end_large_bucket(&mut self) -> Result<(), Fault> {
-        self.split_segments()?;
+        self.split_super_kmers()?;
         self.is_large = false;
         let (bucket, batch, mut neighbourhood) = (self.bucket, &mut self.batch, 0);
         cpu::fastest(
@@ -144,12 +147,12 @@ impl<'a, S: SliceSink> Counter<'a, S> {
                 self.halves.drain(
                     #[inline(always)]
                     |key, weight| {
-                        let half = Segment::from_key(key);
+                        let half = SuperKmer::from_key(key);
                         let is_new = std::mem::replace(&mut neighbourhood, half.bucket) != half.bucket;
                         if batch.pending.len() >= BATCH_KMERS || batch.has_overflowed {
                             batch.make_room(bucket, is_new, half.len() as usize)?;
                         }
-                        batch.pending.push_segment(half, weight, batch.geometry);
+                        batch.pending.push_super_kmer(half, weight, batch.geometry);
                         Ok(())
                     },
                 )
@@ -160,31 +163,31 @@ impl<'a, S: SliceSink> Counter<'a, S> {
 }
 
 /// K-mers that are being counted together.
-struct Batch<'a, S> {
+struct KmerBatch<'a, S> {
     geometry: Geometry,
     min_count: u64,
     /// As they came, repeats and all.
-    pending: Counted,
-    index: Index<u16>,
+    pending: CountedKmers,
+    index: KeyIndex<u16>,
     totals: Vec<u64>,
     /// The batch's earlier k-mers, if they were too many for the table.
     overflow: Sorter<'a>,
     has_overflowed: bool,
     /// How many more k-mers large buckets may have. A few hostile bytes can stand for many.
-    allowance: u64,
+    kmers_left: u64,
     slicer: Slicer<S>,
 }
 
-impl<S: SliceSink> Batch<'_, S> {
+impl<S: SliceSink> KmerBatch<'_, S> {
     /// In a large bucket: ends the batch if it may end here, and otherwise sees that it can take so many more k-mers.
     #[inline(never)]
     fn make_room(&mut self, bucket: u32, may_end: bool, kmers: usize) -> Result<(), Fault> {
         if !may_end && self.pending.len() + kmers <= SMALL_BUCKET_KMERS_MAX {
             return Ok(());
         }
-        let allowance = self.allowance.checked_sub(self.pending.len() as u64);
-        require(allowance.is_some(), "it has more k-mers than the whole input")?;
-        self.allowance = allowance.unwrap_or(0);
+        let kmers_left = self.kmers_left.checked_sub(self.pending.len() as u64);
+        require(kmers_left.is_some(), "it has more k-mers than the whole input")?;
+        self.kmers_left = kmers_left.unwrap_or(0);
         if may_end && !self.has_overflowed {
             return self.end(bucket);
         }
@@ -222,8 +225,8 @@ impl<S: SliceSink> Batch<'_, S> {
 /// Empties `pending`, and returns its distinct k-mers with their counts, in the order in which they first came.
 #[inline(always)]
 fn count<'a>(
-    pending: &mut Counted,
-    index: &'a mut Index<u16>,
+    pending: &mut CountedKmers,
+    index: &'a mut KeyIndex<u16>,
     totals: &'a mut Vec<u64>,
 ) -> Result<(&'a [u64], &'a [u64]), Fault> {
     let mut numbering = index.start(pending.len());
@@ -243,7 +246,7 @@ fn count<'a>(
 
 /// Appends each k-mer to its class. It writes each to both, and moves on in one, so that no branch depends on a count.
 #[inline(always)]
-fn classify(kmers: &[u64], counts: &[u64], min_count: u64, [solid, weak]: &mut [Counted; 2]) {
+fn classify(kmers: &[u64], counts: &[u64], min_count: u64, [solid, weak]: &mut [CountedKmers; 2]) {
     let (mut solids, mut weaks) = (solid.len(), weak.len());
     let new_solids = counts.iter().filter(|&&count| count >= min_count).count();
     for (class, new) in [(&mut *solid, new_solids), (&mut *weak, counts.len() - new_solids)] {

@@ -1,8 +1,8 @@
-//! The graph task: from solid k-mers to a *shard* of the overlap graph, and a digest of it.
+//! The graph task: from solid k-mers to a *shard* of the de Bruijn graph, and a digest of it.
 //!
-//! A shard holds the graph compacted within each bucket: every junction inside a path has one k-mer on each side,
-//! and every other junction is where paths end. So it stands for all of its junctions' records at about a tenth of
-//! their size, and unitigs come of gluing paths.
+//! A shard holds the graph compacted within each bucket: its paths are pieces of unitigs. Every junction inside a path
+//! has exactly one k-mer on each side, and all other junctions are ends of paths. So the result's record for each
+//! junction can be derived from the shard, which is a tenth of their size, and whole unitigs are made by gluing paths.
 
 use std::ops::Range;
 
@@ -10,20 +10,20 @@ use assay_commitment::Piece;
 use assay_program::{Fault, Room, Sink};
 
 use super::{
-    linker::{Linker, Rule},
-    slicer::{Slice, SliceSink, Slicer},
+    linker::{LinkRule, Linker},
+    slicer::{BucketSlice, SliceSink, Slicer},
 };
 use crate::{
     Params, cpu,
     format::{
-        block::{BlockReader, BlockWriter, Class},
+        block::{BlockReader, BlockWriter, KmerClass},
         digest::Digest,
         frame::{FrameWriter, at_end},
         require,
-        shard::Header,
+        shard::ShardHeader,
         spectrum::Spectrum,
     },
-    job::Job,
+    job::KmerJob,
     kmer::{Geometry, Paths},
     result::{junctions::Junctions, tree::Leaf},
 };
@@ -31,11 +31,17 @@ use crate::{
 pub const DIGEST_PIECE: u32 = 0;
 pub const SHARD_PIECE: u32 = 1;
 
-pub fn run(job: &Job, index: u32, tables: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
-    let mut shard = Shard::start(job.params, job.graph_buckets(index), output, room)?;
+pub fn run(
+    job: &KmerJob,
+    index: u32,
+    tables: &[Piece],
+    output: &mut dyn Sink,
+    room: &Room,
+) -> Result<(), Fault> {
+    let mut shard = ShardWriter::start(job.params, job.graph_buckets(index), output, room)?;
     let (mut spectrum, mut kmers) = (Spectrum::default(), 0);
     for (table, buckets) in tables.iter().zip(job.graph_inputs(index)) {
-        let mut blocks = BlockReader::new(table.reader(), buckets, job.params, Class::Solid)?;
+        let mut blocks = BlockReader::new(table.reader(), buckets, job.params, KmerClass::Solid)?;
         while let Some(block) = blocks.next(&[])? {
             kmers += block.kmers.len() as u64;
             require(kmers <= job.kmers_max(), "it has more k-mers than the whole input")?;
@@ -54,7 +60,7 @@ pub fn run(job: &Job, index: u32, tables: &[Piece], output: &mut dyn Sink, room:
 }
 
 /// Writes the one shard, and the one digest, that a set of solid k-mers has.
-pub struct Shard<'a> {
+pub struct ShardWriter<'a> {
     output: &'a mut dyn Sink,
     linker: Linker,
     writer: BlockWriter,
@@ -62,7 +68,7 @@ pub struct Shard<'a> {
     digester: Digester<'a>,
 }
 
-impl<'a> Shard<'a> {
+impl<'a> ShardWriter<'a> {
     pub fn start(
         params: Params,
         buckets: Range<u32>,
@@ -70,11 +76,11 @@ impl<'a> Shard<'a> {
         room: &'a Room,
     ) -> Result<Slicer<Self>, Fault> {
         let geometry = Geometry::new(params.k);
-        output.write(SHARD_PIECE, &Header { params, buckets: buckets.clone() }.encode())?;
+        output.write(SHARD_PIECE, &ShardHeader { params, buckets: buckets.clone() }.encode())?;
         let shard = Self {
             output,
             linker: Linker::new(geometry),
-            writer: BlockWriter::new(params, Class::Solid),
+            writer: BlockWriter::new(params, KmerClass::Solid),
             frames: FrameWriter::new(buckets.start),
             digester: Digester::new(geometry, buckets, room),
         };
@@ -87,9 +93,10 @@ impl<'a> Shard<'a> {
     }
 }
 
-impl SliceSink for Shard<'_> {
-    fn take(&mut self, slice: Slice) -> Result<(), Fault> {
-        let (paths, writer) = (self.linker.link(&slice, Class::Solid, Rule::Unbranched), &mut self.writer);
+impl SliceSink for ShardWriter<'_> {
+    fn take(&mut self, slice: BucketSlice) -> Result<(), Fault> {
+        let (paths, writer) =
+            (self.linker.link(&slice, KmerClass::Solid, LinkRule::Unbranched), &mut self.writer);
         let payload = cpu::fastest(
             #[inline(always)]
             || writer.encode(paths, &[]),

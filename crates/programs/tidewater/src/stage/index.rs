@@ -1,7 +1,7 @@
-//! Numbers distinct keys 1, 2, 3, ... in the order in which they first come.
+//! A hash table that numbers distinct keys 1, 2, 3, ... in the order in which they first come.
 //!
-//! Most of the job's time is spent here, where a key is new about as often as not. So a lookup has no branch on
-//! that, only one on a collision, which the table is kept sparse enough to make rare.
+//! Most of the job's time is spent here. A key is new about as often as not, so a branch on that would be mispredicted
+//! half of the time. A lookup therefore branches only on a collision, and the table is kept sparse to make those rare.
 
 use std::hash::{BuildHasher, RandomState};
 
@@ -12,8 +12,9 @@ pub fn secret_factor() -> u64 {
     RandomState::new().hash_one(0) | 1
 }
 
-/// `N` holds the numbers. The narrower it is, the more of the table stays in the cache.
-pub struct Index<N> {
+/// The table's memory, which is reused. `N` holds the numbers: the narrower it is, the more of the table stays in the
+/// cache.
+pub struct KeyIndex<N> {
     factor: u64,
     slots: Vec<N>,
     keys: Vec<u64>,
@@ -39,7 +40,7 @@ impl Number for u32 {
     }
 }
 
-impl<N: Number> Index<N> {
+impl<N: Number> KeyIndex<N> {
     pub fn new() -> Self {
         Self { factor: secret_factor(), slots: Vec::new(), keys: Vec::new() }
     }
@@ -64,6 +65,7 @@ impl<N: Number> Index<N> {
     }
 }
 
+/// One use of a [`KeyIndex`].
 pub struct Numbering<'a, N> {
     factor: u64,
     shift: u32,

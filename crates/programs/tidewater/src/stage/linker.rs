@@ -6,14 +6,14 @@
 use std::{hint::select_unpredictable, ops::Range};
 
 use super::{
-    index::Index,
-    slicer::{Slice, neighbourhood},
+    index::KeyIndex,
+    slicer::{BucketSlice, neighbourhood},
     stretches::Stretches,
 };
 use crate::{
     cpu,
-    format::block::{Class, SLICE_KMERS},
-    kmer::{Counted, Geometry, Kmer, Paths, SPREAD, Segment, Side, append},
+    format::block::{KmerClass, SLICE_KMERS},
+    kmer::{CountedKmers, Geometry, Kmer, Paths, SPREAD, Side, SuperKmer, append},
 };
 
 /// A stretch's number, from one, fits in this many bits. Zero stands for none.
@@ -22,30 +22,30 @@ const ID_MASK: u64 = (1 << ID_BITS) - 1;
 
 /// When a path goes on through a junction.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Rule {
-    /// The commonest k-mer on the left continues as the commonest on the right. An error that branches off does
-    /// not break the true path, so this takes the fewest bytes.
+pub enum LinkRule {
+    /// For tables. The commonest k-mer on the left continues as the commonest on the right. An error that branches off
+    /// does not break the true path, so this takes the fewest bytes.
     Heaviest,
-    /// Only if it has one k-mer on each side. The paths are then pieces of unitigs.
+    /// For shards. A path goes on only where there is exactly one k-mer on each side, so it is a piece of a unitig.
     Unbranched,
 }
 
-/// The k-mer that may leave one junction and the one that may enter it: each a number, under its merit.
+/// The best k-mer so far on each side of one junction. Each is its score in the high bits, and its number in the low.
 #[derive(Clone, Copy, Default)]
-pub struct Meeting([u64; 2]);
+pub struct LinkCandidates([u64; 2]);
 
-impl Meeting {
+impl LinkCandidates {
     /// Considers a k-mer that has this junction on its `side`. Its `id` is not zero.
     #[inline(always)]
-    pub fn offer(&mut self, rule: Rule, side: Side, id: u32, kmer: Kmer, count: u64, geometry: Geometry) {
+    pub fn offer(&mut self, rule: LinkRule, side: Side, id: u32, kmer: Kmer, count: u64, geometry: Geometry) {
         let (chosen, far) = (&mut self.0[side as usize], side.other());
         *chosen = match rule {
-            Rule::Heaviest => {
+            LinkRule::Heaviest => {
                 let tie_break = kmer.base_at(far, geometry) << 1 | u64::from(kmer.is_foreign(far));
                 (*chosen).max((count.min(u32::MAX.into()) << 3 | tie_break) << ID_BITS | u64::from(id))
             }
             // A second k-mer leaves a mark, but no number.
-            Rule::Unbranched => select_unpredictable(*chosen == 0, id.into(), 1 << ID_BITS),
+            LinkRule::Unbranched => select_unpredictable(*chosen == 0, id.into(), 1 << ID_BITS),
         };
     }
 
@@ -61,8 +61,10 @@ impl Meeting {
     }
 }
 
-/// In a slice of a cut bucket, a junction may have further k-mers in another, so it cannot be known to be unbranched.
-/// Given the slice's first and last neighbourhoods, this tells which k-mers enter such a junction.
+/// Tells which k-mers of a slice enter a *closed* junction, given the slice's first and last neighbourhoods.
+///
+/// A closed junction may have further k-mers in another slice of its bucket. So it cannot be known to be unbranched,
+/// and a shard's paths must end there.
 #[inline(always)]
 pub fn closed_junctions(outermost: [u32; 2], geometry: Geometry) -> impl Fn(Kmer) -> bool {
     move |kmer| {
@@ -73,11 +75,12 @@ pub fn closed_junctions(outermost: [u32; 2], geometry: Geometry) -> impl Fn(Kmer
     }
 }
 
+/// The buffers for joining k-mers into paths.
 pub struct Linker {
     geometry: Geometry,
     stretches: Stretches,
-    index: Index<u32>,
-    junctions: Vec<Meeting>,
+    index: KeyIndex<u32>,
+    junctions: Vec<LinkCandidates>,
     /// For each stretch, its two junctions.
     ends: Vec<[u32; 2]>,
     starts: Vec<u64>,
@@ -87,11 +90,11 @@ pub struct Linker {
 impl Linker {
     pub fn new(geometry: Geometry) -> Self {
         let (junctions, ends, starts, paths) = Default::default();
-        Self { geometry, stretches: Stretches::new(), index: Index::new(), junctions, ends, starts, paths }
+        Self { geometry, stretches: Stretches::new(), index: KeyIndex::new(), junctions, ends, starts, paths }
     }
 
     /// The paths of one class of a slice.
-    pub fn link(&mut self, slice: &Slice, class: Class, rule: Rule) -> &Paths {
+    pub fn link(&mut self, slice: &BucketSlice, class: KmerClass, rule: LinkRule) -> &Paths {
         let block = &slice.classes[class as usize];
         self.paths.clear();
         self.paths.is_cut = slice.is_cut;
@@ -110,9 +113,9 @@ impl Linker {
 
     /// Finds the stretches, and which of them meet.
     #[inline(always)]
-    fn join(&mut self, block: &Counted, rule: Rule) {
+    fn join(&mut self, block: &CountedKmers, rule: LinkRule) {
         let (kmers, geometry) = (&block.kmers[..], self.geometry);
-        if rule == Rule::Heaviest || !self.paths.is_cut {
+        if rule == LinkRule::Heaviest || !self.paths.is_cut {
             self.stretches.find(block, geometry, None::<fn(_) -> _>);
             return self.meet(block, rule);
         }
@@ -123,17 +126,17 @@ impl Linker {
         self.meet(block, rule);
         for (stretch, ends) in self.stretches.iter().zip(&self.ends) {
             if is_closed(kmers[stretch.end - 1]) {
-                self.junctions[ends[Side::Right as usize] as usize] = Meeting::default();
+                self.junctions[ends[Side::Right as usize] as usize] = LinkCandidates::default();
             }
         }
     }
 
     #[inline(always)]
-    fn meet(&mut self, block: &Counted, rule: Rule) {
+    fn meet(&mut self, block: &CountedKmers, rule: LinkRule) {
         let stretches = self.stretches.iter();
         let mut numbering = self.index.start(2 * stretches.len());
         self.junctions.clear();
-        self.junctions.resize(2 * stretches.len() + 1, Meeting::default());
+        self.junctions.resize(2 * stretches.len() + 1, LinkCandidates::default());
         self.ends.resize(stretches.len(), [0; 2]);
         let (geometry, junctions) = (self.geometry, &mut self.junctions[..]);
         let (kmers, counts) = (&block.kmers[..], &block.counts[..]);
@@ -160,7 +163,7 @@ impl Linker {
     }
 
     #[inline(always)]
-    fn walk(&mut self, bucket: u32, block: &Counted) {
+    fn walk(&mut self, bucket: u32, block: &CountedKmers) {
         let (kmers, counts) = (&block.kmers[..], &block.counts[..]);
         for start in &self.starts {
             let mut id = start & ID_MASK;
@@ -178,7 +181,7 @@ impl Linker {
                 }
                 id = leaves;
             };
-            self.paths.paths.push(Segment::between(bucket, first, last, self.geometry));
+            self.paths.paths.push(SuperKmer::between(bucket, first, last, self.geometry));
         }
     }
 }

@@ -1,11 +1,14 @@
-//! The four kernels, and the parts that they share.
+//! The four kernels, `count`, `shuffle`, `graph` and `summarize`, and the steps that they share.
+//!
+//! A reducer passes each bucket through `counter`, which adds up its k-mers, then `slicer`, which cuts a large one into
+//! slices, and `linker`, which joins a slice's k-mers into paths. A graph task uses the last two.
 
 pub mod count;
 pub mod counter;
 pub mod graph;
 pub mod index;
+mod isolated;
 pub mod linker;
-mod loners;
 pub mod shuffle;
 pub mod slicer;
 mod stretches;

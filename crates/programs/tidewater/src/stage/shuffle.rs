@@ -1,4 +1,4 @@
-//! The reducer: from segments to a *table* of exact counts.
+//! The reducer: from super-k-mers to a *table* of exact counts.
 //!
 //! A table has a piece for each graph task that reads it: the solid k-mers of that task's buckets, and the
 //! spectrum of those buckets. Its last piece, the witness, holds the weak k-mers. Only the seal reads that.
@@ -11,27 +11,27 @@ use assay_program::{Fault, Room, Sink};
 
 use super::{
     bytes,
-    counter::Counter,
-    linker::{Linker, Rule},
-    slicer::{Slice, SliceSink},
+    counter::KmerCounter,
+    linker::{LinkRule, Linker},
+    slicer::{BucketSlice, SliceSink},
 };
 use crate::{
     cpu,
     format::{
-        block::{BlockWriter, Class},
+        block::{BlockWriter, KmerClass},
         frame::{END, FrameWriter},
-        segments::SegmentReader,
         shape::ShapeCode,
         spectrum::Spectrum,
+        super_kmers::SuperKmerReader,
     },
-    job::Job,
-    kmer::Segment,
+    job::KmerJob,
+    kmer::SuperKmer,
     sorter::Sorter,
 };
 
 /// A little under the usual, for k = 31.
-const PIECE_BYTES_PER_SEGMENT: u64 = 8;
-/// The bytes of input that are sorted at a time. Their segments stay in the processor's second cache.
+const PIECE_BYTES_PER_SUPER_KMER: u64 = 8;
+/// The bytes of input that are sorted at a time. Their super-k-mers stay in the processor's second cache.
 const PASS_BYTES: u64 = 512 << 10;
 /// What an open piece holds in memory: a window of the file, and a frame.
 const READER_BYTES: u64 = 96 << 10;
@@ -39,7 +39,7 @@ const READER_BYTES: u64 = 96 << 10;
 /// Every piece is in bucket order, so the reducer reads them side by side, and sorts a few buckets at a time. However
 /// large its input, it then needs scratch space only for a bucket that outgrows the room.
 pub fn run(
-    job: &Job,
+    job: &KmerJob,
     reducer: u32,
     pieces: &[Piece],
     output: &mut dyn Sink,
@@ -54,16 +54,19 @@ pub fn run(
         false => (1, 0),
     };
     let mut readers: Vec<_> =
-        pieces.iter().map(|piece| Some(SegmentReader::new(piece, buckets.clone()))).collect();
+        pieces.iter().map(|piece| Some(SuperKmerReader::new(piece, buckets.clone()))).collect();
     let mut sorter = Sorter::new((memory / 4 * 3 - readers_bytes) as usize, &room.scratch);
-    let mut table = Table::start(job, reducer, output, room);
+    let mut table = TableWriter::start(job, reducer, output, room);
     for pass in 0..passes {
         let Range { start, end } = share(pass, passes, buckets.len() as u32);
         let (start, end) = (buckets.start + start, buckets.start + end);
-        sorter.expect(bytes(pieces) / PIECE_BYTES_PER_SEGMENT / u64::from(passes), Segment::keys(start..end));
+        sorter.expect(
+            bytes(pieces) / PIECE_BYTES_PER_SUPER_KMER / u64::from(passes),
+            SuperKmer::keys(start..end),
+        );
         for slot in &mut readers {
             let reader = slot.as_mut().expect("it is closed in the last pass");
-            let push = |segment: Segment, weight| Ok(sorter.push(segment.key(), weight)?);
+            let push = |super_kmer: SuperKmer, weight| Ok(sorter.push(super_kmer.key(), weight)?);
             cpu::fastest(
                 #[inline(always)]
                 || reader.read_below(end, (job.geometry, shapes), push),
@@ -75,7 +78,7 @@ pub fn run(
             || {
                 sorter.drain(
                     #[inline(always)]
-                    |key, weight| table.add_segment(Segment::from_key(key), weight),
+                    |key, weight| table.add_super_kmer(SuperKmer::from_key(key), weight),
                 )
             },
         )?;
@@ -84,7 +87,7 @@ pub fn run(
 }
 
 /// Writes the one table that a multiset of k-mers has.
-pub struct Table<'a> {
+pub struct TableWriter<'a> {
     output: &'a mut dyn Sink,
     /// The buckets of each piece but the witness, and the one being written.
     pieces: Vec<Range<u32>>,
@@ -95,8 +98,13 @@ pub struct Table<'a> {
     linker: Linker,
 }
 
-impl<'a> Table<'a> {
-    pub fn start(job: &Job, reducer: u32, output: &'a mut dyn Sink, room: &'a Room) -> Counter<'a, Self> {
+impl<'a> TableWriter<'a> {
+    pub fn start(
+        job: &KmerJob,
+        reducer: u32,
+        output: &'a mut dyn Sink,
+        room: &'a Room,
+    ) -> KmerCounter<'a, Self> {
         let writer = |class| {
             (BlockWriter::new(job.params, class), FrameWriter::new(job.reducer_buckets(reducer).start))
         };
@@ -105,11 +113,11 @@ impl<'a> Table<'a> {
             pieces: job.table_pieces(reducer).collect(),
             piece: 0,
             spectrum: Spectrum::default(),
-            solid: writer(Class::Solid),
-            weak: job.has_witnesses().then(|| writer(Class::Weak)),
+            solid: writer(KmerClass::Solid),
+            weak: job.has_witnesses().then(|| writer(KmerClass::Weak)),
             linker: Linker::new(job.geometry),
         };
-        Counter::new(job.params, job.kmers_max(), room, table)
+        KmerCounter::new(job.params, job.kmers_max(), room, table)
     }
 
     pub fn finish(mut self) -> Result<(), Fault> {
@@ -126,8 +134,8 @@ impl<'a> Table<'a> {
     }
 }
 
-impl SliceSink for Table<'_> {
-    fn take(&mut self, slice: Slice) -> Result<(), Fault> {
+impl SliceSink for TableWriter<'_> {
+    fn take(&mut self, slice: BucketSlice) -> Result<(), Fault> {
         while slice.bucket >= self.pieces[self.piece].end {
             self.end_piece()?;
         }
@@ -137,22 +145,24 @@ impl SliceSink for Table<'_> {
                 || self.spectrum.add_all(&class.kmers, &class.counts),
             )?;
         }
-        let mut write =
-            |class: Class, piece: usize, (writer, frames): &mut (BlockWriter, FrameWriter), solid: &[_]| {
-                if slice.classes[class as usize].is_empty() && !slice.is_cut {
-                    return Ok(false);
-                }
-                let paths = self.linker.link(&slice, class, Rule::Heaviest);
-                let payload = cpu::fastest(
-                    #[inline(always)]
-                    || writer.encode(paths, solid),
-                );
-                self.output.write(piece as u32, frames.frame(slice.bucket, payload)).map(|()| true)
-            };
-        let has_solid = write(Class::Solid, self.piece, &mut self.solid, &[])?;
+        let mut write = |class: KmerClass,
+                         piece: usize,
+                         (writer, frames): &mut (BlockWriter, FrameWriter),
+                         solid: &[_]| {
+            if slice.classes[class as usize].is_empty() && !slice.is_cut {
+                return Ok(false);
+            }
+            let paths = self.linker.link(&slice, class, LinkRule::Heaviest);
+            let payload = cpu::fastest(
+                #[inline(always)]
+                || writer.encode(paths, solid),
+            );
+            self.output.write(piece as u32, frames.frame(slice.bucket, payload)).map(|()| true)
+        };
+        let has_solid = write(KmerClass::Solid, self.piece, &mut self.solid, &[])?;
         if let Some(weak) = &mut self.weak {
             write(
-                Class::Weak,
+                KmerClass::Weak,
                 self.pieces.len(),
                 weak,
                 if has_solid { self.solid.0.written() } else { &[] },

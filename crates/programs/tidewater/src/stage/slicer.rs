@@ -9,28 +9,30 @@ use assay_program::Fault;
 
 use crate::{
     format::block::SLICE_KMERS,
-    kmer::{Counted, Geometry, Kmer, dna::mask},
+    kmer::{CountedKmers, Geometry, Kmer, dna::mask},
 };
 
 /// Distinct k-mers of one bucket, in no particular order.
-pub struct Slice<'a> {
+pub struct BucketSlice<'a> {
     pub bucket: u32,
     /// The solid k-mers, and the weak ones.
-    pub classes: &'a [Counted; 2],
+    pub classes: &'a [CountedKmers; 2],
     /// Whether the bucket has other slices.
     pub is_cut: bool,
 }
 
+/// Writes slices: into a table, or into a shard.
 pub trait SliceSink {
-    fn take(&mut self, slice: Slice) -> Result<(), Fault>;
+    fn take(&mut self, slice: BucketSlice) -> Result<(), Fault>;
 }
 
+/// Gathers counted k-mers, and gives them to its sink a slice at a time.
 pub struct Slicer<S> {
     geometry: Geometry,
     bucket: u32,
     /// The slice that is being filled, and what does not fit in it.
-    classes: [Counted; 2],
-    surplus: [Counted; 2],
+    classes: [CountedKmers; 2],
+    surplus: [CountedKmers; 2],
     is_cut: bool,
     keys: Vec<u128>,
     sink: S,
@@ -46,7 +48,7 @@ impl<S: SliceSink> Slicer<S> {
     /// must follow the earlier ones: in a later bucket, or else later in [`slice_order`], unless the bucket is too
     /// small to be cut.
     #[inline(always)]
-    pub fn add(&mut self, bucket: u32, fill: impl FnOnce(&mut [Counted; 2])) -> Result<(), Fault> {
+    pub fn add(&mut self, bucket: u32, fill: impl FnOnce(&mut [CountedKmers; 2])) -> Result<(), Fault> {
         if bucket != self.bucket {
             assert!(bucket > self.bucket, "buckets come in order");
             self.end_bucket()?;
@@ -65,9 +67,9 @@ impl<S: SliceSink> Slicer<S> {
     fn end_bucket(&mut self) -> Result<(), Fault> {
         let is_cut = std::mem::take(&mut self.is_cut);
         if self.classes.iter().any(|class| !class.is_empty()) {
-            self.sink.take(Slice { bucket: self.bucket, classes: &self.classes, is_cut })?;
+            self.sink.take(BucketSlice { bucket: self.bucket, classes: &self.classes, is_cut })?;
         }
-        self.classes.iter_mut().for_each(Counted::clear);
+        self.classes.iter_mut().for_each(CountedKmers::clear);
         Ok(())
     }
 
@@ -93,9 +95,9 @@ impl<S: SliceSink> Slicer<S> {
             class.truncate(kept);
         }
         self.is_cut = true;
-        self.sink.take(Slice { bucket: self.bucket, classes: &self.classes, is_cut: true })?;
+        self.sink.take(BucketSlice { bucket: self.bucket, classes: &self.classes, is_cut: true })?;
         std::mem::swap(&mut self.classes, &mut self.surplus);
-        self.surplus.iter_mut().for_each(Counted::clear);
+        self.surplus.iter_mut().for_each(CountedKmers::clear);
         Ok(())
     }
 }
@@ -106,8 +108,9 @@ pub fn slice_order(kmer: Kmer, geometry: Geometry) -> u128 {
     u128::from(neighbourhood(kmer, geometry)) << Kmer::BITS | u128::from(kmer.0)
 }
 
-/// The half flank next to the anchor, on the side where the k-mer has more bases, and which side that is. All k-mers
-/// of a path up to the middle place have the same one, and so have all after it.
+/// A k-mer's *neighbourhood*: the half flank next to the minimizer on its longer side, and which side that is.
+///
+/// Equal k-mers have the same one. So do all of a path's k-mers up to the middle place, and all of them after it.
 #[inline(always)]
 pub fn neighbourhood(kmer: Kmer, geometry: Geometry) -> u32 {
     let middle = geometry.middle();

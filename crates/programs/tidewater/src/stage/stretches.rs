@@ -1,17 +1,19 @@
-//! Finds where a list of k-mers runs along a path with nothing branching off.
+//! Finds *stretches*: ranges of a list of k-mers in which each follows the one before, with nothing branching off.
 //!
-//! Each junction leaves a mark in a table, by its hash alone. One that finds only its own mark there has no other
-//! k-mers. A collision just ends a stretch early, which costs time and changes nothing.
+//! Each junction of each k-mer is marked in a table, under its hash. A junction whose slot has no other mark has no
+//! other k-mers. A hash collision only ends a stretch early, and the linker joins it up again, so that changes no
+//! output.
 
 use std::ops::Range;
 
 use super::index::secret_factor;
-use crate::kmer::{Counted, Geometry, Kmer, Side};
+use crate::kmer::{CountedKmers, Geometry, Kmer, Side};
 
 const MARKS_PER_KMER: usize = 16;
 const ONCE: u8 = 1;
-const CROWDED: u8 = 0xff;
+const SHARED: u8 = 0xff;
 
+/// The stretches of one block, and the buffers for finding them.
 pub struct Stretches {
     factor: u64,
     marks: Vec<u8>,
@@ -36,13 +38,13 @@ impl Stretches {
 
     /// Any k-mer that `is_last` picks ends its stretch.
     #[inline(always)]
-    pub fn find(&mut self, block: &Counted, geometry: Geometry, is_last: Option<impl Fn(Kmer) -> bool>) {
-        let unsettled = block.lone_paths.first().map_or(block.len(), |&start| start as usize);
+    pub fn find(&mut self, block: &CountedKmers, geometry: Geometry, is_last: Option<impl Fn(Kmer) -> bool>) {
+        let unsettled = block.isolated_paths.first().map_or(block.len(), |&start| start as usize);
         self.bounds.clear();
         if unsettled > 0 {
             self.find_starts(&block.kmers[..unsettled], geometry, is_last);
         }
-        self.bounds.extend(&block.lone_paths);
+        self.bounds.extend(&block.isolated_paths);
         self.bounds.push(block.len() as u32);
     }
 
@@ -54,7 +56,7 @@ impl Stretches {
         self.marks.resize(slots + 1, 0);
         let marks = &mut self.marks[..];
         for (&left, &right) in self.lefts.iter().zip(&self.rights) {
-            marks[left as usize] = CROWDED;
+            marks[left as usize] = SHARED;
             marks[right as usize] = marks[right as usize] << 1 | ONCE;
         }
         if let Some(is_last) = is_last {

@@ -10,7 +10,7 @@ use serde::Serialize;
 use crate::{
     Params,
     format::digest::{Degrees, Digest},
-    job::Job,
+    job::KmerJob,
     result,
 };
 
@@ -18,7 +18,7 @@ pub const SPECTRUM_PIECE: u32 = 0;
 pub const SUMMARY_PIECE: u32 = 1;
 pub const ROOT_PIECE: u32 = 2;
 
-pub fn run(job: &Job, task: TaskId, digests: &[Piece], output: &mut dyn Sink) -> Result<(), Fault> {
+pub fn run(job: &KmerJob, task: TaskId, digests: &[Piece], output: &mut dyn Sink) -> Result<(), Fault> {
     let mut whole = Digest::new(job.digest_buckets(task));
     digests.iter().try_for_each(|digest| whole.absorb(digest.reader()))?;
     if !job.is_last(task) {
@@ -31,7 +31,8 @@ pub fn run(job: &Job, task: TaskId, digests: &[Piece], output: &mut dyn Sink) ->
     output.write(ROOT_PIECE, &result::root(spectrum, summary, whole.forest).0)
 }
 
-/// Each count, and how many k-mers have it. Only a lie leaves half of one, and rounding up lets that show.
+/// Each count, and how many k-mers have it. Only false input has an odd number of halves, and rounding up keeps such a
+/// lie from vanishing.
 fn lines(digest: &Digest) -> impl Iterator<Item = (u64, u64)> {
     digest.spectrum.lines().map(|(count, halves)| (count, halves.div_ceil(2)))
 }
@@ -43,8 +44,9 @@ fn spectrum_file(digest: &Digest) -> String {
     })
 }
 
+/// The fields of `summary.json`, in order.
 #[derive(Serialize)]
-struct Summary {
+struct SummaryFile {
     k: u32,
     min_count: u64,
     kmers_total: u128,
@@ -61,7 +63,7 @@ fn summary_file(Params { k, min_count }: Params, digest: &Digest) -> String {
         let terms = lines(digest).map(|(count, kmers)| u128::from(weight(count)) * u128::from(kmers));
         terms.fold(0, u128::saturating_add)
     };
-    let summary = Summary {
+    let summary = SummaryFile {
         k,
         min_count,
         kmers_total: total(&|count| count),

@@ -1,16 +1,16 @@
 //! Each condition of a sound seal, and the attack that it stops. The PRF's own are with the tally.
 
-use Verdict::{Broken, Malformed, Proven};
+use SealOutcome::{Broken, Malformed, Proven};
 
 use super::*;
 use crate::{
     format::{
-        block::{BlockWriter, Class},
+        block::{BlockWriter, KmerClass},
         digest::Digest,
         frame::{END, FrameWriter},
         spectrum::Spectrum,
     },
-    kmer::{BUCKETS, Kmer, Paths, Segment, Side},
+    kmer::{BUCKETS, Kmer, Paths, Side, SuperKmer},
     lab::{Lie, forge, forge::alone},
     plan::{COUNT, GRAPH},
 };
@@ -18,17 +18,17 @@ use crate::{
 const TABLE: TaskId = TaskId::new(SHUFFLE, 0);
 const SHARD: TaskId = TaskId::new(GRAPH, 0);
 
-fn grid(widths: [u32; 3]) -> Grid {
-    Grid::run(&reads(Shape::Genome, 30_000), Params::default(), widths)
+fn grid(widths: [u32; 3]) -> TestJob {
+    TestJob::run(&reads(Shape::Genome, 30_000), Params::default(), widths)
 }
 
-impl Grid {
-    fn contents(&self, task: TaskId) -> Contents {
-        Contents::of(&self.job, task, &self.outputs[&task]).unwrap()
+impl TestJob {
+    fn contents(&self, task: TaskId) -> DecodedOutput {
+        DecodedOutput::of(&self.job, task, &self.outputs[&task]).unwrap()
     }
 
     /// The verdict on a liar who edits what an output holds, and then writes it faultlessly.
-    fn verdict_after(&self, task: TaskId, edit: impl FnOnce(&mut Contents)) -> Verdict {
+    fn verdict_after(&self, task: TaskId, edit: impl FnOnce(&mut DecodedOutput)) -> SealOutcome {
         let mut contents = self.contents(task);
         edit(&mut contents);
         self.with_output(task, contents.encode(&self.job, task).unwrap()).verdict(task)
@@ -40,7 +40,7 @@ impl Grid {
     }
 }
 
-fn total(grid: &Grid) -> String {
+fn total(grid: &TestJob) -> String {
     grid.summary().split(',').find(|field| field.contains("kmers_total")).unwrap().into()
 }
 
@@ -63,7 +63,7 @@ fn every_lie_spoils_the_root_and_breaks_exactly_one_seal() {
 
 #[test]
 fn a_task_with_nothing_to_count_can_lie_and_is_caught() {
-    let honest = Grid::run(b"", Params::default(), [1, 2, 2]);
+    let honest = TestJob::run(b"", Params::default(), [1, 2, 2]);
     for task in honest.job.pipeline.tasks() {
         let spoiled = honest.lying(task, 0, Lie::MoveOne);
         assert_ne!(spoiled.root(), honest.root());
@@ -119,7 +119,7 @@ fn the_item_leaves_no_freedom() {
             Broken
         );
         // A k-mer torn in two, which unlinks its junctions.
-        let tear = |all: &mut Contents| {
+        let tear = |all: &mut DecodedOutput| {
             all.kmers[inner].1 = with_sides(inner, [true, false]);
             all.kmers.push((kmers[inner].0, with_sides(inner, [false, true]), kmers[inner].2));
         };
@@ -130,9 +130,9 @@ fn the_item_leaves_no_freedom() {
 #[test]
 fn a_palindromes_kmer_cannot_change_sides() {
     let hairpin = vec!["CGATCATGATCG".to_string(); 2];
-    let honest = Grid::run(&fasta(&hairpin), Params::new(11, 2).unwrap(), [1, 1, 1]);
+    let honest = TestJob::run(&fasta(&hairpin), Params::new(11, 2).unwrap(), [1, 1, 1]);
     for at in 0..2 {
-        let flip = |all: &mut Contents| {
+        let flip = |all: &mut DecodedOutput| {
             let kmer = all.kmers[at].1;
             let foreign = [Side::Right, Side::Left].map(|side| kmer.is_foreign(side));
             all.kmers[at].1 = Kmer::new(1, kmer.window(), foreign);
@@ -151,7 +151,7 @@ fn sums_do_not_wrap() {
         // Modulo 2^64, two such errors would cancel half of the time.
         for at in 0..8 {
             let twice =
-                |all: &mut Contents| all.kmers[at..at + 2].iter_mut().for_each(|kmer| kmer.2 += 1 << 63);
+                |all: &mut DecodedOutput| all.kmers[at..at + 2].iter_mut().for_each(|kmer| kmer.2 += 1 << 63);
             assert_eq!(honest.verdict_after(task, twice), Broken);
         }
     }
@@ -177,30 +177,30 @@ fn a_graph_task_cannot_touch_its_digest() {
 
 /// One read of three k-mers in one bucket, seen four times, and ways of writing its table by hand.
 struct Handmade {
-    grid: Grid,
-    path: Segment,
+    grid: TestJob,
+    path: SuperKmer,
 }
 
 impl Handmade {
     fn new() -> Self {
         let read = vec!["ATTACAGGCCATGACGTTCATTGACCGTAAGCT".to_string(); 4];
-        let grid = Grid::run(&fasta(&read), Params::default(), [1, 1, 1]);
+        let grid = TestJob::run(&fasta(&read), Params::default(), [1, 1, 1]);
         let [(bucket, first, 4), _, (_, last, 4)] = grid.contents(TABLE).kmers[..] else {
             panic!("not one path")
         };
-        Self { path: Segment::between(bucket, first, last, grid.job.geometry), grid }
+        Self { path: SuperKmer::between(bucket, first, last, grid.job.geometry), grid }
     }
 
     /// Each list is of blocks, and each block of paths with one count. The spectrum is of counts and halves.
     fn verdict(
         &self,
-        solid: &[&[(Segment, u64)]],
-        weak: &[&[(Segment, u64)]],
+        solid: &[&[(SuperKmer, u64)]],
+        weak: &[&[(SuperKmer, u64)]],
         spectrum: &[(u64, u64)],
-    ) -> Verdict {
-        let list = |blocks: &[&[(Segment, u64)]], class| {
+    ) -> SealOutcome {
+        let list = |blocks: &[&[(SuperKmer, u64)]], class| {
             let (mut writer, mut frames) = (BlockWriter::new(Params::default(), class), FrameWriter::new(0));
-            let block = |paths: &&[(Segment, u64)]| {
+            let block = |paths: &&[(SuperKmer, u64)]| {
                 let mut paths = paths.to_vec();
                 paths.sort_by_key(|(path, _)| path.kmer(0, self.grid.job.geometry).window());
                 let counts =
@@ -211,11 +211,11 @@ impl Handmade {
             };
             blocks.iter().flat_map(block).collect::<Vec<u8>>()
         };
-        let (mut piece, mut lines) = (list(solid, Class::Solid), Spectrum::default());
+        let (mut piece, mut lines) = (list(solid, KmerClass::Solid), Spectrum::default());
         spectrum.iter().for_each(|&(count, halves)| lines.add(count, halves).unwrap());
         piece.push(END);
         lines.encode(&mut piece);
-        self.grid.with_output(TABLE, vec![piece, list(weak, Class::Weak)]).verdict(TABLE)
+        self.grid.with_output(TABLE, vec![piece, list(weak, KmerClass::Weak)]).verdict(TABLE)
     }
 }
 
@@ -246,7 +246,7 @@ fn of_all_tables_with_the_right_tally_only_one_is_accepted() {
 
 #[test]
 fn no_bit_is_slack() {
-    let honest = Grid::run(&reads(Shape::Genome, 600), Params::default(), [1, 1, 2]);
+    let honest = TestJob::run(&reads(Shape::Genome, 600), Params::default(), [1, 1, 2]);
     for task in [TABLE, SHARD] {
         let output = honest.output(task);
         for (piece, bytes) in output.iter().enumerate() {

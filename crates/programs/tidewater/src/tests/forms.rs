@@ -1,5 +1,5 @@
 //! The seal's check of form against its definition: an output is well formed if writing what it holds gives the
-//! same bytes. [`Grid::is_well_formed`] asks both, and fails if they differ. Here are the outputs to ask about.
+//! same bytes. [`TestJob::is_well_formed`] asks both, and fails if they differ. Here are the outputs to ask about.
 
 use proptest::{collection::vec, prelude::*, sample::select};
 
@@ -7,20 +7,20 @@ use super::*;
 use crate::{
     format::{
         bits::BitWriter,
-        block::{BlockWriter, Class, SLICE_KMERS},
+        block::{BlockWriter, KmerClass, SLICE_KMERS},
         digest::Digest,
         frame::{END, FrameWriter},
         shape::ShapeCode,
-        shard::Header,
+        shard::ShardHeader,
         spectrum::Spectrum,
     },
-    kmer::{BUCKETS, Counted, Geometry, Kmer, Paths, Segment, dna::mask},
+    kmer::{BUCKETS, CountedKmers, Geometry, Kmer, Paths, SuperKmer, dna::mask},
     lab::reads::Random,
     plan::GRAPH,
     stage::{
         graph::Digester,
-        linker::{Linker, Rule},
-        slicer::{Slice, slice_order},
+        linker::{LinkRule, Linker},
+        slicer::{BucketSlice, slice_order},
     },
 };
 
@@ -29,7 +29,7 @@ const SHARD: TaskId = TaskId::new(GRAPH, 0);
 const BUCKET: u32 = 5;
 
 /// Writes any paths as the blocks of one bucket, with the spectrum or the digest that they have.
-struct Draft {
+struct RawBlocks {
     solid: Vec<Paths>,
     weak: Vec<Paths>,
     /// Whether weak paths may be variants of their slice's solid ones, as they should.
@@ -38,25 +38,25 @@ struct Draft {
     original: Option<usize>,
 }
 
-impl Draft {
-    fn is_well_formed(&self, grid: &Grid, task: TaskId) -> bool {
+impl RawBlocks {
+    fn is_well_formed(&self, grid: &TestJob, task: TaskId) -> bool {
         let (params, geometry) = (grid.job.params, grid.job.geometry);
         let (mut spectrum, mut digester) =
             (Spectrum::default(), Digester::new(geometry, 0..BUCKETS, &grid.room));
         let (mut lists, mut models) = ([Vec::new(), Vec::new()], Vec::new());
-        for (class, blocks) in [(Class::Solid, &self.solid), (Class::Weak, &self.weak)] {
+        for (class, blocks) in [(KmerClass::Solid, &self.solid), (KmerClass::Weak, &self.weak)] {
             let (mut writer, mut frames) = (BlockWriter::new(params, class), FrameWriter::new(0));
             for (at, block) in blocks.iter().enumerate().filter(|(_, it)| it.is_cut || !it.paths.is_empty()) {
                 let kmers: Vec<_> = block.paths.iter().flat_map(|path| path.kmers(geometry)).collect();
                 spectrum.add_all(&kmers, &block.counts).unwrap();
-                let solid = models.get(at).filter(|_| class == Class::Weak && self.has_solid_models);
+                let solid = models.get(at).filter(|_| class == KmerClass::Weak && self.has_solid_models);
                 let payload =
                     writer.encode_with_an_original(block, solid.map_or(&[], Vec::as_slice), self.original);
-                if task == SHARD && class == Class::Solid {
+                if task == SHARD && class == KmerClass::Solid {
                     digester.add_block(BUCKET, block, payload).unwrap();
                 }
                 lists[class as usize].extend(frames.frame(BUCKET, payload));
-                models.extend((class == Class::Solid).then(|| writer.written().to_vec()));
+                models.extend((class == KmerClass::Solid).then(|| writer.written().to_vec()));
             }
         }
         let [mut solid, weak] = lists;
@@ -66,14 +66,14 @@ impl Draft {
             vec![solid, weak]
         } else {
             let digest = Digest { spectrum, ..digester.finish().unwrap() };
-            vec![digest.encode(), [Header { params, buckets: 0..BUCKETS }.encode(), solid].concat()]
+            vec![digest.encode(), [ShardHeader { params, buckets: 0..BUCKETS }.encode(), solid].concat()]
         };
         grid.is_well_formed(task, &pieces(output))
     }
 }
 
 /// A path that differs from a run of `A` in a few bases, and its counts. Such paths often meet, or overlap.
-fn nearly_blank_path(geometry: Geometry) -> impl Strategy<Value = (Segment, Vec<u64>)> {
+fn nearly_blank_path(geometry: Geometry) -> impl Strategy<Value = (SuperKmer, Vec<u64>)> {
     let flank = geometry.flank;
     let place = move || prop_oneof![0..=flank, flank / 2 - 1..=flank / 2 + 1, Just(0), Just(flank)];
     let changes = vec((prop_oneof![0..2 * flank, flank / 2 - 1..flank / 2 + 1], 1..4u128), 0..3);
@@ -85,7 +85,7 @@ fn nearly_blank_path(geometry: Geometry) -> impl Strategy<Value = (Segment, Vec<
             let foreign = [foreign[0] || first == 0, foreign[1] || last == flank];
             let head = Kmer::new(first, bases as u64 & mask(flank), foreign);
             let tail = (bases >> (2 * flank)) as u64 & mask(last - first);
-            let path = Segment { bucket: BUCKET, head, more: last - first, tail };
+            let path = SuperKmer { bucket: BUCKET, head, more: last - first, tail };
             (path, counts[..path.len() as usize].to_vec())
         },
     )
@@ -102,52 +102,52 @@ fn block(geometry: Geometry, least_count: u64) -> impl Strategy<Value = Paths> {
 
 #[test]
 fn paths_that_meet_are_accepted_only_as_the_writer_joins_them() {
-    let drafts = select(&[11, 15, 31][..]).prop_flat_map(|k| {
+    let cases = select(&[11, 15, 31][..]).prop_flat_map(|k| {
         let (solid, weak) = (block(Geometry::new(k), 3), block(Geometry::new(k), 1));
         (Just(k), solid, weak, prop::bool::weighted(0.9), prop::option::weighted(0.2, 0..4usize))
     });
     let grids =
-        BTreeMap::from([11, 15, 31].map(|k| (k, Grid::run(b"", Params::new(k, 3).unwrap(), [1, 1, 1]))));
+        BTreeMap::from([11, 15, 31].map(|k| (k, TestJob::run(b"", Params::new(k, 3).unwrap(), [1, 1, 1]))));
     let accepted = std::cell::Cell::new(0);
-    proptest!(ProptestConfig::with_cases(20_000), |((k, solid, weak, has_solid_models, original) in drafts)| {
-        let draft = Draft { solid: vec![solid], weak: vec![weak], has_solid_models, original };
-        accepted.update(|so_far| so_far + u32::from(draft.is_well_formed(&grids[&k], TABLE)));
-        draft.is_well_formed(&grids[&k], SHARD);
+    proptest!(ProptestConfig::with_cases(20_000), |((k, solid, weak, has_solid_models, original) in cases)| {
+        let raw_blocks = RawBlocks { solid: vec![solid], weak: vec![weak], has_solid_models, original };
+        accepted.update(|so_far| so_far + u32::from(raw_blocks.is_well_formed(&grids[&k], TABLE)));
+        raw_blocks.is_well_formed(&grids[&k], SHARD);
     });
     assert!((2_000..18_000).contains(&accepted.get()), "both answers are tried, but {accepted:?} passed");
 }
 
 #[test]
 fn no_count_along_a_path_leaves_its_class() {
-    let grid = Grid::run(b"", Params::new(31, 3).unwrap(), [1, 1, 1]);
+    let grid = TestJob::run(b"", Params::new(31, 3).unwrap(), [1, 1, 1]);
     let passes = |class, counts: [u64; 3]| {
-        let path = Segment { bucket: BUCKET, head: Kmer::new(1, 0, [false; 2]), more: 2, tail: 0 };
+        let path = SuperKmer { bucket: BUCKET, head: Kmer::new(1, 0, [false; 2]), more: 2, tail: 0 };
         let block = vec![Paths { paths: vec![path], counts: counts.into(), is_cut: false }];
-        let (solid, weak) = if class == Class::Solid { (block, Vec::new()) } else { (Vec::new(), block) };
-        Draft { solid, weak, has_solid_models: true, original: None }.is_well_formed(&grid, TABLE)
+        let (solid, weak) = if class == KmerClass::Solid { (block, Vec::new()) } else { (Vec::new(), block) };
+        RawBlocks { solid, weak, has_solid_models: true, original: None }.is_well_formed(&grid, TABLE)
     };
-    assert!(passes(Class::Solid, [3, 4, 3]) && passes(Class::Weak, [1, 2, 1]));
+    assert!(passes(KmerClass::Solid, [3, 4, 3]) && passes(KmerClass::Weak, [1, 2, 1]));
     assert!(
-        !passes(Class::Solid, [3, 2, 3])
-            && !passes(Class::Weak, [1, 3, 1])
-            && !passes(Class::Weak, [1, 0, 1])
+        !passes(KmerClass::Solid, [3, 2, 3])
+            && !passes(KmerClass::Weak, [1, 3, 1])
+            && !passes(KmerClass::Weak, [1, 0, 1])
     );
 }
 
 /// One bucket of two and a half slices, in the order in which it is cut. Half of its k-mers are errors of the others.
-struct Crowd {
-    grid: Grid,
+struct LargeBucket {
+    grid: TestJob,
     kmers: Vec<(Kmer, u64)>,
 }
 
-impl Crowd {
+impl LargeBucket {
     fn new() -> Self {
-        let grid = Grid::plan(&reads(Shape::Genome, 100_000), Params::default(), [1, 1, 1], 1000);
+        let grid = TestJob::plan(&reads(Shape::Genome, 100_000), Params::default(), [1, 1, 1], 1000);
         let (geometry, mut random) = (grid.job.geometry, Random(1));
         let mut locus = |_| {
             let head = Kmer::new(0, random.below(1 << 40), [true; 2]);
-            let path = Segment { bucket: BUCKET, head, more: 20, tail: random.below(1 << 40) };
-            let error = Segment { head: Kmer(head.0 ^ 1 << 38), tail: path.tail ^ 1, ..path };
+            let path = SuperKmer { bucket: BUCKET, head, more: 20, tail: random.below(1 << 40) };
+            let error = SuperKmer { head: Kmer(head.0 ^ 1 << 38), tail: path.tail ^ 1, ..path };
             path.kmers(geometry).map(|kmer| (kmer, 2)).chain(error.kmers(geometry).map(|kmer| (kmer, 1)))
         };
         let mut kmers: Vec<_> = (0..SLICE_KMERS * 5 / 2 / 42).flat_map(&mut locus).collect();
@@ -156,48 +156,54 @@ impl Crowd {
     }
 
     /// The blocks of these slices, each said to be of a cut bucket or not.
-    fn draft<'a>(
+    fn raw_blocks<'a>(
         &self,
         slices: impl IntoIterator<Item = &'a [(Kmer, u64)]>,
-        rule: Rule,
+        rule: LinkRule,
         is_cut: bool,
-    ) -> Draft {
+    ) -> RawBlocks {
         let link = |kmers: &[(Kmer, u64)]| {
             let classes = [true, false].map(|is_solid| {
                 let (kmers, counts) = kmers.iter().copied().filter(|it| (it.1 > 1) == is_solid).unzip();
-                Counted { kmers, counts, ..Counted::default() }
+                CountedKmers { kmers, counts, ..CountedKmers::default() }
             });
-            let (slice, mut linker) =
-                (Slice { bucket: BUCKET, classes: &classes, is_cut }, Linker::new(self.grid.job.geometry));
-            [Class::Solid, Class::Weak].map(|class| linker.link(&slice, class, rule).clone()).into()
+            let (slice, mut linker) = (
+                BucketSlice { bucket: BUCKET, classes: &classes, is_cut },
+                Linker::new(self.grid.job.geometry),
+            );
+            [KmerClass::Solid, KmerClass::Weak].map(|class| linker.link(&slice, class, rule).clone()).into()
         };
         let (solid, weak) = slices.into_iter().map(link).unzip();
-        Draft { solid, weak, has_solid_models: true, original: None }
+        RawBlocks { solid, weak, has_solid_models: true, original: None }
     }
 
     /// The table, if the k-mers are edited and then cut in the order that they are in.
-    fn table_after(&self, edit: impl FnOnce(&mut Vec<(Kmer, u64)>)) -> Draft {
+    fn table_after(&self, edit: impl FnOnce(&mut Vec<(Kmer, u64)>)) -> RawBlocks {
         let mut kmers = self.kmers.clone();
         edit(&mut kmers);
-        self.draft(kmers.chunks(SLICE_KMERS), Rule::Heaviest, kmers.len() > SLICE_KMERS)
+        self.raw_blocks(kmers.chunks(SLICE_KMERS), LinkRule::Heaviest, kmers.len() > SLICE_KMERS)
     }
 
-    fn passes(&self, table: &Draft) -> bool {
+    fn passes(&self, table: &RawBlocks) -> bool {
         table.is_well_formed(&self.grid, TABLE)
     }
 }
 
 #[test]
 fn a_large_bucket_is_cut_in_one_way() {
-    let (crowd, cut) = (Crowd::new(), SLICE_KMERS);
+    let (bucket, cut) = (LargeBucket::new(), SLICE_KMERS);
     for kmers in [cut, cut + 1, 2 * cut, usize::MAX] {
-        assert!(crowd.passes(&crowd.table_after(|all| all.truncate(kmers))));
+        assert!(bucket.passes(&bucket.table_after(|all| all.truncate(kmers))));
     }
-    assert!(!crowd.passes(&crowd.table_after(|all| all.swap(cut - 1, cut))));
-    assert!(!crowd.passes(&crowd.table_after(|all| all.swap(0, 2 * cut))));
-    assert!(!crowd.passes(&Draft { has_solid_models: false, ..crowd.table_after(|_| ()) }));
+    assert!(!bucket.passes(&bucket.table_after(|all| all.swap(cut - 1, cut))));
+    assert!(!bucket.passes(&bucket.table_after(|all| all.swap(0, 2 * cut))));
+    assert!(!bucket.passes(&RawBlocks { has_solid_models: false, ..bucket.table_after(|_| ()) }));
     let passes = |slices: &[std::ops::Range<usize>], is_cut| {
-        crowd.passes(&crowd.draft(slices.iter().map(|at| &crowd.kmers[at.clone()]), Rule::Heaviest, is_cut))
+        bucket.passes(&bucket.raw_blocks(
+            slices.iter().map(|at| &bucket.kmers[at.clone()]),
+            LinkRule::Heaviest,
+            is_cut,
+        ))
     };
     assert!(passes(&[0..cut, cut..cut + 9], true));
     // A short slice, a long one, a long last one, an empty one, and the wrong word on whether the bucket is cut.
@@ -211,38 +217,38 @@ fn a_large_bucket_is_cut_in_one_way() {
 
 #[test]
 fn a_slice_with_one_class_keeps_an_empty_block_of_the_other() {
-    let crowd = Crowd::new();
+    let bucket = LargeBucket::new();
     for count in [1, 2] {
         let mut table =
-            crowd.table_after(|all| all[2 * SLICE_KMERS..].iter_mut().for_each(|it| it.1 = count));
-        assert!(crowd.passes(&table));
+            bucket.table_after(|all| all[2 * SLICE_KMERS..].iter_mut().for_each(|it| it.1 = count));
+        assert!(bucket.passes(&table));
         if count == 1 { &mut table.solid } else { &mut table.weak }.pop();
-        assert!(!crowd.passes(&table));
+        assert!(!bucket.passes(&table));
     }
 }
 
 #[test]
 fn no_kmer_stands_twice_in_a_large_bucket_in_any_class_or_slice() {
-    let (crowd, cut) = (Crowd::new(), SLICE_KMERS);
-    for at in [0, cut - 2, cut - 1, cut, 2 * cut - 1, 2 * cut, crowd.kmers.len() - 1] {
+    let (bucket, cut) = (LargeBucket::new(), SLICE_KMERS);
+    for at in [0, cut - 2, cut - 1, cut, 2 * cut - 1, 2 * cut, bucket.kmers.len() - 1] {
         for count in [1, 2] {
-            assert!(!crowd.passes(&crowd.table_after(|all| all.insert(at + 1, (all[at].0, count)))));
+            assert!(!bucket.passes(&bucket.table_after(|all| all.insert(at + 1, (all[at].0, count)))));
         }
     }
-    assert!(!crowd.passes(&crowd.table_after(|all| all.push(all[0]))));
+    assert!(!bucket.passes(&bucket.table_after(|all| all.push(all[0]))));
 }
 
 #[test]
 fn a_shards_paths_stop_where_a_junction_may_straddle_slices() {
-    let crowd = Crowd::new();
-    let kmers: Vec<_> = crowd.kmers.iter().map(|&(kmer, _)| (kmer, 2)).collect();
-    let [honest, as_if_whole] =
-        [true, false].map(|is_cut| crowd.draft(kmers.chunks(SLICE_KMERS), Rule::Unbranched, is_cut));
-    assert!(honest.is_well_formed(&crowd.grid, SHARD));
+    let bucket = LargeBucket::new();
+    let kmers: Vec<_> = bucket.kmers.iter().map(|&(kmer, _)| (kmer, 2)).collect();
+    let [honest, as_if_whole] = [true, false]
+        .map(|is_cut| bucket.raw_blocks(kmers.chunks(SLICE_KMERS), LinkRule::Unbranched, is_cut));
+    assert!(honest.is_well_formed(&bucket.grid, SHARD));
     for (at, block) in as_if_whole.solid.into_iter().enumerate() {
         let mut solid = honest.solid.clone();
         solid[at] = Paths { is_cut: true, ..block };
-        assert!(!Draft { solid, weak: Vec::new(), ..honest }.is_well_formed(&crowd.grid, SHARD));
+        assert!(!RawBlocks { solid, weak: Vec::new(), ..honest }.is_well_formed(&bucket.grid, SHARD));
     }
 }
 
@@ -251,15 +257,15 @@ fn put_shape(bits: &mut BitWriter, kmers: u32) {
     let head = Kmer::new(0, 0, [true, kmers == 21]);
     ShapeCode::whole().put(
         bits,
-        Segment { bucket: BUCKET, head, more: kmers - 1, tail: 0 },
+        SuperKmer { bucket: BUCKET, head, more: kmers - 1, tail: 0 },
         Geometry::new(31),
     );
 }
 
-/// No flip of one bit makes these, as each is longer than the true spelling or changes two fields.
+/// No flip of one bit makes these, as each is longer than the true encoding or changes two fields.
 #[test]
-fn longer_spellings_are_refused() {
-    let grid = Grid::run(b"", Params::default(), [1, 1, 1]);
+fn longer_encodings_are_refused() {
+    let grid = TestJob::run(b"", Params::default(), [1, 1, 1]);
     // A block of two k-mers that are seen twice, with some fields as given.
     let passes = |counts: &dyn Fn(&mut BitWriter), length: &dyn Fn(u8) -> Vec<u8>| {
         let mut bits = BitWriter::default();
@@ -289,7 +295,7 @@ fn longer_spellings_are_refused() {
 
 #[test]
 fn a_variant_lists_its_substitutions_in_one_way() {
-    let grid = Grid::run(b"", Params::default(), [1, 1, 1]);
+    let grid = TestJob::run(b"", Params::default(), [1, 1, 1]);
     // A weak path of all `A`, and a variant that is two k-mers shorter.
     let passes = |code: u32, places: &[u64]| {
         let mut bits = BitWriter::default();
@@ -314,7 +320,7 @@ fn a_variant_lists_its_substitutions_in_one_way() {
 
 #[test]
 fn an_empty_block_is_refused() {
-    let grid = Grid::run(b"", Params::default(), [1, 1, 1]);
+    let grid = TestJob::run(b"", Params::default(), [1, 1, 1]);
     let mut output = grid.output(TABLE);
     // A whole bucket with no originals and no variants; and a block of no bytes.
     for payload in [&[0b001_0010][..], &[]] {
@@ -325,7 +331,7 @@ fn an_empty_block_is_refused() {
 
 #[test]
 fn an_end_mark_stands_only_where_something_follows() {
-    let grid = Grid::run(b"", Params::default(), [1, 1, 1]);
+    let grid = TestJob::run(b"", Params::default(), [1, 1, 1]);
     for task in [TABLE, SHARD] {
         let mut output = grid.output(task);
         output[1].push(END);

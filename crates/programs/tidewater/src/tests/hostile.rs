@@ -8,15 +8,15 @@ use super::*;
 use crate::{
     format::{
         frame::{FrameReader, FrameWriter},
-        segments::{self, SegmentWriter},
+        super_kmers::{self, SuperKmerWriter},
     },
-    kmer::{BUCKETS, Geometry, Kmer, Segment},
+    kmer::{BUCKETS, Geometry, Kmer, SuperKmer},
     lab::reads::Random,
     plan::{COUNT, GRAPH},
 };
 
-fn honest(k: u32, min_count: u64) -> Grid {
-    Grid::run(&reads(Shape::Hot, 3000), Params::new(k, min_count).unwrap(), [2, 2, 3])
+fn honest(k: u32, min_count: u64) -> TestJob {
+    TestJob::run(&reads(Shape::Hot, 3000), Params::new(k, min_count).unwrap(), [2, 2, 3])
 }
 
 fn damage() -> impl Strategy<Value = Vec<(Index, usize, Vec<u8>)>> {
@@ -48,7 +48,7 @@ proptest! {
 
     #[test]
     fn damaged_pieces_are_used_or_rejected(which in 0..2usize, task: Index, piece: Index, damage in damage()) {
-        static GRIDS: LazyLock<[Grid; 2]> = LazyLock::new(|| {
+        static GRIDS: LazyLock<[TestJob; 2]> = LazyLock::new(|| {
             // Nothing spills here, and a folder in a static would never be removed.
             let grids = [honest(31, 2), honest(11, 4)];
             grids.iter().for_each(|grid| fs::remove_dir(grid.scratch.path()).unwrap());
@@ -79,11 +79,13 @@ proptest! {
     }
 }
 
-fn piece_of(grid: &Grid, segments: impl IntoIterator<Item = (Segment, u64)>) -> Vec<Vec<u8>> {
-    let (mut writer, mut piece) = (SegmentWriter::new(grid.job.geometry, 0, 0), vec![Vec::new()]);
-    let mut segments = Vec::from_iter(segments);
-    segments.sort_by_key(|(segment, _)| segment.sort_key(grid.job.geometry));
-    segments.into_iter().for_each(|(segment, weight)| writer.push(segment, weight, &mut piece).unwrap());
+fn piece_of(grid: &TestJob, super_kmers: impl IntoIterator<Item = (SuperKmer, u64)>) -> Vec<Vec<u8>> {
+    let (mut writer, mut piece) = (SuperKmerWriter::new(grid.job.geometry, 0, 0), vec![Vec::new()]);
+    let mut super_kmers = Vec::from_iter(super_kmers);
+    super_kmers.sort_by_key(|(super_kmer, _)| super_kmer.sort_key(grid.job.geometry));
+    super_kmers
+        .into_iter()
+        .for_each(|(super_kmer, weight)| writer.push(super_kmer, weight, &mut piece).unwrap());
     writer.flush(&mut piece).unwrap();
     piece
 }
@@ -91,28 +93,28 @@ fn piece_of(grid: &Grid, segments: impl IntoIterator<Item = (Segment, u64)>) -> 
 proptest! {
     /// Otherwise a mapper could make an honest reducer's table look malformed, or its graph task fail.
     #[test]
-    fn honest_tasks_make_well_formed_outputs_of_segments_that_no_read_has(
-        segments in vec((0..3u32, 0..3u32, 0..3u32, any::<[bool; 2]>(), any::<u8>(), 1..4u64), 0..60),
+    fn honest_tasks_make_well_formed_outputs_of_super_kmers_that_no_read_has(
+        super_kmers in vec((0..3u32, 0..3u32, 0..3u32, any::<[bool; 2]>(), any::<u8>(), 1..4u64), 0..60),
     ) {
-        let grid = Grid::run(b"", Params::new(11, 3).unwrap(), [1, 1, 1]);
-        let segments: Vec<_> = segments.into_iter().map(|(bucket, a, b, foreign, bases, weight)| {
+        let grid = TestJob::run(b"", Params::new(11, 3).unwrap(), [1, 1, 1]);
+        let super_kmers: Vec<_> = super_kmers.into_iter().map(|(bucket, a, b, foreign, bases, weight)| {
             let (head, more) = (Kmer::new(a.min(b), u64::from(bases % 16), foreign), a.abs_diff(b));
-            (Segment { bucket: bucket * (BUCKETS / 3), head, more, tail: u64::from(bases / 16) % (1 << (2 * more)) }, weight)
+            (SuperKmer { bucket: bucket * (BUCKETS / 3), head, more, tail: u64::from(bases / 16) % (1 << (2 * more)) }, weight)
         }).collect();
-        let grid = grid.with_output(TaskId::new(COUNT, 0), piece_of(&grid, segments)).finished();
-        prop_assert_ne!(grid.verdict(TaskId::new(SHUFFLE, 0)), Verdict::Malformed);
-        prop_assert_eq!(grid.verdict(TaskId::new(GRAPH, 0)), Verdict::Proven);
+        let grid = grid.with_output(TaskId::new(COUNT, 0), piece_of(&grid, super_kmers)).finished();
+        prop_assert_ne!(grid.verdict(TaskId::new(SHUFFLE, 0)), SealOutcome::Malformed);
+        prop_assert_eq!(grid.verdict(TaskId::new(GRAPH, 0)), SealOutcome::Proven);
     }
 }
 
 #[test]
 fn counts_that_overflow_are_rejected_in_any_order_and_any_room() {
-    let grid = Grid::run(b"", Params::default(), [3, 1, 1]);
-    let segment =
-        |kmers: u32| Segment { bucket: 5, head: Kmer::new(1, 0, [false; 2]), more: kmers - 1, tail: 0 };
-    // The same segment twice, and two segments that share a k-mer.
-    for other in [segment(1), segment(2)] {
-        let weighted = [(segment(1), 1 << 63), (other, 1 << 62), (segment(1), 1 << 62)];
+    let grid = TestJob::run(b"", Params::default(), [3, 1, 1]);
+    let super_kmer =
+        |kmers: u32| SuperKmer { bucket: 5, head: Kmer::new(1, 0, [false; 2]), more: kmers - 1, tail: 0 };
+    // The same super-k-mer twice, and two super-k-mers that share a k-mer.
+    for other in [super_kmer(1), super_kmer(2)] {
+        let weighted = [(super_kmer(1), 1 << 63), (other, 1 << 62), (super_kmer(1), 1 << 62)];
         let mut inputs = pieces(weighted.map(|entry| piece_of(&grid, [entry]).remove(0)).into());
         assert!(grid.attempt(TaskId::new(SHUFFLE, 0), &inputs[..2]).is_ok());
         for memory in [0, 0, 0, 1 << 20, 1 << 20, 1 << 20] {
@@ -125,21 +127,21 @@ fn counts_that_overflow_are_rejected_in_any_order_and_any_room() {
 
 #[test]
 fn a_flood_of_kmers_is_rejected_before_it_fills_the_disk() {
-    let (grid, table) = (Grid::run(b"", Params::default(), [1, 1, 1]), TaskId::new(SHUFFLE, 0));
+    let (grid, table) = (TestJob::run(b"", Params::default(), [1, 1, 1]), TaskId::new(SHUFFLE, 0));
     let mut random = Random(1);
     let mut flood = || {
         let head = Kmer::new(0, random.below(1 << 40), [true; 2]);
-        Segment { bucket: 5, head, more: 20, tail: random.below(1 << 40) }
+        SuperKmer { bucket: 5, head, more: 20, tail: random.below(1 << 40) }
     };
-    let segments: Vec<_> = (0..grid.job.kmers_max() / 10).map(|_| (flood(), 1)).collect();
-    let inputs = pieces(piece_of(&grid, segments));
+    let super_kmers: Vec<_> = (0..grid.job.kmers_max() / 10).map(|_| (flood(), 1)).collect();
+    let inputs = pieces(piece_of(&grid, super_kmers));
     assert!(matches!(grid.attempt(table, &inputs), Err(Fault::Rejected(_))));
 
     // The same flood as a faultless table, made under a larger job's limit.
-    let larger = Grid::plan(&reads(Shape::Genome, 100_000), Params::default(), [1, 1, 1], 1000);
+    let larger = TestJob::plan(&reads(Shape::Genome, 100_000), Params::default(), [1, 1, 1], 1000);
     assert_eq!(
         grid.with_output(table, larger.attempt(table, &inputs).unwrap()).verdict(table),
-        Verdict::Malformed
+        SealOutcome::Malformed
     );
 }
 
@@ -147,9 +149,9 @@ fn a_flood_of_kmers_is_rejected_before_it_fills_the_disk() {
 fn a_mappers_frame_may_not_be_padded() {
     let geometry = Geometry::new(31);
     let read = |bytes: &[u8]| {
-        segments::read(&Piece::from_bytes(bytes.to_vec()), 0..BUCKETS, geometry, |_, _| Ok(()))
+        super_kmers::read(&Piece::from_bytes(bytes.to_vec()), 0..BUCKETS, geometry, |_, _| Ok(()))
     };
-    let piece = Grid::run(&reads(Shape::Genome, 3000), Params::default(), [1, 1, 1]).outputs
+    let piece = TestJob::run(&reads(Shape::Genome, 3000), Params::default(), [1, 1, 1]).outputs
         [&TaskId::new(COUNT, 0)][0]
         .clone();
     let mut frames = FrameReader::new(piece.reader(), 0..BUCKETS);
@@ -166,7 +168,7 @@ fn a_mappers_frame_may_not_be_padded() {
 /// have an honest worker convicted.
 #[test]
 fn a_table_that_repeats_its_kmers_gives_the_same_shard_in_every_run() {
-    let grid = Grid::run(&reads(Shape::Genome, 600_000), Params::default(), [1, 1, 1]);
+    let grid = TestJob::run(&reads(Shape::Genome, 600_000), Params::default(), [1, 1, 1]);
     let table = &grid.outputs[&TaskId::new(SHUFFLE, 0)][0];
     let mut frames = FrameReader::new(table.reader(), 0..BUCKETS);
     let (mut writer, mut repeated) = (FrameWriter::new(0), Vec::new());
@@ -182,10 +184,10 @@ fn a_table_that_repeats_its_kmers_gives_the_same_shard_in_every_run() {
 /// A reducer that sorts in passes could not go back, and one that does not must give the same answer.
 #[test]
 fn a_frame_may_not_start_before_the_last_one_ends() {
-    let grid = Grid::run(b"", Params::default(), [1, 1, 1]);
-    let segment = |bucket| (crate::lab::forge::alone(bucket, Kmer::new(1, 0, [false; 2])), 1);
+    let grid = TestJob::run(b"", Params::default(), [1, 1, 1]);
+    let super_kmer = |bucket| (crate::lab::forge::alone(bucket, Kmer::new(1, 0, [false; 2])), 1);
     let [first, next] =
-        [vec![segment(0), segment(9)], vec![segment(5)]].map(|it| piece_of(&grid, it).remove(0));
+        [vec![super_kmer(0), super_kmer(9)], vec![super_kmer(5)]].map(|it| piece_of(&grid, it).remove(0));
     let outcome = grid.attempt(TaskId::new(SHUFFLE, 0), &pieces(vec![[first, next].concat()]));
     assert!(matches!(outcome, Err(Fault::Rejected(_))));
 }

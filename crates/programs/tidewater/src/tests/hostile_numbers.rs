@@ -1,4 +1,4 @@
-//! Damaged bytes seldom spell a very large number, so these frames are built from the numbers at the edges.
+//! Damaged bytes seldom encode a very large number, so these frames are built from the numbers at the edges.
 
 use proptest::{collection::vec, prelude::*};
 
@@ -21,7 +21,7 @@ proptest! {
         min_count in 1..4u64,
         numbers in vec((edge(), prop_oneof![Just(0), 0..32u32], any::<bool>()), 1..24),
     ) {
-        let grid = Grid::run(b"", Params::new(31, min_count).unwrap(), [1, 1, 1]);
+        let grid = TestJob::run(b"", Params::new(31, min_count).unwrap(), [1, 1, 1]);
         let frame = |start: &dyn Fn(&mut BitWriter)| {
             let mut bits = BitWriter::default();
             start(&mut bits);
@@ -32,17 +32,17 @@ proptest! {
             (0..8).for_each(|_| bits.put((1 << 56) - 1, 56));
             Piece::from_bytes([FrameWriter::new(0).frame(0, bits.take()), &[0, 0]].concat())
         };
-        // One path of 21 k-mers, up to its counts; and two segments, up to the first one's weight.
+        // One path of 21 k-mers, up to its counts; and two super-k-mers, up to the first one's weight.
         let block = frame(&|bits| {
             bits.put(0, 1);
             [1, 0].into_iter().for_each(|paths| bits.put_number(paths, 2));
             bits.put_gap(0, 39);
             bits.put(0, 42);
         });
-        let segments = frame(&|bits| [(0b010, 18), (0b110101, 44), (0, 42)].into_iter().for_each(|(it, width)| bits.put(it, width)));
+        let super_kmers = frame(&|bits| [(0b010, 18), (0b110101, 44), (0, 42)].into_iter().for_each(|(it, width)| bits.put(it, width)));
         let (table, key) = (TaskId::new(SHUFFLE, 0), TallyKey::new(SECRET));
         let outcomes = [
-            grid.attempt(table, &[segments]).map(drop),
+            grid.attempt(table, &[super_kmers]).map(drop),
             grid.attempt(TaskId::new(GRAPH, 0), std::slice::from_ref(&block)).map(drop),
             grid.job.tally_output(&key, table, &[block.clone(), block], &grid.room).map(drop),
         ];

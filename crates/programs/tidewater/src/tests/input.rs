@@ -98,7 +98,7 @@ impl<R: Read> Read for Trickle<R> {
 fn a_long_record_is_split_over_parts_and_loses_no_kmer() {
     let text = String::from_utf8(reads(Shape::Genome, 30_000)).unwrap();
     let chromosome = [text.lines().skip(1).step_by(4).collect::<String>()];
-    let grid = Grid::run(&fasta(&chromosome), Params::default(), [4, 1, 1]);
+    let grid = TestJob::run(&fasta(&chromosome), Params::default(), [4, 1, 1]);
     assert!(grid.parts.len() >= 4 && grid.parts.iter().all(|part| part.name().bytes < 2100));
     assert_eq!(grid.summary(), Naive::count(&chromosome, 31, 2).summary());
 }
@@ -111,7 +111,7 @@ fn no_kmer_spans_two_files_and_their_order_does_not_show() {
             &files,
             Params::default(),
             tempfile::tempdir().unwrap().path(),
-            crate::Machine::with_threads(1),
+            crate::Resources::with_threads(1),
         )
         .unwrap()
     };
@@ -126,7 +126,7 @@ fn a_refused_input_leaves_nothing_behind() {
     let folder = tempfile::tempdir().unwrap();
     let files = [file(fastq().as_bytes()), file(b"neither")];
     assert!(
-        reference(&files, Params::default(), &folder.path().join("out"), crate::Machine::with_threads(1))
+        reference(&files, Params::default(), &folder.path().join("out"), crate::Resources::with_threads(1))
             .is_err()
     );
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);

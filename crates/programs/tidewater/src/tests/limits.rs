@@ -1,18 +1,18 @@
-//! No room to inflate: honest outputs keep within their limits, and a mapper's piece has one spelling.
+//! No room to inflate: honest outputs keep within their limits, and a mapper's piece has one encoding.
 
 use proptest::{prelude::*, sample::select};
 
 use super::*;
 use crate::{
-    format::segments::{self, SegmentWriter},
-    kmer::{BUCKETS, Segment},
+    format::super_kmers::{self, SuperKmerWriter},
+    kmer::{BUCKETS, SuperKmer},
     lab::{Lie, forge, reads::Random},
     plan::{COUNT, GRAPH},
 };
 
 const MAPPER: TaskId = TaskId::new(COUNT, 0);
 
-impl Grid {
+impl TestJob {
     /// What a mapper's parts imply for each reducer.
     fn implied_by(&self, mapper: TaskId) -> Vec<Tally> {
         let (key, parts) = (TallyKey::new(SECRET), self.inputs(mapper));
@@ -74,7 +74,7 @@ proptest! {
         widths in select(&[[1, 1, 1], [3, 7, 14], [2, 20, 2]][..]),
     ) {
         let text = sampled_reads(seed, unit, k as usize + beyond_k, bases, errors_per_1000);
-        let grid = Grid::plan(&text, Params::new(k, min_count).unwrap(), widths, 5_000).finished();
+        let grid = TestJob::plan(&text, Params::new(k, min_count).unwrap(), widths, 5_000).finished();
         for task in grid.job.pipeline.tasks().filter(|task| task.stage <= GRAPH) {
             prop_assert!(grid.is_within_limits(task), "{task:?}: {:?}", grid.sizes_and_limits(task));
             prop_assert!(task.stage != COUNT || grid.passes_spot_check(task, &grid.output(task)[0]));
@@ -88,24 +88,24 @@ proptest! {
         weight in select(&[1, 2, 4096, u64::MAX][..]),
     ) {
         let geometry = crate::kmer::Geometry::new(31);
-        let (mut writer, mut piece) = (SegmentWriter::new(geometry, 0, 0), vec![Vec::new()]);
+        let (mut writer, mut piece) = (SuperKmerWriter::new(geometry, 0, 0), vec![Vec::new()]);
         let (mut bucket, mut bits) = (0, 0);
-        for (order, times, segments) in runs {
-            for _ in 0..segments {
+        for (order, times, super_kmers) in runs {
+            for _ in 0..super_kmers {
                 bucket = (bucket + (times << order).saturating_sub(order % 2)).min(BUCKETS - 1);
-                let segment = forge::alone(bucket, crate::kmer::Kmer::new(1, 0, [false; 2]));
-                writer.push(segment, weight, &mut piece).unwrap();
-                bits += segments::segment_bits_max(0, weight, geometry);
+                let super_kmer = forge::alone(bucket, crate::kmer::Kmer::new(1, 0, [false; 2]));
+                writer.push(super_kmer, weight, &mut piece).unwrap();
+                bits += super_kmers::super_kmer_bits_max(0, weight, geometry);
             }
         }
         writer.flush(&mut piece).unwrap();
-        prop_assert!(piece[0].len() as u64 <= segments::piece_bytes_max(bits, u64::from(bucket) + 1, geometry));
+        prop_assert!(piece[0].len() as u64 <= super_kmers::piece_bytes_max(bits, u64::from(bucket) + 1, geometry));
     }
 }
 
 #[test]
 fn the_limits_are_tight_where_reads_do_not_repeat() {
-    let grid = Grid::run(&sampled_reads(1, 10_000_000, 150, 300_000, 0), Params::default(), [1, 1, 1]);
+    let grid = TestJob::run(&sampled_reads(1, 10_000_000, 150, 300_000, 0), Params::default(), [1, 1, 1]);
     let [piece, table] = [COUNT, SHUFFLE].map(|stage| grid.sizes_and_limits(TaskId::new(stage, 0))[0]);
     assert!(piece.1 * 3 < piece.0 * 4 && table.1 < table.0 * 2, "{piece:?} {table:?}");
 }
@@ -113,17 +113,17 @@ fn the_limits_are_tight_where_reads_do_not_repeat() {
 #[test]
 fn reads_of_one_locus_share_their_bases_in_a_piece() {
     let bytes = |unit| {
-        let grid = Grid::run(&sampled_reads(1, unit, 150, 100_000, 20), Params::default(), [1, 1, 1]);
-        let (piece, mut segments) = (&grid.outputs[&MAPPER][0], 0);
-        segments::read_canonical(piece, 0..BUCKETS, grid.job.geometry, |_, _| segments += 1).unwrap();
-        piece.name().bytes * 100 / segments
+        let grid = TestJob::run(&sampled_reads(1, unit, 150, 100_000, 20), Params::default(), [1, 1, 1]);
+        let (piece, mut super_kmers) = (&grid.outputs[&MAPPER][0], 0);
+        super_kmers::read_canonical(piece, 0..BUCKETS, grid.job.geometry, |_, _| super_kmers += 1).unwrap();
+        piece.name().bytes * 100 / super_kmers
     };
     assert!(bytes(1_000) * 4 < bytes(1_000_000) * 3, "{} {}", bytes(1_000), bytes(1_000_000));
 }
 
 #[test]
 fn a_padded_output_is_over_its_limit() {
-    let honest = Grid::run(&reads(Shape::Genome, 30_000), Params::default(), [1, 1, 1]);
+    let honest = TestJob::run(&reads(Shape::Genome, 30_000), Params::default(), [1, 1, 1]);
     for task in [COUNT, SHUFFLE, GRAPH].map(|stage| TaskId::new(stage, 0)) {
         let padded = forge(&honest.job.pipeline, task, &honest.outputs[&task], 0, Lie::Pad).unwrap();
         assert!(honest.is_within_limits(task) && !honest.with_output(task, padded).is_within_limits(task));
@@ -131,15 +131,19 @@ fn a_padded_output_is_over_its_limit() {
 }
 
 #[test]
-fn no_other_spelling_of_a_mappers_kmers_passes_a_spot_check() {
-    let grid = Grid::run(&reads(Shape::Genome, 30_000), Params::default(), [1, 1, 1]);
+fn no_other_encoding_of_a_mappers_kmers_passes_a_spot_check() {
+    let grid = TestJob::run(&reads(Shape::Genome, 30_000), Params::default(), [1, 1, 1]);
     let (geometry, honest, mut all) = (grid.job.geometry, &grid.outputs[&MAPPER], Vec::new());
-    segments::read_canonical(&honest[0], 0..BUCKETS, geometry, |segment, weight| all.push((segment, weight)))
-        .unwrap();
-    let written = |frames: &[&[(Segment, u64)]]| {
-        let (mut writer, mut output) = (SegmentWriter::new(geometry, 0, 0), vec![Vec::new()]);
+    super_kmers::read_canonical(&honest[0], 0..BUCKETS, geometry, |super_kmer, weight| {
+        all.push((super_kmer, weight))
+    })
+    .unwrap();
+    let written = |frames: &[&[(SuperKmer, u64)]]| {
+        let (mut writer, mut output) = (SuperKmerWriter::new(geometry, 0, 0), vec![Vec::new()]);
         for frame in frames {
-            frame.iter().for_each(|&(segment, weight)| writer.push(segment, weight, &mut output).unwrap());
+            frame
+                .iter()
+                .for_each(|&(super_kmer, weight)| writer.push(super_kmer, weight, &mut output).unwrap());
             writer.flush(&mut output).unwrap();
         }
         output

@@ -7,7 +7,7 @@ mod hostile_numbers;
 mod input;
 mod limits;
 mod naive;
-mod peers;
+mod other_tools;
 mod plans;
 mod result;
 
@@ -22,9 +22,9 @@ use tempfile::TempDir;
 
 use crate::{
     Export, Params, export,
-    job::{self, Job},
-    lab::{Shape, forge::Contents, write_reads},
-    plan::{self, Fleet, Overrides, SHUFFLE},
+    job::{self, KmerJob},
+    lab::{Shape, forge::DecodedOutput, write_reads},
+    plan::{self, FleetSize, Overrides, SHUFFLE},
     stage::summarize::{ROOT_PIECE, SPECTRUM_PIECE, SUMMARY_PIECE},
 };
 
@@ -32,24 +32,26 @@ const GFA: Export = Export::Gfa { memory_bytes_max: u64::MAX };
 
 const SECRET: [u8; 16] = [42; 16];
 
+/// A whole job that runs in memory, and the outputs of its tasks so far.
 #[derive(Clone)]
-struct Grid {
-    job: Arc<Job>,
+struct TestJob {
+    job: Arc<KmerJob>,
     parts: Vec<Piece>,
     room: Room,
     scratch: Arc<TempDir>,
     outputs: BTreeMap<TaskId, Vec<Piece>>,
 }
 
+/// What a notary would find of a sealed task's output.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Verdict {
+enum SealOutcome {
     Proven,
     /// It is well formed, but its tally is wrong.
     Broken,
     Malformed,
 }
 
-impl Grid {
+impl TestJob {
     /// Plans a job with these widths of mappers, reducers and graph tasks, and runs it honestly.
     fn run(text: &[u8], params: Params, widths: [u32; 3]) -> Self {
         Self::plan(text, params, widths, 1000).finished()
@@ -60,8 +62,8 @@ impl Grid {
         let overrides = Overrides { mappers, reducers, graph_tasks };
         let parts = cut(text, params, part_bytes);
         let sizes: Vec<_> = parts.iter().map(|part| part.len() as u64).collect();
-        let draft = plan::draft(params, text.len() as u64, Fleet::default(), overrides);
-        let job = Job::new(&plan::finish(&draft.pipeline, overrides, &sizes)).unwrap().into();
+        let draft = plan::draft(params, text.len() as u64, FleetSize::default(), overrides);
+        let job = KmerJob::new(&plan::finish(&draft.pipeline, overrides, &sizes)).unwrap().into();
         let scratch = Arc::new(tempfile::tempdir().unwrap());
         let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(scratch.path()) };
         Self { job, parts: pieces(parts), room, scratch, outputs: BTreeMap::new() }
@@ -124,12 +126,12 @@ impl Grid {
         self.job.pipeline.producers(task).map(|table| of_table(table).implied[reads.piece as usize]).sum()
     }
 
-    fn verdict(&self, task: TaskId) -> Verdict {
+    fn verdict(&self, task: TaskId) -> SealOutcome {
         let key = TallyKey::new(SECRET);
         match self.tally(task, &self.outputs[&task]) {
-            Some(tally) if tally == self.expected(task, &key) => Verdict::Proven,
-            Some(_) => Verdict::Broken,
-            None => Verdict::Malformed,
+            Some(tally) if tally == self.expected(task, &key) => SealOutcome::Proven,
+            Some(_) => SealOutcome::Broken,
+            None => SealOutcome::Malformed,
         }
     }
 
@@ -156,7 +158,7 @@ impl Grid {
             .keys()
             .copied()
             .filter(sealed)
-            .filter(|&task| self.verdict(task) != Verdict::Proven)
+            .filter(|&task| self.verdict(task) != SealOutcome::Proven)
             .collect()
     }
 

@@ -122,7 +122,7 @@ impl Naive {
     }
 }
 
-/// Sequences in the form that [`Naive::unitigs`] gives. No k-mer may stand twice.
+/// Sequences in the form that [`Naive::unitigs`] gives. No k-mer may occur twice.
 pub fn as_unitigs<'a>(sequences: impl Iterator<Item = &'a str>, k: u32) -> BTreeSet<BTreeSet<String>> {
     let (k, mut seen) = (k as usize, BTreeSet::new());
     let kmers = |sequence: &'a str| (k..=sequence.len()).map(move |end| canonical(&sequence[end - k..end]));

@@ -5,14 +5,14 @@ use proptest::{collection::vec, prelude::*};
 use super::{naive::*, *};
 use crate::{
     cpu,
-    format::{block::SLICE_KMERS, segments},
+    format::{block::SLICE_KMERS, super_kmers},
     kmer::{BUCKETS, Geometry, dna},
     lab::reads::Random,
     plan::{COUNT, GRAPH},
     query, reference, root_of,
 };
 
-fn assert_matches_the_definition(grid: &Grid, sequences: &[String]) {
+fn assert_matches_the_definition(grid: &TestJob, sequences: &[String]) {
     let Params { k, min_count } = grid.job.params;
     let (naive, result) = (Naive::count(sequences, k, min_count), grid.fetch());
     assert_eq!(grid.spectrum(), naive.spectrum());
@@ -26,9 +26,9 @@ fn assert_matches_the_definition(grid: &Grid, sequences: &[String]) {
         assert_eq!(query(result.path(), &[kmer]).unwrap(), [count], "{kmer}");
     }
     let gfa = exported(GFA, result.path());
-    let segments =
+    let super_kmers =
         gfa.iter().filter(|line| line.starts_with('S')).map(|line| line.split('\t').nth(2).unwrap());
-    assert!(as_unitigs(segments, k) == naive.unitigs());
+    assert!(as_unitigs(super_kmers, k) == naive.unitigs());
     assert_eq!(root_of(result.path()).unwrap(), grid.root());
     assert_eq!(grid.unproven(), []);
 }
@@ -68,9 +68,9 @@ proptest! {
         part_bytes in 1..400usize,
     ) {
         let (text, params) = (fasta(&sequences), Params::new(k, min_count).unwrap());
-        let grid = Grid::plan(&text, params, widths, part_bytes).finished();
+        let grid = TestJob::plan(&text, params, widths, part_bytes).finished();
         assert_matches_the_definition(&grid, &sequences);
-        prop_assert_eq!(grid.root(), Grid::run(&text, params, [1, 1, 1]).root());
+        prop_assert_eq!(grid.root(), TestJob::run(&text, params, [1, 1, 1]).root());
     }
 }
 
@@ -78,9 +78,9 @@ proptest! {
 fn wide_plans_and_a_summary_of_two_levels_give_the_references_root() {
     let (text, out) = (reads(Shape::Metagenome, 300_000), tempfile::tempdir().unwrap());
     let root =
-        reference(&[file(&text)], Params::default(), out.path(), crate::Machine::with_threads(3)).unwrap();
+        reference(&[file(&text)], Params::default(), out.path(), crate::Resources::with_threads(3)).unwrap();
     for widths in [[200, 3, 3000], [2, 1500, 7]] {
-        let grid = Grid::run(&text, Params::default(), widths);
+        let grid = TestJob::run(&text, Params::default(), widths);
         assert_eq!(grid.job.pipeline.stages[..3].iter().map(|stage| stage.tasks).collect::<Vec<_>>(), widths);
         assert_eq!(grid.root(), root);
     }
@@ -93,8 +93,9 @@ fn the_reference_gives_one_root_in_any_memory_and_on_any_threads() {
         vec![reads(Shape::Metagenome, 3_000_000); 7].iter().map(|text| file(text)).collect::<Vec<_>>();
     let roots = [(1, u64::MAX), (5, 0), (5, 1 << 30)].map(|(threads, memory_bytes)| {
         let out = tempfile::tempdir().unwrap();
-        let root = reference(&files, Params::default(), out.path(), crate::Machine { threads, memory_bytes })
-            .unwrap();
+        let root =
+            reference(&files, Params::default(), out.path(), crate::Resources { threads, memory_bytes })
+                .unwrap();
         assert!(fs::read_to_string(out.path().join("summary.json")).unwrap().contains("total\":16800000,"));
         root
     });
@@ -103,8 +104,8 @@ fn the_reference_gives_one_root_in_any_memory_and_on_any_threads() {
 
 #[test]
 fn no_byte_depends_on_the_room_or_the_processor() {
-    let plan = Grid::plan(&reads(Shape::Hot, 400_000), Params::default(), [2, 2, 3], 30_000);
-    let names = |grid: Grid| {
+    let plan = TestJob::plan(&reads(Shape::Hot, 400_000), Params::default(), [2, 2, 3], 30_000);
+    let names = |grid: TestJob| {
         assert_eq!(grid.unproven(), []);
         assert_eq!(fs::read_dir(grid.scratch.path()).unwrap().count(), 0);
         grid.outputs.values().flatten().map(Piece::name).collect::<Vec<_>>()
@@ -116,42 +117,42 @@ fn no_byte_depends_on_the_room_or_the_processor() {
 #[test]
 fn a_task_that_cannot_spill_fails_without_rejecting_its_input() {
     let mut grid =
-        Grid::plan(&reads(Shape::Genome, 100_000), Params::default(), [1, 1, 1], 1000).with_memory(0);
+        TestJob::plan(&reads(Shape::Genome, 100_000), Params::default(), [1, 1, 1], 1000).with_memory(0);
     grid.room.scratch = Scratch::unlimited(grid.scratch.path().join("missing"));
     let mapper = TaskId::new(COUNT, 0);
     assert!(matches!(grid.attempt(mapper, &grid.inputs(mapper)), Err(Fault::Local(_))));
 }
 
-/// Sequences around an 11-mer that anchors all of their junctions.
-fn crowd(sequences: usize) -> Vec<String> {
+/// Sequences around an 11-mer that is the minimizer of all their junctions.
+fn reads_of_one_bucket(sequences: usize) -> Vec<String> {
     let (geometry, mut random) = (Geometry::new(31), Random(1));
     let mut bases = |bases| (0..bases).map(|_| char::from(dna::letter(random.below(4)))).collect::<String>();
     let busiest = (0..BUCKETS)
-        .map(|bucket| geometry.anchor_bases(bucket))
+        .map(|bucket| geometry.minimizer_bases(bucket))
         .min_by_key(|&mmer| geometry.priority_of(mmer as u32, dna::reverse_complement(mmer, 11) as u32));
-    let mut anchor = Vec::new();
-    dna::write(busiest.unwrap(), 11, &mut anchor).unwrap();
-    // Few choices near the anchor, so that paths branch and neighbourhoods straddle blocks.
+    let mut minimizer = Vec::new();
+    dna::write(busiest.unwrap(), 11, &mut minimizer).unwrap();
+    // Few choices near the minimizer, so that paths branch and neighbourhoods straddle blocks.
     let near = ["ACCGTTGACTGAAT", "ACCGTTGACTGAAC", "TTGACAGGCATCGA"];
-    let anchor = String::from_utf8(anchor).unwrap();
+    let minimizer = String::from_utf8(minimizer).unwrap();
     let sequence = |at: usize| match at % 4 {
-        0 => format!("{}{}{anchor}{}{}", bases(6), near[at % 3], near[at / 3 % 3], bases(6)),
-        1 => format!("{}{anchor}{}", bases(20), bases(20)),
-        _ => format!("{}{anchor}{}{}", bases(20), &near[0][..12], bases(8)),
+        0 => format!("{}{}{minimizer}{}{}", bases(6), near[at % 3], near[at / 3 % 3], bases(6)),
+        1 => format!("{}{minimizer}{}", bases(20), bases(20)),
+        _ => format!("{}{minimizer}{}{}", bases(20), &near[0][..12], bases(8)),
     };
     (0..sequences).map(sequence).collect()
 }
 
 #[test]
 fn a_bucket_of_many_blocks_is_still_right() {
-    let mut sequences = crowd(10_000);
+    let mut sequences = reads_of_one_bucket(10_000);
     sequences.extend_from_within(..5_000);
-    let plan = Grid::plan(&fasta(&sequences), Params::default(), [2, 1, 2], 50_000);
+    let plan = TestJob::plan(&fasta(&sequences), Params::default(), [2, 1, 2], 50_000);
     let grid = plan.clone().with_memory(1 << 20).finished();
 
     let table = TaskId::new(SHUFFLE, 0);
     let mut sizes = BTreeMap::<_, usize>::new();
-    for (bucket, _, count) in Contents::of(&grid.job, table, &grid.outputs[&table]).unwrap().kmers {
+    for (bucket, _, count) in DecodedOutput::of(&grid.job, table, &grid.outputs[&table]).unwrap().kmers {
         *sizes.entry((bucket, count >= 2)).or_default() += 1;
     }
     assert_eq!(sizes.values().filter(|&&kmers| kmers > SLICE_KMERS).count(), 2, "both classes overflow");
@@ -161,16 +162,17 @@ fn a_bucket_of_many_blocks_is_still_right() {
 
 #[test]
 fn a_neighbourhood_of_more_than_a_slice_is_still_right() {
-    let mut sequences = crowd(1);
-    let (random, anchored) = (&mut Random(2), sequences[0][10..31].to_string());
+    let mut sequences = reads_of_one_bucket(1);
+    let (random, shared) = (&mut Random(2), sequences[0][10..31].to_string());
     let mut bases = |bases| (0..bases).map(|_| char::from(dna::letter(random.below(4)))).collect::<String>();
-    sequences.extend((0..14_000).map(|_| format!("{}{anchored}{}", bases(10), bases(10))));
+    sequences.extend((0..14_000).map(|_| format!("{}{shared}{}", bases(10), bases(10))));
     sequences.extend_from_within(..3_000);
-    let grid =
-        Grid::plan(&fasta(&sequences), Params::default(), [2, 1, 1], 50_000).with_memory(1 << 20).finished();
+    let grid = TestJob::plan(&fasta(&sequences), Params::default(), [2, 1, 1], 50_000)
+        .with_memory(1 << 20)
+        .finished();
 
     let (table, mut sizes) = (TaskId::new(SHUFFLE, 0), BTreeMap::<_, usize>::new());
-    for (bucket, kmer, _) in Contents::of(&grid.job, table, &grid.outputs[&table]).unwrap().kmers {
+    for (bucket, kmer, _) in DecodedOutput::of(&grid.job, table, &grid.outputs[&table]).unwrap().kmers {
         *sizes.entry((bucket, crate::stage::slicer::neighbourhood(kmer, grid.job.geometry))).or_default() +=
             1;
     }
@@ -180,8 +182,10 @@ fn a_neighbourhood_of_more_than_a_slice_is_still_right() {
 
 #[test]
 fn a_reducer_that_sorts_in_passes_writes_the_same_table_with_no_scratch_space() {
-    let (mut grid, table) =
-        (Grid::run(&reads(Shape::Genome, 6_000_000), Params::default(), [5, 1, 1]), TaskId::new(SHUFFLE, 0));
+    let (mut grid, table) = (
+        TestJob::run(&reads(Shape::Genome, 6_000_000), Params::default(), [5, 1, 1]),
+        TaskId::new(SHUFFLE, 0),
+    );
     assert!(grid.clone().with_memory(0).attempt(table, &grid.inputs(table)).unwrap() == grid.output(table));
     grid.room =
         Room { memory_bytes: 8 << 20, scratch: Scratch::unlimited(grid.scratch.path().join("missing")) };
@@ -193,10 +197,11 @@ fn counts_pass_32_bits() {
     // A mapper's output for five billion copies of a read is its output for one, weighted.
     const COPIES: u64 = 5_000_000_000;
     let read = ["GATTACAGGCCATGACGTTCATTGACCGTAAGCTT".to_string()];
-    let (once, mapper) = (Grid::run(&fasta(&read), Params::default(), [1, 1, 1]), TaskId::new(COUNT, 0));
-    let (mut writer, mut piece) = (segments::SegmentWriter::new(once.job.geometry, 0, 0), vec![Vec::new()]);
-    segments::read(&once.outputs[&mapper][0], 0..BUCKETS, once.job.geometry, |segment, _| {
-        writer.push(segment, COPIES, &mut piece)
+    let (once, mapper) = (TestJob::run(&fasta(&read), Params::default(), [1, 1, 1]), TaskId::new(COUNT, 0));
+    let (mut writer, mut piece) =
+        (super_kmers::SuperKmerWriter::new(once.job.geometry, 0, 0), vec![Vec::new()]);
+    super_kmers::read(&once.outputs[&mapper][0], 0..BUCKETS, once.job.geometry, |super_kmer, _| {
+        writer.push(super_kmer, COPIES, &mut piece)
     })
     .unwrap();
     writer.flush(&mut piece).unwrap();
@@ -210,12 +215,12 @@ fn counts_pass_32_bits() {
             .iter()
             .all(|line| line.ends_with(&format!("\t{COPIES}")))
     );
-    assert_eq!(grid.verdict(TaskId::new(GRAPH, 0)), Verdict::Proven);
+    assert_eq!(grid.verdict(TaskId::new(GRAPH, 0)), SealOutcome::Proven);
 }
 
 #[test]
 fn a_hot_kmer_makes_no_hot_piece() {
-    let grid = Grid::run(&reads(Shape::Hot, 900_000), Params::default(), [1, 8, 8]);
+    let grid = TestJob::run(&reads(Shape::Hot, 900_000), Params::default(), [1, 8, 8]);
     let sizes: Vec<_> = grid.output(TaskId::new(COUNT, 0)).iter().map(Vec::len).collect();
     assert!(grid.summary().contains("\"max_count\":240000,"));
     assert!(sizes.iter().max().unwrap() * 2 < sizes.iter().min().unwrap() * 3, "{sizes:?}");
@@ -224,12 +229,16 @@ fn a_hot_kmer_makes_no_hot_piece() {
 #[test]
 fn the_planner_fits_the_input_and_the_fleet() {
     let widths = |bases: u64, workers| {
-        let draft =
-            plan::draft(Params::default(), bases, Fleet { workers, cores: workers }, Overrides::default());
+        let draft = plan::draft(
+            Params::default(),
+            bases,
+            FleetSize { workers, cores: workers },
+            Overrides::default(),
+        );
         assert_eq!(plan::part_bytes(&draft.pipeline, bases), draft.part_bytes);
         let parts = vec![draft.part_bytes as u64; (bases as usize / 4).div_ceil(draft.part_bytes)];
         let pipeline = plan::finish(&draft.pipeline, Overrides::default(), &parts);
-        assert!(Job::new(&draft.pipeline).is_ok() && Job::new(&pipeline).is_ok());
+        assert!(KmerJob::new(&draft.pipeline).is_ok() && KmerJob::new(&pipeline).is_ok());
         pipeline.stages.iter().map(|stage| stage.tasks).collect::<Vec<_>>()
     };
     assert_eq!(widths(0, 0), [1, 1, 1, 1]);
@@ -243,14 +252,14 @@ fn the_planner_fits_the_input_and_the_fleet() {
 
 #[test]
 fn a_pipeline_of_another_shape_or_version_does_not_load() {
-    let ours = plan::draft(Params::default(), 0, Fleet::default(), Overrides::default()).pipeline;
+    let ours = plan::draft(Params::default(), 0, FleetSize::default(), Overrides::default()).pipeline;
     let (mut newer, mut no_witness, mut even_k) = (ours.clone(), ours.clone(), ours);
     newer.program.version += 1;
     no_witness.stages[usize::from(SHUFFLE)].extras.clear();
     even_k.program.params = r#"{"k":30,"min_count":2}"#.into();
-    assert!(matches!(Job::new(&newer), Err(Fault::Local(_))));
+    assert!(matches!(KmerJob::new(&newer), Err(Fault::Local(_))));
     assert!(
-        [no_witness, even_k].iter().all(|pipeline| matches!(Job::new(pipeline), Err(Fault::Rejected(_))))
+        [no_witness, even_k].iter().all(|pipeline| matches!(KmerJob::new(pipeline), Err(Fault::Rejected(_))))
     );
 }
 
@@ -270,7 +279,7 @@ fn a_pipe_of_any_size_is_planned_about_as_a_file_of_that_size_would_be() {
     let (params, free) = (Params::default(), plan::Overrides::default());
     for (workers, bases) in [(0, 1e4), (8, 4.5e8), (60, 6e9), (160, 4.8e11), (25_000, 9.5e12), (25_000, 5e13)]
     {
-        let (fleet, bases) = (plan::Fleet { workers, cores: workers }, bases as u64);
+        let (fleet, bases) = (plan::FleetSize { workers, cores: workers }, bases as u64);
         let draft = plan::draft_for_pipes(params, fleet, free);
         let parts = pipe_parts(bases / 4, plan::pipe_growth(&draft, 1));
         let pipeline = plan::finish_for_pipes(&draft, params, fleet, free, &parts);

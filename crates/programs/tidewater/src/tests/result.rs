@@ -5,7 +5,7 @@ use crate::{Error, reference, root_of};
 
 #[test]
 fn any_changed_missing_or_added_byte_shows() {
-    let grid = Grid::run(&reads(Shape::Genome, 450), Params::default(), [1, 1, 3]);
+    let grid = TestJob::run(&reads(Shape::Genome, 450), Params::default(), [1, 1, 3]);
     let result = grid.fetch();
     let is_accepted = || root_of(result.path()).is_ok_and(|root| root == grid.root());
     let names = [
@@ -38,15 +38,16 @@ fn any_changed_missing_or_added_byte_shows() {
 #[test]
 fn the_reference_replaces_an_earlier_result_whole() {
     let text = reads(Shape::Genome, 3000);
-    let earlier = Grid::run(&text, Params::new(21, 1).unwrap(), [1, 5, 5]).fetch();
-    let root = reference(&[file(&text)], Params::default(), earlier.path(), crate::Machine::with_threads(2))
-        .unwrap();
+    let earlier = TestJob::run(&text, Params::new(21, 1).unwrap(), [1, 5, 5]).fetch();
+    let root =
+        reference(&[file(&text)], Params::default(), earlier.path(), crate::Resources::with_threads(2))
+            .unwrap();
     assert_eq!(root_of(earlier.path()).unwrap(), root);
 }
 
 #[test]
 fn a_closed_pipe_is_not_blamed_on_a_shard() {
-    let result = Grid::run(&reads(Shape::Genome, 300_000), Params::default(), [1, 1, 1]).fetch();
+    let result = TestJob::run(&reads(Shape::Genome, 300_000), Params::default(), [1, 1, 1]).fetch();
     for what in [Export::Graph, Export::Kmers, GFA] {
         assert!(matches!(export(what, result.path(), &mut &mut [0; 10][..]), Err(Error::Output(_))));
     }
@@ -54,7 +55,7 @@ fn a_closed_pipe_is_not_blamed_on_a_shard() {
 
 #[test]
 fn a_graph_too_large_for_memory_is_refused_with_the_size_that_would_do() {
-    let result = Grid::run(&reads(Shape::Genome, 30_000), Params::default(), [1, 1, 3]).fetch();
+    let result = TestJob::run(&reads(Shape::Genome, 30_000), Params::default(), [1, 1, 3]).fetch();
     let mut written = Vec::new();
     let mut within = |memory_bytes_max| export(Export::Gfa { memory_bytes_max }, result.path(), &mut written);
     let Err(Error::TooLarge { bytes }) = within(0) else { panic!("it fitted in nothing") };

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use assay_program::Fault;
 
-use super::Class;
+use super::KmerClass;
 use crate::{
     format::{
         bits::{BitReader, BitWriter},
@@ -13,14 +13,15 @@ use crate::{
     kmer::append,
 };
 
-/// The counts that a class can have. If there is only one, as for weak k-mers by default, none is written.
+/// The code for the counts of one class, which holds their range. If that is a single value, as for weak k-mers by
+/// default, nothing is written.
 pub struct CountCode(RangeInclusive<u64>);
 
 impl CountCode {
-    pub fn new(class: Class, min_count: u64) -> Self {
+    pub fn new(class: KmerClass, min_count: u64) -> Self {
         Self(match class {
-            Class::Solid => min_count..=u64::MAX,
-            Class::Weak => 1..=min_count - 1,
+            KmerClass::Solid => min_count..=u64::MAX,
+            KmerClass::Weak => 1..=min_count - 1,
         })
     }
 
@@ -88,7 +89,7 @@ mod tests {
         bits.put_number(2u64.wrapping_neg(), 0);
         bits.put(1, 1);
         let outcome =
-            CountCode::new(Class::Solid, 2).get(&mut BitReader::new(bits.take()), 1, &mut Vec::new());
+            CountCode::new(KmerClass::Solid, 2).get(&mut BitReader::new(bits.take()), 1, &mut Vec::new());
         assert!(matches!(outcome, Err(Fault::Rejected(_))));
     }
 }

@@ -15,8 +15,8 @@ mod models;
 mod reader;
 mod writer;
 
-pub use models::Models;
-pub use reader::{BlockReader, Decoded};
+pub use models::ModelChooser;
+pub use reader::{BlockReader, DecodedBlock};
 pub use writer::BlockWriter;
 
 /// The most k-mers that a slice of a bucket has, in its solid block and its weak one together.
@@ -24,7 +24,7 @@ pub const SLICE_KMERS: usize = 1 << 16;
 
 /// Solid and weak k-mers travel apart, since the graph needs only the solid ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Class {
+pub enum KmerClass {
     Solid = 0,
     Weak = 1,
 }

@@ -1,20 +1,23 @@
-//! Chooses a model for each path of a block. The choice does not depend on the order in which the paths come.
+//! Chooses, for each path of a block, a similar path to write it as a variant of: its *model*.
 //!
-//! Paths that share the bases next to the anchor on one side meet in a slot of a small table, and the heaviest
-//! keeps it. A path that keeps all of its slots is an original. Any other becomes a variant of a slot's keeper, if
-//! the keeper is an original and that saves bits.
+//! Comparing all pairs would be too slow. Instead each path is hashed into two slots of a small table, by the bases
+//! next to the minimizer on its left and on its right. In each slot the path with the highest count wins. A path that
+//! wins both of its slots is an *original*, and is written in full. Any other becomes a variant of a slot's winner, if
+//! that winner is an original and the variant is shorter.
+//!
+//! The choice does not depend on the order in which the paths come, so the seal can make it again and compare.
 
 use std::hint::select_unpredictable as select;
 
 use crate::{
     format::variant::Flanks,
-    kmer::{Geometry, Kmer, Paths, Segment},
+    kmer::{Geometry, Kmer, Paths, SuperKmer},
 };
 
 /// In place of a model's number.
 pub const ORIGINAL: u32 = u32::MAX;
 
-/// How many bases next to the anchor choose a slot, in a bucket that is one slice.
+/// How many bases next to the minimizer choose a slot, in a bucket that is one slice.
 const NEAR_BASES: u32 = 6;
 /// The same in a cut bucket, on a path's shorter side. On its longer one it takes the whole neighbourhood, because the
 /// paths of a slice have much of that in common.
@@ -24,44 +27,46 @@ const SLOTS_PER_PATH: usize = 8;
 const SLOT_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
 /// A variant names its model, and an original's first window is cheaper for being sorted.
 const SAVING_MIN: i32 = 8;
-/// What fits in a merit beside a length and a k-mer. One more is for the paths of a solid block.
+/// The highest count that fits in a score, beside a length and a k-mer. One above it is kept for a solid block's paths.
 const COUNT_MAX: u64 = (1 << 12) - 2;
 
-/// Paths are numbered from the solid block's, if they serve as models, on to this block's.
-pub struct Models {
+/// The buffers for choosing models. Paths are numbered from those of the slice's solid block, if they serve as models,
+/// on to this block's.
+pub struct ModelChooser {
     geometry: Geometry,
-    entries: Vec<Entry>,
-    /// One more than the number of each slot's keeper. Slot 0 is for sides that are too short, and is never asked.
-    keepers: Vec<u32>,
+    entries: Vec<Candidate>,
+    /// One more than the number of each slot's winner. Slot 0 is for sides that are too short, and is never asked.
+    winners: Vec<u32>,
     losers: Vec<u32>,
     /// What `choose` last returned.
     pub(super) chosen: Vec<u32>,
 }
 
+/// One path, as it competes for its slots.
 #[derive(Clone, Copy, Default)]
-struct Entry {
+struct Candidate {
     flanks: Flanks,
-    merit: u64,
+    score: u64,
     slots: [u32; 2],
     can_be_model: bool,
 }
 
-impl Models {
+impl ModelChooser {
     pub fn new(geometry: Geometry) -> Self {
-        Self { geometry, entries: Vec::new(), keepers: Vec::new(), losers: Vec::new(), chosen: Vec::new() }
+        Self { geometry, entries: Vec::new(), winners: Vec::new(), losers: Vec::new(), chosen: Vec::new() }
     }
 
     /// The number of each path's model, or [`ORIGINAL`]. No two paths start with the same k-mer.
     #[inline(always)]
-    pub fn choose(&mut self, block: &Paths, solid: &[Segment]) -> &[u32] {
+    pub fn choose(&mut self, block: &Paths, solid: &[SuperKmer]) -> &[u32] {
         self.compete(block, solid);
-        let (keepers, entries) = (&self.keepers[..], &mut self.entries[..=solid.len() + block.paths.len()]);
+        let (winners, entries) = (&self.winners[..], &mut self.entries[..=solid.len() + block.paths.len()]);
         // Only a path that has lost a slot can be a variant.
         self.losers.resize(block.paths.len(), 0);
         let mut losers = 0;
         for (id, entry) in (solid.len() as u32 + 1..).zip(&mut entries[solid.len() + 1..]) {
             entry.can_be_model =
-                (keepers[entry.slots[0] as usize] == id) & (keepers[entry.slots[1] as usize] == id);
+                (winners[entry.slots[0] as usize] == id) & (winners[entry.slots[1] as usize] == id);
             self.losers[losers] = id;
             losers += usize::from(!entry.can_be_model);
         }
@@ -70,9 +75,9 @@ impl Models {
         for &id in &self.losers[..losers] {
             let entry = &entries[id as usize];
             let offer = |slot: u32| {
-                let keeper = keepers[slot as usize];
-                let model = &entries[keeper as usize];
-                (select(model.can_be_model, entry.flanks.saving(model.flanks), 0), keeper - 1)
+                let winner = winners[slot as usize];
+                let model = &entries[winner as usize];
+                (select(model.can_be_model, entry.flanks.saving(model.flanks), 0), winner - 1)
             };
             let (left, right) = (offer(entry.slots[0]), offer(entry.slots[1]));
             let (saving, model) = select(left.0 >= right.0, left, right);
@@ -87,15 +92,15 @@ impl Models {
     }
 
     #[inline(always)]
-    fn compete(&mut self, block: &Paths, solid: &[Segment]) {
+    fn compete(&mut self, block: &Paths, solid: &[SuperKmer]) {
         let paths = solid.len() + block.paths.len();
         let slots = (SLOTS_PER_PATH * paths).next_power_of_two();
-        self.keepers.clear();
-        self.keepers.resize(slots + 1, 0);
+        self.winners.clear();
+        self.winners.resize(slots + 1, 0);
         if self.entries.len() <= paths {
-            self.entries.resize(paths + 1, Entry::default());
+            self.entries.resize(paths + 1, Candidate::default());
         }
-        let mut table = Table {
+        let mut table = SlotTable {
             geometry: self.geometry,
             is_cut: block.is_cut,
             shift: 64 - slots.ilog2(),
@@ -112,27 +117,28 @@ impl Models {
             counts_at += path.len() as usize;
         }
         // In a loop of its own, no slot's address is late, so the processor can overlap many.
-        let (keepers, entries) = (&mut self.keepers[..], &self.entries[..=paths]);
+        let (winners, entries) = (&mut self.winners[..], &self.entries[..=paths]);
         for (id, entry) in (1..).zip(&entries[1..]) {
             for slot in entry.slots {
-                let keeper = &mut keepers[slot as usize];
-                *keeper = select(entry.merit > entries[*keeper as usize].merit, id, *keeper);
+                let winner = &mut winners[slot as usize];
+                *winner = select(entry.score > entries[*winner as usize].score, id, *winner);
             }
         }
     }
 }
 
-struct Table<'a> {
+/// Works out each path's slots.
+struct SlotTable<'a> {
     geometry: Geometry,
     is_cut: bool,
     /// Turns a hash into a slot.
     shift: u32,
-    entries: &'a mut [Entry],
+    entries: &'a mut [Candidate],
 }
 
-impl Table<'_> {
+impl SlotTable<'_> {
     #[inline(always)]
-    fn enter(&mut self, id: u32, path: Segment, merit: u64) {
+    fn enter(&mut self, id: u32, path: SuperKmer, score: u64) {
         let (flanks, mut slots) = (Flanks::of(path, self.geometry), [0; 2]);
         let middle = self.geometry.middle();
         let longer_side = usize::from(path.head.place() > middle);
@@ -145,6 +151,6 @@ impl Table<'_> {
         }
         // Every path has enough bases on one side.
         let slots = [select(slots[0] == 0, slots[1], slots[0]), select(slots[1] == 0, slots[0], slots[1])];
-        self.entries[id as usize] = Entry { flanks, merit, slots, can_be_model: true };
+        self.entries[id as usize] = Candidate { flanks, score, slots, can_be_model: true };
     }
 }

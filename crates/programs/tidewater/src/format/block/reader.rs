@@ -1,13 +1,13 @@
 //! Reads a list of blocks.
 //!
-//! It takes one spelling only of any list of originals and variants. Whether that list is the one that its k-mers
-//! should have is for the seal to say.
+//! It accepts only one encoding of any list of originals and variants. It does not check that those are the paths and
+//! models that an honest task would have chosen: `seal::form` does that.
 
 use std::{io::BufRead, ops::Range};
 
 use assay_program::Fault;
 
-use super::{Class, SLICE_KMERS, counts::CountCode, models::ORIGINAL};
+use super::{KmerClass, SLICE_KMERS, counts::CountCode, models::ORIGINAL};
 use crate::{
     Params, cpu,
     format::{
@@ -17,59 +17,61 @@ use crate::{
         shape::ShapeCode,
         variant,
     },
-    kmer::{Geometry, Kmer, Paths, Segment, append, dna::mask},
+    kmer::{Geometry, Kmer, Paths, SuperKmer, append, dna::mask},
 };
 
 const OUT_OF_ORDER: &str = "a block's paths are out of order";
 
 /// One block, both as paths and as k-mers.
 #[derive(Default)]
-pub struct Decoded {
+pub struct DecodedBlock {
     pub bucket: u32,
     pub paths: Paths,
-    /// Those of the paths, path after path.
+    /// The k-mers of all the paths, path after path.
     pub kmers: Vec<Kmer>,
-    /// Each path's, numbered as [`Models`](super::Models) does.
+    /// The number of each path's model, as [`ModelChooser`](super::ModelChooser) counts them.
     pub models: Vec<u32>,
 }
 
-impl Decoded {
+impl DecodedBlock {
     #[cfg(any(test, feature = "lab"))]
     pub fn iter(&self) -> impl Iterator<Item = (Kmer, u64)> {
         self.kmers.iter().copied().zip(self.paths.counts.iter().copied())
     }
 }
 
+/// Decodes the blocks of one class, one at a time.
 pub struct BlockReader<R> {
     frames: FrameReader<R>,
     /// The bucket of the frame that has been read but not decoded.
     upcoming: Option<u32>,
     /// What `block` was decoded from.
     payload: Vec<u8>,
-    decoder: Decoder,
+    decoder: BlockDecoder,
 }
 
-struct Decoder {
+/// Turns a frame's payload into a block.
+struct BlockDecoder {
     geometry: Geometry,
     counts: CountCode,
     /// For whole buckets, and for cut ones.
     shapes: [ShapeCode; 2],
-    block: Decoded,
+    block: DecodedBlock,
 }
 
 impl<R: BufRead> BlockReader<R> {
-    pub fn new(source: R, buckets: Range<u32>, params: Params, class: Class) -> Result<Self, Fault> {
+    pub fn new(source: R, buckets: Range<u32>, params: Params, class: KmerClass) -> Result<Self, Fault> {
         let mut frames = FrameReader::new(source, buckets);
         let (geometry, counts) = (Geometry::new(params.k), CountCode::new(class, params.min_count));
         Ok(Self {
             upcoming: frames.advance()?,
             frames,
             payload: Vec::new(),
-            decoder: Decoder {
+            decoder: BlockDecoder {
                 geometry,
                 counts,
                 shapes: [ShapeCode::whole(), ShapeCode::cut(geometry)],
-                block: Decoded::default(),
+                block: DecodedBlock::default(),
             },
         })
     }
@@ -80,7 +82,7 @@ impl<R: BufRead> BlockReader<R> {
     }
 
     /// For a weak block, `solid` is the paths of its slice's solid block.
-    pub fn next(&mut self, solid: &[Segment]) -> Result<Option<&Decoded>, Fault> {
+    pub fn next(&mut self, solid: &[SuperKmer]) -> Result<Option<&DecodedBlock>, Fault> {
         let Some(bucket) = self.upcoming else { return Ok(None) };
         self.frames.swap_payload(&mut self.payload);
         cpu::fastest(
@@ -92,7 +94,7 @@ impl<R: BufRead> BlockReader<R> {
     }
 
     /// The block that `next` last returned, or an empty one.
-    pub fn last(&self) -> &Decoded {
+    pub fn last(&self) -> &DecodedBlock {
         &self.decoder.block
     }
 
@@ -111,9 +113,9 @@ impl<R: BufRead> BlockReader<R> {
     }
 }
 
-impl Decoder {
+impl BlockDecoder {
     #[inline(always)]
-    fn decode(&mut self, bucket: u32, payload: &[u8], solid: &[Segment]) -> Result<(), Fault> {
+    fn decode(&mut self, bucket: u32, payload: &[u8], solid: &[SuperKmer]) -> Result<(), Fault> {
         self.block.bucket = bucket;
         self.block.paths.clear();
         self.block.kmers.clear();
@@ -153,7 +155,7 @@ impl Decoder {
         &mut self,
         bits: &mut BitReader,
         variants: usize,
-        solid: &[Segment],
+        solid: &[SuperKmer],
     ) -> Result<(), Fault> {
         let originals = self.block.paths.paths.len();
         let (gap_bits, mut index) = (gap_bits((solid.len() + originals) as u64, variants), 0usize);
@@ -174,13 +176,13 @@ impl Decoder {
     }
 
     #[inline(always)]
-    fn get_shape(&self, bits: &mut BitReader) -> Result<Segment, Fault> {
+    fn get_shape(&self, bits: &mut BitReader) -> Result<SuperKmer, Fault> {
         self.shapes[usize::from(self.block.paths.is_cut)].get(bits, self.block.bucket, self.geometry)
     }
 
     #[inline(always)]
-    fn finish_path(&mut self, bits: &mut BitReader, path: Segment, model: u32) -> Result<(), Fault> {
-        let Decoded { paths, kmers, models, .. } = &mut self.block;
+    fn finish_path(&mut self, bits: &mut BitReader, path: SuperKmer, model: u32) -> Result<(), Fault> {
+        let DecodedBlock { paths, kmers, models, .. } = &mut self.block;
         paths.paths.push(path);
         models.push(model);
         append(kmers, path.spread(self.geometry), path.len());

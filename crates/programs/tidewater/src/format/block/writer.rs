@@ -1,9 +1,9 @@
 //! Writes a block.
 
 use super::{
-    Class, SLICE_KMERS,
+    KmerClass, SLICE_KMERS,
     counts::CountCode,
-    models::{Models, ORIGINAL},
+    models::{ModelChooser, ORIGINAL},
 };
 use crate::{
     Params,
@@ -12,35 +12,37 @@ use crate::{
         shape::ShapeCode,
         variant,
     },
-    kmer::{Geometry, Paths, Segment, dna::mask},
+    kmer::{Geometry, Paths, SuperKmer, dna::mask},
 };
 
-/// Numbers the paths of two blocks.
+/// Enough bits to number the paths of a slice's two blocks.
 const ID_BITS: u32 = SLICE_KMERS.ilog2() + 1;
 const ID_MASK: u64 = (1 << ID_BITS) - 1;
 
+/// Encodes the blocks of one class, and reuses its buffers.
 pub struct BlockWriter {
     geometry: Geometry,
     counts: CountCode,
     /// For whole buckets, and for cut ones.
     shapes: [ShapeCode; 2],
     bits: BitWriter,
-    models: Models,
-    entries: Vec<Entry>,
+    models: ModelChooser,
+    entries: Vec<PathOffsets>,
     originals: Vec<u32>,
     /// Each is its model's number above its own.
     variants: Vec<u64>,
-    written: Vec<Segment>,
+    written: Vec<SuperKmer>,
 }
 
+/// Where a path's counts start, and how many originals come before it.
 #[derive(Clone, Copy, Default)]
-struct Entry {
+struct PathOffsets {
     counts_at: u32,
     originals_before: u32,
 }
 
 impl BlockWriter {
-    pub fn new(params: Params, class: Class) -> Self {
+    pub fn new(params: Params, class: KmerClass) -> Self {
         let (geometry, counts) = (Geometry::new(params.k), CountCode::new(class, params.min_count));
         let (bits, entries, originals, variants, written) = Default::default();
         let shapes = [ShapeCode::whole(), ShapeCode::cut(geometry)];
@@ -49,7 +51,7 @@ impl BlockWriter {
             counts,
             shapes,
             bits,
-            models: Models::new(geometry),
+            models: ModelChooser::new(geometry),
             entries,
             originals,
             variants,
@@ -58,16 +60,16 @@ impl BlockWriter {
     }
 
     /// The last block's paths, in the order in which a reader gets them.
-    pub fn written(&self) -> &[Segment] {
+    pub fn written(&self) -> &[SuperKmer] {
         &self.written
     }
 
     /// The paths are in the order of their first windows. For a weak block, `solid` is the paths of its slice's solid
     /// block.
     #[inline(always)]
-    pub fn encode(&mut self, block: &Paths, solid: &[Segment]) -> &[u8] {
+    pub fn encode(&mut self, block: &Paths, solid: &[SuperKmer]) -> &[u8] {
         self.models.choose(block, solid);
-        self.spell(block, solid)
+        self.put_all(block, solid)
     }
 
     /// A lie that no tally shows: one path, if there is such a path, goes without its model.
@@ -75,18 +77,18 @@ impl BlockWriter {
     pub fn encode_with_an_original(
         &mut self,
         block: &Paths,
-        solid: &[Segment],
+        solid: &[SuperKmer],
         path: Option<usize>,
     ) -> &[u8] {
         self.models.choose(block, solid);
         path.and_then(|path| self.models.chosen.get_mut(path))
             .into_iter()
             .for_each(|model| *model = ORIGINAL);
-        self.spell(block, solid)
+        self.put_all(block, solid)
     }
 
     #[inline(always)]
-    fn spell(&mut self, block: &Paths, solid: &[Segment]) -> &[u8] {
+    fn put_all(&mut self, block: &Paths, solid: &[SuperKmer]) -> &[u8] {
         self.written.clear();
         if block.paths.is_empty() {
             return &[];
@@ -105,12 +107,12 @@ impl BlockWriter {
     /// Lists the originals and the variants, with no branch on which a path is.
     #[inline(always)]
     fn divide(&mut self, block: &Paths) {
-        self.entries.resize(block.paths.len(), Entry::default());
+        self.entries.resize(block.paths.len(), PathOffsets::default());
         self.originals.resize(block.paths.len(), 0);
         self.variants.resize(block.paths.len(), 0);
         let (mut originals, mut counts_at) = (0, 0);
         for (id, (path, &model)) in block.paths.iter().zip(&self.models.chosen).enumerate() {
-            self.entries[id] = Entry { counts_at, originals_before: originals as u32 };
+            self.entries[id] = PathOffsets { counts_at, originals_before: originals as u32 };
             self.originals[originals] = id as u32;
             self.variants[id - originals] = u64::from(model) << ID_BITS | id as u64;
             originals += usize::from(model == ORIGINAL);

@@ -2,36 +2,39 @@
 
 use std::ops::Range;
 
-use super::{Anchors, Bases, MARGIN, Run, array_at};
-use crate::kmer::{Geometry, anchor::Anchor, dna::mask};
+use super::{KmerRun, MARGIN, Minimizers, PaddedBases, array_at};
+use crate::kmer::{Geometry, dna::mask, minimizer::Minimizer};
 
 /// A prime, so that all of a junction's bases choose its slot.
 const REMEMBERED: usize = 251;
 
-/// Tandem repeats have the same few junctions over and over, so their anchors are remembered.
-pub struct Ties([Option<(u64, Anchor)>; REMEMBERED]);
+/// A cache of the minimizers of tied junctions. A tandem repeat has the same few junctions over and over.
+pub struct Ties([Option<(u64, Minimizer)>; REMEMBERED]);
 
 impl Ties {
     pub fn new() -> Self {
         Self([None; _])
     }
 
-    /// How a k-mer is stored depends on its own bases alone, so a read may be split between any two. That lets a
-    /// run of one base, which has an anchor for every junction, be scanned once and weighted.
+    /// Cuts one read into runs, by the definition.
+    ///
+    /// A homopolymer has a new minimizer at every junction, and so would make a run of every k-mer. Instead its one
+    /// k-mer is recorded once, with a weight. That is allowed because how a k-mer is stored depends on its own bases
+    /// alone.
     #[inline(never)]
     pub fn cut(
         &mut self,
         kmers: Range<usize>,
-        anchors: &Anchors,
-        bases: &Bases,
+        minimizers: &Minimizers,
+        bases: &PaddedBases,
         geometry: Geometry,
-        note: &mut dyn FnMut(Run),
+        note: &mut dyn FnMut(KmerRun),
     ) {
-        let mut anchor_at = |junction: usize| match anchors.offset(junction) {
-            Some(offset) => Anchor::At(offset),
+        let mut minimizer_at = |junction: usize| match minimizers.offset(junction) {
+            Some(offset) => Minimizer::At(offset),
             None => self.settle(bases.word(junction, geometry.k - 1), geometry),
         };
-        let mut cut = |kmers, weight| cut_by_definition(kmers, weight, geometry, &mut anchor_at, note);
+        let mut cut = |kmers, weight| cut_by_definition(kmers, weight, geometry, &mut minimizer_at, note);
         let (mut done, mut at) = (kmers.start, kmers.start);
         while at < kmers.end {
             let repeats = bases.repeats(at..kmers.end, geometry.k);
@@ -45,13 +48,13 @@ impl Ties {
         cut(done..kmers.end, 1);
     }
 
-    fn settle(&mut self, junction: u64, geometry: Geometry) -> Anchor {
+    fn settle(&mut self, junction: u64, geometry: Geometry) -> Minimizer {
         let slot = &mut self.0[(junction % REMEMBERED as u64) as usize];
         slot.take_if(|&mut (known, _)| known != junction);
         let find = || {
             crate::cpu::fastest(
                 #[inline(always)]
-                || geometry.anchor(junction),
+                || geometry.minimizer(junction),
             )
         };
         slot.get_or_insert_with(|| (junction, find())).1
@@ -62,26 +65,26 @@ fn cut_by_definition(
     kmers: Range<usize>,
     weight: u64,
     geometry: Geometry,
-    anchor_at: &mut impl FnMut(usize) -> Anchor,
-    note: &mut dyn FnMut(Run),
+    minimizer_at: &mut impl FnMut(usize) -> Minimizer,
+    note: &mut dyn FnMut(KmerRun),
 ) {
-    let mut emit = |anchor, kmers: Range<usize>, foreign| {
+    let mut emit = |minimizer, kmers: Range<usize>, foreign| {
         if !kmers.is_empty() {
-            note(Run { anchor, kmers, foreign, weight });
+            note(KmerRun { minimizer, kmers, foreign, weight });
         }
     };
-    let (mut start, mut entered, mut left) = (kmers.start, false, anchor_at(kmers.start));
+    let (mut start, mut entered, mut left) = (kmers.start, false, minimizer_at(kmers.start));
     for kmer in kmers.clone() {
-        let right = anchor_at(kmer + 1);
+        let right = minimizer_at(kmer + 1);
         match (left, right) {
-            (Anchor::At(left), Anchor::At(right)) if left == right + 1 => {}
+            (Minimizer::At(left), Minimizer::At(right)) if left == right + 1 => {}
             _ => {
                 // A palindrome keeps all its k-mers on its left, so one that leaves it is turned around.
-                let (Anchor::At(offset) | Anchor::Palindrome(offset)) = left;
-                let offset = if left == Anchor::At(offset) { offset } else { geometry.flank - 1 - offset };
+                let (Minimizer::At(offset) | Minimizer::Palindrome(offset)) = left;
+                let offset = if left == Minimizer::At(offset) { offset } else { geometry.flank - 1 - offset };
                 emit(kmer + offset as usize, start..kmer + 1, [entered, true]);
                 (start, entered) = (kmer, true);
-                if let Anchor::Palindrome(offset) = right {
+                if let Minimizer::Palindrome(offset) = right {
                     emit(kmer + 1 + offset as usize, kmer..kmer + 1, [true, false]);
                     (start, entered) = (kmer + 1, false);
                 }
@@ -89,12 +92,12 @@ fn cut_by_definition(
         }
         left = right;
     }
-    if let Anchor::At(offset) = left {
+    if let Minimizer::At(offset) = left {
         emit(kmers.end + offset as usize, start..kmers.end, [entered, false]);
     }
 }
 
-impl Bases {
+impl PaddedBases {
     /// How many of these k-mers, from the start, are the same. More than one means a run of one base.
     fn repeats(&self, kmers: Range<usize>, k: u32) -> usize {
         let first = self.word(kmers.start, k);

@@ -1,12 +1,13 @@
-//! Anchored k-mers, and runs of them.
+//! A k-mer within its bucket, and a run of consecutive ones, each packed into machine words.
 //!
-//! The two flanks of an anchor, joined without it, are a line of `2 * flank` places. A k-mer is the window of
-//! `flank` bases that starts at some place from 0 to `flank`.
+//! Join the two flanks of a minimizer, leaving the minimizer out, and number their `2 * flank` bases from the left. A
+//! k-mer is then the *window* of `flank` bases that starts at some *place* from 0 to `flank`.
 
 use std::{hint::black_box, ops::Range};
 
 use super::{Geometry, dna::mask};
 
+/// Twenty bases: a 31-mer without its minimizer. This is where the limit on k comes from.
 const WINDOW_BITS: u32 = 40;
 const WINDOW_MASK: u64 = (1 << WINDOW_BITS) - 1;
 const PLACE_BITS: u32 = 5;
@@ -14,11 +15,12 @@ const PLACE_MASK: u32 = (1 << PLACE_BITS) - 1;
 const FOREIGN_SHIFT: u32 = WINDOW_BITS + PLACE_BITS;
 const FOREIGN_LEFT: u64 = 1 << FOREIGN_SHIFT;
 const FOREIGN_RIGHT: u64 = 2 << FOREIGN_SHIFT;
-/// The 21 k-mers of the longest segment, rounded up to whole vectors.
+/// The 21 k-mers of the longest super-k-mer, rounded up to whole vectors.
 pub const SPREAD: usize = 24;
 const LANES: [u64; SPREAD] =
     [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23];
 
+/// One end of a k-mer, as it is oriented in its bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
     Left = 0,
@@ -73,26 +75,27 @@ impl Kmer {
         self.window() << Self::TAG_BITS | self.0 >> WINDOW_BITS
     }
 
-    /// Its window, with the left flank's bases above the right's. The highest is then the one next to the anchor, so
+    /// Its window, with the left flank's bases above the right's. The highest is then the one next to the minimizer, so
     /// k-mers of one locus sort together although they start at different places.
     #[inline(always)]
-    pub fn turned_window(self, geometry: Geometry) -> u64 {
+    pub fn rotated_window(self, geometry: Geometry) -> u64 {
         rotated(self.window(), self.place(), geometry)
     }
 
-    /// The k-mer of this place and these sides that has that [`turned_window`](Self::turned_window).
+    /// The k-mer of this place and these sides that has that [`rotated_window`](Self::rotated_window).
     #[inline(always)]
-    pub fn with_turned_window(self, turned: u64, geometry: Geometry) -> Self {
-        Self(self.0 & !WINDOW_MASK | rotated(turned, geometry.flank - self.place(), geometry))
+    pub fn with_rotated_window(self, rotated_bases: u64, geometry: Geometry) -> Self {
+        Self(self.0 & !WINDOW_MASK | rotated(rotated_bases, geometry.flank - self.place(), geometry))
     }
 
-    /// Whether the junction on this side is anchored elsewhere, where the k-mer has its other copy.
+    /// Whether the junction on this side belongs to another bucket, where the k-mer has its other copy.
     #[inline(always)]
     pub fn is_foreign(self, side: Side) -> bool {
         self.0 >> (FOREIGN_SHIFT + side as u32) & 1 == 1
     }
 
-    /// How many halves of a k-mer this copy is. Counting halves spares a choice of which copy to count.
+    /// The weight of this copy in the spectrum, in halves: 1 if the k-mer has another copy, and 2 if not. That way the
+    /// two buckets need not agree on which of them counts it.
     #[inline(always)]
     pub fn halves(self) -> u64 {
         2 - u64::from(self.0 >> FOREIGN_SHIFT != 0)
@@ -113,11 +116,11 @@ impl Kmer {
         window | ((self.0 & kept) + ((side as u64) << WINDOW_BITS))
     }
 
-    /// All k bases, on the anchor's strand.
+    /// All k bases, on the minimizer's strand.
     pub fn bases(self, bucket: u32, geometry: Geometry) -> u64 {
         let before = geometry.flank - self.place();
         let (left, right) = (self.window() & mask(before), self.window() >> (2 * before));
-        left | (geometry.anchor_bases(bucket) | right << (2 * geometry.m)) << (2 * before)
+        left | (geometry.minimizer_bases(bucket) | right << (2 * geometry.m)) << (2 * before)
     }
 }
 
@@ -133,25 +136,27 @@ impl From<Kmer> for u64 {
     }
 }
 
-/// Consecutive k-mers around one anchor. Only its two ends can be foreign.
+/// Consecutive k-mers around one minimizer: a super-k-mer of a read, or a path of a table or a shard. Only its two ends
+/// can be foreign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Segment {
+pub struct SuperKmer {
     pub bucket: u32,
-    /// Its first k-mer, but for the right side, which is foreign if its last k-mer's is.
+    /// Its first k-mer, except that the mark for a foreign right side is that of its last k-mer.
     pub head: Kmer,
-    /// How many k-mers follow the first, and the base that each adds.
+    /// How many k-mers follow the first.
     pub more: u32,
+    /// The base that each of those adds, the first lowest.
     pub tail: u64,
 }
 
-impl Segment {
-    /// Mixes a segment's head in its key. It is odd, and so can be undone.
+impl SuperKmer {
+    /// Mixes a super-k-mer's head in its key. It is odd, and so can be undone.
     const MIX: u64 = 0x9e37_79b9_7f4a_7c15;
     const UNMIX: u64 = 0xf1de_83e1_9937_733d;
     const HEAD_SHIFT: u32 = WINDOW_BITS + PLACE_BITS;
     const BUCKET_SHIFT: u32 = Self::HEAD_SHIFT + Kmer::BITS;
 
-    /// A segment is at most two windows long, so its first and last k-mers hold all of its bases.
+    /// The path from `first` to `last`. It is at most two windows long, so those two hold all of its bases.
     #[inline(always)]
     pub fn between(bucket: u32, first: Kmer, last: Kmer, geometry: Geometry) -> Self {
         let more = last.place() - first.place();
@@ -183,7 +188,8 @@ impl Segment {
         self.lane(index.into(), geometry)
     }
 
-    /// In 64 bits throughout, and defined for any index, so that `spread` becomes vector code.
+    /// The k-mer at `index`. It uses only 64-bit words, and cannot panic for any index, so that `spread` becomes vector
+    /// code.
     #[inline(always)]
     fn lane(self, index: u64, geometry: Geometry) -> Kmer {
         let flank = u64::from(geometry.flank);
@@ -199,7 +205,8 @@ impl Segment {
         (0..self.len()).map(move |index| self.kmer(index, geometry))
     }
 
-    /// Its k-mers, and then rubbish. A fixed amount of vector work is faster than a loop of unpredictable length.
+    /// Its k-mers, and then unspecified values. A fixed amount of vector work is faster than a loop of unpredictable
+    /// length.
     #[inline(always)]
     pub fn spread(self, geometry: Geometry) -> [Kmer; SPREAD] {
         let mut kmers = [Kmer(0); SPREAD];
@@ -210,11 +217,11 @@ impl Segment {
         kmers
     }
 
-    /// The whole segment in 113 bits, in the order of a mapper's piece: by bucket, and then by its first k-mer's
-    /// [`turned_window`](Kmer::turned_window).
+    /// The whole super-k-mer in 113 bits, in the order of a mapper's piece: by bucket, and then by its first k-mer's
+    /// [`rotated_window`](Kmer::rotated_window).
     #[inline(always)]
     pub fn sort_key(self, geometry: Geometry) -> u128 {
-        let head = self.head.turned_window(geometry) << Kmer::TAG_BITS | self.head.0 >> WINDOW_BITS;
+        let head = self.head.rotated_window(geometry) << Kmer::TAG_BITS | self.head.0 >> WINDOW_BITS;
         let rest = self.tail << PLACE_BITS | u64::from(self.more);
         Self::least_key(self.bucket) | u128::from(head) << Self::HEAD_SHIFT | u128::from(rest)
     }
@@ -223,11 +230,12 @@ impl Segment {
     pub fn from_sort_key(key: u128, geometry: Geometry) -> Self {
         let head = Kmer::of_low_bits(key >> Self::HEAD_SHIFT).0;
         let tags = Kmer::of_low_bits((head << WINDOW_BITS).into());
-        Self { head: tags.with_turned_window(head >> Kmer::TAG_BITS, geometry), ..Self::from_key(key) }
+        Self { head: tags.with_rotated_window(head >> Kmer::TAG_BITS, geometry), ..Self::from_key(key) }
     }
 
-    /// Like [`sort_key`](Self::sort_key), for when only equal segments have to meet. The bits after the bucket depend on all the others, so that few are
-    /// enough to sort by, although the segments of one locus are much alike.
+    /// A key for sorting when it only matters that equal super-k-mers end up together. After the bucket comes an
+    /// invertible hash. The super-k-mers of one locus are much alike, and without it the radix sort would need many
+    /// more bits to tell them apart.
     #[inline(always)]
     pub fn key(self) -> u128 {
         let rest = self.tail << PLACE_BITS | u64::from(self.more);
@@ -247,7 +255,7 @@ impl Segment {
         }
     }
 
-    /// The keys that the segments of these buckets have.
+    /// The keys that the super-k-mers of these buckets have.
     pub fn keys(buckets: Range<u32>) -> Range<u128> {
         Self::least_key(buckets.start)..Self::least_key(buckets.end)
     }

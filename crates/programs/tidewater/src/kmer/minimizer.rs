@@ -1,12 +1,16 @@
-//! Which m-mer anchors a junction, and which bucket that is. This file is the definition; `scan` is the fast way.
+//! The definition of a junction's minimizer, and of that minimizer's bucket. `scan` finds the same ones faster.
+//!
+//! An *m-mer* is any substring of a minimizer's length, which is 11 unless k is 11 too. The order of m-mers decides
+//! which bucket holds a k-mer, so every constant here is part of the result's format.
 
 use std::hint::select_unpredictable as select;
 
 use super::dna::{mask, reverse_complement};
 
-/// One for each 11-mer and its reverse complement. About a tenth of them get nearly all of the k-mers.
+/// The number of buckets: one for each 11-mer together with its reverse complement. Only m-mers of low priority often
+/// win, so about a tenth of the buckets get nearly all of the k-mers.
 pub const BUCKETS: u32 = 1 << 21;
-const ANCHOR_BASES_MAX: u32 = 11;
+const MINIMIZER_BASES_MAX: u32 = 11;
 /// The most m-mers in a junction, rounded up to whole vectors.
 const POSITIONS: u32 = 24;
 
@@ -15,7 +19,7 @@ const RANK_SALT: u32 = 0x15_a3c7;
 const RANK_FACTOR: u32 = 0x9e37_79b1;
 const BUCKET_STEP: u32 = 1_296_111;
 
-/// Above every rank.
+/// Added to the rank of an m-mer that is not preferred. It is above every rank.
 const UNFAVOURED: u32 = BUCKETS;
 
 /// An order on the 32 trimers with their reverse complements. The constants were the best of 250 tried.
@@ -28,17 +32,18 @@ pub fn trimer_score(forward: u16, backward: u16) -> u16 {
 #[derive(Clone, Copy, Debug)]
 pub struct Geometry {
     pub k: u32,
-    /// The bases of an anchor. It is odd, so the middle base tells an anchor's two strands apart.
+    /// The bases of a minimizer. It is odd, so the middle base tells a minimizer's two strands apart.
     pub m: u32,
-    /// The bases of a k-mer outside its anchor, which is also the number of m-mers in a junction. At most 20.
+    /// The bases of a k-mer outside its minimizer, which is also the number of m-mers in a junction. At most 20.
     pub flank: u32,
 }
 
-/// Where in a junction its anchor starts.
+/// Where in a junction its minimizer starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Anchor {
+pub enum Minimizer {
+    /// The minimizer starts at this base.
     At(u32),
-    /// The junction is its own reverse complement, so it has no left or right. The anchor starts here on
+    /// The junction is its own reverse complement, so it has no left or right. The minimizer starts here on
     /// whichever strand one reads.
     Palindrome(u32),
 }
@@ -46,20 +51,22 @@ pub enum Anchor {
 impl Geometry {
     #[inline(always)]
     pub fn new(k: u32) -> Self {
-        let m = ANCHOR_BASES_MAX.min(k - 2);
+        let m = MINIMIZER_BASES_MAX.min(k - 2);
         Self { k, m, flank: k - m }
     }
 
-    /// The place of the k-mer that has as many bases on one side of its anchor as on the other.
+    /// The place of the k-mer that has as many bases on one side of its minimizer as on the other.
     #[inline(always)]
     pub fn middle(self) -> u32 {
         self.flank / 2
     }
 
-    /// The m-mer of least priority. Should it stand twice, the one nearest the start on its own strand wins, and then
-    /// the smaller junction; only a palindrome can tie in all three.
+    /// Finds the junction's m-mer of least priority.
+    ///
+    /// If that occurs twice, the occurrence nearest the start of its own oriented strand wins. If that ties too, the
+    /// one on the junction's lesser strand wins. Only a palindrome can tie in all three.
     #[inline(always)]
-    pub fn anchor(self, junction: u64) -> Anchor {
+    pub fn minimizer(self, junction: u64) -> Minimizer {
         let mirror = reverse_complement(junction, self.k - 1);
         // One number for each position, so that the loop becomes vector code.
         let mut least = u64::MAX;
@@ -67,50 +74,51 @@ impl Geometry {
             let mirrored_at = u64::from(self.flank - 1).wrapping_sub(at) % 32;
             let (forward, backward) =
                 (junction >> (2 * at) & mask(self.m), mirror >> (2 * mirrored_at) & mask(self.m));
-            let is_upright = self.is_upright(forward as u32);
+            let is_oriented = self.is_oriented(forward as u32);
             let priority = self.priority_of(forward as u32, backward as u32);
-            let (upright_at, is_greater) =
-                select(is_upright, (at, junction > mirror), (mirrored_at, mirror > junction));
-            let merit = u64::from(priority) << 16 | upright_at << 8 | u64::from(is_greater) << 7 | at;
-            least = least.min(select(at < self.flank.into(), merit, u64::MAX));
+            let (oriented_at, is_greater) =
+                select(is_oriented, (at, junction > mirror), (mirrored_at, mirror > junction));
+            let score = u64::from(priority) << 16 | oriented_at << 8 | u64::from(is_greater) << 7 | at;
+            least = least.min(select(at < self.flank.into(), score, u64::MAX));
         }
-        let (upright_at, at) = (least as u32 >> 8 & 31, least as u32 & 31);
-        if junction == mirror { Anchor::Palindrome(upright_at) } else { Anchor::At(at) }
+        let (oriented_at, at) = (least as u32 >> 8 & 31, least as u32 & 31);
+        if junction == mirror { Minimizer::Palindrome(oriented_at) } else { Minimizer::At(at) }
     }
 
-    /// The priority of an m-mer, given both of its strands.
+    /// The priority of an m-mer, given both of its strands. The least wins.
     ///
-    /// M-mers whose middle trimer scores less than all their others come first. Two of those cannot be close
-    /// together, so anchors are spaced more evenly, and there are 12% fewer segments than by rank alone.
+    /// M-mers whose middle trimer scores less than all their other trimers are preferred: they are *open syncmers*. Two
+    /// of those cannot be close together, so minimizers are spaced more evenly, and there are 12% fewer super-k-mers
+    /// than by rank alone.
     #[inline(always)]
     pub fn priority_of(self, forward: u32, backward: u32) -> u32 {
         let score = |at: u32| {
             trimer_score((forward >> (2 * at) & 63) as u16, (backward >> (2 * (self.m - 3 - at)) & 63) as u16)
         };
         let (middle, mut others) = (self.m / 2 - 1, u16::MAX);
-        for at in 0..ANCHOR_BASES_MAX / 2 - 1 {
+        for at in 0..MINIMIZER_BASES_MAX / 2 - 1 {
             let at = at.min(middle - 1);
             others = others.min(score(at)).min(score(middle + 1 + at));
         }
-        self.rank(select(self.is_upright(forward), forward, backward))
+        self.rank(select(self.is_oriented(forward), forward, backward))
             | select(score(middle) < others, 0, UNFAVOURED)
     }
 
     /// Whether an m-mer is on the strand that buckets are written in: the one with `A` or `C` in the middle.
     #[inline(always)]
-    pub fn is_upright(self, mmer: u32) -> bool {
+    pub fn is_oriented(self, mmer: u32) -> bool {
         mmer >> self.m & 1 == 0
     }
 
-    /// A shuffled numbering of the upright m-mers.
+    /// A shuffled numbering of the oriented m-mers.
     #[inline(always)]
-    pub fn rank(self, upright: u32) -> u32 {
+    pub fn rank(self, oriented: u32) -> u32 {
         let below = (1 << self.m) - 1;
-        let packed = upright & below | upright >> 1 & !below;
+        let packed = oriented & below | oriented >> 1 & !below;
         (packed ^ RANK_SALT).wrapping_mul(RANK_FACTOR) & self.rank_mask()
     }
 
-    /// The highest 16 bits of [`rank`](Self::rank), from an upright m-mer's first eight bases and its last eight. It
+    /// The highest 16 bits of [`rank`](Self::rank), from an oriented m-mer's first eight bases and its last eight. It
     /// is the same multiplication, done in words of 16 bits.
     #[inline(always)]
     pub fn top_of_rank(self, first: u16, last: u16) -> u16 {
@@ -123,24 +131,25 @@ impl Geometry {
         high.wrapping_mul(RANK_FACTOR as u16).wrapping_add(of_low)
     }
 
-    /// Low ranks are the busy ones. Steps of the golden ratio deal them evenly to every range of buckets.
+    /// The bucket of an oriented m-mer. Those of low rank get the most k-mers, so ranks are multiplied by the golden
+    /// ratio, which spreads them evenly over every range of buckets.
     #[inline(always)]
-    pub fn bucket(self, upright: u32) -> u32 {
-        self.rank(upright).wrapping_mul(BUCKET_STEP) % BUCKETS
+    pub fn bucket(self, oriented: u32) -> u32 {
+        self.rank(oriented).wrapping_mul(BUCKET_STEP) % BUCKETS
     }
 
     /// The bucket of a k-mer's first junction, which has a copy of the k-mer.
     pub fn bucket_of_kmer(self, kmer: u64) -> u32 {
         let junction = kmer & mask(self.k - 1);
-        let (Anchor::At(at) | Anchor::Palindrome(at)) = self.anchor(junction);
+        let (Minimizer::At(at) | Minimizer::Palindrome(at)) = self.minimizer(junction);
         let forward = junction >> (2 * at) & mask(self.m);
-        let upright =
-            if self.is_upright(forward as u32) { forward } else { reverse_complement(forward, self.m) };
-        self.bucket(upright as u32)
+        let oriented =
+            if self.is_oriented(forward as u32) { forward } else { reverse_complement(forward, self.m) };
+        self.bucket(oriented as u32)
     }
 
-    /// The upright m-mer of a bucket.
-    pub fn anchor_bases(self, bucket: u32) -> u64 {
+    /// The oriented m-mer of a bucket.
+    pub fn minimizer_bases(self, bucket: u32) -> u64 {
         let rank = bucket.wrapping_mul(const { inverse(BUCKET_STEP) });
         let packed = (rank.wrapping_mul(const { inverse(RANK_FACTOR) }) ^ RANK_SALT) & self.rank_mask();
         let below = (1 << self.m) - 1;

@@ -1,4 +1,4 @@
-//! Finds the anchor of every junction in a chunk, but for ties, which it only marks.
+//! Finds the minimizer of every junction in a chunk, but for ties, which it only marks.
 //!
 //! The chunk is cut into 32 stripes that are read side by side, a base of each at a time. So a junction's neighbours
 //! are in the same lane of earlier vectors, and nothing has to move across lanes. Lanes have 16 bits, which is not a
@@ -6,10 +6,10 @@
 
 use std::hint::{black_box, select_unpredictable as select};
 
-use super::{Bases, MARGIN, array_at};
+use super::{MARGIN, PaddedBases, array_at};
 use crate::{
     format::part::CHUNK_BASES,
-    kmer::{Geometry, anchor::trimer_score},
+    kmer::{Geometry, minimizer::trimer_score},
 };
 
 const STRIPES: usize = 32;
@@ -22,7 +22,7 @@ const ROWS: usize = STRIPE_BASES + 4 * WORD_BASES;
 const BAND: usize = 32;
 const HISTORY: usize = 10;
 const FLANK_MAX: usize = 20;
-/// An anchor is known by its position modulo 128, which is enough within a junction. The eighth bit marks a tie.
+/// A minimizer is known by its position modulo 128, which is enough within a junction. The eighth bit marks a tie.
 const POSITION: u16 = 0x7f;
 const TIED: u16 = 0x80;
 /// Marks the last junction of a read.
@@ -34,32 +34,33 @@ pub type RunEnds = [u16; CHUNK_BASES + 8];
 /// A word for each stripe.
 type Row = [u16; STRIPES];
 
-/// The working set stays in the fastest cache: most rows are kept for one band only, and anchors replace priorities.
+/// The minimizer of each junction of a chunk. To stay in the fastest cache, most arrays hold one band of positions at a
+/// time, and minimizers overwrite the priorities that they were chosen by.
 #[repr(C, align(64))]
-pub struct Anchors {
+pub struct Minimizers {
     /// For each position of a band, and for the few before it: the eight bases that end there, their reverse
     /// complement, and the score of the last trimer.
     forward: [Row; HISTORY + BAND],
     backward: [Row; HISTORY + BAND],
     trimers: [Row; HISTORY + BAND],
     /// For each position, at first the highest bits of the priority of the m-mer that ends there, less 2^15. Then the
-    /// anchor of the junction that starts there.
+    /// minimizer of the junction that starts there.
     rows: [Row; ROWS],
-    /// A bit for each junction whose anchor, or whose being tied, is not the next one's.
+    /// A bit for each junction whose minimizer, or whose being tied, is not the next one's.
     cuts: [u8; CHUNK_BASES / 8 + 8],
 }
 
-impl Anchors {
+impl Minimizers {
     pub fn new() -> Self {
         let band = [[0; _]; _];
         Self { forward: band, backward: band, trimers: band, rows: [[0; _]; _], cuts: [0; _] }
     }
 
-    /// Where a junction's anchor starts in it, unless there may be a tie.
+    /// Where a junction's minimizer starts in it, unless there may be a tie.
     #[inline(always)]
     pub fn offset(&self, junction: usize) -> Option<u32> {
-        let anchor = self.rows[junction % STRIPE_BASES][junction / STRIPE_BASES % STRIPES];
-        (anchor & TIED == 0).then_some((anchor.wrapping_sub(junction as u16) & POSITION).into())
+        let minimizer = self.rows[junction % STRIPE_BASES][junction / STRIPE_BASES % STRIPES];
+        (minimizer & TIED == 0).then_some((minimizer.wrapping_sub(junction as u16) & POSITION).into())
     }
 
     /// Whether a read ends with this junction. Only [`list_runs`](Self::list_runs) marks those.
@@ -68,7 +69,7 @@ impl Anchors {
         self.rows[junction % STRIPE_BASES][junction / STRIPE_BASES % STRIPES] & LAST != 0
     }
 
-    /// Lists the last junction of every run: of junctions in one read that have one anchor, or that are all tied.
+    /// Lists the last junction of every run: of junctions in one read that have one minimizer, or that are all tied.
     #[inline(always)]
     pub fn list_runs<'a>(&mut self, lengths: &[usize], k: usize, ends: &'a mut RunEnds) -> &'a [u16] {
         let mut bases = 0;
@@ -86,7 +87,7 @@ impl Anchors {
             let mut cuts = u64::from_le_bytes(array_at(&self.cuts, start / 8));
             cuts &= u64::MAX >> (start + 64).saturating_sub(bases);
             let next = found + cuts.count_ones() as usize;
-            // Eight at a time, whether there are so many or not, so that the loop seldom has to turn twice.
+            // Eight at a time, whether there are so many or not, so that the loop seldom runs twice.
             while found < next {
                 for end in &mut ends[found % CHUNK_BASES..][..8] {
                     (*end, cuts) = (start as u16 + cuts.trailing_zeros() as u16, cuts & cuts.wrapping_sub(1));
@@ -99,7 +100,7 @@ impl Anchors {
     }
 
     #[inline(always)]
-    pub fn find(&mut self, bases: &Bases, geometry: Geometry) {
+    pub fn find(&mut self, bases: &PaddedBases, geometry: Geometry) {
         for band in (0..ROWS).step_by(BAND) {
             self.roll(bases, band);
             self.rank(band, geometry);
@@ -110,7 +111,7 @@ impl Anchors {
 
     /// Reads a band of each stripe. What the first one finds before it belongs to no m-mer that is asked for.
     #[inline(always)]
-    fn roll(&mut self, bases: &Bases, band: usize) {
+    fn roll(&mut self, bases: &PaddedBases, band: usize) {
         for rows in [&mut self.forward, &mut self.backward, &mut self.trimers] {
             rows.copy_within(BAND.., 0);
         }
@@ -152,9 +153,9 @@ impl Anchors {
         let before = [trimers(side + 1), trimers(side + 2), trimers(side + 3), trimers(2 * side)];
         for (at, priority) in self.rows[band..][..BAND].as_flattened_mut().iter_mut().enumerate() {
             let least = |[a, b, c, d]: [&[u16]; 4]| a[at].min(b[at]).min(c[at].min(d[at]));
-            let is_upright = forward[0][at] & 1 << m == 0;
-            let first = select(is_upright, forward[0][at], backward[0][at]);
-            let last = select(is_upright, forward[1][at], backward[1][at]);
+            let is_oriented = forward[0][at] & 1 << m == 0;
+            let first = select(is_oriented, forward[0][at], backward[0][at]);
+            let last = select(is_oriented, forward[1][at], backward[1][at]);
             let class = select(middle[at] < least(before).min(least(after)), 1 << 15, 0);
             *priority = geometry.top_of_rank(first, last) >> 1 | class;
         }
@@ -199,7 +200,7 @@ impl Anchors {
     }
 }
 
-/// For each stripe, the least priority of some m-mers, and where it stands.
+/// For each stripe, the least priority of some m-mers, and where it occurs.
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]
 struct Best {

@@ -16,7 +16,7 @@ fn counted(k: u32) -> TempDir {
         &[file(&text)],
         Params::new(k, 2).unwrap(),
         &folder.path().join("ours"),
-        crate::Machine::with_threads(2),
+        crate::Resources::with_threads(2),
     )
     .unwrap();
     folder

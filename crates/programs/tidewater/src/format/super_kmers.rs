@@ -1,13 +1,13 @@
-//! What a mapper sends a reducer: segments in the order of [`Segment::sort_key`], equal ones merged.
+//! What a mapper sends a reducer: super-k-mers in the order of [`SuperKmer::sort_key`], equal ones merged.
 //!
 //! These bytes cross volunteers' uplinks, and so set the time of the whole job. Sorting pays twice. Of `n` windows in
-//! one bucket, each takes about `log2(n) - 1.5` bits fewer as a gap from the last. And segments of one locus become
-//! neighbours, so that one which differs by an error or by the end of a read can be told as a [`variant`].
+//! one bucket, each takes about `log2(n) - 1.5` bits fewer as a gap from the last. And super-k-mers of one locus become
+//! neighbours, so that one which differs by an error or by the end of a read can be written as a [`variant`].
 //!
-//! A frame is its number of segments, the order of the code for gaps between buckets, and a *run* for each bucket. A
-//! run is that gap, its length, and its segments. A segment is its window's gap, its shape and its further bases; or
-//! its shape and how it differs from the one before. Variants, and *heavy* segments, whose weight is over 1, are
-//! often rare. So they are not flagged: each says how many segments come before the next of its kind.
+//! A frame is its number of super-k-mers, the order of the code for gaps between buckets, and a *run* for each bucket.
+//! A run is that gap, its length, and its super-k-mers. A super-k-mer is its window's gap, its shape and its further
+//! bases; or its shape and how it differs from the one before. Variants, and *heavy* super-k-mers, whose weight is over
+//! 1, are often rare. So they are not flagged: each says how many super-k-mers come before the next of its kind.
 //!
 //! A reducer takes any framing. A notary that checks a mapper takes only the writer's own ([`read_canonical`]), and
 //! holds every piece to a length that follows from the reads ([`piece_bytes_max`]).
@@ -26,68 +26,71 @@ use super::{
 };
 use crate::{
     cpu,
-    kmer::{Geometry, Kmer, Segment, dna::mask},
+    kmer::{Geometry, Kmer, SuperKmer, dna::mask},
 };
 
-/// Once a frame has this many segments, it ends with the bucket.
-const FRAME_SEGMENTS: usize = 512;
+/// Once a frame has this many super-k-mers, it ends with the bucket.
+const FRAME_SUPER_KMERS: usize = 512;
 /// About what one mapper of a 20 TB job has in the busiest bucket.
-const FRAME_SEGMENTS_MAX: usize = 2048;
-/// Over the longest frame, with a bucket and a 64-bit weight for every segment. A reducer holds one for each mapper.
-const FRAME_BYTES_MAX: u64 = 40 * FRAME_SEGMENTS_MAX as u64;
+const FRAME_SUPER_KMERS_MAX: usize = 2048;
+/// Over the longest frame, with a bucket and a 64-bit weight for every super-k-mer. A reducer holds one for each
+/// mapper.
+const FRAME_BYTES_MAX: u64 = 40 * FRAME_SUPER_KMERS_MAX as u64;
 const ORDER_BITS: u32 = 5;
 /// A frame's bucket (4) and length (3), and its other fields and padding (10).
 const FRAME_OVERHEAD_BYTES_MAX: u64 = 17;
-/// The bits that a variant must save. It is enough that none takes more than [`segment_bits_max`].
+/// The bits that a variant must save. It is enough that none takes more than [`super_kmer_bits_max`].
 const SAVING_MIN: i32 = 20;
 
-/// The most bits that a segment takes, apart from the gap to its bucket.
+/// An upper bound on the bits that one super-k-mer adds to a piece, apart from the gap to its bucket.
 ///
-/// The gaps between a run's windows take at most one bit each more than whole windows would, and its length at most a
-/// bit and a half for each. A variant saves more than it takes to say where the next is. A heavy segment's two numbers take `2 log2(weight)` bits and on average at most 16 more. Merging equal
-/// segments only saves bits, since one of these is worth more than that.
+/// - A run's windows, written as gaps, take at most one bit each more than whole windows would. Its length takes at
+///   most 1.5 bits for each. Three bits cover both.
+/// - A variant saves more bits than it takes to say where the next variant is.
+/// - A heavy super-k-mer's two numbers take `2 log2(weight)` bits, and on average at most 16 more.
+/// - Merging two equal super-k-mers into a heavy one only saves bits, since either takes more than those numbers.
 #[inline(always)]
-pub fn segment_bits_max(more: u32, weight: u64, geometry: Geometry) -> u64 {
+pub fn super_kmer_bits_max(more: u32, weight: u64, geometry: Geometry) -> u64 {
     let heavy = if weight > 1 { 2 * weight.ilog2() + 16 } else { 0 };
     (3 + shape::BITS_MAX + 2 * (geometry.flank + more) + heavy).into()
 }
 
-/// The most segments that can have this total of [`segment_bits_max`].
-pub fn segments_max(bits: u64, geometry: Geometry) -> u64 {
-    bits / segment_bits_max(0, 1, geometry)
+/// The most super-k-mers that can have this total of [`super_kmer_bits_max`].
+pub fn super_kmers_max(bits: u64, geometry: Geometry) -> u64 {
+    bits / super_kmer_bits_max(0, 1, geometry)
 }
 
-/// No piece that [`SegmentWriter`] writes is longer, if `bits` is the total of its segments' [`segment_bits_max`],
-/// and they lie in a range of so many buckets.
+/// No piece that [`SuperKmerWriter`] writes is longer, if `bits` is the total of its super-k-mers'
+/// [`super_kmer_bits_max`], and they lie in a range of so many buckets.
 ///
 /// It remains to bound the gaps between buckets. A frame of `n` runs that spans `s` buckets has the order
 /// `o = ⌊log2(s / n)⌋`, or 0. A gap `g` takes `o + 1 + 2 ⌊log2(1 + g / 2^o)⌋` bits, which is at most
 /// `o + 1 + 2 g / 2^o`, and the mean of `g / 2^o` is under 2. So the frame's gaps take under `n (o + 5)` bits. For any
 /// `c`, `o <= c + s / n / 2^(c + 1)`, and the spans of all frames add up to less than the range.
 pub fn piece_bytes_max(bits: u64, buckets: u64, geometry: Geometry) -> u64 {
-    let segments = segments_max(bits, geometry);
+    let super_kmers = super_kmers_max(bits, geometry);
     // Only a frame's first run can continue a bucket, and it has no gap.
-    let runs = segments.min(buckets);
+    let runs = super_kmers.min(buckets);
     let Some(mean_gap) = buckets.checked_div(runs) else { return 0 };
     let order = u64::from(mean_gap.ilog2());
     let gap_bits = runs * (order + 5) + buckets.div_ceil(2 << order);
-    let frames = segments.div_ceil(FRAME_SEGMENTS as u64);
+    let frames = super_kmers.div_ceil(FRAME_SUPER_KMERS as u64);
     bits.div_ceil(8) + gap_bits.div_ceil(8) + frames * FRAME_OVERHEAD_BYTES_MAX
 }
 
-/// Writes pieces. Segments must come in the order of [`Segment::sort_key`].
-pub struct SegmentWriter {
+/// Writes pieces. Super-k-mers must come in the order of [`SuperKmer::sort_key`].
+pub struct SuperKmerWriter {
     geometry: Geometry,
     shapes: ShapeCode,
     piece: u32,
     frames: FrameWriter,
     bits: BitWriter,
-    pending: Vec<(Segment, u64)>,
-    /// Where in `pending` each run starts, where each variant is, and each heavy segment.
+    pending: Vec<(SuperKmer, u64)>,
+    /// Where in `pending` each run starts, where each variant is, and each heavy super-k-mer.
     places: [Vec<usize>; 3],
 }
 
-impl SegmentWriter {
+impl SuperKmerWriter {
     pub fn new(geometry: Geometry, piece: u32, first_bucket: u32) -> Self {
         let (frames, (bits, pending, places)) = (FrameWriter::new(first_bucket), Default::default());
         Self { geometry, shapes: ShapeCode::whole(), piece, frames, bits, pending, places }
@@ -102,45 +105,46 @@ impl SegmentWriter {
     }
 
     #[inline(always)]
-    pub fn push(&mut self, segment: Segment, weight: u64, sink: &mut dyn Sink) -> Result<(), Fault> {
-        let segments = self.pending.len();
-        if segments >= FRAME_SEGMENTS
-            && (segments == FRAME_SEGMENTS_MAX || self.pending[segments - 1].0.bucket != segment.bucket)
+    pub fn push(&mut self, super_kmer: SuperKmer, weight: u64, sink: &mut dyn Sink) -> Result<(), Fault> {
+        let super_kmers = self.pending.len();
+        if super_kmers >= FRAME_SUPER_KMERS
+            && (super_kmers == FRAME_SUPER_KMERS_MAX
+                || self.pending[super_kmers - 1].0.bucket != super_kmer.bucket)
         {
             self.flush(sink)?;
         }
-        self.pending.push((segment, weight));
+        self.pending.push((super_kmer, weight));
         Ok(())
     }
 
     /// Ends the frame.
     pub fn flush(&mut self, sink: &mut dyn Sink) -> Result<(), Fault> {
-        let Some(&(Segment { bucket, .. }, _)) = self.pending.first() else { return Ok(()) };
+        let Some(&(SuperKmer { bucket, .. }, _)) = self.pending.first() else { return Ok(()) };
         cpu::fastest(
             #[inline(always)]
             || {
                 self.find_places();
-                self.spell();
+                self.put_all();
             },
         );
         self.pending.clear();
         sink.write(self.piece, self.frames.frame(bucket, self.bits.take()))
     }
 
-    /// Each list ends with the frame's length. No branch depends on a segment.
+    /// Fills `places`, and ends each list with the frame's length. No branch depends on a super-k-mer.
     #[inline(always)]
     fn find_places(&mut self) {
         let length = self.pending.len();
         self.places.iter_mut().for_each(|places| places.resize(length + 1, 0));
         let [runs, variants, heavy] = &mut self.places;
         let (mut found, mut bucket, mut model) = ([0; 3], u32::MAX, Flanks::default());
-        for (at, &(segment, weight)) in self.pending.iter().enumerate() {
-            let (starts_run, flanks) = (segment.bucket != bucket, Flanks::of(segment, self.geometry));
+        for (at, &(super_kmer, weight)) in self.pending.iter().enumerate() {
+            let (starts_run, flanks) = (super_kmer.bucket != bucket, Flanks::of(super_kmer, self.geometry));
             (runs[found[0]], variants[found[1]], heavy[found[2]]) = (at, at, at);
             found[0] += usize::from(starts_run);
             found[1] += usize::from(!starts_run & (flanks.saving(model) >= SAVING_MIN));
             found[2] += usize::from(weight > 1);
-            (bucket, model) = (segment.bucket, flanks);
+            (bucket, model) = (super_kmer.bucket, flanks);
         }
         for (places, found) in self.places.iter_mut().zip(found) {
             places.truncate(found);
@@ -149,7 +153,7 @@ impl SegmentWriter {
     }
 
     #[inline(always)]
-    fn spell(&mut self) {
+    fn put_all(&mut self) {
         let (geometry, all, mut bits) = (self.geometry, &self.pending[..], std::mem::take(&mut self.bits));
         let ([runs, variants, heavy], mut bucket) = (&self.places, all[0].0.bucket);
         let gap_order = order_for((all[all.len() - 1].0.bucket - bucket) as usize, runs.len() - 1);
@@ -163,19 +167,19 @@ impl SegmentWriter {
             bits.put_number((end - start - 1) as u64, 0);
             bucket = all[start].0.bucket;
             let (low_bits, mut window) = (gap_bits(mask(geometry.flank) + 1, end - start), 0);
-            for (at, &(segment, weight)) in (start..).zip(&all[start..end]) {
-                let previous = std::mem::replace(&mut window, segment.head.turned_window(geometry));
+            for (at, &(super_kmer, weight)) in (start..).zip(&all[start..end]) {
+                let previous = std::mem::replace(&mut window, super_kmer.head.rotated_window(geometry));
                 if variants.put(at, &mut bits) {
-                    self.shapes.put(&mut bits, segment, geometry);
+                    self.shapes.put(&mut bits, super_kmer, geometry);
                     variant::put(
                         &mut bits,
-                        Flanks::of(segment, geometry),
+                        Flanks::of(super_kmer, geometry),
                         Flanks::of(all[at - 1].0, geometry),
                     );
                 } else {
                     bits.put_gap(window - previous, low_bits);
-                    self.shapes.put(&mut bits, segment, geometry);
-                    bits.put(segment.tail, 2 * segment.more);
+                    self.shapes.put(&mut bits, super_kmer, geometry);
+                    bits.put(super_kmer.tail, 2 * super_kmer.more);
                 }
                 if heavy.put(at, &mut bits) {
                     bits.put_number(weight - 2, 0);
@@ -192,7 +196,7 @@ fn order_for(total: usize, numbers: usize) -> u32 {
     (total / numbers).max(1).ilog2()
 }
 
-/// Writes where a frame's segments of one kind are, for a [`Countdown`] to read.
+/// Writes the positions of a frame's variants, or of its heavy super-k-mers, for a [`Countdown`] to read.
 struct Places<'a> {
     /// The next of them, the rest, and the frame's length.
     next: usize,
@@ -209,7 +213,7 @@ impl<'a> Places<'a> {
         Self { next: places[0], rest: &places[1..], order }
     }
 
-    /// Whether this segment is of the kind. If so, writes how many come between it and the next.
+    /// Whether this super-k-mer is of the kind. If so, writes how many come between it and the next.
     #[inline(always)]
     fn put(&mut self, at: usize, bits: &mut BitWriter) -> bool {
         if at != self.next {
@@ -221,7 +225,7 @@ impl<'a> Places<'a> {
     }
 }
 
-/// How many segments come before the next of one kind.
+/// How many super-k-mers come before the next of one kind.
 #[derive(Clone, Copy, Default)]
 struct Countdown {
     before: u64,
@@ -234,7 +238,7 @@ impl Countdown {
         Self { before: bits.get_number(order), order }
     }
 
-    /// Whether the next segment is of the kind.
+    /// Whether the next super-k-mer is of the kind.
     #[inline(always)]
     fn get(&mut self, bits: &mut BitReader) -> bool {
         let is_due = self.before == 0;
@@ -244,7 +248,7 @@ impl Countdown {
 }
 
 /// Reads a piece, a range of buckets at a time.
-pub struct SegmentReader {
+pub struct SuperKmerReader {
     frames: FrameReader<PieceReader>,
     buckets_end: u32,
     cursor: Cursor,
@@ -255,26 +259,26 @@ pub struct SegmentReader {
 struct Cursor {
     position: usize,
     bucket: u32,
-    /// The segments that are left in the frame.
+    /// The super-k-mers that are left in the frame.
     left: u64,
     gap_order: u32,
     variants: Countdown,
     heavy: Countdown,
 }
 
-impl SegmentReader {
+impl SuperKmerReader {
     pub fn new(piece: &Piece, buckets: Range<u32>) -> Self {
         let frames = FrameReader::new(piece.reader(), buckets.clone()).limited_to(FRAME_BYTES_MAX);
         Self { frames, buckets_end: buckets.end, cursor: Cursor::default() }
     }
 
-    /// Hands each further segment below the bucket `end` to `each`, with its weight.
+    /// Hands each further super-k-mer below the bucket `end` to `each`, with its weight.
     #[inline(always)]
     pub fn read_below(
         &mut self,
         end: u32,
         (geometry, shapes): (Geometry, &ShapeCode),
-        mut each: impl FnMut(Segment, u64) -> Result<(), Fault>,
+        mut each: impl FnMut(SuperKmer, u64) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
         while (self.cursor.left > 0 || self.start_frame()?) && self.cursor.bucket < end {
             let mut cursor = self.cursor;
@@ -282,8 +286,8 @@ impl SegmentReader {
             while cursor.bucket < end {
                 cursor.read_run(&mut bits, geometry, shapes, &mut each)?;
                 if cursor.left == 0 {
-                    // Slack would tally, and so let a mapper make a true piece as long as it likes.
-                    require(bits.is_at_padding(), "bytes follow a frame's last segment")?;
+                    // Padding would not change the tally, so a mapper could make a true piece as long as it liked.
+                    require(bits.is_at_padding(), "bytes follow a frame's last super-k-mer")?;
                     break;
                 }
                 let gap = bits.get_number(cursor.gap_order);
@@ -316,61 +320,69 @@ impl Cursor {
         bits: &mut BitReader,
         geometry: Geometry,
         shapes: &ShapeCode,
-        each: &mut impl FnMut(Segment, u64) -> Result<(), Fault>,
+        each: &mut impl FnMut(SuperKmer, u64) -> Result<(), Fault>,
     ) -> Result<(), Fault> {
         let more = bits.get_number(0);
-        require(more < self.left.min(FRAME_SEGMENTS_MAX as u64), "a run is longer than its frame")?;
+        require(more < self.left.min(FRAME_SUPER_KMERS_MAX as u64), "a run is longer than its frame")?;
         self.left -= more + 1;
         let (low_bits, mut window) = (gap_bits(mask(geometry.flank) + 1, more as usize + 1), 0);
-        // A false piece may make a variant of this, which is as good as any other lie.
-        let mut segment = Segment { bucket: self.bucket, head: Kmer(0), more: 0, tail: 0 };
+        // An honest run never starts with a variant. One that does gets this blank model, and fails its seal like any
+        // lie.
+        let mut super_kmer = SuperKmer { bucket: self.bucket, head: Kmer(0), more: 0, tail: 0 };
         for _ in 0..more + 1 {
             if self.variants.get(bits) {
-                let model = std::mem::replace(&mut segment, shapes.get(bits, self.bucket, geometry)?);
-                variant::get(bits, &mut segment, model, geometry)?;
-                window = segment.head.turned_window(geometry);
+                let model = std::mem::replace(&mut super_kmer, shapes.get(bits, self.bucket, geometry)?);
+                variant::get(bits, &mut super_kmer, model, geometry)?;
+                window = super_kmer.head.rotated_window(geometry);
             } else {
                 window += bits.get_gap(low_bits);
                 require(window <= mask(geometry.flank), "a k-mer is too long")?;
-                segment = shapes.get(bits, self.bucket, geometry)?;
-                segment.head = segment.head.with_turned_window(window, geometry);
-                segment.tail = bits.get(2 * segment.more);
+                super_kmer = shapes.get(bits, self.bucket, geometry)?;
+                super_kmer.head = super_kmer.head.with_rotated_window(window, geometry);
+                super_kmer.tail = bits.get(2 * super_kmer.more);
             }
             let weight = if self.heavy.get(bits) { bits.get_number(0).saturating_add(2) } else { 1 };
             require(!bits.has_overrun(), "a frame ends too soon")?;
-            each(segment, weight)?;
+            each(super_kmer, weight)?;
         }
         Ok(())
     }
 }
 
-/// Hands each segment of a piece to `each`, with its weight.
+/// Hands each super-k-mer of a piece to `each`, with its weight.
 pub fn read(
     piece: &Piece,
     buckets: Range<u32>,
     geometry: Geometry,
-    each: impl FnMut(Segment, u64) -> Result<(), Fault>,
+    each: impl FnMut(SuperKmer, u64) -> Result<(), Fault>,
 ) -> Result<(), Fault> {
-    SegmentReader::new(piece, buckets.clone()).read_below(buckets.end, (geometry, &ShapeCode::whole()), each)
+    SuperKmerReader::new(piece, buckets.clone()).read_below(
+        buckets.end,
+        (geometry, &ShapeCode::whole()),
+        each,
+    )
 }
 
-/// Like [`read`], but rejects a piece unless it is the very bytes that a mapper writes for these segments.
+/// Like [`read`], but rejects a piece unless it is the very bytes that a mapper writes for these super-k-mers.
 pub fn read_canonical(
     piece: &Piece,
     buckets: Range<u32>,
     geometry: Geometry,
-    mut each: impl FnMut(Segment, u64),
+    mut each: impl FnMut(SuperKmer, u64),
 ) -> Result<(), Fault> {
-    let mut writer = SegmentWriter::new(geometry, 0, buckets.start);
+    let mut writer = SuperKmerWriter::new(geometry, 0, buckets.start);
     let (mut rewritten, mut previous) = (Hashing(blake3::Hasher::new()), None);
-    read(piece, buckets, geometry, |segment, weight| {
-        let key = segment.sort_key(geometry);
-        require(previous.replace(key) < Some(key), "its segments are out of order")?;
-        each(segment, weight);
-        writer.push(segment, weight, &mut rewritten)
+    read(piece, buckets, geometry, |super_kmer, weight| {
+        let key = super_kmer.sort_key(geometry);
+        require(previous.replace(key) < Some(key), "its super-k-mers are out of order")?;
+        each(super_kmer, weight);
+        writer.push(super_kmer, weight, &mut rewritten)
     })?;
     writer.flush(&mut rewritten)?;
-    require(rewritten.0.finalize() == piece.name().hash.0, "its segments are not framed as a mapper's are")
+    require(
+        rewritten.0.finalize() == piece.name().hash.0,
+        "its super-k-mers are not framed as a mapper's are",
+    )
 }
 
 /// A sink that keeps only the hash of what it is given.
