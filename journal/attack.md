@@ -118,8 +118,8 @@ These use up a server's memory, disk, connections or time.
 | Commit a huge table. | It could pour 256 times the whole job's packed input onto a notary. | Beyond 64 times its task's share, two auditors must agree first. | `a_lie_the_size_of_a_disk_is_caught_before_a_notary_takes_it_in` |
 | Ask a holder for pieces, and never read them. | Six keys took 885 MB of a real process. | [One bound on all buffers](buffers.md). | `readers_who_never_read_neither_fill_a_holders_memory_nor_keep_others_from_it` |
 | Announce long piece tables to a notary, and send nothing. | Every reducer's question waited behind them all: 250 s behind 100, in a test of the budget alone. | Only one long frame waits for the pool at a time, which makes it 5 s. [Long tables still wait](#still-open). | `a_short_frame_does_not_wait_for_all_who_have_announced_long_ones` |
-| Send four uploads very slowly. Two honest clients on slow lines would do the same. | They held all of a notary's memory for uploads. A part of 4 bytes was still waiting after three minutes. | After 5 s an upload gives up the memory and goes on into a file ([`hall.rs`](../crates/nodes/notary/src/http/hall.rs)). It has 12 hours. What the file costs a crowd of fast clients was not measured. | `uploads_that_come_by_the_drop_shut_nobody_out` |
-| Start two imports, and never read their progress. | They held both turns, and another submitter was refused. | Each submitter gets one turn. An import waits a minute for its client, and 0.1 s more for each part. | `one_submitter_cannot_take_every_turn_to_import` |
+| Send four uploads very slowly. Two honest clients on slow lines would do the same. | They held all of a notary's memory for uploads. A part of 4 bytes was still waiting after three minutes. | After 5 s an upload gives up the memory and goes on into a file ([`hall.rs`](../crates/nodes/notary/src/http/upload_buffer.rs)). It has 12 hours. What the file costs a crowd of fast clients was not measured. | `slow_uploads_shut_nobody_out` |
+| Start two imports, and never read their progress. | They held both turns, and another submitter was refused. | Each submitter gets one turn. An import waits a minute for its client, and 0.1 s more for each part. | `one_submitter_cannot_take_every_import_slot` |
 | Submit a module that is slow to compile. | One lock was held for every compilation. A task whose module was ready waited behind 20 s for each other core, on a core that a k-mer task could have had. | A lock for each module. | `a_module_that_is_slow_to_compile_holds_up_no_other_and_is_compiled_once` |
 | Submit a module that never ends. | It ran on for up to ten minutes after its attempt. | wasmtime's epochs stopped it, and [now its fuel does](sandbox.md). | `a_silent_module_stops_when_its_attempt_ends_and_no_other_notices` |
 | Open many connections to the relay as a member. | 12 of 12 were let in. | 8 a key, and 20,000 an invitation, since newcomers' keys are free. | `a_member_gets_only_a_few_connections`, `fresh_keys_get_an_invitation_no_more_connections` |

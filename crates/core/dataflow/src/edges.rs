@@ -10,7 +10,7 @@ use crate::{Edge, Extra, Pipeline, ProofMethod, TaskId};
 
 /// A task's input: the same piece of each of a range of producers. In the first stage they are input parts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Reads {
+pub struct ReadSet {
     pub producers: Range<u32>,
     pub piece: u32,
 }
@@ -68,15 +68,15 @@ impl Pipeline {
 /// Between tasks.
 impl Pipeline {
     /// Which piece of which producers `task` reads.
-    pub fn reads(&self, task: TaskId) -> Reads {
+    pub fn reads(&self, task: TaskId) -> ReadSet {
         let (stage, producers) = (self.stage(task.stage), self.producer_count(task.stage));
         match stage.edge {
-            Edge::AllToAll => Reads { producers: 0..producers, piece: task.index },
-            Edge::FanIn => Reads { producers: share(task.index, stage.tasks, producers), piece: 0 },
+            Edge::AllToAll => ReadSet { producers: 0..producers, piece: task.index },
+            Edge::FanIn => ReadSet { producers: share(task.index, stage.tasks, producers), piece: 0 },
             Edge::FanOut => {
                 let producer = owner(task.index, producers, stage.tasks);
                 let piece = task.index - share(producer, producers, stage.tasks).start;
-                Reads { producers: producer..producer + 1, piece }
+                ReadSet { producers: producer..producer + 1, piece }
             }
         }
     }

@@ -11,7 +11,7 @@ mod pipeline;
 mod risk;
 mod validate;
 
-pub use edges::{Reads, share};
+pub use edges::{ReadSet, share};
 pub use ids::{JobId, TaskId};
 pub use listing::{Listing, ResultFile};
 pub use pipeline::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Stage};

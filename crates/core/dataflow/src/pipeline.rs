@@ -107,7 +107,7 @@ impl Pipeline {
     /// Whether notaries must copy `stage`'s outputs to the store: for the result, or for [the next stage's
     /// seal](Self::feeds_seal_unsealed).
     pub fn must_store(&self, stage: u8) -> bool {
-        self.stage(stage).is_kept() || self.feeds_seal_unsealed(stage)
+        self.stage(stage).writes_result() || self.feeds_seal_unsealed(stage)
     }
 
     /// Whether `stage` is proven by running it again, and read by a sealed stage. No notary has tallied its outputs,
@@ -142,7 +142,7 @@ impl Pipeline {
 
 impl Stage {
     /// Whether the stage writes part of the result, which must reach the store.
-    pub fn is_kept(&self) -> bool {
+    pub fn writes_result(&self) -> bool {
         self.extras.iter().any(|extra| *extra != Extra::Witness)
     }
 }

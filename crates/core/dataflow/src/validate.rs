@@ -66,7 +66,7 @@ impl Pipeline {
         // Other people's terminals show them.
         let is_printable = |stage: &Stage| !stage.name.contains(char::is_control);
         require(self.stages.iter().all(is_printable), "a stage's name has control characters")?;
-        require(self.stages.last().is_some_and(Stage::is_kept), "the last stage writes no result")
+        require(self.stages.last().is_some_and(Stage::writes_result), "the last stage writes no result")
     }
 
     fn check_result(&self) -> Result<(), String> {
@@ -111,7 +111,7 @@ impl Pipeline {
                 let sealed =
                     |next: &Stage| next.proof_method == ProofMethod::Seal && next.edge == Edge::AllToAll;
                 require(
-                    at == 0 && !stage.is_kept() && self.stages.get(1).is_some_and(sealed),
+                    at == 0 && !stage.writes_result() && self.stages.get(1).is_some_and(sealed),
                     "only a first stage that feeds a sealed shuffle, and no result, may go without proof",
                 )
             }

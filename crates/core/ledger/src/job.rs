@@ -318,7 +318,7 @@ impl Job {
 
     /// The outputs of the stages that write the result, in task order, from the one at `first` on.
     pub fn persisted_outputs(&self, first: usize) -> impl Iterator<Item = PersistedOutput> {
-        let kept = self.tasks().map(|(id, _)| id).filter(|id| self.pipeline.stage(id.stage).is_kept());
+        let kept = self.tasks().map(|(id, _)| id).filter(|id| self.pipeline.stage(id.stage).writes_result());
         kept.skip(first).filter_map(|id| self.output_of(id))
     }
 

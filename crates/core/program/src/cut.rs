@@ -22,12 +22,12 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-pub use self::parts::Parts;
+pub use self::parts::PartWriter;
 use self::{
     parts::Leftovers,
-    slices::{Slice, Slices},
+    slices::{FileSlice, Slices},
 };
-use crate::{CutError, InputFile, InputSummary, text::Contents};
+use crate::{CutError, InputFile, InputSummary, text::InputContents};
 
 /// Finding a slice's start costs as much as reading 100 kB.
 const SLICE_BYTES_MIN: u64 = 4 << 20;
@@ -37,23 +37,23 @@ const FILLING_BYTES_MAX: usize = 1 << 30;
 
 /// How to cut. Everything but `threads` has a say in the parts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Cutting {
+pub struct CutOptions {
     /// A part ends with the first unit that brings it to this size.
     pub part_bytes: usize,
     /// A pipe's parts start at that size, and grow to the largest that any of these rules allows.
     pub pipe_growth: [Growth; 2],
     /// Which of the input to read.
-    pub share: Share,
+    pub share: InputShare,
     /// No file is split more finely than this.
     pub slice_bytes_min: u64,
     /// How many slices are read at once. Each pipe has a thread besides.
     pub threads: usize,
 }
 
-impl Cutting {
+impl CutOptions {
     /// All of the input, on one thread, into parts that do not grow.
     pub fn new(part_bytes: usize) -> Self {
-        let (share, slice_bytes_min) = (Share::ALL, SLICE_BYTES_MIN);
+        let (share, slice_bytes_min) = (InputShare::ALL, SLICE_BYTES_MIN);
         Self { part_bytes, pipe_growth: [Growth::NONE; 2], share, slice_bytes_min, threads: 1 }
     }
 
@@ -84,14 +84,14 @@ impl Growth {
 
 /// One of several shares of an input, for several machines to read. Together they hold each record once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Share {
+pub struct InputShare {
     /// Which share, from 0.
     pub index: u16,
     /// Of how many.
     pub count: u16,
 }
 
-impl Share {
+impl InputShare {
     /// The only share of an input that is not divided.
     pub const ALL: Self = Self { index: 0, count: 1 };
 }
@@ -125,9 +125,9 @@ pub fn collect_parts<T>(cut: impl FnOnce(&Emit) -> Result<T, CutError>) -> Resul
 /// Has `encode` turn each slice of FASTA or FASTQ into units of parts, and says how much of each file this share held.
 pub fn cut_in_parallel(
     files: &[InputFile],
-    cutting: &Cutting,
+    cutting: &CutOptions,
     emit: &Emit,
-    encode: impl Fn(Contents, &mut Parts) -> Result<InputSummary, CutError> + Sync,
+    encode: impl Fn(InputContents, &mut PartWriter) -> Result<InputSummary, CutError> + Sync,
 ) -> Result<Vec<InputSummary>, CutError> {
     let threads = cutting.threads.min(FILLING_BYTES_MAX / cutting.part_bytes.max(1)).max(1);
     let slices = Slices::plan(files, cutting, threads)?;
@@ -157,18 +157,18 @@ pub fn cut_in_parallel(
 
 struct Cut<'a, E> {
     slices: Slices<'a>,
-    cutting: &'a Cutting,
+    cutting: &'a CutOptions,
     emit: &'a Emit<'a>,
     encode: E,
     has_spare_threads: bool,
     next: AtomicUsize,
     leftovers: Leftovers,
     summaries: Mutex<Vec<InputSummary>>,
-    failure: Mutex<Option<(Slice, CutError)>>,
+    failure: Mutex<Option<(FileSlice, CutError)>>,
     stop: AtomicBool,
 }
 
-impl<E: Fn(Contents, &mut Parts) -> Result<InputSummary, CutError> + Sync> Cut<'_, E> {
+impl<E: Fn(InputContents, &mut PartWriter) -> Result<InputSummary, CutError> + Sync> Cut<'_, E> {
     fn read_slices(&self) {
         // Also after a panic, or the other threads would wait for its leftover for ever.
         let _on_exit = self.leftovers.releasing_on_panic();
@@ -179,7 +179,7 @@ impl<E: Fn(Contents, &mut Parts) -> Result<InputSummary, CutError> + Sync> Cut<'
         }
     }
 
-    fn read(&self, slice: &Slice) {
+    fn read(&self, slice: &FileSlice) {
         let Err(error) = self.try_read(slice) else { return };
         let mut failure = self.failure.lock().unwrap();
         // The first failure stands, unless the same file has an earlier one.
@@ -190,9 +190,9 @@ impl<E: Fn(Contents, &mut Parts) -> Result<InputSummary, CutError> + Sync> Cut<'
         self.leftovers.release();
     }
 
-    fn try_read(&self, slice: &Slice) -> Result<(), CutError> {
+    fn try_read(&self, slice: &FileSlice) -> Result<(), CutError> {
         let is_pipe = self.slices.files[slice.file].bytes().is_none();
-        let mut parts = Parts::of_slice(slice.number, self.cutting, is_pipe, self.emit);
+        let mut parts = PartWriter::of_slice(slice.number, self.cutting, is_pipe, self.emit);
         if let Some(contents) = self.slices.open(slice, is_pipe || self.has_spare_threads, &self.stop)? {
             let read = (self.encode)(contents, &mut parts)?;
             self.summaries.lock().unwrap()[slice.file].add(&read);

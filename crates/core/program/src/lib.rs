@@ -13,11 +13,13 @@ mod seal;
 mod tally;
 pub mod text;
 
-pub use cut::{Cutting, Emit, Growth, PartPlace, Parts, Share, collect_parts, cut_in_parallel, in_order};
+pub use cut::{
+    CutOptions, Emit, Growth, InputShare, PartPlace, PartWriter, collect_parts, cut_in_parallel, in_order,
+};
 pub use input::{CutError, InputFile, InputSummary};
 pub use parallel::in_parallel;
 pub use preemption::Preemptor;
-pub use program::{Catalog, Fault, Program, Room, Sink};
+pub use program::{Catalog, Fault, Program, Sink, Workspace};
 pub use scratch::{Scratch, ScratchFile};
 pub use seal::{Seal, Tallied};
 pub use tally::{LANES, Lanes, Tallier, Tally, TallyKey};

@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use assay_commitment::Piece;
 use assay_dataflow::{Pipeline, TaskId};
 
-use crate::{CutError, Cutting, Emit, InputFile, InputSummary, Preemptor, Scratch, Seal};
+use crate::{CutError, CutOptions, Emit, InputFile, InputSummary, Preemptor, Scratch, Seal};
 
 /// The programs that a binary can run.
 pub trait Catalog: Send + Sync {
@@ -31,12 +31,22 @@ pub trait Catalog: Send + Sync {
 pub trait Program: Send + Sync {
     /// Cuts files into parts, and says how much of each file it read. The same files give the same parts, whatever
     /// the number of threads, so uploads can resume. A program that cannot share its input gives all to the first share.
-    fn cut(&self, files: &[InputFile], cutting: &Cutting, emit: &Emit)
-    -> Result<Vec<InputSummary>, CutError>;
+    fn cut(
+        &self,
+        files: &[InputFile],
+        cutting: &CutOptions,
+        emit: &Emit,
+    ) -> Result<Vec<InputSummary>, CutError>;
 
     /// Runs one task on its inputs, which come in their producers' order. The bytes written, or the fact of a
     /// rejection, depend on nothing else: not on `room`, the processor or the time. A difference convicts.
-    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault>;
+    fn run(
+        &self,
+        task: TaskId,
+        inputs: &[Piece],
+        output: &mut dyn Sink,
+        workspace: &Workspace,
+    ) -> Result<(), Fault>;
 
     fn seal(&self) -> Option<&dyn Seal> {
         None
@@ -69,7 +79,7 @@ impl Sink for Vec<Vec<u8>> {
 
 /// What a task may use of its host. Beyond `memory_bytes` it spills to files in `scratch`.
 #[derive(Clone)]
-pub struct Room {
+pub struct Workspace {
     pub memory_bytes: usize,
     pub scratch: Scratch,
 }

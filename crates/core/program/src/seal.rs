@@ -7,7 +7,7 @@
 use assay_commitment::Piece;
 use assay_dataflow::TaskId;
 
-use crate::{Fault, Room, Tally, TallyKey};
+use crate::{Fault, Tally, TallyKey, Workspace};
 
 /// Only notaries call these. Bytes that are not in canonical form give [`Fault::Rejected`].
 pub trait Seal: Send + Sync {
@@ -28,7 +28,7 @@ pub trait Seal: Send + Sync {
         key: &TallyKey,
         task: TaskId,
         output: &[Piece],
-        room: &Room,
+        workspace: &Workspace,
     ) -> Result<Tallied, Fault>;
 
     /// Tallies one piece that `task`, of the first sealed stage, reads. A spot check, or the search for the cause of

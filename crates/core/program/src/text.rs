@@ -13,12 +13,12 @@ use std::io::{self, BufRead};
 
 use memchr::memchr;
 
-pub use self::contents::Contents;
+pub use self::contents::InputContents;
 use crate::{CutError, InputSummary};
 
 /// A text format for sequences.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Format {
+pub enum SequenceFormat {
     /// A `>` line, then any number of lines of sequence.
     Fasta,
     /// Exactly four lines a record.
@@ -41,14 +41,14 @@ pub enum Line {
 /// Receives the records of a file from [`read_records`].
 pub trait Records {
     /// Takes the next stretch of a line, without the line's end. Where a line is split between calls is arbitrary.
-    fn text(&mut self, line: Line, text: &[u8]) -> Result<(), Stop>;
+    fn text(&mut self, line: Line, text: &[u8]) -> Result<(), StopReading>;
 
     /// The record is whole and well formed.
-    fn end_record(&mut self) -> Result<(), Stop>;
+    fn end_record(&mut self) -> Result<(), StopReading>;
 }
 
 /// Why a receiver of records wants no more.
-pub enum Stop {
+pub enum StopReading {
     /// It cannot take this record, for this reason. The parser adds the file and the line.
     Refused(String),
     /// See [`CutError::Emit`].
@@ -57,8 +57,8 @@ pub enum Stop {
 
 /// Feeds every record of a file to `records`. With `only`, a file in the other format is refused.
 pub fn read_records(
-    contents: Contents,
-    only: Option<Format>,
+    contents: InputContents,
+    only: Option<SequenceFormat>,
     records: &mut impl Records,
 ) -> Result<InputSummary, CutError> {
     let mut parser = Parser { contents, line: 1, records };
@@ -68,23 +68,23 @@ pub fn read_records(
 }
 
 struct Parser<'a, R> {
-    contents: Contents<'a>,
+    contents: InputContents<'a>,
     /// The line about to be read.
     line: u64,
     records: &'a mut R,
 }
 
 impl<R: Records> Parser<'_, R> {
-    fn all(&mut self, only: Option<Format>) -> Result<u64, CutError> {
+    fn all(&mut self, only: Option<SequenceFormat>) -> Result<u64, CutError> {
         let unexpected = match only {
             None => "neither FASTA nor FASTQ, which start with '>' and '@' (give a list of files as @LIST)",
-            Some(Format::Fasta) => "not FASTA, which starts with '>'",
-            Some(Format::Fastq) => "not FASTQ, which starts with '@'",
+            Some(SequenceFormat::Fasta) => "not FASTA, which starts with '>'",
+            Some(SequenceFormat::Fastq) => "not FASTQ, which starts with '@'",
         };
         match (self.skip_blank_lines(unexpected)?, only) {
             (None, _) => Ok(0),
-            (Some(b'>'), None | Some(Format::Fasta)) => self.fasta(),
-            (Some(b'@'), None | Some(Format::Fastq)) => self.fastq(),
+            (Some(b'>'), None | Some(SequenceFormat::Fasta)) => self.fasta(),
+            (Some(b'@'), None | Some(SequenceFormat::Fastq)) => self.fastq(),
             (Some(_), _) => Err(self.malformed(self.line, unexpected)),
         }
     }
@@ -212,10 +212,10 @@ impl<R: Records> Parser<'_, R> {
     }
 
     #[cold]
-    fn stopped(&self, stop: Stop) -> CutError {
+    fn stopped(&self, stop: StopReading) -> CutError {
         match stop {
-            Stop::Refused(cause) => self.malformed(self.line, &cause),
-            Stop::Emit(cause) => CutError::Emit(cause),
+            StopReading::Refused(cause) => self.malformed(self.line, &cause),
+            StopReading::Emit(cause) => CutError::Emit(cause),
         }
     }
 

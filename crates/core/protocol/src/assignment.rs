@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use assay_commitment::{NodeId, PieceTable, Root, Statement};
-use assay_dataflow::{JobId, Pipeline, ProofMethod, Reads, TaskId};
+use assay_dataflow::{JobId, Pipeline, ProofMethod, ReadSet, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Peer, PrefetchItem};
@@ -135,7 +135,7 @@ pub enum Grant {
         /// The stage whose outputs the task reads, or `None` if it reads parts of the job's input.
         stage: Option<u8>,
         /// Which producers it reads, and which piece of each.
-        reads: Reads,
+        reads: ReadSet,
     },
     /// Every piece of the task's own output.
     Output,

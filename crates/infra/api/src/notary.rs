@@ -19,7 +19,7 @@
 
 use assay_commitment::{PieceRef, Signed};
 use assay_dataflow::JobId;
-use assay_program::{InputSummary, PartPlace, Share};
+use assay_program::{InputShare, InputSummary, PartPlace};
 use assay_protocol::{ClientCapability, StorageAck};
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
@@ -79,7 +79,7 @@ pub struct Import {
     /// The size to aim for in each part.
     pub part_bytes: u64,
     /// This notary's share of the work. Without one, it only says how large the input is.
-    pub share: Option<Share>,
+    pub share: Option<InputShare>,
 }
 
 /// One line of the reply to an [`Import`]. The import stops if the client disconnects or does not read, and a repeat

@@ -4,8 +4,8 @@
 //! raise that program's `VERSION`, and only then pin the new one.
 
 use assay_commitment::Piece;
-use assay_program::{Cutting, InputFile, collect_parts};
-use assay_sandbox::Sample;
+use assay_program::{CutOptions, InputFile, collect_parts};
+use assay_sandbox::SelfTestJob;
 use assay_tidewater::{
     Params,
     plan::{self, FleetSize, Overrides},
@@ -32,7 +32,7 @@ fn tidewater() -> anyhow::Result<KnownAnswer> {
     let draft = plan::draft(Params::new(31, 3)?, 0, FleetSize::default(), WIDTHS);
     let reads = READS.map(|(name, bytes)| InputFile::in_memory(name, bytes));
     let program = assay_tidewater::load(&draft.pipeline)?;
-    let parts = collect_parts(|emit| program.cut(&reads, &Cutting::new(draft.part_bytes), emit))?;
+    let parts = collect_parts(|emit| program.cut(&reads, &CutOptions::new(draft.part_bytes), emit))?;
     let parts: Vec<_> = parts.into_iter().map(Piece::from_bytes).collect();
     let sizes: Vec<_> = parts.iter().map(|part| part.name().bytes).collect();
     let pipeline = plan::finish(&draft.pipeline, WIDTHS, &sizes);
@@ -46,7 +46,7 @@ fn tidewater() -> anyhow::Result<KnownAnswer> {
 }
 
 fn sandbox() -> anyhow::Result<KnownAnswer> {
-    let Sample { pipeline, module, part } = assay_sandbox::sample();
+    let SelfTestJob { pipeline, module, part } = assay_sandbox::self_test_job();
     Ok(KnownAnswer {
         pipeline,
         attachments: vec![module],

@@ -4,7 +4,7 @@
 use assay_api::Fleet;
 use assay_commitment::{Piece, PieceRef};
 use assay_dataflow::Pipeline;
-use assay_program::Cutting;
+use assay_program::CutOptions;
 use assay_sandbox::UserPipeline;
 use assay_tidewater::{Params, plan};
 
@@ -21,7 +21,7 @@ pub trait JobPlanner: Send + Sync {
 
     /// How to cut the input into parts. It must depend only on the arguments, so that a resumed upload is cut as
     /// before.
-    fn cutting(&self, draft: &Pipeline, input: &[InputSample]) -> Cutting;
+    fn cutting(&self, draft: &Pipeline, input: &[InputSample]) -> CutOptions;
 
     /// Puts the parts in the order in which the job reads them. The order must depend only on `parts`.
     fn arrange(&self, parts: Vec<PieceRef>) -> Vec<PieceRef> {
@@ -64,13 +64,13 @@ impl JobPlanner for TidewaterPlanner {
         }
     }
 
-    fn cutting(&self, draft: &Pipeline, input: &[InputSample]) -> Cutting {
+    fn cutting(&self, draft: &Pipeline, input: &[InputSample]) -> CutOptions {
         let part_bytes = plan::part_bytes(draft, bases(input));
         match pipes(input) {
-            0 => Cutting::new(part_bytes),
-            pipes => Cutting {
+            0 => CutOptions::new(part_bytes),
+            pipes => CutOptions {
                 pipe_growth: plan::pipe_growth(draft, pipes),
-                ..Cutting::new(part_bytes.max(plan::PIPE_PART_BYTES_MIN))
+                ..CutOptions::new(part_bytes.max(plan::PIPE_PART_BYTES_MIN))
             },
         }
     }
@@ -117,8 +117,8 @@ impl JobPlanner for UserPipeline {
         self.draft.clone()
     }
 
-    fn cutting(&self, _: &Pipeline, _: &[InputSample]) -> Cutting {
-        Cutting::new(self.part_bytes)
+    fn cutting(&self, _: &Pipeline, _: &[InputSample]) -> CutOptions {
+        CutOptions::new(self.part_bytes)
     }
 
     fn finish(&self, _: &Pipeline, _: &[InputSample], _: Fleet, part_sizes: &[u64]) -> Pipeline {

@@ -22,7 +22,7 @@ use assay_api::{
 };
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::JobId;
-use assay_program::{CutError, Cutting, InputSummary, PartPlace, Program};
+use assay_program::{CutError, CutOptions, InputSummary, PartPlace, Program};
 use assay_protocol::StorageAck;
 use backon::{ConstantBuilder, Retryable};
 use bytes::Bytes;
@@ -65,7 +65,7 @@ impl Cutter {
     pub fn start(
         program: Arc<dyn Program>,
         files: &[LocalFile],
-        cutting: Cutting,
+        cutting: CutOptions,
         read: &ProgressBar,
     ) -> Self {
         let files: Vec<_> = files.iter().map(|file| file.counted(read)).collect();

@@ -7,9 +7,9 @@ use moka::{future, policy::EvictionPolicy};
 
 use crate::error::Error;
 
-pub(crate) struct Cache<K, V>(future::Cache<(JobId, K), V>);
+pub(crate) struct JobCache<K, V>(future::Cache<(JobId, K), V>);
 
-impl<K: Hash + Eq + Clone + Send + Sync + 'static, V: Clone + Send + Sync + 'static> Cache<K, V> {
+impl<K: Hash + Eq + Clone + Send + Sync + 'static, V: Clone + Send + Sync + 'static> JobCache<K, V> {
     pub fn new(bytes_max: u64, lifetime: Duration, bytes: fn(&V) -> usize) -> Self {
         let builder = future::Cache::builder()
             .max_capacity(bytes_max)
@@ -42,7 +42,9 @@ pub(crate) trait Evict: Sync {
     fn sweep(&self) -> futures::future::BoxFuture<'_, ()>;
 }
 
-impl<K: Hash + Eq + Clone + Send + Sync + 'static, V: Clone + Send + Sync + 'static> Evict for Cache<K, V> {
+impl<K: Hash + Eq + Clone + Send + Sync + 'static, V: Clone + Send + Sync + 'static> Evict
+    for JobCache<K, V>
+{
     fn evict(&self, job: JobId) {
         self.0.invalidate_entries_if(move |key, _| key.0 == job).expect("the cache was built to allow it");
     }

@@ -7,8 +7,8 @@ use assay_dataflow::{JobId, Listing, TaskId};
 use assay_program::{Program, Tally};
 
 use crate::{
-    cache::{Cache, Evict},
-    job::Job,
+    cache::{Evict, JobCache},
+    job::RunningJob,
 };
 
 /// A job of 36,000 parts takes 3 MB.
@@ -33,18 +33,18 @@ const INPUT_LIFETIME: Duration = Duration::from_secs(60);
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 
 pub(crate) struct Caches {
-    pub jobs: Cache<(), Arc<Job>>,
+    pub jobs: JobCache<(), Arc<RunningJob>>,
     /// By the digest of the pipeline, since a program is bound to its widths and a draft's may change.
-    pub programs: Cache<Hash, Arc<dyn Program>>,
-    pub listings: Cache<(), Arc<Listing>>,
-    pub inputs: Cache<PieceRef, Piece>,
-    pub tables: Cache<Root, Arc<PieceTable>>,
+    pub programs: JobCache<Hash, Arc<dyn Program>>,
+    pub listings: JobCache<(), Arc<Listing>>,
+    pub inputs: JobCache<PieceRef, Piece>,
+    pub tables: JobCache<Root, Arc<PieceTable>>,
     /// By round and implier: a tally for each consumer.
-    pub tallies: Cache<(u8, Implier), Arc<[Tally]>>,
+    pub tallies: JobCache<(u8, TallySource), Arc<[Tally]>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Implier {
+pub(crate) enum TallySource {
     WholeInput,
     Task(TaskId),
 }
@@ -52,14 +52,14 @@ pub(crate) enum Implier {
 impl Caches {
     pub fn new() -> Self {
         Self {
-            jobs: Cache::new(JOBS_BYTES_MAX, HOUR, |job| 4096 + 2 * size_of_val(&job.parts[..])),
-            programs: Cache::new(PROGRAMS_MAX, HOUR, |_| 1),
-            listings: Cache::new(LISTINGS_BYTES_MAX, HOUR, |listing| 4096 + 100 * listing.files().len()),
-            inputs: Cache::new(INPUTS_BYTES_MAX, INPUT_LIFETIME, |piece| {
+            jobs: JobCache::new(JOBS_BYTES_MAX, HOUR, |job| 4096 + 2 * size_of_val(&job.parts[..])),
+            programs: JobCache::new(PROGRAMS_MAX, HOUR, |_| 1),
+            listings: JobCache::new(LISTINGS_BYTES_MAX, HOUR, |listing| 4096 + 100 * listing.files().len()),
+            inputs: JobCache::new(INPUTS_BYTES_MAX, INPUT_LIFETIME, |piece| {
                 (piece.name().bytes as usize).max(32 * SMALL_INPUT_BYTES_MAX)
             }),
-            tables: Cache::new(TABLES_BYTES_MAX, HOUR, |table| 256 + size_of_val(&table.0[..])),
-            tallies: Cache::new(TALLIES_BYTES_MAX, 24 * HOUR, |tallies| 256 + size_of_val(&tallies[..])),
+            tables: JobCache::new(TABLES_BYTES_MAX, HOUR, |table| 256 + size_of_val(&table.0[..])),
+            tallies: JobCache::new(TALLIES_BYTES_MAX, 24 * HOUR, |tallies| 256 + size_of_val(&tallies[..])),
         }
     }
 

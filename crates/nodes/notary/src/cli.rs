@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf, sync::Arc};
 use anyhow::{Context, anyhow};
 use assay_program::Catalog;
 
-use crate::{Config, Node};
+use crate::{Config, NotaryNode};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -24,5 +24,5 @@ pub async fn run(Command::Run { config: path }: Command, catalog: Arc<dyn Catalo
         let line = why.span().map_or(1, |span| 1 + text[..span.start].matches('\n').count());
         anyhow!("{}:{line}: this is not a notary's configuration: {}", path.display(), why.message())
     })?;
-    Node::start(config, catalog).await?.run().await
+    NotaryNode::start(config, catalog).await?.run().await
 }

@@ -51,18 +51,18 @@ impl Notary {
                     (has_changed || why.is_some()).then(|| Trouble::NotReady { notary: self.key.id(), why });
                 let lost: Vec<_> = self.store.health().lost.into_keys().collect();
                 let losses = lost.chunks(Trouble::JOBS_MAX).map(|jobs| Trouble::Lost(jobs.into()));
-                let news: Vec<_> = readiness.into_iter().chain(losses).map(Ask::Note).collect();
-                join_all(news.iter().map(|news| self.asker.tell_all(news))).await;
+                let reports: Vec<_> = readiness.into_iter().chain(losses).map(Ask::Note).collect();
+                join_all(reports.iter().map(|reports| self.asker.tell_all(reports))).await;
             }
             sleep(RECONSIDER_EVERY).await;
         }
     }
 
     /// Waits until the work that this notary is given would be better left to the others.
-    pub async fn until_in_the_way(&self) -> Withdrawal {
+    pub async fn until_should_withdraw(&self) -> Withdrawal {
         loop {
             let why = self.store.until_withdrawn(|_| true).await;
-            if self.is_in_the_way(&why).await {
+            if self.should_withdraw(&why).await {
                 return why;
             }
             sleep(RECONSIDER_EVERY).await;
@@ -70,9 +70,9 @@ impl Notary {
     }
 
     /// Waits until that is no longer so.
-    pub async fn until_useful(&self) {
+    pub async fn until_may_rejoin(&self) {
         while let Some(why) = self.store.withdrawal()
-            && self.is_in_the_way(&why).await
+            && self.should_withdraw(&why).await
         {
             sleep(RECONSIDER_EVERY).await;
         }
@@ -80,7 +80,7 @@ impl Notary {
 
     /// A notary that reaches no other may be cut off, or may be the last one alive. The coordinators know which. The
     /// last one keeps its session: it still serves what it holds, and its failures tell users what their jobs wait for.
-    async fn is_in_the_way(&self, why: &Withdrawal) -> bool {
+    async fn should_withdraw(&self, why: &Withdrawal) -> bool {
         if *why != Withdrawal::CutOff {
             return true;
         }

@@ -1,10 +1,10 @@
 //! The HTTP API that [`assay_api::notary`] describes. No route touches a job without a pass for it.
 
-mod buffers;
 mod download;
-mod hall;
 mod import;
+mod spare_buffers;
 mod upload;
+mod upload_buffer;
 mod withdrawal;
 
 use std::{
@@ -32,22 +32,22 @@ use object_store::ObjectStore;
 use serde::{Deserialize, de::DeserializeOwned};
 use tower_http::cors::{Any, CorsLayer};
 
-use self::{hall::Hall, import::Turns};
+use self::{import::ImportSlots, upload_buffer::UploadBuffer};
 use crate::notary::Notary;
 
-struct Api {
+struct NotaryApi {
     notary: Arc<Notary>,
     roster: Roster,
     buckets: Buckets,
-    hall: Hall,
-    imports: Turns,
+    upload_buffer: UploadBuffer,
+    imports: ImportSlots,
 }
 
 /// The buckets that input may be imported from, by name.
 pub(crate) type Buckets = BTreeMap<String, Arc<dyn ObjectStore>>;
 
 pub(crate) fn router(notary: Arc<Notary>, roster: Roster, buckets: Buckets) -> Router {
-    let (hall, imports) = (Hall::new(notary.scratch.clone()), Turns::default());
+    let (upload_buffer, imports) = (UploadBuffer::new(notary.scratch.clone()), ImportSlots::default());
     // The dashboard comes from a coordinator. No browser sends a pass unasked, so another page gains nothing.
     let from_any_page = CorsLayer::new().allow_origin(Any).allow_headers([header::AUTHORIZATION]);
     let saving = Router::new()
@@ -67,14 +67,14 @@ pub(crate) fn router(notary: Arc<Notary>, roster: Roster, buckets: Buckets) -> R
         .route(HEALTH_PATH, get(health))
         .route("/healthz", get(is_ready))
         .fallback(async || Cause::NotFound.because("this is a notary, and it has no such route"))
-        .with_state(Arc::new(Api { notary, roster, buckets, hall, imports }))
+        .with_state(Arc::new(NotaryApi { notary, roster, buckets, upload_buffer, imports }))
 }
 
-async fn traffic(State(api): State<Arc<Api>>) -> Json<Traffic> {
+async fn traffic(State(api): State<Arc<NotaryApi>>) -> Json<Traffic> {
     Json(api.notary.metrics.traffic())
 }
 
-async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
+async fn metrics(State(api): State<Arc<NotaryApi>>) -> impl IntoResponse {
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     (
         [(header::CONTENT_TYPE, content_type)],
@@ -82,11 +82,11 @@ async fn metrics(State(api): State<Arc<Api>>) -> impl IntoResponse {
     )
 }
 
-async fn health(State(api): State<Arc<Api>>) -> Json<Health> {
+async fn health(State(api): State<Arc<NotaryApi>>) -> Json<Health> {
     Json(api.notary.health())
 }
 
-async fn is_ready(State(api): State<Arc<Api>>) -> Result<&'static str, Problem> {
+async fn is_ready(State(api): State<Arc<NotaryApi>>) -> Result<&'static str, Problem> {
     api.notary.health().not_ready.map_or(Ok("ok\n"), |why| Err(Cause::Unavailable.because(why)))
 }
 
@@ -98,27 +98,27 @@ struct Uploading {
 /// Likewise, to download from it.
 struct Downloading(JobId);
 /// The piece in the path.
-struct Named(PieceRef);
+struct PieceInPath(PieceRef);
 
-impl FromRequestParts<Arc<Api>> for Uploading {
+impl FromRequestParts<Arc<NotaryApi>> for Uploading {
     type Rejection = Problem;
 
-    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+    async fn from_request_parts(request: &mut Parts, api: &Arc<NotaryApi>) -> Result<Self, Problem> {
         api.admit(request, Access::Upload)
             .await
             .map(|ClientCapability { job, submitter, .. }| Self { job, submitter })
     }
 }
 
-impl FromRequestParts<Arc<Api>> for Downloading {
+impl FromRequestParts<Arc<NotaryApi>> for Downloading {
     type Rejection = Problem;
 
-    async fn from_request_parts(request: &mut Parts, api: &Arc<Api>) -> Result<Self, Problem> {
+    async fn from_request_parts(request: &mut Parts, api: &Arc<NotaryApi>) -> Result<Self, Problem> {
         api.admit(request, Access::Download).await.map(|capability| Self(capability.job))
     }
 }
 
-impl<S: Sync> FromRequestParts<S> for Named {
+impl<S: Sync> FromRequestParts<S> for PieceInPath {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, Problem> {
@@ -131,13 +131,13 @@ impl<S: Sync> FromRequestParts<S> for Named {
     }
 }
 
-impl Api {
+impl NotaryApi {
     async fn admit(&self, request: &mut Parts, access: Access) -> Result<ClientCapability, Problem> {
         #[derive(Deserialize)]
-        struct Scope {
+        struct JobInPath {
             job: JobId,
         }
-        let Scope { job } = in_path(request).await?;
+        let JobInPath { job } = in_path(request).await?;
         let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let signed = header.and_then(|value| parse_bearer(value.strip_prefix("Bearer ")?));
         let Some(capability) =

@@ -32,7 +32,7 @@ impl Notary {
 
     async fn own_copy(&self, key: Key, name: PieceRef) -> Option<Piece> {
         let file = Extent::start_of(self.store.file(key)?);
-        let _turn = self.verifications.acquire().await;
+        let _permit = self.verifications.acquire().await;
         let verified = tokio::task::spawn_blocking(move || Piece::verify_file(name, file)).await.ok()?;
         if let Err(cause) = &verified
             && Mismatch::caused(cause)
@@ -43,7 +43,7 @@ impl Notary {
     }
 
     async fn copy_from_store(&self, key: Key, name: PieceRef) -> Result<Piece, Error> {
-        let _turn = self.fetches.acquire().await;
+        let _permit = self.fetches.acquire().await;
         let mut writer = PieceWriter::new(&self.scratch, SMALL_INPUT_BYTES_MAX).expecting(name);
         let mut chunks = self.store.read(key).await.map_err(|error| self.lost_or(error))?.chunks;
         while let Some(chunk) = chunks.try_next().await? {

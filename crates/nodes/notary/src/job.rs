@@ -10,7 +10,7 @@ use assay_dataflow::{JobId, Pipeline, TaskId};
 use assay_protocol::AttemptId;
 
 /// A job that was running when we last asked. Nothing that the ledger says of it here can change.
-pub(crate) struct Job {
+pub(crate) struct RunningJob {
     pub id: JobId,
     pub pipeline: Arc<Pipeline>,
     /// The pipeline that its parts were tallied for, as they came.
@@ -21,7 +21,7 @@ pub(crate) struct Job {
     pub table_uploads: Mutex<BTreeMap<AttemptId, Vec<Root>>>,
 }
 
-impl Job {
+impl RunningJob {
     pub fn new(id: JobId, pipeline: Arc<Pipeline>, parts: Arc<Vec<PieceRef>>) -> Self {
         let mut sorted_parts = parts.to_vec();
         sorted_parts.sort();

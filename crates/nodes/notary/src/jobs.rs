@@ -10,10 +10,10 @@ use assay_store::{Kind, LedgerQueries, Needed};
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tokio::time::{error::Elapsed, timeout};
 
-use crate::{error::Error, job::Job, notary::Notary};
+use crate::{error::Error, job::RunningJob, notary::Notary};
 
 /// How long a client waits here for the coordinators. It outlasts an election, and another notary may reach them.
-const CLIENT_HELD_MAX: Duration = Duration::from_secs(5);
+const CLIENT_WAIT_MAX: Duration = Duration::from_secs(5);
 const ATTACHMENTS_AT_ONCE: usize = 4;
 
 /// An upload that was open when we last asked.
@@ -27,13 +27,13 @@ impl Notary {
     async fn storage_state(&self, job: JobId) -> Result<StorageState, Error> {
         match self.asker.ask(&Ask::Job(job)).await? {
             Reply::Job(state) => Ok(state),
-            _ => Err(off_topic()),
+            _ => Err(unexpected_reply()),
         }
     }
 
     /// Asked afresh each time, so that no storage acknowledgement is signed for an upload that was abandoned.
     pub async fn open_upload(&self, job: JobId) -> Result<OpenUpload, Error> {
-        match timeout(CLIENT_HELD_MAX, self.storage_state(job)).await.map_err(late)?? {
+        match timeout(CLIENT_WAIT_MAX, self.storage_state(job)).await.map_err(coordinator_timeout)?? {
             StorageState::Uploading { draft, is_metered } => Ok(OpenUpload { job, draft, is_metered }),
             _ => Err(Error::Phase { job, expected: "taking input any more: submit it again" }),
         }
@@ -45,18 +45,18 @@ impl Notary {
             return Ok(());
         }
         let ask = Ask::Charge { upload: upload.job, piece };
-        match timeout(CLIENT_HELD_MAX, self.asker.ask(&ask)).await.map_err(late)?? {
+        match timeout(CLIENT_WAIT_MAX, self.asker.ask(&ask)).await.map_err(coordinator_timeout)?? {
             Reply::Charged(charged) => charged.map_err(Error::Refused),
-            _ => Err(off_topic()),
+            _ => Err(unexpected_reply()),
         }
     }
 
-    pub async fn job(&self, id: JobId) -> Result<Arc<Job>, Error> {
+    pub async fn job(&self, id: JobId) -> Result<Arc<RunningJob>, Error> {
         let load = async {
             let StorageState::Running { pipeline, draft, parts } = self.storage_state(id).await? else {
                 return Err(Error::Phase { job: id, expected: "running" });
             };
-            Ok(Arc::new(Job::new(id, pipeline, parts).drafted_as(draft)))
+            Ok(Arc::new(RunningJob::new(id, pipeline, parts).drafted_as(draft)))
         };
         self.caches.jobs.get(id, (), load).await
     }
@@ -78,9 +78,9 @@ impl Notary {
                         .unwrap_or_else(|| self.lost_or(error)));
                 }
             };
-            let garbled =
+            let undecodable =
                 || Error::Local("the result's listing is in a form that this build cannot read".into());
-            self.compute(job, move || Listing::decode(&bytes).map(Arc::new).ok_or_else(garbled)).await
+            self.compute(job, move || Listing::decode(&bytes).map(Arc::new).ok_or_else(undecodable)).await
         };
         self.caches.listings.get(job, (), load).await
     }
@@ -88,7 +88,7 @@ impl Notary {
     /// A pass to download outlives a deletion, and so may our caches. So the ledger is asked before a file of a result is
     /// called lost.
     pub async fn check_not_deleted(&self, job: JobId) -> Result<(), Error> {
-        match timeout(CLIENT_HELD_MAX, self.storage_state(job)).await.map_err(late)?? {
+        match timeout(CLIENT_WAIT_MAX, self.storage_state(job)).await.map_err(coordinator_timeout)?? {
             StorageState::Discarded => Err(deleted(job)),
             _ => Ok(()),
         }
@@ -121,7 +121,7 @@ impl Notary {
 impl LedgerQueries for Notary {
     fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, assay_store::Error>> {
         Box::pin(async move {
-            let needed = match self.storage_state(job).await.map_err(unanswered)? {
+            let needed = match self.storage_state(job).await.map_err(store_unavailable)? {
                 StorageState::Unknown | StorageState::Uploading { .. } | StorageState::Running { .. } => {
                     return Ok(Needed::Everything);
                 }
@@ -135,8 +135,10 @@ impl LedgerQueries for Notary {
 
     fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, assay_store::Error>> {
         Box::pin(async move {
-            let Reply::StoredJobs(jobs) = self.asker.ask(&Ask::StoredJobs).await.map_err(unanswered)? else {
-                return Err(unanswered(off_topic()));
+            let Reply::StoredJobs(jobs) =
+                self.asker.ask(&Ask::StoredJobs).await.map_err(store_unavailable)?
+            else {
+                return Err(store_unavailable(unexpected_reply()));
             };
             let needed =
                 |listing: Option<_>| listing.map_or(Needed::Everything, |listing| Needed::Result { listing });
@@ -146,7 +148,7 @@ impl LedgerQueries for Notary {
 
     fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, assay_store::Error>> {
         Box::pin(async move {
-            Ok(match self.storage_state(job).await.map_err(unanswered)? {
+            Ok(match self.storage_state(job).await.map_err(store_unavailable)? {
                 StorageState::Running { pipeline, parts, .. } => {
                     [&parts[..], &pipeline.program.attachments].concat()
                 }
@@ -160,14 +162,14 @@ fn deleted(job: JobId) -> Error {
     Error::Refused(format!("job {job} was deleted"))
 }
 
-fn late(_: Elapsed) -> Error {
+fn coordinator_timeout(_: Elapsed) -> Error {
     Error::Local("no coordinator answers this notary".into())
 }
 
-fn off_topic() -> Error {
+fn unexpected_reply() -> Error {
     Error::Local("a coordinator answered another question than was asked".into())
 }
 
-fn unanswered(why: impl ToString) -> assay_store::Error {
+fn store_unavailable(why: impl ToString) -> assay_store::Error {
     assay_store::Error::Unavailable(why.to_string())
 }

@@ -26,4 +26,4 @@ mod tallies;
 mod tally_keys;
 
 pub use config::{Config, TallySecret};
-pub use node::Node;
+pub use node::NotaryNode;

@@ -27,7 +27,7 @@ use crate::{
 const SESSION_CHECK_EVERY: Duration = Duration::from_millis(100);
 
 /// A running notary.
-pub struct Node {
+pub struct NotaryNode {
     notary: Arc<Notary>,
     config: Config,
     endpoint: Endpoint,
@@ -36,7 +36,7 @@ pub struct Node {
     dir_lock: File,
 }
 
-impl Node {
+impl NotaryNode {
     /// Returns once it answers clients and workers. It waits for no coordinator, and for no other notary.
     pub async fn start(config: Config, catalog: Arc<dyn Catalog>) -> anyhow::Result<Self> {
         config.check()?;
@@ -89,14 +89,14 @@ impl Node {
             loop {
                 let why = tokio::select! {
                     refusal = runner.stopped() => bail!("the coordinators refuse this notary: {refusal}"),
-                    why = notary.until_in_the_way() => why,
-                    never = note_session(&notary, &runner) => match never {},
+                    why = notary.until_should_withdraw() => why,
+                    never = track_session(&notary, &runner) => match never {},
                     never = announce_parts(&notary, &runner) => match never {},
                 };
                 // Stopping an attempt deletes its scratch files, and a hung disk holds up whoever tries.
                 tokio::task::spawn_blocking(move || drop(runner));
                 tracing::error!("this notary is {why}");
-                notary.until_useful().await;
+                notary.until_may_rejoin().await;
                 tracing::info!("this notary rejoins");
                 runner = start_runner(&notary, &config, &endpoint).await.context("cannot rejoin")?;
             }
@@ -122,7 +122,7 @@ async fn start_runner(notary: &Arc<Notary>, config: &Config, endpoint: &Endpoint
     Runner::start(setup).await
 }
 
-async fn note_session(notary: &Notary, runner: &Runner) -> Infallible {
+async fn track_session(notary: &Notary, runner: &Runner) -> Infallible {
     loop {
         notary.has_session.store(runner.status().offline.is_none(), Relaxed);
         tokio::time::sleep(SESSION_CHECK_EVERY).await;

@@ -7,7 +7,7 @@ use assay_dataflow::JobId;
 use assay_protocol::{FetchCapability, TableAck};
 use assay_store::Kind;
 
-use crate::{error::Error, job::Job, notary::Notary};
+use crate::{error::Error, job::RunningJob, notary::Notary};
 
 /// An attempt has one output, or a few if its inputs are replaced under it. More is an attempt to fill the store.
 const TABLES_PER_ATTEMPT_MAX: usize = 4;
@@ -58,7 +58,12 @@ impl Notary {
     }
 }
 
-fn admit(job: &Job, capability: &FetchCapability, table: &PieceTable, root: Root) -> Result<(), Error> {
+fn admit(
+    job: &RunningJob,
+    capability: &FetchCapability,
+    table: &PieceTable,
+    root: Root,
+) -> Result<(), Error> {
     let (task, pipeline) = (capability.task, &job.pipeline);
     if !pipeline.contains(task) || table.0.len() != pipeline.pieces(task) as usize {
         return Err(Error::Invalid(format!("task {task:?} does not write {} pieces", table.0.len())));
@@ -86,7 +91,7 @@ mod tests {
     use super::*;
 
     /// One task, which writes five pieces and at most 100 bytes.
-    fn job() -> Job {
+    fn job() -> RunningJob {
         let (extras, proof_method) = (vec![Extra::Witness; 5], ProofMethod::NotaryRun);
         let stage = Stage {
             name: "s".into(),
@@ -104,10 +109,10 @@ mod tests {
             seals: Vec::new(),
         };
         let pipeline = Pipeline { program, parts: 0, stages: vec![stage], risk: Risk::default() };
-        Job::new(JobId(1), pipeline.into(), Arc::default())
+        RunningJob::new(JobId(1), pipeline.into(), Arc::default())
     }
 
-    fn is_admitted(job: &Job, attempt: u64, index: u32, sizes: &[u64]) -> bool {
+    fn is_admitted(job: &RunningJob, attempt: u64, index: u32, sizes: &[u64]) -> bool {
         let (task, attempt, bearer) =
             (TaskId::new(0, index), AttemptId(attempt), NodeId::from_bytes([0; 32]));
         let capability = FetchCapability {

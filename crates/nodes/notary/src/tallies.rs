@@ -14,9 +14,9 @@ use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, future, stream};
 
 use crate::{
-    caches::Implier,
+    caches::TallySource,
     error::Error,
-    job::Job,
+    job::RunningJob,
     notary::Notary,
     tally_keys::{Subject, TallyKeys},
 };
@@ -42,10 +42,10 @@ fn subject_of(pipeline: &Pipeline, part: PieceRef) -> Subject {
 }
 
 impl Notary {
-    pub async fn expected(&self, job: &Job, keys: &TallyKeys, task: TaskId) -> Result<Tally, Error> {
+    pub async fn expected(&self, job: &RunningJob, keys: &TallyKeys, task: TaskId) -> Result<Tally, Error> {
         if job.pipeline.is_sealed_against_input(task.stage) {
             let load = async { Ok(self.implied_by_parts(job, keys, &job.parts).await?.into()) };
-            let sums = self.caches.tallies.get(job.id, (keys.round, Implier::WholeInput), load).await?;
+            let sums = self.caches.tallies.get(job.id, (keys.round, TallySource::WholeInput), load).await?;
             return Ok(sums[task.index as usize]);
         }
         if job.pipeline.producer_stage(task.stage).is_none() {
@@ -62,7 +62,7 @@ impl Notary {
     /// What these parts together imply for each task of the first sealed stage.
     pub async fn implied_by_parts(
         &self,
-        job: &Job,
+        job: &RunningJob,
         keys: &TallyKeys,
         parts: &[PieceRef],
     ) -> Result<Vec<Tally>, Error> {
@@ -80,7 +80,7 @@ impl Notary {
     /// Made at intake, but made again from the part in a new round, or if they are lost.
     async fn implied_by_part(
         &self,
-        job: &Job,
+        job: &RunningJob,
         keys: &TallyKeys,
         part: PieceRef,
     ) -> Result<Vec<Tally>, Error> {
@@ -144,14 +144,14 @@ impl Notary {
             let tallies = keys.decrypt(Subject::Implied(task), &stored);
             Ok(tallies.ok_or(assay_store::Error::Corrupt(key))?.into())
         };
-        self.caches.tallies.get(keys.job, (keys.round, Implier::Task(task)), load).await
+        self.caches.tallies.get(keys.job, (keys.round, TallySource::Task(task)), load).await
     }
 
     /// Only for an output whose seal holds. There is just one such, so what it implies needs no root to name it.
     /// Below an audited stage there may be several, so those seals read their inputs instead ([`Seal::reads_inputs`]).
     pub async fn save_implied(
         &self,
-        job: &Job,
+        job: &RunningJob,
         keys: &TallyKeys,
         task: TaskId,
         implied: &[Tally],
@@ -164,11 +164,11 @@ impl Notary {
         keys: &TallyKeys,
         subject: Subject,
         tallies: &[Tally],
-        due: usize,
+        expected: usize,
     ) -> Result<(), Error> {
-        if tallies.len() != due {
+        if tallies.len() != expected {
             return Err(Error::Invalid(format!(
-                "the program gave {} tallies for {due} tasks",
+                "the program gave {} tallies for {expected} tasks",
                 tallies.len()
             )));
         }

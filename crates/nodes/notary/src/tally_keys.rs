@@ -43,7 +43,7 @@ impl TallyKeys {
     }
 
     /// Secret dice that fall the same way for one output every time, so that stalling buys no second throw.
-    pub fn lot(&self, root: Root) -> [u8; 32] {
+    pub fn spot_check_seed(&self, root: Root) -> [u8; 32] {
         derive(&self.secret, "assay spot check", &root)
     }
 

@@ -5,7 +5,7 @@
 use std::{io, panic::AssertUnwindSafe, sync::Arc, time::Instant};
 
 use assay_commitment::{Hash, Piece, PieceTable, Root, Signed};
-use assay_program::{Program, Room, Scratch};
+use assay_program::{Program, Scratch, Workspace};
 use assay_protocol::{
     Answer, Assignment, AttemptKind, Commitment, FetchCapability, INLINE_PIECES_MAX, Report, Source,
     TableAck, TableLocation,
@@ -195,7 +195,7 @@ impl Attempt {
         };
         match run.remembered() {
             Some(output) => Ok(KernelOutcome::Output(output)),
-            None => self.compute(move |program, room| run.execute(program, room)).await?,
+            None => self.compute(move |program, workspace| run.execute(program, workspace)).await?,
         }
     }
 
@@ -205,23 +205,25 @@ impl Attempt {
     /// future is dropped.
     pub async fn compute<R: Send + 'static>(
         &self,
-        work: impl FnOnce(&dyn Program, &Room) -> R + Send + 'static,
+        work: impl FnOnce(&dyn Program, &Workspace) -> R + Send + 'static,
     ) -> io::Result<R> {
         let (program, node) = (self.program().await?, self.node.clone());
         let scratch = Scratch::limited(self.node.output_store.scratch(), move |bytes| {
             node.output_store.lease_disk(bytes)
         });
-        let room = || Room { memory_bytes: self.node.limits().kernel_bytes(), scratch };
+        let workspace = || Workspace { memory_bytes: self.node.limits().kernel_bytes(), scratch };
         if let Some(cpu) = &self.node.fair_cpu {
-            let (job, room) = (self.assignment.job, room());
-            return cpu.run_program(job, self.urgency.0, program, move |program| work(program, &room)).await;
+            let (job, workspace) = (self.assignment.job, workspace());
+            return cpu
+                .run_program(job, self.urgency.0, program, move |program| work(program, &workspace))
+                .await;
         }
         let core = self.node.cores.enter(self.urgency).await;
-        let room = room();
+        let workspace = workspace();
         // The thread holds the core, since it works on even if the attempt is ended.
         let thread = tokio::task::spawn_blocking(move || {
             let _core = core;
-            work(&*program, &room)
+            work(&*program, &workspace)
         });
         Ok(thread.await?)
     }

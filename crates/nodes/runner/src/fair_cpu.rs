@@ -176,7 +176,9 @@ mod tests {
 
     use assay_commitment::Piece;
     use assay_dataflow::TaskId;
-    use assay_program::{CutError, Cutting, Emit, Fault, InputFile, InputSummary, Room, Scratch, Sink};
+    use assay_program::{
+        CutError, CutOptions, Emit, Fault, InputFile, InputSummary, Scratch, Sink, Workspace,
+    };
 
     use super::*;
 
@@ -184,11 +186,11 @@ mod tests {
     struct Endless(Option<Arc<dyn Preemptor>>);
 
     impl Program for Endless {
-        fn cut(&self, _: &[InputFile], _: &Cutting, _: &Emit) -> Result<Vec<InputSummary>, CutError> {
+        fn cut(&self, _: &[InputFile], _: &CutOptions, _: &Emit) -> Result<Vec<InputSummary>, CutError> {
             unimplemented!()
         }
 
-        fn run(&self, _: TaskId, _: &[Piece], _: &mut dyn Sink, _: &Room) -> Result<(), Fault> {
+        fn run(&self, _: TaskId, _: &[Piece], _: &mut dyn Sink, _: &Workspace) -> Result<(), Fault> {
             loop {
                 self.0.as_ref().unwrap().yield_point()?;
             }
@@ -205,8 +207,8 @@ mod tests {
         let ((started, has_started), (stopped, has_stopped)) = (oneshot::channel(), mpsc::channel());
         let endless = move |program: &dyn Program| {
             started.send(()).unwrap();
-            let room = Room { memory_bytes: 0, scratch: Scratch::unlimited("") };
-            stopped.send(program.run(TaskId::new(0, 0), &[], &mut Vec::new(), &room)).unwrap();
+            let workspace = Workspace { memory_bytes: 0, scratch: Scratch::unlimited("") };
+            stopped.send(program.run(TaskId::new(0, 0), &[], &mut Vec::new(), &workspace)).unwrap();
         };
         let shared = cpu.clone();
         let hostile =

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use assay_commitment::{Hash, Piece};
-use assay_program::{Fault, Program, Room};
+use assay_program::{Fault, Program, Workspace};
 use assay_protocol::Assignment;
 use tokio_util::sync::CancellationToken;
 
@@ -43,12 +43,12 @@ impl Run {
         Hash::of_value("assay run", &(self.assignment.pipeline.program.digest(), names))
     }
 
-    pub fn execute(self, program: &dyn Program, room: &Room) -> io::Result<KernelOutcome> {
+    pub fn execute(self, program: &dyn Program, workspace: &Workspace) -> io::Result<KernelOutcome> {
         let (task, pipeline) = (self.assignment.task, &self.assignment.pipeline);
         let bytes_max = pipeline.stage(task.stage).output_bytes_max;
         let mut writer =
             OutputWriter::new(&self.node.output_store, pipeline.pieces(task), bytes_max, &self.stopped);
-        let ran = program.run(task, &self.inputs, &mut writer, room);
+        let ran = program.run(task, &self.inputs, &mut writer, workspace);
         // The sink's word comes first, in case the kernel swallowed or reworded its refusal.
         match writer.fault().map_or(ran, Err) {
             // By now the output store may hold a newer output of the task, which this one must not displace.

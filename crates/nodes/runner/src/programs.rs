@@ -8,7 +8,9 @@ use std::{
 
 use assay_commitment::{Piece, PieceRef};
 use assay_dataflow::{JobId, Pipeline, TaskId};
-use assay_program::{Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink};
+use assay_program::{
+    Catalog, CutError, CutOptions, Emit, Fault, InputFile, InputSummary, Program, Sink, Workspace,
+};
 use tokio::sync::OnceCell;
 
 /// A program, and the attachments that it was loaded from.
@@ -66,11 +68,11 @@ impl Programs {
 struct Unloadable(String);
 
 impl Program for Unloadable {
-    fn cut(&self, _: &[InputFile], _: &Cutting, _: &Emit) -> Result<Vec<InputSummary>, CutError> {
+    fn cut(&self, _: &[InputFile], _: &CutOptions, _: &Emit) -> Result<Vec<InputSummary>, CutError> {
         Err(CutError::Emit(io::Error::new(io::ErrorKind::InvalidInput, self.0.clone())))
     }
 
-    fn run(&self, _: TaskId, _: &[Piece], _: &mut dyn Sink, _: &Room) -> Result<(), Fault> {
+    fn run(&self, _: TaskId, _: &[Piece], _: &mut dyn Sink, _: &Workspace) -> Result<(), Fault> {
         Err(Fault::Rejected(self.0.clone()))
     }
 }

@@ -7,7 +7,7 @@ use std::{io, path::PathBuf, sync::Arc};
 
 use assay_commitment::{Hash, Piece, PieceTable, Root};
 use assay_dataflow::Pipeline;
-use assay_program::{Catalog, Fault, Room, Scratch};
+use assay_program::{Catalog, Fault, Scratch, Workspace};
 
 const MEMORY_BYTES: usize = 64 << 20;
 
@@ -56,8 +56,8 @@ impl KnownAnswer {
     pub async fn check(self, catalog: Arc<dyn Catalog>, scratch: PathBuf) -> Result<(), SelfTestError> {
         let (program, expected, is_optional) =
             (self.pipeline.program.name.clone(), self.fingerprint, self.is_optional);
-        let room = Room { memory_bytes: MEMORY_BYTES, scratch: Scratch::unlimited(scratch) };
-        let cause = match tokio::task::spawn_blocking(move || self.compute(&*catalog, &room)).await {
+        let workspace = Workspace { memory_bytes: MEMORY_BYTES, scratch: Scratch::unlimited(scratch) };
+        let cause = match tokio::task::spawn_blocking(move || self.compute(&*catalog, &workspace)).await {
             Ok(Ok(fingerprint)) if fingerprint == expected => return Ok(()),
             Ok(Ok(fingerprint)) => format!("its outputs hash to {fingerprint}, and not {expected:.12}"),
             Ok(Err(Fault::Local(cause))) if is_optional => {
@@ -72,7 +72,7 @@ impl KnownAnswer {
     }
 
     /// As on the grid, a rejection is an answer like any other, and ends the job.
-    fn compute(&self, catalog: &dyn Catalog, room: &Room) -> Result<Hash, Fault> {
+    fn compute(&self, catalog: &dyn Catalog, workspace: &Workspace) -> Result<Hash, Fault> {
         let pipeline = &self.pipeline;
         let program = catalog.load(pipeline, &self.attachments)?;
         let parts: Vec<_> = self.parts.iter().map(|part| vec![part.clone()]).collect();
@@ -84,7 +84,7 @@ impl KnownAnswer {
             let read = |producer: u32| from[producer as usize][reads.piece as usize].clone();
             let inputs: Vec<_> = reads.producers.clone().map(read).collect();
             let mut written = vec![Vec::new(); pipeline.pieces(task) as usize];
-            match program.run(task, &inputs, &mut written, room) {
+            match program.run(task, &inputs, &mut written, workspace) {
                 Err(Fault::Rejected(_)) => {
                     roots.push(Root::REJECTED);
                     break;

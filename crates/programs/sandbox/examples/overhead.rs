@@ -6,7 +6,7 @@ use std::{env, error::Error, fs, path::Path, time::Instant};
 
 use assay_commitment::Piece;
 use assay_dataflow::{Risk, TaskId};
-use assay_program::{Catalog, Room, Scratch};
+use assay_program::{Catalog, Scratch, Workspace};
 use assay_sandbox::{Sandbox, UserPipeline};
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -19,10 +19,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let task = TaskId::new(0, 0);
     let input = Piece::from_bytes(fs::read(input)?);
     let mut pieces = vec![Vec::new(); draft.pieces(task) as usize];
-    let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(env::temp_dir()) };
+    let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited(env::temp_dir()) };
 
     let start = Instant::now();
-    Sandbox::default().load(&draft, &attachments)?.run(task, &[input], &mut pieces, &room)?;
+    Sandbox::default().load(&draft, &attachments)?.run(task, &[input], &mut pieces, &workspace)?;
     println!("{:.3}", start.elapsed().as_secs_f64());
     Ok(fs::write(output, pieces.concat())?)
 }

@@ -10,11 +10,11 @@ use wasmparser::ValType::{self, I32, I64};
 use wasmtime::{Caller, Engine, Linker, Memory, Module, Result, Trap};
 
 use crate::{
-    accounts::Accounts,
+    accounts::TallyAccounts,
     fault::rejected,
     interrupt::{FUEL_BETWEEN_CHECKS, Interrupts},
-    log::Log,
-    memory::MemoryLimit,
+    log::GuestLog,
+    memory::GuestMemoryLimit,
     streams::{Inputs, Outputs},
 };
 
@@ -24,22 +24,22 @@ pub const WASI_MODULE: &str = "wasi_snapshot_preview1";
 pub const MEMORY: &str = "memory";
 /// A kernel, and each function of a seal, is `f(task, tasks, inputs, consumers)`.
 pub const KERNEL_PARAMS: usize = 4;
-pub const IMPORTS: [Import; 11] = [
-    Import { name: "read", params: &[I32; 3], results: &[I32] },
-    Import { name: "write", params: &[I32; 3], results: &[] },
-    Import { name: "outputs", params: &[], results: &[I32] },
-    Import { name: "params", params: &[I32; 2], results: &[I32] },
-    Import { name: "reject", params: &[I32; 2], results: &[] },
-    Import { name: "log", params: &[I32; 2], results: &[] },
-    Import { name: "side_bytes", params: &[I32], results: &[I64] },
-    Import { name: "read_side", params: &[I32, I64, I32, I32], results: &[I32] },
-    Import { name: "item", params: &[I32, I32, I32, I64], results: &[] },
-    Import { name: "random", params: &[I64, I32, I32], results: &[] },
-    Import { name: "add_products", params: &[I32, I32, I32, I32, I64], results: &[] },
+pub const IMPORTS: [HostFunction; 11] = [
+    HostFunction { name: "read", params: &[I32; 3], results: &[I32] },
+    HostFunction { name: "write", params: &[I32; 3], results: &[] },
+    HostFunction { name: "outputs", params: &[], results: &[I32] },
+    HostFunction { name: "params", params: &[I32; 2], results: &[I32] },
+    HostFunction { name: "reject", params: &[I32; 2], results: &[] },
+    HostFunction { name: "log", params: &[I32; 2], results: &[] },
+    HostFunction { name: "side_bytes", params: &[I32], results: &[I64] },
+    HostFunction { name: "read_side", params: &[I32, I64, I32, I32], results: &[I32] },
+    HostFunction { name: "item", params: &[I32, I32, I32, I64], results: &[] },
+    HostFunction { name: "random", params: &[I64, I32, I32], results: &[] },
+    HostFunction { name: "add_products", params: &[I32, I32, I32, I32, I64], results: &[] },
 ];
 
 /// A host function, and its type.
-pub struct Import {
+pub struct HostFunction {
     pub name: &'static str,
     pub params: &'static [ValType],
     pub results: &'static [ValType],
@@ -57,16 +57,16 @@ const MESSAGE_BYTES_MAX: u32 = 500;
 const WORD_BYTES: u64 = 8;
 
 /// One run's view of the world.
-pub struct Host {
+pub struct HostState {
     pub memory: Option<Memory>,
-    pub memory_limit: MemoryLimit,
+    pub memory_limit: GuestMemoryLimit,
     pub params: String,
     /// How many pieces the task writes.
     pub output_count: u32,
     pub inputs: Inputs,
     pub sides: Inputs,
-    pub log: Log,
-    pub role: Role,
+    pub log: GuestLog,
+    pub role: GuestRole,
     pub interrupts: Interrupts,
     /// A host call that leaves less fuel than this checks for interrupts.
     pub next_check_at_fuel: u64,
@@ -74,12 +74,12 @@ pub struct Host {
 
 /// What a run may affect. A seal sees secrets, so it has no outputs. A kernel runs on volunteers' PCs, so it has no
 /// secrets.
-pub enum Role {
+pub enum GuestRole {
     Kernel(Outputs),
-    Seal(Accounts),
+    Seal(TallyAccounts),
 }
 
-impl Role {
+impl GuestRole {
     fn outputs(&mut self) -> Result<&mut Outputs, Fault> {
         match self {
             Self::Kernel(outputs) => Ok(outputs),
@@ -87,7 +87,7 @@ impl Role {
         }
     }
 
-    fn accounts(&mut self) -> Result<&mut Accounts, Fault> {
+    fn accounts(&mut self) -> Result<&mut TallyAccounts, Fault> {
         match self {
             Self::Seal(accounts) => Ok(accounts),
             Self::Kernel(_) => Err(rejected("used a tally or a secret from a kernel; only a seal can")),
@@ -95,7 +95,7 @@ impl Role {
     }
 }
 
-pub fn linker(engine: &Engine, module: &Module) -> Result<Linker<Host>> {
+pub fn linker(engine: &Engine, module: &Module) -> Result<Linker<HostState>> {
     let mut linker = Linker::new(engine);
     linker.func_wrap(MODULE, "read", read)?;
     linker.func_wrap(MODULE, "write", write)?;
@@ -110,7 +110,7 @@ pub fn linker(engine: &Engine, module: &Module) -> Result<Linker<Host>> {
     linker.func_wrap(MODULE, "add_products", add_products)?;
     for import in module.imports().filter(|import| import.module() == WASI_MODULE) {
         let name = printable(import.name().as_bytes());
-        let refuse = move |_: Caller<Host>, _: &_, _: &mut _| {
+        let refuse = move |_: Caller<HostState>, _: &_, _: &mut _| {
             Err(rejected(format!("called {name}, but there are no files, clocks or randomness here")).into())
         };
         linker.func_new(WASI_MODULE, import.name(), import.ty().unwrap_func().clone(), refuse)?;
@@ -119,18 +119,18 @@ pub fn linker(engine: &Engine, module: &Module) -> Result<Linker<Host>> {
 }
 
 /// Fills the buffer from where `input` was left. It falls short only at the input's end.
-fn read(mut caller: Caller<Host>, input: u32, at: u32, bytes: u32) -> Result<u32> {
+fn read(mut caller: Caller<HostState>, input: u32, at: u32, bytes: u32) -> Result<u32> {
     let offset = caller.data().inputs.offset(input)?;
     read_from(&mut caller, |host| &mut host.inputs, (input, offset), at, bytes)
 }
 
-fn read_side(mut caller: Caller<Host>, side: u32, offset: u64, at: u32, bytes: u32) -> Result<u32> {
+fn read_side(mut caller: Caller<HostState>, side: u32, offset: u64, at: u32, bytes: u32) -> Result<u32> {
     read_from(&mut caller, |host| &mut host.sides, (side, offset), at, bytes)
 }
 
 fn read_from(
-    caller: &mut Caller<Host>,
-    streams: fn(&mut Host) -> &mut Inputs,
+    caller: &mut Caller<HostState>,
+    streams: fn(&mut HostState) -> &mut Inputs,
     (input, offset): (u32, u64),
     at: u32,
     bytes: u32,
@@ -144,21 +144,21 @@ fn read_from(
     Ok(bytes as u32)
 }
 
-fn side_bytes(mut caller: Caller<Host>, side: u32) -> Result<u64> {
+fn side_bytes(mut caller: Caller<HostState>, side: u32) -> Result<u64> {
     Ok(enter(&mut caller, 0)?.1.sides.bytes(side)?)
 }
 
-fn write(mut caller: Caller<Host>, output: u32, at: u32, bytes: u32) -> Result<()> {
+fn write(mut caller: Caller<HostState>, output: u32, at: u32, bytes: u32) -> Result<()> {
     let (memory, host) = enter(&mut caller, BYTE_FUEL * u64::from(bytes))?;
     Ok(host.role.outputs()?.write(output, &memory[within(memory, at, bytes.into())?])?)
 }
 
-fn outputs(mut caller: Caller<Host>) -> Result<u32> {
+fn outputs(mut caller: Caller<HostState>) -> Result<u32> {
     Ok(enter(&mut caller, 0)?.1.output_count)
 }
 
 /// Copies as much of the stage's `params` as fits, and returns their whole length.
-fn params(mut caller: Caller<Host>, at: u32, bytes: u32) -> Result<u32> {
+fn params(mut caller: Caller<HostState>, at: u32, bytes: u32) -> Result<u32> {
     let length = caller.data().params.len() as u32;
     let bytes = u64::from(bytes.min(length));
     let (memory, host) = enter(&mut caller, BYTE_FUEL * bytes)?;
@@ -167,18 +167,18 @@ fn params(mut caller: Caller<Host>, at: u32, bytes: u32) -> Result<u32> {
     Ok(length)
 }
 
-fn reject(mut caller: Caller<Host>, at: u32, bytes: u32) -> Result<()> {
+fn reject(mut caller: Caller<HostState>, at: u32, bytes: u32) -> Result<()> {
     let reason = message(&mut caller, at, bytes)?;
     Err(rejected(format!("rejected its input: {reason}")).into())
 }
 
-fn log(mut caller: Caller<Host>, at: u32, bytes: u32) -> Result<()> {
+fn log(mut caller: Caller<HostState>, at: u32, bytes: u32) -> Result<()> {
     let line = message(&mut caller, at, bytes)?;
     caller.data_mut().log.add(line);
     Ok(())
 }
 
-fn message(caller: &mut Caller<Host>, at: u32, bytes: u32) -> Result<String> {
+fn message(caller: &mut Caller<HostState>, at: u32, bytes: u32) -> Result<String> {
     let bytes = u64::from(bytes.min(MESSAGE_BYTES_MAX));
     let (memory, _) = enter(caller, BYTE_FUEL * bytes)?;
     Ok(printable(&memory[within(memory, at, bytes)?]))
@@ -191,13 +191,13 @@ fn printable(text: &[u8]) -> String {
 }
 
 /// Adds `weight` times a keyed hash of some bytes to an account.
-fn item(mut caller: Caller<Host>, account: u32, at: u32, bytes: u32, weight: u64) -> Result<()> {
+fn item(mut caller: Caller<HostState>, account: u32, at: u32, bytes: u32, weight: u64) -> Result<()> {
     let (memory, host) = enter(&mut caller, HASHED_BYTE_FUEL * u64::from(bytes))?;
     Ok(host.role.accounts()?.add_item(account, &memory[within(memory, at, bytes.into())?], weight)?)
 }
 
 /// Copies `count` of the job's secret random words, from number `first` on.
-fn random(mut caller: Caller<Host>, first: u64, at: u32, count: u32) -> Result<()> {
+fn random(mut caller: Caller<HostState>, first: u64, at: u32, count: u32) -> Result<()> {
     let bytes = WORD_BYTES * u64::from(count);
     let (memory, host) = enter(&mut caller, HASHED_BYTE_FUEL * bytes)?;
     let buffer = within(memory, at, bytes)?;
@@ -206,7 +206,7 @@ fn random(mut caller: Caller<Host>, first: u64, at: u32, count: u32) -> Result<(
 
 /// Adds `factor` times the dot product of two arrays of words to an account. WebAssembly has no wide multiplication.
 fn add_products(
-    mut caller: Caller<Host>,
+    mut caller: Caller<HostState>,
     account: u32,
     a: u32,
     b: u32,
@@ -220,7 +220,10 @@ fn add_products(
 }
 
 /// Charges for a call, and opens the module's memory.
-fn enter<'a>(caller: &'a mut Caller<Host>, extra_fuel: u64) -> Result<(&'a mut [u8], &'a mut Host)> {
+fn enter<'a>(
+    caller: &'a mut Caller<HostState>,
+    extra_fuel: u64,
+) -> Result<(&'a mut [u8], &'a mut HostState)> {
     let fuel = caller.get_fuel()?.checked_sub(CALL_FUEL + extra_fuel).ok_or(Trap::OutOfFuel)?;
     caller.set_fuel(fuel)?;
     // Setting the fuel restarts wasmtime's count to its next yield, so a module that keeps calling would never reach one.

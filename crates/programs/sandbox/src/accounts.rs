@@ -13,13 +13,13 @@ use crate::fault::rejected;
 /// The random words are numbered from 0 to this, so that none is reached twice by wrapping around.
 const RANDOM_WORDS_MAX: u64 = 1 << 60;
 
-pub struct Accounts {
+pub struct TallyAccounts {
     item_key: [u8; 32],
     random: blake3::OutputReader,
     sums: Vec<u128>,
 }
 
-impl Accounts {
+impl TallyAccounts {
     pub fn new(key: &TallyKey, accounts: u32) -> Self {
         let item_key = blake3::derive_key("assay user seal: items", key.secret());
         let random_key = blake3::derive_key("assay user seal: random words", key.secret());

@@ -13,7 +13,7 @@ use wasmparser::{
     types::{EntityType, TypesRef},
 };
 
-use crate::{abi, fault::rejected, params::Entry, rewrite};
+use crate::{abi, fault::rejected, params::EntryPoint, rewrite};
 
 /// What today's C and Rust compilers emit, integer SIMD included. Without reference types no table can grow, and without
 /// tail calls or exceptions every frame is left by way of its caller, which `rewrite` relies on. Arithmetic in
@@ -191,7 +191,9 @@ impl Exports {
         let mut pages = None;
         for (name, entity) in types.core_exports().into_iter().flatten() {
             match entity {
-                _ if name == rewrite::ROOM_EXPORT => return Err(format!("exports the reserved name {name}")),
+                _ if name == rewrite::STACK_COUNTER_EXPORT => {
+                    return Err(format!("exports the reserved name {name}"));
+                }
                 EntityType::Memory(memory) if name == abi::MEMORY => pages = Some(memory.initial),
                 _ if has_signature(types, entity, &[ValType::I32; abi::KERNEL_PARAMS], &[]) => {
                     kernels.insert(name.into());
@@ -203,7 +205,7 @@ impl Exports {
         Ok(Self { kernels, initial_memory_bytes: pages << 16 })
     }
 
-    pub fn check(&self, entry: &Entry) -> Result<(), String> {
+    pub fn check(&self, entry: &EntryPoint) -> Result<(), String> {
         if !self.kernels.contains(&entry.function) {
             return Err(format!("exports no function {}(task, tasks, inputs, consumers)", entry.function));
         }

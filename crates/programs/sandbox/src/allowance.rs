@@ -23,13 +23,13 @@ const PIECE_FUEL_MAX: u64 = 1 << 22;
 
 /// The fuel that one job's seals get without earning it.
 #[derive(Clone, Copy)]
-pub struct Allowance {
+pub struct FuelAllowance {
     /// What one finding starts with. All the runs that it takes share this.
     pub base: u64,
     piece: u64,
 }
 
-impl Allowance {
+impl FuelAllowance {
     /// For an input part. It is tallied during the upload, when nobody knows how many will follow.
     pub const PART: Self = Self { base: TASK_FUEL_MAX, piece: PIECE_FUEL_MAX };
 

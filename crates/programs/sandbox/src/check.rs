@@ -18,7 +18,9 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::Serialize;
 
 use self::mutation::mutate;
-use crate::{ReferenceError, Sandbox, UserPipeline, cut::first_record, params::Params, reference::Run};
+use crate::{
+    ReferenceError, Sandbox, UserPipeline, cut::first_record, params::SandboxParams, reference::LocalRun,
+};
 
 /// What came of trying one stage's seal.
 #[derive(Debug, Serialize)]
@@ -34,16 +36,16 @@ pub struct StageReport {
     /// How many mutated outputs the seal refused.
     pub mutations_refused: u32,
     /// The first sign that the seal is unsound.
-    pub flaw: Option<Flaw>,
+    pub flaw: Option<SealFlaw>,
     /// Why the seal refuses an input part of one record, if it does. Any input may end in so short a part, and a short
-    /// part earns little fuel. This is no [`Flaw`], since an author may know that their inputs never do.
+    /// part earns little fuel. This is no [`SealFlaw`], since an author may know that their inputs never do.
     pub short_part_refusal: Option<String>,
 }
 
 /// Evidence that a seal is unsound.
 #[derive(Debug, Serialize, thiserror::Error)]
 #[serde(tag = "kind", rename_all = "kebab-case")]
-pub enum Flaw {
+pub enum SealFlaw {
     /// Every job would fail.
     #[error("the seal refuses the kernel's own output of task {task}: {cause}")]
     RefusesHonest { task: u32, cause: String },
@@ -67,7 +69,7 @@ pub fn check(
     threads: usize,
 ) -> Result<Vec<StageReport>, ReferenceError> {
     let folder = tempfile::tempdir()?;
-    let run = Run::start(sandbox, user, files, folder.path())?;
+    let run = LocalRun::start(sandbox, user, files, folder.path())?;
     // Otherwise the first kernel's time would include this, and on a small sample any seal would look light.
     sandbox.compile_all(user)?;
     let mut reports = Vec::new();
@@ -90,11 +92,11 @@ pub fn check(
         match trial.stage(at, mutations, report) {
             Ok(()) => {}
             // Later seals are held against what this one implies.
-            Err(Stop::Flaw(flaw)) => {
+            Err(TrialError::SealFlaw(flaw)) => {
                 report.flaw = Some(flaw);
                 break;
             }
-            Err(Stop::Failed(fault)) => return Err(fault.into()),
+            Err(TrialError::Failed(fault)) => return Err(fault.into()),
         }
     }
     Ok(reports)
@@ -107,7 +109,7 @@ fn timed<T, E>(work: impl FnOnce() -> Result<T, E>) -> Result<(T, Duration), E> 
 
 /// Plays the notaries, and the liars.
 struct Trial<'a> {
-    run: &'a Run<'a>,
+    run: &'a LocalRun<'a>,
     seal: &'a dyn Seal,
     key: TallyKey,
     threads: usize,
@@ -116,19 +118,19 @@ struct Trial<'a> {
     implied: Vec<Vec<Tally>>,
 }
 
-enum Stop {
-    Flaw(Flaw),
+enum TrialError {
+    SealFlaw(SealFlaw),
     Failed(Fault),
 }
 
-impl<E: Into<Fault>> From<E> for Stop {
+impl<E: Into<Fault>> From<E> for TrialError {
     fn from(error: E) -> Self {
         Self::Failed(error.into())
     }
 }
 
 /// An honest task, and what its output is held against.
-struct Honest {
+struct HonestTask {
     task: TaskId,
     inputs: Vec<Piece>,
     output: Vec<Piece>,
@@ -137,7 +139,7 @@ struct Honest {
 }
 
 impl Trial<'_> {
-    fn stage(&mut self, stage: u8, mutations: u32, report: &mut StageReport) -> Result<(), Stop> {
+    fn stage(&mut self, stage: u8, mutations: u32, report: &mut StageReport) -> Result<(), TrialError> {
         let tasks = self.run.pipeline.stage(stage).tasks;
         let accepted = in_parallel(tasks, self.threads, |index| self.accept(TaskId::new(stage, index)))?;
         report.seal_seconds = accepted.iter().map(|(_, _, took)| took.as_secs_f64()).sum();
@@ -151,16 +153,16 @@ impl Trial<'_> {
     }
 
     /// If notaries tally this stage's input during the upload, shows the seal the first record as a part of its own.
-    fn refusal_of_short_part(&self, tasks: &[Honest]) -> Result<Option<String>, Fault> {
+    fn refusal_of_short_part(&self, tasks: &[HonestTask]) -> Result<Option<String>, Fault> {
         let pipeline = &self.run.pipeline;
-        let is_tallied_in_upload = |honest: &&Honest| {
+        let is_tallied_in_upload = |honest: &&HonestTask| {
             honest.task.stage == pipeline.input_stage() && !self.seal.reads_inputs(honest.task.stage)
         };
         let Some(part) = tasks.iter().filter(is_tallied_in_upload).find_map(|honest| honest.inputs.first())
         else {
             return Ok(None);
         };
-        let split = Params::of(pipeline).map_err(Fault::Rejected)?.input.split;
+        let split = SandboxParams::of(pipeline).map_err(Fault::Rejected)?.input.split;
         let record = first_record(split, BufReader::new(part.reader()))?;
         match self.seal.tally_part(&self.key, &Piece::from_bytes(record)) {
             Err(Fault::Rejected(cause)) => Ok(Some(cause)),
@@ -169,14 +171,16 @@ impl Trial<'_> {
     }
 
     /// The seal must accept an honest task. Also returns what that implies for its consumers, and the notary's time.
-    fn accept(&self, task: TaskId) -> Result<(Honest, Vec<Tally>, Duration), Stop> {
+    fn accept(&self, task: TaskId) -> Result<(HonestTask, Vec<Tally>, Duration), TrialError> {
         let flaw = |fault| match fault {
-            Fault::Rejected(cause) => Stop::Flaw(Flaw::RefusesHonest { task: task.index, cause }),
-            local => Stop::Failed(local),
+            Fault::Rejected(cause) => {
+                TrialError::SealFlaw(SealFlaw::RefusesHonest { task: task.index, cause })
+            }
+            local => TrialError::Failed(local),
         };
         let (inputs, output) = (self.run.inputs(task)?, self.run.output(task)?);
         let (expected, at_intake) = timed(|| self.expected(task, &inputs)).map_err(flaw)?;
-        let honest = Honest { task, inputs, output, expected };
+        let honest = HonestTask { task, inputs, output, expected };
         let (implied, took) = timed(|| self.examine(&honest, &honest.output, |_| true)).map_err(flaw)?;
         // Of a stage that is sealed by the next, notaries read only a few pieces.
         let took = at_intake + if self.is_sealed_by_next(task) { Duration::ZERO } else { took };
@@ -208,11 +212,11 @@ impl Trial<'_> {
     /// only the pieces that are `chosen` are tallied.
     fn examine(
         &self,
-        honest: &Honest,
+        honest: &HonestTask,
         output: &[Piece],
         chosen: impl Fn(usize) -> bool,
     ) -> Result<Vec<Tally>, Fault> {
-        let Honest { task, inputs, expected, .. } = honest;
+        let HonestTask { task, inputs, expected, .. } = honest;
         let differ =
             |what: String| Err(Fault::Rejected(format!("{what} does not tally with what the input implies")));
         if self.is_sealed_by_next(*task) {
@@ -227,18 +231,18 @@ impl Trial<'_> {
         if self.seal.reads_inputs(task.stage) {
             return self.seal.check(&self.key, *task, inputs, output);
         }
-        let tallied = self.seal.tally_output(&self.key, *task, output, &self.run.room())?;
+        let tallied = self.seal.tally_output(&self.key, *task, output, &self.run.workspace())?;
         if tallied.tally == expected[0] { Ok(tallied.implied) } else { differ("it".into()) }
     }
 
     /// Makes up a lie, which the seal must refuse. Returns false if the lie turned out to be harmless, or none at all.
-    fn refuse_a_lie(&self, all: &[Honest], number: u32) -> Result<bool, Stop> {
-        let dice = &mut StdRng::seed_from_u64(self.seed ^ u64::from(number) << 32);
-        let (honest, other) = (&all[dice.random_range(..all.len())], &all[dice.random_range(..all.len())]);
+    fn refuse_a_lie(&self, all: &[HonestTask], number: u32) -> Result<bool, TrialError> {
+        let rng = &mut StdRng::seed_from_u64(self.seed ^ u64::from(number) << 32);
+        let (honest, other) = (&all[rng.random_range(..all.len())], &all[rng.random_range(..all.len())]);
         let (task, pipeline) = (honest.task, &self.run.pipeline);
         let vouched_for =
             (0..pipeline.pieces(task)).filter(|&piece| !pipeline.is_witness(task, piece)).count();
-        let Some((lie, mutation)) = mutate(&honest.output, vouched_for, &other.output, number, dice)? else {
+        let Some((lie, mutation)) = mutate(&honest.output, vouched_for, &other.output, number, rng)? else {
             return Ok(false);
         };
         let is_changed = |at: usize| lie[at].name() != honest.output[at].name();
@@ -246,12 +250,12 @@ impl Trial<'_> {
             Err(Fault::Rejected(_)) => Ok(true),
             Err(local) => Err(local.into()),
             Ok(_) if !self.is_sealed_by_next(task) => {
-                Err(Stop::Flaw(Flaw::AcceptsFalse { task: task.index, mutation }))
+                Err(TrialError::SealFlaw(SealFlaw::AcceptsFalse { task: task.index, mutation }))
             }
             Ok(_) => {
                 for (at, consumer) in pipeline.consumers(task).enumerate().filter(|&(at, _)| is_changed(at)) {
                     if !self.is_harmless(consumer, task.index as usize, &lie[at])? {
-                        return Err(Stop::Flaw(Flaw::HidesLiar { task: task.index, mutation }));
+                        return Err(TrialError::SealFlaw(SealFlaw::HidesLiar { task: task.index, mutation }));
                     }
                 }
                 Ok(false)
@@ -264,7 +268,7 @@ impl Trial<'_> {
         let (mut inputs, honest) = (self.run.inputs(task)?, self.run.output(task)?);
         inputs[place] = piece.clone();
         let mut written = vec![Vec::new(); honest.len()];
-        match self.run.program.run(task, &inputs, &mut written, &self.run.room()) {
+        match self.run.program.run(task, &inputs, &mut written, &self.run.workspace()) {
             Err(Fault::Rejected(_)) => return Ok(false),
             ran => ran?,
         }

@@ -7,26 +7,27 @@ use std::{
 
 use assay_program::{
     CutError, InputFile, InputSummary,
-    text::{Contents, Format, Line, Records, Stop, read_records},
+    text::{InputContents, Line, Records, SequenceFormat, StopReading, read_records},
 };
 
-use crate::params::{Input, PART_BYTES_MAX, Split};
+use crate::params::{InputSettings, PART_BYTES_MAX, RecordSplit};
 
 /// A part ends with the first record that brings it to `part_bytes`. Small files share a part.
 pub fn cut(
-    input: &Input,
+    input: &InputSettings,
     files: &[InputFile],
     emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
 ) -> Result<Vec<InputSummary>, CutError> {
-    let mut parts = Parts { part: Vec::new(), part_bytes: input.part_bytes as usize, emit };
+    let mut parts = PartCutter { part: Vec::new(), part_bytes: input.part_bytes as usize, emit };
     let read = |file| {
-        let mut contents = if input.inflate { Contents::open(file) } else { Contents::open_verbatim(file) }?;
+        let mut contents =
+            if input.inflate { InputContents::open(file) } else { InputContents::open_verbatim(file) }?;
         skip_header(file, &mut contents, &input.header)?;
         match input.split {
-            Split::Lines => parts.add_lines(file, contents),
-            Split::RecordBytes(bytes) => parts.add_fixed(file, contents, bytes.into()),
-            Split::Fasta => parts.add_sequences(contents, Format::Fasta),
-            Split::Fastq => parts.add_sequences(contents, Format::Fastq),
+            RecordSplit::Lines => parts.add_lines(file, contents),
+            RecordSplit::RecordBytes(bytes) => parts.add_fixed(file, contents, bytes.into()),
+            RecordSplit::Fasta => parts.add_sequences(contents, SequenceFormat::Fasta),
+            RecordSplit::Fastq => parts.add_sequences(contents, SequenceFormat::Fastq),
         }
     };
     let summaries = files.iter().map(read).collect::<Result<_, _>>()?;
@@ -37,13 +38,15 @@ pub fn cut(
 }
 
 /// The first record of a part that [`cut`] made.
-pub fn first_record(split: Split, mut part: impl BufRead) -> io::Result<Vec<u8>> {
+pub fn first_record(split: RecordSplit, mut part: impl BufRead) -> io::Result<Vec<u8>> {
     let mut record = Vec::new();
     let lines = match split {
-        Split::RecordBytes(bytes) => return part.take(bytes.into()).read_to_end(&mut record).map(|_| record),
-        Split::Lines => 1,
-        Split::Fasta => 2,
-        Split::Fastq => 4,
+        RecordSplit::RecordBytes(bytes) => {
+            return part.take(bytes.into()).read_to_end(&mut record).map(|_| record);
+        }
+        RecordSplit::Lines => 1,
+        RecordSplit::Fasta => 2,
+        RecordSplit::Fastq => 4,
     };
     for _ in 0..lines {
         part.read_until(b'\n', &mut record)?;
@@ -51,7 +54,7 @@ pub fn first_record(split: Split, mut part: impl BufRead) -> io::Result<Vec<u8>>
     Ok(record)
 }
 
-fn skip_header(file: &InputFile, contents: &mut Contents, header: &[u8]) -> Result<(), CutError> {
+fn skip_header(file: &InputFile, contents: &mut InputContents, header: &[u8]) -> Result<(), CutError> {
     let mut found = Vec::new();
     let read = contents.reader().take(header.len() as u64).read_to_end(&mut found);
     read.map_err(|cause| contents.explain("byte 0".into(), cause))?;
@@ -61,18 +64,18 @@ fn skip_header(file: &InputFile, contents: &mut Contents, header: &[u8]) -> Resu
     Err(file.malformed("byte 0", format!("begins with {found:02x?}, and not with the header {header:02x?}")))
 }
 
-struct Parts<'a> {
+struct PartCutter<'a> {
     part: Vec<u8>,
     part_bytes: usize,
     emit: &'a mut dyn FnMut(Vec<u8>) -> io::Result<()>,
 }
 
-impl Parts<'_> {
+impl PartCutter<'_> {
     fn end_record(&mut self) -> io::Result<()> {
         if self.part.len() >= self.part_bytes { (self.emit)(mem::take(&mut self.part)) } else { Ok(()) }
     }
 
-    fn add_lines(&mut self, file: &InputFile, mut contents: Contents) -> Result<InputSummary, CutError> {
+    fn add_lines(&mut self, file: &InputFile, mut contents: InputContents) -> Result<InputSummary, CutError> {
         let (mut lines, mut first_bytes) = (0, Vec::new());
         loop {
             let (place, start) = (|| format!("line {}", lines + 1), self.part.len());
@@ -98,7 +101,7 @@ impl Parts<'_> {
     fn add_fixed(
         &mut self,
         file: &InputFile,
-        mut contents: Contents,
+        mut contents: InputContents,
         record_bytes: u64,
     ) -> Result<InputSummary, CutError> {
         let mut records = 0;
@@ -119,9 +122,13 @@ impl Parts<'_> {
         }
     }
 
-    fn add_sequences(&mut self, contents: Contents, format: Format) -> Result<InputSummary, CutError> {
-        let last = if format == Format::Fasta { Line::Sequence } else { Line::Qualities };
-        let mut sequences = Sequences { parts: self, last, at: Line::Header, record_bytes: 0 };
+    fn add_sequences(
+        &mut self,
+        contents: InputContents,
+        format: SequenceFormat,
+    ) -> Result<InputSummary, CutError> {
+        let last = if format == SequenceFormat::Fasta { Line::Sequence } else { Line::Qualities };
+        let mut sequences = SequenceNormalizer { parts: self, last, at: Line::Header, record_bytes: 0 };
         read_records(contents, Some(format), &mut sequences)
     }
 }
@@ -139,15 +146,15 @@ fn warn_if_sequences(file: &InputFile, first_bytes: &[u8]) {
 }
 
 /// Rewrites FASTA and FASTQ so that kernels meet one form only: two or four lines a record, each ended by LF.
-struct Sequences<'a, 'p> {
-    parts: &'a mut Parts<'p>,
+struct SequenceNormalizer<'a, 'p> {
+    parts: &'a mut PartCutter<'p>,
     /// A record's last line, and the one being written.
     last: Line,
     at: Line,
     record_bytes: u64,
 }
 
-impl Sequences<'_, '_> {
+impl SequenceNormalizer<'_, '_> {
     /// Ends the lines before `line`. The parser says nothing of an empty line at the end of a file.
     fn advance_to(&mut self, line: Line) {
         let ends = line as usize - self.at as usize;
@@ -156,21 +163,21 @@ impl Sequences<'_, '_> {
     }
 }
 
-impl Records for Sequences<'_, '_> {
-    fn text(&mut self, line: Line, text: &[u8]) -> Result<(), Stop> {
+impl Records for SequenceNormalizer<'_, '_> {
+    fn text(&mut self, line: Line, text: &[u8]) -> Result<(), StopReading> {
         self.record_bytes += text.len() as u64;
         if self.record_bytes > PART_BYTES_MAX {
-            return Err(Stop::Refused(format!("the record is over {PART_BYTES_MAX} bytes long")));
+            return Err(StopReading::Refused(format!("the record is over {PART_BYTES_MAX} bytes long")));
         }
         self.advance_to(line);
         self.parts.part.extend_from_slice(text);
         Ok(())
     }
 
-    fn end_record(&mut self) -> Result<(), Stop> {
+    fn end_record(&mut self) -> Result<(), StopReading> {
         self.advance_to(self.last);
         self.parts.part.push(b'\n');
         (self.at, self.record_bytes) = (Line::Header, 0);
-        self.parts.end_record().map_err(Stop::Emit)
+        self.parts.end_record().map_err(StopReading::Emit)
     }
 }

@@ -15,7 +15,7 @@ use toml::Spanned;
 
 use crate::{
     admit::{self, Exports},
-    params::{Input, Kernel, Params, SealCode, SealKind},
+    params::{InputSettings, Kernel, SandboxParams, SealCode, SealKind},
     side,
 };
 
@@ -39,15 +39,15 @@ pub struct UserPipeline {
 
 #[derive(Debug, thiserror::Error)]
 #[error("{place}: {cause}")]
-pub struct Refusal {
+pub struct PipelineFileError {
     pub place: String,
     pub cause: String,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Document {
-    input: Spanned<Input>,
+struct PipelineDocument {
+    input: Spanned<InputSettings>,
     stage: Vec<Spanned<StageEntry>>,
 }
 
@@ -91,20 +91,21 @@ struct Attachments {
 }
 
 impl UserPipeline {
-    pub fn read(path: &Path, risk: Risk) -> Result<Self, Refusal> {
-        let text = fs::read_to_string(path).map_err(|error| Source { path, text: "" }.refuse(error))?;
-        Source { path, text: &text }.parse(risk)
+    pub fn read(path: &Path, risk: Risk) -> Result<Self, PipelineFileError> {
+        let text =
+            fs::read_to_string(path).map_err(|error| PipelineParser { path, text: "" }.refuse(error))?;
+        PipelineParser { path, text: &text }.parse(risk)
     }
 }
 
-struct Source<'a> {
+struct PipelineParser<'a> {
     path: &'a Path,
     text: &'a str,
 }
 
-impl Source<'_> {
-    fn parse(&self, risk: Risk) -> Result<UserPipeline, Refusal> {
-        let document: Document = toml::from_str(self.text)
+impl PipelineParser<'_> {
+    fn parse(&self, risk: Risk) -> Result<UserPipeline, PipelineFileError> {
+        let document: PipelineDocument = toml::from_str(self.text)
             .map_err(|error| self.refuse_at(error.span().unwrap_or_default(), error.message()))?;
         let input = document.input.get_ref();
         input.check().map_err(|cause| self.refuse_at(document.input.span(), cause))?;
@@ -115,7 +116,7 @@ impl Source<'_> {
             self.kernel(entry.get_ref(), input, &mut attachments)
                 .map_err(|cause| self.refuse_stage(entry, cause))
         };
-        let params = Params {
+        let params = SandboxParams {
             input: input.clone(),
             kernels: entries.iter().map(&mut kernel).collect::<Result<_, _>>()?,
         };
@@ -143,7 +144,10 @@ impl Source<'_> {
     }
 
     /// Puts the stages in the order that data flows through them.
-    fn chain<'e>(&self, entries: &'e [Spanned<StageEntry>]) -> Result<Vec<&'e Spanned<StageEntry>>, Refusal> {
+    fn chain<'e>(
+        &self,
+        entries: &'e [Spanned<StageEntry>],
+    ) -> Result<Vec<&'e Spanned<StageEntry>>, PipelineFileError> {
         let name = |at: usize| entries[at].get_ref().name.as_str();
         let above = |at: usize| at.checked_sub(1).map_or(INPUT, name);
         let from = |at: usize| entries[at].get_ref().from.as_deref().unwrap_or(above(at));
@@ -176,7 +180,7 @@ impl Source<'_> {
     fn kernel(
         &self,
         entry: &StageEntry,
-        input: &Input,
+        input: &InputSettings,
         attachments: &mut Attachments,
     ) -> Result<Kernel, String> {
         if entry.seal.is_none() && (entry.seal_module.is_some() || entry.witness) {
@@ -233,7 +237,7 @@ impl Source<'_> {
     fn side_input(
         &self,
         path: &Path,
-        input: &Input,
+        input: &InputSettings,
         attachments: &mut Attachments,
     ) -> Result<Range<usize>, String> {
         let Attachments { pieces, sides } = attachments;
@@ -247,16 +251,16 @@ impl Source<'_> {
         Ok(sides[path].clone())
     }
 
-    fn refuse(&self, cause: impl ToString) -> Refusal {
-        Refusal { place: self.path.display().to_string(), cause: cause.to_string() }
+    fn refuse(&self, cause: impl ToString) -> PipelineFileError {
+        PipelineFileError { place: self.path.display().to_string(), cause: cause.to_string() }
     }
 
-    fn refuse_at(&self, span: Range<usize>, cause: impl ToString) -> Refusal {
+    fn refuse_at(&self, span: Range<usize>, cause: impl ToString) -> PipelineFileError {
         let line = 1 + self.text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
-        Refusal { place: format!("{}:{line}", self.path.display()), cause: cause.to_string() }
+        PipelineFileError { place: format!("{}:{line}", self.path.display()), cause: cause.to_string() }
     }
 
-    fn refuse_stage(&self, entry: &Spanned<StageEntry>, cause: String) -> Refusal {
+    fn refuse_stage(&self, entry: &Spanned<StageEntry>, cause: String) -> PipelineFileError {
         self.refuse_at(entry.span(), format!("stage \"{}\": {cause}", entry.get_ref().name))
     }
 }

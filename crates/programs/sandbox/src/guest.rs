@@ -16,12 +16,12 @@ use assay_program::{Fault, Sink};
 use wasmtime::{Error, Instance, Store, Trap};
 
 use crate::{
-    abi::{self, Host, Role},
-    engine::Compiled,
+    abi::{self, GuestRole, HostState},
+    compiler::CompiledModule,
     fault::{ended, local, rejected},
     interrupt::{FUEL_BETWEEN_CHECKS, Interrupts},
     rewrite,
-    streams::{Batch, Inputs},
+    streams::{Inputs, OutputBatch},
 };
 
 /// How soon a module that writes nothing is stopped, once its attempt has ended.
@@ -29,7 +29,7 @@ const STOP_CHECK_PERIOD: Duration = Duration::from_millis(50);
 
 /// A call of one of a module's functions, in fresh memory.
 pub struct Guest<'a> {
-    pub module: &'a Compiled,
+    pub module: &'a CompiledModule,
     pub function: &'a str,
     /// `task`, `tasks`, `inputs` and `consumers`.
     pub arguments: (u32, u32, u32, u32),
@@ -37,7 +37,7 @@ pub struct Guest<'a> {
 }
 
 /// What is left of a run that returned.
-pub struct Returned {
+pub struct FinishedRun {
     pub inputs: Inputs,
     pub fuel_left: u64,
     pub memory_bytes: u64,
@@ -47,7 +47,12 @@ pub struct Returned {
 
 impl Guest<'_> {
     /// Runs a kernel, whose `host` sends what it writes to `batches`.
-    pub fn run_kernel(&self, host: Host, batches: Receiver<Batch>, sink: &mut dyn Sink) -> Result<(), Fault> {
+    pub fn run_kernel(
+        &self,
+        host: HostState,
+        batches: Receiver<OutputBatch>,
+        sink: &mut dyn Sink,
+    ) -> Result<(), Fault> {
         let interrupts = host.interrupts.clone();
         thread::scope(|scope| {
             let running =
@@ -58,34 +63,34 @@ impl Guest<'_> {
     }
 
     /// Runs the function on this thread, but on a stack of its own.
-    pub fn call(&self, host: Host) -> Result<Returned, Fault> {
+    pub fn call(&self, host: HostState) -> Result<FinishedRun, Fault> {
         let interrupts = host.interrupts.clone();
         let mut store = Store::new(self.module.code.module().engine(), host);
         store.limiter(|host| &mut host.memory_limit);
         // Setting up memory is free: whether it is copied or mapped depends on the operating system.
         store.set_fuel(u64::MAX).map_err(local)?;
-        let instance = self.module.code.instantiate(&mut store).map_err(|error| self.blame(error))?;
+        let instance = self.module.code.instantiate(&mut store).map_err(|error| self.classify(error))?;
         store.data_mut().memory = instance.get_memory(&mut store, abi::MEMORY);
         store.fuel_async_yield_interval(Some(FUEL_BETWEEN_CHECKS)).map_err(local)?;
         store.set_fuel(self.fuel).map_err(local)?;
         let function = instance.get_typed_func::<_, ()>(&mut store, self.function).map_err(local)?;
         if let Err(error) = drive(function.call_async(&mut store, self.arguments), &interrupts)? {
-            return Err(match planted_trap(&instance, &mut store).unwrap_or_else(|| self.blame(error)) {
+            return Err(match injected_trap(&instance, &mut store).unwrap_or_else(|| self.classify(error)) {
                 Fault::Rejected(reason) => Fault::Rejected(store.data().log.append_to(reason)),
                 local => local,
             });
         }
         let fuel_left = store.get_fuel().map_err(local)?;
         let memory_bytes = store.data().memory.map_or(0, |memory| memory.data_size(&store) as u64);
-        let Host { inputs, role, .. } = store.into_data();
+        let HostState { inputs, role, .. } = store.into_data();
         let tallies = match role {
-            Role::Kernel(mut outputs) => outputs.flush().map(|()| Vec::new())?,
-            Role::Seal(accounts) => accounts.finish(),
+            GuestRole::Kernel(mut outputs) => outputs.flush().map(|()| Vec::new())?,
+            GuestRole::Seal(accounts) => accounts.finish(),
         };
-        Ok(Returned { inputs, fuel_left, memory_bytes, tallies })
+        Ok(FinishedRun { inputs, fuel_left, memory_bytes, tallies })
     }
 
-    fn blame(&self, error: Error) -> Fault {
+    fn classify(&self, error: Error) -> Fault {
         match error.downcast_ref::<Trap>() {
             Some(Trap::OutOfFuel) => rejected(format!("used all {} units of its fuel", self.fuel)),
             Some(
@@ -104,7 +109,7 @@ impl Guest<'_> {
 }
 
 /// Passes on what the module writes, until it ends or the sink wants no more.
-fn deliver(batches: Receiver<Batch>, sink: &mut dyn Sink) -> Result<(), Fault> {
+fn deliver(batches: Receiver<OutputBatch>, sink: &mut dyn Sink) -> Result<(), Fault> {
     while sink.is_wanted() {
         match batches.recv_timeout(STOP_CHECK_PERIOD) {
             Ok(batch) => batch.deliver(sink)?,
@@ -127,12 +132,12 @@ fn drive<T>(running: impl Future<Output = T>, interrupts: &Interrupts) -> Result
 }
 
 /// The reason for a trap, if it is one of those that [`rewrite`] put in.
-fn planted_trap(instance: &Instance, store: &mut Store<Host>) -> Option<Fault> {
-    match instance.get_global(&mut *store, rewrite::ROOM_EXPORT)?.get(store).i32()? {
+fn injected_trap(instance: &Instance, store: &mut Store<HostState>) -> Option<Fault> {
+    match instance.get_global(&mut *store, rewrite::STACK_COUNTER_EXPORT)?.get(store).i32()? {
         rewrite::REACHED_FLOAT => {
             Some(rejected("reached floating-point arithmetic; use integers or fixed point"))
         }
-        room if room < 0 => Some(rejected("nested its calls too deeply")),
+        counter if counter < 0 => Some(rejected("nested its calls too deeply")),
         _ => None,
     }
 }

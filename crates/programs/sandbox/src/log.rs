@@ -9,16 +9,16 @@ use std::{collections::VecDeque, sync::Arc};
 const LINES_KEPT: usize = 3;
 
 /// Shows a line to a pipeline's author.
-pub type Show = Arc<dyn Fn(&str) + Send + Sync>;
+pub type LogHandler = Arc<dyn Fn(&str) + Send + Sync>;
 
-pub struct Log {
+pub struct GuestLog {
     /// With the words that go before each line.
-    shown: Option<(Show, String)>,
+    shown: Option<(LogHandler, String)>,
     last_lines: VecDeque<String>,
 }
 
-impl Log {
-    pub fn new(show: Option<&Show>, prefix: impl FnOnce() -> String) -> Self {
+impl GuestLog {
+    pub fn new(show: Option<&LogHandler>, prefix: impl FnOnce() -> String) -> Self {
         Self { shown: show.map(|show| (show.clone(), prefix())), last_lines: VecDeque::new() }
     }
 

@@ -8,12 +8,12 @@ use wasmtime::{Error, ResourceLimiter};
 use crate::fault::{local, rejected};
 
 /// `memory.grow` never returns -1 here. A module that could see the host refuse could act on it.
-pub struct MemoryLimit {
+pub struct GuestMemoryLimit {
     pub job: u64,
     pub machine: usize,
 }
 
-impl ResourceLimiter for MemoryLimit {
+impl ResourceLimiter for GuestMemoryLimit {
     fn memory_growing(&mut self, _: usize, desired: usize, own_max: Option<usize>) -> Result<bool, Error> {
         let limit = own_max.map_or(self.job, |own_max| self.job.min(own_max as u64));
         if desired as u64 > limit {

@@ -21,8 +21,8 @@ pub const PART_BYTES_MAX: u64 = 32 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Params {
-    pub input: Input,
+pub struct SandboxParams {
+    pub input: InputSettings,
     /// One for each stage.
     pub kernels: Vec<Kernel>,
 }
@@ -30,8 +30,8 @@ pub struct Params {
 /// How files are cut into parts. The job fixes the size, because a kernel can see where a part ends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Input {
-    pub split: Split,
+pub struct InputSettings {
+    pub split: RecordSplit,
     /// Bytes that every file must begin with, such as a magic number. Kernels do not see them.
     #[serde(default)]
     pub header: Vec<u8>,
@@ -52,7 +52,7 @@ fn default_part_bytes() -> u64 {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Split {
+pub enum RecordSplit {
     Lines,
     RecordBytes(u32),
     Fasta,
@@ -101,7 +101,7 @@ pub enum SealFunction {
 }
 
 /// A function that a stage calls, and the module that must export it.
-pub struct Entry {
+pub struct EntryPoint {
     pub module: usize,
     pub function: String,
     pub memory_bytes: u64,
@@ -121,7 +121,7 @@ impl SealKind {
     }
 }
 
-impl Params {
+impl SandboxParams {
     pub fn program(&self, attachments: Vec<PieceRef>) -> ProgramRef {
         let params = serde_json::to_string(self).expect("parameters always serialize");
         let seals = self.seals(&attachments);
@@ -174,13 +174,13 @@ impl Params {
     }
 }
 
-impl Input {
+impl InputSettings {
     pub fn check(&self) -> Result<(), String> {
         if !(1..=PART_BYTES_MAX).contains(&self.part_bytes) {
             return Err(format!("part_bytes must be from 1 to {PART_BYTES_MAX}"));
         }
         match self.split {
-            Split::RecordBytes(bytes) if !(1..=self.part_bytes).contains(&bytes.into()) => {
+            RecordSplit::RecordBytes(bytes) if !(1..=self.part_bytes).contains(&bytes.into()) => {
                 Err(format!("record_bytes must be from 1 to part_bytes, which is {}", self.part_bytes))
             }
             _ => Ok(()),
@@ -189,12 +189,12 @@ impl Input {
 }
 
 impl Kernel {
-    pub fn entry(&self) -> Entry {
-        Entry { module: self.module, function: self.function.clone(), memory_bytes: self.memory_bytes }
+    pub fn entry(&self) -> EntryPoint {
+        EntryPoint { module: self.module, function: self.function.clone(), memory_bytes: self.memory_bytes }
     }
 
     /// `None` if the stage's seal has no such function.
-    pub fn seal_entry(&self, function: SealFunction) -> Option<Entry> {
+    pub fn seal_entry(&self, function: SealFunction) -> Option<EntryPoint> {
         let seal = self.seal.filter(|seal| seal.kind.functions().contains(&function))?;
         let suffix = match function {
             SealFunction::Implies => "implies",
@@ -202,11 +202,15 @@ impl Kernel {
             SealFunction::Check => "check",
         };
         let memory_bytes = self.memory_bytes.min(SEAL_MEMORY_BYTES_MAX);
-        Some(Entry { module: seal.module, function: format!("{}_{suffix}", self.function), memory_bytes })
+        Some(EntryPoint {
+            module: seal.module,
+            function: format!("{}_{suffix}", self.function),
+            memory_bytes,
+        })
     }
 
     /// The kernel, then the functions of its seal.
-    pub fn entries(&self) -> impl Iterator<Item = Entry> {
+    pub fn entries(&self) -> impl Iterator<Item = EntryPoint> {
         let functions = self.seal.map_or(&[][..], |seal| seal.kind.functions());
         std::iter::once(self.entry())
             .chain(functions.iter().filter_map(|&function| self.seal_entry(function)))

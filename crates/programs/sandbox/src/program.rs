@@ -8,21 +8,22 @@ use std::{
 use assay_commitment::Piece;
 use assay_dataflow::{Pipeline, TaskId};
 use assay_program::{
-    Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Preemptor, Program, Room, Seal, Sink,
-    in_order,
+    Catalog, CutError, CutOptions, Emit, Fault, InputFile, InputSummary, Preemptor, Program, Seal, Sink,
+    Workspace, in_order,
 };
 
 use crate::{
     UserPipeline,
-    abi::{Host, Role},
-    admit, cut,
-    engine::{Compiled, Compiler},
+    abi::{GuestRole, HostState},
+    admit,
+    compiler::{CompiledModule, Compiler},
+    cut,
     fault::rejected,
     guest::Guest,
     interrupt::Interrupts,
-    log::{Log, Show},
-    memory::MemoryLimit,
-    params::{Entry, Kernel, NAME, Params, VERSION},
+    log::{GuestLog, LogHandler},
+    memory::GuestMemoryLimit,
+    params::{EntryPoint, Kernel, NAME, SandboxParams, VERSION},
     streams::{Inputs, Outputs},
 };
 
@@ -32,7 +33,7 @@ const BATCHES_QUEUED_MAX: usize = 4;
 #[derive(Clone, Default)]
 pub struct Sandbox {
     compiler: Arc<Compiler>,
-    author: Option<Show>,
+    author: Option<LogHandler>,
 }
 
 impl Sandbox {
@@ -60,7 +61,7 @@ impl Catalog for Sandbox {
         if !attachments.iter().map(Piece::name).eq(pipeline.program.attachments.iter().copied()) {
             return Err(io::Error::other("these are not the modules that the job pins").into());
         }
-        Ok(Arc::new(Modules {
+        Ok(Arc::new(LoadedPipeline {
             sandbox: self.clone(),
             params: Arc::new(params),
             pipeline: Arc::new(pipeline.clone()),
@@ -72,7 +73,7 @@ impl Catalog for Sandbox {
     fn vet(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
         let kernels = params_of(pipeline)?.kernels;
         for piece in at_hand {
-            let is_in_it = |entry: &Entry| pipeline.program.attachments[entry.module] == piece.name();
+            let is_in_it = |entry: &EntryPoint| pipeline.program.attachments[entry.module] == piece.name();
             let entries: Vec<_> = kernels.iter().flat_map(Kernel::entries).filter(is_in_it).collect();
             if !entries.is_empty() {
                 let exports = admit::admit(&admit::read(piece)?).map_err(rejected)?.exports;
@@ -85,25 +86,25 @@ impl Catalog for Sandbox {
 
 /// One pipeline, loaded.
 #[derive(Clone)]
-pub struct Modules {
+pub struct LoadedPipeline {
     sandbox: Sandbox,
-    params: Arc<Params>,
+    params: Arc<SandboxParams>,
     pub pipeline: Arc<Pipeline>,
     attachments: Arc<[Piece]>,
     /// Only notaries pause a module. A worker stops a kernel through its sink.
     preemptor: Option<Arc<dyn Preemptor>>,
 }
 
-fn params_of(pipeline: &Pipeline) -> Result<Params, Fault> {
+fn params_of(pipeline: &Pipeline) -> Result<SandboxParams, Fault> {
     let program = &pipeline.program;
     if (program.name.as_str(), program.version) != (NAME, VERSION) {
         let cause = format!("this build lacks {} version {}; upgrade it", program.name, program.version);
         return Err(io::Error::other(cause).into());
     }
-    Params::of(pipeline).map_err(|cause| Fault::Rejected(format!("the parameters are unfit: {cause}")))
+    SandboxParams::of(pipeline).map_err(|cause| Fault::Rejected(format!("the parameters are unfit: {cause}")))
 }
 
-impl Modules {
+impl LoadedPipeline {
     pub fn kernel(&self, stage: u8) -> &Kernel {
         &self.params.kernels[usize::from(stage)]
     }
@@ -117,7 +118,7 @@ impl Modules {
         self.kernel(stage).sides.iter().map(|side| &self.attachments[side.clone()])
     }
 
-    pub fn compile(&self, entry: &Entry) -> Result<Arc<Compiled>, Fault> {
+    pub fn compile(&self, entry: &EntryPoint) -> Result<Arc<CompiledModule>, Fault> {
         let (compiler, wasm) = (&self.sandbox.compiler, &self.attachments[entry.module]);
         let module = match compiler.cached(wasm) {
             Some(module) => module,
@@ -133,20 +134,20 @@ impl Modules {
     /// What `entry` sees when it is called for `task`.
     pub fn host(
         &self,
-        entry: &Entry,
+        entry: &EntryPoint,
         task: TaskId,
         inputs: &[Piece],
-        role: Role,
+        role: GuestRole,
         machine_bytes: usize,
-    ) -> Host {
-        Host {
+    ) -> HostState {
+        HostState {
             memory: None,
-            memory_limit: MemoryLimit { job: entry.memory_bytes, machine: machine_bytes },
+            memory_limit: GuestMemoryLimit { job: entry.memory_bytes, machine: machine_bytes },
             params: self.kernel(task.stage).params.clone(),
             output_count: self.pipeline.pieces(task),
             inputs: Inputs::new("input", inputs.iter().map(slice::from_ref)),
             sides: Inputs::new("side input", self.sides(task.stage)),
-            log: Log::new(self.sandbox.author.as_ref(), || format!("{} {}", entry.function, task.index)),
+            log: GuestLog::new(self.sandbox.author.as_ref(), || format!("{} {}", entry.function, task.index)),
             role,
             interrupts: Interrupts::new(self.preemptor.clone()),
             next_check_at_fuel: u64::MAX,
@@ -160,12 +161,12 @@ impl Modules {
     }
 }
 
-impl Program for Modules {
+impl Program for LoadedPipeline {
     /// The pipeline's own part size is used, so that the grid and the reference cut alike.
     fn cut(
         &self,
         files: &[InputFile],
-        cutting: &Cutting,
+        cutting: &CutOptions,
         emit: &Emit,
     ) -> Result<Vec<InputSummary>, CutError> {
         // A user's kernels may depend on the order of the records, and on where parts end.
@@ -175,13 +176,19 @@ impl Program for Modules {
         cut::cut(&self.params.input, files, &mut in_order(emit))
     }
 
-    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
+    fn run(
+        &self,
+        task: TaskId,
+        inputs: &[Piece],
+        output: &mut dyn Sink,
+        workspace: &Workspace,
+    ) -> Result<(), Fault> {
         let (kernel, bytes_max) = (self.kernel(task.stage), self.pipeline.stage(task.stage).output_bytes_max);
         let (entry, (to_sink, batches)) = (kernel.entry(), mpsc::sync_channel(BATCHES_QUEUED_MAX));
-        let role = Role::Kernel(Outputs::new(self.pipeline.pieces(task), bytes_max, to_sink));
+        let role = GuestRole::Kernel(Outputs::new(self.pipeline.pieces(task), bytes_max, to_sink));
         let (module, arguments) = (&*self.compile(&entry)?, self.arguments(task, inputs.len()));
         let guest = Guest { module, function: &entry.function, arguments, fuel: kernel.fuel };
-        guest.run_kernel(self.host(&entry, task, inputs, role, room.memory_bytes), batches, output)
+        guest.run_kernel(self.host(&entry, task, inputs, role, workspace.memory_bytes), batches, output)
     }
 
     fn seal(&self) -> Option<&dyn Seal> {

@@ -16,7 +16,7 @@ use std::{
 use assay_commitment::{Extent, Piece};
 use assay_dataflow::{Extra, InvalidPipeline, Listing, Pipeline, ResultFile, TaskId};
 use assay_program::{
-    Catalog, CutError, Cutting, Fault, InputFile, Program, Room, Scratch, Sink, in_parallel,
+    Catalog, CutError, CutOptions, Fault, InputFile, Program, Scratch, Sink, Workspace, in_parallel,
 };
 
 use crate::{UserPipeline, params::MEMORY_BYTES_MAX};
@@ -37,7 +37,7 @@ pub enum ReferenceError {
     #[error("{} is not empty; name a new folder for the result", .0.display())]
     NotEmpty(PathBuf),
     #[error("cannot write the result")]
-    Disk(#[from] io::Error),
+    PieceFolder(#[from] io::Error),
 }
 
 /// Runs a pipeline on `files` and leaves its result files in `out`. The root is the hash of their listing.
@@ -54,7 +54,7 @@ pub fn reference(
     }
     // Beside the result, since the system's temporary folder is often in memory.
     let scratch = tempfile::Builder::new().prefix(".scratch").tempdir_in(out)?;
-    let run = Run::start(catalog, user, files, scratch.path())?;
+    let run = LocalRun::start(catalog, user, files, scratch.path())?;
     for stage in 0..run.pipeline.stages.len() as u8 {
         run.each_task(stage, threads, |task| {
             run.execute(task)?;
@@ -65,13 +65,13 @@ pub fn reference(
 }
 
 /// A job whose parts and pieces are files in one folder.
-pub(crate) struct Run<'a> {
+pub(crate) struct LocalRun<'a> {
     pub program: Arc<dyn Program>,
     pub pipeline: Pipeline,
-    disk: Disk<'a>,
+    disk: PieceFolder<'a>,
 }
 
-impl<'a> Run<'a> {
+impl<'a> LocalRun<'a> {
     /// Cuts the input.
     pub fn start(
         catalog: &dyn Catalog,
@@ -80,9 +80,9 @@ impl<'a> Run<'a> {
         folder: &'a Path,
     ) -> Result<Self, ReferenceError> {
         // A user's input is cut on one thread, so its parts come in order.
-        let (disk, parts) = (Disk(folder), AtomicU32::new(0));
+        let (disk, parts) = (PieceFolder(folder), AtomicU32::new(0));
         let keep = |_, part| fs::write(disk.part(parts.fetch_add(1, Relaxed)), part);
-        catalog.load(draft, attachments)?.cut(files, &Cutting::new(*part_bytes), &keep)?;
+        catalog.load(draft, attachments)?.cut(files, &CutOptions::new(*part_bytes), &keep)?;
         let pipeline = Pipeline { parts: parts.into_inner(), ..draft.clone() };
         pipeline.validate()?;
         Ok(Self { program: catalog.load(&pipeline, attachments)?, pipeline, disk })
@@ -105,13 +105,13 @@ impl<'a> Run<'a> {
     /// Runs a task whose producers have run.
     pub fn execute(&self, task: TaskId) -> Result<(), Fault> {
         let pending = vec![Vec::new(); self.pipeline.pieces(task) as usize];
-        let mut output = Output { disk: self.disk, task, pending, pending_bytes: 0 };
-        self.program.run(task, &self.inputs(task)?, &mut output, &self.room())?;
+        let mut output = FileSink { disk: self.disk, task, pending, pending_bytes: 0 };
+        self.program.run(task, &self.inputs(task)?, &mut output, &self.workspace())?;
         Ok(output.spill()?)
     }
 
-    pub fn room(&self) -> Room {
-        Room { memory_bytes: MEMORY_BYTES_MAX as usize, scratch: Scratch::unlimited(self.disk.0) }
+    pub fn workspace(&self) -> Workspace {
+        Workspace { memory_bytes: MEMORY_BYTES_MAX as usize, scratch: Scratch::unlimited(self.disk.0) }
     }
 
     pub fn inputs(&self, task: TaskId) -> io::Result<Vec<Piece>> {
@@ -150,9 +150,9 @@ impl<'a> Run<'a> {
 }
 
 #[derive(Clone, Copy)]
-struct Disk<'a>(&'a Path);
+struct PieceFolder<'a>(&'a Path);
 
-impl Disk<'_> {
+impl PieceFolder<'_> {
     fn part(self, index: u32) -> PathBuf {
         self.0.join(format!("part-{index}"))
     }
@@ -167,14 +167,14 @@ fn piece_at(path: &Path) -> io::Result<Piece> {
 }
 
 /// It holds no file open between spills, as a task may write more pieces than a process may open files.
-struct Output<'a> {
-    disk: Disk<'a>,
+struct FileSink<'a> {
+    disk: PieceFolder<'a>,
     task: TaskId,
     pending: Vec<Vec<u8>>,
     pending_bytes: usize,
 }
 
-impl Output<'_> {
+impl FileSink<'_> {
     fn spill(&mut self) -> io::Result<()> {
         self.pending_bytes = 0;
         (0..).zip(&mut self.pending).try_for_each(|(piece, bytes)| {
@@ -185,7 +185,7 @@ impl Output<'_> {
     }
 }
 
-impl Sink for Output<'_> {
+impl Sink for FileSink<'_> {
     fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault> {
         self.pending.write(piece, bytes)?;
         self.pending_bytes += bytes.len();

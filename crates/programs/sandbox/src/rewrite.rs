@@ -21,7 +21,7 @@ use wasmparser::{
 };
 
 /// The counter. It is negative after a trap only if it caused the trap.
-pub const ROOM_EXPORT: &str = "assay.stack";
+pub const STACK_COUNTER_EXPORT: &str = "assay.stack";
 /// What the counter is set to before the trap that stands for floating-point arithmetic.
 pub const REACHED_FLOAT: i32 = i32::MIN;
 /// A frame weighs 64, plus its locals, plus its bytes of code: about 10,000 calls of a small function.
@@ -132,7 +132,7 @@ impl Reencode for Rewriter {
         exports: &mut ExportSection,
         section: ExportSectionReader,
     ) -> Rewritten {
-        exports.export(ROOM_EXPORT, ExportKind::Global, self.counter);
+        exports.export(STACK_COUNTER_EXPORT, ExportKind::Global, self.counter);
         reencode::utils::parse_export_section(self, exports, section)
     }
 

@@ -4,7 +4,7 @@
 //!
 //! - **Only a yes or a no comes out.** Its tallies go to the notary. Its log, its reason for refusing and the manner of
 //!   any failure are dropped here, since each could spell out the random words that it has seen.
-//! - **Its work is bounded by the bytes that it is shown,** and by one [`Allowance`] for its whole job. Work is not time,
+//! - **Its work is bounded by the bytes that it is shown,** and by one [`FuelAllowance`] for its whole job. Work is not time,
 //!   so a notary also pauses it in favour of other jobs, and stops it when nobody waits for its finding.
 //! - **It must read all that it vouches for.** A forgotten file, or bytes after the last record, is the commonest way
 //!   to admit two outputs, so an unread byte is a refusal.
@@ -13,16 +13,16 @@ use std::{io, slice};
 
 use assay_commitment::Piece;
 use assay_dataflow::{ProofMethod, TaskId};
-use assay_program::{Fault, Room, Seal, Tallied, Tally, TallyKey};
+use assay_program::{Fault, Seal, Tallied, Tally, TallyKey, Workspace};
 
 use crate::{
-    abi::Role,
-    accounts::Accounts,
-    allowance::Allowance,
+    abi::GuestRole,
+    accounts::TallyAccounts,
+    allowance::FuelAllowance,
     fault::rejected,
     guest::Guest,
     params::{FUEL_MAX, SealFunction, SealKind},
-    program::Modules,
+    program::LoadedPipeline,
     streams::total_bytes,
 };
 
@@ -34,14 +34,14 @@ const MEMORY_BYTES_PER_FUEL: u64 = 4;
 const REFUSED: &str = "the pipeline's seal refused it; `assay pipeline check` shows why";
 const FAILED: &str = "the pipeline's seal could not be run on this machine";
 
-impl Seal for Modules {
+impl Seal for LoadedPipeline {
     fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault> {
         // A part is tallied during the upload, before it is known which task will read it.
         let task = TaskId::new(self.pipeline.input_stage(), 0);
         let is_passed_on = self.pipeline.stage(task.stage).proof_method == ProofMethod::NextSeal;
         let consumers = if is_passed_on { self.pipeline.consumers(task).len() as u32 } else { 0 };
         let call = Call { task, arguments: (0, 0, 1, consumers), accounts: consumers.max(1) };
-        self.examine(key, Allowance::PART, |run| {
+        self.examine(key, FuelAllowance::PART, |run| {
             run.call(SealFunction::Implies, call, slice::from_ref(part), |_| true)
         })
     }
@@ -51,16 +51,16 @@ impl Seal for Modules {
         key: &TallyKey,
         task: TaskId,
         output: &[Piece],
-        _: &Room,
+        _: &Workspace,
     ) -> Result<Tallied, Fault> {
-        self.examine(key, Allowance::of(&self.pipeline), |run| {
+        self.examine(key, FuelAllowance::of(&self.pipeline), |run| {
             let tally = run.on_output(SealFunction::Tally, task, &[], output)?[0];
             Ok(Tallied { tally, implied: run.implied_for_consumers(task, output)? })
         })
     }
 
     fn tally_input(&self, key: &TallyKey, task: TaskId, piece: &Piece) -> Result<Tally, Fault> {
-        self.examine(key, Allowance::of(&self.pipeline), |run| run.implied_by(task, piece))
+        self.examine(key, FuelAllowance::of(&self.pipeline), |run| run.implied_by(task, piece))
     }
 
     /// What a sealed output implies is saved once for its task, so it must be final. Anywhere below an audited stage
@@ -76,7 +76,7 @@ impl Seal for Modules {
         inputs: &[Piece],
         output: &[Piece],
     ) -> Result<Vec<Tally>, Fault> {
-        self.examine(key, Allowance::of(&self.pipeline), |run| {
+        self.examine(key, FuelAllowance::of(&self.pipeline), |run| {
             let balances = if self.is_checked(task.stage) {
                 let accounts = run.on_output(SealFunction::Check, task, inputs, output)?;
                 accounts[0] == accounts[1]
@@ -93,7 +93,7 @@ impl Seal for Modules {
     }
 }
 
-impl Modules {
+impl LoadedPipeline {
     fn is_checked(&self, stage: u8) -> bool {
         self.kernel(stage).seal.is_some_and(|seal| seal.kind == SealKind::Check)
     }
@@ -102,22 +102,24 @@ impl Modules {
     fn examine<T>(
         &self,
         key: &TallyKey,
-        allowance: Allowance,
-        work: impl FnOnce(&mut Runs) -> Result<T, Fault>,
+        allowance: FuelAllowance,
+        work: impl FnOnce(&mut SealCalls) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
-        work(&mut Runs { modules: self, key, allowance, fuel: allowance.base }).map_err(|fault| match fault {
-            fault if self.is_on_authors_machine() => fault,
-            Fault::Rejected(_) => Fault::Rejected(REFUSED.into()),
-            Fault::Local(error) => io::Error::new(error.kind(), FAILED).into(),
+        work(&mut SealCalls { modules: self, key, allowance, fuel: allowance.base }).map_err(|fault| {
+            match fault {
+                fault if self.is_on_authors_machine() => fault,
+                Fault::Rejected(_) => Fault::Rejected(REFUSED.into()),
+                Fault::Local(error) => io::Error::new(error.kind(), FAILED).into(),
+            }
         })
     }
 }
 
 /// The runs of a seal's functions that one finding takes.
-struct Runs<'a> {
-    modules: &'a Modules,
+struct SealCalls<'a> {
+    modules: &'a LoadedPipeline,
     key: &'a TallyKey,
-    allowance: Allowance,
+    allowance: FuelAllowance,
     fuel: u64,
 }
 
@@ -128,7 +130,7 @@ struct Call {
     accounts: u32,
 }
 
-impl Runs<'_> {
+impl SealCalls<'_> {
     /// What one of `task`'s inputs implies for it.
     fn implied_by(&mut self, task: TaskId, input: &Piece) -> Result<Tally, Fault> {
         let call = Call { task, arguments: self.modules.arguments(task, 1), accounts: 1 };
@@ -173,7 +175,7 @@ impl Runs<'_> {
             modules.kernel(task.stage).seal_entry(function).ok_or_else(|| rejected("has no such seal"))?;
         let earned = self.allowance.earned_by(pieces.len(), total_bytes(pieces));
         let fuel = self.fuel.saturating_add(earned).min(FUEL_MAX).saturating_sub(START_FUEL);
-        let role = Role::Seal(Accounts::new(self.key, accounts));
+        let role = GuestRole::Seal(TallyAccounts::new(self.key, accounts));
         let guest = Guest { module: &*modules.compile(&entry)?, function: &entry.function, arguments, fuel };
         let named = |fault| match fault {
             Fault::Rejected(why) => Fault::Rejected(format!("in {}, {why}", entry.function)),

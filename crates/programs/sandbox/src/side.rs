@@ -10,7 +10,7 @@ use std::{
 };
 
 use assay_commitment::{Extent, Piece};
-use assay_program::{CutError, InputFile, text::Contents};
+use assay_program::{CutError, InputFile, text::InputContents};
 use tempfile::NamedTempFile;
 
 /// Half of the most that a notary takes in one request.
@@ -19,7 +19,8 @@ const CHUNK_BYTES: u64 = 64 << 20;
 /// The pieces lie in temporary files, so a side input may be larger than memory, and may change once it is read.
 pub fn cut(path: PathBuf, inflate: bool) -> Result<Vec<Piece>, CutError> {
     let file = InputFile::new(path.display().to_string(), move || Ok(Box::new(File::open(&path)?)));
-    let mut contents = if inflate { Contents::open(&file) } else { Contents::open_verbatim(&file) }?;
+    let mut contents =
+        if inflate { InputContents::open(&file) } else { InputContents::open_verbatim(&file) }?;
     let mut pieces = Vec::new();
     loop {
         match next_piece(contents.reader()) {

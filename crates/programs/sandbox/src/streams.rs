@@ -106,20 +106,20 @@ pub struct Outputs {
     count: u32,
     bytes_max: u64,
     written: u64,
-    batch: Batch,
-    to: SyncSender<Batch>,
+    batch: OutputBatch,
+    to: SyncSender<OutputBatch>,
 }
 
 #[derive(Default)]
-pub struct Batch {
+pub struct OutputBatch {
     bytes: Vec<u8>,
     /// Each write's output and length.
     writes: Vec<(u32, usize)>,
 }
 
 impl Outputs {
-    pub fn new(count: u32, bytes_max: u64, to: SyncSender<Batch>) -> Self {
-        Self { count, bytes_max, written: 0, batch: Batch::default(), to }
+    pub fn new(count: u32, bytes_max: u64, to: SyncSender<OutputBatch>) -> Self {
+        Self { count, bytes_max, written: 0, batch: OutputBatch::default(), to }
     }
 
     pub fn write(&mut self, output: u32, bytes: &[u8]) -> Result<(), Fault> {
@@ -146,7 +146,7 @@ impl Outputs {
     }
 }
 
-impl Batch {
+impl OutputBatch {
     pub fn deliver(&self, sink: &mut dyn Sink) -> Result<(), Fault> {
         let mut rest = self.bytes.as_slice();
         self.writes.iter().try_for_each(|&(output, length)| {

@@ -9,7 +9,7 @@ use std::{env, error::Error, thread, time::Instant};
 
 use assay_commitment::Piece;
 use assay_dataflow::TaskId;
-use assay_program::{Room, Scratch, TallyKey};
+use assay_program::{Scratch, TallyKey, Workspace};
 use assay_tidewater::{Params, lab, load, plan};
 
 const BUCKETS: u32 = 1 << 21;
@@ -28,7 +28,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let program = load(&pipeline)?;
     let (seal, key) = (program.seal().ok_or("no seal")?, TallyKey::new([7; 16]));
     let memory_bytes = (*memory_mib.first().unwrap_or(&512) as usize) << 20;
-    let room = Room { memory_bytes, scratch: Scratch::unlimited(env::temp_dir()) };
+    let workspace = Workspace { memory_bytes, scratch: Scratch::unlimited(env::temp_dir()) };
 
     let mut inputs =
         lab::first_reducers_pieces(&pipeline, job_bases, thread::available_parallelism()?.get())?;
@@ -36,12 +36,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut spectrum = Vec::new();
     for (stage, name, extra) in [(1, "shuffle", "  seal, witness"), (2, "graph", "  seal, shard")] {
         let (task, mut output, start) = (TaskId::new(stage, 0), vec![Vec::new(); 2], Instant::now());
-        program.run(task, &inputs, &mut output, &room)?;
+        program.run(task, &inputs, &mut output, &workspace)?;
         costs.push((name, start.elapsed().as_secs_f64(), output[0].len() as u64));
         spectrum.clone_from(&output[0]);
         inputs = output.into_iter().map(Piece::from_bytes).collect();
         let start = Instant::now();
-        seal.tally_output(&key, task, &inputs, &room)?;
+        seal.tally_output(&key, task, &inputs, &workspace)?;
         costs.push((extra, start.elapsed().as_secs_f64(), inputs.remove(1).name().bytes));
     }
 

@@ -8,7 +8,7 @@ use std::{env, error::Error, fs::File, path::PathBuf, time::Instant};
 
 use assay_commitment::Piece;
 use assay_dataflow::{ProofMethod, TaskId};
-use assay_program::{Cutting, InputFile, Room, Scratch, TallyKey, collect_parts};
+use assay_program::{CutOptions, InputFile, Scratch, TallyKey, Workspace, collect_parts};
 use assay_tidewater::{Params, lab, load, plan};
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -33,7 +33,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let draft = plan::draft(Params::default(), bases, plan::FleetSize::default(), widths);
     let (files, program, mut seconds) = ([InputFile::at(&path)?], load(&draft.pipeline)?, 0.0);
-    let cutting = Cutting::new(draft.part_bytes);
+    let cutting = CutOptions::new(draft.part_bytes);
     let parts = timed(&mut seconds, || collect_parts(|emit| program.cut(&files, &cutting, emit)))?;
     let sizes: Vec<u64> = parts.iter().map(|part| part.len() as u64).collect();
     report("cut", seconds, sizes.iter().sum());
@@ -41,7 +41,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let pipeline = plan::finish(&draft.pipeline, widths, &sizes);
     let program = load(&pipeline)?;
     let (seal, key) = (program.seal().ok_or("no seal")?, TallyKey::new([7; 16]));
-    let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(scratch.path()) };
+    let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited(scratch.path()) };
     let mut outputs: Vec<Vec<Piece>> = parts.into_iter().map(|part| vec![Piece::from_bytes(part)]).collect();
     let mut seconds = 0.0;
     timed(&mut seconds, || outputs.iter().try_for_each(|part| seal.tally_part(&key, &part[0]).map(drop)))?;
@@ -55,13 +55,13 @@ fn main() -> Result<(), Box<dyn Error>> {
             let inputs: Vec<_> =
                 reads.producers.map(|from| before[from as usize][reads.piece as usize].clone()).collect();
             let mut output = vec![Vec::new(); pipeline.pieces(task) as usize];
-            timed(&mut running, || program.run(task, &inputs, &mut output, &room))?;
+            timed(&mut running, || program.run(task, &inputs, &mut output, &workspace))?;
             let (read_next, extras) = output.split_at(pipeline.consumers(task).len());
             passed_on += read_next.iter().map(Vec::len).sum::<usize>() as u64;
             extra += extras.iter().map(Vec::len).sum::<usize>() as u64;
             let output: Vec<_> = output.into_iter().map(Piece::from_bytes).collect();
             if spec.proof_method == ProofMethod::Seal {
-                timed(&mut sealing, || seal.tally_output(&key, task, &output, &room))?;
+                timed(&mut sealing, || seal.tally_output(&key, task, &output, &workspace))?;
             }
             outputs.push(output);
         }

@@ -6,7 +6,7 @@
 use std::{io, ops::Range};
 
 use assay_dataflow::{Extra, Pipeline, TaskId, share};
-use assay_program::{CutError, Cutting, Emit, Fault, InputFile, InputSummary, cut_in_parallel};
+use assay_program::{CutError, CutOptions, Emit, Fault, InputFile, InputSummary, cut_in_parallel};
 
 use crate::{
     NAME, Params, VERSION,
@@ -103,7 +103,7 @@ pub fn reducer_of(bucket: u32, reducers: u32) -> u32 {
 pub fn cut(
     params: Params,
     files: &[InputFile],
-    cutting: &Cutting,
+    cutting: &CutOptions,
     emit: &Emit,
 ) -> Result<Vec<InputSummary>, CutError> {
     cut_in_parallel(files, cutting, emit, |contents, parts| {

@@ -2,7 +2,9 @@
 
 use assay_commitment::Piece;
 use assay_dataflow::TaskId;
-use assay_program::{CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Seal, Sink};
+use assay_program::{
+    CutError, CutOptions, Emit, Fault, InputFile, InputSummary, Program, Seal, Sink, Workspace,
+};
 
 use crate::{
     job::{KmerJob, cut},
@@ -14,17 +16,23 @@ impl Program for KmerJob {
     fn cut(
         &self,
         files: &[InputFile],
-        cutting: &Cutting,
+        cutting: &CutOptions,
         emit: &Emit,
     ) -> Result<Vec<InputSummary>, CutError> {
         cut(self.params, files, cutting, emit)
     }
 
-    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
+    fn run(
+        &self,
+        task: TaskId,
+        inputs: &[Piece],
+        output: &mut dyn Sink,
+        workspace: &Workspace,
+    ) -> Result<(), Fault> {
         match task.stage {
-            COUNT => count::run(self, inputs, output, room),
-            SHUFFLE => shuffle::run(self, task.index, inputs, output, room),
-            GRAPH => graph::run(self, task.index, inputs, output, room),
+            COUNT => count::run(self, inputs, output, workspace),
+            SHUFFLE => shuffle::run(self, task.index, inputs, output, workspace),
+            GRAPH => graph::run(self, task.index, inputs, output, workspace),
             _ => summarize::run(self, task, inputs, output),
         }
     }

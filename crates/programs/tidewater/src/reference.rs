@@ -19,7 +19,7 @@ use std::{
 
 use assay_commitment::{Extent, Hash, Piece, PieceRef};
 use assay_dataflow::{Extra, ResultFile, TaskId};
-use assay_program::{Cutting, Fault, InputFile, Program, Room, Scratch, Sink, in_parallel};
+use assay_program::{CutOptions, Fault, InputFile, Program, Scratch, Sink, Workspace, in_parallel};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
@@ -129,10 +129,11 @@ impl LocalExecutor<'_> {
                         self.map_parts(job, &parts, mapped).inspect_err(|_| has_failed.store(true, Relaxed))
                     })
                 }));
-            let cut = job::cut(params, files, &Cutting::new(PART_BYTES).threads(self.threads), &|_, part| {
-                let is_sent = !has_failed.load(Relaxed) && sender.send(part).is_ok();
-                if is_sent { Ok(()) } else { Err(io::Error::other("a mapper failed")) }
-            });
+            let cut =
+                job::cut(params, files, &CutOptions::new(PART_BYTES).threads(self.threads), &|_, part| {
+                    let is_sent = !has_failed.load(Relaxed) && sender.send(part).is_ok();
+                    if is_sent { Ok(()) } else { Err(io::Error::other("a mapper failed")) }
+                });
             drop(sender);
             mappers
                 .into_iter()
@@ -203,7 +204,7 @@ impl LocalExecutor<'_> {
         bytes_held: usize,
     ) -> Result<SpooledOutput, Fault> {
         let memory_bytes = self.room_bytes.saturating_sub(bytes_held);
-        let room = Room { memory_bytes, scratch: Scratch::unlimited(self.scratch) };
+        let workspace = Workspace { memory_bytes, scratch: Scratch::unlimited(self.scratch) };
         let mut sink = Spool {
             scratch: BufWriter::with_capacity(WRITE_BYTES, NamedTempFile::new_in(self.scratch)?),
             pieces: vec![0..0; job.pipeline.pieces(task) as usize],
@@ -216,7 +217,7 @@ impl LocalExecutor<'_> {
                 sink.results.push((piece, BufWriter::with_capacity(WRITE_BYTES, File::create(path)?)));
             }
         }
-        job.run(task, inputs, &mut sink, &room)?;
+        job.run(task, inputs, &mut sink, &workspace)?;
         sink.results.iter_mut().try_for_each(|(_, file)| file.flush())?;
         let file = sink.scratch.into_inner().map_err(io::Error::from)?.into_temp_path().into();
         Ok(SpooledOutput { file, pieces: sink.pieces })

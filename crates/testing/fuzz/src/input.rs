@@ -2,7 +2,7 @@
 
 use std::io::{self, Cursor, Read, Write};
 
-use assay_program::{CutError, Cutting, InputFile, Tally, collect_parts, text::Contents};
+use assay_program::{CutError, CutOptions, InputFile, Tally, collect_parts, text::InputContents};
 use flate2::{Compression, read::MultiGzDecoder, write::GzEncoder};
 
 use crate::{Target, kmers::JOBS};
@@ -18,7 +18,7 @@ fn run(bytes: &[u8]) -> bool {
     let file = InputFile::in_memory("reads", bytes);
     let mut text = Vec::new();
     let read =
-        Contents::open(&file).map(|mut file| file.reader().take(TEXT_BYTES_MAX).read_to_end(&mut text));
+        InputContents::open(&file).map(|mut file| file.reader().take(TEXT_BYTES_MAX).read_to_end(&mut text));
     if text.len() as u64 == TEXT_BYTES_MAX {
         return false;
     }
@@ -38,7 +38,7 @@ fn run(bytes: &[u8]) -> bool {
 /// The number of records, and the tally of all k-mers.
 fn cut(file: InputFile) -> Option<(u64, Tally)> {
     let (job, mut records) = (&JOBS[1], 0);
-    let cutting = Cutting { slice_bytes_min: 128, ..Cutting::new(32) };
+    let cutting = CutOptions { slice_bytes_min: 128, ..CutOptions::new(32) };
     let parts = collect_parts(|emit| {
         job.program.cut(&[file], &cutting, emit).map(|summaries| records = summaries[0].records)
     });

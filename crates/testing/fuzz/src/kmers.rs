@@ -9,7 +9,7 @@ use std::{
 
 use assay_commitment::{Hash, Piece};
 use assay_dataflow::{Pipeline, TaskId};
-use assay_program::{Cutting, InputFile, Program, Seal, Tallied, Tally, TallyKey, collect_parts};
+use assay_program::{CutOptions, InputFile, Program, Seal, Tallied, Tally, TallyKey, collect_parts};
 use assay_tidewater::{
     Export, Params, export,
     lab::{self, Shape},
@@ -17,7 +17,7 @@ use assay_tidewater::{
     query, root_of,
 };
 
-use crate::{Folder, Target, piece, room, unless_rejected};
+use crate::{Folder, Target, piece, workspace, unless_rejected};
 
 const MAPPER: TaskId = TaskId::new(0, 0);
 const REDUCER: TaskId = TaskId::new(1, 0);
@@ -140,7 +140,8 @@ impl Job {
         let pipeline = plan::finish(&draft.pipeline, widths, &[1 << 20]);
         let program = assay_tidewater::load(&pipeline).unwrap();
         let files = [InputFile::in_memory("reads", &reads)];
-        let part = collect_parts(|emit| program.cut(&files, &Cutting::new(1 << 20), emit)).unwrap().concat();
+        let part =
+            collect_parts(|emit| program.cut(&files, &CutOptions::new(1 << 20), emit)).unwrap().concat();
         let mut job = Self { k: k as usize, pipeline, program, part, honest: Vec::new() };
         for task in [MAPPER, REDUCER, GRAPH, SUMMARY] {
             let output = job.run(task, job.honest.last().map_or(&job.part, |output| &output[0]));
@@ -163,7 +164,7 @@ impl Job {
     fn run(&self, task: TaskId, input: &[u8]) -> Option<Output> {
         let [roomy, cramped] = [MEMORY_BYTES, 0].map(|memory_bytes| {
             let mut output = vec![Vec::new(); self.pipeline.pieces(task) as usize];
-            unless_rejected(self.program.run(task, &[piece(input)], &mut output, &room(memory_bytes)))?;
+            unless_rejected(self.program.run(task, &[piece(input)], &mut output, &workspace(memory_bytes)))?;
             Some(output)
         });
         assert!(roomy == cramped, "two runs of {task:?} differ");
@@ -183,7 +184,7 @@ impl Job {
     }
 
     fn tally_output(&self, task: TaskId, output: &Output) -> Option<Tallied> {
-        unless_rejected(self.seal().tally_output(&tally_key(), task, &pieces(output), &room(MEMORY_BYTES)))
+        unless_rejected(self.seal().tally_output(&tally_key(), task, &pieces(output), &workspace(MEMORY_BYTES)))
     }
 
     /// Asserts that a table is well formed, with the `expected` tally if one is given, and that the shard which an

@@ -25,7 +25,7 @@ use std::{
 };
 
 use assay_commitment::{Piece, SecretKey};
-use assay_program::{Fault, Room, Scratch};
+use assay_program::{Fault, Scratch, Workspace};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// One decoder, and the code behind it that uses what it decodes.
@@ -88,8 +88,8 @@ fn piece(bytes: &[u8]) -> Piece {
     Piece::from_bytes(bytes.to_vec())
 }
 
-fn room(memory_bytes: usize) -> Room {
-    Room { memory_bytes, scratch: Scratch::unlimited(std::env::temp_dir()) }
+fn workspace(memory_bytes: usize) -> Workspace {
+    Workspace { memory_bytes, scratch: Scratch::unlimited(std::env::temp_dir()) }
 }
 
 /// `None` for a rejection. No bytes may make a kernel or a seal blame its own machine, since the task would then be

@@ -15,7 +15,7 @@ use assay_tidewater::{
     plan::{self, FleetSize, Overrides},
 };
 
-use crate::{Folder, Target, piece, room, unless_rejected};
+use crate::{Folder, Target, piece, workspace, unless_rejected};
 
 /// The JSON that opens an upload. A pipeline that passes validation is trusted everywhere afterwards, so its edges must
 /// agree from both ends, its files must stay inside the result's folder, and its tasks must be fit to run.
@@ -48,7 +48,7 @@ pub const SUBMISSION: Target = Target {
             let program = assay_tidewater::load(&draft).unwrap();
             for task in sample_tasks(&draft) {
                 let mut output = vec![Vec::new(); draft.pieces(task) as usize];
-                unless_rejected(program.run(task, &[], &mut output, &room(1 << 20)));
+                unless_rejected(program.run(task, &[], &mut output, &workspace(1 << 20)));
             }
         }
         is_kmer_job || Sandbox::default().vet(&draft, &USER_PIPELINE.attachments).is_ok()
@@ -99,7 +99,7 @@ pub const MODULE: Target = Target {
         static SANDBOX: LazyLock<Sandbox> = LazyLock::new(Sandbox::default);
         let Some(user) = read_pipeline(PIPELINE_FILE.as_bytes(), wasm) else { return false };
         let program = SANDBOX.load(&Pipeline { parts: 2, ..user.draft }, &user.attachments).unwrap();
-        let (task, inputs, room) = (TaskId::new(1, 0), [piece(b"some input"), piece(b"")], room(1 << 30));
+        let (task, inputs, room) = (TaskId::new(1, 0), [piece(b"some input"), piece(b"")], workspace(1 << 30));
         let [first, second] = [(); 2].map(|()| {
             let mut output = vec![Vec::new(); 2];
             unless_rejected(program.run(task, &inputs, &mut output, &room)).map(|()| output)

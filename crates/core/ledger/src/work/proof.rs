@@ -47,13 +47,13 @@ impl Job {
     pub fn is_complete(&self) -> bool {
         let mut stages = self.pipeline.stages.iter().zip(&self.stages);
         stages.all(|(stage, counts)| {
-            !stage.is_kept() || (counts.proven, counts.stored) == (stage.tasks, stage.tasks)
+            !stage.writes_result() || (counts.proven, counts.stored) == (stage.tasks, stage.tasks)
         })
     }
 
     /// Whether the task leaves nothing in the way of finalizing. It trusts no running figure.
     pub fn is_finished(&self, id: TaskId) -> bool {
-        let (task, is_result) = (self.task(id), self.pipeline.stage(id.stage).is_kept());
+        let (task, is_result) = (self.task(id), self.pipeline.stage(id.stage).writes_result());
         task.auditors.is_empty()
             && !task.disputed
             && (!is_result || (task.stored && self.meets_proof_method(id)))
@@ -93,7 +93,7 @@ impl Work<'_> {
             let cause = format!("it accepts two different outputs of {}", self.job.describe(id));
             return self.fail_as_unsound(&cause, at);
         }
-        let stored = holds && self.job.pipeline.stage(id.stage).is_kept();
+        let stored = holds && self.job.pipeline.stage(id.stage).writes_result();
         self.update(id, |task| {
             task.seal = if holds { SealState::Holds } else { SealState::Broken };
             task.is_oversized = false;

@@ -69,7 +69,7 @@ impl Work<'_> {
         let is_same = earlier == Some(output.root);
         // A rejection conserves nothing, so its seal is broken without anybody having to look.
         let is_broken = stage.proof_method == ProofMethod::Seal && output.root == Root::REJECTED;
-        self.job.revision += u64::from(stage.is_kept() && !is_same);
+        self.job.revision += u64::from(stage.writes_result() && !is_same);
         self.count_commitment(id, earlier.is_some());
         self.update(id, |task| {
             *task = Task {

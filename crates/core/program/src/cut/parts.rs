@@ -9,13 +9,13 @@ use std::{
     thread,
 };
 
-use super::{Cutting, Emit, Growth, PartPlace, slices::Slice};
+use super::{CutOptions, Emit, Growth, PartPlace, slices::FileSlice};
 
 /// However small the parts, each thread may be this far ahead of the slowest.
 const WAITING_BYTES_EACH_MIN: usize = 4 << 20;
 
 /// Where a program writes the units of one slice.
-pub struct Parts<'a> {
+pub struct PartWriter<'a> {
     filling: Units,
     next: PartPlace,
     part_bytes: usize,
@@ -30,13 +30,13 @@ struct Units {
     ends: Vec<usize>,
 }
 
-impl<'a> Parts<'a> {
+impl<'a> PartWriter<'a> {
     /// Parts that are filled by one writer, who must [`flush`](Self::flush) the last.
     pub fn new(part_bytes: usize, emit: &'a Emit<'a>) -> Self {
-        Self::of_slice(0, &Cutting::new(part_bytes), false, emit)
+        Self::of_slice(0, &CutOptions::new(part_bytes), false, emit)
     }
 
-    pub(super) fn of_slice(slice: u32, cutting: &Cutting, is_pipe: bool, emit: &'a Emit<'a>) -> Self {
+    pub(super) fn of_slice(slice: u32, cutting: &CutOptions, is_pipe: bool, emit: &'a Emit<'a>) -> Self {
         let growth = if is_pipe { cutting.pipe_growth } else { [Growth::NONE; 2] };
         let (filling, next) = (Units::default(), PartPlace { slice, number: 0 });
         Self { filling, next, part_bytes: cutting.part_bytes, growth, emitted_bytes: 0, emit }
@@ -76,25 +76,25 @@ pub struct Leftovers {
 
 #[derive(Default)]
 struct State {
-    queues: BTreeMap<u32, Queue>,
+    queues: BTreeMap<u32, LeftoverQueue>,
     waiting: BTreeMap<u32, (PartPlace, Units)>,
     waiting_bytes: usize,
     is_released: bool,
 }
 
 #[derive(Default)]
-struct Queue {
+struct LeftoverQueue {
     /// The slices whose leftovers are still to be joined.
     slices: VecDeque<u32>,
     filling: Units,
 }
 
-fn size_class(slice: &Slice) -> u32 {
+fn size_class(slice: &FileSlice) -> u32 {
     slice.bytes.max(WAITING_BYTES_EACH_MIN as u64).ilog2()
 }
 
 impl Leftovers {
-    pub(super) fn new(slices: &[Slice], part_bytes: usize, threads: usize) -> Self {
+    pub(super) fn new(slices: &[FileSlice], part_bytes: usize, threads: usize) -> Self {
         let mut state = State::default();
         for slice in slices {
             state.queues.entry(size_class(slice)).or_default().slices.push_back(slice.number);
@@ -106,9 +106,8 @@ impl Leftovers {
     /// Waits until another slice may be started, and returns false if none is to be. Slices start in order, so
     /// whatever is waited for is already being read.
     pub(super) fn wait_for_room(&self) -> bool {
-        let is_crowded =
-            |state: &mut State| state.waiting_bytes > self.waiting_bytes_max && !state.is_released;
-        !self.has_room.wait_while(self.state.lock().unwrap(), is_crowded).unwrap().is_released
+        let is_full = |state: &mut State| state.waiting_bytes > self.waiting_bytes_max && !state.is_released;
+        !self.has_room.wait_while(self.state.lock().unwrap(), is_full).unwrap().is_released
     }
 
     /// Tells every thread to start nothing more.
@@ -129,7 +128,7 @@ impl Leftovers {
         Guard(self)
     }
 
-    pub(super) fn add(&self, slice: &Slice, parts: Parts, emit: &Emit) -> io::Result<()> {
+    pub(super) fn add(&self, slice: &FileSlice, parts: PartWriter, emit: &Emit) -> io::Result<()> {
         let mut guard = self.state.lock().unwrap();
         let (State { queues, waiting, waiting_bytes, .. }, mut full) = (&mut *guard, Vec::new());
         let mut joined_bytes = 0;

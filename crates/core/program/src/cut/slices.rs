@@ -9,11 +9,11 @@ use std::{
     },
 };
 
-use super::{Cutting, Share};
+use super::{CutOptions, InputShare};
 use crate::{
     CutError, InputFile, in_parallel,
     text::{
-        Contents,
+        InputContents,
         split::{Layout, Position},
     },
 };
@@ -27,7 +27,7 @@ const UNKNOWN: u64 = u64::MAX;
 
 /// What one thread reads in one go: a whole file, or a range of one that can be split.
 #[derive(Clone, Copy)]
-pub struct Slice {
+pub struct FileSlice {
     /// Its place among the slices of this share.
     pub number: u32,
     pub file: usize,
@@ -39,38 +39,40 @@ pub struct Slice {
 pub struct Slices<'a> {
     pub files: &'a [InputFile],
     /// The largest come first, so that no thread is left with one when the others are done.
-    pub seekable: Vec<Slice>,
-    pub pipes: Vec<Slice>,
-    splits: Vec<Option<Split>>,
+    pub seekable: Vec<FileSlice>,
+    pub pipes: Vec<FileSlice>,
+    splits: Vec<Option<SplitFile>>,
 }
 
 /// A file that is read in several slices.
-struct Split {
+struct SplitFile {
     layout: Layout,
     slice_bytes: u64,
-    slices: Vec<Found>,
+    slices: Vec<SliceInfo>,
 }
 
 /// What is learnt of a slice on the way.
-struct Found {
+struct SliceInfo {
     /// Where its first record is. One that has none is read as part of the slice before it.
     start: OnceLock<Option<Position>>,
     lines: AtomicU64,
 }
 
 impl<'a> Slices<'a> {
-    pub fn plan(files: &'a [InputFile], cutting: &Cutting, threads: usize) -> Result<Self, CutError> {
-        let split = |file: u32| Split::of(&files[file as usize], cutting.slice_bytes_min);
+    pub fn plan(files: &'a [InputFile], cutting: &CutOptions, threads: usize) -> Result<Self, CutError> {
+        let split = |file: u32| SplitFile::of(&files[file as usize], cutting.slice_bytes_min);
         let splits = in_parallel(files.len() as u32, threads, split)?;
         let mut all = Vec::new();
         for (file, split) in splits.iter().enumerate() {
             let whole = (1, files[file].bytes().unwrap_or(0));
             let (count, bytes) =
                 split.as_ref().map_or(whole, |split| (split.slices.len(), split.slice_bytes));
-            all.extend((0..count).map(|index| Slice { number: 0, file, index, bytes }));
+            all.extend((0..count).map(|index| FileSlice { number: 0, file, index, bytes }));
         }
         all.sort_by_key(|slice| Reverse(slice.bytes));
-        let ours = (0..).zip(deal(all, cutting.share)).map(|(number, slice)| Slice { number, ..slice });
+        let ours = (0..)
+            .zip(slices_of_share(all, cutting.share))
+            .map(|(number, slice)| FileSlice { number, ..slice });
         let (seekable, pipes) = ours.partition(|slice| files[slice.file].bytes().is_some());
         Ok(Self { files, seekable, pipes, splits })
     }
@@ -78,13 +80,13 @@ impl<'a> Slices<'a> {
     /// `None` if no record starts in the slice.
     pub fn open(
         &'a self,
-        slice: &Slice,
+        slice: &FileSlice,
         reads_ahead: bool,
         stop: &'a AtomicBool,
-    ) -> Result<Option<Contents<'a>>, CutError> {
+    ) -> Result<Option<InputContents<'a>>, CutError> {
         let file = &self.files[slice.file];
         let Some(split) = &self.splits[slice.file] else {
-            return Ok(Some(Contents::open_with(file, reads_ahead)?.stopping_on(stop)));
+            return Ok(Some(InputContents::open_with(file, reads_ahead)?.stopping_on(stop)));
         };
         let lines = &split.slices[slice.index].lines;
         let Some(start) = split.start(file, slice.index)? else {
@@ -94,11 +96,11 @@ impl<'a> Slices<'a> {
         let mut later_starts = (slice.index + 1..split.slices.len()).map(|later| split.start(file, later));
         let end = later_starts.find_map(Result::transpose).transpose()?;
         // It is short, so it is read to its end whatever fails meanwhile. A later slice's error needs its lines.
-        Ok(Some(Contents::slice(file, split.layout.is_bgzf, start, end)?.counting_lines_in(lines)))
+        Ok(Some(InputContents::slice(file, split.layout.is_bgzf, start, end)?.counting_lines_in(lines)))
     }
 
     /// Turns a line of a slice into a line of its file, if the slices before it were read here.
-    pub fn locate(&self, slice: &Slice, mut error: CutError) -> CutError {
+    pub fn locate(&self, slice: &FileSlice, mut error: CutError) -> CutError {
         if let (Some(split), CutError::Malformed { place, .. }) = (&self.splits[slice.file], &mut error)
             && let Some(line) = place.strip_prefix("line ").and_then(|line| line.parse::<u64>().ok())
         {
@@ -114,7 +116,7 @@ impl<'a> Slices<'a> {
 }
 
 /// Gives each slice to the share that has the fewest bytes so far, and returns those of `share`.
-fn deal(slices: Vec<Slice>, share: Share) -> impl Iterator<Item = Slice> {
+fn slices_of_share(slices: Vec<FileSlice>, share: InputShare) -> impl Iterator<Item = FileSlice> {
     let mut loads = vec![0; share.count.into()];
     slices.into_iter().filter(move |slice| {
         let lightest = (0..loads.len()).min_by_key(|&at| loads[at]).expect("there is a share");
@@ -123,12 +125,12 @@ fn deal(slices: Vec<Slice>, share: Share) -> impl Iterator<Item = Slice> {
     })
 }
 
-impl Split {
+impl SplitFile {
     fn of(file: &InputFile, slice_bytes_min: u64) -> Result<Option<Self>, CutError> {
         let Some(bytes) = file.bytes().filter(|&bytes| bytes >= 2 * slice_bytes_min) else { return Ok(None) };
         let Some(layout) = Layout::of(file).map_err(|cause| file.unreadable(cause))? else { return Ok(None) };
         let slice_bytes = (bytes / SLICES_WANTED).min(SLICE_BYTES_MAX).max(slice_bytes_min);
-        let unknown = |_| Found { start: OnceLock::new(), lines: UNKNOWN.into() };
+        let unknown = |_| SliceInfo { start: OnceLock::new(), lines: UNKNOWN.into() };
         Ok(Some(Self {
             layout,
             slice_bytes,

@@ -9,34 +9,34 @@ use proptest::prelude::*;
 use sirocco::deflate::Level;
 
 use super::*;
-use crate::text::{Line, Records, Stop, read_records};
+use crate::text::{Line, Records, StopReading, read_records};
 
-struct Sequences<'a, 'p>(&'a mut Parts<'p>, Vec<u8>);
+struct Sequences<'a, 'p>(&'a mut PartWriter<'p>, Vec<u8>);
 
 impl Records for Sequences<'_, '_> {
-    fn text(&mut self, line: Line, text: &[u8]) -> Result<(), Stop> {
+    fn text(&mut self, line: Line, text: &[u8]) -> Result<(), StopReading> {
         self.1.extend(text.iter().filter(|_| line == Line::Sequence));
         Ok(())
     }
 
-    fn end_record(&mut self) -> Result<(), Stop> {
+    fn end_record(&mut self) -> Result<(), StopReading> {
         self.1.push(b'\n');
-        self.0.push(|part| part.append(&mut self.1)).map_err(Stop::Emit)
+        self.0.push(|part| part.append(&mut self.1)).map_err(StopReading::Emit)
     }
 }
 
-fn cut_to(files: &[InputFile], cutting: Cutting, emit: &Emit) -> Result<Vec<InputSummary>, CutError> {
+fn cut_to(files: &[InputFile], cutting: CutOptions, emit: &Emit) -> Result<Vec<InputSummary>, CutError> {
     cut_in_parallel(files, &cutting, emit, |contents, parts| {
         read_records(contents, None, &mut Sequences(parts, Vec::new()))
     })
 }
 
-fn cut(files: &[InputFile], cutting: Cutting) -> Result<Vec<Vec<u8>>, String> {
+fn cut(files: &[InputFile], cutting: CutOptions) -> Result<Vec<Vec<u8>>, String> {
     collect_parts(|emit| cut_to(files, cutting, emit)).map_err(|error| error.to_string())
 }
 
-fn finely(slice_bytes_min: u64, threads: usize) -> Cutting {
-    Cutting { slice_bytes_min, threads, ..Cutting::new(300) }
+fn finely(slice_bytes_min: u64, threads: usize) -> CutOptions {
+    CutOptions { slice_bytes_min, threads, ..CutOptions::new(300) }
 }
 
 fn sorted_lines(parts: &[Vec<u8>]) -> Vec<String> {
@@ -102,7 +102,7 @@ proptest! {
 
         let (mut parts, mut read) = (Vec::new(), vec![(0, 0); files.len()]);
         for index in 0..count {
-            let cutting = |threads| Cutting { share: Share { index, count }, ..finely(slice_bytes, threads) };
+            let cutting = |threads| CutOptions { share: InputShare { index, count }, ..finely(slice_bytes, threads) };
             let ours = cut(&files, cutting(1)).unwrap();
             prop_assert_eq!(&ours, &cut(&files, cutting(5)).unwrap());
             // A pipe's last part may be short too.
@@ -132,7 +132,7 @@ proptest! {
         let at = at.index(text.len());
         text.splice(at..text.len().min(at + length), other.bytes());
         let files = [InputFile::in_memory("file", &if is_bgzipped { bgzip(&text, 300) } else { text })];
-        match (cut(&files, Cutting::new(300)), cut(&files, finely(slice_bytes, 3))) {
+        match (cut(&files, CutOptions::new(300)), cut(&files, finely(slice_bytes, 3))) {
             (Ok(whole), Ok(sliced)) => prop_assert_eq!(sorted_lines(&whole), sorted_lines(&sliced)),
             (Err(whole), Err(sliced)) => {
                 let line = |error: &str| error.split([' ', ':']).nth(3).unwrap().parse::<u64>().unwrap();
@@ -148,7 +148,7 @@ fn large_files_really_are_split() {
     let text = fastq(&numbered(2000), "\n").into_bytes();
     for bytes in [bgzip(&text, 2000), text, fasta(&numbered(2000)).into_bytes()] {
         let files = [InputFile::in_memory("file", &bytes)];
-        let third = Cutting { share: Share { index: 1, count: 3 }, ..finely(1000, 2) };
+        let third = CutOptions { share: InputShare { index: 1, count: 3 }, ..finely(1000, 2) };
         assert!((550..800).contains(&sorted_lines(&cut(&files, third).unwrap()).len()));
     }
 }
@@ -162,7 +162,8 @@ fn an_error_deep_in_a_split_file_names_its_line() {
         assert_eq!(error, "deep: line 6001: a FASTQ record must start with '@'");
     }
     // A share has not seen the lines before it.
-    let share = |index| cut(&files, Cutting { share: Share { index, count: 2 }, ..finely(1000, 2) }).err();
+    let share =
+        |index| cut(&files, CutOptions { share: InputShare { index, count: 2 }, ..finely(1000, 2) }).err();
     let error = share(0).xor(share(1)).unwrap();
     let words: Vec<_> = error.split([' ', ':']).collect();
     let (line, byte): (usize, usize) = (words[3].parse().unwrap(), words[6].parse().unwrap());
@@ -217,7 +218,7 @@ fn an_error_does_not_wait_for_a_silent_pipe() {
 fn a_pipes_parts_grow_so_that_they_stay_few() {
     let files = [pipe("pipe", fasta(&numbered(60_000)).into_bytes())];
     let pipe_growth = [Growth { one_in: 20, bytes_max: u64::MAX }, Growth::NONE];
-    let parts = cut(&files, Cutting { pipe_growth, ..Cutting::new(300) }).unwrap();
+    let parts = cut(&files, CutOptions { pipe_growth, ..CutOptions::new(300) }).unwrap();
     let total: usize = parts.iter().map(Vec::len).sum();
     assert!(parts.len() < 150 && parts.iter().all(|part| part.len() < total / 19), "{}", parts.len());
 }
@@ -240,14 +241,14 @@ fn a_stuck_file_does_not_let_the_others_pile_up_in_memory() {
         })
     };
     let files: Vec<_> = (0..40).map(file).collect();
-    cut_to(&files, Cutting::new(2 << 20).threads(2), &|_, _| Ok(())).unwrap();
+    cut_to(&files, CutOptions::new(2 << 20).threads(2), &|_, _| Ok(())).unwrap();
 }
 
 #[test]
 fn other_compressions_are_read_and_refused_if_cut_short() {
     let text = fastq(&numbered(50), "\n").into_bytes();
     let (head, tail) = text.split_at(1001);
-    let expected = cut(&[InputFile::in_memory("file", &text)], Cutting::new(300));
+    let expected = cut(&[InputFile::in_memory("file", &text)], CutOptions::new(300));
     let zstd = |text: &[u8]| zstd::encode_all(text, 3).unwrap();
     let bzip2 = |text: &[u8]| {
         let mut encoder = bzip2::write::BzEncoder::new(Vec::new(), bzip2::Compression::fast());
@@ -261,11 +262,11 @@ fn other_compressions_are_read_and_refused_if_cut_short() {
     for compress in [zstd as fn(&[u8]) -> Vec<u8>, bzip2, xz, gzip] {
         let (first, second) = (compress(head), compress(tail));
         let both = [&first[..], &second].concat();
-        assert_eq!(cut(&[InputFile::in_memory("file", &both)], Cutting::new(300)), expected);
+        assert_eq!(cut(&[InputFile::in_memory("file", &both)], CutOptions::new(300)), expected);
         let whole = compress(&text);
         for length in 10..whole.len() {
             let error =
-                cut(&[InputFile::in_memory("file", &whole[..length])], Cutting::new(300)).unwrap_err();
+                cut(&[InputFile::in_memory("file", &whole[..length])], CutOptions::new(300)).unwrap_err();
             assert!(error.contains(" data is c"), "{length}: {error}");
         }
     }
@@ -273,7 +274,7 @@ fn other_compressions_are_read_and_refused_if_cut_short() {
 
 #[test]
 fn a_format_that_is_not_read_is_named_with_the_way_round_it() {
-    let error = cut(&[pipe("reads", b"CRAM\x03\x00...".into())], Cutting::new(300)).unwrap_err();
+    let error = cut(&[pipe("reads", b"CRAM\x03\x00...".into())], CutOptions::new(300)).unwrap_err();
     assert_eq!(error, "reads: line 1: is CRAM; read it as <(samtools fasta FILE)");
 }
 

@@ -16,7 +16,7 @@ use super::{
 use crate::{CutError, InputFile, InputSummary};
 
 /// An open input file, whose contents are read after decompression.
-pub struct Contents<'a> {
+pub struct InputContents<'a> {
     pub(super) file: &'a InputFile,
     pub(super) text: Text,
     /// Whether the text stops short of the file's end.
@@ -29,7 +29,7 @@ pub struct Contents<'a> {
     lines: Option<&'a AtomicU64>,
 }
 
-impl<'a> Contents<'a> {
+impl<'a> InputContents<'a> {
     /// Opens a file, and decompresses it on a thread of its own. One in a format that we cannot read is refused.
     pub fn open(file: &'a InputFile) -> Result<Self, CutError> {
         Self::open_with(file, true)
@@ -46,12 +46,12 @@ impl<'a> Contents<'a> {
 
     fn whole(
         file: &'a InputFile,
-        decode: fn(Counted) -> io::Result<Text>,
+        decode: fn(CountingReader) -> io::Result<Text>,
         reads_ahead: bool,
     ) -> Result<Self, CutError> {
         let mut contents = Self::empty(file);
         let (source, total) = (file.clone(), contents.raw_bytes.clone());
-        let open = move || decode(Counted::new(&source, 0, None, total)?);
+        let open = move || decode(CountingReader::new(&source, 0, None, total)?);
         let text =
             if reads_ahead { ReadAhead::start(open).map(|text| Box::new(text) as Text) } else { open() };
         contents.text = text.map_err(|cause| contents.explain("line 1".into(), cause))?;
@@ -69,8 +69,12 @@ impl<'a> Contents<'a> {
         let mut contents =
             Self { is_first, is_cut_off, is_whole: is_first && !is_cut_off, ..Self::empty(file) };
         let open = || {
-            let raw =
-                Counted::new(file, start.offset, end.map(|end| end.offset), contents.raw_bytes.clone())?;
+            let raw = CountingReader::new(
+                file,
+                start.offset,
+                end.map(|end| end.offset),
+                contents.raw_bytes.clone(),
+            )?;
             if !is_bgzf {
                 return Ok(verbatim(raw));
             }
@@ -169,7 +173,7 @@ impl<'a> Contents<'a> {
 }
 
 /// A range of a file's bytes, which are counted as they pass.
-struct Counted {
+struct CountingReader {
     raw: Box<dyn Read + Send>,
     /// How many must still come. A file that ends sooner was changed under us, and reads would be lost in silence.
     due: u64,
@@ -177,7 +181,7 @@ struct Counted {
     on_progress: Arc<dyn Fn(u64) + Send + Sync>,
 }
 
-impl Counted {
+impl CountingReader {
     fn new(file: &InputFile, start: u64, end: Option<u64>, total: Arc<AtomicU64>) -> io::Result<Self> {
         let raw = file.open_range(start..end.unwrap_or(u64::MAX))?;
         let due = end.or(file.bytes()).map_or(0, |end| end.saturating_sub(start));
@@ -185,7 +189,7 @@ impl Counted {
     }
 }
 
-impl Read for Counted {
+impl Read for CountingReader {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let bytes = self.raw.read(into)?;
         if bytes == 0 && self.due > 0 && !into.is_empty() {

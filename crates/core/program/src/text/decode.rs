@@ -41,7 +41,7 @@ impl From<Damaged> for io::Error {
 /// A failure to read the compressed bytes, marked so that it is known again after passing through a decoder.
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
-struct Unread(io::Error);
+struct ReadFailure(io::Error);
 
 /// The contents of a whole file. That of BAM is FASTQ.
 pub fn decode_file(raw: impl Read + Send + 'static) -> io::Result<Text> {
@@ -62,19 +62,20 @@ pub fn decode(mut raw: impl Read + Send + 'static) -> io::Result<Text> {
         return Err(Damaged((*advice).into()).into());
     }
     let raw = Cursor::new(head.clone()).chain(raw);
-    let compressed = |raw| BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, Marking(raw));
+    let compressed = |raw| BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, TagReadErrors(raw));
     Ok(match head[..] {
         [0x1f, 0x8b, ..] => Box::new(Gzip::new(compressed(raw))),
         // The second is a skippable frame, with which pzstd begins.
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50, 0x2a, 0x4d, 0x18, ..] => {
-            blaming("zstd", zstd::Decoder::with_buffer(compressed(raw))?)
+            classifying_errors("zstd", zstd::Decoder::with_buffer(compressed(raw))?)
         }
-        [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => {
-            blaming("xz", lzma_rust2::XzReader::new_mem_limit(compressed(raw), true, XZ_MEMORY_KIB_MAX))
-        }
+        [0xfd, b'7', b'z', b'X', b'Z', 0, ..] => classifying_errors(
+            "xz",
+            lzma_rust2::XzReader::new_mem_limit(compressed(raw), true, XZ_MEMORY_KIB_MAX),
+        ),
         [b'B', b'Z', b'h', b'1'..=b'9', 0x31, 0x41, 0x59, 0x26, ..]
         | [b'B', b'Z', b'h', _, 0x17, 0x72, ..] => {
-            blaming("bzip2", bzip2::bufread::MultiBzDecoder::new(compressed(raw)))
+            classifying_errors("bzip2", bzip2::bufread::MultiBzDecoder::new(compressed(raw)))
         }
         _ => verbatim(raw),
     })
@@ -84,14 +85,14 @@ pub fn verbatim(raw: impl Read + Send + 'static) -> Text {
     Box::new(BufReader::with_capacity(BUFFER_BYTES, raw))
 }
 
-fn blaming(format: &'static str, decoder: impl Read + Send + 'static) -> Text {
-    verbatim(Blaming { format, decoder })
+fn classifying_errors(format: &'static str, decoder: impl Read + Send + 'static) -> Text {
+    verbatim(ClassifyErrors { format, decoder })
 }
 
 /// Takes every error of a decoder for damage, unless it came from the file underneath.
-fn blame(format: &str, error: io::Error) -> io::Error {
-    match error.downcast::<Unread>() {
-        Ok(Unread(cause)) => cause,
+fn classify(format: &str, error: io::Error) -> io::Error {
+    match error.downcast::<ReadFailure>() {
+        Ok(ReadFailure(cause)) => cause,
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
             Damaged(format!("the {format} data is cut short")).into()
         }
@@ -99,27 +100,27 @@ fn blame(format: &str, error: io::Error) -> io::Error {
     }
 }
 
-struct Marking<R>(R);
+struct TagReadErrors<R>(R);
 
-impl<R: Read> Read for Marking<R> {
+impl<R: Read> Read for TagReadErrors<R> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         loop {
             match self.0.read(into) {
                 Err(cause) if cause.kind() == ErrorKind::Interrupted => {}
-                outcome => return outcome.map_err(|cause| io::Error::other(Unread(cause))),
+                outcome => return outcome.map_err(|cause| io::Error::other(ReadFailure(cause))),
             }
         }
     }
 }
 
-struct Blaming<R> {
+struct ClassifyErrors<R> {
     format: &'static str,
     decoder: R,
 }
 
-impl<R: Read> Read for Blaming<R> {
+impl<R: Read> Read for ClassifyErrors<R> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        self.decoder.read(into).map_err(|error| blame(self.format, error))
+        self.decoder.read(into).map_err(|error| classify(self.format, error))
     }
 }
 
@@ -161,7 +162,7 @@ impl<R: BufRead> Gzip<R> {
 
 impl<R: BufRead> BufRead for Gzip<R> {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
-        self.inflate().map_err(|error| blame("gzip", error))?;
+        self.inflate().map_err(|error| classify("gzip", error))?;
         Ok(&self.buffer[self.unread.clone()])
     }
 

@@ -12,7 +12,7 @@ use super::decode::{BUFFER_BYTES, Text};
 
 /// Enough to ride out a pause of a few milliseconds on either side.
 const BUFFERS_AHEAD: usize = 8;
-const SILENCE_MAX: Duration = Duration::from_millis(100);
+const STOP_CHECK_PERIOD: Duration = Duration::from_millis(100);
 
 /// The receiving end. While a pipe is silent it fails with [`ErrorKind::Interrupted`] now and then, so that its
 /// reader can see whether the file is still wanted.
@@ -64,7 +64,7 @@ fn pump(
 impl BufRead for ReadAhead {
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
         if self.consumed == self.buffer.len() && !self.has_ended {
-            let next = self.filled.recv_timeout(SILENCE_MAX).map_err(|why| match why {
+            let next = self.filled.recv_timeout(STOP_CHECK_PERIOD).map_err(|why| match why {
                 RecvTimeoutError::Timeout => ErrorKind::Interrupted.into(),
                 RecvTimeoutError::Disconnected => io::Error::other("the thread that read it has failed"),
             })??;

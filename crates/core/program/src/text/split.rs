@@ -13,7 +13,7 @@ use std::{
 };
 
 use super::{
-    Format,
+    SequenceFormat,
     decode::{Damaged, Text, decode},
 };
 use crate::InputFile;
@@ -35,7 +35,7 @@ pub struct Position {
 #[derive(Clone, Copy, Debug)]
 pub struct Layout {
     pub is_bgzf: bool,
-    format: Format,
+    format: SequenceFormat,
 }
 
 impl Layout {
@@ -49,8 +49,8 @@ impl Layout {
             false => head.first().copied(),
         };
         Ok(match first {
-            Some(b'>') => Some(Self { is_bgzf, format: Format::Fasta }),
-            Some(b'@') => Some(Self { is_bgzf, format: Format::Fastq }),
+            Some(b'>') => Some(Self { is_bgzf, format: SequenceFormat::Fasta }),
+            Some(b'@') => Some(Self { is_bgzf, format: SequenceFormat::Fastq }),
             _ => None,
         })
     }
@@ -95,12 +95,12 @@ struct LineShape {
 }
 
 /// How many bytes of `text` come before its first record, if it starts and can be told within `bytes_max`.
-fn first_record(text: Text, format: Format, bytes_max: u64) -> io::Result<Option<u64>> {
+fn first_record(text: Text, format: SequenceFormat, bytes_max: u64) -> io::Result<Option<u64>> {
     let mut text = text.take(bytes_max);
     // We came in at the middle of the first line.
     let (mut start, mut lines) = (text.skip_until(b'\n')? as u64, VecDeque::new());
     while let Some(&first) = text.fill_buf()?.first() {
-        if (format, first) == (Format::Fasta, b'>') {
+        if (format, first) == (SequenceFormat::Fasta, b'>') {
             return Ok(Some(start));
         }
         // A line of qualities may start with '@' too, but then the next but one is a sequence, and has no '+'.
@@ -108,7 +108,7 @@ fn first_record(text: Text, format: Format, bytes_max: u64) -> io::Result<Option
             let [header, bases, separator, qualities]: [&LineShape; 4] =
                 [header, bases, separator, qualities];
             let marks = [header.first, separator.first, first];
-            if format == Format::Fastq && marks == *b"@+@" && bases.length == qualities.length {
+            if format == SequenceFormat::Fastq && marks == *b"@+@" && bases.length == qualities.length {
                 return Ok(Some(header.start));
             }
             lines.pop_front();

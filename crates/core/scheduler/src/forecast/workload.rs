@@ -94,7 +94,7 @@ impl ResourceNeeds {
             ProofMethod::Seal => written,
             // A notary makes its own copy of such an output.
             ProofMethod::NotaryRun => 0.0,
-            _ if plan.is_kept() => written - forwarded,
+            _ if plan.writes_result() => written - forwarded,
             _ => 0.0,
         };
         transfer(&[Resource::WorkerUplinks, Resource::NotaryLinks], to_notaries, stage.share_at_notaries());

@@ -10,7 +10,7 @@ use assay_api::{
     Cause,
     notary::{Import, Imported, import_path},
 };
-use assay_program::{InputSummary, Share};
+use assay_program::{InputShare, InputSummary};
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all};
 use reqwest::Method;
 use tokio::sync::Mutex;
@@ -56,7 +56,7 @@ impl Uploader {
             self.notaries.urls().iter().map(|url| (url.clone(), Mutex::new(()))).collect();
         let count = locks.len().max(1) as u16;
         let import_share = |index| {
-            let share = Some(Share { index, count });
+            let share = Some(InputShare { index, count });
             self.import_share(Import { urls: urls.into(), part_bytes: part_bytes as u64, share }, &locks)
         };
         let mut shares = try_join_all((0..count).map(import_share)).await?.into_iter();

@@ -17,7 +17,7 @@ use assay_dataflow::{
     Edge, Extra, JobId, Listing, Pipeline, ProgramRef, ProofMethod, ResultFile, Stage, TaskId,
 };
 use assay_program::{
-    Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink, in_order,
+    Catalog, CutError, CutOptions, Emit, Fault, InputFile, InputSummary, Program, Sink, Workspace, in_order,
 };
 use assay_protocol::StorageAck;
 use axum::{
@@ -241,8 +241,8 @@ impl JobPlanner for Verbatim {
         Pipeline { program, parts: 0, stages: vec![stage], risk: Default::default() }
     }
 
-    fn cutting(&self, _: &Pipeline, _: &[InputSample]) -> Cutting {
-        Cutting::new(PART_BYTES)
+    fn cutting(&self, _: &Pipeline, _: &[InputSample]) -> CutOptions {
+        CutOptions::new(PART_BYTES)
     }
 
     fn finish(&self, draft: &Pipeline, _: &[InputSample], _: Fleet, part_sizes: &[u64]) -> Pipeline {
@@ -268,7 +268,7 @@ impl Program for Verbatim {
     fn cut(
         &self,
         files: &[InputFile],
-        cutting: &Cutting,
+        cutting: &CutOptions,
         emit: &Emit,
     ) -> Result<Vec<InputSummary>, CutError> {
         let (file, mut bytes) = (&files[0], Vec::new());
@@ -284,7 +284,7 @@ impl Program for Verbatim {
         Ok(vec![InputSummary { name: file.name.clone(), bytes: bytes.len() as u64, records: 0 }])
     }
 
-    fn run(&self, _: TaskId, _: &[Piece], _: &mut dyn Sink, _: &Room) -> Result<(), Fault> {
+    fn run(&self, _: TaskId, _: &[Piece], _: &mut dyn Sink, _: &Workspace) -> Result<(), Fault> {
         unreachable!("clients run no tasks")
     }
 }

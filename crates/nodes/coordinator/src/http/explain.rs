@@ -89,7 +89,7 @@ fn stage_obstacles(stage: &Stage, committed: u32, now: StageActivity) -> impl It
         ProofMethod::NotaryRun => "done, and not yet confirmed by a notary's own run",
         ProofMethod::FullAudit(_) => "done, and not yet confirmed by all the audits",
     };
-    let unstored = if stage.is_kept() { now.proven.saturating_sub(now.stored) } else { 0 };
+    let unstored = if stage.writes_result() { now.proven.saturating_sub(now.stored) } else { 0 };
     let states = [
         (stage.tasks - committed, "not done yet"),
         (

@@ -19,7 +19,7 @@ use futures::{
     stream,
 };
 
-use super::{Api, Downloading, Named, invalid};
+use super::{Downloading, NotaryApi, PieceInPath, invalid};
 use crate::{error::Error, notary::Notary};
 
 /// Small files are read ahead, since their cost is all waiting. That holds 1 MiB for each download.
@@ -27,15 +27,15 @@ const READ_AHEAD_FILES: usize = 16;
 const SMALL_BYTES_MAX: u64 = 64 << 10;
 
 pub async fn one(
-    State(api): State<Arc<Api>>,
+    State(api): State<Arc<NotaryApi>>,
     Downloading(job): Downloading,
-    Named(name): Named,
+    PieceInPath(name): PieceInPath,
 ) -> Result<Response, Problem> {
     send(&api, job, vec![name]).await
 }
 
 pub async fn many(
-    State(api): State<Arc<Api>>,
+    State(api): State<Arc<NotaryApi>>,
     Downloading(job): Downloading,
     names: Result<Json<Vec<PieceRef>>, JsonRejection>,
 ) -> Result<Response, Problem> {
@@ -47,7 +47,7 @@ pub async fn many(
 }
 
 pub async fn by_path(
-    State(api): State<Arc<Api>>,
+    State(api): State<Arc<NotaryApi>>,
     Downloading(job): Downloading,
     Path((_, path)): Path<(String, String)>,
 ) -> Result<Response, Problem> {
@@ -57,7 +57,7 @@ pub async fn by_path(
     send(&api, job, vec![listing.files()[at].piece]).await
 }
 
-async fn send(api: &Api, job: JobId, names: Vec<PieceRef>) -> Result<Response, Problem> {
+async fn send(api: &NotaryApi, job: JobId, names: Vec<PieceRef>) -> Result<Response, Problem> {
     let notary = api.notary.clone();
     check_for_loss(&notary, job, &names).await?;
     let mut files = stream::iter(names)

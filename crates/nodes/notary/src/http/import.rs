@@ -3,7 +3,7 @@
 //!
 //! Only the buckets in the notary's configuration can be named: a URL never chooses a host or a key to use.
 
-mod share;
+mod limits;
 
 use std::{
     convert::Infallible,
@@ -22,7 +22,7 @@ use assay_api::{
 };
 use assay_commitment::{Piece, Signed};
 use assay_dataflow::PARTS_MAX;
-use assay_program::{CutError, Cutting, InputFile, InputSummary};
+use assay_program::{CutError, CutOptions, InputFile, InputSummary};
 use assay_protocol::StorageAck;
 use axum::{
     Json,
@@ -37,9 +37,9 @@ use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, path::Pa
 use tokio::{runtime::Handle, sync::mpsc};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
-use self::share::Patience;
-pub use self::share::Turns;
-use super::{Api, Buckets, Uploading, invalid};
+pub use self::limits::ImportSlots;
+use self::limits::WaitBudget;
+use super::{Buckets, NotaryApi, Uploading, invalid};
 use crate::{
     error::Error,
     jobs::OpenUpload,
@@ -52,17 +52,17 @@ const PARTS_PER_CORE: usize = 4;
 const SLICES_PER_CORE: usize = 2;
 /// The most that the parts being saved take up. As much again is being filled.
 const SAVING_BYTES_MAX: usize = 1 << 30;
-const NEWS_QUEUED_MAX: usize = 4;
+const UPDATES_QUEUED_MAX: usize = 4;
 /// A pattern may be matched against this many keys.
 const KEYS_LISTED_MAX: usize = 10 * FILES_MAX;
 /// The names and summaries of this many take about 50 MB.
 const FILES_MAX: usize = 200_000;
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 
-type News = mpsc::Sender<Imported>;
+type Updates = mpsc::Sender<Imported>;
 
 pub async fn start(
-    State(api): State<Arc<Api>>,
+    State(api): State<Arc<NotaryApi>>,
     Uploading { job, submitter }: Uploading,
     request: Result<Json<Import>, JsonRejection>,
 ) -> Result<Response, Problem> {
@@ -73,7 +73,7 @@ pub async fn start(
     if share.is_some_and(|share| share.index >= share.count) {
         return Err(invalid("a share's index must be below the count of shares"));
     }
-    let turn = api.imports.take(submitter)?;
+    let slot = api.imports.take(submitter)?;
     let read_bytes = Arc::default();
     let (files, total_bytes) = find(&api.buckets, &urls, &read_bytes).await?;
     let importer = Importer { upload: api.notary.open_upload(job).await?, notary: api.notary.clone() };
@@ -81,24 +81,24 @@ pub async fn start(
         return Ok(respond(stream::iter([Imported::Progress { read_bytes: 0, total_bytes }])));
     };
     let threads = SLICES_PER_CORE * api.notary.core_count;
-    let cutting = Cutting { share, threads, ..Cutting::new(part_bytes as usize) };
-    let (news, mut lines) = mpsc::channel(NEWS_QUEUED_MAX);
+    let cutting = CutOptions { share, threads, ..CutOptions::new(part_bytes as usize) };
+    let (updates, mut lines) = mpsc::channel(UPDATES_QUEUED_MAX);
     tokio::spawn(async move {
         let outcome = tokio::select! {
             biased;
-            () = news.closed() => return,
-            () = tell_progress(&news, &read_bytes, total_bytes) => return,
-            outcome = importer.run(files, cutting, &news) => outcome,
+            () = updates.closed() => return,
+            () = send_progress(&updates, &read_bytes, total_bytes) => return,
+            outcome = importer.run(files, cutting, &updates) => outcome,
         };
-        drop(turn);
-        news.send(outcome.map_or_else(failure, Imported::Done)).await.ok();
+        drop(slot);
+        updates.send(outcome.map_or_else(failure, Imported::Done)).await.ok();
     });
     Ok(respond(stream::poll_fn(move |context| lines.poll_recv(context))))
 }
 
-fn respond(news: impl Stream<Item = Imported> + Send + 'static) -> Response {
-    let lines = news.map(|news| {
-        Ok::<_, Infallible>(serde_json::to_string(&news).expect("news always serializes") + "\n")
+fn respond(updates: impl Stream<Item = Imported> + Send + 'static) -> Response {
+    let lines = updates.map(|updates| {
+        Ok::<_, Infallible>(serde_json::to_string(&updates).expect("news always serializes") + "\n")
     });
     ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
 }
@@ -110,8 +110,9 @@ fn failure(error: Error) -> Imported {
     }
 }
 
-async fn tell_progress(news: &News, read_bytes: &AtomicU64, total_bytes: u64) {
-    while news.send(Imported::Progress { read_bytes: read_bytes.load(Relaxed), total_bytes }).await.is_ok() {
+async fn send_progress(updates: &Updates, read_bytes: &AtomicU64, total_bytes: u64) {
+    while updates.send(Imported::Progress { read_bytes: read_bytes.load(Relaxed), total_bytes }).await.is_ok()
+    {
         tokio::time::sleep(PROGRESS_EVERY).await;
     }
 }
@@ -125,13 +126,13 @@ impl Importer {
     async fn run(
         &self,
         files: Vec<InputFile>,
-        cutting: Cutting,
-        news: &News,
+        cutting: CutOptions,
+        updates: &Updates,
     ) -> Result<Vec<InputSummary>, Error> {
         let program = self.notary.program(self.upload.job, &self.upload.draft).await?;
         let telling = |file: InputFile| {
-            let news = news.clone();
-            file.on_warning(move |warning| drop(news.blocking_send(Imported::Warning(warning))))
+            let updates = updates.clone();
+            file.on_warning(move |warning| drop(updates.blocking_send(Imported::Warning(warning))))
         };
         let files: Vec<_> = files.into_iter().map(telling).collect();
         let (cut, mut parts) = mpsc::channel(1);
@@ -150,9 +151,9 @@ impl Importer {
             let save =
                 |(at, (place, part))| self.save(at, part).map_ok(move |ack| Imported::Part(place, ack));
             let mut acks = parts.enumerate().map(save).buffer_unordered(at_once);
-            let mut patience = Patience::new();
+            let mut wait_budget = WaitBudget::new();
             while let Some(ack) = acks.try_next().await? {
-                patience.wait_for(news.send(ack)).await?;
+                wait_budget.wait_for(updates.send(ack)).await?;
             }
             Ok(())
         };

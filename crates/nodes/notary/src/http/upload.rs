@@ -14,58 +14,61 @@ use axum::{
 use futures::TryStreamExt;
 
 use super::{
-    Api, Named, Uploading,
-    hall::{Room, SILENCE_MAX},
-    invalid,
+    NotaryApi, PieceInPath, Uploading, invalid,
+    upload_buffer::{MemoryPermit, UPLOAD_IDLE_TIMEOUT},
 };
 use crate::{error::Error, notary::blocking};
 
-type SignedAck = Result<Json<Signed<StorageAck>>, Problem>;
+type AckResponse = Result<Json<Signed<StorageAck>>, Problem>;
 
 pub async fn is_saved(
-    State(api): State<Arc<Api>>,
+    State(api): State<Arc<NotaryApi>>,
     Uploading { job, .. }: Uploading,
-    Named(name): Named,
-) -> SignedAck {
+    PieceInPath(name): PieceInPath,
+) -> AckResponse {
     let ack = api.notary.already_saved(job, name).await;
     ack.map(Json).ok_or_else(|| Cause::NotFound.because("this part has yet to be sent"))
 }
 
 pub async fn part(
-    State(api): State<Arc<Api>>,
+    State(api): State<Arc<NotaryApi>>,
     capability: Result<Uploading, Problem>,
-    name: Named,
+    name: PieceInPath,
     body: Body,
-) -> SignedAck {
-    let Arrival { job, draft, piece, room } = receive(&api, capability, name.0, body).await?;
-    let (piece, _rooms) =
-        if draft.has_user_seals() { api.hall.hold_for_user_seal(piece, room).await? } else { (piece, None) };
+) -> AckResponse {
+    let ReceivedPiece { job, draft, piece, permit } = receive(&api, capability, name.0, body).await?;
+    let (piece, _permits) = if draft.has_user_seals() {
+        api.upload_buffer.hold_for_user_seal(piece, permit).await?
+    } else {
+        (piece, None)
+    };
     Ok(Json(api.notary.take_part(job, &draft, piece).await?))
 }
 
 pub async fn attachment(
-    State(api): State<Arc<Api>>,
+    State(api): State<Arc<NotaryApi>>,
     capability: Result<Uploading, Problem>,
-    name: Named,
+    name: PieceInPath,
     body: Body,
-) -> SignedAck {
-    let Arrival { job, draft, piece, room: _room } = receive(&api, capability, name.0, body).await?;
+) -> AckResponse {
+    let ReceivedPiece { job, draft, piece, permit: _permit } =
+        receive(&api, capability, name.0, body).await?;
     Ok(Json(api.notary.take_attachment(job, &draft, piece).await?))
 }
 
-struct Arrival<'a> {
+struct ReceivedPiece<'a> {
     job: JobId,
     draft: Arc<Pipeline>,
     piece: Piece,
-    room: Room<'a>,
+    permit: MemoryPermit<'a>,
 }
 
 async fn receive(
-    api: &Api,
+    api: &NotaryApi,
     capability: Result<Uploading, Problem>,
     name: PieceRef,
     body: Body,
-) -> Result<Arrival<'_>, Problem> {
+) -> Result<ReceivedPiece<'_>, Problem> {
     let mut body = body.into_data_stream();
     let job = match capability {
         Ok(Uploading { job, .. }) => job,
@@ -75,15 +78,15 @@ async fn receive(
         return Err(invalid(format!("a part may have at most {PART_BYTES_MAX} bytes")));
     }
     let (upload, received) =
-        tokio::join!(api.notary.open_upload(job), api.hall.receive(&mut body, name.bytes));
-    let (upload, (bytes, room)) = match (upload?, received) {
+        tokio::join!(api.notary.open_upload(job), api.upload_buffer.receive(&mut body, name.bytes));
+    let (upload, (bytes, permit)) = match (upload?, received) {
         (_, Err(full)) if full.cause == Cause::Full => return Err(after_discarding(body, full).await),
         (upload, received) => (upload, received?),
     };
     let verify = move || Piece::verify(name, bytes).map_err(|why| Error::Invalid(why.to_string()));
     let piece = blocking(verify).await?;
     api.notary.charge(&upload, name).await?;
-    Ok(Arrival { job, draft: upload.draft, piece, room })
+    Ok(ReceivedPiece { job, draft: upload.draft, piece, permit })
 }
 
 /// Answering in mid-body resets the connection, and the client would never learn why it was refused.
@@ -94,6 +97,6 @@ async fn after_discarding(mut body: BodyDataStream, refusal: Problem) -> Problem
             discarded += chunk.len() as u64;
         }
     };
-    tokio::time::timeout(SILENCE_MAX, discard).await.ok();
+    tokio::time::timeout(UPLOAD_IDLE_TIMEOUT, discard).await.ok();
     refusal
 }

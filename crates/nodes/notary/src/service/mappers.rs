@@ -13,7 +13,7 @@ use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use crate::{
     error::Error,
-    job::Job,
+    job::RunningJob,
     notary::Notary,
     tallies::{first_sealed, seal_of},
     tally_keys::TallyKeys,
@@ -31,20 +31,23 @@ impl Notary {
     pub(super) async fn spot_check(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let Assignment { job, task, tally_round, .. } = *attempt.assignment();
         let (job, keys) = (self.job(job).await?, self.tally_keys(job, tally_round)?);
-        let (due, program) =
+        let (expected, program) =
             (self.implied_by_mapper(&job, &keys, task.index).await?, attempt.program().await?);
         let seal = seal_of(&*program)?;
         // Every piece's length is in the table, so all are held to their limits before any is fetched.
         let fits = |table: &PieceTable| {
-            let limits =
-                job.pipeline.consumers(task).zip(&due).map(|(to, &due)| seal.input_bytes_max(to, due));
+            let limits = job
+                .pipeline
+                .consumers(task)
+                .zip(&expected)
+                .map(|(to, &expected)| seal.input_bytes_max(to, expected));
             table.0.iter().zip(limits).all(|(piece, limit)| piece.bytes <= limit)
         };
         let wanted = |table: &PieceTable| if fits(table) { draw(table, &keys) } else { Vec::new() };
         let FetchedOutput { root, table, places: drawn, pieces } = attempt.some_of_output(wanted).await?;
         let found = tally_each(attempt, &keys, drawn.clone(), pieces.into()).await?;
-        let passed =
-            fits(&table) && drawn.iter().zip(found).all(|(&at, found)| is_as_due(found, due[at as usize]));
+        let passed = fits(&table)
+            && drawn.iter().zip(found).all(|(&at, found)| matches_expected(found, expected[at as usize]));
         if !passed {
             tracing::warn!(job = %job.id, ?task, %root, "a spot check failed");
         }
@@ -66,29 +69,34 @@ impl Notary {
         let implied_by =
             |mapper| async move { Ok(self.implied_by_mapper(job, keys, mapper).await?[task.index as usize]) };
         let mappers = pipeline.reads(task).producers;
-        let due =
+        let expected =
             stream::iter(mappers.clone()).map(implied_by).buffered(MAPPERS_AT_ONCE).try_collect::<Vec<_>>();
         let found = tally_each(attempt, keys, vec![task.index; mappers.len()], inputs.pieces.clone());
-        let (due, found) = tokio::try_join!(due, found)?;
-        Ok(Some(mappers.filter(|&at| !is_as_due(found[at as usize], due[at as usize])).collect()))
+        let (expected, found) = tokio::try_join!(expected, found)?;
+        Ok(Some(mappers.filter(|&at| !matches_expected(found[at as usize], expected[at as usize])).collect()))
     }
 
     /// A tally for each reducer.
-    async fn implied_by_mapper(&self, job: &Job, keys: &TallyKeys, mapper: u32) -> Result<Vec<Tally>, Error> {
+    async fn implied_by_mapper(
+        &self,
+        job: &RunningJob,
+        keys: &TallyKeys,
+        mapper: u32,
+    ) -> Result<Vec<Tally>, Error> {
         self.implied_by_parts(job, keys, job.parts_of(TaskId::new(job.pipeline.input_stage(), mapper))).await
     }
 }
 
 /// The right items are not enough. Written in another way they would break no seal, so their mapper could keep its
 /// false root until the reducers had finished, and then confess it.
-fn is_as_due(found: Option<Tally>, due: Tally) -> bool {
-    found.is_some_and(|found| found.has_same_runs(due))
+fn matches_expected(found: Option<Tally>, expected: Tally) -> bool {
+    found.is_some_and(|found| found.has_same_runs(expected))
 }
 
 /// The pieces that a spot check reads.
 fn draw(table: &PieceTable, keys: &TallyKeys) -> Vec<u32> {
-    let (places, dice) = (0..table.0.len() as u32, &mut StdRng::from_seed(keys.lot(table.root())));
-    let mut drawn = places.clone().sample(dice, spot_check_pieces(places.end) as usize);
+    let (places, rng) = (0..table.0.len() as u32, &mut StdRng::from_seed(keys.spot_check_seed(table.root())));
+    let mut drawn = places.clone().sample(rng, spot_check_pieces(places.end) as usize);
     let bytes = |at: &u32| table.0[*at as usize].bytes;
     let measure = drawn.iter().map(bytes).max().unwrap_or(0);
     drawn.extend(places.max_by_key(bytes).filter(|largest| bytes(largest) / OUTLIER_FACTOR > measure));

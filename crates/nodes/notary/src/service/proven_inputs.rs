@@ -9,12 +9,12 @@ use assay_protocol::{Ask, PersistedOutput, Reply};
 use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::{error::Error, job::Job, notary::Notary};
+use crate::{error::Error, job::RunningJob, notary::Notary};
 
 const OPENS_AT_ONCE: usize = 8;
 
 impl Notary {
-    pub(super) async fn proven_inputs(&self, job: &Job, task: TaskId) -> Result<Vec<Piece>, Error> {
+    pub(super) async fn proven_inputs(&self, job: &RunningJob, task: TaskId) -> Result<Vec<Piece>, Error> {
         if job.pipeline.producer_stage(task.stage).is_none() {
             let open = |name: PieceRef| self.open_input(job.id, name);
             return stream::iter(job.parts_of(task).to_vec())
@@ -36,7 +36,7 @@ impl Notary {
             .await
     }
 
-    async fn proven_producers(&self, job: &Job, task: TaskId) -> Result<Vec<PersistedOutput>, Error> {
+    async fn proven_producers(&self, job: &RunningJob, task: TaskId) -> Result<Vec<PersistedOutput>, Error> {
         let mut all = Vec::new();
         while all.len() < job.pipeline.reads(task).producers.len() {
             match self.asker.ask(&Ask::Producers { job: job.id, task, skip: all.len() as u64 }).await? {

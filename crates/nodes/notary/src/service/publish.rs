@@ -61,8 +61,8 @@ impl Notary {
         outputs: Vec<PersistedOutput>,
     ) -> Result<(Vec<ResultFile>, Option<PieceRef>), Error> {
         // The ledger takes our word for the listing, and garbage collection spares only what it names.
-        let due = pipeline.tasks().filter(|task| pipeline.stage(task.stage).is_kept());
-        if !due.eq(outputs.iter().map(|output| output.task)) {
+        let expected = pipeline.tasks().filter(|task| pipeline.stage(task.stage).writes_result());
+        if !expected.eq(outputs.iter().map(|output| output.task)) {
             return Err(Error::Invalid(
                 "the ledger did not list one output for each task of the result".into(),
             ));

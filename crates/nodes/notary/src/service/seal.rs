@@ -54,9 +54,9 @@ impl Notary {
         match next.filter(|&next| job.pipeline.stage(next).proof_method == ProofMethod::Seal) {
             Some(next) if !seal.reads_inputs(next) => {
                 let saving = self.save_implied(&job, &keys, task, &implied);
-                tokio::try_join!(saving, self.hold(attempt, pieces, false))?;
+                tokio::try_join!(saving, self.keep_output(attempt, pieces, false))?;
             }
-            sealed => self.hold(attempt, pieces, sealed.is_some()).await?,
+            sealed => self.keep_output(attempt, pieces, sealed.is_some()).await?,
         }
         self.metrics.seals_held.inc();
         Ok(Finding::Sealed { root, tally_round, holds: true })
@@ -65,13 +65,18 @@ impl Notary {
     pub(super) async fn persist(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let FetchedOutput { root, pieces, .. } = attempt.output().await?;
         let Assignment { task, ref pipeline, .. } = *attempt.assignment();
-        self.hold(attempt, pieces, pipeline.feeds_seal_unsealed(task.stage)).await?;
+        self.keep_output(attempt, pieces, pipeline.feeds_seal_unsealed(task.stage)).await?;
         Ok(Finding::Persisted { root })
     }
 
     /// Saves an output's result files, and holds it for the next stage to read. If that stage's seal reads its
     /// inputs, they are saved too, until the job ends.
-    async fn hold(&self, attempt: &Attempt, pieces: Vec<Piece>, is_read_by_seal: bool) -> Result<(), Error> {
+    async fn keep_output(
+        &self,
+        attempt: &Attempt,
+        pieces: Vec<Piece>,
+        is_read_by_seal: bool,
+    ) -> Result<(), Error> {
         let Assignment { job, task, ref pipeline, .. } = *attempt.assignment();
         let pieces = &pieces;
         let files = pipeline.extras(task).filter(|(_, extra)| **extra != Extra::Witness).map(|(at, _)| at);
@@ -100,12 +105,12 @@ async fn examine(
         return Ok(None);
     }
     let key = keys.tally_key();
-    let examining = attempt.compute(move |program, room| {
+    let examining = attempt.compute(move |program, workspace| {
         let seal = seal_of(program)?;
         let examine = || match &basis {
             Basis::Inputs(inputs) => seal.check(&key, task, inputs, &pieces).map(Some),
             Basis::Tally(expected) => {
-                let tallied = seal.tally_output(&key, task, &pieces, room)?;
+                let tallied = seal.tally_output(&key, task, &pieces, workspace)?;
                 Ok((tallied.tally == *expected).then_some(tallied.implied))
             }
         };

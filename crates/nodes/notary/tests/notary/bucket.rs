@@ -13,7 +13,7 @@ use assay_api::{
     Cause, Problem,
     notary::{Import, Imported, bearer, import_path},
 };
-use assay_program::Share;
+use assay_program::InputShare;
 use assay_protocol::{Access, ClientCapability, StorageState, ToRunner};
 use assay_store::Bucket;
 use futures::TryStreamExt;
@@ -86,7 +86,7 @@ fn installed() -> PathBuf {
 }
 
 async fn import(grid: &Grid, url: &str) -> Response {
-    let import = Import { urls: vec![url.into()], part_bytes: 9 << 20, share: Some(Share::ALL) };
+    let import = Import { urls: vec![url.into()], part_bytes: 9 << 20, share: Some(InputShare::ALL) };
     grid.request(0, Method::POST, &import_path(grid.job), Access::Upload).json(&import).send().await.unwrap()
 }
 
@@ -147,7 +147,7 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
             tokio::time::sleep(std::time::Duration::from_millis(50)).await;
         }
     };
-    tokio::time::timeout(crate::grid::PATIENCE, collected).await.expect("the garbage stays");
+    tokio::time::timeout(crate::grid::TIMEOUT, collected).await.expect("the garbage stays");
     assert_eq!(download(&grid, 1, listing).await, toy::shards(&files.concat()).concat());
     assert!(keys(&*objects).await.contains(&"reads/a".into()));
 
@@ -158,11 +158,11 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
             tokio::time::sleep(std::time::Duration::from_millis(50)).await;
         }
     };
-    tokio::time::timeout(crate::grid::PATIENCE, deleted).await.expect("a deleted result stays");
+    tokio::time::timeout(crate::grid::TIMEOUT, deleted).await.expect("a deleted result stays");
 }
 
 #[tokio::test]
-async fn one_submitter_cannot_take_every_turn_to_import() {
+async fn one_submitter_cannot_take_every_import_slot() {
     let (garage, mut grid) = (Garage::start().await, Grid::plan(1).await);
     let objects = garage.bucket.connect().await.unwrap();
     objects.put(&"reads".into(), parts(1, 200_000).remove(0).into()).await.unwrap();
@@ -175,7 +175,11 @@ async fn one_submitter_cannot_take_every_turn_to_import() {
         let request =
             grid.bare_request(0, Method::POST, &import_path(grid.job)).bearer_auth(bearer(&capability));
         request
-            .json(&Import { urls: vec!["s3://commons/reads".into()], part_bytes, share: Some(Share::ALL) })
+            .json(&Import {
+                urls: vec!["s3://commons/reads".into()],
+                part_bytes,
+                share: Some(InputShare::ALL),
+            })
             .send()
             .await
             .unwrap()

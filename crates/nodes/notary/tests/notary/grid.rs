@@ -16,7 +16,7 @@ use assay_api::{
 use assay_commitment::{Hash, PieceRef, SecretKey, Signed};
 use assay_dataflow::{JobId, Pipeline, TaskId};
 use assay_net::Endpoint;
-use assay_notary::{Config, Node};
+use assay_notary::{Config, NotaryNode};
 use assay_protocol::{
     Access, Answer, Assignment, AttemptId, AttemptKind, ClientCapability, Finding, Member, Peer, Report,
     Roster, Source, StorageAck, StorageState, TableLocation, ToRunner,
@@ -33,7 +33,7 @@ use crate::{
 };
 
 /// It only turns a hang into a failure.
-pub const PATIENCE: Duration = Duration::from_secs(180);
+pub const TIMEOUT: Duration = Duration::from_secs(180);
 
 pub struct Grid {
     pub job: JobId,
@@ -88,13 +88,13 @@ impl Grid {
         let (key, dir, job) = (new_key(), TempDir::new().unwrap(), JobId::new(rand::random(), 0, 0));
         let endpoint = Endpoint::bind(&assay_net::Config::loopback(), &new_key()).await.unwrap();
         let member = |peer| Member { name: String::new(), peer, url: String::new() };
-        let seats: Vec<_> = (0..notaries).map(|_| (new_key(), free_address())).collect();
+        let identities: Vec<_> = (0..notaries).map(|_| (new_key(), free_address())).collect();
         let roster = Roster {
             changes: Default::default(),
             grid_key: key.id(),
             relay: None,
             coordinators: vec![member(endpoint.peer())],
-            notaries: seats
+            notaries: identities
                 .iter()
                 .map(|(key, at)| member(Peer { id: key.id(), addresses: vec![*at] }))
                 .collect(),
@@ -108,7 +108,7 @@ impl Grid {
         let grid = Self {
             job,
             key,
-            configs: seats.into_iter().map(configure).collect(),
+            configs: identities.into_iter().map(configure).collect(),
             coordinator,
             pipeline,
             parts: Vec::new(),
@@ -128,7 +128,9 @@ impl Grid {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let (config, process) = (self.configs[at].clone(), Process(Some(runtime)));
         let started = process.0.as_ref().unwrap().spawn(async {
-            Node::start(config, Arc::new(Toy::default())).await.map(|node| drop(tokio::spawn(node.run())))
+            NotaryNode::start(config, Arc::new(Toy::default()))
+                .await
+                .map(|node| drop(tokio::spawn(node.run())))
         });
         started.await??;
         self.notaries[at] = Some(process);
@@ -241,7 +243,7 @@ impl Grid {
         self.coordinator.lock().unwrap().awaited.insert(assignment.attempt, waiter);
         let capability = Box::new(self.key.sign(assignment.capability(runner.id, 0)));
         self.tell(runner, ToRunner::Assign { assignment, capability }).await;
-        tokio::time::timeout(PATIENCE, report).await.expect("the attempt hangs").unwrap()
+        tokio::time::timeout(TIMEOUT, report).await.expect("the attempt hangs").unwrap()
     }
 
     /// Has a worker run a task, and takes its answer for the task's output.
@@ -318,5 +320,5 @@ pub async fn until(holds: impl Fn() -> bool) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, waiting).await.expect("it never came to pass");
+    tokio::time::timeout(TIMEOUT, waiting).await.expect("it never came to pass");
 }

@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use crate::{
-    grid::{Grid, PATIENCE, new_key, parts, until},
+    grid::{Grid, TIMEOUT, new_key, parts, until},
     seals::{download, finish},
     toy,
 };
@@ -119,12 +119,12 @@ async fn begin_upload(grid: &Grid, name: PieceRef) -> TcpStream {
 
 async fn expect(socket: &mut TcpStream, words: &str) {
     let mut heard = vec![0; words.len()];
-    timeout(PATIENCE, socket.read_exact(&mut heard)).await.expect("the notary is hogged").unwrap();
+    timeout(TIMEOUT, socket.read_exact(&mut heard)).await.expect("the notary is hogged").unwrap();
     assert_eq!(String::from_utf8_lossy(&heard), words);
 }
 
 /// Sends a part of the largest size, at a byte a second.
-async fn drip(grid: &Grid) {
+async fn send_slowly(grid: &Grid) {
     let mut socket = begin_upload(grid, PieceRef { bytes: PART_BYTES_MAX, ..PieceRef::of(b"") }).await;
     tokio::spawn(async move {
         while socket.write_all(b"x").await.is_ok() {
@@ -140,19 +140,19 @@ async fn a_part_that_pauses_is_saved_all_the_same() {
     let mut slow = begin_upload(&grid, PieceRef::of(b"slow part")).await;
     slow.write_all(b"slow").await.unwrap();
     for _ in 0..4 {
-        drip(&grid).await;
+        send_slowly(&grid).await;
     }
     slow.write_all(b" part").await.unwrap();
     expect(&mut slow, "HTTP/1.1 200").await;
 }
 
 #[tokio::test]
-async fn uploads_that_come_by_the_drop_shut_nobody_out() {
+async fn slow_uploads_shut_nobody_out() {
     let grid = Grid::start(1).await;
     for _ in 0..4 {
-        drip(&grid).await;
+        send_slowly(&grid).await;
     }
-    timeout(PATIENCE, grid.upload(0, b"part")).await.expect("the notary is hogged").unwrap();
+    timeout(TIMEOUT, grid.upload(0, b"part")).await.expect("the notary is hogged").unwrap();
 }
 
 #[tokio::test]
@@ -202,7 +202,7 @@ async fn a_lone_notary_of_three_signs_nothing_and_says_that_it_is_unwell() {
 }
 
 #[tokio::test]
-async fn a_part_that_rots_on_one_disk_is_read_from_another_and_mended() {
+async fn a_part_that_is_corrupt_on_one_disk_is_read_from_another_and_repaired() {
     let mut grid = Grid::start(3).await;
     let parts = parts(2, 1 << 20);
     grid.submit(&parts).await;

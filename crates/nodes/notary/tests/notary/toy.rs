@@ -12,8 +12,8 @@ use std::{
 use assay_commitment::{Hash, Piece};
 use assay_dataflow::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_program::{
-    Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Seal, Sink, Tallied,
-    Tally, TallyKey, in_order,
+    Catalog, CutError, CutOptions, Emit, Fault, InputFile, InputSummary, Program, Seal, Sink, Tallied, Tally,
+    TallyKey, Workspace, in_order,
 };
 
 pub const REDUCERS: u8 = 6;
@@ -114,7 +114,7 @@ impl Program for Toy {
     fn cut(
         &self,
         files: &[InputFile],
-        cutting: &Cutting,
+        cutting: &CutOptions,
         emit: &Emit,
     ) -> Result<Vec<InputSummary>, CutError> {
         let mut emit = in_order(emit);
@@ -131,7 +131,7 @@ impl Program for Toy {
         files.iter().map(cut).collect()
     }
 
-    fn run(&self, task: TaskId, inputs: &[Piece], sink: &mut dyn Sink, _: &Room) -> Result<(), Fault> {
+    fn run(&self, task: TaskId, inputs: &[Piece], sink: &mut dyn Sink, _: &Workspace) -> Result<(), Fault> {
         let mut pieces = output(task.stage, read(inputs)?);
         self.0.inspect(|lie| lie(&mut pieces));
         (0..).zip(pieces).try_for_each(|(at, piece)| sink.write(at, &piece))
@@ -152,7 +152,7 @@ impl Seal for Toy {
         key: &TallyKey,
         task: TaskId,
         pieces: &[Piece],
-        _: &Room,
+        _: &Workspace,
     ) -> Result<Tallied, Fault> {
         assert!(pieces[0].name().bytes > 0, "a planted bug, which only a lie finds");
         let items = read(if task.stage == 1 { pieces } else { &pieces[..1] })?;

@@ -36,11 +36,11 @@ pub struct RunQueue {
     cores: u32,
     now: Instant,
     last_id: u64,
-    computations: BTreeMap<ComputationId, Entry>,
+    computations: BTreeMap<ComputationId, QueuedComputation>,
     jobs: BTreeMap<JobId, JobUsage>,
 }
 
-struct Entry {
+struct QueuedComputation {
     job: JobId,
     priority: Instant,
     can_pause: bool,
@@ -85,7 +85,8 @@ impl RunQueue {
     pub fn insert(&mut self, id: ComputationId, job: JobId, priority: Instant, can_pause: bool) {
         let usage = self.jobs.entry(job).or_default();
         if can_pause { &mut usage.needing_slot } else { &mut usage.ready }.insert((priority, id));
-        self.computations.insert(id, Entry { job, priority, can_pause, has_started: false, has_core: false });
+        self.computations
+            .insert(id, QueuedComputation { job, priority, can_pause, has_started: false, has_core: false });
     }
 
     /// Takes a computation's core away, if it has one. It keeps its slot.
@@ -148,7 +149,7 @@ impl RunQueue {
         least_used.map(|(_, (_, id))| id)
     }
 
-    fn get(&mut self, id: ComputationId) -> Option<(&mut Entry, &mut JobUsage)> {
+    fn get(&mut self, id: ComputationId) -> Option<(&mut QueuedComputation, &mut JobUsage)> {
         let entry = self.computations.get_mut(&id)?;
         let job = self.jobs.get_mut(&entry.job).expect("a job is kept while it has a computation");
         Some((entry, job))
@@ -191,7 +192,7 @@ mod tests {
             for _ in 0..slices as u32 {
                 self.queue.advance(self.queue.now + TIME_SLICE);
                 for id in std::mem::take(&mut self.running) {
-                    let Entry { job, can_pause, .. } = self.queue.computations[&id];
+                    let QueuedComputation { job, can_pause, .. } = self.queue.computations[&id];
                     *cores.entry(job).or_default() += 1.0 / slices;
                     if can_pause {
                         self.queue.requeue(id)

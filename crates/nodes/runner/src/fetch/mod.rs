@@ -10,7 +10,7 @@ mod sources;
 use std::{io, sync::Arc};
 
 use assay_commitment::{Piece, PieceRef, PieceTable, Root};
-use assay_dataflow::{Reads, TaskId};
+use assay_dataflow::{ReadSet, TaskId};
 use assay_protocol::{Peer, Source, is_shared_attachment};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -37,7 +37,7 @@ pub struct Fetcher<'a> {
 }
 
 impl Fetcher<'_> {
-    pub async fn inputs(self, reads: Reads, sources: &mut Sources) -> io::Result<TaskInputs> {
+    pub async fn inputs(self, reads: ReadSet, sources: &mut Sources) -> io::Result<TaskInputs> {
         let pieces = match self.client.capability.body.fetched_stage() {
             Some(stage) => self.produced(stage, reads.piece, sources).await?,
             None => {

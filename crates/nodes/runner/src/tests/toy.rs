@@ -11,7 +11,9 @@ use std::{
 
 use assay_commitment::{Piece, PieceRef, PieceTable, Root, SecretKey, Signed};
 use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
-use assay_program::{Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink};
+use assay_program::{
+    Catalog, CutError, CutOptions, Emit, Fault, InputFile, InputSummary, Program, Sink, Workspace,
+};
 use assay_protocol::{FetchCapability, Finding, TableAck};
 
 use crate::{Attempt, NotaryService, UploadKind, async_trait};
@@ -67,11 +69,17 @@ impl Catalog for Toy {
 }
 
 impl Program for Toy {
-    fn cut(&self, _: &[InputFile], _: &Cutting, _: &Emit) -> Result<Vec<InputSummary>, CutError> {
+    fn cut(&self, _: &[InputFile], _: &CutOptions, _: &Emit) -> Result<Vec<InputSummary>, CutError> {
         Ok(Vec::new())
     }
 
-    fn run(&self, task: TaskId, inputs: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
+    fn run(
+        &self,
+        task: TaskId,
+        inputs: &[Piece],
+        output: &mut dyn Sink,
+        workspace: &Workspace,
+    ) -> Result<(), Fault> {
         self.0.fetch_add(1, Relaxed);
         let mut bytes = Vec::new();
         for input in inputs {
@@ -82,7 +90,7 @@ impl Program for Toy {
             dawdle();
         }
         if let Some(spilled) = bytes.strip_prefix(b"spill") {
-            io::Write::write_all(&mut room.scratch.file()?, &spilled.repeat(1000))?;
+            io::Write::write_all(&mut workspace.scratch.file()?, &spilled.repeat(1000))?;
         }
         let ways = if task.stage == 0 { REDUCERS } else { 1 };
         for (piece, card) in (0..ways).cycle().zip(bytes.chunks(CARD_BYTES)) {

@@ -2,7 +2,7 @@
 
 use std::io::Cursor;
 
-use assay_program::{CutError, Cutting, InputFile, collect_parts};
+use assay_program::{CutError, CutOptions, InputFile, collect_parts};
 
 use super::*;
 
@@ -13,7 +13,7 @@ fn cut(input: &str, files: &[&[u8]]) -> Result<Vec<Vec<u8>>, CutError> {
         InputFile::new(format!("file{at}"), move || Ok(Box::new(Cursor::new(bytes.clone()))))
     };
     let files: Vec<_> = files.iter().enumerate().map(file).collect();
-    collect_parts(|emit| program.cut(&files, &Cutting::new(1 << 20), emit))
+    collect_parts(|emit| program.cut(&files, &CutOptions::new(1 << 20), emit))
 }
 
 #[test]

@@ -105,13 +105,13 @@ fn a_full_disk_stops_the_module_and_is_not_its_fault() {
     }
     let flood = "(loop $ever (call $write (i32.const 0) (i32.const 0) (i32.const 9999)) (br $ever))";
     let program = load(&read(ONE_STAGE, &module(flood, "")).unwrap());
-    let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(PathBuf::new()) };
-    let outcome = program.run(TaskId::new(0, 0), &[], &mut Full, &room);
+    let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited(PathBuf::new()) };
+    let outcome = program.run(TaskId::new(0, 0), &[], &mut Full, &workspace);
     assert!(matches!(outcome, Err(Fault::Local(error)) if error.kind() == io::ErrorKind::StorageFull));
 }
 
 /// A job that never went through our client.
-fn smuggle(wasm: Vec<u8>) -> UserPipeline {
+fn bypass_client(wasm: Vec<u8>) -> UserPipeline {
     let mut user = read(ONE_STAGE, &module("", "")).unwrap();
     user.attachments = vec![Piece::from_bytes(wasm)];
     user.draft.program.attachments = vec![user.attachments[0].name()];
@@ -121,17 +121,17 @@ fn smuggle(wasm: Vec<u8>) -> UserPipeline {
 #[test]
 fn runners_reject_what_the_client_would_have_refused() {
     assert_rejected(
-        run_in(1 << 30, smuggle(module("(drop (i32.atomic.load (i32.const 0)))", "")), &[]),
+        run_in(1 << 30, bypass_client(module("(drop (i32.atomic.load (i32.const 0)))", "")), &[]),
         "threads",
     );
-    let mut greedy = smuggle(module("", ""));
+    let mut greedy = bypass_client(module("", ""));
     greedy.draft.program.params = greedy.draft.program.params.replace("20000000000", "20000000000000000");
     assert_rejected(run_in(1 << 30, greedy, &[]), "fuel is over");
 }
 
 #[test]
 fn another_version_is_this_machines_problem() {
-    let mut user = smuggle(module("", ""));
+    let mut user = bypass_client(module("", ""));
     user.draft.program.version += 1;
     assert!(matches!(Sandbox::default().load(&user.draft, &user.attachments), Err(Fault::Local(_))));
 }
@@ -142,13 +142,13 @@ proptest::proptest! {
     fn a_mangled_module_runs_or_is_rejected(at: proptest::sample::Index, byte: u8) {
         let mut wasm = recursion(9, 2);
         *at.get_mut(&mut wasm) = byte;
-        let outcome = run_in(1 << 30, smuggle(wasm), &[]);
+        let outcome = run_in(1 << 30, bypass_client(wasm), &[]);
         assert!(!matches!(outcome, Err(Fault::Local(_))), "{outcome:?}");
     }
 
     #[test]
     fn mangled_parameters_run_or_are_rejected(at: proptest::sample::Index, byte in 32..127u8) {
-        let mut user = smuggle(module("", ""));
+        let mut user = bypass_client(module("", ""));
         let mut params = user.draft.program.params.into_bytes();
         *at.get_mut(&mut params) = byte;
         user.draft.program.params = String::from_utf8(params).unwrap();
@@ -158,9 +158,9 @@ proptest::proptest! {
 }
 
 /// An attempt that ends once its module has written something.
-struct Fickle(bool);
+struct EndsAfterFirstWrite(bool);
 
-impl Sink for Fickle {
+impl Sink for EndsAfterFirstWrite {
     fn write(&mut self, _: u32, _: &[u8]) -> Result<(), Fault> {
         self.0 = false;
         Ok(())
@@ -175,8 +175,10 @@ impl Sink for Fickle {
 #[test]
 fn a_silent_module_stops_when_its_attempt_ends_and_no_other_notices() {
     let write = "(call $write (i32.const 0) (i32.const 0) (i32.const 262144))";
-    let (sandbox, room) =
-        (Sandbox::default(), Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(PathBuf::new()) });
+    let (sandbox, workspace) = (
+        Sandbox::default(),
+        Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited(PathBuf::new()) },
+    );
     let [endless, patient] =
         ["(i32.const 1)", "(local.tee $n (i32.add (local.get $n) (i32.const 16)))"].map(|goes_on| {
             let wasm = module(&format!("{write} (loop $again (br_if $again {goes_on}))"), "");
@@ -184,9 +186,10 @@ fn a_silent_module_stops_when_its_attempt_ends_and_no_other_notices() {
             sandbox.load(&user.draft, &user.attachments).unwrap()
         });
     thread::scope(|scope| {
-        let bystander = scope.spawn(|| patient.run(TaskId::new(0, 0), &[], &mut vec![Vec::new()], &room));
+        let bystander =
+            scope.spawn(|| patient.run(TaskId::new(0, 0), &[], &mut vec![Vec::new()], &workspace));
         for _ in 0..20 {
-            let outcome = endless.run(TaskId::new(0, 0), &[], &mut Fickle(true), &room);
+            let outcome = endless.run(TaskId::new(0, 0), &[], &mut EndsAfterFirstWrite(true), &workspace);
             assert!(matches!(outcome, Err(Fault::Local(_))), "{outcome:?}");
         }
         bystander.join().unwrap().unwrap();
@@ -202,6 +205,9 @@ fn a_module_that_only_calls_the_host_stops_when_its_attempt_ends() {
         "",
     );
     let program = load(&read(&format!("{ONE_STAGE}fuel = 2_000_000_000_000"), &wasm).unwrap());
-    let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(PathBuf::new()) };
-    assert!(matches!(program.run(TaskId::new(0, 0), &[], &mut Fickle(true), &room), Err(Fault::Local(_))));
+    let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited(PathBuf::new()) };
+    assert!(matches!(
+        program.run(TaskId::new(0, 0), &[], &mut EndsAfterFirstWrite(true), &workspace),
+        Err(Fault::Local(_))
+    ));
 }

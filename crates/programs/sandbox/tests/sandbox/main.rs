@@ -10,8 +10,8 @@ use std::{fs, path::PathBuf, sync::Arc};
 
 use assay_commitment::Piece;
 use assay_dataflow::{Risk, TaskId};
-use assay_program::{Catalog, Fault, Program, Room, Scratch};
-use assay_sandbox::{Refusal, Sandbox, UserPipeline};
+use assay_program::{Catalog, Fault, Program, Scratch, Workspace};
+use assay_sandbox::{PipelineFileError, Sandbox, UserPipeline};
 
 const ONE_STAGE: &str = r#"
 [input]
@@ -39,7 +39,7 @@ fn module(body: &str, more: &str) -> Vec<u8> {
     wat::parse_str(text).unwrap()
 }
 
-fn read(toml: &str, wasm: &[u8]) -> Result<UserPipeline, Refusal> {
+fn read(toml: &str, wasm: &[u8]) -> Result<UserPipeline, PipelineFileError> {
     let dir = tempfile::tempdir().unwrap();
     fs::write(dir.path().join("p.toml"), toml).unwrap();
     fs::write(dir.path().join("m.wasm"), wasm).unwrap();
@@ -59,7 +59,7 @@ fn run_in(memory_bytes: usize, mut user: UserPipeline, inputs: &[&[u8]]) -> Resu
         TaskId::new(0, 0),
         &inputs,
         &mut output,
-        &Room { memory_bytes, scratch: Scratch::unlimited(PathBuf::new()) },
+        &Workspace { memory_bytes, scratch: Scratch::unlimited(PathBuf::new()) },
     )?;
     Ok(output.remove(0))
 }

@@ -29,9 +29,9 @@ fn sealed(keys: &str, kernel: &str, tally: &str) -> UserPipeline {
 
 fn tally_in(sandbox: &Sandbox, user: &UserPipeline, secret: u8, output: &[&[u8]]) -> Result<Tally, Fault> {
     let output: Vec<_> = output.iter().map(|piece| Piece::from_bytes(piece.to_vec())).collect();
-    let room = Room { memory_bytes: 0, scratch: Scratch::unlimited(PathBuf::new()) };
+    let workspace = Workspace { memory_bytes: 0, scratch: Scratch::unlimited(PathBuf::new()) };
     let program = sandbox.load(&user.draft, &user.attachments)?;
-    Ok(program.seal().unwrap().tally_output(&TallyKey::new([secret; 16]), TASK, &output, &room)?.tally)
+    Ok(program.seal().unwrap().tally_output(&TallyKey::new([secret; 16]), TASK, &output, &workspace)?.tally)
 }
 
 fn tally(seal: &str, secret: u8) -> Tally {
@@ -115,14 +115,14 @@ fn sealed_shuffle(width: u32, implies: &str) -> UserPipeline {
 /// Each task and each piece once had a fixed amount, so 2,000 by 2,000 empty pieces bought 2 x 10^13 units, or two hours.
 #[test]
 fn widening_a_job_buys_its_seal_no_more_fuel() {
-    let room = Room { memory_bytes: 0, scratch: Scratch::unlimited(PathBuf::new()) };
+    let workspace = Workspace { memory_bytes: 0, scratch: Scratch::unlimited(PathBuf::new()) };
     // Whether one mapper's seal can burn about this much on each of its empty pieces.
     let can_burn = |width: u32, fuel: u64| {
         let count_down = "(loop $again (br_if $again (local.tee $n (i32.sub (local.get $n) (i32.const 1)))))";
         let burn = format!("(local.set $n (i32.const {})) {count_down}", fuel / 5);
         let output = vec![Piece::from_bytes(Vec::new()); width as usize];
         let program = load(&sealed_shuffle(width, &burn));
-        program.seal().unwrap().tally_output(&TallyKey::new([0; 16]), TASK, &output, &room).is_ok()
+        program.seal().unwrap().tally_output(&TallyKey::new([0; 16]), TASK, &output, &workspace).is_ok()
     };
     assert!(can_burn(100, 4_000_000), "a job of modest width may have empty pieces");
     for width in [300, 2000] {
@@ -150,7 +150,7 @@ impl Preemptor for CountingPreemptor {
 /// Each run has fuel for a few thousand yield points, so one that passed too few would run out, and be rejected.
 #[test]
 fn a_seal_or_kernel_yields_often_whatever_it_calls_and_being_stopped_is_no_finding() {
-    let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(PathBuf::new()) };
+    let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited(PathBuf::new()) };
     for work in [
         "",
         "(drop (call $read (i32.const 0) (i32.const 0) (i32.const 0)))",
@@ -163,10 +163,10 @@ fn a_seal_or_kernel_yields_often_whatever_it_calls_and_being_stopped_is_no_findi
         let sealed = preemptible()
             .seal()
             .unwrap()
-            .tally_output(&TallyKey::new([0; 16]), TASK, &pieces, &room)
+            .tally_output(&TallyKey::new([0; 16]), TASK, &pieces, &workspace)
             .map(drop);
         assert!(matches!(sealed, Err(Fault::Local(_))), "{work}: {sealed:?}");
-        let ran = preemptible().run(TASK, &pieces, &mut vec![Vec::new()], &room);
+        let ran = preemptible().run(TASK, &pieces, &mut vec![Vec::new()], &workspace);
         assert!(matches!(ran, Err(Fault::Local(_))), "{work}: {ran:?}");
     }
 }

@@ -5,7 +5,7 @@
 
 use std::io::{self, BufRead};
 
-use assay_program::{Fault, Parts};
+use assay_program::{Fault, PartWriter};
 
 use super::{
     frame::{END, at_end, get_bytes, get_varint, put_varint},
@@ -65,11 +65,11 @@ pub struct Packer<'a, 'p> {
     letters: Vec<u8>,
     lengths: Vec<usize>,
     open: usize,
-    parts: &'a mut Parts<'p>,
+    parts: &'a mut PartWriter<'p>,
 }
 
 impl<'a, 'p> Packer<'a, 'p> {
-    pub fn new(k: u32, part_bytes: usize, parts: &'a mut Parts<'p>) -> Self {
+    pub fn new(k: u32, part_bytes: usize, parts: &'a mut PartWriter<'p>) -> Self {
         let chunk_bases = part_bytes.saturating_mul(4).clamp(CHUNK_BASES_MIN, CHUNK_BASES);
         let (seen, letters, lengths) = Default::default();
         Self { seen, k: k as usize, chunk_bases, letters, lengths, open: 0, parts }

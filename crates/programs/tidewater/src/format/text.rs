@@ -2,13 +2,13 @@
 
 use assay_program::{
     CutError, InputFile, InputSummary,
-    text::{Contents, Line, Records, Stop, read_records},
+    text::{InputContents, Line, Records, StopReading, read_records},
 };
 
 use super::part::{LetterCounts, Packer};
 
 /// Feeds every sequence of a file, or of a slice of one, to `packer`.
-pub fn read(contents: Contents, mut packer: Packer) -> Result<InputSummary, CutError> {
+pub fn read(contents: InputContents, mut packer: Packer) -> Result<InputSummary, CutError> {
     let (file, is_first, is_whole) = (contents.file(), contents.is_first(), contents.is_whole());
     let summary = read_records(contents, None, &mut packer)?;
     // A large file is judged by its first slice, so that the warning comes once, and early.
@@ -35,11 +35,11 @@ fn warn_if_not_dna(file: &InputFile, LetterCounts { letters, bases, kmers }: Let
 
 impl Records for Packer<'_, '_> {
     #[inline(always)]
-    fn text(&mut self, line: Line, text: &[u8]) -> Result<(), Stop> {
-        if line == Line::Sequence { self.extend(text).map_err(Stop::Emit) } else { Ok(()) }
+    fn text(&mut self, line: Line, text: &[u8]) -> Result<(), StopReading> {
+        if line == Line::Sequence { self.extend(text).map_err(StopReading::Emit) } else { Ok(()) }
     }
 
-    fn end_record(&mut self) -> Result<(), Stop> {
+    fn end_record(&mut self) -> Result<(), StopReading> {
         self.end_sequence();
         Ok(())
     }

@@ -18,7 +18,7 @@ use crate::{
     job::KmerJob,
     kmer::{Kmer, SuperKmer},
     plan::{COUNT, GRAPH, SHUFFLE},
-    result::local_room,
+    result::local_workspace,
     stage::{
         graph::{DIGEST_PIECE, SHARD_PIECE, ShardWriter},
         shuffle::TableWriter,
@@ -235,7 +235,7 @@ impl DecodedOutput {
     pub fn encode(mut self, job: &KmerJob, task: TaskId) -> Result<Vec<Vec<u8>>, Fault> {
         self.kmers.sort_by_key(|&(bucket, kmer, _)| (bucket, slice_order(kmer, job.geometry)));
         let (mut output, room) =
-            (vec![Vec::new(); job.pipeline.pieces(task) as usize], local_room(&std::env::temp_dir()));
+            (vec![Vec::new(); job.pipeline.pieces(task) as usize], local_workspace(&std::env::temp_dir()));
         if task.stage == SHUFFLE {
             let mut table = TableWriter::start(job, task.index, &mut output, &room);
             for (bucket, kmer, count) in self.kmers {

@@ -6,10 +6,10 @@
 
 use assay_commitment::Piece;
 use assay_dataflow::Pipeline;
-use assay_program::{CutError, Fault, Parts, Sink, collect_parts, in_parallel};
+use assay_program::{CutError, Fault, PartWriter, Sink, collect_parts, in_parallel};
 
 use super::reads::Random;
-use crate::{format::part::Packer, job::KmerJob, kmer::dna, plan::COUNT, result::local_room, stage::count};
+use crate::{format::part::Packer, job::KmerJob, kmer::dna, plan::COUNT, result::local_workspace, stage::count};
 
 const READ_BASES: u64 = 150;
 const BASES_PER_ERROR: u64 = 200;
@@ -38,7 +38,7 @@ pub fn first_reducers_pieces(pipeline: &Pipeline, bases: u64, threads: usize) ->
 
 /// Runs a mapper on so many reads for each bucket, drawn from its loci.
 fn map(job: &KmerJob, buckets: &[u32], loci: u64, reads: u64, seed: u64) -> Result<Vec<u8>, Fault> {
-    let pack = |parts: &mut Parts| {
+    let pack = |parts: &mut PartWriter| {
         let (mut packer, random) = (Packer::new(job.params.k, usize::MAX, parts), &mut Random(seed));
         for &bucket in buckets {
             for _ in 0..reads {
@@ -48,10 +48,10 @@ fn map(job: &KmerJob, buckets: &[u32], loci: u64, reads: u64, seed: u64) -> Resu
         }
         packer.finish().and_then(|()| parts.flush())
     };
-    let parts = collect_parts(|emit| pack(&mut Parts::new(usize::MAX, emit)).map_err(CutError::Emit));
+    let parts = collect_parts(|emit| pack(&mut PartWriter::new(usize::MAX, emit)).map_err(CutError::Emit));
     let parts: Vec<_> = parts.map_err(std::io::Error::other)?.into_iter().map(Piece::from_bytes).collect();
     let mut piece = FirstPiece(Vec::new());
-    count::run(job, &parts, &mut piece, &local_room(&std::env::temp_dir()))?;
+    count::run(job, &parts, &mut piece, &local_workspace(&std::env::temp_dir()))?;
     Ok(piece.0)
 }
 

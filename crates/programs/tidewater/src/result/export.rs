@@ -11,7 +11,7 @@ use super::{
     ResultFolder,
     gfa::{BYTES_PER_FRAGMENT, Fragments},
     junctions::{Junction, Junctions},
-    local_room,
+    local_workspace,
 };
 use crate::{
     Error,
@@ -117,7 +117,7 @@ fn write_gfa(
 }
 
 fn write_graph(folder: &ResultFolder, geometry: Geometry, to: &mut impl Write) -> Result<(), Error> {
-    let room = local_room(&std::env::temp_dir());
+    let room = local_workspace(&std::env::temp_dir());
     let (mut ends, mut last_bucket) = (Junctions::new(geometry, &room), 0);
     let mut write = |junction: Junction| {
         let [[a, c, g, t], right] = junction.counts;

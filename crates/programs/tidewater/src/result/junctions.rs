@@ -1,6 +1,6 @@
 //! Junction records, as the result defines them, from paths.
 
-use assay_program::{Fault, Room};
+use assay_program::{Fault, Workspace};
 
 use crate::{
     kmer::{
@@ -61,8 +61,8 @@ pub struct Junctions<'a> {
 
 impl<'a> Junctions<'a> {
     /// Takes half of the room.
-    pub fn new(geometry: Geometry, room: &'a Room) -> Self {
-        Self { geometry, slots: Sorter::new(room.memory_bytes / 2, &room.scratch) }
+    pub fn new(geometry: Geometry, workspace: &'a Workspace) -> Self {
+        Self { geometry, slots: Sorter::new(workspace.memory_bytes / 2, &workspace.scratch) }
     }
 
     pub fn add_ends(&mut self, path: SuperKmer, counts: &[u64]) -> Result<(), Fault> {

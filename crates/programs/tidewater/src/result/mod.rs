@@ -13,7 +13,7 @@ use std::{
 };
 
 use assay_commitment::Hash;
-use assay_program::{Fault, Room, Scratch};
+use assay_program::{Fault, Scratch, Workspace};
 #[cfg(feature = "lab")]
 pub use export::export_shard;
 pub use export::{Export, export};
@@ -44,9 +44,9 @@ pub fn root(spectrum: Hash, summary: Hash, graph: MerkleForest) -> Hash {
 pub fn root_of(result: &Path) -> Result<Hash, Error> {
     let folder = ResultFolder::open(result)?;
     let mut whole = Digest::new(0..BUCKETS);
-    let room = local_room(&std::env::temp_dir());
+    let workspace = local_workspace(&std::env::temp_dir());
     folder.each_shard(|header, blocks| {
-        let digest = check_shard(blocks, header.params, header.buckets, u64::MAX, &room, |_| ())?;
+        let digest = check_shard(blocks, header.params, header.buckets, u64::MAX, &workspace, |_| ())?;
         whole.absorb(&digest.encode()[..])
     })?;
     let hash = |name| {
@@ -99,8 +99,8 @@ impl ResultFolder {
     }
 }
 
-pub fn local_room(scratch: &Path) -> Room {
-    Room { memory_bytes: MEMORY_BYTES, scratch: Scratch::unlimited(scratch) }
+pub fn local_workspace(scratch: &Path) -> Workspace {
+    Workspace { memory_bytes: MEMORY_BYTES, scratch: Scratch::unlimited(scratch) }
 }
 
 /// Does something with a file, and names the file if that fails.

@@ -23,7 +23,7 @@ use std::{
 
 use assay_commitment::Piece;
 use assay_dataflow::TaskId;
-use assay_program::{Fault, Room, Seal, Tallied, Tallier, Tally, TallyKey};
+use assay_program::{Fault, Seal, Tallied, Tallier, Tally, TallyKey, Workspace};
 
 use self::{batches::SuperKmerTallier, form::FormChecker};
 use crate::{
@@ -95,12 +95,12 @@ impl Seal for KmerJob {
         key: &TallyKey,
         task: TaskId,
         output: &[Piece],
-        room: &Room,
+        workspace: &Workspace,
     ) -> Result<Tallied, Fault> {
         require(output.len() == self.pipeline.pieces(task) as usize, "it has the wrong number of pieces")?;
         match task.stage {
             SHUFFLE => self.tally_table(key, task.index, output),
-            GRAPH => self.tally_shard(key, task.index, output, room),
+            GRAPH => self.tally_shard(key, task.index, output, workspace),
             _ => Err(malformed("this stage has no seal")),
         }
     }
@@ -147,14 +147,14 @@ impl KmerJob {
         key: &TallyKey,
         index: u32,
         output: &[Piece],
-        room: &Room,
+        workspace: &Workspace,
     ) -> Result<Tallied, Fault> {
         let (mut shard, digest) = (output[SHARD_PIECE as usize].reader(), &output[DIGEST_PIECE as usize]);
         let ShardHeader { params, buckets } = ShardHeader::read(&mut shard)?;
         require(params == self.params && buckets == self.graph_buckets(index), "it is another task's shard")?;
         let mut tallier = Tallier::new(key, 1);
         let each = |block: &DecodedBlock| tally_block(&mut tallier, 0, block);
-        let mut derived = check_shard(shard, params, buckets, self.kmers_max(), room, each)?;
+        let mut derived = check_shard(shard, params, buckets, self.kmers_max(), workspace, each)?;
         derived.spectrum.absorb(&mut digest.reader())?;
         tally_spectrum(&mut tallier, 0, &derived.spectrum);
         require(holds_exactly(digest.reader(), &derived.encode())?, "its digest is not that of its shard")?;
@@ -168,13 +168,13 @@ pub fn check_shard(
     params: Params,
     buckets: Range<u32>,
     kmers_max: u64,
-    room: &Room,
+    workspace: &Workspace,
     mut each: impl FnMut(&DecodedBlock),
 ) -> Result<Digest, Fault> {
     let geometry = Geometry::new(params.k);
     let mut solid = BlockReader::new(blocks, buckets.clone(), params, KmerClass::Solid)?;
     let mut no_weak = BlockReader::new(io::empty(), buckets.clone(), params, KmerClass::Weak)?;
-    let mut digester = Digester::new(geometry, buckets.clone(), room);
+    let mut digester = Digester::new(geometry, buckets.clone(), workspace);
     FormChecker::new(geometry, LinkRule::Unbranched, kmers_max).check(
         &mut solid,
         &mut no_weak,

@@ -1,7 +1,7 @@
 //! The mapper: from reads to a piece of super-k-mers for each reducer.
 
 use assay_commitment::Piece;
-use assay_program::{Fault, Room, Sink};
+use assay_program::{Fault, Sink, Workspace};
 
 use super::bytes;
 use crate::{
@@ -15,8 +15,8 @@ use crate::{
 /// A little under the usual, for k = 31.
 const PART_BYTES_PER_SUPER_KMER: u64 = 3;
 
-pub fn run(job: &KmerJob, parts: &[Piece], output: &mut dyn Sink, room: &Room) -> Result<(), Fault> {
-    let mut sorter = Sorter::new(room.memory_bytes, &room.scratch);
+pub fn run(job: &KmerJob, parts: &[Piece], output: &mut dyn Sink, workspace: &Workspace) -> Result<(), Fault> {
+    let mut sorter = Sorter::new(workspace.memory_bytes, &workspace.scratch);
     sorter.expect(bytes(parts) / PART_BYTES_PER_SUPER_KMER, SuperKmer::keys(0..BUCKETS));
     for part in parts {
         scan(

@@ -5,7 +5,7 @@
 //! the same [`neighbourhood`], so sorting the halves by that brings equal k-mers together, at a tenth of the cost of
 //! sorting k-mers. Only a neighbourhood that is itself too large for the table has its k-mers sorted.
 
-use assay_program::{Fault, Room};
+use assay_program::{Fault, Workspace};
 
 use super::{
     index::KeyIndex,
@@ -42,9 +42,9 @@ pub struct KmerCounter<'a, S> {
 impl<'a, S: SliceSink> KmerCounter<'a, S> {
     /// Takes a quarter of the room. It rejects its input rather than take more than `kmers_max` k-mers of large
     /// buckets.
-    pub fn new(params: Params, kmers_max: u64, room: &'a Room, sink: S) -> Self {
+    pub fn new(params: Params, kmers_max: u64, workspace: &'a Workspace, sink: S) -> Self {
         let geometry = Geometry::new(params.k);
-        let mut halves = Sorter::new(room.memory_bytes / 32 * 7, &room.scratch);
+        let mut halves = Sorter::new(workspace.memory_bytes / 32 * 7, &workspace.scratch);
         halves.expect(HALVES_EXPECTED, SuperKmer::keys(0..2 << geometry.flank));
         let batch = KmerBatch {
             geometry,
@@ -52,7 +52,7 @@ impl<'a, S: SliceSink> KmerCounter<'a, S> {
             pending: CountedKmers::default(),
             index: KeyIndex::new(),
             totals: Vec::new(),
-            overflow: Sorter::new(room.memory_bytes / 32, &room.scratch),
+            overflow: Sorter::new(workspace.memory_bytes / 32, &workspace.scratch),
             has_overflowed: false,
             kmers_left: kmers_max,
             slicer: Slicer::new(geometry, sink),

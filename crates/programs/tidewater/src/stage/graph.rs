@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use assay_commitment::Piece;
-use assay_program::{Fault, Room, Sink};
+use assay_program::{Fault, Workspace, Sink};
 
 use super::{
     linker::{LinkRule, Linker},
@@ -36,9 +36,9 @@ pub fn run(
     index: u32,
     tables: &[Piece],
     output: &mut dyn Sink,
-    room: &Room,
+    workspace: &Workspace,
 ) -> Result<(), Fault> {
-    let mut shard = ShardWriter::start(job.params, job.graph_buckets(index), output, room)?;
+    let mut shard = ShardWriter::start(job.params, job.graph_buckets(index), output, workspace)?;
     let (mut spectrum, mut kmers) = (Spectrum::default(), 0);
     for (table, buckets) in tables.iter().zip(job.graph_inputs(index)) {
         let mut blocks = BlockReader::new(table.reader(), buckets, job.params, KmerClass::Solid)?;
@@ -73,7 +73,7 @@ impl<'a> ShardWriter<'a> {
         params: Params,
         buckets: Range<u32>,
         output: &'a mut dyn Sink,
-        room: &'a Room,
+        workspace: &'a Workspace,
     ) -> Result<Slicer<Self>, Fault> {
         let geometry = Geometry::new(params.k);
         output.write(SHARD_PIECE, &ShardHeader { params, buckets: buckets.clone() }.encode())?;
@@ -82,7 +82,7 @@ impl<'a> ShardWriter<'a> {
             linker: Linker::new(geometry),
             writer: BlockWriter::new(params, KmerClass::Solid),
             frames: FrameWriter::new(buckets.start),
-            digester: Digester::new(geometry, buckets, room),
+            digester: Digester::new(geometry, buckets, workspace),
         };
         Ok(Slicer::new(geometry, shard))
     }
@@ -116,8 +116,8 @@ pub struct Digester<'a> {
 }
 
 impl<'a> Digester<'a> {
-    pub fn new(geometry: Geometry, buckets: Range<u32>, room: &'a Room) -> Self {
-        Self { geometry, leaf: None, ends: Junctions::new(geometry, room), digest: Digest::new(buckets) }
+    pub fn new(geometry: Geometry, buckets: Range<u32>, workspace: &'a Workspace) -> Self {
+        Self { geometry, leaf: None, ends: Junctions::new(geometry, workspace), digest: Digest::new(buckets) }
     }
 
     pub fn add_block(&mut self, bucket: u32, paths: &Paths, payload: &[u8]) -> Result<(), Fault> {

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use assay_commitment::Piece;
 use assay_dataflow::share;
-use assay_program::{Fault, Room, Sink};
+use assay_program::{Fault, Workspace, Sink};
 
 use super::{
     bytes,
@@ -43,10 +43,10 @@ pub fn run(
     reducer: u32,
     pieces: &[Piece],
     output: &mut dyn Sink,
-    room: &Room,
+    workspace: &Workspace,
 ) -> Result<(), Fault> {
     let (buckets, shapes, memory) =
-        (job.reducer_buckets(reducer), &ShapeCode::whole(), room.memory_bytes as u64);
+        (job.reducer_buckets(reducer), &ShapeCode::whole(), workspace.memory_bytes as u64);
     let readers_bytes: u64 = pieces.iter().map(|piece| (2 * piece.name().bytes).min(READER_BYTES)).sum();
     // With no room to keep all pieces open, each is read whole in its turn.
     let (passes, readers_bytes) = match readers_bytes <= memory / 2 {
@@ -55,8 +55,8 @@ pub fn run(
     };
     let mut readers: Vec<_> =
         pieces.iter().map(|piece| Some(SuperKmerReader::new(piece, buckets.clone()))).collect();
-    let mut sorter = Sorter::new((memory / 4 * 3 - readers_bytes) as usize, &room.scratch);
-    let mut table = TableWriter::start(job, reducer, output, room);
+    let mut sorter = Sorter::new((memory / 4 * 3 - readers_bytes) as usize, &workspace.scratch);
+    let mut table = TableWriter::start(job, reducer, output, workspace);
     for pass in 0..passes {
         let Range { start, end } = share(pass, passes, buckets.len() as u32);
         let (start, end) = (buckets.start + start, buckets.start + end);
@@ -103,7 +103,7 @@ impl<'a> TableWriter<'a> {
         job: &KmerJob,
         reducer: u32,
         output: &'a mut dyn Sink,
-        room: &'a Room,
+        workspace: &'a Workspace,
     ) -> KmerCounter<'a, Self> {
         let writer = |class| {
             (BlockWriter::new(job.params, class), FrameWriter::new(job.reducer_buckets(reducer).start))
@@ -117,7 +117,7 @@ impl<'a> TableWriter<'a> {
             weak: job.has_witnesses().then(|| writer(KmerClass::Weak)),
             linker: Linker::new(job.geometry),
         };
-        KmerCounter::new(job.params, job.kmers_max(), room, table)
+        KmerCounter::new(job.params, job.kmers_max(), workspace, table)
     }
 
     pub fn finish(mut self) -> Result<(), Fault> {

@@ -270,6 +270,6 @@ fn no_bit_is_slack() {
 fn a_tally_is_no_use_under_another_jobs_key() {
     let honest = grid([1, 1, 1]);
     let tallied =
-        honest.job.tally_output(&TallyKey::new([1; 16]), TABLE, &honest.outputs[&TABLE], &honest.room);
+        honest.job.tally_output(&TallyKey::new([1; 16]), TABLE, &honest.outputs[&TABLE], &honest.workspace);
     assert!(tallied.unwrap().tally != honest.expected(TABLE, &TallyKey::new(SECRET)));
 }

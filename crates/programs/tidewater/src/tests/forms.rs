@@ -42,7 +42,7 @@ impl RawBlocks {
     fn is_well_formed(&self, grid: &TestJob, task: TaskId) -> bool {
         let (params, geometry) = (grid.job.params, grid.job.geometry);
         let (mut spectrum, mut digester) =
-            (Spectrum::default(), Digester::new(geometry, 0..BUCKETS, &grid.room));
+            (Spectrum::default(), Digester::new(geometry, 0..BUCKETS, &grid.workspace));
         let (mut lists, mut models) = ([Vec::new(), Vec::new()], Vec::new());
         for (class, blocks) in [(KmerClass::Solid, &self.solid), (KmerClass::Weak, &self.weak)] {
             let (mut writer, mut frames) = (BlockWriter::new(params, class), FrameWriter::new(0));

@@ -74,7 +74,7 @@ proptest! {
         let output = spoil(grid.outputs[&task].clone());
         match task.stage {
             SHUFFLE | GRAPH => _ = grid.is_well_formed(task, &output),
-            _ => assert_not_local(grid.job.tally_output(&key, task, &output, &grid.room)),
+            _ => assert_not_local(grid.job.tally_output(&key, task, &output, &grid.workspace)),
         }
     }
 }

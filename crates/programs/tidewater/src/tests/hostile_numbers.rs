@@ -44,7 +44,7 @@ proptest! {
         let outcomes = [
             grid.attempt(table, &[super_kmers]).map(drop),
             grid.attempt(TaskId::new(GRAPH, 0), std::slice::from_ref(&block)).map(drop),
-            grid.job.tally_output(&key, table, &[block.clone(), block], &grid.room).map(drop),
+            grid.job.tally_output(&key, table, &[block.clone(), block], &grid.workspace).map(drop),
         ];
         prop_assert!(!outcomes.iter().any(|outcome| matches!(outcome, Err(Fault::Local(_)))));
     }

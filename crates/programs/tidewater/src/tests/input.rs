@@ -21,7 +21,8 @@ fn fastq() -> String {
 }
 
 fn refusal(text: &[u8]) -> String {
-    let error = job::cut(Params::default(), &[file(text)], &Cutting::new(1000), &|_, _| Ok(())).unwrap_err();
+    let error =
+        job::cut(Params::default(), &[file(text)], &CutOptions::new(1000), &|_, _| Ok(())).unwrap_err();
     assert!(matches!(error, CutError::Malformed { .. }));
     error.to_string()
 }
@@ -78,7 +79,7 @@ fn harmless_variations_give_the_same_parts() {
         let bytes = text.len() as u64;
         let open = move || Ok(Box::new(Trickle(Cursor::new(text.clone()))) as Box<dyn Read + Send>);
         let files = [InputFile::seekable("slow", bytes, move |_| open())];
-        let summaries = job::cut(Params::default(), &files, &Cutting::new(1000), &|_, part| {
+        let summaries = job::cut(Params::default(), &files, &CutOptions::new(1000), &|_, part| {
             parts.lock().unwrap().write_all(&part)
         })
         .unwrap();
@@ -145,7 +146,7 @@ proptest::proptest! {
             text.splice(at..text.len().min(at + length), other.bytes());
         }
         let text = if is_gzipped { gzip(&text) } else { text };
-        let outcome = job::cut(Params::default(), &[file(&text)], &Cutting::new(1000), &|_, _| Ok(()));
+        let outcome = job::cut(Params::default(), &[file(&text)], &CutOptions::new(1000), &|_, _| Ok(()));
         assert!(matches!(outcome, Ok(_) | Err(CutError::Malformed { .. })));
     }
 }

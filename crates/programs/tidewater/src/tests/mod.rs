@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 use assay_commitment::{Hash, Piece};
 use assay_dataflow::{Extra, ProofMethod, ResultFile, TaskId};
 use assay_program::{
-    Cutting, Fault, InputFile, Program, Room, Scratch, Seal, Tally, TallyKey, collect_parts,
+    CutOptions, Fault, InputFile, Program, Scratch, Seal, Tally, TallyKey, Workspace, collect_parts,
 };
 use tempfile::TempDir;
 
@@ -37,7 +37,7 @@ const SECRET: [u8; 16] = [42; 16];
 struct TestJob {
     job: Arc<KmerJob>,
     parts: Vec<Piece>,
-    room: Room,
+    workspace: Workspace,
     scratch: Arc<TempDir>,
     outputs: BTreeMap<TaskId, Vec<Piece>>,
 }
@@ -65,12 +65,12 @@ impl TestJob {
         let draft = plan::draft(params, text.len() as u64, FleetSize::default(), overrides);
         let job = KmerJob::new(&plan::finish(&draft.pipeline, overrides, &sizes)).unwrap().into();
         let scratch = Arc::new(tempfile::tempdir().unwrap());
-        let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited(scratch.path()) };
-        Self { job, parts: pieces(parts), room, scratch, outputs: BTreeMap::new() }
+        let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited(scratch.path()) };
+        Self { job, parts: pieces(parts), workspace, scratch, outputs: BTreeMap::new() }
     }
 
     fn with_memory(mut self, bytes: usize) -> Self {
-        self.room.memory_bytes = bytes;
+        self.workspace.memory_bytes = bytes;
         self
     }
 
@@ -86,7 +86,7 @@ impl TestJob {
 
     fn attempt(&self, task: TaskId, inputs: &[Piece]) -> Result<Vec<Vec<u8>>, Fault> {
         let mut output = vec![Vec::new(); self.job.pipeline.pieces(task) as usize];
-        self.job.run(task, inputs, &mut output, &self.room)?;
+        self.job.run(task, inputs, &mut output, &self.workspace)?;
         assert!(output.concat().len() as u64 <= self.job.pipeline.stage(task.stage).output_bytes_max);
         Ok(output)
     }
@@ -122,7 +122,8 @@ impl TestJob {
                 .map(|part| self.job.tally_part(key, part).unwrap()[task.index as usize])
                 .sum();
         }
-        let of_table = |table| self.job.tally_output(key, table, &self.outputs[&table], &self.room).unwrap();
+        let of_table =
+            |table| self.job.tally_output(key, table, &self.outputs[&table], &self.workspace).unwrap();
         self.job.pipeline.producers(task).map(|table| of_table(table).implied[reads.piece as usize]).sum()
     }
 
@@ -141,7 +142,7 @@ impl TestJob {
 
     /// `None` if the seal refuses the form. It must do so exactly if writing the output again changes it.
     fn tally(&self, task: TaskId, output: &[Piece]) -> Option<Tally> {
-        let tally = match self.job.tally_output(&TallyKey::new(SECRET), task, output, &self.room) {
+        let tally = match self.job.tally_output(&TallyKey::new(SECRET), task, output, &self.workspace) {
             Ok(tallied) => Some(tallied.tally),
             Err(Fault::Rejected(_)) => None,
             Err(Fault::Local(cause)) => panic!("{cause}"),
@@ -203,7 +204,7 @@ fn file(text: &[u8]) -> InputFile {
 }
 
 fn cut(text: &[u8], params: Params, part_bytes: usize) -> Vec<Vec<u8>> {
-    collect_parts(|emit| job::cut(params, &[file(text)], &Cutting::new(part_bytes), emit)).unwrap()
+    collect_parts(|emit| job::cut(params, &[file(text)], &CutOptions::new(part_bytes), emit)).unwrap()
 }
 
 fn reads(shape: Shape, bases: u64) -> Vec<u8> {

@@ -118,7 +118,7 @@ fn no_byte_depends_on_the_room_or_the_processor() {
 fn a_task_that_cannot_spill_fails_without_rejecting_its_input() {
     let mut grid =
         TestJob::plan(&reads(Shape::Genome, 100_000), Params::default(), [1, 1, 1], 1000).with_memory(0);
-    grid.room.scratch = Scratch::unlimited(grid.scratch.path().join("missing"));
+    grid.workspace.scratch = Scratch::unlimited(grid.scratch.path().join("missing"));
     let mapper = TaskId::new(COUNT, 0);
     assert!(matches!(grid.attempt(mapper, &grid.inputs(mapper)), Err(Fault::Local(_))));
 }
@@ -187,8 +187,8 @@ fn a_reducer_that_sorts_in_passes_writes_the_same_table_with_no_scratch_space() 
         TaskId::new(SHUFFLE, 0),
     );
     assert!(grid.clone().with_memory(0).attempt(table, &grid.inputs(table)).unwrap() == grid.output(table));
-    grid.room =
-        Room { memory_bytes: 8 << 20, scratch: Scratch::unlimited(grid.scratch.path().join("missing")) };
+    grid.workspace =
+        Workspace { memory_bytes: 8 << 20, scratch: Scratch::unlimited(grid.scratch.path().join("missing")) };
     assert!(grid.attempt(table, &grid.inputs(table)).unwrap() == grid.output(table));
 }
 

@@ -6,7 +6,9 @@ use assay_commitment::{Hash, Piece, PieceRef};
 use assay_dataflow::{
     Edge, Extra, Listing, Pipeline, ProgramRef, ProofMethod, ResultFile, Risk, Stage, TaskId,
 };
-use assay_program::{Catalog, CutError, Cutting, Emit, Fault, InputFile, InputSummary, Program, Room, Sink};
+use assay_program::{
+    Catalog, CutError, CutOptions, Emit, Fault, InputFile, InputSummary, Program, Sink, Workspace,
+};
 
 const NAME: &str = "empty";
 const RESULT_FILE: &str = "nothing";
@@ -36,11 +38,11 @@ impl<C: Catalog> Catalog for WithEmpty<C> {
 struct Empty;
 
 impl Program for Empty {
-    fn cut(&self, _: &[InputFile], _: &Cutting, _: &Emit) -> Result<Vec<InputSummary>, CutError> {
+    fn cut(&self, _: &[InputFile], _: &CutOptions, _: &Emit) -> Result<Vec<InputSummary>, CutError> {
         Ok(Vec::new())
     }
 
-    fn run(&self, _: TaskId, _: &[Piece], _: &mut dyn Sink, _: &Room) -> Result<(), Fault> {
+    fn run(&self, _: TaskId, _: &[Piece], _: &mut dyn Sink, _: &Workspace) -> Result<(), Fault> {
         Ok(())
     }
 }

@@ -3,21 +3,21 @@
 use assay_commitment::Piece;
 use assay_dataflow::{Edge, Extra, Pipeline, ProofMethod, Risk, Stage};
 
-use crate::params::{Input, Kernel, Params, Split};
+use crate::params::{InputSettings, Kernel, RecordSplit, SandboxParams};
 
-const MODULE: &[u8] = include_bytes!("sample/mix.wasm");
+const MODULE: &[u8] = include_bytes!("self_test/mix.wasm");
 const PART_BYTES: u64 = 4096;
 /// What the module burns, to the unit.
 const FUEL: u64 = 240_557;
 
 /// Its first stage has just enough fuel. Its second has one unit less, and is rejected.
-pub struct Sample {
+pub struct SelfTestJob {
     pub pipeline: Pipeline,
     pub module: Piece,
     pub part: Piece,
 }
 
-pub fn sample() -> Sample {
+pub fn self_test_job() -> SelfTestJob {
     let module = Piece::from_bytes(MODULE.to_vec());
     let kernel = |fuel| Kernel {
         module: 0,
@@ -28,9 +28,9 @@ pub fn sample() -> Sample {
         sides: Vec::new(),
         seal: None,
     };
-    let params = Params {
-        input: Input {
-            split: Split::RecordBytes(8),
+    let params = SandboxParams {
+        input: InputSettings {
+            split: RecordSplit::RecordBytes(8),
             part_bytes: PART_BYTES,
             header: Vec::new(),
             inflate: false,
@@ -49,7 +49,7 @@ pub fn sample() -> Sample {
     let program = params.program(vec![module.name()]);
     let pipeline = Pipeline { program, parts: 1, stages, risk: Risk::default() };
     let part = Piece::from_bytes((0..PART_BYTES).map(|at| (at % 251) as u8).collect::<Vec<_>>());
-    Sample { pipeline, module, part }
+    SelfTestJob { pipeline, module, part }
 }
 
 #[cfg(test)]
@@ -57,23 +57,24 @@ mod tests {
     use std::slice;
 
     use assay_dataflow::TaskId;
-    use assay_program::{Catalog, Fault, Room, Scratch};
+    use assay_program::{Catalog, Fault, Scratch, Workspace};
 
     use super::*;
     use crate::Sandbox;
 
     #[test]
     fn the_module_is_its_source_assembled() {
-        assert_eq!(wat::parse_str(include_str!("sample/mix.wat")).unwrap(), MODULE);
+        assert_eq!(wat::parse_str(include_str!("self_test/mix.wat")).unwrap(), MODULE);
     }
 
     #[test]
     fn one_unit_of_fuel_parts_the_two_stages() {
-        let Sample { pipeline, module, part } = sample();
+        let SelfTestJob { pipeline, module, part } = self_test_job();
         let program = Sandbox::default().load(&pipeline, &[module]).unwrap();
-        let room = Room { memory_bytes: 1 << 30, scratch: Scratch::unlimited("") };
-        let run =
-            |stage| program.run(TaskId::new(stage, 0), slice::from_ref(&part), &mut vec![Vec::new()], &room);
+        let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited("") };
+        let run = |stage| {
+            program.run(TaskId::new(stage, 0), slice::from_ref(&part), &mut vec![Vec::new()], &workspace)
+        };
         run(0).unwrap();
         assert!(matches!(run(1), Err(Fault::Rejected(why)) if why.contains("fuel")));
     }

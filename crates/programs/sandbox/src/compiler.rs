@@ -13,7 +13,7 @@ use assay_program::Fault;
 use wasmtime::{Config, Engine, InstancePre, Module, WasmFeatures};
 
 use crate::{
-    abi::{self, Host},
+    abi::{self, HostState},
     admit::{self, Exports},
     fault::{local, rejected},
     rewrite,
@@ -24,45 +24,45 @@ const HOST_STACK_BYTES: usize = 2 << 20;
 /// Every kernel and seal of the longest pipeline.
 const CACHED_MODULES_MAX: usize = 2 * assay_dataflow::STAGES_MAX;
 
-pub struct Compiled {
-    pub code: InstancePre<Host>,
+pub struct CompiledModule {
+    pub code: InstancePre<HostState>,
     pub exports: Exports,
 }
 
 /// It costs nothing until a module is asked for, so jobs that bring none never pay for wasmtime.
 #[derive(Default)]
-pub struct Compiler(Mutex<Cache>);
+pub struct Compiler(Mutex<ModuleCache>);
 
 #[derive(Default)]
-struct Cache {
+struct ModuleCache {
     engine: Option<Engine>,
     /// The most recently used is last.
-    modules: VecDeque<(Hash, Arc<Slot>)>,
+    modules: VecDeque<(Hash, Arc<CacheSlot>)>,
 }
 
 /// One module's place in the cache.
 #[derive(Default)]
-struct Slot {
+struct CacheSlot {
     /// Held while the module compiles, so that tasks which start together share one compilation.
     compiling: Mutex<()>,
-    compiled: OnceLock<Arc<Compiled>>,
+    compiled: OnceLock<Arc<CompiledModule>>,
 }
 
 impl Compiler {
     /// The module, if it is ready. This never waits for a compilation.
-    pub fn cached(&self, module: &Piece) -> Option<Arc<Compiled>> {
+    pub fn cached(&self, module: &Piece) -> Option<Arc<CompiledModule>> {
         lock(&self.0).slot(module.name().hash).compiled.get().cloned()
     }
 
-    pub fn compile(&self, module: &Piece) -> Result<Arc<Compiled>, Fault> {
+    pub fn compile(&self, module: &Piece) -> Result<Arc<CompiledModule>, Fault> {
         self.once(module.name().hash, |engine| compile(engine, module))
     }
 
     fn once(
         &self,
         hash: Hash,
-        compile: impl FnOnce(&Engine) -> Result<Compiled, Fault>,
-    ) -> Result<Arc<Compiled>, Fault> {
+        compile: impl FnOnce(&Engine) -> Result<CompiledModule, Fault>,
+    ) -> Result<Arc<CompiledModule>, Fault> {
         let engine = lock(&self.0).engine()?;
         let slot = lock(&self.0).slot(hash);
         let _compiling = lock(&slot.compiling);
@@ -79,8 +79,8 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-impl Cache {
-    fn slot(&mut self, hash: Hash) -> Arc<Slot> {
+impl ModuleCache {
+    fn slot(&mut self, hash: Hash) -> Arc<CacheSlot> {
         let known = self.modules.iter().position(|(known, _)| *known == hash);
         let slot = known.and_then(|at| self.modules.remove(at)).map(|(_, slot)| slot).unwrap_or_default();
         if self.modules.len() == CACHED_MODULES_MAX {
@@ -106,7 +106,7 @@ impl Cache {
     }
 }
 
-fn compile(engine: &Engine, module: &Piece) -> Result<Compiled, Fault> {
+fn compile(engine: &Engine, module: &Piece) -> Result<CompiledModule, Fault> {
     let wasm = admit::read(module)?;
     let admitted = admit::admit(&wasm).map_err(rejected)?;
     // An admitted module is valid, so a failure from here on is this machine's: another might succeed.
@@ -115,7 +115,7 @@ fn compile(engine: &Engine, module: &Piece) -> Result<Compiled, Fault> {
             .map_err(local)?;
     let code =
         abi::linker(engine, &module).and_then(|linker| linker.instantiate_pre(&module)).map_err(local)?;
-    Ok(Compiled { code, exports: admitted.exports })
+    Ok(CompiledModule { code, exports: admitted.exports })
 }
 
 #[cfg(test)]
@@ -127,7 +127,7 @@ mod tests {
     #[test]
     fn a_module_that_is_slow_to_compile_holds_up_no_other_and_is_compiled_once() {
         let (compiler, module) =
-            (&Compiler::default(), &Piece::from_bytes(&include_bytes!("sample/mix.wasm")[..]));
+            (&Compiler::default(), &Piece::from_bytes(&include_bytes!("self_test/mix.wasm")[..]));
         let (slow, (other_is_done, done)) = (Hash([0; 32]), mpsc::channel());
         thread::scope(|scope| {
             let outlasting_another = |engine: &Engine| {

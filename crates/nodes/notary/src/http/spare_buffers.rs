@@ -11,37 +11,37 @@ const SPARES_MAX: usize = 2;
 
 type Spares = Mutex<Vec<Vec<u8>>>;
 
-/// Where [`Buffer`]s come from.
+/// Where [`ReusableBuffer`]s come from.
 #[derive(Default)]
-pub struct Buffers(Mutex<Weak<Spares>>);
+pub struct SpareBuffers(Mutex<Weak<Spares>>);
 
 /// A vector that becomes a spare when it is dropped.
 #[derive(Default)]
-pub struct Buffer {
+pub struct ReusableBuffer {
     pub bytes: Vec<u8>,
     spares: Arc<Spares>,
 }
 
-impl Buffers {
+impl SpareBuffers {
     /// An empty buffer with room for `bytes`, and for less than twice as many.
-    pub fn take(&self, bytes: usize) -> Buffer {
+    pub fn take(&self, bytes: usize) -> ReusableBuffer {
         let mut current = self.0.lock().unwrap();
         let spares = current.upgrade().unwrap_or_default();
         *current = Arc::downgrade(&spares);
         let spare =
             spares.lock().unwrap().pop().filter(|spare| (bytes..2 * bytes).contains(&spare.capacity()));
         // The next part may be a little longer, and room that is never touched takes no memory.
-        Buffer { bytes: spare.unwrap_or_else(|| Vec::with_capacity(bytes + bytes / 8)), spares }
+        ReusableBuffer { bytes: spare.unwrap_or_else(|| Vec::with_capacity(bytes + bytes / 8)), spares }
     }
 }
 
-impl AsRef<[u8]> for Buffer {
+impl AsRef<[u8]> for ReusableBuffer {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
 }
 
-impl Drop for Buffer {
+impl Drop for ReusableBuffer {
     fn drop(&mut self) {
         let mut spares = self.spares.lock().unwrap();
         if spares.len() < SPARES_MAX {
@@ -57,7 +57,7 @@ mod tests {
 
     #[test]
     fn a_buffer_is_used_again_empty_and_only_while_another_is_out() {
-        let buffers = Buffers::default();
+        let buffers = SpareBuffers::default();
         let (other, mut first) = (buffers.take(10), buffers.take(800));
         first.bytes.extend(b"one submitter's reads");
         drop(first);

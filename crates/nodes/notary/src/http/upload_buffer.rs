@@ -26,69 +26,73 @@ use tokio::{
 };
 
 use super::{
-    buffers::{Buffer, Buffers},
     invalid,
+    spare_buffers::{ReusableBuffer, SpareBuffers},
 };
 use crate::{error::Error, notary::blocking};
 
 /// Four of the largest parts.
 const HELD_KIB_MAX: usize = 4 * (PART_BYTES_MAX >> 10) as usize;
 /// It includes the wait for memory. A client has 256 MiB under way, so above 430 Mbit/s it needs no scratch file.
-const MOMENT: Duration = Duration::from_secs(5);
+const SPILL_AFTER: Duration = Duration::from_secs(5);
 /// What a slow upload gathers between two writes. A server full of them holds 200 MB, beside what hyper has read.
 const BLOCK_BYTES: usize = 256 << 10;
-pub const SILENCE_MAX: Duration = Duration::from_secs(30);
+pub const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Those 256 MiB take this long at 50 kbit/s.
-const STAY_MAX: Duration = Duration::from_secs(12 * 3600);
+const UPLOAD_TIME_MAX: Duration = Duration::from_secs(12 * 3600);
 
-pub struct Hall {
+pub struct UploadBuffer {
     kib: Semaphore,
     /// How much of `kib` may still go to parts that wait for a user's seal.
     user_seal_kib: Semaphore,
     scratch: PathBuf,
-    buffers: Buffers,
+    buffers: SpareBuffers,
 }
 
 /// The right to hold an upload in memory.
-pub type Room<'a> = SemaphorePermit<'a>;
+pub type MemoryPermit<'a> = SemaphorePermit<'a>;
 
-impl Hall {
+impl UploadBuffer {
     pub fn new(scratch: PathBuf) -> Self {
         let (kib, user_seal_kib) = (Semaphore::new(HELD_KIB_MAX), Semaphore::new(HELD_KIB_MAX / 2));
-        Self { kib, user_seal_kib, scratch, buffers: Buffers::default() }
+        Self { kib, user_seal_kib, scratch, buffers: SpareBuffers::default() }
     }
 
     /// Reads a body that may have up to `bytes`.
-    pub async fn receive(&self, body: &mut BodyDataStream, bytes: u64) -> Result<(Bytes, Room<'_>), Problem> {
-        let (mut upload, mut room) =
-            (Upload { body, bytes_left: bytes as usize, held: Buffer::default() }, None);
-        let at_once = async {
-            room = Some(self.room_for(bytes).await);
+    pub async fn receive(
+        &self,
+        body: &mut BodyDataStream,
+        bytes: u64,
+    ) -> Result<(Bytes, MemoryPermit<'_>), Problem> {
+        let (mut upload, mut permit) =
+            (PartialUpload { body, bytes_left: bytes as usize, held: ReusableBuffer::default() }, None);
+        let in_memory = async {
+            permit = Some(self.reserve(bytes).await);
             upload.held = self.buffers.take(bytes as usize);
             upload.gather(usize::MAX).await
         };
-        if let Ok(gathered) = timeout(MOMENT, at_once).await {
+        if let Ok(gathered) = timeout(SPILL_AFTER, in_memory).await {
             return gathered
-                .map(|_| (Bytes::from_owner(upload.held), room.expect("it came before the bytes")));
+                .map(|_| (Bytes::from_owner(upload.held), permit.expect("it came before the bytes")));
         }
         // By its path, so that a slow client still costs only one open file.
         let file = NamedTempFile::new_in(&self.scratch).map_err(local)?.into_temp_path();
-        upload.put_down(&file).await.map_err(local)?;
-        drop(room);
+        upload.append_to(&file).await.map_err(local)?;
+        drop(permit);
         let too_slow = |_| Cause::Unavailable.because("the upload is too slow: it needs at least 50 kbit/s");
-        timeout(STAY_MAX, upload.spool(&file)).await.map_err(too_slow)??;
-        let room = self.room_for(bytes).await;
-        Ok((fs::read(&file).await.map_err(local)?.into(), room))
+        timeout(UPLOAD_TIME_MAX, upload.spool(&file)).await.map_err(too_slow)??;
+        let permit = self.reserve(bytes).await;
+        Ok((fs::read(&file).await.map_err(local)?.into(), permit))
     }
 
     /// Prepares a part for a wait of any length. Returns it with the permits to hold meanwhile, or else as a scratch file.
     pub async fn hold_for_user_seal<'a>(
         &'a self,
         part: Piece,
-        room: Room<'a>,
-    ) -> Result<(Piece, Option<[Room<'a>; 2]>), Problem> {
-        if let Ok(share) = self.user_seal_kib.try_acquire_many(room.num_permits() as u32) {
-            return Ok((part, Some([room, share])));
+        permit: MemoryPermit<'a>,
+    ) -> Result<(Piece, Option<[MemoryPermit<'a>; 2]>), Problem> {
+        if let Ok(share) = self.user_seal_kib.try_acquire_many(permit.num_permits() as u32) {
+            return Ok((part, Some([permit, share])));
         }
         let mut file = NamedTempFile::new_in(&self.scratch).map_err(local)?;
         let spill = move || {
@@ -98,22 +102,22 @@ impl Hall {
         Ok((blocking(spill).await?, None))
     }
 
-    async fn room_for(&self, bytes: u64) -> Room<'_> {
+    async fn reserve(&self, bytes: u64) -> MemoryPermit<'_> {
         self.kib.acquire_many(bytes.div_ceil(1024) as u32).await.expect("it is never closed")
     }
 }
 
-struct Upload<'a> {
+struct PartialUpload<'a> {
     body: &'a mut BodyDataStream,
     bytes_left: usize,
-    held: Buffer,
+    held: ReusableBuffer,
 }
 
-impl Upload<'_> {
+impl PartialUpload<'_> {
     /// Reads until `enough` is held, and says whether more may come. If it is interrupted, nothing is lost.
     async fn gather(&mut self, enough: usize) -> Result<bool, Problem> {
         while self.held.bytes.len() < enough {
-            let chunk = timeout(SILENCE_MAX, self.body.try_next()).await.ok().and_then(Result::ok);
+            let chunk = timeout(UPLOAD_IDLE_TIMEOUT, self.body.try_next()).await.ok().and_then(Result::ok);
             let Some(chunk) = chunk.ok_or_else(|| Cause::Unavailable.because("the upload broke off"))? else {
                 return Ok(false);
             };
@@ -125,15 +129,15 @@ impl Upload<'_> {
     }
 
     async fn spool(&mut self, file: &Path) -> Result<(), Problem> {
-        let mut goes_on = true;
-        while goes_on {
-            goes_on = self.gather(BLOCK_BYTES).await?;
-            self.put_down(file).await.map_err(local)?;
+        let mut has_more = true;
+        while has_more {
+            has_more = self.gather(BLOCK_BYTES).await?;
+            self.append_to(file).await.map_err(local)?;
         }
         Ok(())
     }
 
-    async fn put_down(&mut self, file: &Path) -> io::Result<()> {
+    async fn append_to(&mut self, file: &Path) -> io::Result<()> {
         let mut file = fs::File::options().append(true).open(file).await?;
         file.write_all(std::mem::take(&mut self.held).as_ref()).await?;
         file.flush().await
@@ -155,7 +159,7 @@ mod tests {
 
     /// Sends `part` in pieces of `chunk_bytes`, with a pause before each.
     async fn send(
-        hall: &Hall,
+        upload_buffer: &UploadBuffer,
         part: &[u8],
         named: u64,
         chunk_bytes: usize,
@@ -166,42 +170,45 @@ mod tests {
             sleep(Duration::from_secs(pause)).await;
             io::Result::Ok(chunk)
         });
-        let received = hall.receive(&mut Body::from_stream(chunks).into_data_stream(), named).await;
-        received.map(|(bytes, _room)| bytes).map_err(|problem| problem.cause)
+        let received = upload_buffer.receive(&mut Body::from_stream(chunks).into_data_stream(), named).await;
+        received.map(|(bytes, _permit)| bytes).map_err(|problem| problem.cause)
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_slow_line_gets_through_a_crowd_of_drippers_who_are_sent_away_in_the_end() {
+    async fn an_upload_on_a_slow_line_gets_past_many_slow_senders_who_time_out_in_the_end() {
         let scratch = TempDir::new().unwrap();
-        let hall = Hall::new(scratch.path().into());
+        let upload_buffer = UploadBuffer::new(scratch.path().into());
         let part: Vec<_> = (0..3 * BLOCK_BYTES + 7).map(|at| (at % 251) as u8).collect();
-        let drippers = join_all((0..40).map(|_| send(&hall, &part[..5000], PART_BYTES_MAX, 1, 20)));
-        let mut drippers = std::pin::pin!(drippers);
+        let slow_senders =
+            join_all((0..40).map(|_| send(&upload_buffer, &part[..5000], PART_BYTES_MAX, 1, 20)));
+        let mut slow_senders = std::pin::pin!(slow_senders);
         tokio::select! {
             biased;
-            _ = &mut drippers => panic!("it had to wait until they had left"),
-            received = send(&hall, &part, part.len() as u64, 1000, 1) => assert!(received.unwrap() == part),
+            _ = &mut slow_senders => panic!("it had to wait until they had left"),
+            received = send(&upload_buffer, &part, part.len() as u64, 1000, 1) => assert!(received.unwrap() == part),
         }
-        assert!(drippers.await.iter().all(|outcome| *outcome == Err(Cause::Unavailable)));
+        assert!(slow_senders.await.iter().all(|outcome| *outcome == Err(Cause::Unavailable)));
         assert_eq!(scratch.path().read_dir().unwrap().count(), 0);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn an_upload_that_outlasts_its_moment_is_kept_whole_and_to_its_length() {
+    async fn an_upload_that_spills_to_disk_is_kept_whole_and_held_to_its_length() {
         let scratch = TempDir::new().unwrap();
-        let hall = Hall::new(scratch.path().into());
-        assert_eq!(send(&hall, b"a slow part", 11, 1, 2).await.unwrap(), "a slow part");
-        assert_eq!(send(&hall, b"a slow part", 10, 1, 2).await, Err(Cause::Invalid));
+        let upload_buffer = UploadBuffer::new(scratch.path().into());
+        assert_eq!(send(&upload_buffer, b"a slow part", 11, 1, 2).await.unwrap(), "a slow part");
+        assert_eq!(send(&upload_buffer, b"a slow part", 10, 1, 2).await, Err(Cause::Invalid));
     }
 
     #[tokio::test]
     async fn parts_that_wait_for_users_seals_leave_half_of_the_memory_to_other_uploads() {
         let scratch = TempDir::new().unwrap();
-        let (hall, mut waiting) = (Hall::new(scratch.path().into()), Vec::new());
+        let (upload_buffer, mut waiting) = (UploadBuffer::new(scratch.path().into()), Vec::new());
         for _ in 0..10 {
-            let room = hall.room_for(PART_BYTES_MAX).await;
-            waiting.push(hall.hold_for_user_seal(Piece::from_bytes(&b"part"[..]), room).await.unwrap());
-            assert!(hall.kib.available_permits() >= HELD_KIB_MAX / 2);
+            let permit = upload_buffer.reserve(PART_BYTES_MAX).await;
+            waiting.push(
+                upload_buffer.hold_for_user_seal(Piece::from_bytes(&b"part"[..]), permit).await.unwrap(),
+            );
+            assert!(upload_buffer.kib.available_permits() >= HELD_KIB_MAX / 2);
         }
         assert!(waiting.iter().all(|(part, _)| part.to_bytes().unwrap() == "part"));
         assert_eq!(scratch.path().read_dir().unwrap().count(), 8);
@@ -211,7 +218,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_fast_upload_needs_no_scratch_file() {
-        let hall = Hall::new("no such folder".into());
-        assert_eq!(send(&hall, b"part", 4, 1, 0).await.unwrap(), "part");
+        let upload_buffer = UploadBuffer::new("no such folder".into());
+        assert_eq!(send(&upload_buffer, b"part", 4, 1, 0).await.unwrap(), "part");
     }
 }
