@@ -3,6 +3,8 @@
 //! Build with `--target wasm32-unknown-unknown`. The standard library works, but for floating-point arithmetic, threads,
 //! clocks and files. An error that a function returns, or a panic, becomes the reason why its task is rejected.
 
+#![warn(missing_docs)]
+
 use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 
 /// Only one input is open at a time, and turning to another is costly, so reads are large.
@@ -99,7 +101,7 @@ impl Kernel {
     }
 }
 
-/// A seal's view: its [`Task`], the output that it is to judge, and secret accounts. It accepts by returning `Ok`.
+/// A seal's view: its [`Task`], the output that it is to check, and secret accounts. It accepts by returning `Ok`.
 pub struct Seal(#[doc(hidden)] pub Task);
 
 impl Seal {

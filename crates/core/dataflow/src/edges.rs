@@ -11,7 +11,9 @@ use crate::{Edge, Extra, Pipeline, ProofMethod, TaskId};
 /// A task's input: the same piece of each of a range of producers. In the first stage they are input parts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadSet {
+    /// The producers' indexes in their stage.
     pub producers: Range<u32>,
+    /// Which piece of each producer's output is read. It is 0 for input parts.
     pub piece: u32,
 }
 
@@ -43,12 +45,12 @@ impl Pipeline {
         0
     }
 
-    /// If `stage` reads all-to-all, the stage that it reads.
+    /// If `stage` is the reducing side of an all-to-all shuffle, the stage of its mappers.
     pub fn shuffled_from(&self, stage: u8) -> Option<u8> {
         self.producer_stage(stage).filter(|_| self.stage(stage).edge == Edge::AllToAll)
     }
 
-    /// If `stage` is read all-to-all, the stage that reads it.
+    /// If `stage` is the mapping side of an all-to-all shuffle, the stage of its reducers.
     pub fn shuffled_to(&self, stage: u8) -> Option<u8> {
         self.consumer_stage(stage).filter(|&consumer| self.stage(consumer).edge == Edge::AllToAll)
     }

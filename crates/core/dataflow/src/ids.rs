@@ -11,9 +11,12 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct JobId(pub u64);
 
+/// One task of a job. Sorting puts producers before their consumers.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TaskId {
+    /// Its stage's position in the pipeline, from 0.
     pub stage: u8,
+    /// Its position in that stage, from 0.
     pub index: u32,
 }
 
@@ -37,6 +40,7 @@ impl JobId {
 }
 
 impl TaskId {
+    /// Task `index` of `stage`.
     pub const fn new(stage: u8, index: u32) -> Self {
         Self { stage, index }
     }

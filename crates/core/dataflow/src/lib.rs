@@ -1,7 +1,13 @@
 //! The shape of a job: a list of stages, and which piece of which task each task reads.
 //!
-//! All of it is arithmetic on the stages' widths. Nobody stores an edge, which is how a job with four million
-//! pieces is described in a few hundred bytes.
+//! A [`Pipeline`] gives each stage's number of tasks, and how it reads the stage before it ([`Edge`]). Every dependency
+//! between two tasks is computed from those numbers, and none is stored. So a job with four million pieces is described
+//! in a few hundred bytes.
+//!
+//! A client may send any pipeline at all. Call [`Pipeline::validate`] first: the other methods may panic on one that
+//! fails it.
+
+#![warn(missing_docs)]
 
 mod edges;
 mod ids;

@@ -3,16 +3,19 @@
 use assay_commitment::{Hash, PieceRef};
 use serde::{Deserialize, Serialize};
 
-/// A task's index is padded to this many in a path. No job has tasks enough to need more.
+/// In a file's path, a task's index is padded with zeros to this many digits. No job has enough tasks to need more.
 pub(crate) const INDEX_DIGITS: usize = 7;
 
 /// Every file of a result, sorted by path.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing(Vec<ResultFile>);
 
+/// One file of a result.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ResultFile {
+    /// Relative to the result's folder, with `/` between names.
     pub path: String,
+    /// The hash and length of its contents.
     pub piece: PieceRef,
 }
 
@@ -24,11 +27,13 @@ impl ResultFile {
 }
 
 impl Listing {
+    /// Sorts `files`, so that the listing does not depend on the order in which they were found.
     pub fn new(mut files: Vec<ResultFile>) -> Self {
         files.sort();
         Self(files)
     }
 
+    /// The files, sorted by path.
     pub fn files(&self) -> &[ResultFile] {
         &self.0
     }
@@ -38,10 +43,12 @@ impl Listing {
         postcard::to_stdvec(self).expect("a listing always serializes")
     }
 
+    /// The inverse of [`encode`](Self::encode). `None` if `bytes` are not a listing.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         postcard::from_bytes(bytes).ok()
     }
 
+    /// The hash of the stored form.
     pub fn hash(&self) -> Hash {
         Hash::of(&self.encode())
     }

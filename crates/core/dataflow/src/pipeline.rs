@@ -1,26 +1,31 @@
-//! What a client submits.
+//! The description of a job that a client submits.
 
 use assay_commitment::{Hash, PieceRef};
 use serde::{Deserialize, Serialize};
 
 use crate::{Risk, TaskId};
 
+/// A job's program and its chain of stages. Before the input has been cut, it is called a *draft*, and has no parts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pipeline {
+    /// The code that every task runs.
     pub program: ProgramRef,
     /// How many parts the input was cut into. The first stage reads them.
     pub parts: u32,
+    /// In the order in which data flows through them. Each reads the one before it.
     pub stages: Vec<Stage>,
+    /// The terms for the stages that are proven by a full audit.
     pub risk: Risk,
 }
 
 /// Which code runs, exactly. The engine passes it on and never looks inside.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProgramRef {
+    /// The program's name in a runner's catalog: `wasm` for every user's pipeline.
     pub name: String,
     /// Changes whenever any output byte could.
     pub version: u32,
-    /// JSON, so that a receipt can show it.
+    /// The program's own settings. They are JSON so that a receipt can show them.
     pub params: String,
     /// Code that is not built in, and side inputs. They are stored and delivered like the input.
     pub attachments: Vec<PieceRef>,
@@ -30,25 +35,34 @@ pub struct ProgramRef {
 }
 
 impl ProgramRef {
+    /// The hash that stands for this program in a commitment.
     pub fn digest(&self) -> Hash {
         Hash::of_value("assay program", self)
     }
 }
 
-/// A task's pieces are first those that the next stage reads, then the stage's `extras`.
+/// A set of tasks that run the same kernel on different inputs.
+///
+/// Each task writes one piece for each task of the next stage that reads it, and then one for each of the stage's
+/// `extras`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stage {
+    /// What messages and the dashboard call it.
     pub name: String,
+    /// How many tasks it has, which is also called its width.
     pub tasks: u32,
     /// How this stage reads the one before it.
     pub edge: Edge,
+    /// The pieces that each task writes besides those for the next stage.
     pub extras: Vec<Extra>,
-    /// The most that one task may write. A run that would write more is a rejection, everywhere.
+    /// The most that one task may write. Every runner rejects a task that would write more.
     pub output_bytes_max: u64,
+    /// How its outputs are proven.
     #[serde(rename = "cover")]
     pub proof_method: ProofMethod,
 }
 
+/// How the tasks of a stage read those of the stage before it, which are their *producers*.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Edge {
@@ -76,7 +90,7 @@ pub enum Extra {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ProofMethod {
-    /// Not by itself: the next stage is sealed directly against the job's input.
+    /// The stage is not proven by itself, because the next stage is sealed directly against the job's input.
     NextSeal,
     /// A notary checks its form, and either that it conserves a secret tally or that it fits its proven inputs.
     Seal,
@@ -87,14 +101,17 @@ pub enum ProofMethod {
 }
 
 impl Pipeline {
+    /// The stage at this position. Panics if there is none.
     pub fn stage(&self, stage: u8) -> &Stage {
         &self.stages[usize::from(stage)]
     }
 
+    /// Whether the pipeline has such a task.
     pub fn contains(&self, task: TaskId) -> bool {
         self.stages.get(usize::from(task.stage)).is_some_and(|stage| task.index < stage.tasks)
     }
 
+    /// The number of tasks in all stages together.
     pub fn task_count(&self) -> u64 {
         self.stages.iter().map(|stage| u64::from(stage.tasks)).sum()
     }
@@ -119,13 +136,15 @@ impl Pipeline {
                 .is_some_and(|consumer| self.stage(consumer).proof_method == ProofMethod::Seal)
     }
 
-    /// Whether the proof of anything that `stage` descends from rests on workers' word, and so could be overturned.
+    /// Whether any stage before `stage` is proven by a full audit. Such a proof rests on workers' answers, so it can be
+    /// overturned.
     pub fn descends_from_audits(&self, stage: u8) -> bool {
         std::iter::successors(self.producer_stage(stage), |&stage| self.producer_stage(stage))
             .any(|stage| matches!(self.stage(stage).proof_method, ProofMethod::FullAudit(_)))
     }
 
-    /// The chance that a wrong result is finalized by collusion. Seals add 2^-64 a try, left out here.
+    /// A bound on the chance that colluding auditors get a wrong result finalized. It leaves out the chance of forging a
+    /// seal, which is 2^-64 for each try.
     pub fn collusion_risk(&self) -> f64 {
         let of_stage = |stage: &Stage| match stage.proof_method {
             ProofMethod::FullAudit(auditors) => self.risk.with(stage.tasks.into(), auditors),

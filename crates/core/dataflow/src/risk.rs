@@ -1,16 +1,20 @@
-//! The chance that a lie passes a full audit, against colluders who use every means that they have.
+//! The chance that a false output passes a full audit, if the colluders use every means that they have.
 //!
-//! Only the auditors are drawn fairly, so nothing else is counted on. With a hostile share `f` and `d` auditors:
+//! Only the draw of auditors is known to be fair, so the bound relies on nothing else. If a share `f` of the accounts is
+//! hostile, and a task has `d` auditors:
 //!
-//! - **The producer is taken to be hostile.** Identities are free, and work goes to whoever has room.
-//! - **One try passes with a chance of at most `(d + 1) × f^d`.** An auditor that leaves is replaced once, so the
-//!   colluders can knock one honest auditor off the network and hope for a friend in its seat.
-//! - **Tries are not limited.** Giving up an account has its tasks made again, and drawn for again. So every second
-//!   retry takes one more auditor, and all tries together are worth less than `2 / (1 - f)²` first ones.
+//! - **The task's producer is assumed to be hostile,** since identities are free and work goes to whoever has room.
+//! - **One try passes with a chance of at most `(d + 1) × f^d`.** All `d` auditors may be hostile. Or one may be honest:
+//!   an auditor that leaves is replaced once, so the colluders can knock it off the network and hope for a hostile
+//!   replacement.
+//! - **The colluders can try any number of times.** If they sacrifice an account, its tasks are run again and get a new
+//!   draw. So every second retry takes one more auditor, and all tries together are worth less than `2 / (1 - f)²` first
+//!   ones.
 
 use serde::{Deserialize, Serialize};
 
-/// How many outputs of a task are drawn for on the same terms. Two, so that one liar costs no extra auditor.
+/// How many successive outputs of a task get the same number of auditors. It is two, so that one liar costs no extra
+/// auditor.
 const TRIES_PER_STEP: u8 = 2;
 const AUDITORS_MAX: u8 = 64;
 
@@ -30,7 +34,7 @@ impl Default for Risk {
 }
 
 impl Risk {
-    /// A bound on the chance that a lie about any of `tasks` tasks is ever proven.
+    /// A bound on the chance that a lie about any of `tasks` tasks is ever proven, if each has this many auditors.
     pub fn with(&self, tasks: u64, auditors: u8) -> f64 {
         let honest_share = 1.0 - self.hostile_share;
         let tries = tasks as f64 * f64::from(TRIES_PER_STEP) / (honest_share * honest_share);
@@ -38,7 +42,8 @@ impl Risk {
         (0..auditors).fold(tries * (f64::from(auditors) + 1.0), |chance, _| chance * self.hostile_share)
     }
 
-    /// The fewest auditors a task that bring `tasks` tasks under the accepted risk.
+    /// The fewest auditors for each task that bring `tasks` tasks under the accepted risk. `None` if no sensible number
+    /// does.
     pub fn auditors(&self, tasks: u64) -> Option<u8> {
         (1..=AUDITORS_MAX).find(|&auditors| self.with(tasks, auditors) < self.accepted)
     }

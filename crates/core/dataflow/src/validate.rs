@@ -1,16 +1,16 @@
-//! What makes a pipeline fit to run. Nothing else in the grid has to doubt one that passed.
+//! Validation of a pipeline. The rest of the grid relies on these limits and rules without checking them again.
 
 use assay_commitment::Hash;
 
 use crate::{Edge, Extra, Pipeline, ProofMethod, Stage, paths};
 
+/// The most stages that a pipeline may have.
 pub const STAGES_MAX: usize = 32;
-/// Ten times the Tidewater job.
+/// Ten times as many as the k-mer job has for 20 TB of reads.
 const TASKS_MAX: u64 = 4_000_000;
-/// 2.4 TB of packed reads in parts of 64 MiB are 36,000 parts.
+/// The most parts that a job's input may have. For comparison, 2.4 TB of packed reads make 36,000 parts of 64 MiB.
 pub const PARTS_MAX: u32 = 262_144;
 /// The most pieces that a task may read or write. At 40 bytes each, a piece table stays under 2.7 MB.
-/// The most pieces that one task reads or writes.
 pub const PIECES_PER_TASK_MAX: u32 = 65_536;
 /// Every assignment lists them, at 40 bytes each. In chunks of 64 MiB, this is 64 GiB of side inputs.
 const ATTACHMENTS_MAX: usize = 1024;
@@ -18,10 +18,13 @@ const PARAMS_BYTES_MAX: usize = 16 * 1024;
 const NAME_BYTES_MAX: usize = 128;
 const EXTRAS_MAX: usize = 16;
 
+/// Why a pipeline cannot be run, in words for its submitter.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{place}: {cause}")]
 pub struct InvalidPipeline {
+    /// `pipeline`, or `stage "NAME"`.
     pub place: String,
+    /// What is wrong there.
     pub cause: String,
 }
 
@@ -30,6 +33,7 @@ fn require(holds: bool, cause: impl Into<String>) -> Result<(), String> {
 }
 
 impl Pipeline {
+    /// Checks the pipeline's limits, edges, proof methods and result paths. It does not look inside the program.
     pub fn validate(&self) -> Result<(), InvalidPipeline> {
         let as_a_whole = |cause| InvalidPipeline { place: "pipeline".into(), cause };
         self.check_whole().map_err(as_a_whole)?;

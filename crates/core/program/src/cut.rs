@@ -31,14 +31,14 @@ use crate::{CutError, InputFile, InputSummary, text::InputContents};
 
 /// Finding a slice's start costs as much as reading 100 kB.
 const SLICE_BYTES_MIN: u64 = 4 << 20;
-/// Each thread fills a part, and as many again may wait to be joined. So with large parts there are fewer threads:
-/// 16 at 64 MiB, which still fill a line of 20 Gbit/s.
+/// Bounds the parts that are being filled, one for each thread. As much again may wait to be joined. So with large parts
+/// there are fewer threads: 16 at 64 MiB, which can still fill a line of 20 Gbit/s.
 const FILLING_BYTES_MAX: usize = 1 << 30;
 
-/// How to cut. Everything but `threads` has a say in the parts.
+/// How to cut an input into parts. Every field but `threads` affects which parts come out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CutOptions {
-    /// A part ends with the first unit that brings it to this size.
+    /// A part ends with the first unit (see [`PartWriter`]) that brings it to this size.
     pub part_bytes: usize,
     /// A pipe's parts start at that size, and grow to the largest that any of these rules allows.
     pub pipe_growth: [Growth; 2],
@@ -57,18 +57,19 @@ impl CutOptions {
         Self { part_bytes, pipe_growth: [Growth::NONE; 2], share, slice_bytes_min, threads: 1 }
     }
 
-    /// The same parts, sooner.
+    /// Sets the number of threads, which does not change the parts.
     pub fn threads(self, threads: usize) -> Self {
         Self { threads, ..self }
     }
 }
 
-/// A rule by which parts grow as a pipe goes on, so that they stay few without its size being known.
+/// A rule by which parts grow as more of a pipe is read. A pipe's size is not known, and a huge one must not make too
+/// many parts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Growth {
-    /// A part is one in this many of the bytes that came before it.
+    /// A part's size is the number of bytes that came before it, divided by this.
     pub one_in: u64,
-    /// But it is no larger than this.
+    /// The size at which parts stop growing by this rule.
     pub bytes_max: u64,
 }
 
@@ -122,7 +123,8 @@ pub fn collect_parts<T>(cut: impl FnOnce(&Emit) -> Result<T, CutError>) -> Resul
     Ok(parts.into_inner().unwrap().into_values().collect())
 }
 
-/// Has `encode` turn each slice of FASTA or FASTQ into units of parts, and says how much of each file this share held.
+/// Cuts FASTA or FASTQ files on many threads. `encode` reads one slice, and writes its records to the [`PartWriter`].
+/// Returns how much of each file was in this share.
 pub fn cut_in_parallel(
     files: &[InputFile],
     cutting: &CutOptions,
@@ -155,6 +157,7 @@ pub fn cut_in_parallel(
     cut.finish()
 }
 
+/// What the threads of one call of [`cut_in_parallel`] share.
 struct Cut<'a, E> {
     slices: Slices<'a>,
     cutting: &'a CutOptions,

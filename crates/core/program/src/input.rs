@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 type Open = dyn Fn(Range<u64>) -> io::Result<Box<dyn Read + Send>> + Send + Sync;
 
-/// A file on a client's disk or in a bucket, or a pipe. It is opened when its turn comes, as there may be thousands.
+/// An input file: on a client's disk, in a bucket, or a pipe. It is not opened until it is read, since there may be
+/// thousands.
 #[derive(Clone)]
 pub struct InputFile {
     /// What errors, warnings and the receipt call it.
@@ -57,12 +58,12 @@ impl InputFile {
         Self::seekable(name, bytes.len() as u64, move |range| read_range(Cursor::new(bytes.clone()), range))
     }
 
-    /// Has each warning passed to `tell` as soon as it arises, with the file's name in front.
+    /// Sets the function that receives each warning as soon as it arises, with the file's name in front.
     pub fn on_warning(self, tell: impl Fn(String) + Send + Sync + 'static) -> Self {
         Self { on_warning: Arc::new(tell), ..self }
     }
 
-    /// Has `advance` told of the bytes that are read. They add up to the file's size.
+    /// Sets the function that is called with the length of each read. The lengths add up to the file's size.
     pub fn on_progress(self, advance: impl Fn(u64) + Send + Sync + 'static) -> Self {
         Self { on_progress: Arc::new(advance), ..self }
     }
@@ -72,7 +73,7 @@ impl InputFile {
         self.bytes
     }
 
-    /// Reads all of it, as it is.
+    /// Opens the whole file, without decompressing it.
     pub fn open(&self) -> io::Result<Box<dyn Read + Send>> {
         self.open_range(0..u64::MAX)
     }
@@ -91,7 +92,7 @@ impl InputFile {
         CutError::Malformed { file: self.name.clone(), place: place.into(), cause: cause.into() }
     }
 
-    /// The error for a failure to read, which may pass.
+    /// The error for a failure to read, which may be temporary.
     pub fn unreadable(&self, cause: io::Error) -> CutError {
         CutError::Unreadable { file: self.name.clone(), cause }
     }
@@ -108,8 +109,11 @@ fn read_range(
 /// What was read of one file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputSummary {
+    /// The file's [name](InputFile::name).
     pub name: String,
+    /// How many of its bytes were read, before decompression.
     pub bytes: u64,
+    /// How many records those held.
     pub records: u64,
 }
 
@@ -119,19 +123,34 @@ impl InputSummary {
         Self { name: file.name.clone(), bytes: 0, records: 0 }
     }
 
-    /// Counts in another slice or share of the same file.
+    /// Adds what was read in another slice or share of the same file.
     pub fn add(&mut self, other: &Self) {
         self.bytes += other.bytes;
         self.records += other.records;
     }
 }
 
+/// Why an input could not be cut into parts.
 #[derive(Debug, thiserror::Error)]
 pub enum CutError {
+    /// A file's contents cannot be used, so trying again will not help.
     #[error("{file}: {place}: {cause}")]
-    Malformed { file: String, place: String, cause: String },
+    Malformed {
+        /// The file's name.
+        file: String,
+        /// Where in the file, as in `line 7`.
+        place: String,
+        /// What is wrong there.
+        cause: String,
+    },
+    /// A file could not be read. Trying again may help.
     #[error("{file}: {cause}")]
-    Unreadable { file: String, cause: io::Error },
+    Unreadable {
+        /// The file's name.
+        file: String,
+        /// What the disk or the bucket reported.
+        cause: io::Error,
+    },
     /// The receiver of the parts gave up.
     #[error(transparent)]
     Emit(io::Error),

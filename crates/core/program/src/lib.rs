@@ -1,7 +1,13 @@
-//! What the engine asks of a computation.
+//! The interface between the grid and the programs that it runs.
 //!
-//! A [`Program`] cuts its input into parts, and runs any task of its pipeline as a deterministic function from
-//! pieces to pieces. If its stages conserve something, it also offers a [`Seal`]. The engine knows no more.
+//! A [`Program`] cuts its input into parts, and runs any task of its pipeline as a deterministic function from pieces to
+//! pieces. If its outputs can be checked more cheaply than they can be computed, it also offers a [`Seal`]. The grid
+//! knows nothing else about it.
+//!
+//! The crate also has what programs share: reading input files ([`text`]), cutting them on many threads
+//! ([`cut_in_parallel`]), and the keyed multiset hash that seals are built on ([`Tally`]).
+
+#![warn(missing_docs)]
 
 mod cut;
 mod input;

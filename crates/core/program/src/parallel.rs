@@ -1,4 +1,4 @@
-//! A stage's tasks on one machine's cores, for the references that a grid's results are held against.
+//! Running numbered tasks on one machine's cores, as `assay reference` does with each stage.
 
 use std::{
     panic::resume_unwind,
@@ -6,7 +6,8 @@ use std::{
     thread,
 };
 
-/// Each task's outcome, in order. Tasks start in order too, and none starts once one has failed.
+/// Calls `run` for each of `0..tasks` on this many threads, and returns the outcomes in order. Tasks start in order too,
+/// and none starts once one has failed.
 pub fn in_parallel<T: Send, E: Send>(
     tasks: u32,
     threads: usize,

@@ -1,4 +1,4 @@
-//! Kernels: deterministic functions from pieces to pieces.
+//! Programs, and their kernels: deterministic functions from pieces to pieces.
 
 use std::{io, sync::Arc};
 
@@ -21,16 +21,19 @@ pub trait Catalog: Send + Sync {
     /// build lacks is a [`Fault::Local`]: it says nothing about the job.
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault>;
 
-    /// Refuses, before there is a job, what can be seen to be unfit in a pipeline and in those of its attachments
-    /// that are at hand.
+    /// Validates a pipeline during its upload, along with those of its attachments that have arrived. It gives
+    /// [`Fault::Rejected`] for whatever can already be seen to be wrong.
     fn vet(&self, pipeline: &Pipeline, _at_hand: &[Piece]) -> Result<(), Fault> {
         if pipeline.program.attachments.is_empty() { self.load(pipeline, &[]).map(drop) } else { Ok(()) }
     }
 }
 
+/// The code of one job, loaded for that job's pipeline.
 pub trait Program: Send + Sync {
-    /// Cuts files into parts, and says how much of each file it read. The same files give the same parts, whatever
-    /// the number of threads, so uploads can resume. A program that cannot share its input gives all to the first share.
+    /// Cuts files into parts, passes each to `emit`, and returns how much of each file it read.
+    ///
+    /// The same files give the same parts, whatever the number of threads, so an upload can resume. A program that cannot
+    /// divide its input into [shares](crate::InputShare) reads all of it for the first share.
     fn cut(
         &self,
         files: &[InputFile],
@@ -38,8 +41,10 @@ pub trait Program: Send + Sync {
         emit: &Emit,
     ) -> Result<Vec<InputSummary>, CutError>;
 
-    /// Runs one task on its inputs, which come in their producers' order. The bytes written, or the fact of a
-    /// rejection, depend on nothing else: not on `room`, the processor or the time. A difference convicts.
+    /// Runs one task on its inputs, which come in their producers' order.
+    ///
+    /// The bytes written, or the fact of a rejection, must depend on nothing else: not on `workspace`, the processor or
+    /// the time. If they did, an honest worker would be convicted.
     fn run(
         &self,
         task: TaskId,
@@ -48,6 +53,7 @@ pub trait Program: Send + Sync {
         workspace: &Workspace,
     ) -> Result<(), Fault>;
 
+    /// The program's seal, if it has one.
     fn seal(&self) -> Option<&dyn Seal> {
         None
     }
@@ -61,9 +67,11 @@ pub trait Program: Send + Sync {
 
 /// Where a kernel writes. Pieces may be appended to in any order; one never written is empty.
 pub trait Sink {
+    /// Appends `bytes` to the output piece of this number.
     fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault>;
 
-    /// False once the attempt has ended. Writes fail then too, so only a kernel that may go long without one asks.
+    /// False once the attempt has ended. Writes then fail too, so only a kernel that may go long without writing needs to
+    /// ask.
     fn is_wanted(&self) -> bool {
         true
     }
@@ -77,10 +85,12 @@ impl Sink for Vec<Vec<u8>> {
     }
 }
 
-/// What a task may use of its host. Beyond `memory_bytes` it spills to files in `scratch`.
+/// The memory and disk that a task may use on its host.
 #[derive(Clone)]
 pub struct Workspace {
+    /// How much memory it may use. What does not fit goes to `scratch`.
     pub memory_bytes: usize,
+    /// Where it may make temporary files.
     pub scratch: Scratch,
 }
 
@@ -90,7 +100,7 @@ pub enum Fault {
     /// Every honest run refuses this input. It is signed as `Root::REJECTED`, without the reason.
     #[error("{0}")]
     Rejected(String),
-    /// This machine could not finish: a full disk, a rotten file, too little memory. Never signed.
+    /// This machine could not finish: a full disk, a corrupt file, too little memory. Never signed.
     #[error(transparent)]
     Local(#[from] io::Error),
 }

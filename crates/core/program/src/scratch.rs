@@ -10,13 +10,14 @@ use std::{
 /// Bytes of disk, which the host takes back when this is dropped.
 type Lease = Box<dyn Send>;
 
+/// A folder in which a task may make temporary files, and the disk quota that they count against.
 #[derive(Clone)]
 pub struct Scratch {
     dir: PathBuf,
     lease: Arc<dyn Fn(u64) -> io::Result<Lease> + Send + Sync>,
 }
 
-/// It has no name, so not even a crash leaves it behind.
+/// A temporary file. It has no name, so not even a crash leaves it behind.
 pub struct ScratchFile {
     file: File,
     scratch: Scratch,
@@ -24,7 +25,8 @@ pub struct ScratchFile {
 }
 
 impl Scratch {
-    /// Every write first asks `lease` for its bytes, and keeps what it gets until the file is dropped.
+    /// Files go in `dir`. Each write first calls `lease` with its length, fails if that fails, and keeps the lease until
+    /// the file is dropped.
     pub fn limited<L: Send + 'static>(
         dir: impl Into<PathBuf>,
         lease: impl Fn(u64) -> io::Result<L> + Send + Sync + 'static,
@@ -32,10 +34,12 @@ impl Scratch {
         Self { dir: dir.into(), lease: Arc::new(move |bytes| Ok(Box::new(lease(bytes)?))) }
     }
 
+    /// Files go in `dir`, with no quota.
     pub fn unlimited(dir: impl Into<PathBuf>) -> Self {
         Self::limited(dir, |_| Ok(()))
     }
 
+    /// Makes an empty file.
     pub fn file(&self) -> io::Result<ScratchFile> {
         Ok(ScratchFile { file: tempfile::tempfile_in(&self.dir)?, scratch: self.clone(), leases: Vec::new() })
     }

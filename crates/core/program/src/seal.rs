@@ -9,7 +9,8 @@ use assay_dataflow::TaskId;
 
 use crate::{Fault, Tally, TallyKey, Workspace};
 
-/// Only notaries call these. Bytes that are not in canonical form give [`Fault::Rejected`].
+/// A program's way of checking outputs. Only notaries call it. Bytes that are not in canonical form give
+/// [`Fault::Rejected`].
 pub trait Seal: Send + Sync {
     /// What one input part implies for each task of the first sealed stage. It needs only that stage's width,
     /// which is fixed before the upload begins. If that stage reads the parts itself, there is one tally, for
@@ -40,7 +41,8 @@ pub trait Seal: Send + Sync {
         false
     }
 
-    /// Holds a task's output against its proven inputs. If it is right, returns what [`Tallied::implied`] holds.
+    /// Checks a task's output against its proven inputs. If it is right, returns what it implies, as in
+    /// [`Tallied::implied`].
     fn check(
         &self,
         _key: &TallyKey,
@@ -51,21 +53,24 @@ pub trait Seal: Send + Sync {
         Err(Fault::Rejected("this program has no check".into()))
     }
 
-    /// The longest that a piece for `task`, of the first sealed stage, can be if its producer's parts imply this.
-    /// A producer that claims a longer one fails its spot check, so no reader waits for it.
+    /// The greatest length of a piece for `task`, of the first sealed stage, given the tally that its producer's parts
+    /// imply for it. A producer that claims a longer piece fails its spot check, so no reader waits for that piece.
     fn input_bytes_max(&self, _task: TaskId, _implied: Tally) -> u64 {
         u64::MAX
     }
 
-    /// The most bytes that are worth fetching from a worker, for a sealed task whose output should tally to
-    /// `expected`. If it claims more, a notary runs the task instead. That convicts no honest worker, so this limit
-    /// may be one that contrived inputs exceed: they cost time.
+    /// The most bytes that are worth fetching from a worker, for a sealed task whose output should tally to `expected`.
+    ///
+    /// If the worker claims more, a notary runs the task instead. That convicts no honest worker, so it is only a loss of
+    /// time if an unusual input exceeds this limit.
     fn output_bytes_max(&self, _task: TaskId, _expected: Tally) -> u64 {
         u64::MAX
     }
 }
 
+/// What a seal finds in an output that is in canonical form.
 pub struct Tallied {
+    /// The output's own tally. The output is right if this equals what was implied for its task.
     pub tally: Tally,
     /// What the output implies for each of its consumers, in order. Empty unless they are sealed by tallies.
     pub implied: Vec<Tally>,

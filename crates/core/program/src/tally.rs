@@ -1,4 +1,5 @@
-//! Tallies: sums of `weight * PRF(key, item)`. Keys and tallies are both secret, so neither can be printed.
+//! Tallies: a keyed multiset hash, which is the sum of `weight * PRF(key, item)` over all items. Keys and tallies are
+//! both secret, so neither implements `Debug`.
 //!
 //! The PRF is AES-128 and sums are modulo 2^128. Suppose that two multisets differ in some item's weight. Weights
 //! are below 2^64, so the difference has at most 63 factors of two, and at least 65 bits of that item's PRF
@@ -11,29 +12,33 @@ use aes::{
     cipher::{BlockCipherEncrypt, KeyInit},
 };
 
-/// Enough to keep the widest AES instructions busy, and few enough to stay in the fastest cache.
+/// How many rows of [`LANES`] items are encrypted in one call: enough to keep the widest AES instructions busy, and few
+/// enough to stay in the fastest cache.
 const ROWS: usize = 8;
 /// The words that are summed at once, in registers.
 const STRIP_WORDS: usize = 32;
 /// The cipher takes this many blocks at once, and any left over singly.
 pub const LANES: usize = 64;
 
-/// One job's secret.
+/// The secret key of one job's tallies. Whoever knows it can forge an output.
 pub struct TallyKey([u8; 16]);
 
 impl TallyKey {
+    /// A key with these bytes, which must be random and known only to notaries.
     pub fn new(secret: [u8; 16]) -> Self {
         Self(secret)
     }
 
+    /// The key's bytes, from which a seal may derive further keys.
     pub fn secret(&self) -> &[u8; 16] {
         &self.0
     }
 }
 
-/// What a multiset of items adds up to. Two tallies are equal if their items are.
+/// The keyed hash of a multiset of items. Adding two tallies gives the tally of their union.
 ///
-/// Two more sums travel with it. They prove nothing, and serve to refuse a wasteful or respelled output early.
+/// Only `sum` counts for equality. The two other sums prove nothing. They let a notary refuse early an output that is
+/// padded, or that encodes the right items in another way.
 #[derive(Clone, Copy, Default)]
 pub struct Tally {
     sum: u128,
@@ -57,7 +62,7 @@ impl Tally {
         (self.sum, self.runs) == (other.sum, other.runs)
     }
 
-    /// Notes how much room the items take in the pieces that carry them. The program says what it counts.
+    /// Records how many bits the items take in the pieces that carry them. Each program defines what it counts.
     pub fn with_bits(self, bits: u64) -> Self {
         Self { bits, ..self }
     }
@@ -107,9 +112,9 @@ impl Sum for Tally {
     }
 }
 
-/// Keeps several tallies at once, called accounts.
+/// Computes several tallies at once, which are called *accounts* and numbered from 0.
 ///
-/// An item is two words: its kind, such as a bucket, and its name within that kind.
+/// An item is two 64-bit words: its kind, such as a bucket, and its name within that kind.
 pub struct Tallier {
     cipher: Aes128Enc,
     rows: Box<Rows>,
@@ -137,7 +142,7 @@ impl Default for Lanes {
 }
 
 impl Lanes {
-    /// Returns the run's lane. There must be one left.
+    /// Adds a run, and returns its lane. Panics if all lanes are in use.
     #[inline(always)]
     pub fn push(&mut self, account: u32, kind: u64, weight: u64) -> usize {
         let lane = self.used;
@@ -148,6 +153,7 @@ impl Lanes {
 }
 
 impl Tallier {
+    /// A tallier with this many accounts, all empty.
     pub fn new(key: &TallyKey, accounts: usize) -> Self {
         let rows = Box::new(Rows([[Block::default(); _]; _]));
         Self { cipher: Aes128Enc::new(&key.0.into()), rows, accounts: vec![Tally::default(); accounts] }
@@ -175,9 +181,10 @@ impl Tallier {
         self.accounts[account as usize] = sum;
     }
 
-    /// Adds runs of one length, and empties `lanes`. It asks `name` for each item's, by its lane and its index in
-    /// the run. It asks for unused lanes too, and ignores the answers. `bits` gives the room that a run of
-    /// some weight takes, for [`Tally::bits`].
+    /// Adds the runs in `lanes`, which all have `length` items, and empties it.
+    ///
+    /// `name` gives an item's name from its lane and its index in the run. It is also called for unused lanes, whose
+    /// results are ignored. `bits` gives the size of a run of some weight, for [`Tally::bits`].
     #[inline(always)]
     pub fn add_lanes(
         &mut self,
@@ -216,6 +223,7 @@ impl Tallier {
         }
     }
 
+    /// The tally of each account.
     pub fn finish(self) -> Vec<Tally> {
         self.accounts
     }

@@ -1,4 +1,4 @@
-//! A bounded cache whose entries belong to jobs. Those who miss the same entry together share one load.
+//! A bounded cache whose entries belong to jobs. Callers that miss the same entry at the same time share one load.
 
 use std::{hash::Hash, time::Duration};
 
@@ -20,7 +20,7 @@ impl<K: Hash + Eq + Clone + Send + Sync + 'static, V: Clone + Send + Sync + 'sta
         Self(builder.build())
     }
 
-    /// Failures are not kept.
+    /// Returns the entry, and runs `load` if there is none. Failures are not cached.
     pub async fn get(
         &self,
         job: JobId,

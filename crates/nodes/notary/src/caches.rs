@@ -1,4 +1,5 @@
-//! All that a notary keeps in memory, and how much of each. Any of it can be had again from the ledger or the store.
+//! Everything that a notary caches in memory, and the limit on each kind. All of it can be loaded again from the ledger
+//! or the store.
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,7 +20,7 @@ const LISTINGS_BYTES_MAX: u64 = 128 << 20;
 /// An input costs 0.6% of its size in memory, for its hash tree, and its whole size in scratch space if another
 /// notary holds it. This is 64 of the largest parts.
 const INPUTS_BYTES_MAX: u64 = 8 << 30;
-/// Smaller inputs stay in memory, and count for 32 times this, so they take 256 MB at the most.
+/// Inputs up to this size stay in memory. Each is weighed as 32 times this, so together they take at most 256 MB.
 pub(crate) const SMALL_INPUT_BYTES_MAX: usize = 256 << 10;
 /// Each reducer's column touches every table: 2,000 x 2,000 pieces are 160 MB, and 4,000 x 4,000 are 640 MB.
 const TABLES_BYTES_MAX: u64 = 768 << 20;
@@ -27,8 +28,8 @@ const TABLES_BYTES_MAX: u64 = 768 << 20;
 const TALLIES_BYTES_MAX: u64 = 128 << 20;
 
 const HOUR: Duration = Duration::from_secs(3600);
-/// Long enough for a mapper's auditors to follow it. After this a file is checked afresh, which is also how one
-/// that has rotted in the meantime comes to be repaired.
+/// Long enough for a mapper's auditors to read the same part. After this the file is verified again, which is also how
+/// one that has become corrupt is found and repaired.
 const INPUT_LIFETIME: Duration = Duration::from_secs(60);
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 
@@ -39,10 +40,11 @@ pub(crate) struct Caches {
     pub listings: JobCache<(), Arc<Listing>>,
     pub inputs: JobCache<PieceRef, Piece>,
     pub tables: JobCache<Root, Arc<PieceTable>>,
-    /// By round and implier: a tally for each consumer.
+    /// By tally round and source: a tally for each task that reads the source.
     pub tallies: JobCache<(u8, TallySource), Arc<[Tally]>>,
 }
 
+/// The proven bytes that imply a list of tallies.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum TallySource {
     WholeInput,

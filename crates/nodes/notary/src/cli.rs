@@ -7,6 +7,7 @@ use assay_program::Catalog;
 
 use crate::{Config, NotaryNode};
 
+/// What `assay notary` can do.
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run the notary until it is stopped
@@ -17,6 +18,7 @@ pub enum Command {
     },
 }
 
+/// Reads the configuration and runs a notary. It returns only with an error.
 pub async fn run(Command::Run { config: path }: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let config = toml::from_str::<Config>(&text).map_err(|why| {

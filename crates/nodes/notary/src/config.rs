@@ -9,32 +9,38 @@ use assay_protocol::Roster;
 use assay_store::Bucket;
 use serde::{Deserialize, Serialize};
 
+/// The settings of one notary. `assay init` writes them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// This node's identity. The roster must list it as a notary.
     pub key: SecretKey,
+    /// The grid's first tally secret.
     pub tally_secret: TallySecret,
     /// The secrets that rotations have added, oldest first. A job keeps the one that it began with.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub new_tally_secrets: Vec<TallySecret>,
-    /// Written with the secrets. A notary whose secrets were edited since refuses to start.
+    /// A hash of the tally secrets. A notary whose secrets were edited after this was written refuses to start.
     pub tally_fingerprint: Option<Hash>,
-    /// Made if it is missing, and refilled from the other notaries if it is empty or old.
+    /// The data directory. It is made if it is missing, and refilled from the other notaries if it is empty or old.
     pub dir: PathBuf,
     /// The UDP address for workers, coordinators and other notaries.
     pub bind: SocketAddr,
     /// The TCP address for clients.
     pub http: SocketAddr,
-    /// Caps the traffic with workers, each way. Clients and other trusted nodes are not held back.
+    /// Caps the traffic with workers, in Mbit/s each way. Clients and other trusted nodes are not held back.
     pub link_mbit: Option<f64>,
-    /// How many tallies and kernels run at once. By default, one for each core.
+    /// How many seals and kernels run at once, and how many uploaded parts are tallied at once. By default, the machine's
+    /// cores.
     pub cores: Option<u32>,
+    /// The certificate for `http`. Without one, clients use plain HTTP.
     pub tls: Option<Tls>,
     /// Keeps the store in this bucket, and not on the notaries' disks. All notaries must agree.
     pub store: Option<Bucket>,
     /// The buckets that clients may name in `s3://` URLs. Whoever can submit a job can read these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub imports: Vec<Bucket>,
+    /// The grid's key, and its trusted nodes.
     pub roster: Roster,
 }
 

@@ -9,7 +9,7 @@ use assay_protocol::{AttemptError, FailureKind};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub(crate) enum Error {
-    /// No notary would do it.
+    /// The request or the job is at fault, so every notary would refuse it.
     #[error("{0}")]
     Invalid(String),
     #[error("job {job} is not {expected}")]
@@ -24,7 +24,7 @@ pub(crate) enum Error {
     Lost(assay_store::Key),
     #[error(transparent)]
     Store(#[from] assay_store::Error),
-    /// This notary cannot, now. It says nothing about the job or its workers.
+    /// This notary cannot do it at present. That says nothing about the job or its workers.
     #[error("{0}")]
     Local(String),
     /// A step of an attempt, or this machine, failed.

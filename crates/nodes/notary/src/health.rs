@@ -1,4 +1,7 @@
 //! Whether a notary is ready, and whether it should take work at all.
+//!
+//! A notary whose disk has failed, or that is cut off from the others, *withdraws*: it ends its session, so that its work
+//! goes to other notaries.
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -58,7 +61,7 @@ impl Notary {
         }
     }
 
-    /// Waits until the work that this notary is given would be better left to the others.
+    /// Waits until this notary's work would be better left to the others, and returns why.
     pub async fn until_should_withdraw(&self) -> Withdrawal {
         loop {
             let why = self.store.until_withdrawn(|_| true).await;
@@ -69,7 +72,7 @@ impl Notary {
         }
     }
 
-    /// Waits until that is no longer so.
+    /// Waits until a notary that has withdrawn can take work again.
     pub async fn until_may_rejoin(&self) {
         while let Some(why) = self.store.withdrawal()
             && self.should_withdraw(&why).await

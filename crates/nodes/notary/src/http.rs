@@ -1,4 +1,4 @@
-//! The HTTP API that [`assay_api::notary`] describes. No route touches a job without a pass for it.
+//! The HTTP API that [`assay_api::notary`] describes. No route touches a job without a client capability for it.
 
 mod download;
 mod import;
@@ -35,6 +35,7 @@ use tower_http::cors::{Any, CorsLayer};
 use self::{import::ImportSlots, upload_buffer::UploadBuffer};
 use crate::notary::Notary;
 
+/// What every route shares.
 struct NotaryApi {
     notary: Arc<Notary>,
     roster: Roster,
@@ -48,7 +49,8 @@ pub(crate) type Buckets = BTreeMap<String, Arc<dyn ObjectStore>>;
 
 pub(crate) fn router(notary: Arc<Notary>, roster: Roster, buckets: Buckets) -> Router {
     let (upload_buffer, imports) = (UploadBuffer::new(notary.scratch.clone()), ImportSlots::default());
-    // The dashboard comes from a coordinator. No browser sends a pass unasked, so another page gains nothing.
+    // The dashboard is served by a coordinator, and so has another origin. Allowing every origin is safe, because a browser
+    // never attaches a capability by itself, as it would a cookie.
     let from_any_page = CorsLayer::new().allow_origin(Any).allow_headers([header::AUTHORIZATION]);
     let saving = Router::new()
         .route("/v1/jobs/{job}/parts/{hash}/{bytes}", get(upload::is_saved).put(upload::part))
@@ -90,14 +92,14 @@ async fn is_ready(State(api): State<Arc<NotaryApi>>) -> Result<&'static str, Pro
     api.notary.health().not_ready.map_or(Ok("ok\n"), |why| Err(Cause::Unavailable.because(why)))
 }
 
-/// The job in the path, once the request has shown a pass to upload to it.
+/// Extracts the job in the path, if the request has a capability to upload to it.
 struct Uploading {
     job: JobId,
     submitter: String,
 }
-/// Likewise, to download from it.
+/// Extracts the job in the path, if the request has a capability to download from it.
 struct Downloading(JobId);
-/// The piece in the path.
+/// Extracts the hash and length in the path.
 struct PieceInPath(PieceRef);
 
 impl FromRequestParts<Arc<NotaryApi>> for Uploading {
@@ -143,13 +145,19 @@ impl NotaryApi {
         let Some(capability) =
             signed.as_ref().and_then(|signed| self.roster.verify_client_capability(signed).ok())
         else {
-            return Err(Cause::Unauthorized.because("this needs a pass from one of this grid's coordinators"));
+            return Err(
+                Cause::Unauthorized.because("this needs a capability from one of this grid's coordinators")
+            );
         };
         if capability.expires < SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() {
-            return Err(Cause::Unauthorized.because("the pass has expired: ask a coordinator for a new one"));
+            return Err(
+                Cause::Unauthorized.because("the capability has expired: ask a coordinator for a new one")
+            );
         }
         if (capability.job, capability.access) != (job, access) {
-            return Err(Cause::Forbidden.because("the pass is for another job, or for another use of it"));
+            return Err(
+                Cause::Forbidden.because("the capability is for another job, or for another use of it")
+            );
         }
         Ok(capability.clone())
     }

@@ -16,7 +16,8 @@ impl Notary {
         is_saved.then(|| self.key.sign(StorageAck { job, piece: name }))
     }
 
-    /// The tally comes first: it is also the check of the part's form, and a malformed part is not kept.
+    /// Tallies and saves an uploaded part. Tallying comes first, since it also checks the part's form, and a malformed
+    /// part must not be kept.
     pub async fn take_part(
         &self,
         job: JobId,

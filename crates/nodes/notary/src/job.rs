@@ -1,4 +1,4 @@
-//! What a notary keeps at hand of a running job.
+//! What a notary caches about a running job.
 
 use std::{
     collections::BTreeMap,
@@ -9,7 +9,8 @@ use assay_commitment::{PieceRef, Root};
 use assay_dataflow::{JobId, Pipeline, TaskId};
 use assay_protocol::AttemptId;
 
-/// A job that was running when we last asked. Nothing that the ledger says of it here can change.
+/// A job that was running when the notary last asked. The facts that come from the ledger never change, so they are safe
+/// to cache.
 pub(crate) struct RunningJob {
     pub id: JobId,
     pub pipeline: Arc<Pipeline>,

@@ -1,4 +1,4 @@
-//! What a notary knows of jobs. It decides nothing about them, and asks a coordinator.
+//! Asking the coordinators about jobs. A notary decides nothing about a job's state by itself.
 
 use std::{sync::Arc, time::Duration};
 
@@ -85,8 +85,8 @@ impl Notary {
         self.caches.listings.get(job, (), load).await
     }
 
-    /// A pass to download outlives a deletion, and so may our caches. So the ledger is asked before a file of a result is
-    /// called lost.
+    /// Asks the ledger whether the job was deleted. A client's capability and our caches can both outlive a deletion, so
+    /// this comes before any missing file of a result is reported as lost.
     pub async fn check_not_deleted(&self, job: JobId) -> Result<(), Error> {
         match timeout(CLIENT_WAIT_MAX, self.storage_state(job)).await.map_err(coordinator_timeout)?? {
             StorageState::Discarded => Err(deleted(job)),
@@ -94,8 +94,8 @@ impl Notary {
         }
     }
 
-    /// Makes an error of a failure to read something that the ledger relies on. The store calls an object missing or
-    /// corrupt only when every notary has answered, so either means that it is lost.
+    /// Converts a failure to read something that the ledger relies on. The store calls an object missing or corrupt only
+    /// when every notary has answered, so either means that it is lost.
     pub fn lost_or(&self, error: assay_store::Error) -> Error {
         match error {
             assay_store::Error::Missing(key) | assay_store::Error::Corrupt(key) => {
@@ -106,6 +106,7 @@ impl Notary {
         }
     }
 
+    /// The job's program, loaded for `pipeline`, which may still be a draft.
     pub async fn program(&self, job: JobId, pipeline: &Arc<Pipeline>) -> Result<Arc<dyn Program>, Error> {
         let load = async {
             let names = pipeline.program.attachments.clone();

@@ -1,8 +1,13 @@
-//! The notary: the one trusted node that touches a job's data.
+//! The notary: the only kind of trusted node that touches a job's data.
 //!
-//! It takes in the input and tallies it, serves it to workers, keeps their piece tables, checks seals, settles
-//! disputes by running a task itself, and stores the result. It holds no decisions: what it finds goes to the
-//! ledger, and what it keeps goes to the store, so any notary can carry on where another died.
+//! It takes in the input and tallies it, serves it to workers, stores their piece tables, checks seals, settles disputes
+//! by running a task itself, and stores the result. It makes no decisions. What it finds goes to the ledger, and what it
+//! keeps goes to the store, so any notary can carry on where another died.
+//!
+//! Clients reach it through `http`, and the scheduler gives it work through `service`. `tallies` works out what each
+//! output must tally to.
+
+#![warn(missing_docs)]
 
 mod cache;
 mod caches;

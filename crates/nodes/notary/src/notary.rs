@@ -25,6 +25,7 @@ const UNANNOUNCED_MAX: usize = 1024;
 /// served soon, and those whose readers have turned elsewhere meanwhile cost nothing.
 const OPENS_PER_CORE: usize = 2;
 
+/// The state of one notary. Its methods are spread over the modules that use them.
 pub(crate) struct Notary {
     pub key: SecretKey,
     pub store: Arc<Store>,
@@ -40,10 +41,11 @@ pub(crate) struct Notary {
     pub saved_parts: broadcast::Sender<StorageAck>,
     /// How many cores it was told to use.
     pub core_count: usize,
-    /// Of the roster in its configuration.
+    /// The revision of the roster in its configuration.
     pub revision: u64,
-    /// Turns at checking a stored object before it is read, and at fetching one from another notary.
+    /// Bounds how many stored objects are being verified before they are read.
     pub verifications: Semaphore,
+    /// Bounds how many objects are being fetched from other notaries.
     pub fetches: Semaphore,
     tally_secrets: Vec<TallySecret>,
     /// The cores for all that is not an attempt, which is mostly tallying uploads. Attempts share cores by the same rule,

@@ -46,7 +46,8 @@ impl Notary {
         Ok(self.key.sign(ack))
     }
 
-    /// Saying nothing is always safe: the ledger then refuses to let the table replace another.
+    /// Which pieces differ from those of the table that this one replaces. `None` is always safe: the ledger then refuses
+    /// the replacement.
     async fn changes(
         &self,
         job: JobId,
@@ -58,6 +59,7 @@ impl Notary {
     }
 }
 
+/// Checks that a table fits its task, and that its attempt has not stored too many.
 fn admit(
     job: &RunningJob,
     capability: &FetchCapability,

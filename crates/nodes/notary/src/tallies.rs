@@ -42,6 +42,7 @@ fn subject_of(pipeline: &Pipeline, part: PieceRef) -> Subject {
 }
 
 impl Notary {
+    /// What `task`'s output must tally to.
     pub async fn expected(&self, job: &RunningJob, keys: &TallyKeys, task: TaskId) -> Result<Tally, Error> {
         if job.pipeline.is_sealed_against_input(task.stage) {
             let load = async { Ok(self.implied_by_parts(job, keys, &job.parts).await?.into()) };
@@ -77,7 +78,8 @@ impl Notary {
             .await
     }
 
-    /// Made at intake, but made again from the part in a new round, or if they are lost.
+    /// The tallies of one part. They are computed when it is uploaded, and again from the part in a new tally round, or
+    /// if they are lost.
     async fn implied_by_part(
         &self,
         job: &RunningJob,
@@ -147,8 +149,10 @@ impl Notary {
         self.caches.tallies.get(keys.job, (keys.round, TallySource::Task(task)), load).await
     }
 
-    /// Only for an output whose seal holds. There is just one such, so what it implies needs no root to name it.
-    /// Below an audited stage there may be several, so those seals read their inputs instead ([`Seal::reads_inputs`]).
+    /// Saves what an output implies for its consumers, once its seal holds.
+    ///
+    /// Only one output of a task can pass its seal, so the tallies are named by the task and not by the root. After an
+    /// audited stage that is not so, and those seals read their inputs instead ([`Seal::reads_inputs`]).
     pub async fn save_implied(
         &self,
         job: &RunningJob,

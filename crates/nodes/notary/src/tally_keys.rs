@@ -14,7 +14,7 @@ use crate::TallySecret;
 
 const NONCE_BYTES: usize = 24;
 
-/// One job's keys in one round.
+/// One job's keys in one tally round. A new round begins if a seal breaks and nobody is found to have lied.
 #[derive(Clone)]
 pub(crate) struct TallyKeys {
     pub job: JobId,
@@ -42,7 +42,8 @@ impl TallyKeys {
         TallyKey::new(*derived.first_chunk().expect("16 of 32 bytes"))
     }
 
-    /// Secret dice that fall the same way for one output every time, so that stalling buys no second throw.
+    /// The secret seed that chooses which pieces of an output are spot-checked. It is the same on every notary and at
+    /// every try, so a mapper cannot get a new draw by stalling.
     pub fn spot_check_seed(&self, root: Root) -> [u8; 32] {
         derive(&self.secret, "assay spot check", &root)
     }

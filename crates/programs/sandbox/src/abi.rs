@@ -1,4 +1,4 @@
-//! All that a module can do. A kernel reads its inputs and writes its outputs. A seal reads, and feeds secret tallies.
+//! The host functions, which are all that a module can call. A kernel reads its inputs and writes its outputs. A seal reads, and feeds secret tallies.
 //!
 //! `sdk/c/assay.h` is the other side. What a call returns and what it costs follow from the calls made so far and
 //! the bytes of the inputs, and never from how the host happens to buffer them.
@@ -56,7 +56,7 @@ const SWITCH_FUEL: u64 = 200_000;
 const MESSAGE_BYTES_MAX: u32 = 500;
 const WORD_BYTES: u64 = 8;
 
-/// One run's view of the world.
+/// What the host functions can reach during one run of a module.
 pub struct HostState {
     pub memory: Option<Memory>,
     pub memory_limit: GuestMemoryLimit,
@@ -95,6 +95,7 @@ impl GuestRole {
     }
 }
 
+/// Defines the host functions, and a stub that rejects the task for each WASI function that `module` imports.
 pub fn linker(engine: &Engine, module: &Module) -> Result<Linker<HostState>> {
     let mut linker = Linker::new(engine);
     linker.func_wrap(MODULE, "read", read)?;
@@ -184,7 +185,7 @@ fn message(caller: &mut Caller<HostState>, at: u32, bytes: u32) -> Result<String
     Ok(printable(&memory[within(memory, at, bytes)?]))
 }
 
-/// A module's words end up on terminals, so they may not steer them.
+/// A module's messages end up on terminals, so control characters are removed.
 fn printable(text: &[u8]) -> String {
     let text = &text[..text.len().min(MESSAGE_BYTES_MAX as usize)];
     String::from_utf8_lossy(text).replace(char::is_control, " ")
@@ -219,7 +220,7 @@ fn add_products(
     Ok(host.role.accounts()?.add_products(account, a, b, factor)?)
 }
 
-/// Charges for a call, and opens the module's memory.
+/// Begins a host call: charges its fuel, checks for interrupts, and returns the module's memory.
 fn enter<'a>(
     caller: &'a mut Caller<HostState>,
     extra_fuel: u64,
@@ -235,6 +236,7 @@ fn enter<'a>(
     Ok(memory.data_and_store_mut(caller))
 }
 
+/// The range of `bytes` from `at`, or a trap if it is not all inside `memory`.
 fn within(memory: &[u8], at: u32, bytes: u64) -> Result<Range<usize>, Trap> {
     let end = u64::from(at) + bytes;
     if end <= memory.len() as u64 { Ok(at as usize..end as usize) } else { Err(Trap::MemoryOutOfBounds) }

@@ -1,8 +1,9 @@
-//! The secret tallies that a seal feeds.
+//! The secret tallies that a user's seal adds to. Each is called an *account*, and has nothing to do with a volunteer's
+//! account.
 //!
-//! A module can add to an account and can never read one. It never sees the job's key, nor the hash of any item. All
-//! that it does see is a stream of random words, which is derived from the key one way: a seal that gave them away
-//! would weaken its own job's algebraic checks, and nothing else.
+//! A module can add to an account, but can never read one. It never sees the job's key, nor the hash of any item. All
+//! that it does see is a stream of random words, which a one-way function derives from the key. A seal that gave those
+//! away would weaken its own job's algebraic checks, and nothing else.
 //!
 //! Sums are modulo 2^128, as for the built-in seals, so a difference in weight of up to 2^64 cannot vanish.
 
@@ -13,6 +14,7 @@ use crate::fault::rejected;
 /// The random words are numbered from 0 to this, so that none is reached twice by wrapping around.
 const RANDOM_WORDS_MAX: u64 = 1 << 60;
 
+/// The accounts of one run of a seal, and the secrets that feed them.
 pub struct TallyAccounts {
     item_key: [u8; 32],
     random: blake3::OutputReader,

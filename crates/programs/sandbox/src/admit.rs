@@ -1,7 +1,7 @@
-//! Which modules may run.
+//! Admission: deciding which modules may run.
 //!
-//! The verdict depends on the module's bytes alone. The client asks first, to refuse a job with a good message.
-//! Runners ask again, since anyone with a token can bypass the client.
+//! The decision depends on the module's bytes alone. The client checks first, so that it can refuse a job with a good
+//! message. Runners check again, since anyone with a token can bypass the client.
 
 use std::collections::BTreeSet;
 
@@ -28,8 +28,8 @@ pub const MODULE_BYTES_MAX: u64 = 1 << 20;
 const FUNCTION_BYTES_MAX: usize = 64 << 10;
 /// Even an empty one takes 6 kB to compile.
 const FUNCTIONS_MAX: u32 = 8192;
-/// The compiler's work on a function grows as its blocks times the values that live through them. This is the
-/// sum over a module: one function of 4,000 blocks, or 400 of 200.
+/// The compiler's work on a function grows as its basic blocks times the values that are live across them. This bounds
+/// the sum over a module. It allows one function of 4,000 blocks, or 400 of 200.
 const COMPLEXITY_MAX: u64 = 1 << 24;
 /// One short instruction can push a whole signature's worth of values.
 const SIGNATURE_VALUES_MAX: usize = 32;
@@ -48,7 +48,7 @@ pub struct Admitted<'a> {
     pub exports: Exports,
 }
 
-/// What a module offers to, and needs from, a stage.
+/// The functions of a module that a stage could call, and the memory that it starts with.
 #[derive(Clone)]
 pub struct Exports {
     kernels: BTreeSet<String>,
@@ -61,6 +61,7 @@ pub fn read(module: &Piece) -> Result<Vec<u8>, Fault> {
     Ok(module.to_bytes()?.into())
 }
 
+/// Checks a module against every rule. The error is a phrase whose subject is the module.
 pub fn admit(wasm: &[u8]) -> Result<Admitted<'_>, String> {
     check_size(wasm.len() as u64)?;
     if !Parser::is_core_wasm(wasm) {

@@ -1,5 +1,7 @@
 //! How much fuel a user's seal gets on a notary.
 //!
+//! A *finding* here is one answer that a notary needs from a seal, such as whether one output is right. It may take several runs.
+//!
 //! Fuel is mostly earned by the bytes that a seal is shown, which somebody had to upload. But a seal also needs some to
 //! start: to set up its tables, and to open a piece however short that is. If each task and each piece got a fixed amount,
 //! a wide job on one byte of input would buy hours of the notaries' time. So a *job* gets a fixed amount, and its tasks and

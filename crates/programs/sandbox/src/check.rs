@@ -22,7 +22,7 @@ use crate::{
     ReferenceError, Sandbox, UserPipeline, cut::first_record, params::SandboxParams, reference::LocalRun,
 };
 
-/// What came of trying one stage's seal.
+/// The outcome of trying one stage's seal.
 #[derive(Debug, Serialize)]
 pub struct StageReport {
     /// The stage's name.
@@ -46,17 +46,34 @@ pub struct StageReport {
 #[derive(Debug, Serialize, thiserror::Error)]
 #[serde(tag = "kind", rename_all = "kebab-case")]
 pub enum SealFlaw {
-    /// Every job would fail.
+    /// The seal refuses a right output, so every job would fail.
     #[error("the seal refuses the kernel's own output of task {task}: {cause}")]
-    RefusesHonest { task: u32, cause: String },
-    /// A liar could change the result.
+    RefusesHonest {
+        /// The task's index in its stage.
+        task: u32,
+        /// The seal's reason.
+        cause: String,
+    },
+    /// The seal accepts a wrong output, so a liar could change the result.
     #[error("the seal accepts a false output of task {task}: {mutation}")]
-    AcceptsFalse { task: u32, mutation: String },
+    AcceptsFalse {
+        /// The task's index in its stage.
+        task: u32,
+        /// How the output was changed, with the bytes around the change.
+        mutation: String,
+    },
     /// A liar could make the job fail, and not be found.
     #[error(
         "the next stage's `implies` accepts a false output of task {task}, which spoils its reader: {mutation}"
     )]
-    HidesLiar { task: u32, mutation: String },
+    /// A mapper's wrong piece passes its check and changes its reader's output. So a liar could make the job fail, and
+    /// not be found.
+    HidesLiar {
+        /// The task's index in its stage.
+        task: u32,
+        /// How the output was changed, with the bytes around the change.
+        mutation: String,
+    },
 }
 
 /// Runs a pipeline on `files`, which should be small, and tries each seal on every honest output and on `mutations`
@@ -91,7 +108,7 @@ pub fn check(
     for (at, report) in (0..).zip(&mut reports).filter(|(_, report)| report.sealed) {
         match trial.stage(at, mutations, report) {
             Ok(()) => {}
-            // Later seals are held against what this one implies.
+            // Later seals are checked against what this one implies.
             Err(TrialError::SealFlaw(flaw)) => {
                 report.flaw = Some(flaw);
                 break;
@@ -107,7 +124,7 @@ fn timed<T, E>(work: impl FnOnce() -> Result<T, E>) -> Result<(T, Duration), E> 
     Ok((work()?, start.elapsed()))
 }
 
-/// Plays the notaries, and the liars.
+/// One test of a pipeline's seals. It does what the notaries would, with honest outputs and with false ones.
 struct Trial<'a> {
     run: &'a LocalRun<'a>,
     seal: &'a dyn Seal,
@@ -118,6 +135,7 @@ struct Trial<'a> {
     implied: Vec<Vec<Tally>>,
 }
 
+/// Why a trial ends early.
 enum TrialError {
     SealFlaw(SealFlaw),
     Failed(Fault),
@@ -129,7 +147,7 @@ impl<E: Into<Fault>> From<E> for TrialError {
     }
 }
 
-/// An honest task, and what its output is held against.
+/// A task's true inputs and output, and what the seal should find in that output.
 struct HonestTask {
     task: TaskId,
     inputs: Vec<Piece>,

@@ -19,17 +19,19 @@ use crate::{
     rewrite,
 };
 
-/// For our own frames, under and over the module's.
+/// Stack for the host's own frames, below and above the module's.
 const HOST_STACK_BYTES: usize = 2 << 20;
 /// Every kernel and seal of the longest pipeline.
 const CACHED_MODULES_MAX: usize = 2 * assay_dataflow::STAGES_MAX;
 
+/// A module that is ready to be instantiated.
 pub struct CompiledModule {
     pub code: InstancePre<HostState>,
     pub exports: Exports,
 }
 
-/// It costs nothing until a module is asked for, so jobs that bring none never pay for wasmtime.
+/// Compiles modules and caches them. It starts wasmtime only when a module is first asked for, so other jobs never pay
+/// for that.
 #[derive(Default)]
 pub struct Compiler(Mutex<ModuleCache>);
 

@@ -1,4 +1,4 @@
-//! Pipeline files. All that can be known to be wrong before a job runs is refused here, with place and cause.
+//! Reading a pipeline file. Every mistake that can be found before a job runs is reported here, with its place and cause.
 
 use std::{
     collections::BTreeMap,
@@ -28,22 +28,27 @@ const DEFAULT_OUTPUT_MIB: u32 = 256;
 
 /// A checked pipeline file, with its modules.
 pub struct UserPipeline {
-    /// Its `parts` is 0, as the input is not cut yet.
+    /// The pipeline. Its `parts` is 0, as the input is not cut yet.
     pub draft: Pipeline,
     /// The draft's attachments: its modules, and the pieces of its side inputs.
     pub attachments: Vec<Piece>,
+    /// The size of the parts that the input is to be cut into.
     pub part_bytes: usize,
     /// How many accounts must repeat each task that has no seal, to bring the job under its risk.
     pub auditors: u8,
 }
 
+/// A mistake in a pipeline file, or in a module or side input that it names.
 #[derive(Debug, thiserror::Error)]
 #[error("{place}: {cause}")]
 pub struct PipelineFileError {
+    /// The pipeline file's path, and the line if that is known.
     pub place: String,
+    /// What is wrong, and what to try.
     pub cause: String,
 }
 
+/// A pipeline file as it is written. `docs/pipelines.md` describes each key.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PipelineDocument {
@@ -91,6 +96,8 @@ struct Attachments {
 }
 
 impl UserPipeline {
+    /// Reads and checks the pipeline file at `path`, and the modules and side inputs that it names. `risk` decides how
+    /// many auditors a stage with no seal gets.
     pub fn read(path: &Path, risk: Risk) -> Result<Self, PipelineFileError> {
         let text =
             fs::read_to_string(path).map_err(|error| PipelineParser { path, text: "" }.refuse(error))?;
@@ -98,6 +105,7 @@ impl UserPipeline {
     }
 }
 
+/// A pipeline file's path and text, which errors refer to.
 struct PipelineParser<'a> {
     path: &'a Path,
     text: &'a str,
@@ -233,7 +241,7 @@ impl PipelineParser<'_> {
         Ok((place, exports))
     }
 
-    /// Returns the attachments that it is cut into.
+    /// Adds a side input to `attachments` unless it is there, and returns the attachments that it is cut into.
     fn side_input(
         &self,
         path: &Path,

@@ -1,7 +1,7 @@
 //! One run of a module, and whose fault it is if it stops early.
 //!
-//! Only an outcome known to be the same everywhere becomes a rejection, which is signed. Anything else, including
-//! any error we did not foresee, is this machine's fault and is not.
+//! A rejection is signed, so only a failure that is known to happen on every machine becomes one. Any other failure,
+//! including any that we did not foresee, is a local fault, which is not signed.
 
 use std::{
     panic,
@@ -90,6 +90,7 @@ impl Guest<'_> {
         Ok(FinishedRun { inputs, fuel_left, memory_bytes, tallies })
     }
 
+    /// Decides whether an error is the module's fault or this machine's.
     fn classify(&self, error: Error) -> Fault {
         match error.downcast_ref::<Trap>() {
             Some(Trap::OutOfFuel) => rejected(format!("used all {} units of its fuel", self.fuel)),
@@ -131,7 +132,7 @@ fn drive<T>(running: impl Future<Output = T>, interrupts: &Interrupts) -> Result
     }
 }
 
-/// The reason for a trap, if it is one of those that [`rewrite`] put in.
+/// The reason for a trap, if it is one of those that [`rewrite`] inserted.
 fn injected_trap(instance: &Instance, store: &mut Store<HostState>) -> Option<Fault> {
     match instance.get_global(&mut *store, rewrite::STACK_COUNTER_EXPORT)?.get(store).i32()? {
         rewrite::REACHED_FLOAT => {

@@ -1,17 +1,21 @@
 //! Users' own pipelines: a TOML file that describes stages, each a WebAssembly module.
 //!
-//! A differing answer convicts, so a module's outcome must be a function of the job alone, even when its author
-//! is trying to frame a volunteer. Each way for the host to show through is closed in one place:
+//! A worker whose answer differs from a notary's is convicted. So a module's outcome must depend on the job alone, even if
+//! its author is trying to get an honest volunteer convicted. Each way in which two hosts could differ is closed in one place:
 //!
 //! | What could differ | Closed by |
 //! |---|---|
 //! | threads, clocks, randomness, files, network | `admit`: a module that could reach them is refused |
 //! | floating-point arithmetic; how deep the native stack goes | `rewrite`: the first traps, and the module counts its own frames |
 //! | where a buffer ends, how long I/O takes | `abi`: reads are always whole, and priced by their arguments |
-//! | time and free memory | `guest`, `memory`: the job's limits reject; the host's are local faults, never signed |
+//! | time and free memory | `guest`, `memory`: exceeding the job's limits is a rejection, and exceeding the host's is a local fault, which is never signed |
+//!
+//! Work is measured in *fuel*: a unit is about one WebAssembly instruction, and every host counts the same.
 //!
 //! A stage may also bring a seal, which notaries run in the same sandbox (`seal`), and which its author can try out
 //! on mutated outputs first ([`check`]).
+
+#![warn(missing_docs)]
 
 mod abi;
 mod accounts;

@@ -11,8 +11,9 @@ const LINES_KEPT: usize = 3;
 /// Shows a line to a pipeline's author.
 pub type LogHandler = Arc<dyn Fn(&str) + Send + Sync>;
 
+/// The lines that one run of a module has logged.
 pub struct GuestLog {
-    /// With the words that go before each line.
+    /// On the author's machine: where each line goes, and the words to put before it.
     shown: Option<(LogHandler, String)>,
     last_lines: VecDeque<String>,
 }

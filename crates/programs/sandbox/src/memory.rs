@@ -1,4 +1,4 @@
-//! Two limits on a module's memory: the job's, which rejects, and the machine's, which is a local fault.
+//! The two limits on a module's memory. Exceeding the job's is a rejection, and exceeding the machine's is a local fault.
 
 use std::io;
 
@@ -7,7 +7,8 @@ use wasmtime::{Error, ResourceLimiter};
 
 use crate::fault::{local, rejected};
 
-/// `memory.grow` never returns -1 here. A module that could see the host refuse could act on it.
+/// Both limits, in bytes. Either ends the run, and `memory.grow` never returns -1. A module that could see the host
+/// refuse could act on that, and so give different answers on different hosts.
 pub struct GuestMemoryLimit {
     pub job: u64,
     pub machine: usize,

@@ -6,11 +6,12 @@ use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{Pipeline, ProgramRef, ProofMethod};
 use serde::{Deserialize, Serialize};
 
+/// The program's name in every user's pipeline.
 pub const NAME: &str = "wasm";
-/// Raise it with any change to admission, to a limit, to a price, or to how wasmtime counts fuel.
+/// The sandbox's version. Raise it with any change to admission, to a limit, to a price, or to how wasmtime counts fuel.
 pub const VERSION: u32 = 4;
 
-/// The gentle default of a worker is 1 GB a task, so a job that needs more would find no volunteers.
+/// By default a worker allows 1 GB for a task, so a job that needed more would find no volunteers.
 pub const MEMORY_BYTES_MAX: u64 = 1 << 30;
 /// A notary runs a seal on each of its cores, and must not need a large machine for it.
 const SEAL_MEMORY_BYTES_MAX: u64 = 256 << 20;
@@ -19,6 +20,7 @@ pub const FUEL_MAX: u64 = 2_000_000_000_000;
 const SIDES_MAX: usize = 16;
 pub const PART_BYTES_MAX: u64 = 32 << 20;
 
+/// The settings of a user's pipeline that only the sandbox understands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct SandboxParams {
@@ -50,6 +52,7 @@ fn default_part_bytes() -> u64 {
     4 << 20
 }
 
+/// What counts as one record. A part holds whole records.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RecordSplit {
@@ -59,6 +62,7 @@ pub enum RecordSplit {
     Fastq,
 }
 
+/// One stage's code, and its limits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Kernel {
@@ -81,6 +85,7 @@ pub struct SealCode {
     pub module: usize,
 }
 
+/// How a stage's seal works. `docs/pipelines.md` compares the kinds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum SealKind {
@@ -128,7 +133,7 @@ impl SandboxParams {
         ProgramRef { name: NAME.into(), version: VERSION, params, attachments, seals }
     }
 
-    /// Reads a pipeline's parameters, and holds them against the rest of it. A client may have written anything.
+    /// Reads a pipeline's parameters, and checks them against the rest of it. A client may have written anything.
     pub fn of(pipeline: &Pipeline) -> Result<Self, String> {
         let ProgramRef { params, attachments, seals, .. } = &pipeline.program;
         let params: Self = serde_json::from_str(params).map_err(|error| error.to_string())?;

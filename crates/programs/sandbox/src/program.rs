@@ -1,4 +1,4 @@
-//! The sandbox as the engine sees it: one more [`Program`].
+//! The sandbox as the rest of the grid sees it: a [`Catalog`] with one [`Program`].
 
 use std::{
     io, slice,
@@ -84,7 +84,7 @@ impl Catalog for Sandbox {
     }
 }
 
-/// One pipeline, loaded.
+/// One user's pipeline, with its modules and side inputs. It is both the job's [`Program`] and its [`Seal`].
 #[derive(Clone)]
 pub struct LoadedPipeline {
     sandbox: Sandbox,

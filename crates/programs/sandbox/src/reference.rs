@@ -24,20 +24,34 @@ use crate::{UserPipeline, params::MEMORY_BYTES_MAX};
 /// How much of one task's output waits in memory.
 const PENDING_BYTES_MAX: usize = 16 << 20;
 
+/// Why a pipeline could not be run on this machine.
 #[derive(Debug, thiserror::Error)]
 pub enum ReferenceError {
+    /// The input could not be cut into parts.
     #[error(transparent)]
     Input(#[from] CutError),
+    /// The pipeline does not fit the number of parts that the input has.
     #[error(transparent)]
     Pipeline(#[from] InvalidPipeline),
+    /// A task gave no output.
     #[error("stage \"{stage}\", task {index}: {fault}")]
-    Task { stage: String, index: u32, fault: Fault },
+    Task {
+        /// The name of its stage.
+        stage: String,
+        /// Its index in that stage.
+        index: u32,
+        /// Why, and whether that is the module's fault or this machine's.
+        fault: Fault,
+    },
+    /// The pipeline could not be loaded, or its seal could not be run.
     #[error(transparent)]
     Load(#[from] Fault),
+    /// The folder for the result already has files in it.
     #[error("{} is not empty; name a new folder for the result", .0.display())]
     NotEmpty(PathBuf),
+    /// The result or a temporary file could not be written.
     #[error("cannot write the result")]
-    PieceFolder(#[from] io::Error),
+    Disk(#[from] io::Error),
 }
 
 /// Runs a pipeline on `files` and leaves its result files in `out`. The root is the hash of their listing.
@@ -166,7 +180,8 @@ fn piece_at(path: &Path) -> io::Result<Piece> {
     Piece::from_file(Extent::start_of(path.to_owned()), path.metadata()?.len())
 }
 
-/// It holds no file open between spills, as a task may write more pieces than a process may open files.
+/// Writes a task's pieces to files. It holds no file open between writes, as a task may write more pieces than a process
+/// may open files.
 struct FileSink<'a> {
     disk: PieceFolder<'a>,
     task: TaskId,

@@ -20,7 +20,7 @@ use wasmparser::{
     CustomSectionReader, ExportSectionReader, FunctionBody, GlobalSectionReader, Operator, Parser,
 };
 
-/// The counter. It is negative after a trap only if it caused the trap.
+/// The name under which the stack counter is exported. It is negative after a trap only if it caused the trap.
 pub const STACK_COUNTER_EXPORT: &str = "assay.stack";
 /// What the counter is set to before the trap that stands for floating-point arithmetic.
 pub const REACHED_FLOAT: i32 = i32::MIN;

@@ -63,8 +63,9 @@ impl Seal for LoadedPipeline {
         self.examine(key, FuelAllowance::of(&self.pipeline), |run| run.implied_by(task, piece))
     }
 
-    /// What a sealed output implies is saved once for its task, so it must be final. Anywhere below an audited stage
-    /// it is not: that stage can be overturned, and then another output passes the same seal.
+    /// A `"tally"` seal reads its inputs too if any earlier stage is audited. Otherwise it relies on saved tallies of its
+    /// producers' outputs, which are saved once for each task and so must be final. But an audited output can be
+    /// overturned, and then a later task has a different output that also passes its seal.
     fn reads_inputs(&self, stage: u8) -> bool {
         self.is_checked(stage) || self.pipeline.descends_from_audits(stage)
     }
@@ -98,7 +99,8 @@ impl LoadedPipeline {
         self.kernel(stage).seal.is_some_and(|seal| seal.kind == SealKind::Check)
     }
 
-    /// The only way in to a seal's code, and the only way out.
+    /// Runs a seal's functions for one finding. Every call of a seal's code goes through here, so that its errors are
+    /// stripped of anything that could leak a secret.
     fn examine<T>(
         &self,
         key: &TallyKey,
@@ -115,7 +117,7 @@ impl LoadedPipeline {
     }
 }
 
-/// The runs of a seal's functions that one finding takes.
+/// The runs of a seal's functions that one finding takes, and the fuel that they share.
 struct SealCalls<'a> {
     modules: &'a LoadedPipeline,
     key: &'a TallyKey,

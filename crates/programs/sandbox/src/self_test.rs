@@ -7,16 +7,21 @@ use crate::params::{InputSettings, Kernel, RecordSplit, SandboxParams};
 
 const MODULE: &[u8] = include_bytes!("self_test/mix.wasm");
 const PART_BYTES: u64 = 4096;
-/// What the module burns, to the unit.
+/// Exactly how much fuel the module uses.
 const FUEL: u64 = 240_557;
 
-/// Its first stage has just enough fuel. Its second has one unit less, and is rejected.
+/// A job of two tasks that run the same module. The first has exactly enough fuel. The second has one unit less, and is
+/// rejected.
 pub struct SelfTestJob {
+    /// Two stages of one task each.
     pub pipeline: Pipeline,
+    /// The pipeline's only attachment.
     pub module: Piece,
+    /// The input for both tasks.
     pub part: Piece,
 }
 
+/// Builds the job. It is the same on every machine.
 pub fn self_test_job() -> SelfTestJob {
     let module = Piece::from_bytes(MODULE.to_vec());
     let kernel = |fuel| Kernel {

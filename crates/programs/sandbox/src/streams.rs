@@ -52,7 +52,7 @@ impl Inputs {
         self.streams[input].offset == self.streams[input].bytes
     }
 
-    /// Whether a read from here would go on from the last read of all.
+    /// Whether a read from here would continue the latest read, and so need no new reader.
     pub fn is_open_at(&self, input: u32, offset: u64) -> bool {
         self.open.as_ref().is_some_and(|(open, _)| *open == input)
             && self.streams[input as usize].offset == offset
@@ -110,6 +110,7 @@ pub struct Outputs {
     to: SyncSender<OutputBatch>,
 }
 
+/// Several writes, to be passed to the sink together.
 #[derive(Default)]
 pub struct OutputBatch {
     bytes: Vec<u8>,

@@ -17,7 +17,7 @@ use assay_tidewater::{
     query, root_of,
 };
 
-use crate::{Folder, Target, piece, workspace, unless_rejected};
+use crate::{Folder, Target, piece, unless_rejected, workspace};
 
 const MAPPER: TaskId = TaskId::new(0, 0);
 const REDUCER: TaskId = TaskId::new(1, 0);
@@ -184,7 +184,12 @@ impl Job {
     }
 
     fn tally_output(&self, task: TaskId, output: &Output) -> Option<Tallied> {
-        unless_rejected(self.seal().tally_output(&tally_key(), task, &pieces(output), &workspace(MEMORY_BYTES)))
+        unless_rejected(self.seal().tally_output(
+            &tally_key(),
+            task,
+            &pieces(output),
+            &workspace(MEMORY_BYTES),
+        ))
     }
 
     /// Asserts that a table is well formed, with the `expected` tally if one is given, and that the shard which an

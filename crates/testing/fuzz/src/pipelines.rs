@@ -15,7 +15,7 @@ use assay_tidewater::{
     plan::{self, FleetSize, Overrides},
 };
 
-use crate::{Folder, Target, piece, workspace, unless_rejected};
+use crate::{Folder, Target, piece, unless_rejected, workspace};
 
 /// The JSON that opens an upload. A pipeline that passes validation is trusted everywhere afterwards, so its edges must
 /// agree from both ends, its files must stay inside the result's folder, and its tasks must be fit to run.
@@ -99,7 +99,8 @@ pub const MODULE: Target = Target {
         static SANDBOX: LazyLock<Sandbox> = LazyLock::new(Sandbox::default);
         let Some(user) = read_pipeline(PIPELINE_FILE.as_bytes(), wasm) else { return false };
         let program = SANDBOX.load(&Pipeline { parts: 2, ..user.draft }, &user.attachments).unwrap();
-        let (task, inputs, room) = (TaskId::new(1, 0), [piece(b"some input"), piece(b"")], workspace(1 << 30));
+        let (task, inputs, room) =
+            (TaskId::new(1, 0), [piece(b"some input"), piece(b"")], workspace(1 << 30));
         let [first, second] = [(); 2].map(|()| {
             let mut output = vec![Vec::new(); 2];
             unless_rejected(program.run(task, &inputs, &mut output, &room)).map(|()| output)

@@ -14,7 +14,8 @@ use super::{CutOptions, Emit, Growth, PartPlace, slices::FileSlice};
 /// However small the parts, each thread may be this far ahead of the slowest.
 const WAITING_BYTES_EACH_MIN: usize = 4 << 20;
 
-/// Where a program writes the units of one slice.
+/// Gathers the *units* that a program writes into parts. A unit is a run of bytes, such as one encoded record, such that
+/// any number of them in any order make a valid part.
 pub struct PartWriter<'a> {
     filling: Units,
     next: PartPlace,
@@ -24,6 +25,7 @@ pub struct PartWriter<'a> {
     emit: &'a Emit<'a>,
 }
 
+/// Some units end to end, and the offset at which each ends.
 #[derive(Default)]
 struct Units {
     bytes: Vec<u8>,
@@ -42,7 +44,7 @@ impl<'a> PartWriter<'a> {
         Self { filling, next, part_bytes: cutting.part_bytes, growth, emitted_bytes: 0, emit }
     }
 
-    /// Has `write` append one unit, and sends the part on if that fills it.
+    /// Calls `write` to append one unit, and emits the part if that fills it.
     #[inline]
     pub fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
         write(&mut self.filling.bytes);
@@ -50,7 +52,7 @@ impl<'a> PartWriter<'a> {
         if self.filling.bytes.len() >= self.part_bytes { self.flush() } else { Ok(()) }
     }
 
-    /// Sends on the part that is being filled, unless it is empty.
+    /// Emits the part that is being filled, unless it is empty.
     pub fn flush(&mut self) -> io::Result<()> {
         let (part, place) = (mem::take(&mut self.filling).bytes, self.next);
         self.next.number += 1;
@@ -103,8 +105,9 @@ impl Leftovers {
         Self { state: Mutex::new(state), has_room: Condvar::new(), part_bytes, waiting_bytes_max }
     }
 
-    /// Waits until another slice may be started, and returns false if none is to be. Slices start in order, so
-    /// whatever is waited for is already being read.
+    /// Waits until few enough leftovers are in memory for another slice to start. Returns false if the cut has been
+    /// stopped. This cannot deadlock: slices start in order, so the slice that the leftovers wait for is already being
+    /// read.
     pub(super) fn wait_for_room(&self) -> bool {
         let is_full = |state: &mut State| state.waiting_bytes > self.waiting_bytes_max && !state.is_released;
         !self.has_room.wait_while(self.state.lock().unwrap(), is_full).unwrap().is_released

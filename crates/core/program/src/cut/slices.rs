@@ -1,4 +1,4 @@
-//! Dividing files into slices, and the slices among shares. Only the files' sizes and first bytes have a say.
+//! Dividing files into slices, and the slices among shares. Both depend only on the files' sizes and first bytes.
 
 use std::{
     cmp::Reverse,
@@ -36,6 +36,7 @@ pub struct FileSlice {
     pub bytes: u64,
 }
 
+/// The slices of one share of an input.
 pub struct Slices<'a> {
     pub files: &'a [InputFile],
     /// The largest come first, so that no thread is left with one when the others are done.
@@ -51,7 +52,7 @@ struct SplitFile {
     slices: Vec<SliceInfo>,
 }
 
-/// What is learnt of a slice on the way.
+/// What is learnt about a slice while the file is read.
 struct SliceInfo {
     /// Where its first record is. One that has none is read as part of the slice before it.
     start: OnceLock<Option<Position>>,

@@ -107,12 +107,12 @@ impl<'a> InputContents<'a> {
         }
     }
 
-    /// Has parsing fail once `stop` is set.
+    /// Makes parsing fail once `stop` is set.
     pub(crate) fn stopping_on(self, stop: &'a AtomicBool) -> Self {
         Self { stop: Some(stop), ..self }
     }
 
-    /// Has the number of lines left in `lines`, once all are parsed.
+    /// Makes the parser store the number of lines in `lines`, once it has read them all.
     pub(crate) fn counting_lines_in(self, lines: &'a AtomicU64) -> Self {
         Self { lines: Some(lines), ..self }
     }
@@ -137,7 +137,7 @@ impl<'a> InputContents<'a> {
         &mut self.text
     }
 
-    /// The next of the text, which is empty only at its end.
+    /// The next bytes of the text. They are empty only at its end.
     #[inline]
     pub(super) fn fill(&mut self) -> io::Result<&[u8]> {
         loop {
@@ -157,7 +157,8 @@ impl<'a> InputContents<'a> {
         self.lines.inspect(|lines| lines.store(count, Relaxed));
     }
 
-    /// Tells a damaged file, for which `place` is reported, from a failure to read it, which may pass.
+    /// Turns an error of [`reader`](Self::reader) into a [`CutError`]. Damage in the file is reported at `place`. Any
+    /// other error is a failure to read, which may be temporary.
     #[cold]
     pub fn explain(&self, place: String, cause: io::Error) -> CutError {
         match cause.downcast::<Damaged>() {
@@ -166,7 +167,7 @@ impl<'a> InputContents<'a> {
         }
     }
 
-    /// Describes what was read, once that is all. Its size is that before decompression.
+    /// Describes what was read. Call it at the end. The size is that before decompression.
     pub fn summary(&self, records: u64) -> InputSummary {
         InputSummary { name: self.file.name.clone(), bytes: self.raw_bytes.load(Relaxed), records }
     }

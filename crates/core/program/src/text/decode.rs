@@ -1,4 +1,4 @@
-//! Undoing a file's compression, which is told by its first bytes.
+//! Decompressing a file. Its format is recognised by its first bytes.
 
 use std::{
     io::{self, BufRead, BufReader, Cursor, ErrorKind, Read},
@@ -43,7 +43,7 @@ impl From<Damaged> for io::Error {
 #[error(transparent)]
 struct ReadFailure(io::Error);
 
-/// The contents of a whole file. That of BAM is FASTQ.
+/// The contents of a whole file. A BAM file is converted to FASTQ.
 pub fn decode_file(raw: impl Read + Send + 'static) -> io::Result<Text> {
     let (mut text, mut head) = (decode(raw)?, Vec::new());
     text.by_ref().take(bam::MAGIC.len() as u64).read_to_end(&mut head)?;
@@ -89,7 +89,7 @@ fn classifying_errors(format: &'static str, decoder: impl Read + Send + 'static)
     verbatim(ClassifyErrors { format, decoder })
 }
 
-/// Takes every error of a decoder for damage, unless it came from the file underneath.
+/// Treats every error of a decoder as [`Damaged`] data, unless it came from reading the file underneath.
 fn classify(format: &str, error: io::Error) -> io::Error {
     match error.downcast::<ReadFailure>() {
         Ok(ReadFailure(cause)) => cause,

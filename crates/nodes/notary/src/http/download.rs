@@ -1,4 +1,5 @@
-//! Result files, to a client. If one cannot be read in mid-answer the connection is cut, never padded.
+//! Sending result files to a client. If a file cannot be read partway through a response, the connection is cut, so the
+//! client never takes a short or padded file for a whole one.
 
 use std::sync::Arc;
 

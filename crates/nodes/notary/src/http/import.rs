@@ -97,8 +97,8 @@ pub async fn start(
 }
 
 fn respond(updates: impl Stream<Item = Imported> + Send + 'static) -> Response {
-    let lines = updates.map(|updates| {
-        Ok::<_, Infallible>(serde_json::to_string(&updates).expect("news always serializes") + "\n")
+    let lines = updates.map(|update| {
+        Ok::<_, Infallible>(serde_json::to_string(&update).expect("an update always serializes") + "\n")
     });
     ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
 }

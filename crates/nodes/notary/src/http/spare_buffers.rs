@@ -6,7 +6,7 @@
 
 use std::sync::{Arc, Mutex, Weak};
 
-/// Parts end and begin in turn, so few buffers are ever between two uses.
+/// A new part usually begins as soon as another ends, so few buffers are ever spare.
 const SPARES_MAX: usize = 2;
 
 type Spares = Mutex<Vec<Vec<u8>>>;

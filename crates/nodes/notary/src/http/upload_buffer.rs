@@ -1,10 +1,11 @@
-//! Where uploads arrive. Memory is scarce here, so a client can keep it waiting only for a moment.
+//! Receiving uploads in a bounded amount of memory, which no client can keep from the others.
 //!
-//! An upload that is not whole by then goes on into a scratch file, and asks for memory again once all of it is there.
-//! So any number of slow clients, honest or not, delay another's upload by two such moments at most.
+//! An upload may hold memory for [`SPILL_AFTER`] while it arrives. If it is not complete by then, it continues into a
+//! scratch file, and asks for memory again once all of it is there. So any number of slow clients, honest or not, delay
+//! another's upload by at most twice that time.
 //!
-//! A part then waits to be tallied, and a user's seal may take hours over that. So such parts get only half of the memory,
-//! and any more of them wait in scratch files.
+//! A part then waits to be tallied, and a user's seal may take hours over that. So such parts get only half of the
+//! memory, and any more of them wait in scratch files.
 
 use std::{
     io,
@@ -33,14 +34,17 @@ use crate::{error::Error, notary::blocking};
 
 /// Four of the largest parts.
 const HELD_KIB_MAX: usize = 4 * (PART_BYTES_MAX >> 10) as usize;
-/// It includes the wait for memory. A client has 256 MiB under way, so above 430 Mbit/s it needs no scratch file.
+/// This includes the wait for memory. A client has 256 MiB under way at once, so above 430 Mbit/s it needs no scratch
+/// file.
 const SPILL_AFTER: Duration = Duration::from_secs(5);
-/// What a slow upload gathers between two writes. A server full of them holds 200 MB, beside what hyper has read.
+/// How much a slow upload gathers between two writes to its file. If every connection is such an upload, they hold 200
+/// MB, besides hyper's buffers.
 const BLOCK_BYTES: usize = 256 << 10;
 pub const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Those 256 MiB take this long at 50 kbit/s.
+/// The time that a client's 256 MiB take at 50 kbit/s.
 const UPLOAD_TIME_MAX: Duration = Duration::from_secs(12 * 3600);
 
+/// The memory that all uploads share, and the folder that they spill to.
 pub struct UploadBuffer {
     kib: Semaphore,
     /// How much of `kib` may still go to parts that wait for a user's seal.
@@ -107,6 +111,7 @@ impl UploadBuffer {
     }
 }
 
+/// A request's body that is being read.
 struct PartialUpload<'a> {
     body: &'a mut BodyDataStream,
     bytes_left: usize,

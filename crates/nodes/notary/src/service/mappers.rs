@@ -1,5 +1,9 @@
-//! Holding mappers' pieces against what their parts imply: a few of one mapper's, to catch a wide lie early, or one of
-//! every mapper's, to trace a broken seal. Neither convicts. They say whose task a notary should run.
+//! Checking mappers' pieces against the tallies that their input parts imply.
+//!
+//! - A *spot check* reads a few pieces of one mapper, to catch a lie that affects many reducers before they read it.
+//! - A *diagnosis* reads every mapper's piece for one reducer, to find out why that reducer's seal broke.
+//!
+//! Neither convicts anybody. They only say whose task a notary should run.
 
 use std::sync::Arc;
 
@@ -22,9 +26,9 @@ use crate::{
 /// A mapper has few parts, so several mappers' tallies are read at once.
 const MAPPERS_AT_ONCE: usize = 8;
 
-/// The largest piece is read too, if it is over this many times the size of all that were drawn. A program's own
-/// limit on a piece may be loose, as where the reads repeat themselves, or it may have none. Only a piece that is read can serve as
-/// the measure, since the liar chooses the size of every other.
+/// A spot check also reads the largest piece, if it is over this many times as large as every piece that was drawn. That
+/// catches padding where the program's own limit on a piece is loose or absent. The comparison is with drawn pieces only,
+/// because those are verified, and a liar chooses the size of all others.
 const OUTLIER_FACTOR: u64 = 4;
 
 impl Notary {
@@ -87,8 +91,9 @@ impl Notary {
     }
 }
 
-/// The right items are not enough. Written in another way they would break no seal, so their mapper could keep its
-/// false root until the reducers had finished, and then confess it.
+/// Whether a piece has the right items, in the right runs. The right items in other runs would break no seal. Their
+/// mapper could then keep its false root until the reducers had finished, and have them all redone by getting itself
+/// convicted.
 fn matches_expected(found: Option<Tally>, expected: Tally) -> bool {
     found.is_some_and(|found| found.has_same_runs(expected))
 }

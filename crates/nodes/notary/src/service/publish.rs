@@ -60,7 +60,7 @@ impl Notary {
         pipeline: &Pipeline,
         outputs: Vec<PersistedOutput>,
     ) -> Result<(Vec<ResultFile>, Option<PieceRef>), Error> {
-        // The ledger takes our word for the listing, and garbage collection spares only what it names.
+        // The ledger does not check the listing, and garbage collection spares only what it names.
         let expected = pipeline.tasks().filter(|task| pipeline.stage(task.stage).writes_result());
         if !expected.eq(outputs.iter().map(|output| output.task)) {
             return Err(Error::Invalid(

@@ -1,7 +1,7 @@
-//! Checking a seal, and keeping an output's share of the result.
+//! Checking a seal, and saving an output's share of the result.
 //!
-//! The finding comes last. By the time the ledger hears that a seal holds, all that later steps need of this
-//! output is in the store, so they do not depend on this notary's staying alive.
+//! The finding is reported last. By the time the ledger hears that a seal holds, all that later steps need of this output
+//! is in the store, so they do not depend on this notary's staying alive.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -17,7 +17,7 @@ use crate::{error::Error, notary::Notary, tallies::seal_of, tally_keys::TallyKey
 
 const SAVES_AT_ONCE: usize = 16;
 
-/// What an output is held against.
+/// What an output is checked against.
 enum Basis {
     /// The sum of what proven bytes imply for its task.
     Tally(Tally),

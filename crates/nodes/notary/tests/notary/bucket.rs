@@ -90,7 +90,7 @@ async fn import(grid: &Grid, url: &str) -> Response {
     grid.request(0, Method::POST, &import_path(grid.job), Access::Upload).json(&import).send().await.unwrap()
 }
 
-async fn news(response: Response) -> Vec<Imported> {
+async fn updates(response: Response) -> Vec<Imported> {
     response.text().await.unwrap().lines().map(|line| serde_json::from_str(line).unwrap()).collect()
 }
 
@@ -124,10 +124,10 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
     for url in ["s3://other/reads/", "s3://commons/none", "s3://commons/none/", "http://commons/reads/a"] {
         assert_eq!(import(&grid, url).await.json::<Problem>().await.unwrap().cause, Cause::Invalid, "{url}");
     }
-    let last = news(import(&grid, "s3://commons/bad").await).await.pop();
+    let last = updates(import(&grid, "s3://commons/bad").await).await.pop();
     assert!(matches!(last, Some(Imported::Failed { retry: false, .. })));
 
-    let mut lines = news(import(&grid, "s3://commons/reads/").await).await;
+    let mut lines = updates(import(&grid, "s3://commons/reads/").await).await;
     assert_eq!(lines[0], Imported::Progress { read_bytes: 0, total_bytes: (10 << 20) + 6 });
     let Some(Imported::Done(summaries)) = lines.pop() else { panic!("the import failed") };
     assert!(summaries.iter().map(|file| &file.name).eq(["s3://commons/reads/a", "s3://commons/reads/b"]));
@@ -185,11 +185,11 @@ async fn one_submitter_cannot_take_every_import_slot() {
             .unwrap()
     };
 
-    // Its news, 200,000 lines, is more than the network holds.
-    let _unread = (start("hog", 1).await, start("hog", 1).await);
+    // Its updates, 200,000 lines, are more than the network holds.
+    let _unread = (start("greedy", 1).await, start("greedy", 1).await);
     for _ in 0..2 {
-        let honest = start("honest", 1 << 20).await.error_for_status().expect("the notary is hogged");
-        assert!(matches!(news(honest).await.pop(), Some(Imported::Done(_))));
+        let honest = start("honest", 1 << 20).await.error_for_status().expect("the notary is monopolised");
+        assert!(matches!(updates(honest).await.pop(), Some(Imported::Done(_))));
     }
 }
 

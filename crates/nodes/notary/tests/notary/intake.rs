@@ -119,7 +119,7 @@ async fn begin_upload(grid: &Grid, name: PieceRef) -> TcpStream {
 
 async fn expect(socket: &mut TcpStream, words: &str) {
     let mut heard = vec![0; words.len()];
-    timeout(TIMEOUT, socket.read_exact(&mut heard)).await.expect("the notary is hogged").unwrap();
+    timeout(TIMEOUT, socket.read_exact(&mut heard)).await.expect("the notary is monopolised").unwrap();
     assert_eq!(String::from_utf8_lossy(&heard), words);
 }
 
@@ -133,7 +133,7 @@ async fn send_slowly(grid: &Grid) {
     });
 }
 
-/// The fourth dripper is read only once the slow part has had to give up its memory.
+/// The fourth slow sender is read only once the slow part has had to give up its memory.
 #[tokio::test]
 async fn a_part_that_pauses_is_saved_all_the_same() {
     let grid = Grid::start(1).await;
@@ -152,7 +152,7 @@ async fn slow_uploads_shut_nobody_out() {
     for _ in 0..4 {
         send_slowly(&grid).await;
     }
-    timeout(TIMEOUT, grid.upload(0, b"part")).await.expect("the notary is hogged").unwrap();
+    timeout(TIMEOUT, grid.upload(0, b"part")).await.expect("the notary is monopolised").unwrap();
 }
 
 #[tokio::test]

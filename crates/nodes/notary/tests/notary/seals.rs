@@ -239,12 +239,12 @@ async fn a_sealed_output_is_held_only_for_the_next_stage_and_given_up_if_it_is_w
         grid.produce(&worker, task).await;
         assert!(grid.seal_holds(0, task).await);
     }
-    let shelf = grid.configs[0].dir.join("shelf");
-    let shelved = || files_under(&shelf).iter().map(|file| file.metadata().unwrap().len()).sum::<u64>();
-    let (before, answer) = (shelved(), grid.produce(&worker, SHARD).await);
+    let outputs = grid.configs[0].dir.join("shelf");
+    let held_bytes = || files_under(&outputs).iter().map(|file| file.metadata().unwrap().len()).sum::<u64>();
+    let (before, answer) = (held_bytes(), grid.produce(&worker, SHARD).await);
     let TableLocation::Inline(table) = answer.table else { panic!("two pieces fit inline") };
     assert!(grid.seal_holds(0, SHARD).await);
-    assert!((table.0[0].bytes..table.bytes()).contains(&(shelved() - before)));
+    assert!((table.0[0].bytes..table.bytes()).contains(&(held_bytes() - before)));
 
     grid.outputs.get_mut(&SHARD).unwrap().holders = vec![grid.notary(0)];
     let (other, dropped) = (grid.notary(1), Report::Dropped { job: grid.job, task: SHARD });

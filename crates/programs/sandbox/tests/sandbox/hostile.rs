@@ -179,15 +179,14 @@ fn a_silent_module_stops_when_its_attempt_ends_and_no_other_notices() {
         Sandbox::default(),
         Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited(PathBuf::new()) },
     );
-    let [endless, patient] =
+    let [endless, finite] =
         ["(i32.const 1)", "(local.tee $n (i32.add (local.get $n) (i32.const 16)))"].map(|goes_on| {
             let wasm = module(&format!("{write} (loop $again (br_if $again {goes_on}))"), "");
             let user = read(&format!("{ONE_STAGE}fuel = 2_000_000_000_000"), &wasm).unwrap();
             sandbox.load(&user.draft, &user.attachments).unwrap()
         });
     thread::scope(|scope| {
-        let bystander =
-            scope.spawn(|| patient.run(TaskId::new(0, 0), &[], &mut vec![Vec::new()], &workspace));
+        let bystander = scope.spawn(|| finite.run(TaskId::new(0, 0), &[], &mut vec![Vec::new()], &workspace));
         for _ in 0..20 {
             let outcome = endless.run(TaskId::new(0, 0), &[], &mut EndsAfterFirstWrite(true), &workspace);
             assert!(matches!(outcome, Err(Fault::Local(_))), "{outcome:?}");

@@ -184,15 +184,15 @@ fn a_side_input_of_several_attachments_is_read_from_anywhere() {
     assert_rejected(run(&keys, &module(&copy(2, &across), more), &[]), "side input 2, but has only 2");
 }
 
-/// A module is paused every few million units, which must not show in where it runs out.
+/// A module is paused every 2^18 units, which must not show in where it runs out.
 #[test]
 fn pauses_neither_cost_nor_give_fuel() {
-    let least_fuel = |turns: u64| {
+    let least_fuel = |iterations: u64| {
         let body = format!(
-            "(loop $again (br_if $again (i32.ne (local.tee $n (i32.add (local.get $n) (i32.const 1))) (i32.const {turns}))))"
+            "(loop $again (br_if $again (i32.ne (local.tee $n (i32.add (local.get $n) (i32.const 1))) (i32.const {iterations}))))"
         );
         let is_enough = |fuel: u64| run(&format!("fuel = {fuel}"), &module(&body, ""), &[]).is_ok();
-        (7 * turns - 8..7 * turns + 8).find(|&fuel| is_enough(fuel)).unwrap()
+        (7 * iterations - 8..7 * iterations + 8).find(|&fuel| is_enough(fuel)).unwrap()
     };
     assert_eq!(least_fuel(10_000_000) - least_fuel(10), 7 * (10_000_000 - 10));
 }

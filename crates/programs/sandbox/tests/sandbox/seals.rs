@@ -264,12 +264,12 @@ fn no_seal_below_an_audited_stage_relies_on_saved_tallies() {
 /// A seal that works through a large side input passes on a sample of full parts, and fails at the end of a real upload.
 #[test]
 fn check_tells_of_a_seal_that_has_too_little_fuel_for_a_short_last_part() {
-    let short_part_refusal = |turns: u32| {
+    let short_part_refusal = |iterations: u32| {
         let read = "(drop (call $read (i32.const 0) (i32.const 0) (i32.const 1000000)))";
         let count_down = "(loop $again (br_if $again (local.tee $n (i32.sub (local.get $n) (i32.const 1)))))";
         let seal = format!(
             r#"(func (export "run_implies") (param i32 i32 i32 i32) (local $n i32)
-                {read} (local.set $n (i32.const {turns})) {count_down})
+                {read} (local.set $n (i32.const {iterations})) {count_down})
             (func (export "run_tally") (param i32 i32 i32 i32) {read})"#
         );
         let user = super::read(&format!("{ONE_STAGE}seal = 'tally'"), &module("", &seal)).unwrap();

@@ -9,7 +9,9 @@ use assay_dataflow::Pipeline;
 use assay_program::{CutError, Fault, PartWriter, Sink, collect_parts, in_parallel};
 
 use super::reads::Random;
-use crate::{format::part::Packer, job::KmerJob, kmer::dna, plan::COUNT, result::local_workspace, stage::count};
+use crate::{
+    format::part::Packer, job::KmerJob, kmer::dna, plan::COUNT, result::local_workspace, stage::count,
+};
 
 const READ_BASES: u64 = 150;
 const BASES_PER_ERROR: u64 = 200;

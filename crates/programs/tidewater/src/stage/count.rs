@@ -15,7 +15,12 @@ use crate::{
 /// A little under the usual, for k = 31.
 const PART_BYTES_PER_SUPER_KMER: u64 = 3;
 
-pub fn run(job: &KmerJob, parts: &[Piece], output: &mut dyn Sink, workspace: &Workspace) -> Result<(), Fault> {
+pub fn run(
+    job: &KmerJob,
+    parts: &[Piece],
+    output: &mut dyn Sink,
+    workspace: &Workspace,
+) -> Result<(), Fault> {
     let mut sorter = Sorter::new(workspace.memory_bytes, &workspace.scratch);
     sorter.expect(bytes(parts) / PART_BYTES_PER_SUPER_KMER, SuperKmer::keys(0..BUCKETS));
     for part in parts {

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use assay_commitment::Piece;
-use assay_program::{Fault, Workspace, Sink};
+use assay_program::{Fault, Sink, Workspace};
 
 use super::{
     linker::{LinkRule, Linker},

@@ -1,4 +1,5 @@
-//! What keeps one submitter from hogging the imports: it gets one turn, and loses it if it does not read its news.
+//! Limits that keep one submitter from monopolising imports. Each submitter may run one at a time, and it is ended if its
+//! client stops reading the updates.
 
 use std::{
     collections::BTreeSet,
@@ -13,7 +14,7 @@ use crate::error::Error;
 
 /// Each import uses every core, and with the largest parts up to 3 GB of memory.
 const AT_ONCE_MAX: usize = 2;
-/// The longest wait for a client, once the network's buffers are full of its news.
+/// The longest wait for a client, once the network's buffers are full of updates that it has not read.
 const WAIT_MAX: Duration = Duration::from_secs(60);
 /// A storage acknowledgement is a line of about 400 bytes, so a client needs 32 kbit/s.
 const WAIT_PER_ACK: Duration = Duration::from_millis(100);
@@ -22,6 +23,7 @@ const WAIT_PER_ACK: Duration = Duration::from_millis(100);
 #[derive(Clone, Default)]
 pub struct ImportSlots(Arc<Mutex<BTreeSet<String>>>);
 
+/// One submitter's right to run an import. Dropping it frees the slot.
 pub struct ImportSlot {
     slots: ImportSlots,
     submitter: String,
@@ -46,7 +48,8 @@ impl Drop for ImportSlot {
     }
 }
 
-/// How much longer a client may keep its import waiting. A limit on each wait alone would let it read by the drop.
+/// How much longer a client may keep its import waiting. Each update that it reads earns a little more. With only a limit
+/// on each wait, a client could keep its slot for ever by reading very slowly.
 pub struct WaitBudget(Duration);
 
 impl WaitBudget {
@@ -56,7 +59,7 @@ impl WaitBudget {
 
     pub async fn wait_for(&mut self, ack_taken: impl Future) -> Result<(), Error> {
         let (began, allowed) = (Instant::now(), WAIT_MAX.min(self.0 + WAIT_PER_ACK));
-        let unread = |_| Error::Local("the import's news was read too slowly".into());
+        let unread = |_| Error::Local("the import's updates were read too slowly".into());
         timeout(allowed, ack_taken).await.map_err(unread)?;
         self.0 = allowed.saturating_sub(began.elapsed());
         Ok(())
