@@ -31,6 +31,19 @@ fn an_output_is_sealed_once_and_only_when_its_seal_would_prove_it() {
 }
 
 #[test]
+fn a_leaving_worker_hands_over_an_output_until_it_is_sealed() {
+    let mut fixture = Fixture::sealed(1);
+    (0..3).for_each(|stage| fixture.commit_stage(stage));
+    let hands_over = |it: &Fixture, task| needs::needs_handing_over(&it.state, &it.job, task);
+    assert!(!hands_over(&fixture, SHARD));
+    fixture.change(0, |worker| worker.leaving = true);
+    assert!(hands_over(&fixture, SHARD), "its seal cannot be checked yet, but will be");
+    fixture.seal(REDUCER);
+    fixture.seal(SHARD);
+    assert!(!hands_over(&fixture, SHARD) && !hands_over(&fixture, MAPPER));
+}
+
+#[test]
 fn sealing_stops_while_most_seals_break() {
     let readiness = |(broken, proven)| {
         let mut fixture = Fixture::sealed(1);

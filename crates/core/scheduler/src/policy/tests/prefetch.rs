@@ -51,6 +51,18 @@ fn prefetches_that_stall_do_not_use_up_the_room_for_others() {
     assert_eq!(prefetch::room(&fixture.state), 2 * PREFETCHES_PER_NOTARY);
 }
 
+/// Otherwise one staller could be given a whole upload.
+#[test]
+fn a_worker_gets_its_next_prefetch_only_when_it_has_finished_the_last() {
+    let (mut fixture, _) = with_attachment(1);
+    let part = fixture.job.parts[0];
+    let order = prefetch::PrefetchOrder { item: PrefetchItem::Part(part), names: vec![part], source: None };
+    begin_prefetch(&mut fixture.state, 0, None);
+    assert!(!prefetch::may_take(&fixture.state, JOB, &order, fixture.runner(0)));
+    fixture.state.prefetches.complete(AttemptId(0));
+    assert!(prefetch::may_take(&fixture.state, JOB, &order, fixture.runner(0)));
+}
+
 #[test]
 fn attachments_come_from_the_notaries_once_a_worker_may_have_caused_a_delay() {
     let holders_offered = |change: fn(&mut State)| {

@@ -16,6 +16,18 @@ fn a_workers_claim_of_an_outage_is_waited_out_unless_it_is_an_auditor() {
     assert_eq!(is_waited_out, [true, false]);
 }
 
+/// Otherwise a task that fits on no worker would wait for ever.
+#[test]
+fn a_full_disk_is_waited_out_only_if_other_outputs_take_over_half_of_it() {
+    let is_waited_out = [40, 60].map(|percent_held| {
+        let mut fixture = Fixture::sealed(2);
+        fixture.commit(1, TaskId::new(0, 1), DISK_BYTES / 100 * percent_held);
+        let attempt = fixture.begin(1, MAPPER, AttemptKind::Produce);
+        retry::is_waited_out(&fixture.state, &fixture.state.attempts[&attempt], FailureKind::DiskFull)
+    });
+    assert_eq!(is_waited_out, [false, true]);
+}
+
 /// While the notaries are out, no attempt runs late. So a worker must not be able to say that they are.
 #[test]
 fn only_a_notarys_recent_word_shows_that_the_notaries_are_out() {

@@ -77,6 +77,13 @@ fn a_fresh_attempt_is_expected_to_fetch_its_input_and_then_to_compute() {
 }
 
 #[test]
+fn each_rival_doubles_the_guess_at_a_time_that_nobody_has_measured() {
+    let mut fixture = Fixture::sealed(WIDTH);
+    fixture.stage(MAPPER).speculated = 3;
+    assert_eq!(estimate::typical_attempt_s(&fixture.state, &fixture.job, 0), 1.0 + 8.0 * 1.5);
+}
+
+#[test]
 fn an_attempt_that_no_job_waits_for_gets_no_rival() {
     let is_ever_late = |kind, bytes| {
         let mut fixture = with_run_time(100);
@@ -152,6 +159,21 @@ fn a_holder_is_slow_when_it_needs_twice_as_long_as_a_copy_would() {
     assert_eq!(holder_is_slow_from(|it| it.stage(MAPPER).speculated = 20), Some(2 * (3 * 10 + 8)));
     assert_eq!(holder_is_slow_from(share_uplinks_among_three_jobs), Some(2 * 3 * (10 + 8)));
     assert_eq!(holder_is_slow_from(leave_transfers), Some(2 * 100 + 2 * (10 + 8)));
+}
+
+#[test]
+fn a_holder_is_not_slow_for_what_nobody_has_asked_of_it_yet() {
+    let mut fixture = with_run_time(10);
+    fixture.commit(0, MAPPER, 20 * MB);
+    fixture.begin(NOTARY, MAPPER, AttemptKind::Persist);
+    fixture.state.fleet.uplinks.idle = 1;
+    let latest = Some(RateSample { since: Duration::ZERO, bytes_per_second: 1e5, is_backlogged: true });
+    let is_slow = [1.05e6, 1e7].map(|owed_bytes| {
+        let backlog = SendBacklog { latest, owed_bytes, unsent_bytes: 1e9, ..SendBacklog::default() };
+        fixture.state.job_mut(JOB).backlogs.insert(node(0), backlog);
+        speculation::are_holders_slow(&fixture.state, &fixture.job, MAPPER)
+    });
+    assert_eq!(is_slow, [false, true]);
 }
 
 #[test]

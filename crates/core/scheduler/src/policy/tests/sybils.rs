@@ -38,6 +38,15 @@ fn workers_that_were_over_the_limit_take_the_places_of_those_that_have_gone() {
     assert_eq!(at_work(&mut fixture), [109]);
 }
 
+#[test]
+fn an_account_loses_workers_when_the_median_falls() {
+    let mut fixture = with_many_keys();
+    (102..110).for_each(|worker| fixture.state.fleet.remove(node(worker)));
+    assert_eq!(at_work(&mut fixture), [0, 10, 100, 101]);
+    (11..18).for_each(|worker| fixture.state.fleet.remove(node(worker)));
+    assert_eq!(at_work(&mut fixture), [0, 10]);
+}
+
 /// Otherwise an account could load one key after another with work, and pause each.
 #[test]
 fn a_paused_worker_keeps_its_place_while_it_has_outputs_or_attempts() {
@@ -45,6 +54,6 @@ fn a_paused_worker_keeps_its_place_while_it_has_outputs_or_attempts() {
     at_work(&mut fixture);
     fixture.commit(0, MAPPER, MB);
     fixture.begin(10, REDUCER, AttemptKind::Produce);
-    [0, 10, 100].into_iter().for_each(|worker| fixture.change(worker, |worker| worker.cores = 0));
-    assert_eq!(at_work(&mut fixture), [101, 102]);
+    [0, 10, 100, 101].into_iter().for_each(|worker| fixture.change(worker, |worker| worker.cores = 0));
+    assert_eq!(at_work(&mut fixture), [102, 103]);
 }
