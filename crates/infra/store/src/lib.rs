@@ -11,7 +11,7 @@
 //! On disks, the design is Dynamo's for immutable objects: rendezvous hashing, a sloppy write quorum of two, and
 //! anti-entropy repair. Read `store` for saving and reading, then `survey` and `repair`.
 //!
-//! The store opens no socket between notaries. Its owner gives it a way to [`Dial`] the others, and passes their
+//! The store opens no socket between notaries. The caller gives it a way to [`Dial`] the others, and passes their
 //! incoming streams to [`Store::answer`].
 
 #![warn(missing_docs)]

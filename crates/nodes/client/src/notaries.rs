@@ -143,16 +143,16 @@ impl NotaryPool {
     /// not own `part`, and would only forward it. Among equals, the one with the fewest transfers comes first, which
     /// spreads the load.
     fn order(&self, part: Option<Hash>) -> Vec<usize> {
-        let mut holders: Vec<_> = (0..self.ids.len()).collect();
+        let mut owners: Vec<_> = (0..self.ids.len()).collect();
         if let Some(part) = part {
-            holders.sort_by_cached_key(|&notary| score(self.ids[notary], part));
-            holders.truncate(INPUT_COPIES);
+            owners.sort_by_cached_key(|&notary| score(self.ids[notary], part));
+            owners.truncate(INPUT_COPIES);
         }
         let (now, avoided_until) = (Instant::now(), self.avoided_until.lock().unwrap());
         let mut order: Vec<_> = (0..self.urls.len()).collect();
         order.shuffle(&mut rand::rng());
         order.sort_by_cached_key(|&notary| {
-            (avoided_until[notary] > now, !holders.contains(&notary), self.transfers[notary].load(Relaxed))
+            (avoided_until[notary] > now, !owners.contains(&notary), self.transfers[notary].load(Relaxed))
         });
         order.first().inspect(|&&first| _ = self.transfers[first].fetch_add(1, Relaxed));
         order

@@ -54,7 +54,8 @@ impl Grid {
         Ok(())
     }
 
-    /// Writes down each founder's member id, which was its place in the list. Returns the first member id that is unused.
+    /// Records the member id of each original coordinator, which until now was its place in the list. Returns the
+    /// first member id that is unused.
     fn fix_member_ids(&mut self) -> usize {
         for (place, node) in self.coordinators.iter_mut().enumerate() {
             node.member_id.get_or_insert(place);

@@ -15,7 +15,7 @@ pub enum Command {
     Init(Init),
     /// Rewrite the hosts' folders after an edit to grid.toml
     Reconfigure {
-        /// Accept a change to [store], although nothing moves what is stored
+        /// Accept a change to `[store]` in grid.toml, although nothing moves what is stored
         #[arg(long)]
         forget_store: bool,
         /// The operator's folder.

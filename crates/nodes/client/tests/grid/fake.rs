@@ -168,7 +168,9 @@ fn notary(index: usize, kind: Notary, record: Shared) -> Router {
         let current = format!("Bearer {}", record.lock().unwrap().capability);
         match request.headers().get("authorization") {
             _ if kind == Notary::Frozen => std::future::pending().await,
-            Some(capability) if *capability != current => refuse(Cause::Unauthorized, "the pass has expired"),
+            Some(capability) if *capability != current => {
+                refuse(Cause::Unauthorized, "the capability has expired")
+            }
             _ => next.run(request).await,
         }
     };
