@@ -37,13 +37,13 @@ fn limits() -> Limits {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn readers_who_never_read_neither_fill_a_holders_memory_nor_keep_others_from_it() {
-    if let Ok(papers) = env::var(HOLDER) {
-        return be_holder(&papers).await;
+    if let Ok(setup_file) = env::var(HOLDER) {
+        return be_holder(&setup_file).await;
     }
     let (mut grid, _notary) = Grid::start().await;
     let (mut mapper, part) = (grid.worker().await, noise(0, toy::OUTPUT_BYTES_MAX as usize));
     grid.map(&mut mapper, 0, &part).await;
-    let mut holder = Apart::start(&grid, mapper);
+    let mut holder = SeparateHolder::start(&grid, mapper, BUFFER_BYTES);
     let (_, _session, inventory) = grid.admit().await;
     let before = holder.resident_bytes();
 
@@ -123,26 +123,27 @@ async fn flood_behind_a_silent_stream(connection: Connection) -> String {
 }
 
 /// A worker that has restarted in a process of its own, so that its memory can be weighed.
-struct Apart {
+pub struct SeparateHolder {
     process: Child,
     _dir: tempfile::TempDir,
 }
 
-type Papers = ([u8; 32], PathBuf, Invitation);
+type HolderSetup = ([u8; 32], PathBuf, Invitation, u64);
 
-impl Apart {
-    fn start(grid: &Grid, Node { runner, key, dir, .. }: Node) -> Self {
+impl SeparateHolder {
+    pub fn start(grid: &Grid, Node { runner, key, dir, .. }: Node, buffer_bytes: u64) -> Self {
         drop(runner);
-        let papers: Papers = (key.to_bytes(), dir.path().into(), grid.roster.invitation(Hash([0; 32])));
-        let file = dir.path().join("papers");
-        std::fs::write(&file, postcard::to_stdvec(&papers).unwrap()).unwrap();
+        let setup: HolderSetup =
+            (key.to_bytes(), dir.path().into(), grid.roster.invitation(Hash([0; 32])), buffer_bytes);
+        let file = dir.path().join("setup");
+        std::fs::write(&file, postcard::to_stdvec(&setup).unwrap()).unwrap();
         let mut command = Command::new(env::current_exe().unwrap());
         command.args(["readers_who_never_read", "--nocapture"]).env(HOLDER, file);
         command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
         Self { process: command.spawn().unwrap(), _dir: dir }
     }
 
-    fn resident_bytes(&mut self) -> u64 {
+    pub fn resident_bytes(&mut self) -> u64 {
         writeln!(self.process.stdin.as_ref().unwrap()).unwrap();
         let line = BufReader::new(self.process.stderr.as_mut().unwrap()).lines().next().unwrap().unwrap();
         line.parse().expect(&line)
@@ -150,11 +151,14 @@ impl Apart {
 }
 
 /// Answers each line of its input with its resident size, and ends when the input does.
-async fn be_holder(papers: &str) {
-    let (key, dir, invitation): Papers = postcard::from_bytes(&std::fs::read(papers).unwrap()).unwrap();
+async fn be_holder(setup_file: &str) {
+    let (key, dir, invitation, buffer_bytes): HolderSetup =
+        postcard::from_bytes(&std::fs::read(setup_file).unwrap()).unwrap();
     let (key, toy) = (SecretKey::from_bytes(key), Arc::new(toy::Toy::default()));
     let setup = RunnerSetup::new(key.clone(), bind(&key).await, dir, toy, RunnerRole::Worker(invitation));
-    let _runner = Runner::start(RunnerSetup { limits: limits(), ..setup }).await.unwrap();
+    let _runner = Runner::start(RunnerSetup { limits: Limits { buffer_bytes, ..Limits::worker() }, ..setup })
+        .await
+        .unwrap();
     for _ in std::io::stdin().lines() {
         eprintln!("{}", memory_stats::memory_stats().unwrap().physical_mem);
     }

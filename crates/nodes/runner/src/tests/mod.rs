@@ -5,6 +5,7 @@ mod commit_rules;
 mod floods;
 mod grid;
 mod limits;
+mod measure;
 mod prefetch;
 mod serving;
 mod toy;
