@@ -20,8 +20,6 @@ use crate::Error;
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
 /// All that a peer can make us buffer on one connection, or that we buffer for it.
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
-/// What a peer may send unasked. For a worker's 2,304 connections that is 38 MB.
-pub(crate) const BASE_WINDOW_BYTES: u32 = 16 << 10;
 /// Two seconds in all. In several steps, so that a freeze of our own uses up only one.
 const LIVENESS_CHECKS: u32 = 20;
 const LIVENESS_CHECK_PERIOD: Duration = Duration::from_millis(100);
@@ -38,7 +36,7 @@ pub struct Connection {
 /// The bytes that the application accounts for. The clones of a connection share it.
 #[derive(Debug, Default)]
 pub(crate) struct Accounted {
-    pub credit: AtomicU64,
+    pub read: AtomicU64,
     pub awaited: AtomicU64,
 }
 

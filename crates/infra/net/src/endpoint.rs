@@ -34,6 +34,9 @@ const STREAMS_MAX: u32 = 128;
 /// A window's worth arrives as fast as its sender likes, so under a download limit it is only this long.
 const LIMITED_WINDOW: Duration = Duration::from_millis(200);
 const STREAM_WINDOW_BYTES_MIN: u32 = 32 << 10;
+/// All that a peer who could be anybody can make us buffer.
+/// A window can grow but never shrink, so all begin with this one.
+const STRANGER_WINDOW_BYTES: u32 = 256 << 10;
 /// Three of iroh's keep-alives. Protocols that must notice a death sooner have heartbeats or deadlines.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -169,9 +172,7 @@ impl Endpoint {
         match dialled {
             Ok(Ok(connection)) => {
                 let connection = Connection::new(connection);
-                if alpn != b"assay/peer" {
-                    connection.set_receive_window(CONNECTION_WINDOW_BYTES);
-                }
+                connection.set_receive_window(CONNECTION_WINDOW_BYTES);
                 tokio::spawn(self.0.open.clone().track(&connection));
                 Ok(connection)
             }
@@ -238,8 +239,8 @@ fn transport(config: &Config) -> QuicTransportConfig {
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
         .stream_receive_window(config.stream_window_bytes().into())
-        .receive_window(crate::connection::BASE_WINDOW_BYTES.into())
-        .send_window(crate::send_window_bytes().into())
+        .receive_window(STRANGER_WINDOW_BYTES.into())
+        .send_window(CONNECTION_WINDOW_BYTES.into())
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .initial_rtt(INITIAL_ROUND_TRIP)
         .mtu_discovery_config(

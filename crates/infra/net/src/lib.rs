@@ -39,4 +39,4 @@ pub use request::{ConnectionPool, serve_requests};
 pub use traffic::TrafficMeter;
 pub use tunnel::{TUNNEL_MAGIC_BYTE, Tunnel, Tunnels};
 pub use two_way::TwoWay;
-pub use unasked::{Awaited, send_window_bytes};
+pub use unasked::Awaited;

@@ -16,7 +16,9 @@ use tokio::{
     time::Instant,
 };
 
-use crate::{Connection, Endpoint, Error, TwoWay, read_frame, write_frame};
+use crate::{
+    Connection, Endpoint, Error, TwoWay, connection::CONNECTION_WINDOW_BYTES, read_frame, write_frame,
+};
 
 /// An idle connection costs about 100 kB at each end.
 const POOLED_MAX: usize = 256;
@@ -144,6 +146,10 @@ impl ConnectionPool {
     fn slot(&self, peer: &Peer) -> Arc<OnceCell<Connection>> {
         let mut slots = self.slots.lock().unwrap();
         let kept = slots.remove(&peer.id).filter(|slot| slot.reaches(peer));
+        if let Some(Slot { addresses: None, connection, .. }) = &kept {
+            // It was accepted with a stranger's window, and now stands in for a dial.
+            connection.get().inspect(|adopted| adopted.set_receive_window(CONNECTION_WINDOW_BYTES));
+        }
         let connection = kept.map(|slot| slot.connection).unwrap_or_default();
         if slots.len() >= POOLED_MAX
             && let Some((&oldest, _)) = slots.iter().min_by_key(|(_, slot)| (slot.awaits_reply(), slot.used))

@@ -1,60 +1,65 @@
-//! Receive windows that follow what we have asked for.
+//! How much QUIC may be holding of what a peer has sent.
 //!
-//! A connection starts with a small window, which grows by the size of each reply that is expected on it. Credit
-//! cannot be taken back, so what a cancelled request leaves unused is counted until later replies use it up.
+//! QUIC does not say, and a window once granted cannot be taken back. Counting every window as full would allow a
+//! worker a few dozen connections. So this goes by what has crossed the wire, less what the application accounts for.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use crate::{
     Connection,
-    connection::{BASE_WINDOW_BYTES, CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES},
+    connection::{Accounted, STREAM_WINDOW_BYTES},
 };
+
+/// A packet's header and tag, at their shortest.
+const ENVELOPE_BYTES: u64 = 26;
+/// A frame keeps its whole packet in memory.
+const PACKET_BYTES: u64 = 1500;
+/// QUIC's note of one frame, which matters only if frames are far smaller than packets.
+const FRAME_NOTE_BYTES: u64 = 64;
+/// Frames' headers and acknowledgements add under 1% to a long reply.
+const REPLY_BYTES_PER_HEADER_BYTE: usize = 64;
 
 /// A reply that may arrive ahead of our reading, for as long as this lives.
 pub struct Awaited {
-    connection: Connection,
+    accounted: Arc<Accounted>,
     bytes: u64,
 }
 
 impl Drop for Awaited {
     fn drop(&mut self) {
-        self.connection.accounted.awaited.fetch_sub(self.bytes, Relaxed);
-        self.connection.resize_window();
+        self.accounted.awaited.fetch_sub(self.bytes, Relaxed);
     }
 }
 
 impl Connection {
-    /// Counts part of a reply that has been read. While a window is oversized, QUIC does not renew that credit.
+    /// Call it for all that is read from the connection's streams, or that will seem to be there still.
+    pub fn count_read(&self, bytes: usize) {
+        self.accounted.read.fetch_add(bytes as u64, Relaxed);
+    }
+
+    /// The same for part of a reply, with its headers. Or those of a few gigabytes would get an honest sender cut off.
     pub fn count_reply(&self, bytes: usize) {
-        let awaited = self.accounted.awaited.load(Relaxed);
-        let used = |credit: u64| Some(credit.saturating_sub(bytes as u64).max(awaited));
-        let _ = self.accounted.credit.fetch_update(Relaxed, Relaxed, used);
+        self.count_read(bytes + bytes / REPLY_BYTES_PER_HEADER_BYTE);
     }
 
     pub fn await_reply(&self, bytes: u64) -> Awaited {
         let bytes = bytes.min(STREAM_WINDOW_BYTES.into());
-        let awaited = self.accounted.awaited.fetch_add(bytes, Relaxed) + bytes;
-        self.accounted.credit.fetch_max(awaited, Relaxed);
-        self.resize_window();
-        Awaited { connection: self.clone(), bytes }
-    }
-
-    fn resize_window(&self) {
-        let awaited = self.accounted.awaited.load(Relaxed).min(CONNECTION_WINDOW_BYTES.into());
-        self.set_receive_window(BASE_WINDOW_BYTES + awaited as u32);
+        self.accounted.awaited.fetch_add(bytes, Relaxed);
+        Awaited { accounted: self.accounted.clone(), bytes }
     }
 
     pub fn awaits_reply(&self) -> bool {
         self.accounted.awaited.load(Relaxed) > 0
     }
 
-    /// What the peer could send without being asked, beyond the base window.
-    pub fn unused_credit_bytes(&self) -> usize {
-        self.accounted.credit.load(Relaxed).saturating_sub(self.accounted.awaited.load(Relaxed)) as usize
+    /// What has arrived, and is neither read nor awaited. It errs high, by repeats and the headers of requests.
+    pub fn unasked_bytes(&self) -> usize {
+        let (stats, read) = (self.quic.stats(), self.accounted.read.load(Relaxed));
+        let (wire, frames) = (stats.udp_rx, stats.frame_rx.stream);
+        // The second leaves out the acknowledgements of one who only reads.
+        let content = wire.bytes.saturating_sub(wire.datagrams * ENVELOPE_BYTES).min(frames * PACKET_BYTES);
+        let notes = frames.saturating_sub(read / 1024) * FRAME_NOTE_BYTES;
+        let unasked = (content + notes).saturating_sub(read + self.accounted.awaited.load(Relaxed));
+        usize::try_from(unasked).unwrap_or(usize::MAX)
     }
-}
-
-/// What QUIC may hold for sending on one connection. `ASSAY_SEND_WINDOW` sets it, for measuring.
-pub fn send_window_bytes() -> u32 {
-    std::env::var("ASSAY_SEND_WINDOW").ok().and_then(|bytes| bytes.parse().ok()).unwrap_or(512 << 10)
 }

@@ -15,7 +15,7 @@ use assay_net::ConnectionPool;
 
 pub use self::{
     downlink::{Downlink, Share},
-    uplink::{Reply, Uplink},
+    uplink::{COPIED_BYTES_MAX, Reply, Uplink},
 };
 
 /// How long a notary that failed us is asked last. Nobody tells a runner that a notary has died.

@@ -1,12 +1,19 @@
-//! The memory that peers take up: QUIC's send windows, and the requests that we have decoded.
+//! The memory that answers take up, from the first byte of a request until its reader has acknowledged the last.
 //!
-//! QUIC holds at most one send window for a connection, and iroh cannot change that window after the handshake. So the
-//! bound on all of them is a number of *slots*: a connection is sent a long reply only while it has one. When others
-//! wait, a connection that has accepted nothing for a while is closed. A short reply needs no slot.
+//! Every connection has a little memory of its own, which is enough to answer an ordinary request two chunks at a
+//! time. So whatever others do, a reader is served. All beyond that is borrowed from one pool, and a loan for a write
+//! goes into QUIC with the bytes ([`send_buffer`](super::send_buffer)).
+//!
+//! Half of the pool is lent for the asking. After that, a connection may borrow for writes only as much as it has
+//! lately repaid, so those who read go on at full speed, and a slow line builds no long queue. If the pool runs short
+//! even so, [`connections`](super::connections) cuts off those who sit on old loans.
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, Weak},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -17,8 +24,6 @@ use tokio::{
     time::Instant,
 };
 
-/// The most that is encoded at a time.
-pub const WRITE_BYTES: usize = 64 << 10;
 /// One chunk, and the hashes before it.
 pub const WRITE_BYTES_MIN: usize = CHUNK_BYTES + 2048;
 /// With one write on the wire while the next is read, this is about 4 Mbit/s at a round trip of 50 ms.
@@ -32,47 +37,30 @@ const LOAN_TERM: Duration = Duration::from_secs(ACKNOWLEDGEMENT_TIMEOUT.as_secs(
 /// Above the room for any query or column, and for a table of 3,000 pieces.
 const SHORT_LOAN_BYTES_MAX: usize = 512 << 10;
 
+/// Clones share the pool.
+#[derive(Clone)]
 pub struct Budget {
     free: Arc<Semaphore>,
     bytes: usize,
-    slots: Arc<Semaphore>,
-    /// Each connection that waits for a slot holds a clone.
-    slot_waiters: Arc<()>,
     /// To announce a long frame costs nothing, so only one waits for the pool at a time, and short ones pass the rest.
     long_queue: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Budget {
-    pub fn new(bytes: u64) -> Arc<Self> {
+    pub fn new(bytes: u64) -> Self {
         let bytes = bytes.min(Semaphore::MAX_PERMITS as u64) as usize;
-        let slots =
-            Arc::new(Semaphore::new(bytes / (assay_net::send_window_bytes() as usize + 2 * WRITE_BYTES)));
-        Self {
-            slots,
-            slot_waiters: Arc::default(),
-            free: Arc::new(Semaphore::new(bytes)),
-            bytes,
-            long_queue: Arc::default(),
-        }
-        .into()
+        Self { free: Arc::new(Semaphore::new(bytes)), bytes, long_queue: Arc::default() }
     }
 
-    pub fn account(self: &Arc<Self>) -> Arc<Account> {
+    pub fn account(&self) -> Arc<Account> {
         Arc::new(Account {
             budget: self.clone(),
             own_requests: Arc::new(Semaphore::new(OWN_REQUEST_BYTES)),
             own_writes: Arc::new(Semaphore::new(OWN_WRITE_BYTES)),
             queue: tokio::sync::Mutex::new(()),
             debts: Mutex::default(),
-            slot_queue: Default::default(),
-            slot: Mutex::new((Weak::new(), Instant::now())),
-            write_buffers: Arc::new(Semaphore::new(2)),
+            standing: AtomicUsize::new(0),
         })
-    }
-
-    /// How many connections are waiting for a slot.
-    pub fn slots_wanted(&self) -> usize {
-        Arc::strong_count(&self.slot_waiters).saturating_sub(1)
     }
 
     /// What should be called in. Once less than a quarter is free, it is enough to free a half.
@@ -84,16 +72,14 @@ impl Budget {
 
 /// One connection's share.
 pub struct Account {
-    budget: Arc<Budget>,
+    budget: Budget,
     own_requests: Arc<Semaphore>,
     own_writes: Arc<Semaphore>,
     /// Only one of its requests waits for the pool at a time, so connections take turns.
     queue: tokio::sync::Mutex<()>,
     debts: Mutex<Debts>,
-    slot_queue: tokio::sync::Mutex<()>,
-    /// Its slot, which its replies share, and when QUIC last took a write.
-    slot: Mutex<(Weak<OwnedSemaphorePermit>, Instant)>,
-    write_buffers: Arc<Semaphore>,
+    /// What it has lately repaid of its writes.
+    standing: AtomicUsize,
 }
 
 /// Loans from the pool.
@@ -121,39 +107,31 @@ impl Account {
         }
     }
 
-    /// Waits until this connection may be sent a reply of this size. Keep the result until the reader has it all.
-    pub async fn open_window(&self, reply_bytes: u64) -> Arc<OwnedSemaphorePermit> {
-        if reply_bytes <= OWN_WRITE_BYTES as u64 {
-            return Arc::new(acquire(&self.own_writes, reply_bytes.max(1) as usize).await);
-        }
-        let _turn = self.slot_queue.lock().await;
-        if let Some(slot) = self.slot.lock().unwrap().0.upgrade() {
-            return slot;
-        }
-        let _waiting = self.budget.slot_waiters.clone();
-        let slot = Arc::new(acquire(&self.budget.slots, 1).await);
-        *self.slot.lock().unwrap() = (Arc::downgrade(&slot), Instant::now());
-        slot
+    /// Room for one write: as much as is wanted if that can be had at once, and at least [`WRITE_BYTES_MIN`].
+    pub async fn reserve_write(self: &Arc<Self>, wanted: usize) -> Loan {
+        let own = || try_acquire(&self.own_writes, WRITE_BYTES_MIN).map(|own| self.own(own));
+        let borrowed = || {
+            let bytes = Some(wanted.min(self.credit())).filter(|&bytes| bytes >= WRITE_BYTES_MIN)?;
+            try_acquire(&self.budget.free, bytes).map(|borrowed| self.borrow(borrowed))
+        };
+        let at_once =
+            if wanted > WRITE_BYTES_MIN { borrowed().or_else(own) } else { own().or_else(borrowed) };
+        let mut loan = match at_once {
+            Some(loan) => loan,
+            None => self.own(acquire(&self.own_writes, WRITE_BYTES_MIN).await),
+        };
+        loan.is_write = true;
+        loan
     }
 
-    /// One of the connection's two buffers for encoding pieces.
-    pub async fn write_buffer(&self) -> OwnedSemaphorePermit {
-        acquire(&self.write_buffers, 1).await
-    }
-
-    /// QUIC has taken a write.
-    pub fn note_progress(&self) {
-        self.slot.lock().unwrap().1 = Instant::now();
-    }
-
-    /// Whether it has a slot, and has lately made no use of it.
-    pub fn is_stalled(&self) -> bool {
-        let (slot, progressed) = &*self.slot.lock().unwrap();
-        slot.strong_count() > 0 && progressed.elapsed() > LOAN_TERM
+    fn credit(&self) -> usize {
+        let for_the_asking = self.budget.free.available_permits().saturating_sub(self.budget.bytes / 2);
+        let earned = self.standing.load(Relaxed).saturating_sub(self.debts.lock().unwrap().bytes);
+        for_the_asking.max(earned)
     }
 
     fn own(self: &Arc<Self>, permit: OwnedSemaphorePermit) -> Loan {
-        Loan { account: self.clone(), permit, debt: None }
+        Loan { account: self.clone(), permit, debt: None, is_write: false }
     }
 
     fn borrow(self: &Arc<Self>, permit: OwnedSemaphorePermit) -> Loan {
@@ -161,7 +139,7 @@ impl Account {
         debts.bytes += permit.num_permits();
         debts.count += 1;
         debts.dates.insert(debts.count, Instant::now());
-        Loan { account: self.clone(), permit, debt: Some(debts.count) }
+        Loan { account: self.clone(), permit, debt: Some(debts.count), is_write: false }
     }
 
     /// All that it has borrowed, if any of that is overdue.
@@ -170,10 +148,19 @@ impl Account {
         let is_overdue = debts.dates.values().next().is_some_and(|oldest| oldest.elapsed() > LOAN_TERM);
         if is_overdue { debts.bytes } else { 0 }
     }
+
+    /// Forgets half of what it has repaid.
+    pub fn age(&self) {
+        self.standing.fetch_sub(self.standing.load(Relaxed) / 2, Relaxed);
+    }
 }
 
 async fn acquire(from: &Arc<Semaphore>, bytes: usize) -> OwnedSemaphorePermit {
     from.clone().acquire_many_owned(permits(bytes)).await.expect("nobody closes it")
+}
+
+fn try_acquire(from: &Arc<Semaphore>, bytes: usize) -> Option<OwnedSemaphorePermit> {
+    from.clone().try_acquire_many_owned(permits(bytes)).ok()
 }
 
 fn permits(bytes: usize) -> u32 {
@@ -185,6 +172,7 @@ pub struct Loan {
     account: Arc<Account>,
     permit: OwnedSemaphorePermit,
     debt: Option<u64>,
+    is_write: bool,
 }
 
 impl Loan {
@@ -195,6 +183,9 @@ impl Loan {
 
 impl Drop for Loan {
     fn drop(&mut self) {
+        if self.is_write {
+            self.account.standing.fetch_add(self.bytes(), Relaxed);
+        }
         if let Some(debt) = self.debt {
             let mut debts = self.account.debts.lock().unwrap();
             debts.bytes -= self.bytes();
@@ -205,10 +196,36 @@ impl Drop for Loan {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+
     use super::*;
 
     const POOL_BYTES: usize = 8 << 20;
     const WANTED: usize = 128 << 10;
+
+    /// All the room for writes that the account can get without waiting.
+    fn hoard(account: &Arc<Account>) -> Vec<Loan> {
+        std::iter::from_fn(|| tokio::task::unconstrained(account.reserve_write(WANTED)).now_or_never())
+            .collect()
+    }
+
+    fn bytes(loans: &[Loan]) -> usize {
+        loans.iter().map(Loan::bytes).sum()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hoarders_get_half_of_the_pool_and_a_reader_earns_its_way_into_the_rest() {
+        let budget = Budget::new(POOL_BYTES as u64);
+        let hoards: Vec<_> = (0..100).flat_map(|_| hoard(&budget.account())).collect();
+        assert_eq!(bytes(&hoards), POOL_BYTES / 2 + 100 * OWN_WRITE_BYTES);
+        assert_eq!(budget.shortfall(), 0, "to read slowly is no offence");
+
+        let reader = budget.account();
+        let round_trips: Vec<_> = (0..8).map(|_| bytes(&hoard(&reader))).collect();
+        assert!(round_trips[0] == OWN_WRITE_BYTES && round_trips[7] > 2 << 20, "{round_trips:?}");
+        (0..10).for_each(|_| reader.age());
+        assert_eq!(bytes(&hoard(&reader)), OWN_WRITE_BYTES);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_short_frame_does_not_wait_for_all_who_have_announced_long_ones() {

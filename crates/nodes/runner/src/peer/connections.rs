@@ -38,7 +38,7 @@ pub struct PeerConnections {
     /// Oldest first.
     open: Mutex<HashMap<NodeId, Vec<PeerConnection>>>,
     /// Half of the buffers are for answers, and half for what arrives before we want it.
-    answers: Arc<Budget>,
+    answers: Budget,
     unasked_bytes_max: usize,
     connections_max: usize,
 }
@@ -89,13 +89,12 @@ impl PeerConnections {
         for (_, open) in self.open.lock().unwrap().iter().filter(|(caller, _)| !trusted(**caller)) {
             lines.extend_from_slice(open);
         }
-        let is_stalled = |line: &PeerConnection| usize::from(line.account.is_stalled());
-        cut_off(&lines, is_stalled, self.answers.slots_wanted(), "you have stopped reading, and others wait");
+        lines.iter().for_each(|line| line.account.age());
 
         let overdue = |line: &PeerConnection| line.account.overdue_bytes();
         cut_off(&lines, overdue, self.answers.shortfall(), "you read too slowly, and others need the room");
 
-        let unasked = |line: &PeerConnection| line.connection.unused_credit_bytes();
+        let unasked = |line: &PeerConnection| line.connection.unasked_bytes();
         let excess = lines.iter().map(unasked).sum::<usize>().saturating_sub(self.unasked_bytes_max);
         cut_off(&lines, unasked, excess, "you sent more than was asked for");
 

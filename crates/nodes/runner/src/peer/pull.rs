@@ -157,6 +157,7 @@ async fn ask(connection: &Connection, request: &[u8], queued: impl Fn()) -> Resu
     let mut status = [0];
     let mut next_byte = async || {
         stream.read(&mut status).await.map_err(io::Error::from)?.ok_or(Error::Ended)?;
+        connection.count_read(1);
         Ok::<_, Error>(status[0])
     };
     let mut status = next_byte().await?;

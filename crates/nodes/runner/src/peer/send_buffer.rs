@@ -1,49 +1,178 @@
-//! Encoding pieces for QUIC, which copies them and holds at most its send window.
+//! Handing bytes to QUIC, so that a loan covers them until their reader has acknowledged them.
+//!
+//! QUIC does not say what it still holds. But it keeps a long slice just as it was given, and lets go of a stream's
+//! bytes in order. So a buffer that owns its loan is dropped when it, and all before it, has arrived.
 
-use std::io;
+use std::{
+    io,
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
 
 use assay_commitment::{CHUNK_BYTES, Encoder};
 use assay_net::SendStream;
-use tokio::sync::OwnedSemaphorePermit;
+use bytes::Bytes;
+use tokio::io::AsyncWrite;
 
-/// One write's worth of pieces, which never outgrows its capacity.
+use super::budget::{Account, Loan};
+use crate::links::COPIED_BYTES_MAX;
+
+/// One write's worth of pieces, which never outgrows its room.
 pub struct Draft {
     pub bytes: Vec<u8>,
-    /// An encoder may pass this by less than a chunk.
-    bytes_wanted: usize,
-    _buffer: OwnedSemaphorePermit,
+    room: Loan,
+    earlier_copies: Vec<Arc<Loan>>,
 }
 
 impl Draft {
-    pub fn new(capacity: usize, buffer: OwnedSemaphorePermit) -> Self {
-        Self { bytes: Vec::with_capacity(capacity), bytes_wanted: capacity - CHUNK_BYTES, _buffer: buffer }
+    pub fn new(room: Loan) -> Self {
+        Self { bytes: Vec::with_capacity(room.bytes()), room, earlier_copies: Vec::new() }
+    }
+
+    /// An encoder may pass this by less than a chunk.
+    fn bytes_wanted(&self) -> usize {
+        self.room.bytes() - CHUNK_BYTES
     }
 
     pub fn is_full(&self) -> bool {
-        self.bytes.len() >= self.bytes_wanted
+        self.bytes.len() >= self.bytes_wanted()
     }
 
     /// Returns whether the piece has ended.
     pub fn fill_from(&mut self, encoder: &mut Encoder) -> io::Result<bool> {
-        encoder.fill(&mut self.bytes, self.bytes_wanted)
+        let wanted = self.bytes_wanted();
+        encoder.fill(&mut self.bytes, wanted)
     }
 }
 
-/// A reply's stream, with its claim on the connection's send window.
+impl AsRef<[u8]> for Draft {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// A stream that is written one draft at a time. It must be kept until the reader has all of it.
 pub struct SendBuffer {
     pub stream: SendStream,
-    pub window: Option<std::sync::Arc<OwnedSemaphorePermit>>,
+    draft: Bytes,
+    /// Short writes since the last long one, which QUIC has copied: those that have loans, and those yet to get one.
+    copies: Vec<Arc<Loan>>,
+    uncovered_bytes: usize,
 }
 
 impl SendBuffer {
     pub fn new(stream: SendStream) -> Self {
-        Self { stream, window: None }
+        Self { stream, draft: Bytes::new(), copies: Vec::new(), uncovered_bytes: 0 }
     }
 
-    /// Ends once the reader has all of it.
+    /// The draft's bytes. Write these and no others, and then call [`settle`](Self::settle).
+    pub fn load(&mut self, mut draft: Draft) -> Bytes {
+        draft.earlier_copies.clone_from(&self.copies);
+        self.draft = Bytes::from_owner(draft);
+        self.draft.clone()
+    }
+
+    /// Ends once the reader has all of it. Until then it takes up room, and the connection must stay open.
     pub async fn deliver(&mut self) {
         if self.stream.finish().is_ok() {
             let _ = self.stream.stopped().await;
+        }
+    }
+
+    /// A reader can make every write short, by opening its window a crack at a time.
+    pub async fn settle(&mut self, account: &Arc<Account>) {
+        if self.uncovered_bytes > 0 {
+            let loan = account.reserve(std::mem::take(&mut self.uncovered_bytes)).await;
+            self.copies.push(Arc::new(loan));
+        }
+        self.draft = Bytes::new();
+    }
+}
+
+impl AsyncWrite for SendBuffer {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, slice: &[u8]) -> Poll<io::Result<usize>> {
+        let chunks = &mut [self.draft.slice_ref(slice)][..];
+        let written = ready!(pin!(self.stream.write_many_chunks(&mut &mut *chunks)).poll(cx))?;
+        if written > COPIED_BYTES_MAX {
+            self.copies.clear();
+            self.uncovered_bytes = 0;
+        } else {
+            self.uncovered_bytes += written;
+        }
+        Poll::Ready(Ok(written))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use assay_commitment::SecretKey;
+    use assay_net::{Config, Endpoint};
+    use tokio::{io::AsyncWriteExt, runtime::Runtime, time::timeout};
+
+    use super::{
+        super::{
+            ALPN,
+            budget::{Budget, OWN_BYTES, WRITE_BYTES_MIN},
+        },
+        *,
+    };
+
+    const POOL_BYTES: usize = 100_000;
+
+    async fn bind() -> Endpoint {
+        Endpoint::bind(&Config::loopback(), &SecretKey::from_bytes(rand::random())).await.unwrap()
+    }
+
+    /// How much QUIC is given, in writes of this length, for a reader that acknowledges nothing.
+    fn bytes_taken(write_bytes: usize) -> usize {
+        let holders = Runtime::new().unwrap();
+        let readers = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let holder = holders.block_on(bind());
+        let mut listener = holder.listen(ALPN, 1);
+        let peer = holder.peer();
+        let accepting =
+            holders.spawn(async move { listener.accept().await.unwrap().accept().await.unwrap() });
+        // The reader's runtime stands still after this.
+        let (_reader, (stream, _)) = readers.block_on(async {
+            let endpoint = bind().await;
+            let mut streams = endpoint.connect(&peer, ALPN).await.unwrap().open().await.unwrap();
+            streams.0.write_all(&[0]).await.unwrap();
+            ((endpoint, streams), accepting.await.unwrap())
+        });
+        let (mut send_buffer, account, mut taken) =
+            (SendBuffer::new(stream), Budget::new(POOL_BYTES as u64).account(), 0);
+        let pour = async {
+            loop {
+                let mut draft = Draft::new(account.reserve_write(WRITE_BYTES_MIN).await);
+                draft.bytes.resize(CHUNK_BYTES, 0);
+                for slice in send_buffer.load(draft).chunks(write_bytes) {
+                    send_buffer.write_all(slice).await.unwrap();
+                    taken += slice.len();
+                }
+                send_buffer.settle(&account).await;
+            }
+        };
+        let _: Result<(), _> = holders.block_on(async { timeout(Duration::from_secs(1), pour).await });
+        taken
+    }
+
+    /// This also fails if a new version of QUIC copies longer writes.
+    #[test]
+    fn a_reader_that_acknowledges_nothing_is_sent_no_more_than_there_is_room_for() {
+        for write_bytes in [1000, COPIED_BYTES_MAX, COPIED_BYTES_MAX + 1, CHUNK_BYTES] {
+            let taken = bytes_taken(write_bytes);
+            assert!((CHUNK_BYTES..=POOL_BYTES + OWN_BYTES).contains(&taken), "{write_bytes}: {taken}");
         }
     }
 }

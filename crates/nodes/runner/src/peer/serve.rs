@@ -14,7 +14,7 @@ use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 use super::{
     BATCH_MAX, PIECE_FOLLOWS, PIECE_MISSING, Place, QUERY_BYTES_MAX, Query, REQUEST_QUEUED, TABLE_BYTES_MAX,
     Want,
-    budget::{Account, Loan, WRITE_BYTES, WRITE_BYTES_MIN},
+    budget::{Account, Loan, WRITE_BYTES_MIN},
     notaries, refusal,
     send_buffer::{Draft, SendBuffer},
 };
@@ -22,6 +22,10 @@ use crate::{HeldOutput, NotaryService, UploadKind, links::Reply, node::Node};
 
 /// For a query or a table to arrive, behind all that its sender is serving.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+const WRITE_BYTES: usize = 128 << 10;
+/// Each write from disk costs a trip to another thread. Parts are the bulk of what a notary sends, and this is a
+/// quarter of what QUIC buffers for each reader anyway.
+const PART_WRITE_BYTES: usize = 512 << 10;
 /// A frame in a vector that may be half empty, its decoded form, and a copy for QUIC or the store.
 const ROOM_PER_FRAME_BYTE: usize = 4;
 
@@ -215,34 +219,32 @@ impl Request {
             for (at, &want) in wants.iter().enumerate() {
                 if let Some(found) = self.find(want).await {
                     reply.wait_for_first_turn(want.name).await;
-                    let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
-                    return (at, Some(found), Some(self.account.open_window(bytes).await));
+                    return (at, Some(found));
                 }
             }
-            (wants.len(), None, None)
+            (wants.len(), None)
         });
-        let (at, found, window) = match timeout(ACKNOWLEDGEMENT_DELAY, &mut ready).await {
-            Ok(ready) => ready,
-            Err(_) => {
-                send.stream.write_all(&[REQUEST_QUEUED]).await?;
-                ready.await
-            }
-        };
-        send.window = window;
-        Ok((at, found))
+        if let Ok(first) = timeout(ACKNOWLEDGEMENT_DELAY, &mut ready).await {
+            return Ok(first);
+        }
+        send.stream.write_all(&[REQUEST_QUEUED]).await?;
+        Ok(ready.await)
     }
 
     async fn write(&self, send: &mut SendBuffer, reply: &mut Reply<'_>, draft: Draft) -> io::Result<()> {
-        reply.write(&mut send.stream, &draft.bytes).await?;
-        self.account.note_progress();
+        let bytes = send.load(draft);
+        reply.write(send, &bytes).await?;
+        send.settle(&self.account).await;
         Ok(())
     }
 
     /// Room for the next write of these pieces.
     async fn draft(&self, wants: &[Want]) -> Draft {
+        let is_part = wants.first().is_some_and(|want| want.place == Place::Input(UploadKind::Part));
+        let most = if is_part { PART_WRITE_BYTES } else { WRITE_BYTES };
         let needed =
             wants.iter().fold(WRITE_BYTES_MIN as u64, |sum, want| sum.saturating_add(want.name.bytes));
-        Draft::new(needed.min(WRITE_BYTES as u64) as usize, self.account.write_buffer().await)
+        Draft::new(self.account.reserve_write(needed.min(most as u64) as usize).await)
     }
 
     fn notary_service(&self) -> io::Result<&dyn NotaryService> {
@@ -308,6 +310,7 @@ impl Request {
 impl Node {
     /// Counts a frame that a caller has sent, and waits until our download limit allows for it.
     pub(super) async fn pay_for_reading(&self, connection: &Connection, bytes: usize) {
+        connection.count_read(bytes);
         self.link_with(connection.remote()).down.limiter.take(bytes).await;
     }
 
