@@ -175,7 +175,7 @@ One review read only what the earlier ones had changed. It found no deadlock amo
 | Fault | What it cost | The mend | The test |
 |---|---|---|---|
 | A worker's dial comes both directly and through the relay, and a crowded coordinator challenged both. No test of handshakes had a relay. | **The workers of any grid with a relay were shut out.** On loopback, 39 and 60 of 60 dials failed. | [One challenge a dial](connection-limiter.md#shares). | `a_dial_that_comes_both_directly_and_through_the_relay_can_answer_a_retry` |
-| The headers of an honest reply counted as bytes that nobody had asked for. | They were 0.4 to 0.9% on loopback, so by arithmetic a holder was cut off every 4 to 8 GB. | [An allowance for them](buffers.md). | `a_long_reply_that_has_been_read_leaves_nothing_that_seems_unasked` |
+| The headers of an honest reply counted as bytes that nobody had asked for. | They were 0.4 to 0.9% on loopback, so by arithmetic a holder was cut off every 4 to 8 GB. | [An allowance for them](buffers.md). | `a_long_reply_that_has_been_read_leaves_nothing_that_seems_unsolicited` |
 | While a notary read a table, a crowd at the same 2 Mbit/s holder waited past the 10 s at which readers gave up. | In a test of the holder's queue alone: 21 s for 1,500 readers, and 15 s for 600. | † [Notaries went first only while others' turns were on time](tail.md). | `a_reader_waits_in_a_busy_holders_queue_for_longer_than_any_timeout_and_nothing_is_sent_twice` |
 
 ## What was tried and did not work

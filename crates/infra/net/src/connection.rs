@@ -37,7 +37,7 @@ pub struct Connection {
 #[derive(Debug, Default)]
 pub(crate) struct Accounted {
     pub read: AtomicU64,
-    pub awaited: AtomicU64,
+    pub expected: AtomicU64,
 }
 
 impl Connection {

@@ -21,7 +21,7 @@ mod stale_path;
 mod traffic;
 mod tunnel;
 mod two_way;
-mod unasked;
+mod unsolicited;
 
 pub use ask::Asker;
 pub use connection::Connection;
@@ -39,4 +39,4 @@ pub use request::{ConnectionPool, serve_requests};
 pub use traffic::TrafficMeter;
 pub use tunnel::{TUNNEL_MAGIC_BYTE, Tunnel, Tunnels};
 pub use two_way::TwoWay;
-pub use unasked::Awaited;
+pub use unsolicited::ExpectedReply;

@@ -43,8 +43,8 @@ struct Slot {
 
 impl Slot {
     /// A request may be queued for minutes. Its connection stays open anyway, so others should share it.
-    fn awaits_reply(&self) -> bool {
-        self.connection.get().is_some_and(Connection::awaits_reply)
+    fn expects_reply(&self) -> bool {
+        self.connection.get().is_some_and(Connection::expects_reply)
     }
 
     fn reaches(&self, peer: &Peer) -> bool {
@@ -138,9 +138,9 @@ impl ConnectionPool {
         }
     }
 
-    /// Lets go of the connections that nobody has asked for in this long, unless a reply is awaited on them.
+    /// Lets go of the connections that nobody has asked for in this long, unless a reply is expected on them.
     pub fn forget_idle(&self, idle: Duration) {
-        self.slots.lock().unwrap().retain(|_, slot| slot.used.elapsed() < idle || slot.awaits_reply());
+        self.slots.lock().unwrap().retain(|_, slot| slot.used.elapsed() < idle || slot.expects_reply());
     }
 
     fn slot(&self, peer: &Peer) -> Arc<OnceCell<Connection>> {
@@ -152,7 +152,7 @@ impl ConnectionPool {
         }
         let connection = kept.map(|slot| slot.connection).unwrap_or_default();
         if slots.len() >= POOLED_MAX
-            && let Some((&oldest, _)) = slots.iter().min_by_key(|(_, slot)| (slot.awaits_reply(), slot.used))
+            && let Some((&oldest, _)) = slots.iter().min_by_key(|(_, slot)| (slot.expects_reply(), slot.used))
         {
             slots.remove(&oldest);
         }

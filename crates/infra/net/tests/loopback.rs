@@ -41,14 +41,14 @@ async fn a_listener_turns_away_strangers_and_connections_beyond_its_bound() {
 }
 
 #[tokio::test]
-async fn a_long_reply_that_has_been_read_leaves_nothing_that_seems_unasked() {
+async fn a_long_reply_that_has_been_read_leaves_nothing_that_seems_unsolicited() {
     let (server, client, long) = (endpoint(1).await, endpoint(2).await, 50_000_000);
     let reply = move |connection| serve_requests(connection, 16, async move |()| "-".repeat(long));
     tokio::spawn(server.listen(ECHO, 1).serve(reply));
     let (pool, peer) = (ConnectionPool::new(client, ECHO), server.peer());
     let connection = pool.connection(&peer).await.unwrap();
     connection.count_reply(pool.request::<(), String>(&peer, &(), 2 * long, PATIENCE).await.unwrap().len());
-    assert_eq!(connection.unasked_bytes(), 0);
+    assert_eq!(connection.unsolicited_bytes(), 0);
 }
 
 async fn server_with_slots(handshakes_max: usize) -> Endpoint {

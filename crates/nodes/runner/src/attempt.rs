@@ -1,6 +1,6 @@
 //! One attempt, and the steps from which every kind of attempt is put together.
 //!
-//! Any error is a fault of this machine: the attempt is given up, and nothing is signed.
+//! An error from any step gives the attempt up, and nothing is signed. It is never a finding about the task's output.
 
 use std::{io, panic::AssertUnwindSafe, sync::Arc, time::Instant};
 
@@ -18,13 +18,14 @@ use crate::{
     HeldOutput, KernelOutcome,
     error::StepError,
     fetch::{Fetcher, Sources},
-    kernel::Run,
+    kernel::KernelRun,
     node::Node,
     output_store::{InputCache, JobOutputs},
     peer::PeerClient,
     semaphore::Urgency,
 };
 
+/// One try by this runner at one thing that a task needs. Its methods are the steps: fetch, run, store and sign.
 pub struct Attempt {
     node: Arc<Node>,
     assignment: Arc<Assignment>,
@@ -38,6 +39,7 @@ pub struct Attempt {
 /// A task's inputs, in their producers' order.
 #[derive(Clone)]
 pub struct TaskInputs {
+    /// One piece from each producer.
     pub pieces: Arc<[Piece]>,
     /// Pins the roots that the pieces really came from, which may be newer than the assignment's.
     pub manifest: Hash,
@@ -45,10 +47,13 @@ pub struct TaskInputs {
 
 /// A task's committed output, or those of its pieces that were asked for.
 pub struct FetchedOutput {
+    /// The output's root.
     pub root: Root,
+    /// The names of all of its pieces.
     pub table: Arc<PieceTable>,
     /// Where each of `pieces` is in the table.
     pub places: Vec<u32>,
+    /// The pieces that were asked for, verified.
     pub pieces: Vec<Piece>,
 }
 
@@ -57,7 +62,7 @@ impl Attempt {
         node: Arc<Node>,
         assignment: Assignment,
         capability: Signed<FetchCapability>,
-        news: mpsc::UnboundedReceiver<Arc<Vec<Source>>>,
+        updates: mpsc::UnboundedReceiver<Arc<Vec<Source>>>,
     ) -> Self {
         // A task with many inputs is often run again with one of them changed, so the rest are kept. Input parts are
         // kept for the task's other runners, who would otherwise ask a notary.
@@ -66,7 +71,7 @@ impl Attempt {
                 || assignment.pipeline.producers(assignment.task).count() > 1);
         Self {
             urgency: Urgency::of(assignment.kind, Instant::now()),
-            sources: Sources::new(&assignment, news),
+            sources: Sources::new(&assignment, updates),
             job_outputs: node.output_store.job_outputs(assignment.job),
             input_cache: node
                 .output_store
@@ -77,6 +82,7 @@ impl Attempt {
         }
     }
 
+    /// Makes the attempt, and reports how it ended.
     pub(crate) async fn run_to_end(mut self) {
         let attempt = self.assignment.attempt;
         let outcome = AssertUnwindSafe(self.perform()).catch_unwind().await;
@@ -128,7 +134,7 @@ impl Attempt {
         }
     }
 
-    /// A piece that has rotted here would fail the next attempt too, so it is found and thrown out.
+    /// A cached input that is corrupt on our disk would fail the next attempt too, so this finds and drops it.
     async fn drop_corrupt_inputs(&self) {
         let (node, input_cache) = (self.node.clone(), self.input_cache.clone());
         let _ = tokio::task::spawn_blocking(move || {
@@ -137,7 +143,8 @@ impl Attempt {
         .await;
     }
 
-    /// All of a worker's kinds of attempt that run the kernel.
+    /// Fetches the inputs, runs the kernel and signs the outcome. This is the whole of a worker's produce, audit or
+    /// restore.
     pub async fn run_and_answer(&mut self) -> io::Result<Report> {
         let began = Instant::now();
         let inputs = self.inputs().await?;
@@ -148,6 +155,7 @@ impl Attempt {
         Ok(Report::Answer(Box::new(self.answer(inputs.manifest, &outcome).await?)))
     }
 
+    /// What the scheduler asked for.
     pub fn assignment(&self) -> &Assignment {
         &self.assignment
     }
@@ -160,14 +168,15 @@ impl Attempt {
         self.node.programs.get(*job, pipeline, attachments).await
     }
 
-    /// Fetches what the task reads, waiting for as long as some of it has no holder. For kinds of attempt that run a kernel.
+    /// Fetches what the task reads, waiting for as long as some of it has no holder. Only for attempts that run the
+    /// kernel.
     pub async fn inputs(&mut self) -> io::Result<TaskInputs> {
         let Self { node, assignment, capability, sources, input_cache, .. } = self;
         let fetcher = Fetcher { client: PeerClient { node, capability }, input_cache };
         Box::pin(fetcher.inputs(assignment.pipeline.reads(assignment.task), sources)).await
     }
 
-    /// Fetches what the task wrote. For the other kinds of attempt.
+    /// Fetches what the task wrote. Only for attempts that do not run the kernel.
     pub async fn output(&mut self) -> io::Result<FetchedOutput> {
         self.some_of_output(|table| (0..table.0.len() as u32).collect()).await
     }
@@ -186,14 +195,14 @@ impl Attempt {
     pub async fn run(&self, inputs: &TaskInputs) -> io::Result<KernelOutcome> {
         let stopped = CancellationToken::new();
         let _stop_when_dropped = stopped.clone().drop_guard();
-        let run = Run {
+        let run = KernelRun {
             node: self.node.clone(),
             job_outputs: self.job_outputs.clone(),
             assignment: self.assignment.clone(),
             inputs: inputs.pieces.clone(),
             stopped,
         };
-        match run.remembered() {
+        match run.earlier_output() {
             Some(output) => Ok(KernelOutcome::Output(output)),
             None => self.compute(move |program, workspace| run.execute(program, workspace)).await?,
         }
@@ -209,7 +218,7 @@ impl Attempt {
     ) -> io::Result<R> {
         let (program, node) = (self.program().await?, self.node.clone());
         let scratch = Scratch::limited(self.node.output_store.scratch(), move |bytes| {
-            node.output_store.lease_disk(bytes)
+            node.output_store.allocate_disk(bytes)
         });
         let workspace = || Workspace { memory_bytes: self.node.limits().kernel_bytes(), scratch };
         if let Some(cpu) = &self.node.fair_cpu {
@@ -257,6 +266,7 @@ impl Attempt {
         Ok(self.sign(manifest, output.root(), table))
     }
 
+    /// Has a notary save a piece table, and returns the notary's acknowledgement.
     pub async fn store_table(&self, table: &PieceTable) -> io::Result<Signed<TableAck>> {
         Box::pin(self.fetcher().client.store_table(table, self.assignment.replaces)).await
     }

@@ -20,16 +20,17 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{error::StepError, output_store::OutputStore, progress::Tracker};
+use crate::{error::StepError, output_store::OutputStore, progress::ProgressTracker};
 
+/// A runner's attempts by id, and the channel on which their reports reach the coordinator.
 pub struct AttemptTable {
-    state: Mutex<State>,
+    state: Mutex<TableState>,
     started: Instant,
     progressed: Notify,
 }
 
-struct State {
-    entries: BTreeMap<AttemptId, Entry>,
+struct TableState {
+    entries: BTreeMap<AttemptId, AttemptEntry>,
     /// Set once the present session has had its inventory.
     outbox: Option<mpsc::UnboundedSender<ToCoordinator>>,
     cores: u32,
@@ -40,17 +41,17 @@ struct State {
     finished: u64,
 }
 
-struct Entry {
+struct AttemptEntry {
     capability: Signed<FetchCapability>,
-    phase: Phase,
+    phase: AttemptPhase,
 }
 
-enum Phase {
+enum AttemptPhase {
     Running {
         program: String,
         stage: String,
-        tracker: Option<Tracker>,
-        news: mpsc::UnboundedSender<Arc<Vec<Source>>>,
+        tracker: Option<ProgressTracker>,
+        updates: mpsc::UnboundedSender<Arc<Vec<Source>>>,
         _task: AbortOnDropHandle<()>,
     },
     Prefetching {
@@ -62,18 +63,22 @@ enum Phase {
 /// An attempt under way.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RunningAttempt {
+    /// The job that it is for.
     pub job: JobId,
     /// The name of the job's program.
     pub program: String,
+    /// The name of the task's stage.
     pub stage: String,
+    /// The task that it is for.
     pub task: TaskId,
+    /// What it does for that task.
     pub kind: AttemptKind,
 }
 
 impl AttemptTable {
     pub fn new(cores: u32, started: Instant) -> Self {
         let entries = BTreeMap::new();
-        let state = State {
+        let state = TableState {
             entries,
             outbox: None,
             cores,
@@ -85,7 +90,7 @@ impl AttemptTable {
         Self { state: Mutex::new(state), started, progressed: Notify::new() }
     }
 
-    /// Starts `run` if the attempt is new. It is handed the news of the attempt's sources.
+    /// Starts `run` if the attempt is new, and hands it the channel on which updates of its sources will come.
     pub fn assign<F: Future<Output = ()> + Send + 'static>(
         &self,
         assignment: Assignment,
@@ -94,14 +99,16 @@ impl AttemptTable {
     ) {
         let (id, mut state) = (assignment.attempt, self.state.lock().unwrap());
         match state.entries.get(&id).map(|entry| &entry.phase) {
-            // A new leader repeats an assignment, since news of its sources may have been missed.
-            Some(Phase::Running { news, .. }) => drop(news.send(assignment.sources)),
-            Some(Phase::Reported(report)) => state.send(report.clone()),
-            Some(Phase::Prefetching { .. }) => {}
+            // A new leader repeats an assignment, since updates of its sources may have been missed.
+            Some(AttemptPhase::Running { updates, .. }) => drop(updates.send(assignment.sources)),
+            Some(AttemptPhase::Reported(report)) => state.send(report.clone()),
+            Some(AttemptPhase::Prefetching { .. }) => {}
             None if state.closed => {}
             None if state.cores == 0 => {
                 state.send(paused(id));
-                state.entries.insert(id, Entry { capability, phase: Phase::Reported(paused(id)) });
+                state
+                    .entries
+                    .insert(id, AttemptEntry { capability, phase: AttemptPhase::Reported(paused(id)) });
             }
             None => {
                 let stage = assignment.pipeline.stage(assignment.task.stage).name.clone();
@@ -111,12 +118,16 @@ impl AttemptTable {
                     Grant::Inputs { reads, .. } => reads.producers.len() as u32,
                     Grant::Output | Grant::Prefetch(_) => 1,
                 };
-                let tracker = is_watched.then(|| Tracker::new(sources, self.started.elapsed()));
-                let (news, heard) = mpsc::unbounded_channel();
-                let _task = AbortOnDropHandle::new(tokio::spawn(run(assignment, capability.clone(), heard)));
+                let tracker = is_watched.then(|| ProgressTracker::new(sources, self.started.elapsed()));
+                let (updates, receiver) = mpsc::unbounded_channel();
+                let _task =
+                    AbortOnDropHandle::new(tokio::spawn(run(assignment, capability.clone(), receiver)));
                 state.entries.insert(
                     id,
-                    Entry { capability, phase: Phase::Running { program, stage, tracker, news, _task } },
+                    AttemptEntry {
+                        capability,
+                        phase: AttemptPhase::Running { program, stage, tracker, updates, _task },
+                    },
                 );
             }
         }
@@ -134,13 +145,14 @@ impl AttemptTable {
         }
         let phase = if state.cores == 0 {
             state.send(paused(id));
-            Phase::Reported(paused(id))
+            AttemptPhase::Reported(paused(id))
         } else {
-            Phase::Prefetching { _task: AbortOnDropHandle::new(tokio::spawn(run())) }
+            AttemptPhase::Prefetching { _task: AbortOnDropHandle::new(tokio::spawn(run())) }
         };
-        state.entries.insert(id, Entry { capability, phase });
+        state.entries.insert(id, AttemptEntry { capability, phase });
     }
 
+    /// Replaces an attempt's fetch capability with one that expires later.
     pub fn renew(&self, capability: Signed<FetchCapability>) {
         self.state
             .lock()
@@ -155,25 +167,26 @@ impl AttemptTable {
         self.state.lock().unwrap().entries.get(&attempt).map(|entry| entry.capability.clone())
     }
 
-    /// Passes news of a stage's outputs to the attempts that read that stage.
-    pub fn tell(&self, job: JobId, stage: u8, sources: &Arc<Vec<Source>>) {
-        for Entry { capability: Signed { body: capability, .. }, phase } in
+    /// Tells the attempts that read this stage about new outputs or holders of it.
+    pub fn update_sources(&self, job: JobId, stage: u8, sources: &Arc<Vec<Source>>) {
+        for AttemptEntry { capability: Signed { body: capability, .. }, phase } in
             self.state.lock().unwrap().entries.values()
         {
-            if let Phase::Running { news, .. } = phase
+            if let AttemptPhase::Running { updates, .. } = phase
                 && (capability.job, capability.fetched_stage()) == (job, Some(stage))
             {
-                let _ = news.send(sources.clone());
+                let _ = updates.send(sources.clone());
             }
         }
     }
 
+    /// Records and sends an attempt's final report, unless it already has one.
     pub fn finish(&self, attempt: AttemptId, report: Report) {
         let mut state = self.state.lock().unwrap();
         if let Some(entry) = state.entries.get_mut(&attempt)
             && entry.is_running()
         {
-            entry.phase = Phase::Reported(report.clone());
+            entry.phase = AttemptPhase::Reported(report.clone());
             state.finished += u64::from(!matches!(report, Report::GaveUp { .. } | Report::Prefetched(_)));
             state.send(report);
         }
@@ -185,7 +198,7 @@ impl AttemptTable {
         if state
             .entries
             .get_mut(&attempt)
-            .and_then(Entry::tracker)
+            .and_then(AttemptEntry::tracker)
             .is_some_and(|tracker| tracker.update(change))
         {
             self.progressed.notify_one();
@@ -220,11 +233,12 @@ impl AttemptTable {
         bytes
     }
 
-    /// Says something that need not be repeated.
+    /// Sends a report if there is a session. It is not repeated after a failover.
     pub fn send(&self, report: Report) {
         self.state.lock().unwrap().send(report);
     }
 
+    /// Stops an attempt if it is running, and forgets it.
     pub fn end(&self, attempt: AttemptId) {
         self.state.lock().unwrap().entries.remove(&attempt);
     }
@@ -233,6 +247,7 @@ impl AttemptTable {
         self.state.lock().unwrap().entries.retain(|_, entry| entry.capability.body.job != job);
     }
 
+    /// Tells the grid how many cores are on offer. Zero is a pause, which gives up every running attempt.
     pub fn set_cores(&self, cores: u32) {
         let mut state = self.state.lock().unwrap();
         let was_draining = std::mem::take(&mut state.draining);
@@ -261,7 +276,8 @@ impl AttemptTable {
         state.send(Report::Leaving);
     }
 
-    /// The output store is listed under the lock, so that no `Dropped` or answer can fall between it and the reports.
+    /// Starts a new session's reports: the inventory first, then all that the last session may have lost. The outputs
+    /// are listed under the lock, so that no `Dropped` or answer can fall between the list and the reports.
     pub fn take_inventory(
         &self,
         peer: Peer,
@@ -276,11 +292,11 @@ impl AttemptTable {
         let _ = outbox.send(ToCoordinator::Inventory(inventory));
         state.outbox = Some(outbox);
         for entry in state.entries.values() {
-            if let Phase::Reported(report) = &entry.phase {
+            if let AttemptPhase::Reported(report) = &entry.phase {
                 state.send(report.clone());
             }
         }
-        state.entries.values_mut().filter_map(Entry::tracker).for_each(Tracker::repeat);
+        state.entries.values_mut().filter_map(AttemptEntry::tracker).for_each(ProgressTracker::repeat);
         self.progressed.notify_one();
         if state.leaving {
             state.send(Report::Leaving);
@@ -302,7 +318,7 @@ impl AttemptTable {
     pub fn activity(&self) -> (Vec<RunningAttempt>, u64) {
         let state = self.state.lock().unwrap();
         let running = state.entries.values().filter_map(|entry| {
-            let Phase::Running { program, stage, .. } = &entry.phase else { return None };
+            let AttemptPhase::Running { program, stage, .. } = &entry.phase else { return None };
             let FetchCapability { job, task, kind, .. } = entry.capability.body;
             Some(RunningAttempt { job, program: program.clone(), stage: stage.clone(), task, kind })
         });
@@ -310,20 +326,20 @@ impl AttemptTable {
     }
 }
 
-impl Entry {
+impl AttemptEntry {
     fn is_running(&self) -> bool {
-        !matches!(self.phase, Phase::Reported(_))
+        !matches!(self.phase, AttemptPhase::Reported(_))
     }
 
-    fn tracker(&mut self) -> Option<&mut Tracker> {
+    fn tracker(&mut self) -> Option<&mut ProgressTracker> {
         match &mut self.phase {
-            Phase::Running { tracker, .. } => tracker.as_mut(),
-            Phase::Prefetching { .. } | Phase::Reported(_) => None,
+            AttemptPhase::Running { tracker, .. } => tracker.as_mut(),
+            AttemptPhase::Prefetching { .. } | AttemptPhase::Reported(_) => None,
         }
     }
 }
 
-impl State {
+impl TableState {
     fn send(&self, report: Report) {
         if let Some(outbox) = &self.outbox {
             let _ = outbox.send(ToCoordinator::Report(report));

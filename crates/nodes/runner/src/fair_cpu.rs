@@ -167,7 +167,7 @@ impl Drop for CancelOnDrop {
 }
 
 fn cancelled() -> io::Error {
-    io::Error::other("the computation is no longer wanted")
+    crate::error::StepError::Cancelled.into()
 }
 
 #[cfg(test)]

@@ -10,7 +10,8 @@ use async_trait::async_trait;
 
 use crate::Attempt;
 
-/// Every default is honest.
+/// Callbacks through which the lab makes a runner lie, stall or cheat, and observes its traffic. Every default is
+/// honest.
 #[async_trait]
 pub trait FaultHooks: Send + Sync {
     /// Does the attempt in the runner's place, or returns `None` to let it go on.
@@ -21,6 +22,7 @@ pub trait FaultHooks: Send + Sync {
     /// Changes the output of an honest run, before it is signed. Called on a thread that may block.
     fn alter(&self, _assignment: &Assignment, _inputs: &[Piece], _output: &mut Vec<Piece>) {}
 
+    /// How it answers a request for this piece of an output.
     fn serve(&self, _job: JobId, _task: TaskId, _piece: u32) -> ServingBehaviour {
         ServingBehaviour::Honest
     }
@@ -62,8 +64,10 @@ pub trait FaultHooks: Send + Sync {
     fn connected(&self, _peer: NodeId, _was_dialled: bool) {}
 }
 
+/// What a holder does when it is asked for a piece that it has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ServingBehaviour {
+    /// Sends the piece.
     Honest,
     /// Sends the piece with one bit changed.
     Corrupt,
@@ -73,8 +77,11 @@ pub enum ServingBehaviour {
     Stall,
 }
 
+/// Which way a piece went, as seen from this runner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TransferDirection {
+    /// It was sent to the peer.
     Served,
+    /// It came from the peer.
     Fetched,
 }

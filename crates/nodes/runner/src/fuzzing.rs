@@ -7,20 +7,22 @@ use assay_dataflow::{JobId, TaskId};
 
 use crate::{
     output_store::record::{self, RecordHeader},
-    peer::{Place, Query, Want},
+    peer::{PeerQuery, PieceLocation, WantedPiece},
 };
 
 /// Some queries that one runner may send another, encoded.
 pub fn queries() -> [Vec<u8>; 2] {
-    let want =
-        Want { place: Place::Output { task: TaskId::new(0, 1), piece: 0 }, name: PieceRef::of(b"piece") };
-    let column = Query::Column { piece: 0, roots: vec![PieceTable::default().root()] };
-    [Query::Pieces(vec![want; 2]), column].map(|query| postcard::to_stdvec(&query).unwrap())
+    let want = WantedPiece {
+        location: PieceLocation::Output { task: TaskId::new(0, 1), piece: 0 },
+        name: PieceRef::of(b"piece"),
+    };
+    let column = PeerQuery::Column { piece: 0, roots: vec![PieceTable::default().root()] };
+    [PeerQuery::Pieces(vec![want; 2]), column].map(|query| postcard::to_stdvec(&query).unwrap())
 }
 
 /// Whether a holder would take these bytes for a query.
 pub fn is_query(bytes: &[u8]) -> bool {
-    assay_net::decode::<Query>(bytes).is_ok()
+    assay_net::decode::<PeerQuery>(bytes).is_ok()
 }
 
 /// An output of one piece, as it lies on a runner's disk.

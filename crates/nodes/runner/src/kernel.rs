@@ -14,14 +14,16 @@ use crate::{
     output_store::{JobOutputs, OutputWriter, check},
 };
 
-/// What every honest run on the same inputs comes to.
+/// The result of running a kernel. Every honest run on the same inputs has the same one.
 pub enum KernelOutcome {
+    /// The task wrote this output, which the runner now holds.
     Output(Arc<HeldOutput>),
-    /// The reason is for people, and is not signed.
+    /// The program refused its input. The reason is for people, and is not signed.
     Rejected(String),
 }
 
-pub struct Run {
+/// One run of a kernel, with all that it needs on its own thread.
+pub struct KernelRun {
     pub node: Arc<Node>,
     pub job_outputs: Arc<JobOutputs>,
     pub assignment: Arc<Assignment>,
@@ -29,39 +31,41 @@ pub struct Run {
     pub stopped: CancellationToken,
 }
 
-impl Run {
+impl KernelRun {
     /// The output of an earlier run of our own. One that was merely copied here never counts, or an auditor
     /// could end up vouching for bytes that it did not compute.
-    pub fn remembered(&self) -> Option<Arc<HeldOutput>> {
+    pub fn earlier_output(&self) -> Option<Arc<HeldOutput>> {
         self.job_outputs
             .get(self.assignment.task)
             .filter(|output| output.made_from() == Some(self.identity()))
     }
 
+    /// A hash of the program and the inputs, which together decide the output.
     fn identity(&self) -> Hash {
         let names: Vec<_> = self.inputs.iter().map(Piece::name).collect();
         Hash::of_value("assay run", &(self.assignment.pipeline.program.digest(), names))
     }
 
+    /// Runs the kernel, and stores its output. Blocks.
     pub fn execute(self, program: &dyn Program, workspace: &Workspace) -> io::Result<KernelOutcome> {
         let (task, pipeline) = (self.assignment.task, &self.assignment.pipeline);
         let bytes_max = pipeline.stage(task.stage).output_bytes_max;
         let mut writer =
             OutputWriter::new(&self.node.output_store, pipeline.pieces(task), bytes_max, &self.stopped);
         let ran = program.run(task, &self.inputs, &mut writer, workspace);
-        // The sink's word comes first, in case the kernel swallowed or reworded its refusal.
+        // An error of the writer's takes precedence, in case the kernel ignored it or replaced it with its own.
         match writer.fault().map_or(ran, Err) {
             // By now the output store may hold a newer output of the task, which this one must not displace.
             Ok(()) if self.stopped.is_cancelled() => Err(StepError::Cancelled.into()),
             Ok(()) => {
                 let output = writer.finish(&self.job_outputs, task, self.identity())?;
                 #[cfg(feature = "lab")]
-                let output = self.let_alter(output)?;
+                let output = self.apply_fault_hooks(output)?;
                 Ok(KernelOutcome::Output(output))
             }
             Err(Fault::Local(error)) => Err(error),
             Err(Fault::Rejected(why)) => {
-                // A kernel that mistook a rotten file for malformed input would get this worker convicted.
+                // A kernel that mistook a corrupt file for malformed input would get this worker convicted.
                 self.inputs.iter().try_for_each(check)?;
                 Ok(KernelOutcome::Rejected(why))
             }
@@ -69,7 +73,7 @@ impl Run {
     }
 
     #[cfg(feature = "lab")]
-    fn let_alter(&self, honest: Arc<HeldOutput>) -> io::Result<Arc<HeldOutput>> {
+    fn apply_fault_hooks(&self, honest: Arc<HeldOutput>) -> io::Result<Arc<HeldOutput>> {
         let Some(fault_hooks) = &self.node.fault_hooks else { return Ok(honest) };
         let mut pieces = honest.pieces()?;
         fault_hooks.alter(&self.assignment, &self.inputs, &mut pieces);

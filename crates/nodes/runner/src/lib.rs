@@ -1,11 +1,17 @@
 //! The data plane: what workers and notaries have in common.
 //!
-//! A [`Runner`] keeps a session with some coordinator, which gives it attempts. An [`Attempt`] fetches its
-//! inputs from their holders, runs a kernel, puts the output in the output store and signs its root. Meanwhile the
-//! runner serves its output store to the bearers of fetch capabilities. A notary is a runner with an [`NotaryService`].
+//! A [`Runner`] keeps a session with some coordinator, which assigns it attempts. An [`Attempt`] fetches its inputs
+//! from their holders, runs a kernel, keeps the output on disk and signs its root. Meanwhile the runner serves its
+//! outputs to peers that show a fetch capability. A notary is a runner with a [`NotaryService`].
 //!
-//! A runner decides nothing and trusts only coordinators and notaries. It has no threads or globals of its own,
-//! so thousands can share one process.
+//! A runner decides nothing, and trusts only coordinators and notaries. It has no threads or globals of its own, so
+//! thousands can share one process.
+//!
+//! To read the crate, follow an attempt: `session` receives it, `attempt_table` starts it, `attempt` has its steps,
+//! `fetch` gets the inputs, `kernel` runs the task, and `output_store` keeps the result. `peer` is the protocol between
+//! runners, and `links` shares this node's bandwidth among them.
+
+#![warn(missing_docs)]
 
 mod attempt;
 mod attempt_table;

@@ -13,14 +13,15 @@ use tokio::sync::watch;
 use crate::{
     FairCpu, HeldOutput, Limits, NotaryService, RunnerRole,
     attempt_table::AttemptTable,
-    links::{Link, Peers},
+    links::{PeerLink, PeerLinks},
     output_store::OutputStore,
-    programs::Programs,
+    programs::ProgramCache,
     roster::SavedRoster,
     semaphore::PrioritySemaphore,
     session_state::SessionState,
 };
 
+/// The state of one runner, which its background tasks and attempts share.
 pub(crate) struct Node {
     pub key: SecretKey,
     pub role: RunnerRole,
@@ -31,8 +32,8 @@ pub(crate) struct Node {
     pub session_state: watch::Sender<SessionState>,
     pub attempt_table: AttemptTable,
     pub output_store: OutputStore,
-    pub peers: Peers,
-    pub programs: Programs,
+    pub peers: PeerLinks,
+    pub programs: ProgramCache,
     /// A worker's cores. It keeps to one order for all jobs, since being overtaken could make it look late.
     pub cores: PrioritySemaphore,
     /// A notary's cores, in place of `cores`.
@@ -59,10 +60,12 @@ impl Node {
         }
     }
 
+    /// The session's heartbeat interval, which the coordinator sets.
     pub fn heartbeat(&self) -> Duration {
         self.session_state.borrow().heartbeat
     }
 
+    /// `None` on a worker.
     pub fn notary_service(&self) -> Option<&dyn NotaryService> {
         match &self.role {
             RunnerRole::Worker(_) => None,
@@ -83,11 +86,13 @@ impl Node {
         }
     }
 
+    /// Whether traffic with this peer counts against our rate limits. Only that between two notaries does not.
     fn is_metered(&self, peer: NodeId) -> bool {
         self.notary_service().is_none() || !self.roster().is_notary(peer)
     }
 
-    pub fn link_with(&self, peer: NodeId) -> &Link {
+    /// The rate limiters through which traffic with this peer must pass.
+    pub fn link_with(&self, peer: NodeId) -> &PeerLink {
         if self.is_metered(peer) { &self.peers.metered } else { &self.peers.unmetered }
     }
 }

@@ -10,11 +10,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::Attempt;
 
-/// The notary's own attempts call these directly. A peer's request gets here only with a fetch capability that allows it.
+/// The work that only a notary does, and its access to the store.
+///
+/// The notary's own attempts call these methods directly. A peer's request reaches them only with a fetch capability
+/// that allows it.
 #[async_trait]
 pub trait NotaryService: Send + Sync {
-    /// Does a `Adjudicate`, `Seal`, `Persist` or `Publish`. An error gives the attempt up. The future is dropped if the
-    /// attempt is ended first.
+    /// Makes an attempt of a kind that only notaries get: adjudicating, spot-checking, sealing, persisting or
+    /// publishing. An error gives the attempt up. The future is dropped if the attempt is ended first.
     async fn perform(&self, attempt: &mut Attempt) -> io::Result<Finding>;
 
     /// One of the job's input parts or attachments, and nothing else that the store holds.
@@ -34,13 +37,15 @@ pub trait NotaryService: Send + Sync {
         replaces: Option<Root>,
     ) -> io::Result<Signed<TableAck>>;
 
-    /// The job is over.
+    /// The job is over, so whatever is cached for it may go.
     fn forget(&self, job: JobId);
 }
 
-/// What a client uploads.
+/// The two kinds of file that a client uploads for a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum UploadKind {
+    /// A stretch of the job's input.
     Part,
+    /// A file that the job's program is loaded from, such as its WebAssembly module.
     Attachment,
 }

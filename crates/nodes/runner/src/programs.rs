@@ -16,16 +16,18 @@ use tokio::sync::OnceCell;
 /// A program, and the attachments that it was loaded from.
 type Loaded = Arc<OnceCell<(Arc<dyn Program>, Vec<Piece>)>>;
 
-pub struct Programs {
+/// Each job's program, loaded once for all of its attempts on this runner.
+pub struct ProgramCache {
     catalog: Arc<dyn Catalog>,
     loaded: Mutex<HashMap<JobId, Loaded>>,
 }
 
-impl Programs {
+impl ProgramCache {
     pub fn new(catalog: Arc<dyn Catalog>) -> Self {
         Self { catalog, loaded: Mutex::default() }
     }
 
+    /// The job's program. Only the first caller fetches the attachments and loads it.
     pub async fn get<F: Future<Output = io::Result<Vec<Piece>>>>(
         &self,
         job: JobId,
@@ -58,7 +60,7 @@ impl Programs {
         self.loaded.lock().unwrap().remove(&job);
     }
 
-    /// For when the end of some job may have gone unheard.
+    /// Forgets every program. A new session calls it, since the end of some job may have gone unheard.
     pub fn clear(&self) {
         self.loaded.lock().unwrap().clear();
     }

@@ -7,18 +7,19 @@ use assay_protocol::Missing;
 
 use crate::node::Node;
 
-/// The pause after a message grows by the shortest interval for each of these. A coordinator charges a message for each
-/// kilobyte, so reports take at most 20 of the 50 messages a second that it allows a worker.
+/// After a message, the pause before the next is one shortest interval, plus one more for each this many bytes. A
+/// coordinator counts each kilobyte as a message, so reports then take at most 20 of the 50 messages a second that it
+/// allows a worker.
 const BYTES_PER_INTERVAL: usize = 2048;
 
 /// One attempt's fetch, and what the scheduler has heard of it.
-pub struct Tracker {
+pub struct ProgressTracker {
     missing: Missing,
     is_changed: bool,
     timer: ReportTimer,
 }
 
-impl Tracker {
+impl ProgressTracker {
     pub fn new(sources: u32, now: Duration) -> Self {
         Self { missing: Missing::all(sources), is_changed: false, timer: ReportTimer::new(now) }
     }
@@ -35,7 +36,7 @@ impl Tracker {
         self.is_changed
     }
 
-    /// A new session has heard nothing.
+    /// Makes a report due although nothing has changed, because a new session has heard none.
     pub fn repeat(&mut self) {
         self.is_changed = true;
     }

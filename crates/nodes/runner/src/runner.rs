@@ -13,11 +13,13 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     FairCpu, JoinError, Limits, RunnerRole, RunnerSetup, RunningAttempt, attempt_table::AttemptTable,
-    links::Peers, node::Node, output_store::OutputStore, peer, programs::Programs, progress,
+    links::PeerLinks, node::Node, output_store::OutputStore, peer, programs::ProgramCache, progress,
     roster::SavedRoster, semaphore::PrioritySemaphore, session, session_state::SessionState,
 };
 
-/// Dropping it is a crash: attempts stop, peers are told nothing, and the output store stays on disk.
+/// A running worker's or notary's data plane.
+///
+/// Dropping it is like a crash: attempts stop, peers are told nothing, and its outputs stay on disk.
 pub struct Runner {
     node: Arc<Node>,
     _tasks: [AbortOnDropHandle<()>; 4],
@@ -34,12 +36,17 @@ pub struct RunnerStatus {
     pub grid_release: Option<String>,
     /// The programs that this coordinator has and this runner lacks. It gets no tasks of jobs that use them.
     pub missing_programs: Vec<ProgramVersion>,
+    /// The attempts under way.
     pub attempts: Vec<RunningAttempt>,
     /// Attempts finished since it started, whether or not they have been proven.
     pub finished: u64,
+    /// How many outputs it holds.
     pub outputs: u64,
+    /// What outputs, fetched pieces and scratch files take up now.
     pub disk_bytes: u64,
+    /// Sent to peers since it started, without headers. Traffic between notaries is left out.
     pub sent_bytes: u64,
+    /// Read from peers since it started, counted likewise.
     pub received_bytes: u64,
 }
 
@@ -71,8 +78,8 @@ impl Runner {
             session_state: watch::Sender::new(SessionState::default()),
             attempt_table: AttemptTable::new(limits.cores, started),
             output_store,
-            peers: Peers::new(pool, setup.up, setup.down),
-            programs: Programs::new(setup.catalog),
+            peers: PeerLinks::new(pool, setup.up, setup.down),
+            programs: ProgramCache::new(setup.catalog),
             cores: PrioritySemaphore::new(limits.cores as usize),
             started,
             limits: RwLock::new(limits),
@@ -83,7 +90,7 @@ impl Runner {
         let tasks = [
             tokio::spawn(async move { uplink_owner.peers.metered.up.dispatch().await }),
             tokio::spawn(progress::report(node.clone())),
-            tokio::spawn(session::keep(node.clone(), setup.endpoint)),
+            tokio::spawn(session::maintain(node.clone(), setup.endpoint)),
             tokio::spawn(peer::serve(node.clone(), listener, dialled)),
         ];
         Ok(Self { node, _tasks: tasks.map(AbortOnDropHandle::new) })
@@ -134,13 +141,14 @@ impl Runner {
         }
     }
 
-    /// Stops like a drop. The result is ready once its last kernel has ended, and only then may another runner in
-    /// this process take over the folder.
+    /// Stops the runner, as dropping it would. The future ends once its last kernel has, and only then may another
+    /// runner in this process take over the folder.
     pub fn stop(self) -> impl Future<Output = ()> + use<> {
         self.node.cores.emptied()
     }
 
-    /// Asks to go, and waits until nothing depends on this runner. That may be never, so set a deadline.
+    /// Tells the grid that it wants to leave, and waits until nothing depends on its outputs. That may be never, so set
+    /// a deadline.
     pub async fn leave(&self) {
         self.node.attempt_table.leave();
         self.wait_for(|session_state| {
@@ -154,6 +162,7 @@ impl Runner {
         self.node.attempt_table.send(Report::Saved(saved));
     }
 
+    /// A snapshot of what it is doing.
     pub fn status(&self) -> RunnerStatus {
         let node = &self.node;
         let (attempts, finished) = node.attempt_table.activity();

@@ -15,38 +15,41 @@ use tokio::sync::oneshot;
 
 /// How long newer work may overtake an attempt that no consumer waits for. It is finite so that audits are
 /// answered even by a runner that is never idle.
-const HANDICAP: Duration = Duration::from_secs(10);
+const BACKGROUND_DELAY: Duration = Duration::from_secs(10);
 
-/// Less is sooner.
+/// An attempt's place in the order: the time of its assignment, or a little later for background work. The earliest
+/// goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Urgency(pub Instant);
 
 impl Urgency {
     pub fn of(kind: AttemptKind, assigned: Instant) -> Self {
         Self(if matches!(kind, AttemptKind::Audit | AttemptKind::Copy) {
-            assigned + HANDICAP
+            assigned + BACKGROUND_DELAY
         } else {
             assigned
         })
     }
 }
 
+/// A worker's cores. Clones share them.
 #[derive(Clone)]
-pub struct PrioritySemaphore(Arc<Mutex<Queue>>);
+pub struct PrioritySemaphore(Arc<Mutex<Waiters>>);
 
-struct Queue {
+struct Waiters {
     permits: usize,
     /// More than `permits` for a while, after those are reduced.
     taken: usize,
     arrivals: u64,
-    waiting: BTreeMap<(Urgency, u64), oneshot::Sender<Permit>>,
+    waiting: BTreeMap<(Urgency, u64), oneshot::Sender<CorePermit>>,
 }
 
-pub struct Permit(Option<PrioritySemaphore>);
+/// The right to use one core, until this is dropped.
+pub struct CorePermit(Option<PrioritySemaphore>);
 
 impl PrioritySemaphore {
     pub fn new(permits: usize) -> Self {
-        Self(Arc::new(Mutex::new(Queue {
+        Self(Arc::new(Mutex::new(Waiters {
             permits: permits.max(1),
             taken: 0,
             arrivals: 0,
@@ -55,7 +58,7 @@ impl PrioritySemaphore {
     }
 
     /// Takes a place in the queue at once. Dropping the future gives it up.
-    pub fn enter(&self, urgency: Urgency) -> impl Future<Output = Permit> + Unpin + use<> {
+    pub fn enter(&self, urgency: Urgency) -> impl Future<Output = CorePermit> + Unpin + use<> {
         let (grant, granted) = oneshot::channel();
         let mut queue = self.0.lock().unwrap();
         match self.take_free(&mut queue) {
@@ -81,10 +84,10 @@ impl PrioritySemaphore {
         futures::FutureExt::map(self.enter(Urgency(Instant::now())), drop)
     }
 
-    fn take_free(&self, queue: &mut Queue) -> Option<Permit> {
+    fn take_free(&self, queue: &mut Waiters) -> Option<CorePermit> {
         (queue.taken < queue.permits && queue.waiting.is_empty()).then(|| {
             queue.taken += 1;
-            Permit(Some(self.clone()))
+            CorePermit(Some(self.clone()))
         })
     }
 
@@ -96,7 +99,7 @@ impl PrioritySemaphore {
             queue.taken += 1;
             // Not under the lock, since a waiter that gives up at this moment drops its permit inside `send`.
             drop(queue);
-            let refused = waiter.send(Permit(Some(self.clone()))).err();
+            let refused = waiter.send(CorePermit(Some(self.clone()))).err();
             queue = self.0.lock().unwrap();
             if let Some(mut unwanted) = refused {
                 unwanted.0 = None;
@@ -106,7 +109,7 @@ impl PrioritySemaphore {
     }
 }
 
-impl Drop for Permit {
+impl Drop for CorePermit {
     fn drop(&mut self) {
         let Some(semaphore) = self.0.take() else { return };
         semaphore.0.lock().unwrap().taken -= 1;

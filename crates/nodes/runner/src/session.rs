@@ -34,8 +34,9 @@ const DOUBLINGS_MAX: u32 = 4;
 /// A runner of the wrong release may wait for months, so its pause grows this many times longer, to about a minute.
 const INCOMPATIBLE_PAUSE_FACTOR: u32 = 16;
 
+/// Why a session ended, or did not begin.
 #[derive(Debug, thiserror::Error)]
-enum Break {
+enum SessionError {
     #[error(transparent)]
     Refused(#[from] JoinError),
     #[error(transparent)]
@@ -44,7 +45,8 @@ enum Break {
     Lost(#[from] Error),
 }
 
-pub async fn keep(node: Arc<Node>, endpoint: Endpoint) {
+/// Keeps a session with some coordinator, until the grid refuses this runner for good.
+pub async fn maintain(node: Arc<Node>, endpoint: Endpoint) {
     let mut lost = None;
     let refusal = loop {
         let (coordinator, streams) = match find(&node, &endpoint, lost).await {
@@ -52,9 +54,9 @@ pub async fn keep(node: Arc<Node>, endpoint: Endpoint) {
             Err(refusal) => break refusal,
         };
         tracing::info!(coordinator = coordinator.name, "joined the grid");
-        let Err(why) = converse(&node, &endpoint, streams).await;
+        let Err(why) = run_session(&node, &endpoint, streams).await;
         node.attempt_table.disconnect();
-        if let Break::Refused(refusal) = why {
+        if let SessionError::Refused(refusal) = why {
             break refusal;
         }
         tracing::info!(coordinator = coordinator.name, %why, "lost the session; work goes on");
@@ -90,10 +92,10 @@ async fn find(
         for coordinator in coordinators {
             match Box::pin(join(node, endpoint, &coordinator, first_dial * (1 << round))).await {
                 Ok(streams) => return Ok((coordinator, streams)),
-                Err(Break::Refused(refusal)) => return Err(refusal),
+                Err(SessionError::Refused(refusal)) => return Err(refusal),
                 // While the hosts are being upgraded, another coordinator may have another answer.
-                Err(Break::Incompatible(why)) => incompatible = Some(why),
-                Err(Break::Lost(why)) => {
+                Err(SessionError::Incompatible(why)) => incompatible = Some(why),
+                Err(SessionError::Lost(why)) => {
                     tracing::debug!(coordinator = coordinator.name, %why, "no session");
                     let why = format!("coordinator {}: {why}", coordinator.name);
                     node.session_state.send_modify(|session_state| session_state.offline = Some(why));
@@ -137,7 +139,7 @@ async fn join(
     endpoint: &Endpoint,
     coordinator: &Member,
     dial: Duration,
-) -> Result<Streams, Break> {
+) -> Result<Streams, SessionError> {
     let connection = within(dial, endpoint.connect(&coordinator.peer, alpn::SESSION)).await?;
     let (mut send, receive) = connection.open().await?;
     let mut receive = BufReader::new(receive);
@@ -153,7 +155,10 @@ async fn join(
     }
 }
 
-fn accept(node: &Node, Welcome { protocol, build, roster, heartbeat, time }: Welcome) -> Result<(), Break> {
+fn accept(
+    node: &Node,
+    Welcome { protocol, build, roster, heartbeat, time }: Welcome,
+) -> Result<(), SessionError> {
     let (expected, found) = (node.roster().first_key(), roster.first_key());
     if !roster.descends_from(expected) {
         return Err(JoinError::WrongGrid { expected, found }.into());
@@ -168,7 +173,11 @@ fn accept(node: &Node, Welcome { protocol, build, roster, heartbeat, time }: Wel
     Ok(())
 }
 
-async fn converse(node: &Arc<Node>, endpoint: &Endpoint, streams: Streams) -> Result<Infallible, Break> {
+async fn run_session(
+    node: &Arc<Node>,
+    endpoint: &Endpoint,
+    streams: Streams,
+) -> Result<Infallible, SessionError> {
     let (send, mut receive) = streams;
     // Unbounded, but it holds a few messages for each attempt at most, and the session ends if it stalls.
     let (outbox, queued) = mpsc::unbounded_channel();
@@ -182,7 +191,7 @@ async fn converse(node: &Arc<Node>, endpoint: &Endpoint, streams: Streams) -> Re
     tokio::select! {
         biased;
         broken = listen => broken,
-        broken = speak(node, send, queued) => broken,
+        broken = send_reports(node, send, queued) => broken,
     }
 }
 
@@ -191,7 +200,7 @@ fn handle_message(
     endpoint: &Endpoint,
     outbox: &mpsc::UnboundedSender<ToCoordinator>,
     message: ToRunner,
-) -> Result<(), Break> {
+) -> Result<(), SessionError> {
     match message {
         ToRunner::Refused(why) => return Err(JoinError::TurnedAway(why).into()),
         ToRunner::Incompatible(why) => return Err(why.into()),
@@ -204,12 +213,12 @@ fn handle_message(
             node.attempt_table.take_inventory(endpoint.peer(), &node.output_store, outbox.clone());
         }
         ToRunner::Assign { assignment, capability } => {
-            let run = |assignment, capability, news| {
-                Attempt::new(node.clone(), assignment, capability, news).run_to_end()
+            let run = |assignment, capability, updates| {
+                Attempt::new(node.clone(), assignment, capability, updates).run_to_end()
             };
             node.attempt_table.assign(*assignment, *capability, run);
         }
-        ToRunner::Sources { job, stage, sources } => node.attempt_table.tell(job, stage, &sources),
+        ToRunner::Sources { job, stage, sources } => node.attempt_table.update_sources(job, stage, &sources),
         ToRunner::Renewed(capability) => node.attempt_table.renew(*capability),
         ToRunner::Prefetch { prefetch, capability } => {
             node.attempt_table.prefetch(*capability.clone(), || {
@@ -239,11 +248,11 @@ fn handle_message(
     Ok(())
 }
 
-async fn speak(
+async fn send_reports(
     node: &Node,
     mut send: SendStream,
     mut queued: mpsc::UnboundedReceiver<ToCoordinator>,
-) -> Result<Infallible, Break> {
+) -> Result<Infallible, SessionError> {
     loop {
         let first = timeout(node.heartbeat(), queued.recv()).await.ok().flatten();
         let mut batch = Vec::from(encode_frame(&first.unwrap_or(ToCoordinator::Heartbeat)));

@@ -10,18 +10,26 @@ use assay_protocol::{Invitation, Member, Peer, Roster};
 
 use crate::NotaryService;
 
+/// All that [`Runner::start`](crate::Runner::start) needs.
 pub struct RunnerSetup {
     /// The endpoint's own key.
     pub key: SecretKey,
+    /// The socket for the session and for peers.
     pub endpoint: Endpoint,
-    /// The runner owns `shelf` and `scratch` in here. It empties `scratch` when it starts.
+    /// The runner owns two folders in here: `shelf`, which is its output store, and `scratch`, which it empties when it
+    /// starts.
     pub dir: PathBuf,
+    /// The programs that it can run.
     pub catalog: Arc<dyn Catalog>,
+    /// Whether it is a worker or a notary.
     pub role: RunnerRole,
+    /// How much of the machine it may use.
     pub limits: Limits,
-    /// All of a worker's bytes to and from peers pass these. A notary's do unless the peer is a notary too.
+    /// Limits what is sent to peers. Traffic between two notaries is exempt.
     pub up: RateLimiter,
+    /// Limits what is read from peers, likewise.
     pub down: RateLimiter,
+    /// Makes it misbehave, for tests.
     #[cfg(feature = "lab")]
     pub fault_hooks: Option<Arc<dyn crate::FaultHooks>>,
 }
@@ -56,9 +64,17 @@ impl RunnerSetup {
     }
 }
 
+/// Which kind of runner it is, with what that kind needs to join the grid.
 pub enum RunnerRole {
+    /// A volunteer's machine, which joins by an invitation.
     Worker(Invitation),
-    Notary { roster: Roster, notary_service: Arc<dyn NotaryService> },
+    /// One of the operator's trusted servers.
+    Notary {
+        /// The grid's members, from the notary's configuration.
+        roster: Roster,
+        /// Does what only a notary can.
+        notary_service: Arc<dyn NotaryService>,
+    },
 }
 
 impl RunnerRole {
@@ -91,11 +107,12 @@ impl RunnerRole {
     }
 }
 
+/// How much of its machine a runner may use.
 #[derive(Clone, Debug)]
 pub struct Limits {
     /// How many kernels run at once.
     pub cores: u32,
-    /// For each core. Half is the kernel's. The rest holds pieces, and what does not fit goes to disk.
+    /// Memory for each core. Half is the kernel's. The rest holds pieces, and what does not fit goes to disk.
     pub memory_bytes: u64,
     /// For outputs, fetched pieces and kernels' scratch files. An attempt that would need more is given up.
     pub disk_bytes: u64,
@@ -108,6 +125,7 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// A worker's limits, before its owner's settings.
     pub fn worker() -> Self {
         Self {
             cores: 1,
@@ -127,13 +145,15 @@ impl Limits {
             cores,
             disk_bytes: u64::MAX,
             connections: 32_768,
-            // Half is for bytes in flight, which is what a core can send in a third of a second. With much more, a busy
-            // notary falls seconds behind with its readers' acknowledgements, and its heartbeats wait in the same queue.
+            // Half of this bounds the bytes in flight, at what one core can send in a third of a second. With much
+            // more, a notary that is short of CPU falls seconds behind with its readers' acknowledgements. Its
+            // heartbeats wait in the same queue, and it is taken for dead (journal/terabytes.md).
             buffer_bytes: u64::from(cores) * (64 << 20),
             ..Self::worker()
         }
     }
 
+    /// The memory that one kernel may use.
     pub(crate) fn kernel_bytes(&self) -> usize {
         usize::try_from(self.memory_bytes / 2).unwrap_or(usize::MAX)
     }

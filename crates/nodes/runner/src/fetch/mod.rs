@@ -3,7 +3,7 @@
 //! A fetch keeps what it has and never polls: the coordinator tells it of new outputs, new holders and replaced
 //! roots, and it acts at once. It ends only when it has every piece of the latest roots that it has heard of.
 
-mod download;
+mod driver;
 mod names;
 mod sources;
 
@@ -16,20 +16,21 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 pub use self::sources::Sources;
 use self::{
-    download::{Download, Reporting},
-    names::Names,
+    driver::{FetchDriver, Reporting},
+    names::PieceNames,
     sources::SourceRef,
 };
 use crate::{
     FetchedOutput, TaskInputs, UploadKind,
     error::StepError,
     output_store::InputCache,
-    peer::{PeerClient, Place, Want},
+    peer::{PeerClient, PieceLocation, WantedPiece},
 };
 
 /// How many input parts a notary reads from the store at once, for a run of its own.
 const STORE_READS_MAX: usize = 4;
 
+/// Fetches pieces for one attempt, into its input cache.
 #[derive(Clone, Copy)]
 pub struct Fetcher<'a> {
     pub client: PeerClient<'a>,
@@ -37,6 +38,7 @@ pub struct Fetcher<'a> {
 }
 
 impl Fetcher<'_> {
+    /// Fetches all that a task reads: uploaded parts in the first stage, and producers' pieces after that.
     pub async fn inputs(self, reads: ReadSet, sources: &mut Sources) -> io::Result<TaskInputs> {
         let pieces = match self.client.capability.body.fetched_stage() {
             Some(stage) => self.produced(stage, reads.piece, sources).await?,
@@ -49,7 +51,8 @@ impl Fetcher<'_> {
                 self.uploaded(UploadKind::Part, parts.ok_or(StepError::UnnamedPart)?).await?
             }
         };
-        // No news is taken in between the last piece and this, so the manifest pins exactly what was fetched.
+        // No update of the sources is taken in after the last piece, so the manifest names exactly the roots that were
+        // fetched.
         Ok(TaskInputs { pieces: pieces.into(), manifest: sources.manifest().await })
     }
 
@@ -62,32 +65,32 @@ impl Fetcher<'_> {
         self.uploaded(UploadKind::Attachment, names.iter().enumerate().map(with_holders).collect()).await
     }
 
-    /// The same piece of every source.
+    /// Fetches the piece with this index from every source.
     async fn produced(self, stage: u8, piece: u32, sources: &mut Sources) -> io::Result<Vec<Piece>> {
-        let places = sources.known().len();
-        let mut download = Download::new(self, places, Reporting::BySlot);
-        let mut names = Names::new(self.client, stage, piece, places);
-        let mut changed: Vec<_> = (0..places).collect();
+        let slots = sources.known().len();
+        let mut driver = FetchDriver::new(self, slots, Reporting::BySlot);
+        let mut names = PieceNames::new(self.client, stage, piece, slots);
+        let mut changed: Vec<_> = (0..slots).collect();
         loop {
-            for place in changed.drain(..).chain(sources.catch_up()) {
-                let Some(source) = &sources.known()[place] else { continue };
+            for slot in changed.drain(..).chain(sources.catch_up()) {
+                let Some(source) = &sources.known()[slot] else { continue };
                 let task = TaskId::new(stage, source.index);
-                match names.look_up(place, source)? {
-                    Some(name) => download.want(
-                        place,
-                        Want { place: Place::Output { task, piece }, name },
+                match names.look_up(slot, source)? {
+                    Some(name) => driver.want(
+                        slot,
+                        WantedPiece { location: PieceLocation::Output { task, piece }, name },
                         &source.holders,
                     ),
-                    None => download.forget(place),
+                    None => driver.forget(slot),
                 }
             }
-            if download.is_complete() {
-                return Ok(download.into_pieces());
+            if driver.is_complete() {
+                return Ok(driver.into_pieces());
             }
             tokio::select! {
-                places = sources.changed() => changed = places,
-                places = names.learn() => changed = places?,
-                step = download.advance() => step?,
+                slots = sources.changed() => changed = slots,
+                slots = names.learn() => changed = slots?,
+                step = driver.advance() => step?,
             }
         }
     }
@@ -103,12 +106,14 @@ impl Fetcher<'_> {
             sources.manifest().await;
             let source = sources.known()[0].clone().expect("the source was waited for");
             let table = self.table(task, &source).await?;
-            let places = choose(&table);
-            let want =
-                |&piece: &u32| Want { place: Place::Output { task, piece }, name: table.0[piece as usize] };
-            let wants: Vec<_> = places.iter().map(want).collect();
+            let slots = choose(&table);
+            let want = |&piece: &u32| WantedPiece {
+                location: PieceLocation::Output { task, piece },
+                name: table.0[piece as usize],
+            };
+            let wants: Vec<_> = slots.iter().map(want).collect();
             if let Some(pieces) = self.under_root(source.root, &wants, sources).await? {
-                return Ok(FetchedOutput { root: source.root, table, places, pieces });
+                return Ok(FetchedOutput { root: source.root, table, places: slots, pieces });
             }
         }
     }
@@ -122,31 +127,31 @@ impl Fetcher<'_> {
         }
     }
 
-    /// `None` if the root is replaced first.
+    /// Fetches pieces of one version of an output. Returns `None` if its root is replaced first.
     async fn under_root(
         self,
         root: Root,
-        wants: &[Want],
+        wants: &[WantedPiece],
         sources: &mut Sources,
     ) -> io::Result<Option<Vec<Piece>>> {
         let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
-        let mut download = Download::new(self, wants.len(), Reporting::Together { bytes });
+        let mut driver = FetchDriver::new(self, wants.len(), Reporting::Together { bytes });
         self.client
             .node
             .attempt_table
             .note_progress(self.client.capability.body.attempt, |missing| missing.set_bytes(0, bytes, bytes));
         sources.catch_up();
         while let Some(source) = sources.known()[0].clone().filter(|source| source.root == root) {
-            for (place, &want) in wants.iter().enumerate() {
-                download.want(place, want, &source.holders);
+            for (slot, &want) in wants.iter().enumerate() {
+                driver.want(slot, want, &source.holders);
             }
             loop {
-                if download.is_complete() {
-                    return Ok(Some(download.into_pieces()));
+                if driver.is_complete() {
+                    return Ok(Some(driver.into_pieces()));
                 }
                 tokio::select! {
                     changed = sources.changed() => if !changed.is_empty() { break },
-                    step = download.advance() => step?,
+                    step = driver.advance() => step?,
                 }
             }
         }
@@ -164,15 +169,15 @@ impl Fetcher<'_> {
             let reads = stream::iter(inputs).map(|(name, _)| notary_service.input(job, kind, name));
             return reads.buffered(STORE_READS_MAX).try_collect().await;
         }
-        let mut download = Download::new(self, inputs.len(), Reporting::Silent);
-        for (place, (name, mut holders)) in inputs.into_iter().enumerate() {
+        let mut driver = FetchDriver::new(self, inputs.len(), Reporting::Silent);
+        for (slot, (name, mut holders)) in inputs.into_iter().enumerate() {
             holders.retain(|holder| holder.id != node.key.id());
             holders.extend(node.roster().notaries_for(name.hash).iter().map(|notary| notary.peer.clone()));
-            download.want(place, Want { place: Place::Input(kind), name }, &holders);
+            driver.want(slot, WantedPiece { location: PieceLocation::Input(kind), name }, &holders);
         }
-        while !download.is_complete() {
-            download.advance().await?;
+        while !driver.is_complete() {
+            driver.advance().await?;
         }
-        Ok(download.into_pieces())
+        Ok(driver.into_pieces())
     }
 }

@@ -24,30 +24,40 @@ const QUERY_GAP: Duration = Duration::from_millis(250);
 
 type Column = (Vec<(usize, Root)>, io::Result<Vec<PieceRef>>);
 
-pub struct Names<'a> {
+/// For one attempt, the name of the piece that it reads from each source.
+pub struct PieceNames<'a> {
     client: PeerClient<'a>,
     stage: u8,
     piece: u32,
-    /// For each place, the root last heard of, and the name once it is known.
+    /// For each slot, the root last heard of, and the name once it is known.
     rows: Vec<Option<(Root, Option<PieceRef>)>>,
-    unheard: usize,
-    unasked: Vec<(usize, Root)>,
+    unknown_roots: usize,
+    to_query: Vec<(usize, Root)>,
     query: Option<BoxFuture<'a, Column>>,
     last_query: Option<Instant>,
 }
 
-impl<'a> Names<'a> {
-    pub fn new(client: PeerClient<'a>, stage: u8, piece: u32, places: usize) -> Self {
-        let (unasked, query, last_query) = Default::default();
-        Self { client, stage, piece, rows: vec![None; places], unheard: places, unasked, query, last_query }
+impl<'a> PieceNames<'a> {
+    pub fn new(client: PeerClient<'a>, stage: u8, piece: u32, slots: usize) -> Self {
+        let (to_query, query, last_query) = Default::default();
+        Self {
+            client,
+            stage,
+            piece,
+            rows: vec![None; slots],
+            unknown_roots: slots,
+            to_query,
+            query,
+            last_query,
+        }
     }
 
     /// `None` if a notary has to be asked. [`learn`](Self::learn) then says when to look again.
-    pub fn look_up(&mut self, place: usize, source: &Source) -> io::Result<Option<PieceRef>> {
-        match self.rows[place] {
+    pub fn look_up(&mut self, slot: usize, source: &Source) -> io::Result<Option<PieceRef>> {
+        match self.rows[slot] {
             Some((root, name)) if root == source.root => return Ok(name),
             Some(_) => {}
-            None => self.unheard -= 1,
+            None => self.unknown_roots -= 1,
         }
         let own = self
             .client
@@ -60,25 +70,25 @@ impl<'a> Names<'a> {
             .map(|table| table.0.get(self.piece as usize).copied().ok_or(StepError::ShortTable))
             .transpose()?;
         if name.is_none() {
-            self.unasked.push((place, source.root));
+            self.to_query.push((slot, source.root));
         }
-        self.rows[place] = Some((source.root, name));
+        self.rows[slot] = Some((source.root, name));
         Ok(name)
     }
 
-    /// Waits until some more places have names, and returns those. Cancel-safe.
+    /// Waits until some more slots have names, and returns those. Cancel-safe.
     pub async fn learn(&mut self) -> io::Result<Vec<usize>> {
         let query = match &mut self.query {
             Some(query) => query,
-            None if self.unasked.is_empty() => return std::future::pending().await,
+            None if self.to_query.is_empty() => return std::future::pending().await,
             None => {
                 if let Some(last) =
-                    self.last_query.filter(|_| self.unheard > 0 && self.unasked.len() < BATCH_MAX)
+                    self.last_query.filter(|_| self.unknown_roots > 0 && self.to_query.len() < BATCH_MAX)
                 {
                     tokio::time::sleep_until((last + QUERY_GAP).into()).await;
                 }
                 self.last_query = Some(Instant::now());
-                let asked = self.unasked.split_off(self.unasked.len().saturating_sub(BATCH_MAX));
+                let asked = self.to_query.split_off(self.to_query.len().saturating_sub(BATCH_MAX));
                 let column = self.client.column(self.piece, asked.iter().map(|&(_, root)| root).collect());
                 self.query.insert(column.map(|names| (asked, names)).boxed())
             }
@@ -89,10 +99,10 @@ impl<'a> Names<'a> {
         if names.len() != asked.len() {
             return Err(StepError::ShortTable.into());
         }
-        let note = |((place, asked), name)| match &mut self.rows[place] {
+        let note = |((slot, asked), name)| match &mut self.rows[slot] {
             Some((root, known)) if *root == asked => {
                 *known = Some(name);
-                Some(place)
+                Some(slot)
             }
             _ => None,
         };

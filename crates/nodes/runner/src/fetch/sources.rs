@@ -1,4 +1,4 @@
-//! The latest word on each output that an attempt reads.
+//! The latest that an attempt has heard of each output that it reads: its root, and who holds it.
 
 use std::{
     ops::{Deref, Range},
@@ -9,10 +9,10 @@ use assay_commitment::Hash;
 use assay_protocol::{Assignment, Source, manifest};
 use tokio::sync::mpsc;
 
-/// One source in a message that all of a runner's attempts share.
+/// A reference to one source within a coordinator's message, which all of a runner's attempts share.
 #[derive(Clone)]
 pub struct SourceRef {
-    news: Arc<Vec<Source>>,
+    updates: Arc<Vec<Source>>,
     at: usize,
 }
 
@@ -20,35 +20,36 @@ impl Deref for SourceRef {
     type Target = Source;
 
     fn deref(&self) -> &Source {
-        &self.news[self.at]
+        &self.updates[self.at]
     }
 }
 
+/// One attempt's sources, kept up to date from the coordinator's updates.
 pub struct Sources {
     indexes: Range<u32>,
     known: Vec<Option<SourceRef>>,
-    news: mpsc::UnboundedReceiver<Arc<Vec<Source>>>,
+    updates: mpsc::UnboundedReceiver<Arc<Vec<Source>>>,
 }
 
 impl Sources {
-    pub fn new(assignment: &Assignment, news: mpsc::UnboundedReceiver<Arc<Vec<Source>>>) -> Self {
+    pub fn new(assignment: &Assignment, updates: mpsc::UnboundedReceiver<Arc<Vec<Source>>>) -> Self {
         let Assignment { task, kind, pipeline, sources, .. } = assignment;
         let indexes =
             if kind.runs_kernel() { pipeline.reads(*task).producers } else { task.index..task.index + 1 };
-        let mut this = Self { known: vec![None; indexes.len()], indexes, news };
+        let mut this = Self { known: vec![None; indexes.len()], indexes, updates };
         this.learn(sources);
         this
     }
 
-    /// In their producers' order.
+    /// The sources in their producers' order. One is `None` until its task has an output.
     pub fn known(&self) -> &[Option<SourceRef>] {
         &self.known
     }
 
-    /// Waits for news, and says which of `known` it changed. Cancel-safe.
+    /// Waits for an update, and returns the indexes in `known` that it changed. Cancel-safe.
     pub async fn changed(&mut self) -> Vec<usize> {
-        match self.news.recv().await {
-            Some(news) => [self.learn(&news), self.catch_up()].concat(),
+        match self.updates.recv().await {
+            Some(updates) => [self.learn(&updates), self.catch_up()].concat(),
             None => std::future::pending().await,
         }
     }
@@ -56,13 +57,13 @@ impl Sources {
     /// Like `changed`, without waiting.
     pub fn catch_up(&mut self) -> Vec<usize> {
         let mut changed = Vec::new();
-        while let Ok(news) = self.news.try_recv() {
-            changed.extend(self.learn(&news));
+        while let Ok(updates) = self.updates.try_recv() {
+            changed.extend(self.learn(&updates));
         }
         changed
     }
 
-    /// Waits until every source is known.
+    /// Waits until every source is known, and returns the hash of their roots.
     pub async fn manifest(&mut self) -> Hash {
         while self.known.iter().any(Option::is_none) {
             self.changed().await;
@@ -70,12 +71,12 @@ impl Sources {
         manifest(self.known.iter().flatten().map(|source| source.root))
     }
 
-    fn learn(&mut self, news: &Arc<Vec<Source>>) -> Vec<usize> {
-        let ours = news.iter().enumerate().filter(|(_, source)| self.indexes.contains(&source.index));
+    fn learn(&mut self, updates: &Arc<Vec<Source>>) -> Vec<usize> {
+        let ours = updates.iter().enumerate().filter(|(_, source)| self.indexes.contains(&source.index));
         let note = |(at, source): (usize, &Source)| {
-            let place = (source.index - self.indexes.start) as usize;
-            self.known[place] = Some(SourceRef { news: news.clone(), at });
-            place
+            let slot = (source.index - self.indexes.start) as usize;
+            self.known[slot] = Some(SourceRef { updates: updates.clone(), at });
+            slot
         };
         ours.map(note).collect()
     }

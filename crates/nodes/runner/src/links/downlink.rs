@@ -1,7 +1,8 @@
 //! A runner's downlink, shared evenly among the transfers that are delivering.
 //!
-//! Reading slowly holds back only long replies, since the first window of each arrives as fast as its holder likes. So
-//! under a download limit, requests are paced too: no more of those windows are asked for than the limit would pass.
+//! A download limit is kept by reading slowly, so that QUIC's flow control holds the sender back. But the first window
+//! of each reply arrives as fast as its holder likes, and most replies are no longer than that. So requests are paced
+//! too, at the rate at which the limit would pass their first windows.
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -21,9 +22,10 @@ const SLOWDOWN_IN_DEFICIT: f64 = 3.0;
 
 /// The receiving side of a runner's link.
 pub struct Downlink {
-    /// All but pieces use it directly.
+    /// Everything but pieces passes through it directly.
     pub limiter: RateLimiter,
-    /// Pieces queue here first, and together take the turn of one stream, so that peers' requests overtake them.
+    /// Only one transfer of pieces waits at the limiter at a time. The rest wait here, so that peers' requests overtake
+    /// them.
     pieces: Mutex<()>,
     transfers: AtomicUsize,
     /// Paces requests. Each spends the time that the link needs for the first window of its reply.
@@ -51,9 +53,9 @@ impl Downlink {
     }
 
     /// Counts a transfer as delivering, for as long as the result lives.
-    pub fn share(&self) -> Share<'_> {
+    pub fn share(&self) -> DownlinkShare<'_> {
         self.transfers.fetch_add(1, Relaxed);
-        Share(self)
+        DownlinkShare(self)
     }
 
     /// How busy the link is, for a plan that weighs one more request.
@@ -64,9 +66,9 @@ impl Downlink {
 }
 
 /// One delivering transfer's use of the downlink.
-pub struct Share<'a>(&'a Downlink);
+pub struct DownlinkShare<'a>(&'a Downlink);
 
-impl Share<'_> {
+impl DownlinkShare<'_> {
     /// Waits until the limit allows for bytes that have been read. Others wait meanwhile, so they should be few.
     pub async fn pay(&self, bytes: usize) {
         let Downlink { limiter, pieces, .. } = self.0;
@@ -75,7 +77,7 @@ impl Share<'_> {
     }
 }
 
-impl Drop for Share<'_> {
+impl Drop for DownlinkShare<'_> {
     fn drop(&mut self) {
         self.0.transfers.fetch_sub(1, Relaxed);
     }

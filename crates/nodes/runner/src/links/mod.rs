@@ -1,4 +1,4 @@
-//! A runner's connections to others, and how it shares its own line among them.
+//! A runner's connections to other runners, and how it shares its bandwidth among them.
 
 mod downlink;
 mod uplink;
@@ -14,32 +14,36 @@ use assay_limits::RateLimiter;
 use assay_net::ConnectionPool;
 
 pub use self::{
-    downlink::{Downlink, Share},
-    uplink::{COPIED_BYTES_MAX, Reply, Uplink},
+    downlink::{Downlink, DownlinkShare},
+    uplink::{COPIED_BYTES_MAX, Uplink, UplinkReply},
 };
 
 /// How long a notary that failed us is asked last. Nobody tells a runner that a notary has died.
-const DOUBT: Duration = Duration::from_secs(30);
+const DEPRIORITISED_FOR: Duration = Duration::from_secs(30);
 
-pub struct Peers {
+/// The connections and rate limiters that all of a runner's attempts share.
+pub struct PeerLinks {
     pub pool: ConnectionPool,
-    pub metered: Link,
-    pub unmetered: Link,
-    doubted: Mutex<HashMap<NodeId, Instant>>,
+    /// For traffic that counts against the runner's limits.
+    pub metered: PeerLink,
+    /// For traffic between two notaries.
+    pub unmetered: PeerLink,
+    deprioritised_at: Mutex<HashMap<NodeId, Instant>>,
 }
 
-pub struct Link {
+/// Both directions of a link.
+pub struct PeerLink {
     pub up: Uplink,
     pub down: Downlink,
 }
 
-impl Peers {
+impl PeerLinks {
     pub fn new(pool: ConnectionPool, up: RateLimiter, down: RateLimiter) -> Self {
         Self {
             pool,
-            metered: Link { up: up.into(), down: down.into() },
-            unmetered: Link { up: RateLimiter::default().into(), down: RateLimiter::default().into() },
-            doubted: Mutex::default(),
+            metered: PeerLink { up: up.into(), down: down.into() },
+            unmetered: PeerLink { up: RateLimiter::default().into(), down: RateLimiter::default().into() },
+            deprioritised_at: Mutex::default(),
         }
     }
 
@@ -48,11 +52,16 @@ impl Peers {
         (self.metered.up.limiter.bytes(), self.metered.down.limiter.bytes())
     }
 
-    pub fn doubt(&self, notary: NodeId) {
-        self.doubted.lock().unwrap().insert(notary, Instant::now());
+    /// Notes that a notary has failed to answer, so that it is asked last for a while.
+    pub fn deprioritise(&self, notary: NodeId) {
+        self.deprioritised_at.lock().unwrap().insert(notary, Instant::now());
     }
 
-    pub fn doubts(&self, notary: NodeId) -> bool {
-        self.doubted.lock().unwrap().get(&notary).is_some_and(|since| since.elapsed() < DOUBT)
+    pub fn is_deprioritised(&self, notary: NodeId) -> bool {
+        self.deprioritised_at
+            .lock()
+            .unwrap()
+            .get(&notary)
+            .is_some_and(|since| since.elapsed() < DEPRIORITISED_FOR)
     }
 }

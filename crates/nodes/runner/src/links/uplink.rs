@@ -1,11 +1,12 @@
-//! A runner's uplink, shared among the readers that it serves in the order of [`FairQueue`].
+//! A runner's uplink, shared among the readers that it serves in the order of a [`FairQueue`].
 //!
-//! One dispatcher pays the rate limiter for a quantum, and only then chooses who sends it. The reply that sent the last
-//! quantum has that long to come back for the next, so it keeps the link for as long as its reader keeps up. If it does
-//! not come back, the quantum goes to the next in the queue, so the link is never idle for a slow reader or disk.
+//! The rate limiter decides *when* the next quantum of bytes may leave, and the queue decides *whose* it is. One
+//! dispatcher joins them: it waits for the limiter first, and only then grants the quantum to the head of the queue.
+//! The reply that sent the last quantum has that long to queue again, so it keeps the link for as long as its reader
+//! keeps up. Otherwise the next in the queue gets the quantum, so the link is never idle for a slow reader or disk.
 //!
-//! The runner's own requests and table uploads go to the limiter directly. They take turns with the dispatcher, and so
-//! overtake all pieces. Without a limit there is no moment at which to choose, and all is sent as QUIC allows.
+//! The runner's own requests and table uploads go to the limiter directly. There they alternate with the dispatcher,
+//! and so overtake all queued pieces. Without a limit nothing queues, and all is sent as QUIC allows.
 
 use std::{collections::HashMap, io, sync::Mutex, time::Duration};
 
@@ -18,13 +19,14 @@ use tokio::{
     sync::{Notify, oneshot},
 };
 
-/// QUIC copies a write up to this length, and then nothing tells when it has arrived.
+/// QUIC copies a write up to this length, where it would keep a reference to a longer one. We then cannot tell when it
+/// has been acknowledged (see `peer/send_buffer.rs`).
 pub const COPIED_BYTES_MAX: usize = 1452;
 
-/// The default has no limit.
+/// The sending side of a runner's link. The default has no limit.
 #[derive(Default)]
 pub struct Uplink {
-    /// All but pieces use it directly.
+    /// Everything but pieces passes through it directly.
     pub limiter: RateLimiter,
     waiting: Mutex<Waiting>,
     history: Mutex<SendHistory>,
@@ -35,7 +37,7 @@ pub struct Uplink {
 struct Waiting {
     queue: FairQueue<JobId, u64>,
     /// How many bytes each waiter wants to send, and how to tell it that it may.
-    turns: HashMap<u64, (usize, oneshot::Sender<()>)>,
+    grants: HashMap<u64, (usize, oneshot::Sender<()>)>,
     next_id: u64,
 }
 
@@ -46,7 +48,7 @@ impl From<RateLimiter> for Uplink {
 }
 
 impl Uplink {
-    /// Hands out turns, for ever. A link with a limit sends no piece unless this is running.
+    /// Grants quanta to waiting replies, for ever. A link with a limit sends no piece unless this is running.
     pub async fn dispatch(&self) {
         let mut paid_bytes = 0;
         loop {
@@ -61,29 +63,31 @@ impl Uplink {
         }
     }
 
-    /// Gives the first waiter its turn if that is paid for. Returns how many bytes are unpaid, if anybody waits.
+    /// Lets the first waiter send if `paid_bytes` cover it. Returns how many bytes are still unpaid, or `None` if
+    /// nobody waits.
     fn grant_first(&self, paid_bytes: &mut usize) -> Option<usize> {
-        let Waiting { queue, turns, .. } = &mut *self.waiting.lock().unwrap();
+        let Waiting { queue, grants, .. } = &mut *self.waiting.lock().unwrap();
         let (job, priority, id) = queue.first()?;
-        let bytes = turns[&id].0;
+        let bytes = grants[&id].0;
         if bytes > *paid_bytes {
             return Some(bytes - *paid_bytes);
         }
         *paid_bytes -= bytes;
         queue.remove(job, priority, id);
         queue.charge(job, bytes as u64);
-        turns.remove(&id).map(|(_, grant)| grant.send(()));
+        grants.remove(&id).map(|(_, grant)| grant.send(()));
         Some(0)
     }
 
     /// Starts a reply to one request.
-    pub fn reply(&self, job: JobId, class: ReaderClass, attempt: u64) -> Reply<'_> {
+    pub fn reply(&self, job: JobId, class: ReaderClass, attempt: u64) -> UplinkReply<'_> {
         let priority = ServingPriority { is_repeat: false, class, has_begun: false, attempt };
-        Reply { link: self, job, priority, granted_bytes: 0, run_bytes: 0 }
+        UplinkReply { link: self, job, priority, granted_bytes: 0, run_bytes: 0 }
     }
 
-    /// Whether over a second's worth of bytes has left unpaid. Even a short request then takes a long turn, to repay some.
-    pub fn is_deep_in_debt(&self) -> bool {
+    /// Whether over a second's worth of overhead is unpaid. Even a short request then waits long at the limiter, since
+    /// it pays off some of that.
+    pub fn has_large_deficit(&self) -> bool {
         self.limiter.deficit() > Duration::from_secs(1)
     }
 
@@ -93,23 +97,26 @@ impl Uplink {
 }
 
 /// One request's use of the uplink.
-pub struct Reply<'a> {
+pub struct UplinkReply<'a> {
     link: &'a Uplink,
     job: JobId,
     priority: ServingPriority,
-    /// What is left of its last turn.
+    /// Bytes that it has been granted, and has not sent yet.
     granted_bytes: usize,
     /// The size of the pieces that it has begun since it last queued as one that has not begun.
     run_bytes: u64,
 }
 
-impl Reply<'_> {
+impl UplinkReply<'_> {
     /// Waits until the reply's first piece may begin. Until then the caller need hold no buffer.
-    pub async fn wait_for_first_turn(&mut self, piece: PieceRef) {
+    pub async fn wait_for_first_quantum(&mut self, piece: PieceRef) {
         if self.link.is_limited() {
             self.priority.is_repeat =
                 self.link.history.lock().unwrap().is_repeat(self.priority.attempt, piece);
-            self.wait_for_turn(piece.bytes.saturating_add(1).min(self.link.limiter.quantum() as u64) as usize).await;
+            self.wait_for_grant(
+                piece.bytes.saturating_add(1).min(self.link.limiter.quantum() as u64) as usize
+            )
+            .await;
         }
     }
 
@@ -121,24 +128,24 @@ impl Reply<'_> {
         let mut history = self.link.history.lock().unwrap();
         self.priority.is_repeat = history.is_repeat(self.priority.attempt, piece);
         history.record(self.priority.attempt, piece);
-        // Having begun keeps the link for as much as an honest reader asks for at once.
+        // A reply that has begun is not interrupted, but only for as many bytes as an honest reader asks for at once.
         if self.run_bytes >= BATCH_BYTES {
             (self.priority.has_begun, self.run_bytes) = (false, 0);
         }
         self.run_bytes = self.run_bytes.saturating_add(piece.bytes);
     }
 
-    /// Writes these bytes, a turn at a time.
+    /// Writes these bytes, a quantum at a time.
     pub async fn write(&mut self, to: &mut (impl AsyncWrite + Unpin), mut bytes: &[u8]) -> io::Result<()> {
         if !self.link.is_limited() {
             return self.link.limiter.write_all(to, bytes).await;
         }
         while !bytes.is_empty() {
-            // The last turn takes in a short remainder, so that the write ends with one that QUIC does not copy.
+            // The last quantum takes in a short remainder, so that the write ends with a slice that QUIC does not copy.
             let quantum = self.link.limiter.quantum();
             let length = if bytes.len() > quantum + COPIED_BYTES_MAX { quantum } else { bytes.len() };
             if length > self.granted_bytes {
-                self.wait_for_turn(length - self.granted_bytes).await;
+                self.wait_for_grant(length - self.granted_bytes).await;
             }
             self.granted_bytes -= length;
             to.write_all(bytes.split_off(..length).expect("it is within the slice")).await?;
@@ -146,36 +153,36 @@ impl Reply<'_> {
         Ok(())
     }
 
-    async fn wait_for_turn(&mut self, bytes: usize) {
+    async fn wait_for_grant(&mut self, bytes: usize) {
         let (grant, granted) = oneshot::channel();
-        let place = {
+        let entry = {
             let waiting = &mut *self.link.waiting.lock().unwrap();
             waiting.next_id += 1;
             waiting.queue.push(self.job, self.priority, waiting.next_id);
-            waiting.turns.insert(waiting.next_id, (bytes, grant));
-            Place { link: self.link, job: self.job, priority: self.priority, id: waiting.next_id }
+            waiting.grants.insert(waiting.next_id, (bytes, grant));
+            QueueEntry { link: self.link, job: self.job, priority: self.priority, id: waiting.next_id }
         };
         self.link.has_waiters.notify_one();
-        granted.await.expect("only its own place removes a turn that was not granted");
-        drop(place);
+        granted.await.expect("a grant is dropped unsent only by its own queue entry");
+        drop(entry);
         self.granted_bytes += bytes;
         self.priority.has_begun = true;
     }
 }
 
 /// A place in the queue, which is given up when dropped.
-struct Place<'a> {
+struct QueueEntry<'a> {
     link: &'a Uplink,
     job: JobId,
     priority: ServingPriority,
     id: u64,
 }
 
-impl Drop for Place<'_> {
+impl Drop for QueueEntry<'_> {
     fn drop(&mut self) {
         let mut waiting = self.link.waiting.lock().unwrap();
         waiting.queue.remove(self.job, self.priority, self.id);
-        waiting.turns.remove(&self.id);
+        waiting.grants.remove(&self.id);
     }
 }
 
@@ -206,7 +213,7 @@ mod tests {
     ) {
         let (mut reply, bytes) = (link.reply(JobId(job), class, attempt), vec![0; RATE]);
         let piece = PieceRef::of(&bytes);
-        reply.wait_for_first_turn(piece).await;
+        reply.wait_for_first_quantum(piece).await;
         reply.begin(piece);
         reply.write(&mut to, &bytes).await.unwrap();
     }
@@ -276,18 +283,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_write_ends_with_a_turn_that_quic_does_not_copy() {
+    async fn a_write_ends_with_a_quantum_that_quic_does_not_copy() {
         let (link, (mut to, mut from)) = (uplink(), tokio::io::duplex(1 << 20));
-        let turns = async {
-            let (mut turns, mut buffer) = (Vec::new(), [0; 19_000]);
-            while turns.iter().sum::<usize>() < buffer.len() {
-                turns.push(tokio::io::AsyncReadExt::read(&mut from, &mut buffer).await.unwrap());
+        let grants = async {
+            let (mut grants, mut buffer) = (Vec::new(), [0; 19_000]);
+            while grants.iter().sum::<usize>() < buffer.len() {
+                grants.push(tokio::io::AsyncReadExt::read(&mut from, &mut buffer).await.unwrap());
             }
-            turns
+            grants
         };
         let mut reply = link.reply(JobId(1), ReaderClass::Ordinary, 1);
-        let (_, turns) =
-            dispatching(&link, async { tokio::join!(reply.write(&mut to, &[0; 19_000]), turns) }).await;
-        assert_eq!(turns, [9200, 9800]);
+        let (_, grants) =
+            dispatching(&link, async { tokio::join!(reply.write(&mut to, &[0; 19_000]), grants) }).await;
+        assert_eq!(grants, [9200, 9800]);
     }
 }

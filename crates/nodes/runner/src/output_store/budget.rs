@@ -5,12 +5,14 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+/// A limit, and a count of the bytes allocated under it. Clones share both.
 #[derive(Clone)]
 pub struct ByteBudget {
     limit: Arc<AtomicU64>,
     used: Arc<AtomicU64>,
 }
 
+/// Bytes that are counted against a [`ByteBudget`] until this is dropped.
 pub struct Allocation {
     bytes: u64,
     used: Arc<AtomicU64>,
@@ -25,7 +27,7 @@ impl ByteBudget {
         self.limit.load(Relaxed)
     }
 
-    /// Leases that are out stay valid.
+    /// Allocations that are out stay valid.
     pub fn set_limit(&self, limit: u64) {
         self.limit.store(limit, Relaxed);
     }
@@ -34,21 +36,22 @@ impl ByteBudget {
         self.used.load(Relaxed)
     }
 
-    pub fn lease(&self, bytes: u64) -> Option<Allocation> {
+    /// `None` if that would pass the limit.
+    pub fn allocate(&self, bytes: u64) -> Option<Allocation> {
         let fits = |used: u64| used.checked_add(bytes).filter(|&sum| sum <= self.limit());
         self.used.fetch_update(Relaxed, Relaxed, fits).ok()?;
         Some(Allocation { bytes, used: self.used.clone() })
     }
 
     /// Counts bytes that are already there, within the limit or not.
-    pub fn assume(&self, bytes: u64) -> Allocation {
+    pub fn allocate_unchecked(&self, bytes: u64) -> Allocation {
         self.used.fetch_add(bytes, Relaxed);
         Allocation { bytes, used: self.used.clone() }
     }
 }
 
 impl Allocation {
-    /// Takes over another lease of the same budget.
+    /// Takes over another allocation of the same budget.
     pub fn absorb(&mut self, mut other: Self) {
         self.bytes += std::mem::take(&mut other.bytes);
     }

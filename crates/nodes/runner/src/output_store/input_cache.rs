@@ -14,6 +14,7 @@ use super::{HeldOutput, OutputStore, budget::Allocation, check};
 /// Smaller pieces share one file. They are written only when whole, so a broken transfer leaves nothing there.
 const SHARED_BYTES_MAX: u64 = 128 << 10;
 
+/// The verified pieces that have been fetched for one task, or by one prefetch.
 #[derive(Default)]
 pub struct InputCache {
     pieces: Mutex<HashMap<PieceRef, (Piece, Backing)>>,
@@ -23,8 +24,10 @@ pub struct InputCache {
     is_on_disk: bool,
 }
 
+/// What keeps a cached piece's bytes in existence, and accounts for them.
 pub enum Backing {
-    Leased(#[expect(dead_code, reason = "held only to be dropped with the piece")] Allocation),
+    /// The piece has memory or disk of its own.
+    Allocated(#[expect(dead_code, reason = "held only to be dropped with the piece")] Allocation),
     /// The piece is part of one of our own outputs.
     OwnOutput(Arc<HeldOutput>),
     /// The piece was prefetched into another input cache, which must not be evicted while this one needs it.
@@ -55,11 +58,11 @@ impl InputCache {
     /// Makes room for a piece that is about to arrive.
     pub fn expect(&self, output_store: &OutputStore, name: PieceRef) -> io::Result<(Decoder, Backing)> {
         if !self.is_on_disk
-            && let Some(lease) = output_store.lease(&output_store.input_memory, name.bytes)
+            && let Some(allocation) = output_store.allocate(&output_store.input_memory, name.bytes)
         {
-            return Ok((Decoder::new(name, None), Backing::Leased(lease)));
+            return Ok((Decoder::new(name, None), Backing::Allocated(allocation)));
         }
-        let lease = output_store.lease_disk(name.bytes)?;
+        let allocation = output_store.allocate_disk(name.bytes)?;
         let new_file = || {
             io::Result::Ok(Extent::start_of(NamedTempFile::new_in(output_store.scratch())?.into_temp_path()))
         };
@@ -71,7 +74,7 @@ impl InputCache {
             *shared = Some(Extent { offset: at.offset + name.bytes, ..at.clone() });
             at
         };
-        Ok((Decoder::new(name, Some(at)), Backing::Leased(lease)))
+        Ok((Decoder::new(name, Some(at)), Backing::Allocated(allocation)))
     }
 
     /// Reads every piece through, and drops those that fail, naming any output that they belong to. Blocks.

@@ -38,17 +38,21 @@ pub use self::{
 };
 use crate::{Limits, error::StepError};
 
-/// Smaller outputs share a file. Nearly all of a job's 400,000 do, and creating a file costs more than they.
+/// Outputs up to this size are appended to a log that their job shares. Nearly all of a job's 400,000 are so small, and
+/// creating a file would cost more than writing one.
 const LOGGED_BYTES_MAX: u64 = 256 << 10;
 const WRITE_BYTES: usize = 256 << 10;
 /// A runner has far fewer tasks than this whose inputs may yet change.
 const INPUT_CACHES_MAX: usize = 256;
 
+/// The task for which inputs are cached.
 type Reader = (JobId, TaskId);
 
+/// A runner's outputs and cached inputs, within its budgets of memory and disk.
 pub struct OutputStore {
     dir: PathBuf,
     scratch: PathBuf,
+    /// The number of the next file.
     files: AtomicU64,
     jobs: Mutex<HashMap<JobId, Arc<JobOutputs>>>,
     /// Oldest first.
@@ -61,8 +65,10 @@ pub struct OutputStore {
 }
 
 impl OutputStore {
+    /// Opens the store in `dir`, with whatever outputs an earlier process left there.
     pub fn open(dir: &Path, limits: &Limits) -> io::Result<Self> {
         let output_store = Self {
+            // The name is part of the released format of a worker's folder.
             dir: dir.join("shelf"),
             scratch: dir.join("scratch"),
             files: AtomicU64::new(0),
@@ -100,10 +106,11 @@ impl OutputStore {
         self.sink_bytes.load(Relaxed)
     }
 
+    /// Takes in the outputs of a file that an earlier process wrote.
     fn adopt(&self, path: PathBuf) {
         let records = record::scan(&path).unwrap_or_default();
         let bytes = fs::metadata(&path).map_or(0, |metadata| metadata.len());
-        let file = RecordFile::new(path, self.disk.assume(bytes));
+        let file = RecordFile::new(path, self.disk.allocate_unchecked(bytes));
         match records.first() {
             None => file.delete_on_drop(),
             Some((header, _)) if file.is_log() => {
@@ -134,11 +141,12 @@ impl OutputStore {
         self.jobs.lock().unwrap().get(&job)?.get(task)
     }
 
-    /// Returns whether that was still the task's output.
+    /// Deletes an output. Returns whether it was still its task's current one.
     pub fn discard(&self, output: &Arc<HeldOutput>) -> bool {
         self.jobs.lock().unwrap().get(&output.job()).is_some_and(|job_outputs| job_outputs.remove(output))
     }
 
+    /// Deletes all that is held for a job.
     pub fn forget(&self, job: JobId) {
         let job_outputs = self
             .jobs
@@ -154,7 +162,8 @@ impl OutputStore {
         tokio::task::spawn_blocking(move || drop((job_outputs, over)));
     }
 
-    /// Lists the outputs. A job with none would never be forgotten by name, so it is let go here.
+    /// Lists the outputs, for an inventory. Jobs with none are dropped here: they are not in the inventory, so no
+    /// coordinator would ever tell us to forget them.
     pub fn holdings(&self) -> Vec<Holding> {
         let mut jobs = self.jobs.lock().unwrap();
         jobs.retain(|_, job_outputs| {
@@ -206,10 +215,10 @@ impl OutputStore {
     }
 
     /// Makes room if need be, at the expense of the oldest input caches that no attempt is using.
-    fn lease(&self, budget: &ByteBudget, bytes: u64) -> Option<Allocation> {
+    fn allocate(&self, budget: &ByteBudget, bytes: u64) -> Option<Allocation> {
         while bytes <= budget.limit() {
-            if let Some(lease) = budget.lease(bytes) {
-                return Some(lease);
+            if let Some(allocation) = budget.allocate(bytes) {
+                return Some(allocation);
             }
             let mut input_caches = self.input_caches.lock().unwrap();
             let idle =
@@ -221,12 +230,13 @@ impl OutputStore {
         None
     }
 
-    pub fn lease_disk(&self, bytes: u64) -> io::Result<Allocation> {
-        let mut lease = self.lease(&self.disk, bytes);
-        while lease.is_none() && bytes <= self.disk.limit() && self.evict_prefetched() {
-            lease = self.lease(&self.disk, bytes);
+    /// Takes bytes from the disk budget. Idle input caches are evicted to make room, and then prefetched parts.
+    pub fn allocate_disk(&self, bytes: u64) -> io::Result<Allocation> {
+        let mut allocation = self.allocate(&self.disk, bytes);
+        while allocation.is_none() && bytes <= self.disk.limit() && self.evict_prefetched() {
+            allocation = self.allocate(&self.disk, bytes);
         }
-        Ok(lease.ok_or(StepError::DiskLimit { wanted_bytes: bytes, limit_bytes: self.disk.limit() })?)
+        Ok(allocation.ok_or(StepError::DiskLimit { wanted_bytes: bytes, limit_bytes: self.disk.limit() })?)
     }
 
     /// Holds these pieces as a task's output. Blocks.
@@ -259,7 +269,7 @@ impl OutputStore {
         pieces.truncate(header.held().len());
         let (file, offset) =
             self.write(job_outputs, &header, |to| pieces.iter().try_for_each(|piece| copy(piece, to)))?;
-        let memory = self.output_memory.lease(header.held_bytes());
+        let memory = self.output_memory.allocate(header.held_bytes());
         Ok(job_outputs.insert(HeldOutput::new(header, file, offset, pieces, memory)))
     }
 
@@ -272,14 +282,14 @@ impl OutputStore {
     ) -> io::Result<(Arc<RecordFile>, u64)> {
         let mut record = header.encode();
         let (header_bytes, piece_bytes) = (record.len() as u64, header.held_bytes());
-        let lease = self.lease_disk(header_bytes.saturating_add(piece_bytes))?;
+        let allocation = self.allocate_disk(header_bytes.saturating_add(piece_bytes))?;
         if piece_bytes <= LOGGED_BYTES_MAX {
             pieces(&mut record)?;
             let (log, start) = self.append(job_outputs, &record)?;
-            log.lease.lock().unwrap().absorb(lease);
+            log.allocation.lock().unwrap().absorb(allocation);
             return Ok((log, start + header_bytes));
         }
-        let file = self.new_file("out", lease);
+        let file = self.new_file("out", allocation);
         let written = File::create(&*file).and_then(|to| {
             let mut to = BufWriter::with_capacity(WRITE_BYTES, to);
             to.write_all(&record).and_then(|()| pieces(&mut to)).and_then(|()| to.flush())
@@ -291,7 +301,7 @@ impl OutputStore {
     fn append(&self, job_outputs: &JobOutputs, record: &[u8]) -> io::Result<(Arc<RecordFile>, u64)> {
         let mut logs = job_outputs.logs.lock().unwrap();
         let (log, start) =
-            logs.open.clone().unwrap_or_else(|| (self.new_file("log", self.disk.assume(0)), 0));
+            logs.open.clone().unwrap_or_else(|| (self.new_file("log", self.disk.allocate_unchecked(0)), 0));
         if logs.open.is_none() {
             logs.all.push(log.clone());
             logs.open = Some((log.clone(), 0));
@@ -303,8 +313,11 @@ impl OutputStore {
         Ok((log, start))
     }
 
-    fn new_file(&self, extension: &str, lease: Allocation) -> Arc<RecordFile> {
-        RecordFile::new(self.dir.join(format!("{}.{extension}", self.files.fetch_add(1, Relaxed))), lease)
+    fn new_file(&self, extension: &str, allocation: Allocation) -> Arc<RecordFile> {
+        RecordFile::new(
+            self.dir.join(format!("{}.{extension}", self.files.fetch_add(1, Relaxed))),
+            allocation,
+        )
     }
 }
 
@@ -321,7 +334,7 @@ fn copy(piece: &Piece, to: &mut dyn Write) -> io::Result<()> {
     }
 }
 
-/// Reads a piece through, to learn whether it has rotted.
+/// Reads a piece through, to learn whether it has become corrupt.
 pub fn check(piece: &Piece) -> io::Result<()> {
     copy(piece, &mut io::sink())
 }

@@ -1,4 +1,4 @@
-//! One task's output, and the set of outputs of all that is held for its job.
+//! One task's output, and the set of all that are held for its job.
 
 use std::{
     collections::HashMap,
@@ -17,7 +17,7 @@ use super::{
     record::{RecordFile, RecordHeader},
 };
 
-/// An output in the output store.
+/// A task's output that this runner has on its disk, and serves.
 pub struct HeldOutput {
     header: RecordHeader,
     root: Root,
@@ -51,18 +51,22 @@ impl HeldOutput {
         Self { root: header.table.root(), header, file, pieces, _memory: memory }
     }
 
+    /// The job that it belongs to.
     pub fn job(&self) -> JobId {
         self.header.job
     }
 
+    /// The task that wrote it.
     pub fn task(&self) -> TaskId {
         self.header.task
     }
 
+    /// The hash of its piece table.
     pub fn root(&self) -> Root {
         self.root
     }
 
+    /// The names of its pieces.
     pub fn table(&self) -> &Arc<PieceTable> {
         &self.header.table
     }
@@ -79,12 +83,13 @@ impl HeldOutput {
         self.header.table.0.get(index as usize) == Some(&name)
     }
 
-    /// The piece, if having it takes no reading.
+    /// The piece, if it has been checked already, so that returning it does not block.
     pub(crate) fn ready(&self, index: u32) -> Option<&Piece> {
         self.pieces.get(index as usize)?.1.get()
     }
 
-    /// Blocks while a piece is read for the first time.
+    /// One of its pieces. The first time after a restart, this blocks while the piece is read and checked against its
+    /// name.
     pub fn piece(&self, index: u32) -> io::Result<Piece> {
         let not_kept = || io::Error::new(io::ErrorKind::NotFound, format!("piece {index} was not kept"));
         let (offset, checked) = self.pieces.get(index as usize).ok_or_else(not_kept)?;
@@ -97,11 +102,12 @@ impl HeldOutput {
         Ok(checked.get_or_init(|| piece).clone())
     }
 
-    /// Blocks like [`piece`](Self::piece).
+    /// All of its pieces. Blocks like [`piece`](Self::piece).
     pub fn pieces(&self) -> io::Result<Vec<Piece>> {
         (0..self.header.table.0.len() as u32).map(|index| self.piece(index)).collect()
     }
 
+    /// Has its file deleted once nobody reads it, unless other outputs share that file.
     fn retire(&self) {
         if !self.file.is_log() {
             self.file.delete_on_drop();
@@ -118,6 +124,7 @@ pub struct JobOutputs {
     pub(super) forgotten: AtomicBool,
 }
 
+/// The files in which a job's small outputs are kept.
 #[derive(Default)]
 pub(super) struct Logs {
     pub all: Vec<Arc<RecordFile>>,

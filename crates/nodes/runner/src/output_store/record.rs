@@ -24,12 +24,14 @@ const PREFIX_BYTES: usize = size_of::<u32>() + size_of::<Hash>();
 /// The longest piece table is 2.7 MB.
 const HEADER_BYTES_MAX: usize = 4 << 20;
 
+/// What a record says about the output that follows it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RecordHeader {
     pub job: JobId,
     pub task: TaskId,
-    /// The run of our own that made it. An unchecked flip in the table would have us sign a false root, which
-    /// is why headers have a checksum.
+    /// Identifies the run that made it, if that was a run of our own. Such an output may be signed for again without
+    /// running the kernel, so a flipped bit in `table` would have us sign a false root. That is why headers have a
+    /// checksum.
     pub made_from: Option<Hash>,
     pub table: Arc<PieceTable>,
     /// How many of the table's last pieces were left out.
@@ -95,16 +97,20 @@ pub fn scan(path: &Path) -> io::Result<Vec<(RecordHeader, u64)>> {
     Ok(records)
 }
 
-/// A file of records. It outlives the process unless it is condemned, and then goes with its last reader.
+/// A file of records. It outlives the process, unless [`delete_on_drop`](Self::delete_on_drop) has been called.
 pub struct RecordFile {
     path: PathBuf,
-    pub lease: Mutex<Allocation>,
+    pub allocation: Mutex<Allocation>,
     is_deleted_on_drop: AtomicBool,
 }
 
 impl RecordFile {
-    pub fn new(path: PathBuf, lease: Allocation) -> Arc<Self> {
-        Arc::new(Self { path, lease: Mutex::new(lease), is_deleted_on_drop: AtomicBool::new(false) })
+    pub fn new(path: PathBuf, allocation: Allocation) -> Arc<Self> {
+        Arc::new(Self {
+            path,
+            allocation: Mutex::new(allocation),
+            is_deleted_on_drop: AtomicBool::new(false),
+        })
     }
 
     pub fn delete_on_drop(&self) {

@@ -26,14 +26,15 @@ use super::{
 };
 use crate::error::StepError;
 
+/// The [`Sink`] to which a kernel writes. It enforces the stage's limit on output, and spills to disk.
 pub struct OutputWriter<'a> {
     output_store: &'a OutputStore,
     stopped: &'a CancellationToken,
     buffers: Vec<Vec<u8>>,
     bytes: u64,
     bytes_max: u64,
-    /// When `bytes` passes this, it is time to look up from copying.
-    next_stop: u64,
+    /// When `bytes` passes this, it is time to check the limits and whether the attempt was ended.
+    next_check_at: u64,
     /// The sum of the buffers' lengths.
     buffered_bytes: u64,
     /// The piece whose buffer was last written to.
@@ -42,10 +43,11 @@ pub struct OutputWriter<'a> {
     fault: Option<Fault>,
 }
 
+/// The scratch file into which buffers are emptied.
 struct Spill {
     file: BufWriter<File>,
     bytes: u64,
-    lease: Allocation,
+    allocation: Allocation,
     pieces: Vec<Spilled>,
     /// The latest write that was repeated, and where in the file it is.
     repeated: (Vec<u8>, Range<u64>),
@@ -63,6 +65,7 @@ impl Spill {
     }
 }
 
+/// The hash so far of one piece, and where its bytes are in the scratch file.
 #[derive(Clone, Default)]
 struct Spilled {
     hasher: blake3::Hasher,
@@ -96,7 +99,7 @@ impl<'a> OutputWriter<'a> {
             buffers,
             bytes: 0,
             bytes_max,
-            next_stop: 0,
+            next_check_at: 0,
             buffered_bytes: 0,
             last_buffered: 0,
             spill: None,
@@ -109,6 +112,7 @@ impl<'a> OutputWriter<'a> {
         self.fault.take()
     }
 
+    /// Stores what was written as the task's output.
     pub fn finish(
         mut self,
         job_outputs: &JobOutputs,
@@ -121,7 +125,7 @@ impl<'a> OutputWriter<'a> {
             return output_store.put(job_outputs, task, Some(made_from), pieces.collect());
         }
         self.empty_buffers()?;
-        let Spill { file, pieces, bytes: distinct_bytes, lease: _lease, .. } =
+        let Spill { file, pieces, bytes: distinct_bytes, allocation: _allocation, .. } =
             self.spill.expect("it has spilled");
         let name = |Spilled { hasher, .. }: &Spilled| PieceRef {
             hash: hasher.finalize().into(),
@@ -160,7 +164,7 @@ impl<'a> OutputWriter<'a> {
     }
 
     #[cold]
-    fn look_up(&mut self) -> Result<(), Fault> {
+    fn check_limits(&mut self) -> Result<(), Fault> {
         if self.bytes > self.bytes_max {
             return Err(Fault::Rejected(format!("the task wrote more than its {} bytes", self.bytes_max)));
         }
@@ -170,7 +174,7 @@ impl<'a> OutputWriter<'a> {
         if self.buffered_bytes > self.output_store.sink_bytes() {
             self.empty_buffers()?;
         }
-        self.next_stop =
+        self.next_check_at =
             self.bytes_max.min(self.bytes + STOP_CHECK_BYTES.min(self.output_store.sink_bytes()));
         Ok(())
     }
@@ -188,14 +192,14 @@ impl<'a> OutputWriter<'a> {
                     tempfile::tempfile_in(self.output_store.scratch())?,
                 ),
                 bytes: 0,
-                lease: self.output_store.lease_disk(0)?,
+                allocation: self.output_store.allocate_disk(0)?,
                 pieces: vec![Spilled::default(); self.buffers.len()],
                 repeated: Default::default(),
             }),
         };
         let buffer = std::mem::take(&mut self.buffers[piece]);
         self.buffered_bytes -= buffer.len() as u64;
-        spill.lease.absorb(self.output_store.lease_disk(buffer.len() as u64)?);
+        spill.allocation.absorb(self.output_store.allocate_disk(buffer.len() as u64)?);
         spill.append(piece, &buffer).map(|()| spill)
     }
 
@@ -241,8 +245,8 @@ impl Sink for OutputWriter<'_> {
             self.last_buffered = piece;
         }
         self.bytes += bytes.len() as u64;
-        if self.bytes > self.next_stop {
-            self.look_up().map_err(|fault| self.refuse(fault))?;
+        if self.bytes > self.next_check_at {
+            self.check_limits().map_err(|fault| self.refuse(fault))?;
         }
         Ok(())
     }

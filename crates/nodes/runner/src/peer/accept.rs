@@ -1,6 +1,7 @@
-//! Taking requests from connections, whichever end dialled them.
+//! Accepting requests on connections, whichever end dialled them.
 //!
-//! Nothing is read past the fetch capability until it is found to be the grid's, the caller's own, and still good.
+//! A request begins with a fetch capability. Nothing after that is read until the capability is found to be signed by
+//! the grid, issued to the caller, and unexpired.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -14,97 +15,101 @@ use tokio::{
 };
 
 use super::{
-    budget::{Account, Budget},
+    buffer_pool::{BufferPool, ConnectionQuota},
     connections::{PeerConnections, SWEEP_EVERY},
-    refusal,
+    denied,
     send_buffer::SendBuffer,
-    serve::Request,
+    serve::IncomingRequest,
 };
 use crate::node::Node;
 
 const CAPABILITY_BYTES_MAX: usize = 256;
-/// A caller's attempts come back for piece after piece, and a signature costs a third as much as a small request.
+/// How many verified capabilities a connection caches. A caller shows the same few again and again, and checking a
+/// signature costs a third as much as serving a small request.
 const CAPABILITIES_REMEMBERED: usize = 4;
-/// Keys cost nothing, so a caller that shows no capability is soon shown out.
-const STRANGER_STAY: Duration = Duration::from_secs(15);
-const IDLE_STAY: Duration = Duration::from_secs(60);
+/// Anybody can make a key and connect, so a caller that shows no capability in this time is disconnected.
+const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// As many as QUIC allows, but a caller can reset a stream and leave its answer being worked on.
 const REQUESTS_PER_CONNECTION_MAX: usize = 128;
 /// The state of the task that answers one.
 const REQUEST_BYTES: usize = 3 << 10;
-/// Only table uploads are long, so they wait their turn.
+/// A table upload can take megabytes, unlike any other request, so further ones wait.
 const TABLE_UPLOADS_PER_CONNECTION_MAX: usize = 2;
 
+/// Serves peers for as long as the runner lives, on the connections that they dial and those that we do.
 pub async fn serve(node: Arc<Node>, mut listener: Listener, mut dialled: mpsc::UnboundedReceiver<TwoWay>) {
     let (connections, mut serving) = (Arc::new(PeerConnections::new(&node.limits())), JoinSet::new());
-    let [mut lingers, mut sweeps] = [node.limits().linger, SWEEP_EVERY].map(|period| {
+    let [mut idle_checks, mut sweeps] = [node.limits().linger, SWEEP_EVERY].map(|period| {
         let mut ticks = interval(period);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         ticks
     });
     loop {
-        let line = tokio::select! {
+        let two_way = tokio::select! {
             accepted = listener.accept() => match accepted {
                 Some(connection) => TwoWay::accepted(connection),
                 None => return,
             },
-            Some(line) = dialled.recv() => line,
+            Some(two_way) = dialled.recv() => two_way,
             Some(_) = serving.join_next() => continue,
             _ = sweeps.tick(), if !serving.is_empty() => {
                 let roster = node.roster();
                 connections.sweep(|caller| roster.is_notary(caller));
                 continue;
             }
-            _ = lingers.tick() => {
+            _ = idle_checks.tick() => {
                 node.peers.pool.forget_idle(node.limits().linger);
                 continue;
             }
         };
         #[cfg(feature = "lab")]
         if let Some(fault_hooks) = &node.fault_hooks {
-            fault_hooks.connected(line.connection.remote(), line.was_dialled);
+            fault_hooks.connected(two_way.connection.remote(), two_way.was_dialled);
         }
-        serving.spawn(accept(node.clone(), connections.clone(), line));
+        serving.spawn(serve_connection(node.clone(), connections.clone(), two_way));
     }
 }
 
-async fn accept(node: Arc<Node>, connections: Arc<PeerConnections>, line: TwoWay) {
-    let connection = &line.connection;
-    let account = connections.arrive(&line);
+async fn serve_connection(node: Arc<Node>, connections: Arc<PeerConnections>, two_way: TwoWay) {
+    let connection = &two_way.connection;
+    let quota = connections.register(&two_way);
     let ended = tokio::select! {
-        ended = take_requests(node, &line, account) => ended,
+        ended = accept_requests(node, &two_way, quota) => ended,
         () = connection.closed() => Ok(()),
     };
     if let Err(why) = ended {
         tracing::debug!(caller = ?connection.remote(), %why, "a connection ended");
         connection.close(&why.to_string());
     }
-    connections.depart(connection);
+    connections.unregister(connection);
 }
 
-async fn take_requests(node: Arc<Node>, line: &TwoWay, account: Arc<Account>) -> Result<(), Error> {
-    let (connection, caller) = (&line.connection, line.connection.remote());
+async fn accept_requests(
+    node: Arc<Node>,
+    two_way: &TwoWay,
+    quota: Arc<ConnectionQuota>,
+) -> Result<(), Error> {
+    let (connection, caller) = (&two_way.connection, two_way.connection.remote());
     // The first welcome says who the notaries are, and what time it is.
     if !node.roster().is_notary(caller) {
         let mut session_state = node.session_state.subscribe();
-        let welcomed =
-            timeout(STRANGER_STAY, session_state.wait_for(|session_state| session_state.time().is_some()))
-                .await;
-        welcomed.map(drop).map_err(|_| refusal("this node has not reached a coordinator yet"))?;
+        let welcomed = timeout(FIRST_REQUEST_TIMEOUT, session_state.wait_for(|it| it.time().is_some())).await;
+        welcomed.map(drop).map_err(|_| denied("this node has not reached a coordinator yet"))?;
     }
     // Notaries are trusted, and their seals must not wait for room that workers have taken.
-    let account = if node.roster().is_notary(caller) { Budget::new(u64::MAX).account() } else { account };
+    let quota = if node.roster().is_notary(caller) { BufferPool::new(u64::MAX).quota() } else { quota };
     let table_uploads = Arc::new(Semaphore::new(TABLE_UPLOADS_PER_CONNECTION_MAX));
     let (mut requests, mut capabilities) = (JoinSet::new(), GoodCapabilities::default());
-    let mut is_stranger = !line.was_dialled;
+    let mut is_unauthorized = !two_way.was_dialled;
     loop {
-        let patience = if is_stranger { STRANGER_STAY } else { IDLE_STAY };
-        // Hanging up is the dialler's business. The other end only bounds how long it may take.
+        let wait_max = if is_unauthorized { FIRST_REQUEST_TIMEOUT } else { IDLE_TIMEOUT };
+        // The end that dialled decides when to close an unused connection. The other end only sets a limit on that.
         let idle = async {
-            if !line.was_dialled {
-                sleep(patience).await;
+            if !two_way.was_dialled {
+                sleep(wait_max).await;
             }
-            line.unused().await;
+            two_way.unused().await;
         };
         let (send, mut receive) = tokio::select! {
             biased;
@@ -112,29 +117,30 @@ async fn take_requests(node: Arc<Node>, line: &TwoWay, account: Arc<Account>) ->
             stream = connection.accept(), if requests.len() < REQUESTS_PER_CONNECTION_MAX => stream?,
             () = idle, if requests.is_empty() => return Ok(()),
         };
-        let capability = match read_capability(&node, line, &mut receive, patience).await {
+        let capability = match read_capability(&node, two_way, &mut receive, wait_max).await {
             // The caller changed its mind, which is no reason to break its other requests.
-            Err(Error::Ended | Error::Broken(_)) if !is_stranger => continue,
+            Err(Error::Ended | Error::Broken(_)) if !is_unauthorized => continue,
             capability => capability?,
         };
         let roster = node.roster();
         let is_notary = roster.is_notary(caller);
         if !is_notary && !capabilities.check(&capability, &roster, caller) {
-            return Err(refusal("that is not your capability from this grid").into());
+            return Err(denied("that is not your capability from this grid").into());
         }
         if !is_notary && node.session_state.borrow().time().is_none_or(|time| capability.body.expires < time)
         {
-            return Err(refusal("your capability has expired").into());
+            return Err(denied("your capability has expired").into());
         }
-        is_stranger = false;
-        // A notary's requests must not wait behind parts that a worker reads slowly, so notaries share nothing.
+        is_unauthorized = false;
+        // Our own requests may use this connection too, unless either end is a notary. A notary's requests must not
+        // wait behind parts that a worker is reading slowly.
         if !is_notary && node.notary_service().is_none() {
-            node.peers.pool.adopt(line);
+            node.peers.pool.adopt(two_way);
         }
-        let (node, connection, account) = (node.clone(), connection.clone(), account.clone());
-        let (room, send) = (account.reserve(REQUEST_BYTES).await, SendBuffer::new(send));
-        let request = Request { node, connection, account, is_notary, capability: capability.body };
-        let answer = request.answer(send, receive, table_uploads.clone(), room);
+        let (node, connection, quota) = (node.clone(), connection.clone(), quota.clone());
+        let (reservation, send) = (quota.reserve(REQUEST_BYTES).await, SendBuffer::new(send));
+        let request = IncomingRequest { node, connection, quota, is_notary, capability: capability.body };
+        let answer = request.answer(send, receive, table_uploads.clone(), reservation);
         debug_assert!(size_of_val(&answer) <= REQUEST_BYTES, "a request takes {}", size_of_val(&answer));
         requests.spawn(answer);
     }
@@ -142,17 +148,17 @@ async fn take_requests(node: Arc<Node>, line: &TwoWay, account: Arc<Account>) ->
 
 async fn read_capability(
     node: &Node,
-    line: &TwoWay,
+    two_way: &TwoWay,
     from: &mut RecvStream,
-    patience: Duration,
+    wait_max: Duration,
 ) -> Result<Signed<FetchCapability>, Error> {
-    let frame = timeout(patience, read_frame_bytes(from, CAPABILITY_BYTES_MAX)).await;
-    let frame = frame.map_err(|_| Error::Timeout(patience))??;
-    node.pay_for_reading(&line.connection, frame.len()).await;
+    let frame = timeout(wait_max, read_frame_bytes(from, CAPABILITY_BYTES_MAX)).await;
+    let frame = frame.map_err(|_| Error::Timeout(wait_max))??;
+    node.pay_for_reading(&two_way.connection, frame.len()).await;
     decode(&frame)
 }
 
-/// The last few that one connection's caller has shown.
+/// The last few capabilities that were verified on one connection.
 #[derive(Default)]
 struct GoodCapabilities(VecDeque<Signed<FetchCapability>>);
 

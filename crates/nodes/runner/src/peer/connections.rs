@@ -1,7 +1,7 @@
-//! Every open connection, and who must go when they take up too much.
+//! A runner's open connections with peers, and which to close when they take up too much memory.
 //!
-//! Nobody is cut off while there is room. When there is none, those who hold the most go first, and no more of them
-//! than it takes. To an honest peer that costs a dial, and the piece that was under way.
+//! Nobody is disconnected while there is room. When there is none, the peers that hold the most go first, and no more
+//! of them than it takes. That costs an honest peer a dial, and the piece that was under way.
 
 use std::{
     cmp::Reverse,
@@ -13,15 +13,15 @@ use std::{
 use assay_commitment::NodeId;
 use assay_net::{Connection, TwoWay};
 
-use super::budget::{Account, Budget, OWN_BYTES};
+use super::buffer_pool::{BufferPool, ConnectionQuota, OWN_BYTES};
 use crate::Limits;
 
-/// What arrives unasked is found by looking, so its bound can be passed by this long of the downlink.
+/// How often the limits are checked. Unsolicited bytes can pass their bound by what the downlink delivers in this time.
 pub const SWEEP_EVERY: Duration = Duration::from_millis(500);
 /// A caller has one connection, or two if we dialled each other at once. It may also have older ones that are
 /// still finishing, or that it lost in a crash.
 const CONNECTIONS_PER_CALLER_MAX: usize = 5;
-/// As many as the pool keeps for later.
+/// As many as the connection pool keeps for later.
 const DIALLED_IDLE_MAX: usize = 256;
 /// QUIC's own state: each of 1,500 slow readers took 160 kB, with its buffers.
 const CONNECTION_BYTES: u64 = 120_000;
@@ -34,12 +34,13 @@ impl Limits {
     }
 }
 
+/// Every open connection of the peer protocol, and the memory that they share.
 pub struct PeerConnections {
     /// Oldest first.
     open: Mutex<HashMap<NodeId, Vec<PeerConnection>>>,
-    /// Half of the buffers are for answers, and half for what arrives before we want it.
-    answers: Budget,
-    unasked_bytes_max: usize,
+    /// Half of [`Limits::buffer_bytes`], for requests and replies. The other half bounds unsolicited bytes.
+    pool: BufferPool,
+    unsolicited_bytes_max: usize,
     connections_max: usize,
 }
 
@@ -47,77 +48,83 @@ pub struct PeerConnections {
 struct PeerConnection {
     connection: Connection,
     was_dialled: bool,
-    account: Arc<Account>,
+    quota: Arc<ConnectionQuota>,
 }
 
 impl PeerConnections {
     pub fn new(limits: &Limits) -> Self {
         Self {
             open: Mutex::default(),
-            answers: Budget::new(limits.buffer_bytes / 2),
-            unasked_bytes_max: usize::try_from(limits.buffer_bytes / 2).unwrap_or(usize::MAX),
+            pool: BufferPool::new(limits.buffer_bytes / 2),
+            unsolicited_bytes_max: usize::try_from(limits.buffer_bytes / 2).unwrap_or(usize::MAX),
             connections_max: limits.connections + DIALLED_IDLE_MAX,
         }
     }
 
-    pub fn arrive(&self, TwoWay { connection, was_dialled, .. }: &TwoWay) -> Arc<Account> {
-        let (account, mut connections) = (self.answers.account(), self.open.lock().unwrap());
+    /// Adds a new connection, and returns its quota.
+    pub fn register(&self, TwoWay { connection, was_dialled, .. }: &TwoWay) -> Arc<ConnectionQuota> {
+        let (quota, mut connections) = (self.pool.quota(), self.open.lock().unwrap());
         let open = connections.entry(connection.remote()).or_default();
         open.push(PeerConnection {
             connection: connection.clone(),
             was_dialled: *was_dialled,
-            account: account.clone(),
+            quota: quota.clone(),
         });
         if open.len() > CONNECTIONS_PER_CALLER_MAX {
             open.remove(0).connection.close("you have newer connections");
         }
-        account
+        quota
     }
 
-    pub fn depart(&self, connection: &Connection) {
+    pub fn unregister(&self, connection: &Connection) {
         let (caller, mut connections) = (connection.remote(), self.open.lock().unwrap());
         let open = connections.entry(caller).or_default();
-        open.retain(|line| line.connection != *connection);
+        open.retain(|peer| peer.connection != *connection);
         if open.is_empty() {
             connections.remove(&caller);
         }
     }
 
-    /// Makes room where it is short. The `trusted` are neither counted nor cut off.
+    /// Closes connections until every limit is kept. The `trusted` are neither counted nor disconnected.
     pub fn sweep(&self, trusted: impl Fn(NodeId) -> bool) {
-        let mut lines = Vec::new();
+        let mut peers = Vec::new();
         for (_, open) in self.open.lock().unwrap().iter().filter(|(caller, _)| !trusted(**caller)) {
-            lines.extend_from_slice(open);
+            peers.extend_from_slice(open);
         }
-        lines.iter().for_each(|line| line.account.age());
+        peers.iter().for_each(|peer| peer.quota.decay_credit());
 
-        let overdue = |line: &PeerConnection| line.account.overdue_bytes();
-        cut_off(&lines, overdue, self.answers.shortfall(), "you read too slowly, and others need the room");
+        let (overdue, excess) = (|peer: &PeerConnection| peer.quota.overdue_bytes(), self.pool.shortfall());
+        disconnect_heaviest(&peers, overdue, excess, "you read too slowly, and others need the room");
 
-        let unasked = |line: &PeerConnection| line.connection.unasked_bytes();
-        let excess = lines.iter().map(unasked).sum::<usize>().saturating_sub(self.unasked_bytes_max);
-        cut_off(&lines, unasked, excess, "you sent more than was asked for");
+        let unsolicited = |peer: &PeerConnection| peer.connection.unsolicited_bytes();
+        let excess = peers.iter().map(unsolicited).sum::<usize>().saturating_sub(self.unsolicited_bytes_max);
+        disconnect_heaviest(&peers, unsolicited, excess, "you sent more than was asked for");
 
         // The listener counts only those that it accepts, but a peer can also keep open one that we dialled.
         let is_idle_dial =
-            |line: &PeerConnection| usize::from(line.was_dialled && !line.connection.awaits_reply());
-        let excess = lines.len().saturating_sub(self.connections_max);
-        cut_off(&lines, is_idle_dial, excess, "this node has too many connections");
+            |peer: &PeerConnection| usize::from(peer.was_dialled && !peer.connection.expects_reply());
+        let excess = peers.len().saturating_sub(self.connections_max);
+        disconnect_heaviest(&peers, is_idle_dial, excess, "this node has too many connections");
     }
 }
 
-/// Closes the heaviest, until they add up to the excess.
-fn cut_off(lines: &[PeerConnection], weigh: impl Fn(&PeerConnection) -> usize, mut excess: usize, why: &str) {
+/// Closes the heaviest connections, until their weights add up to `excess`.
+fn disconnect_heaviest(
+    peers: &[PeerConnection],
+    weigh: impl Fn(&PeerConnection) -> usize,
+    mut excess: usize,
+    why: &str,
+) {
     if excess == 0 {
         return;
     }
-    let mut weighed: Vec<_> = lines.iter().map(|line| (weigh(line), &line.connection)).collect();
+    let mut weighed: Vec<_> = peers.iter().map(|peer| (weigh(peer), &peer.connection)).collect();
     weighed.sort_by_key(|&(weight, _)| Reverse(weight));
     for (weight, connection) in weighed {
         if weight == 0 || excess == 0 {
             return;
         }
-        tracing::debug!(caller = ?connection.remote(), weight, why, "cut off a peer");
+        tracing::debug!(caller = ?connection.remote(), weight, why, "disconnected a peer");
         connection.close(why);
         excess = excess.saturating_sub(weight);
     }

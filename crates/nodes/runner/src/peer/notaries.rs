@@ -1,4 +1,5 @@
-//! Questions that any notary can answer. A notary puts them to its own notary service.
+//! Requests that any notary can answer: reading and storing piece tables. A notary answers its own, without the
+//! network.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -11,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
-use super::{PeerClient, Query, TABLE_BYTES_MAX};
+use super::{PeerClient, PeerQuery, TABLE_BYTES_MAX};
 use crate::{NotaryService, error::StepError};
 
 /// The time given to each notary is short at first, to get past a dead one, and doubles every round.
@@ -27,14 +28,14 @@ impl PeerClient<'_> {
     pub async fn column(self, piece: u32, roots: Vec<Root>) -> io::Result<Vec<PieceRef>> {
         match self.node.notary_service() {
             Some(notary_service) => column(notary_service, self.capability.body.job, piece, roots).await,
-            None => self.ask(&encode_frame(&Query::Column { piece, roots })).await,
+            None => self.ask(&encode_frame(&PeerQuery::Column { piece, roots })).await,
         }
     }
 
     pub async fn table(self, root: Root) -> io::Result<Arc<PieceTable>> {
         let table: Arc<PieceTable> = match self.node.notary_service() {
             Some(notary_service) => notary_service.table(self.capability.body.job, root).await?,
-            None => self.ask(&encode_frame(&Query::Table(root))).await?,
+            None => self.ask(&encode_frame(&PeerQuery::Table(root))).await?,
         };
         if table.root() == root { Ok(table) } else { Err(StepError::WrongTable.into()) }
     }
@@ -49,7 +50,8 @@ impl PeerClient<'_> {
                 notary_service.store_table(&self.capability.body, table.clone(), replaces).await
             }
             None => {
-                self.ask(&[encode_frame(&Query::StoreTable { replaces }), encode_frame(table)].concat()).await
+                self.ask(&[encode_frame(&PeerQuery::StoreTable { replaces }), encode_frame(table)].concat())
+                    .await
             }
         }
     }
@@ -61,7 +63,7 @@ impl PeerClient<'_> {
         });
         let ask_one = |notary: Peer, limit| async move {
             let answer = self.ask_one(&notary, frames, limit).await.unwrap_or_else(|error| {
-                self.node.peers.doubt(notary.id);
+                self.node.peers.deprioritise(notary.id);
                 Err(error.to_string())
             });
             answer.inspect_err(|why| tracing::debug!(notary = ?notary.id, why, "a notary did not answer"))
@@ -80,19 +82,19 @@ impl PeerClient<'_> {
             u16::from_le_bytes(*self.node.key.id().as_bytes().first_chunk().expect("an id is 32 bytes"));
         let first = usize::from(own).checked_rem(notaries.len()).unwrap_or(0);
         notaries.rotate_left(first);
-        notaries.sort_by_key(|notary| self.node.peers.doubts(notary.id));
+        notaries.sort_by_key(|notary| self.node.peers.is_deprioritised(notary.id));
         notaries
     }
 
-    /// Sending is not held to `patience`, since it shares our uplink with everything that we serve.
+    /// Sending is not held to `wait_max`, since it shares our uplink with everything that we serve.
     async fn ask_one<R: DeserializeOwned>(
         self,
         notary: &Peer,
         frames: &[u8],
-        patience: Duration,
+        wait_max: Duration,
     ) -> Result<Result<R, String>, Error> {
-        let (pool, late) = (&self.node.peers.pool, |_| Error::Timeout(patience));
-        let connection = timeout(patience, pool.connection(notary)).await.map_err(late)??;
+        let (pool, late) = (&self.node.peers.pool, |_| Error::Timeout(wait_max));
+        let connection = timeout(wait_max, pool.connection(notary)).await.map_err(late)??;
         let exchange = async {
             let (mut send, mut stream) = connection.open().await?;
             self.node
@@ -102,7 +104,7 @@ impl PeerClient<'_> {
                 .write_all(&mut send, &self.with_capability(frames))
                 .await?;
             drop(send);
-            timeout(patience, read_frame_bytes(&mut stream, TABLE_BYTES_MAX)).await.map_err(late)?
+            timeout(wait_max, read_frame_bytes(&mut stream, TABLE_BYTES_MAX)).await.map_err(late)?
         };
         let reply = exchange.await.inspect_err(|_| pool.forget(&connection))?;
         self.node.link_with(notary.id).down.limiter.take(reply.len()).await;

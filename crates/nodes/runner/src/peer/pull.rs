@@ -9,11 +9,12 @@ use assay_commitment::Mismatch;
 use assay_net::{Connection, Error, RecvStream, encode_frame};
 use assay_protocol::Peer;
 
-use super::{PIECE_FOLLOWS, PeerClient, Place, Query, REQUEST_QUEUED, Want};
-use crate::{links::Share, output_store::InputCache};
+use super::{PIECE_FOLLOWS, PeerClient, PeerQuery, PieceLocation, REQUEST_QUEUED, WantedPiece};
+use crate::{links::DownlinkShare, output_store::InputCache};
 
 const READ_BYTES_MAX: usize = 128 << 10;
 
+/// Why a request did not bring all of its pieces.
 #[derive(Debug, thiserror::Error)]
 pub enum PullError {
     #[error("it does not have every piece")]
@@ -22,7 +23,7 @@ pub enum PullError {
     Forged,
     #[error(transparent)]
     Lost(#[from] Error),
-    /// Our own fault, which no other holder would mend.
+    /// A fault of this machine, which asking another holder would not mend.
     #[error(transparent)]
     Local(io::Error),
 }
@@ -46,31 +47,32 @@ impl PeerClient<'_> {
     pub async fn pull(
         self,
         holder: &Peer,
-        wants: &[Want],
+        wants: &[WantedPiece],
         input_cache: &InputCache,
-        tell: impl Fn(PullEvent) + Sync,
+        on_event: impl Fn(PullEvent) + Sync,
     ) -> Result<(), PullError> {
         if holder.id == self.node.key.id() {
-            return self.take_from_own_outputs(wants, input_cache, tell).await;
+            return self.take_from_own_outputs(wants, input_cache, on_event).await;
         }
         let link = self.node.link_with(holder.id);
-        // Paying first paces our dials too, since each turn at the limiter repays some of their cost.
-        let request = self.with_capability(&encode_frame(&Query::Pieces(wants.to_vec())));
+        // Waiting for the upload limiter before we dial also paces our dials, since each wait pays off some of their
+        // cost.
+        let request = self.with_capability(&encode_frame(&PeerQuery::Pieces(wants.to_vec())));
         link.up.limiter.take(request.len()).await;
-        tell(PullEvent::Paid);
+        on_event(PullEvent::Paid);
         let connection = self.node.peers.pool.connection(holder).await?;
-        tell(PullEvent::Connected(connection.clone()));
+        on_event(PullEvent::Connected(connection.clone()));
         let pulled = async {
-            let (stream, status) = ask(&connection, &request, || tell(PullEvent::Queued)).await?;
+            let (stream, status) = ask(&connection, &request, || on_event(PullEvent::Queued)).await?;
             let expected =
                 wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum).saturating_add(1));
-            let _awaited = connection.await_reply(expected);
+            let _expected = connection.expect_reply(expected);
             let mut buffer =
                 vec![0; expected.min(READ_BYTES_MAX.min(link.down.limiter.quantum()) as u64) as usize];
             buffer[0] = status;
             let share = link.down.share();
-            let mut reply = Reply { connection: &connection, stream, share, buffer, start: 0, end: 1 };
-            self.receive(holder, wants, &mut reply, input_cache, &tell).await
+            let mut reply = ReplyReader { connection: &connection, stream, share, buffer, start: 0, end: 1 };
+            self.receive(holder, wants, &mut reply, input_cache, &on_event).await
         };
         // A holder that has restarted ignores its old connections.
         pulled.await.inspect_err(|error| {
@@ -83,10 +85,10 @@ impl PeerClient<'_> {
     async fn receive(
         self,
         holder: &Peer,
-        wants: &[Want],
-        reply: &mut Reply<'_>,
+        wants: &[WantedPiece],
+        reply: &mut ReplyReader<'_>,
         input_cache: &InputCache,
-        tell: &(impl Fn(PullEvent) + Sync),
+        on_event: &(impl Fn(PullEvent) + Sync),
     ) -> Result<(), PullError> {
         let mut outcome = Ok(());
         for (at, want) in wants.iter().enumerate() {
@@ -108,12 +110,12 @@ impl PeerClient<'_> {
                     break piece;
                 }
                 // The count includes the proof's hashes, which add 0.4%.
-                tell(PullEvent::Receiving { at, bytes: bytes.min(want.name.bytes) });
+                on_event(PullEvent::Receiving { at, bytes: bytes.min(want.name.bytes) });
                 reply.refill().await?;
             };
             input_cache.insert(piece, backing);
-            tell(PullEvent::Arrived { at });
-            tracing::trace!(holder = ?holder.id, piece = ?want.place, "fetched");
+            on_event(PullEvent::Arrived { at });
+            tracing::trace!(holder = ?holder.id, piece = ?want.location, "fetched");
             #[cfg(feature = "lab")]
             if let Some(fault_hooks) = &self.node.fault_hooks {
                 fault_hooks.moved(
@@ -129,17 +131,17 @@ impl PeerClient<'_> {
 
     async fn take_from_own_outputs(
         self,
-        wants: &[Want],
+        wants: &[WantedPiece],
         input_cache: &InputCache,
-        tell: impl Fn(PullEvent),
+        on_event: impl Fn(PullEvent),
     ) -> Result<(), PullError> {
         let mut outcome = Ok(());
         for (at, want) in wants.iter().enumerate() {
-            let Place::Output { task, piece } = want.place else { return Err(PullError::Missing) };
+            let PieceLocation::Output { task, piece } = want.location else { return Err(PullError::Missing) };
             match self.node.held_piece(self.capability.body.job, task, piece, want.name).await {
                 Some((output, piece)) => {
                     input_cache.borrow_from(output, piece);
-                    tell(PullEvent::Arrived { at });
+                    on_event(PullEvent::Arrived { at });
                 }
                 None => outcome = Err(PullError::Missing),
             }
@@ -150,7 +152,7 @@ impl PeerClient<'_> {
 
 /// Sends a request, and waits for its turn without a buffer. Returns the byte that says whether the first piece follows.
 async fn ask(connection: &Connection, request: &[u8], queued: impl Fn()) -> Result<(RecvStream, u8), Error> {
-    let _awaited = connection.await_reply(1);
+    let _expected = connection.expect_reply(1);
     let (mut send, mut stream) = connection.open().await?;
     send.write_all(request).await.map_err(io::Error::from)?;
     drop(send);
@@ -169,16 +171,16 @@ async fn ask(connection: &Connection, request: &[u8], queued: impl Fn()) -> Resu
 }
 
 /// The pieces that come back, read within our download limit.
-struct Reply<'a> {
+struct ReplyReader<'a> {
     connection: &'a Connection,
     stream: RecvStream,
-    share: Share<'a>,
+    share: DownlinkShare<'a>,
     buffer: Vec<u8>,
     start: usize,
     end: usize,
 }
 
-impl Reply<'_> {
+impl ReplyReader<'_> {
     async fn byte(&mut self) -> Result<u8, Error> {
         if self.start == self.end {
             self.refill().await?;

@@ -1,7 +1,9 @@
-//! Handing bytes to QUIC, so that a loan covers them until their reader has acknowledged them.
+//! Handing bytes to QUIC so that a reservation covers them until their reader has acknowledged them.
 //!
-//! QUIC does not say what it still holds. But it keeps a long slice just as it was given, and lets go of a stream's
-//! bytes in order. So a buffer that owns its loan is dropped when it, and all before it, has arrived.
+//! QUIC does not report how much it still holds. But it keeps a long slice by reference, and drops a stream's slices in
+//! order as they are acknowledged. So each write's buffer owns its reservation, which is released when QUIC drops the
+//! buffer. Short slices are copied instead. They get a reservation of their own, which is attached to the next long
+//! slice.
 
 use std::{
     io,
@@ -15,24 +17,25 @@ use assay_net::SendStream;
 use bytes::Bytes;
 use tokio::io::AsyncWrite;
 
-use super::budget::{Account, Loan};
+use super::buffer_pool::{ConnectionQuota, Reservation};
 use crate::links::COPIED_BYTES_MAX;
 
-/// One write's worth of pieces, which never outgrows its room.
-pub struct Draft {
+/// One write's worth of encoded pieces, which never outgrows its reservation.
+pub struct PendingWrite {
     pub bytes: Vec<u8>,
-    room: Loan,
-    earlier_copies: Vec<Arc<Loan>>,
+    reservation: Reservation,
+    /// The reservations for short slices that were written before this.
+    earlier_copies: Vec<Arc<Reservation>>,
 }
 
-impl Draft {
-    pub fn new(room: Loan) -> Self {
-        Self { bytes: Vec::with_capacity(room.bytes()), room, earlier_copies: Vec::new() }
+impl PendingWrite {
+    pub fn new(reservation: Reservation) -> Self {
+        Self { bytes: Vec::with_capacity(reservation.bytes()), reservation, earlier_copies: Vec::new() }
     }
 
     /// An encoder may pass this by less than a chunk.
     fn bytes_wanted(&self) -> usize {
-        self.room.bytes() - CHUNK_BYTES
+        self.reservation.bytes() - CHUNK_BYTES
     }
 
     pub fn is_full(&self) -> bool {
@@ -46,53 +49,55 @@ impl Draft {
     }
 }
 
-impl AsRef<[u8]> for Draft {
+impl AsRef<[u8]> for PendingWrite {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
 }
 
-/// A stream that is written one draft at a time. It must be kept until the reader has all of it.
+/// A stream that is written one pending write at a time. It must be kept until the reader has all of it.
 pub struct SendBuffer {
     pub stream: SendStream,
-    draft: Bytes,
-    /// Short writes since the last long one, which QUIC has copied: those that have loans, and those yet to get one.
-    copies: Vec<Arc<Loan>>,
+    pending: Bytes,
+    /// Short writes since the last long one, which QUIC has copied: those that have reservations, and those yet to get one.
+    copies: Vec<Arc<Reservation>>,
     uncovered_bytes: usize,
 }
 
 impl SendBuffer {
     pub fn new(stream: SendStream) -> Self {
-        Self { stream, draft: Bytes::new(), copies: Vec::new(), uncovered_bytes: 0 }
+        Self { stream, pending: Bytes::new(), copies: Vec::new(), uncovered_bytes: 0 }
     }
 
-    /// The draft's bytes. Write these and no others, and then call [`settle`](Self::settle).
-    pub fn load(&mut self, mut draft: Draft) -> Bytes {
-        draft.earlier_copies.clone_from(&self.copies);
-        self.draft = Bytes::from_owner(draft);
-        self.draft.clone()
+    /// Returns the bytes to write next. Write these and no others, and then call [`settle`](Self::settle).
+    pub fn load(&mut self, mut pending: PendingWrite) -> Bytes {
+        pending.earlier_copies.clone_from(&self.copies);
+        self.pending = Bytes::from_owner(pending);
+        self.pending.clone()
     }
 
-    /// Ends once the reader has all of it. Until then it takes up room, and the connection must stay open.
+    /// Finishes the stream, and waits until the reader has all of it. Until then the reply takes up memory, and the
+    /// connection must stay open.
     pub async fn deliver(&mut self) {
         if self.stream.finish().is_ok() {
             let _ = self.stream.stopped().await;
         }
     }
 
-    /// A reader can make every write short, by opening its window a crack at a time.
-    pub async fn settle(&mut self, account: &Arc<Account>) {
+    /// Reserves memory for the bytes that QUIC has copied. A hostile reader can have it copy them all, by opening its
+    /// flow-control window a little at a time.
+    pub async fn settle(&mut self, quota: &Arc<ConnectionQuota>) {
         if self.uncovered_bytes > 0 {
-            let loan = account.reserve(std::mem::take(&mut self.uncovered_bytes)).await;
-            self.copies.push(Arc::new(loan));
+            let reservation = quota.reserve(std::mem::take(&mut self.uncovered_bytes)).await;
+            self.copies.push(Arc::new(reservation));
         }
-        self.draft = Bytes::new();
+        self.pending = Bytes::new();
     }
 }
 
 impl AsyncWrite for SendBuffer {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, slice: &[u8]) -> Poll<io::Result<usize>> {
-        let chunks = &mut [self.draft.slice_ref(slice)][..];
+        let chunks = &mut [self.pending.slice_ref(slice)][..];
         let written = ready!(pin!(self.stream.write_many_chunks(&mut &mut *chunks)).poll(cx))?;
         if written > COPIED_BYTES_MAX {
             self.copies.clear();
@@ -123,7 +128,7 @@ mod tests {
     use super::{
         super::{
             ALPN,
-            budget::{Budget, OWN_BYTES, WRITE_BYTES_MIN},
+            buffer_pool::{BufferPool, OWN_BYTES, WRITE_BYTES_MIN},
         },
         *,
     };
@@ -150,20 +155,21 @@ mod tests {
             streams.0.write_all(&[0]).await.unwrap();
             ((endpoint, streams), accepting.await.unwrap())
         });
-        let (mut send_buffer, account, mut taken) =
-            (SendBuffer::new(stream), Budget::new(POOL_BYTES as u64).account(), 0);
-        let pour = async {
+        let (mut send_buffer, quota, mut taken) =
+            (SendBuffer::new(stream), BufferPool::new(POOL_BYTES as u64).quota(), 0);
+        let write_for_ever = async {
             loop {
-                let mut draft = Draft::new(account.reserve_write(WRITE_BYTES_MIN).await);
-                draft.bytes.resize(CHUNK_BYTES, 0);
-                for slice in send_buffer.load(draft).chunks(write_bytes) {
+                let mut pending = PendingWrite::new(quota.reserve_write(WRITE_BYTES_MIN).await);
+                pending.bytes.resize(CHUNK_BYTES, 0);
+                for slice in send_buffer.load(pending).chunks(write_bytes) {
                     send_buffer.write_all(slice).await.unwrap();
                     taken += slice.len();
                 }
-                send_buffer.settle(&account).await;
+                send_buffer.settle(&quota).await;
             }
         };
-        let _: Result<(), _> = holders.block_on(async { timeout(Duration::from_secs(1), pour).await });
+        let _: Result<(), _> =
+            holders.block_on(async { timeout(Duration::from_secs(1), write_for_ever).await });
         taken
     }
 

@@ -12,13 +12,13 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 
 use super::{
-    BATCH_MAX, PIECE_FOLLOWS, PIECE_MISSING, Place, QUERY_BYTES_MAX, Query, REQUEST_QUEUED, TABLE_BYTES_MAX,
-    Want,
-    budget::{Account, Loan, WRITE_BYTES_MIN},
-    notaries, refusal,
-    send_buffer::{Draft, SendBuffer},
+    BATCH_MAX, PIECE_FOLLOWS, PIECE_MISSING, PeerQuery, PieceLocation, QUERY_BYTES_MAX, REQUEST_QUEUED,
+    TABLE_BYTES_MAX, WantedPiece,
+    buffer_pool::{ConnectionQuota, Reservation, WRITE_BYTES_MIN},
+    denied, notaries,
+    send_buffer::{PendingWrite, SendBuffer},
 };
-use crate::{HeldOutput, NotaryService, UploadKind, links::Reply, node::Node};
+use crate::{HeldOutput, NotaryService, UploadKind, links::UplinkReply, node::Node};
 
 /// For a query or a table to arrive, behind all that its sender is serving.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -27,12 +27,13 @@ const WRITE_BYTES: usize = 128 << 10;
 /// quarter of what QUIC buffers for each reader anyway.
 const PART_WRITE_BYTES: usize = 512 << 10;
 /// A frame in a vector that may be half empty, its decoded form, and a copy for QUIC or the store.
-const ROOM_PER_FRAME_BYTE: usize = 4;
+const MEMORY_PER_FRAME_BYTE: usize = 4;
 
-pub(super) struct Request {
+/// A peer's request, whose fetch capability has been verified.
+pub(super) struct IncomingRequest {
     pub node: Arc<Node>,
     pub connection: Connection,
-    pub account: Arc<Account>,
+    pub quota: Arc<ConnectionQuota>,
     pub is_notary: bool,
     pub capability: FetchCapability,
 }
@@ -40,17 +41,18 @@ pub(super) struct Request {
 /// A piece, with the output that it is part of.
 type Found = (Option<Arc<HeldOutput>>, Piece);
 
-impl Request {
+impl IncomingRequest {
+    /// Reads the query, and replies to it.
     pub async fn answer(
         self,
         mut send: SendBuffer,
         mut receive: RecvStream,
         table_uploads: Arc<Semaphore>,
-        _room: Loan,
+        _reservation: Reservation,
     ) -> Result<(), Error> {
-        let (query, _room) = self.read(&mut receive, QUERY_BYTES_MAX).await?;
+        let (query, _reservation) = self.read(&mut receive, QUERY_BYTES_MAX).await?;
         match query {
-            Query::Pieces(wants) => {
+            PeerQuery::Pieces(wants) => {
                 let hung_up = send.stream.stopped();
                 tokio::select! {
                     sent = self.send_pieces(&mut send, &wants[..wants.len().min(BATCH_MAX)]) => sent?,
@@ -59,59 +61,64 @@ impl Request {
                 send.deliver().await;
                 Ok(())
             }
-            Query::Column { piece, roots } => self.reply(&mut send, self.column(piece, roots).await).await,
-            Query::Table(root) => self.reply(&mut send, self.table(root).await).await,
-            Query::StoreTable { replaces } => {
-                let _turn = table_uploads.acquire().await;
+            PeerQuery::Column { piece, roots } => {
+                self.reply(&mut send, self.column(piece, roots).await).await
+            }
+            PeerQuery::Table(root) => self.reply(&mut send, self.table(root).await).await,
+            PeerQuery::StoreTable { replaces } => {
+                let _first_in_line = table_uploads.acquire().await;
                 let ack = self.store_table(&mut receive, replaces).await;
                 self.reply(&mut send, ack).await
             }
         }
     }
 
-    /// The next frame, and the room that it takes up.
+    /// Reads the next frame, and returns it with the reservation that covers it.
     async fn read<T: DeserializeOwned>(
         &self,
         from: &mut RecvStream,
         bytes_max: usize,
-    ) -> Result<(T, Loan), Error> {
+    ) -> Result<(T, Reservation), Error> {
         let arrive = async {
             let bytes = read_length(from, bytes_max).await?;
-            let room = self.account.reserve(ROOM_PER_FRAME_BYTE * bytes).await;
-            Ok::<_, Error>((read_content(from, bytes).await?, room))
+            let reservation = self.quota.reserve(MEMORY_PER_FRAME_BYTE * bytes).await;
+            Ok::<_, Error>((read_content(from, bytes).await?, reservation))
         };
         let arrived = timeout(REQUEST_TIMEOUT, arrive).await;
-        let (frame, room) = arrived.map_err(|_| Error::Timeout(REQUEST_TIMEOUT))??;
+        let (frame, reservation) = arrived.map_err(|_| Error::Timeout(REQUEST_TIMEOUT))??;
         self.node.pay_for_reading(&self.connection, frame.len()).await;
-        Ok((decode(&frame)?, room))
+        Ok((decode(&frame)?, reservation))
     }
 
     async fn reply(&self, send: &mut SendBuffer, answer: io::Result<impl Serialize>) -> Result<(), Error> {
         let answer = answer.map_err(|error| error.to_string());
         let bytes = postcard::serialize_with_flavor(&answer, Size::default())?;
-        let _room = self.account.reserve(ROOM_PER_FRAME_BYTE * bytes).await;
+        let _reservation = self.quota.reserve(MEMORY_PER_FRAME_BYTE * bytes).await;
         let up = &self.node.link_with(self.connection.remote()).up;
         up.limiter.write_all(&mut send.stream, &encode_frame(&answer)).await?;
         send.deliver().await;
         Ok(())
     }
 
-    fn allows(&self, Want { place, name }: Want) -> bool {
+    /// Whether the caller may read this piece.
+    fn allows(&self, WantedPiece { location, name }: WantedPiece) -> bool {
         let capability = &self.capability;
         self.is_notary
-            || match (place, &capability.grant) {
-                (Place::Output { task, piece }, _) => capability.allows(task, piece),
-                (Place::Input(UploadKind::Part), Grant::Prefetch(item)) => *item == PrefetchItem::Part(name),
-                (Place::Input(UploadKind::Attachment), Grant::Prefetch(item)) => {
+            || match (location, &capability.grant) {
+                (PieceLocation::Output { task, piece }, _) => capability.allows(task, piece),
+                (PieceLocation::Input(UploadKind::Part), Grant::Prefetch(item)) => {
+                    *item == PrefetchItem::Part(name)
+                }
+                (PieceLocation::Input(UploadKind::Attachment), Grant::Prefetch(item)) => {
                     *item == PrefetchItem::Attachments
                 }
-                (Place::Input(UploadKind::Part), _) => capability.fetched_stage().is_none(),
-                (Place::Input(UploadKind::Attachment), _) => capability.kind.runs_kernel(),
+                (PieceLocation::Input(UploadKind::Part), _) => capability.fetched_stage().is_none(),
+                (PieceLocation::Input(UploadKind::Attachment), _) => capability.kind.runs_kernel(),
             }
     }
 
-    /// A worker has what it has prefetched, the attachments of the programs that it runs, and the parts of the tasks that
-    /// it has run. Of the last, a capability is good only for its own task's.
+    /// An uploaded part or attachment that this worker has: one that it prefetched, an attachment of a program that it
+    /// runs, or a part that it fetched for the task that the capability names.
     fn kept_input(&self, kind: UploadKind, name: PieceRef) -> Option<Piece> {
         let (node, FetchCapability { job, task, .. }) = (&self.node, &self.capability);
         let used = match kind {
@@ -121,16 +128,17 @@ impl Request {
         used.or_else(|| node.output_store.prefetched(*job, kind, name)?.get(name))
     }
 
-    pub(super) async fn find(&self, want: Want) -> Option<Found> {
-        let Want { place, name } = want;
+    /// The piece, if it is here and the caller may read it.
+    pub(super) async fn find(&self, want: WantedPiece) -> Option<Found> {
+        let WantedPiece { location, name } = want;
         let job = self.allows(want).then_some(self.capability.job)?;
-        let found = match (place, self.node.notary_service()) {
-            (Place::Output { task, piece }, _) => self
+        let found = match (location, self.node.notary_service()) {
+            (PieceLocation::Output { task, piece }, _) => self
                 .node
                 .held_piece(job, task, piece, name)
                 .await
                 .map(|(output, piece)| (Some(output), piece))?,
-            (Place::Input(kind), Some(notary_service)) => {
+            (PieceLocation::Input(kind), Some(notary_service)) => {
                 let found = match self.capability.grant {
                     Grant::Prefetch(_) => notary_service.uploaded(job, kind, name).await,
                     _ => notary_service.input(job, kind, name).await,
@@ -140,16 +148,16 @@ impl Request {
                     found.inspect_err(|error| tracing::debug!(%job, %error, "cannot serve an input")).ok()?,
                 )
             }
-            (Place::Input(kind), None) => (None, self.kept_input(kind, name)?),
+            (PieceLocation::Input(kind), None) => (None, self.kept_input(kind, name)?),
         };
         #[cfg(feature = "lab")]
-        let found = self.let_meddle(want, found).await?;
+        let found = self.apply_fault_hooks(want, found).await?;
         Some(found)
     }
 
-    async fn send_pieces(&self, send: &mut SendBuffer, wants: &[Want]) -> io::Result<()> {
+    async fn send_pieces(&self, send: &mut SendBuffer, wants: &[WantedPiece]) -> io::Result<()> {
         #[cfg(feature = "lab")]
-        if self.trickle(send, wants).await? {
+        if self.send_slowly(send, wants).await? {
             return Ok(());
         }
         let class = match self.capability.is_background {
@@ -164,21 +172,22 @@ impl Request {
         if first.is_none() {
             return Ok(());
         }
-        let mut draft = self.draft(&wants[start..]).await;
+        let mut pending = self.next_write(&wants[start..]).await;
         for (at, &want) in wants.iter().enumerate().skip(start) {
             let found = if first.is_some() { first.take() } else { self.find(want).await };
-            if draft.is_full() {
-                self.write(send, &mut reply, draft).await?;
-                draft = self.draft(&wants[at..]).await;
+            if pending.is_full() {
+                self.write(send, &mut reply, pending).await?;
+                pending = self.next_write(&wants[at..]).await;
             }
             let Some((output, piece)) = found else {
-                draft.bytes.push(PIECE_MISSING);
+                pending.bytes.push(PIECE_MISSING);
                 continue;
             };
-            draft.bytes.push(PIECE_FOLLOWS);
+            pending.bytes.push(PIECE_FOLLOWS);
             reply.begin(want.name);
             #[cfg(feature = "lab")]
-            if let (Some(fault_hooks), Place::Output { .. }) = (&self.node.fault_hooks, want.place) {
+            if let (Some(fault_hooks), PieceLocation::Output { .. }) = (&self.node.fault_hooks, want.location)
+            {
                 fault_hooks.moved(
                     &self.capability,
                     self.connection.remote(),
@@ -188,21 +197,22 @@ impl Request {
             }
             let (blocks, mut encoder) = (piece.in_memory().is_none(), Encoder::new(piece));
             loop {
-                let fill = move |mut draft: Draft| (draft.fill_from(&mut encoder), encoder, draft);
+                let fill =
+                    move |mut pending: PendingWrite| (pending.fill_from(&mut encoder), encoder, pending);
                 let ended;
-                (ended, encoder, draft) =
-                    if blocks { spawn_blocking(move || fill(draft)).await? } else { fill(draft) };
+                (ended, encoder, pending) =
+                    if blocks { spawn_blocking(move || fill(pending)).await? } else { fill(pending) };
                 if let (Err(error), Some(output)) = (&ended, &output) {
                     self.node.note_unreadable(output, error);
                 }
                 if matches!(ended, Ok(true)) {
                     break;
                 }
-                self.write(send, &mut reply, draft).await.and(ended)?;
-                draft = self.draft(&wants[at..]).await;
+                self.write(send, &mut reply, pending).await.and(ended)?;
+                pending = self.next_write(&wants[at..]).await;
             }
         }
-        self.write(send, &mut reply, draft).await
+        self.write(send, &mut reply, pending).await
     }
 
     /// Finds the first piece that is here, and waits for its turn. Returns it, with how many before it are missing.
@@ -212,13 +222,13 @@ impl Request {
     async fn wait_in_queue(
         &self,
         send: &mut SendBuffer,
-        reply: &mut Reply<'_>,
-        wants: &[Want],
+        reply: &mut UplinkReply<'_>,
+        wants: &[WantedPiece],
     ) -> io::Result<(usize, Option<Found>)> {
         let mut ready = pin!(async {
             for (at, &want) in wants.iter().enumerate() {
                 if let Some(found) = self.find(want).await {
-                    reply.wait_for_first_turn(want.name).await;
+                    reply.wait_for_first_quantum(want.name).await;
                     return (at, Some(found));
                 }
             }
@@ -231,38 +241,44 @@ impl Request {
         Ok(ready.await)
     }
 
-    async fn write(&self, send: &mut SendBuffer, reply: &mut Reply<'_>, draft: Draft) -> io::Result<()> {
-        let bytes = send.load(draft);
+    async fn write(
+        &self,
+        send: &mut SendBuffer,
+        reply: &mut UplinkReply<'_>,
+        pending: PendingWrite,
+    ) -> io::Result<()> {
+        let bytes = send.load(pending);
         reply.write(send, &bytes).await?;
-        send.settle(&self.account).await;
+        send.settle(&self.quota).await;
         Ok(())
     }
 
-    /// Room for the next write of these pieces.
-    async fn draft(&self, wants: &[Want]) -> Draft {
-        let is_part = wants.first().is_some_and(|want| want.place == Place::Input(UploadKind::Part));
+    /// Reserves a buffer for the next write of these pieces.
+    async fn next_write(&self, wants: &[WantedPiece]) -> PendingWrite {
+        let is_part =
+            wants.first().is_some_and(|want| want.location == PieceLocation::Input(UploadKind::Part));
         let most = if is_part { PART_WRITE_BYTES } else { WRITE_BYTES };
         let needed =
             wants.iter().fold(WRITE_BYTES_MIN as u64, |sum, want| sum.saturating_add(want.name.bytes));
-        Draft::new(self.account.reserve_write(needed.min(most as u64) as usize).await)
+        PendingWrite::new(self.quota.reserve_write(needed.min(most as u64) as usize).await)
     }
 
     fn notary_service(&self) -> io::Result<&dyn NotaryService> {
-        self.node.notary_service().ok_or_else(|| refusal("this is not a notary"))
+        self.node.notary_service().ok_or_else(|| denied("this is not a notary"))
     }
 
     async fn column(&self, piece: u32, roots: Vec<Root>) -> io::Result<Vec<PieceRef>> {
         if !matches!(&self.capability.grant, Grant::Inputs { reads, .. } if reads.piece == piece)
             || roots.len() > BATCH_MAX
         {
-            return Err(refusal("the capability is not for that column"));
+            return Err(denied("the capability is not for that column"));
         }
         notaries::column(self.notary_service()?, self.capability.job, piece, roots).await
     }
 
     async fn table(&self, root: Root) -> io::Result<Arc<PieceTable>> {
         if self.capability.grant != Grant::Output {
-            return Err(refusal("the capability is not for a whole output"));
+            return Err(denied("the capability is not for a whole output"));
         }
         self.notary_service()?.table(self.capability.job, root).await
     }
@@ -274,9 +290,9 @@ impl Request {
     ) -> io::Result<Signed<TableAck>> {
         self.notary_service()?;
         if !matches!(self.capability.kind, AttemptKind::Produce | AttemptKind::Adjudicate) {
-            return Err(refusal("the capability is not a producer's"));
+            return Err(denied("the capability is not a producer's"));
         }
-        let (table, _room) = self
+        let (table, _reservation) = self
             .read(from, TABLE_BYTES_MAX)
             .await
             .map_err(|cause| io::Error::new(io::ErrorKind::InvalidData, cause))?;
@@ -284,13 +300,13 @@ impl Request {
     }
 
     #[cfg(feature = "lab")]
-    async fn let_meddle(&self, want: Want, found: Found) -> Option<Found> {
+    async fn apply_fault_hooks(&self, want: WantedPiece, found: Found) -> Option<Found> {
         use crate::ServingBehaviour;
 
         let Some(fault_hooks) = &self.node.fault_hooks else { return Some(found) };
-        let serving = match want.place {
-            Place::Output { task, piece } => fault_hooks.serve(self.capability.job, task, piece),
-            Place::Input(_) => fault_hooks.serve_input(),
+        let serving = match want.location {
+            PieceLocation::Output { task, piece } => fault_hooks.serve(self.capability.job, task, piece),
+            PieceLocation::Input(_) => fault_hooks.serve_input(),
         };
         let (output, mut piece) = found;
         match serving {

@@ -70,7 +70,7 @@ async fn a_silent_holder_is_got_around() {
     );
 }
 
-/// A request that its holder has queued has no deadline, so only the news of the move can end it.
+/// A request that its holder has queued has no deadline, so only the updates of the move can end it.
 #[tokio::test]
 async fn a_holder_that_moves_under_a_queued_request_is_asked_at_its_new_address() {
     let (mut grid, _notary) = Grid::start().await;

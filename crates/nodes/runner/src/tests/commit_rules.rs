@@ -16,12 +16,12 @@ use assay_protocol::{
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    grid::{JOB, bind, cramped, new_key},
+    grid::{JOB, bind, low_memory, new_key},
     *,
 };
 use crate::{
     Runner, RunnerRole, RunnerSetup, UploadKind,
-    peer::{ALPN, PIECE_FOLLOWS, PIECE_MISSING, Place, Query, Want},
+    peer::{ALPN, PIECE_FOLLOWS, PIECE_MISSING, PeerQuery, PieceLocation, WantedPiece},
 };
 
 fn table_of(part: &[u8]) -> PieceTable {
@@ -66,7 +66,7 @@ async fn forger(forgeries: Arc<AtomicUsize>) -> (Peer, AbortOnDropHandle<()>) {
         async move {
             while let Ok((mut send, mut receive)) = connection.accept().await {
                 let _: Signed<FetchCapability> = read_frame(&mut receive, 1000).await.unwrap();
-                let Ok(Query::Pieces(wants)) = read_frame(&mut receive, 1000).await else { return };
+                let Ok(PeerQuery::Pieces(wants)) = read_frame(&mut receive, 1000).await else { return };
                 for want in wants {
                     let (mut wire, forged) =
                         (vec![PIECE_FOLLOWS], Piece::from_bytes(vec![0; want.name.bytes as usize]));
@@ -103,15 +103,15 @@ async fn no_kernel_sees_bytes_that_differ_from_their_commitment() {
 }
 
 #[tokio::test]
-async fn an_input_that_rots_on_our_own_disk_is_never_signed_for() {
+async fn an_input_that_is_corrupted_on_our_own_disk_is_never_signed_for() {
     let (mut grid, _notary) = Grid::start().await;
-    let (mut mapper, mut reducer) = (grid.worker().await, grid.worker_with(cramped()).await);
+    let (mut mapper, mut reducer) = (grid.worker().await, grid.worker_with(low_memory()).await);
     let sources = map_all(&grid, &mut mapper).await;
     grid.assign(&reducer, REDUCER, AttemptKind::Produce, &sources);
     reducer.expect_output(&collected([0, 1, 2])).await;
 
     // The toy kernel mistakes the read error for malformed input, which signed would convict its worker.
-    reducer.rot("scratch");
+    reducer.corrupt("scratch");
     let sources = [sources[0].clone(), sources[1].clone(), grid.map(&mut mapper, 2, &part(9)).await];
     grid.assign(&reducer, REDUCER, AttemptKind::Produce, &sources);
     assert_eq!(reducer.failure().await, FailureKind::Machine);
@@ -121,11 +121,11 @@ async fn an_input_that_rots_on_our_own_disk_is_never_signed_for() {
 }
 
 #[tokio::test]
-async fn an_output_that_rots_is_dropped_and_not_served() {
+async fn a_corrupt_output_is_dropped_and_not_served() {
     let (mut grid, _notary) = Grid::start().await;
-    let (mut mapper, reducer) = (grid.worker_with(cramped()).await, grid.worker().await);
+    let (mut mapper, reducer) = (grid.worker_with(low_memory()).await, grid.worker().await);
     let source = grid.map(&mut mapper, 0, &part(0)).await;
-    mapper.rot("shelf");
+    mapper.corrupt("shelf");
     grid.assign(&reducer, REDUCER, AttemptKind::Produce, &[source]);
 
     assert_eq!(mapper.report().await, Report::Dropped { job: JOB, task: MAPPER });
@@ -137,7 +137,7 @@ pub async fn query(
     from: &SecretKey,
     holder: &Peer,
     capability: &Signed<FetchCapability>,
-    query: &Query,
+    query: &PeerQuery,
 ) -> Result<Vec<u8>, Error> {
     let endpoint = bind(from).await;
     let (mut send, mut receive) = endpoint.connect(holder, ALPN).await?.open().await?;
@@ -153,8 +153,10 @@ async fn a_holder_serves_only_what_the_bearers_own_capability_allows() {
     let (mut mapper, me) = (grid.worker().await, new_key());
     grid.map(&mut mapper, 0, &part(0)).await;
     let name = table_of(&part(0)).0[REDUCER.index as usize];
-    let piece =
-        Query::Pieces(vec![Want { place: Place::Output { task: MAPPER, piece: REDUCER.index }, name }]);
+    let piece = PeerQuery::Pieces(vec![WantedPiece {
+        location: PieceLocation::Output { task: MAPPER, piece: REDUCER.index },
+        name,
+    }]);
     let ask =
         async |capability: Signed<FetchCapability>| query(&me, &mapper.peer(), &capability, &piece).await;
 
@@ -188,7 +190,8 @@ async fn a_holder_that_has_just_started_judges_no_capability_until_it_has_heard_
 
     let genuine = grid.capability(&me, REDUCER, AttemptKind::Produce);
     let expired = grid.key.sign(FetchCapability { expires: TIME - 1, ..genuine.body.clone() });
-    let is_served = async |capability| query(&me, &holder, capability, &Query::Pieces(vec![])).await.is_ok();
+    let is_served =
+        async |capability| query(&me, &holder, capability, &PeerQuery::Pieces(vec![])).await.is_ok();
     let late_welcome = async {
         tokio::time::sleep(Duration::from_secs(2)).await;
         grid.admit().await
@@ -218,7 +221,7 @@ async fn a_good_capability_does_not_vouch_for_the_next_on_its_connection() {
     let connection = endpoint.connect(&holder.peer(), ALPN).await.unwrap();
     let is_served = async |capability: &Signed<FetchCapability>| {
         let (mut send, mut receive) = connection.open().await.unwrap();
-        send.write_all(&[encode_frame(capability), encode_frame(&Query::Pieces(vec![]))].concat())
+        send.write_all(&[encode_frame(capability), encode_frame(&PeerQuery::Pieces(vec![]))].concat())
             .await
             .unwrap();
         receive.read_to_end(0).await.is_ok()
@@ -234,26 +237,28 @@ async fn a_notary_answers_only_what_the_capability_allows() {
     let (mut grid, notary) = Grid::start().await;
     let (mut mapper, me) = (grid.worker().await, new_key());
     let root = grid.map(&mut mapper, 0, &part(0)).await.root;
-    let ask = async |task, kind, asked: &Query| {
+    let ask = async |task, kind, asked: &PeerQuery| {
         query(&me, &notary.peer(), &grid.capability(&me, task, kind), asked).await.unwrap()
     };
     let is_granted =
         |reply: Vec<u8>| postcard::from_bytes::<Result<(), String>>(&reply[4..]).unwrap().is_ok();
 
-    let input =
-        Query::Pieces(vec![Want { place: Place::Input(UploadKind::Part), name: PieceRef::of(&part(0)) }]);
+    let input = PeerQuery::Pieces(vec![WantedPiece {
+        location: PieceLocation::Input(UploadKind::Part),
+        name: PieceRef::of(&part(0)),
+    }]);
     assert!(ask(MAPPER, AttemptKind::Audit, &input).await.len() > PART_BYTES);
     assert_eq!(ask(REDUCER, AttemptKind::Produce, &input).await, [PIECE_MISSING]);
 
-    let column = Query::Column { piece: REDUCER.index, roots: vec![root] };
+    let column = PeerQuery::Column { piece: REDUCER.index, roots: vec![root] };
     assert!(is_granted(ask(REDUCER, AttemptKind::Audit, &column).await));
     assert!(!is_granted(ask(TaskId::new(1, 4), AttemptKind::Audit, &column).await));
 
-    assert!(is_granted(ask(MAPPER, AttemptKind::Copy, &Query::Table(root)).await));
-    assert!(!is_granted(ask(MAPPER, AttemptKind::Audit, &Query::Table(root)).await));
+    assert!(is_granted(ask(MAPPER, AttemptKind::Copy, &PeerQuery::Table(root)).await));
+    assert!(!is_granted(ask(MAPPER, AttemptKind::Audit, &PeerQuery::Table(root)).await));
 
-    assert!(is_granted(ask(MAPPER, AttemptKind::Produce, &Query::StoreTable { replaces: None }).await));
-    assert!(!is_granted(ask(MAPPER, AttemptKind::Audit, &Query::StoreTable { replaces: None }).await));
+    assert!(is_granted(ask(MAPPER, AttemptKind::Produce, &PeerQuery::StoreTable { replaces: None }).await));
+    assert!(!is_granted(ask(MAPPER, AttemptKind::Audit, &PeerQuery::StoreTable { replaces: None }).await));
 }
 
 #[tokio::test]

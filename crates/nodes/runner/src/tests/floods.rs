@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Limits, Runner, RunnerRole, RunnerSetup,
-    peer::{ALPN, BATCH_MAX, Place, Query, Want},
+    peer::{ALPN, BATCH_MAX, PeerQuery, PieceLocation, WantedPiece},
 };
 
 const BUFFER_BYTES: u64 = 16 << 20;
@@ -47,9 +47,9 @@ async fn readers_who_never_read_neither_fill_a_holders_memory_nor_keep_others_fr
     let (_, _session, inventory) = grid.admit().await;
     let before = holder.resident_bytes();
 
-    let place = Place::Output { task: MAPPER, piece: REDUCER.index };
-    let want = Want { place, name: PieceRef::of(&toy::hand(&part, REDUCER.index)) };
-    let _hoards = join_all((0..6).map(|_| ask_and_never_read(&grid, &inventory.peer, want))).await;
+    let location = PieceLocation::Output { task: MAPPER, piece: REDUCER.index };
+    let want = WantedPiece { location, name: PieceRef::of(&toy::hand(&part, REDUCER.index)) };
+    let _unread = join_all((0..6).map(|_| ask_and_never_read(&grid, &inventory.peer, want))).await;
     for _ in 0..20 {
         sleep(Duration::from_millis(200)).await;
         let grown = holder.resident_bytes().saturating_sub(before);
@@ -57,9 +57,9 @@ async fn readers_who_never_read_neither_fill_a_holders_memory_nor_keep_others_fr
     }
 
     // The longest query does not fit in what each connection has to itself.
-    let (me, absent) = (new_key(), Want { place, name: PieceRef::of(&[]) });
+    let (me, absent) = (new_key(), WantedPiece { location, name: PieceRef::of(&[]) });
     for absentees in [0, BATCH_MAX - 1] {
-        let wants = Query::Pieces([vec![want], vec![absent; absentees]].concat());
+        let wants = PeerQuery::Pieces([vec![want], vec![absent; absentees]].concat());
         let capability = grid.capability(&me, REDUCER, AttemptKind::Produce);
         let answer = timeout(HANG, query(&me, &inventory.peer, &capability, &wants)).await.unwrap();
         assert!(answer.unwrap().len() as u64 > want.name.bytes);
@@ -67,12 +67,12 @@ async fn readers_who_never_read_neither_fill_a_holders_memory_nor_keep_others_fr
 }
 
 /// All the requests that one key may have open, each for 100 MB.
-async fn ask_and_never_read(grid: &Grid, holder: &Peer, want: Want) -> (Endpoint, Vec<RecvStream>) {
+async fn ask_and_never_read(grid: &Grid, holder: &Peer, want: WantedPiece) -> (Endpoint, Vec<RecvStream>) {
     let key = new_key();
     // A download limit makes for small windows, which keep the test's own memory down.
     let endpoint = Endpoint::bind(&Config { download: Some(1), ..Config::loopback() }, &key).await.unwrap();
     let capability = grid.capability(&key, REDUCER, AttemptKind::Produce);
-    let request = [encode_frame(&capability), encode_frame(&Query::Pieces(vec![want; 256]))].concat();
+    let request = [encode_frame(&capability), encode_frame(&PeerQuery::Pieces(vec![want; 256]))].concat();
     let mut unread = Vec::new();
     for _ in 0..5 {
         let connection = endpoint.connect(holder, ALPN).await.unwrap();
@@ -93,14 +93,14 @@ async fn holders_that_send_what_nobody_asked_for_are_cut_off_once_it_adds_up() {
     let (mut grid, _notary) = Grid::start().await;
     let (mut mapper, mut reader) = (grid.worker().await, grid.worker_with(limits()).await);
     let mut sources = map_all(&grid, &mut mapper).await;
-    let (honest, mut enemies) = (sources.clone(), Vec::new());
+    let (honest, mut attackers) = (sources.clone(), Vec::new());
     for source in &mut sources {
         let endpoint = bind(&new_key()).await;
         source.holders = vec![endpoint.peer()];
-        enemies.push((endpoint.listen(ALPN, 1), endpoint));
+        attackers.push((endpoint.listen(ALPN, 1), endpoint));
     }
     grid.assign(&reader, REDUCER, AttemptKind::Produce, &sources);
-    let floods = enemies.iter_mut().map(|(listener, _)| {
+    let floods = attackers.iter_mut().map(|(listener, _)| {
         Box::pin(async { flood_behind_a_silent_stream(listener.accept().await.unwrap()).await })
     });
     let (why, ..) = timeout(HANG, select_all(floods)).await.unwrap();
@@ -122,7 +122,7 @@ async fn flood_behind_a_silent_stream(connection: Connection) -> String {
     format!("{:?}", connection.open().await.err())
 }
 
-/// A worker that has restarted in a process of its own, so that its memory can be weighed.
+/// A worker that has restarted in a process of its own, so that its memory can be measured.
 pub struct SeparateHolder {
     process: Child,
     _dir: tempfile::TempDir,

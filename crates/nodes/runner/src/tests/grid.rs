@@ -75,7 +75,7 @@ pub fn noise(seed: u32, bytes: usize) -> Vec<u8> {
 }
 
 /// So little memory that every piece goes through the disk.
-pub fn cramped() -> Limits {
+pub fn low_memory() -> Limits {
     Limits { memory_bytes: 80_000, ..Limits::worker() }
 }
 
@@ -330,7 +330,7 @@ impl Node {
     }
 
     /// Changes a bit in every kilobyte of every file, past the first.
-    pub fn rot(&self, folder: &str) {
+    pub fn corrupt(&self, folder: &str) {
         for path in self.files(folder) {
             let mut bytes = fs::read(&path).unwrap();
             bytes.iter_mut().step_by(1000).skip(1).for_each(|byte| *byte ^= 1);

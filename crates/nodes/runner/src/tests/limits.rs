@@ -5,18 +5,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use assay_commitment::Root;
 use assay_protocol::{AttemptKind, FailureKind, Report};
 
-use super::{grid::cramped, *};
+use super::{grid::low_memory, *};
 use crate::Limits;
 
 #[tokio::test]
 async fn little_memory_changes_no_root() {
     let (mut grid, _notary) = Grid::start().await;
-    let (mut roomy, mut small) = (grid.worker().await, grid.worker_with(cramped()).await);
+    let (mut roomy, mut small) = (grid.worker().await, grid.worker_with(low_memory()).await);
     let roots = |sources: &[Source]| sources.iter().map(|source| source.root).collect::<Vec<_>>();
     let sources = map_all(&grid, &mut small).await;
     assert_eq!(roots(&sources), roots(&map_all(&grid, &mut roomy).await));
 
-    let mut reducer = grid.worker_with(cramped()).await;
+    let mut reducer = grid.worker_with(low_memory()).await;
     grid.assign(&reducer, REDUCER, AttemptKind::Produce, &sources);
     reducer.expect_output(&collected([0, 1, 2])).await;
 }
@@ -24,7 +24,7 @@ async fn little_memory_changes_no_root() {
 #[tokio::test]
 async fn one_byte_too_many_is_a_rejection_on_every_machine() {
     let (mut grid, _notary) = Grid::start().await;
-    for limits in [Limits::worker(), cramped()] {
+    for limits in [Limits::worker(), low_memory()] {
         let (mut worker, most) = (grid.worker_with(limits).await, toy::OUTPUT_BYTES_MAX as usize);
         assert_ne!(grid.map(&mut worker, 0, &noise(0, most)).await.root, Root::REJECTED);
         assert_eq!(grid.map(&mut worker, 0, &noise(0, most + 1)).await.root, Root::REJECTED);
@@ -34,9 +34,9 @@ async fn one_byte_too_many_is_a_rejection_on_every_machine() {
 #[tokio::test]
 async fn a_full_disk_or_a_panic_signs_nothing_and_the_worker_goes_on() {
     let (mut grid, _notary) = Grid::start().await;
-    for limits in [Limits::worker(), cramped()] {
+    for limits in [Limits::worker(), low_memory()] {
         // In the cramped worker the input fits, and the spill does not.
-        let disk_bytes = if limits.memory_bytes == cramped().memory_bytes { 600_000 } else { 300_000 };
+        let disk_bytes = if limits.memory_bytes == low_memory().memory_bytes { 600_000 } else { 300_000 };
         let mut worker = grid.worker_with(Limits { disk_bytes, ..limits }).await;
         for (part, kind) in [(part(0), FailureKind::DiskFull), (b"panic".to_vec(), FailureKind::Program)] {
             grid.assign(&worker, MAPPER, AttemptKind::Produce, &[grid.upload(0, &part)]);
@@ -94,12 +94,12 @@ async fn no_more_kernels_run_at_once_than_there_are_cores() {
     let (mut grid, _notary) = Grid::start().await;
     let mut worker = grid.worker_with(Limits { cores: toy::MAPPERS - 1, ..Limits::worker() }).await;
     for index in 0..toy::MAPPERS {
-        grid.assign(&worker, TaskId::new(0, index), AttemptKind::Produce, &[grid.upload(index, b"dawdle")]);
+        grid.assign(&worker, TaskId::new(0, index), AttemptKind::Produce, &[grid.upload(index, b"slow")]);
     }
     for _ in 0..toy::MAPPERS {
         worker.answer().await;
     }
-    assert!((1..toy::MAPPERS as usize).contains(&toy::MOST_DAWDLING.load(Relaxed)));
+    assert!((1..toy::MAPPERS as usize).contains(&toy::SLOW_RUNS_AT_ONCE_MAX.load(Relaxed)));
 }
 
 /// It takes about half a minute, since a runner gives the notaries time to restart.

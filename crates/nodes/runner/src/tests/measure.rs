@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Limits,
-    peer::{ALPN, Place, Query, Want},
+    peer::{ALPN, PeerQuery, PieceLocation, WantedPiece},
 };
 
 /// A worker with the default limits, in a process of its own, that holds a piece of 375 kB.
@@ -27,7 +27,7 @@ struct Bench {
     grid: Grid,
     holder: SeparateHolder,
     peer: Peer,
-    want: Want,
+    want: WantedPiece,
     idle_bytes: u64,
     _others: (Node, Session),
 }
@@ -46,8 +46,8 @@ impl Bench {
         grid.map(&mut mapper, 0, &part).await;
         let mut holder = SeparateHolder::start(&grid, mapper, Limits::worker().buffer_bytes);
         let (_, session, inventory) = grid.admit().await;
-        let place = Place::Output { task: MAPPER, piece: REDUCER.index };
-        let want = Want { place, name: PieceRef::of(&toy::hand(&part, REDUCER.index)) };
+        let location = PieceLocation::Output { task: MAPPER, piece: REDUCER.index };
+        let want = WantedPiece { location, name: PieceRef::of(&toy::hand(&part, REDUCER.index)) };
         let idle_bytes = holder.resident_bytes();
         Self { grid, holder, peer: inventory.peer, want, idle_bytes, _others: (notary, session) }
     }
@@ -63,7 +63,7 @@ impl Bench {
     /// Asks for the piece this many times over.
     async fn ask(&self, reader: &Reader, copies: usize) -> Option<RecvStream> {
         let (mut send, receive) = reader.connection.open().await.ok()?;
-        let query = encode_frame(&Query::Pieces(vec![self.want; copies]));
+        let query = encode_frame(&PeerQuery::Pieces(vec![self.want; copies]));
         send.write_all(&[&reader.capability[..], &query].concat()).await.ok()?;
         Some(receive)
     }
@@ -72,7 +72,7 @@ impl Bench {
     async fn read(&self, reader: &Reader, period: Duration, chunk_bytes: usize, pause: Duration) -> usize {
         let (mut bytes, mut buffer) = (0, vec![0; chunk_bytes]);
         let read = async {
-            let _expected = reader.connection.await_reply(u64::MAX);
+            let _expected = reader.connection.expect_reply(u64::MAX);
             let mut stream = self.ask(reader, 1000).await?;
             loop {
                 let filled = stream.read_exact(&mut buffer).await;

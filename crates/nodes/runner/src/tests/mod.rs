@@ -1,4 +1,4 @@
-//! Real runners on loopback. They are inside the crate so that a test can speak the peer protocol as an enemy.
+//! Real runners on loopback. They are inside the crate so that a test can speak the peer protocol as an attacker.
 
 mod churn;
 mod commit_rules;

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::{
     Limits, UploadKind,
-    peer::{PIECE_MISSING, Place, Query, Want},
+    peer::{PIECE_MISSING, PeerQuery, PieceLocation, WantedPiece},
 };
 
 const PREFETCH: AttemptId = AttemptId(1000);
@@ -54,7 +54,10 @@ async fn a_prefetch_capability_is_good_for_its_own_part_only_and_a_reducers_for_
     prefetch(&grid, &mut holder).await;
     grid.upload(0, &part(0));
     let is_served = async |from: &Node, capability: Signed<FetchCapability>, kind| {
-        let wants = Query::Pieces(vec![Want { place: Place::Input(kind), name: PieceRef::of(&part(0)) }]);
+        let wants = PeerQuery::Pieces(vec![WantedPiece {
+            location: PieceLocation::Input(kind),
+            name: PieceRef::of(&part(0)),
+        }]);
         query(&me, &from.peer(), &capability, &wants).await.unwrap() != [PIECE_MISSING]
     };
     for from in [&notary, &holder] {

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     UploadKind,
-    peer::{PIECE_MISSING, Place, Query, Want},
+    peer::{PIECE_MISSING, PeerQuery, PieceLocation, WantedPiece},
 };
 
 #[tokio::test]
@@ -80,7 +80,8 @@ async fn a_tasks_parts_come_from_a_volunteer_that_ran_it_and_otherwise_from_a_no
     }
 
     let (me, name) = (new_key(), PieceRef::of(&part(0)));
-    let wants = Query::Pieces(vec![Want { place: Place::Input(UploadKind::Part), name }]);
+    let wants =
+        PeerQuery::Pieces(vec![WantedPiece { location: PieceLocation::Input(UploadKind::Part), name }]);
     for (task, kind) in [(TaskId::new(0, 1), AttemptKind::Produce), (MAPPER, AttemptKind::Copy)] {
         let reply = query(&me, &mapper.peer(), &grid.capability(&me, task, kind), &wants).await;
         assert_eq!(reply.unwrap(), [PIECE_MISSING]);

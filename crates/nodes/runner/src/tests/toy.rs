@@ -1,4 +1,4 @@
-//! A two-stage program that deals its input out like cards, and a notary's notary service that keeps all in memory.
+//! A two-stage program that deals its input out like cards, and a notary service that keeps everything in memory.
 
 use std::{
     collections::HashMap,
@@ -86,8 +86,8 @@ impl Program for Toy {
             input.reader().read_to_end(&mut bytes).map_err(|_| Fault::Rejected("truncated".into()))?;
         }
         assert!(bytes != b"panic", "the kernel was asked to panic");
-        if bytes.starts_with(b"dawdle") {
-            dawdle();
+        if bytes.starts_with(b"slow") {
+            run_slowly();
         }
         if let Some(spilled) = bytes.strip_prefix(b"spill") {
             io::Write::write_all(&mut workspace.scratch.file()?, &spilled.repeat(1000))?;
@@ -101,13 +101,13 @@ impl Program for Toy {
 }
 
 /// The most kernels that have ever dawdled at once.
-pub static MOST_DAWDLING: AtomicUsize = AtomicUsize::new(0);
+pub static SLOW_RUNS_AT_ONCE_MAX: AtomicUsize = AtomicUsize::new(0);
 
-fn dawdle() {
-    static DAWDLING: AtomicUsize = AtomicUsize::new(0);
-    MOST_DAWDLING.fetch_max(DAWDLING.fetch_add(1, Relaxed) + 1, Relaxed);
+fn run_slowly() {
+    static SLOW_RUNS: AtomicUsize = AtomicUsize::new(0);
+    SLOW_RUNS_AT_ONCE_MAX.fetch_max(SLOW_RUNS.fetch_add(1, Relaxed) + 1, Relaxed);
     std::thread::sleep(std::time::Duration::from_millis(500));
-    DAWDLING.fetch_sub(1, Relaxed);
+    SLOW_RUNS.fetch_sub(1, Relaxed);
 }
 
 pub struct MemoryNotary {

@@ -5,18 +5,22 @@ use std::{io, time::Duration};
 use assay_commitment::Encoder;
 use tokio::{io::AsyncWriteExt, time::interval};
 
-use super::{PIECE_FOLLOWS, PIECE_MISSING, Place, Want, send_buffer::SendBuffer, serve::Request};
+use super::{
+    PIECE_FOLLOWS, PIECE_MISSING, PieceLocation, WantedPiece, send_buffer::SendBuffer, serve::IncomingRequest,
+};
 
 /// Often enough that no reader can call it silent.
 const WRITES_PER_SECOND: u32 = 4;
 
-impl Request {
+impl IncomingRequest {
     /// Answers at the rate that the runner's fault hooks wants for these pieces. Returns `false` if it wants none.
-    pub(super) async fn trickle(&self, send: &mut SendBuffer, wants: &[Want]) -> io::Result<bool> {
+    pub(super) async fn send_slowly(&self, send: &mut SendBuffer, wants: &[WantedPiece]) -> io::Result<bool> {
         let (node, job) = (self.node.clone(), self.capability.job);
-        let rate = || match (&node.fault_hooks, wants.first()?.place) {
-            (Some(fault_hooks), Place::Output { task, .. }) => fault_hooks.bytes_per_second(job, task),
-            (Some(fault_hooks), Place::Input(_)) => fault_hooks.input_bytes_per_second(),
+        let rate = || match (&node.fault_hooks, wants.first()?.location) {
+            (Some(fault_hooks), PieceLocation::Output { task, .. }) => {
+                fault_hooks.bytes_per_second(job, task)
+            }
+            (Some(fault_hooks), PieceLocation::Input(_)) => fault_hooks.input_bytes_per_second(),
             (None, _) => None,
         };
         let Some(bytes_per_second) = rate() else { return Ok(false) };

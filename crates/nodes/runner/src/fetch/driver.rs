@@ -14,9 +14,9 @@ use futures::{
 use tokio::{sync::mpsc, time::Sleep};
 
 use super::Fetcher;
-use crate::peer::{Place, PullError, PullEvent, Want};
+use crate::peer::{PieceLocation, PullError, PullEvent, WantedPiece};
 
-/// What a download's progress reports speak of.
+/// What a fetch's progress reports describe.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Reporting {
     /// Nothing: these are the client's uploads, which the scheduler cannot make again.
@@ -29,7 +29,7 @@ pub enum Reporting {
 
 /// Kinds of holder, in order of preference.
 #[derive(Clone, Copy)]
-enum Rank {
+enum HolderRank {
     Own,
     /// A notary that the scheduler lists first, or that has a piece which is smaller than a dial to a worker.
     PreferredNotary,
@@ -37,33 +37,36 @@ enum Rank {
     /// The notaries' links are the scarcest in the grid.
     Notary,
     /// It has lately failed to answer.
-    DoubtedNotary,
+    DeprioritisedNotary,
 }
 
 /// Notaries of one rank, and the holders of an input, are preferred in their listed order, this far down the list.
-const PLACES_IN_RANK: u8 = 32;
+const POSITIONS_IN_RANK: u8 = 32;
 
-pub struct Download<'a> {
+/// One fetch. It opens and closes requests as its plan says, and tells the plan what happens to them.
+pub struct FetchDriver<'a> {
     fetcher: Fetcher<'a>,
     reporting: Reporting,
     plan: FetchPlan<NodeId>,
-    wants: Vec<Option<Want>>,
+    wants: Vec<Option<WantedPiece>>,
     pieces: Vec<Option<Piece>>,
     arrived_bytes: u64,
     /// Each holder's latest addresses.
     peers: HashMap<NodeId, Peer>,
-    requests: HashMap<NodeId, Request>,
+    requests: HashMap<NodeId, OpenPull>,
     next_request_id: u64,
-    /// The holder whose request waits for our uplink while that is deep in debt. No other is opened meanwhile: a
-    /// request's deadline runs from its opening, so hundreds in that queue would each time out just as they were sent.
+    /// The holder whose request is waiting for our own upload limiter, while that has a large deficit. No other request
+    /// is opened meanwhile. A request's timeout runs from its opening, so if hundreds waited there, each would time out
+    /// just as it was sent.
     unpaid: Option<NodeId>,
     pulls: FuturesUnordered<BoxFuture<'a, ()>>,
-    events: mpsc::UnboundedReceiver<(NodeId, u64, Event)>,
-    event_sender: mpsc::UnboundedSender<(NodeId, u64, Event)>,
+    events: mpsc::UnboundedReceiver<(NodeId, u64, RequestEvent)>,
+    event_sender: mpsc::UnboundedSender<(NodeId, u64, RequestEvent)>,
     timer: Pin<Box<Sleep>>,
 }
 
-struct Request {
+/// The network side of one open request of the plan.
+struct OpenPull {
     /// Tells its events from those of an earlier request to the same holder.
     id: u64,
     slots: Vec<(u32, PieceRef)>,
@@ -75,12 +78,12 @@ struct Request {
     pull: AbortHandle,
 }
 
-enum Event {
+enum RequestEvent {
     Pull(PullEvent),
     Ended(Result<(), PullError>),
 }
 
-impl<'a> Download<'a> {
+impl<'a> FetchDriver<'a> {
     pub fn new(fetcher: Fetcher<'a>, slots: usize, reporting: Reporting) -> Self {
         let own = fetcher.client.node.key.id();
         let seed = u64::from_le_bytes(*own.as_bytes().first_chunk().expect("an id is 32 bytes"));
@@ -112,7 +115,7 @@ impl<'a> Download<'a> {
     }
 
     /// Says which piece belongs in a slot, and who holds it.
-    pub fn want(&mut self, slot: usize, want: Want, holders: &[Peer]) {
+    pub fn want(&mut self, slot: usize, want: WantedPiece, holders: &[Peer]) {
         if self.wants[slot] != Some(want) {
             self.forget(slot);
             self.wants[slot] = Some(want);
@@ -120,7 +123,7 @@ impl<'a> Download<'a> {
         if self.pieces[slot].is_some() {
             return;
         }
-        if let Some(piece) = self.at_hand(want) {
+        if let Some(piece) = self.already_here(want) {
             return self.fill(slot as u32, piece);
         }
         holders.iter().for_each(|holder| self.note_addresses(holder));
@@ -163,7 +166,8 @@ impl<'a> Download<'a> {
         if let Some(wake) = wake.filter(|&wake| wake != self.timer.deadline()) {
             self.timer.as_mut().reset(wake);
         }
-        // What has arrived is taken in before the timer, or a pause of our own would look like the holders'.
+        // Events are handled before the timer. Otherwise, after this process had been paused, it would blame the
+        // holders for the silence.
         let mut event = tokio::select! {
             biased;
             Some(()) = self.pulls.next() => None,
@@ -182,16 +186,17 @@ impl<'a> Download<'a> {
         self.fetcher.client.node.started.elapsed()
     }
 
-    fn at_hand(&self, Want { place, name }: Want) -> Option<Piece> {
+    /// The piece, if it needs no request: it is empty, cached, prefetched or part of one of our own outputs.
+    fn already_here(&self, WantedPiece { location, name }: WantedPiece) -> Option<Piece> {
         let Fetcher { client, input_cache } = self.fetcher;
         if name.bytes == 0 && name == PieceRef::of(&[]) {
             return Some(Piece::from_bytes(Vec::new()));
         }
         input_cache.get(name).or_else(|| {
             let (output_store, job) = (&client.node.output_store, client.capability.body.job);
-            let (task, index) = match place {
-                Place::Output { task, piece } => (task, piece),
-                Place::Input(kind) => {
+            let (task, index) = match location {
+                PieceLocation::Output { task, piece } => (task, piece),
+                PieceLocation::Input(kind) => {
                     return input_cache.borrow_prefetched(output_store.prefetched(job, kind, name)?, name);
                 }
             };
@@ -202,28 +207,33 @@ impl<'a> Download<'a> {
         })
     }
 
-    fn rank(&self, want: Want, holders: &[Peer]) -> Vec<ListedHolder<NodeId>> {
+    /// Puts a piece's holders in this reader's order of preference.
+    fn rank(&self, want: WantedPiece, holders: &[Peer]) -> Vec<ListedHolder<NodeId>> {
         let node = self.fetcher.client.node;
         let roster = node.roster();
         let prefers_notaries =
             want.name.bytes < DIAL_BYTES || holders.first().is_some_and(|first| roster.is_notary(first.id));
         // An input is listed with every notary, those that store it first.
         let workers = holders.iter().take_while(|holder| !roster.is_notary(holder.id)).count();
-        let first_proxy =
-            if matches!(want.place, Place::Input(_)) { workers + INPUT_COPIES } else { usize::MAX };
-        let rank = |(place, &Peer { id, .. }): (usize, &Peer)| {
+        let first_proxy = if matches!(want.location, PieceLocation::Input(_)) {
+            workers + INPUT_COPIES
+        } else {
+            usize::MAX
+        };
+        let rank = |(position, &Peer { id, .. }): (usize, &Peer)| {
             let is_notary = roster.is_notary(id);
             let rank = match id {
-                _ if id == node.key.id() => Rank::Own,
-                _ if !is_notary => Rank::Worker,
-                _ if node.peers.doubts(id) => Rank::DoubtedNotary,
-                _ if prefers_notaries => Rank::PreferredNotary,
-                _ => Rank::Notary,
+                _ if id == node.key.id() => HolderRank::Own,
+                _ if !is_notary => HolderRank::Worker,
+                _ if node.peers.is_deprioritised(id) => HolderRank::DeprioritisedNotary,
+                _ if prefers_notaries => HolderRank::PreferredNotary,
+                _ => HolderRank::Notary,
             };
-            let is_proxy = place >= first_proxy;
-            let is_ordered = is_notary || matches!(want.place, Place::Input(_));
-            let place = if is_ordered { place.min(usize::from(PLACES_IN_RANK - 1)) as u8 } else { 0 };
-            ListedHolder { id, rank: rank as u8 * PLACES_IN_RANK + place, is_notary, is_proxy }
+            let is_proxy = position >= first_proxy;
+            let is_ordered = is_notary || matches!(want.location, PieceLocation::Input(_));
+            let position =
+                if is_ordered { position.min(usize::from(POSITIONS_IN_RANK - 1)) as u8 } else { 0 };
+            ListedHolder { id, rank: rank as u8 * POSITIONS_IN_RANK + position, is_notary, is_proxy }
         };
         holders.iter().enumerate().map(rank).collect()
     }
@@ -245,20 +255,20 @@ impl<'a> Download<'a> {
             let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
             let link = client.node.link_with(holder);
             link.down.charge_request(bytes);
-            self.unpaid = link.up.is_deep_in_debt().then_some(holder);
+            self.unpaid = link.up.has_large_deficit().then_some(holder);
         }
         let (id, events) = (self.next_request_id, self.event_sender.clone());
         self.next_request_id += 1;
         let (pull, handle) = abortable(async move {
             let send = |event| drop(events.send((holder, id, event)));
-            send(Event::Ended(
-                client.pull(&peer, &wants, input_cache, |event| send(Event::Pull(event))).await,
+            send(RequestEvent::Ended(
+                client.pull(&peer, &wants, input_cache, |event| send(RequestEvent::Pull(event))).await,
             ));
         });
         self.pulls.push(pull.map(drop).boxed());
         let sent = self.now();
         let request =
-            Request { id, slots, sent, is_answered: false, arriving: None, connection: None, pull: handle };
+            OpenPull { id, slots, sent, is_answered: false, arriving: None, connection: None, pull: handle };
         self.requests.insert(holder, request);
     }
 
@@ -268,7 +278,7 @@ impl<'a> Download<'a> {
         request.pull.abort();
         self.unpaid.take_if(|unpaid| *unpaid == holder);
         if !request.is_answered && self.now() >= request.sent + HEDGE_DELAY {
-            self.doubt(holder);
+            self.deprioritise(holder);
         }
         request.arriving.inspect(|&slot| self.report(slot));
         request.connection
@@ -279,20 +289,21 @@ impl<'a> Download<'a> {
         self.close(holder);
     }
 
-    fn handle(&mut self, holder: NodeId, event: Event) -> io::Result<()> {
+    fn handle(&mut self, holder: NodeId, event: RequestEvent) -> io::Result<()> {
         let now = self.now();
         let request = self.requests.get_mut(&holder).expect("the event is of an open request");
-        request.is_answered |= !matches!(event, Event::Pull(PullEvent::Paid | PullEvent::Connected(_)));
+        request.is_answered |=
+            !matches!(event, RequestEvent::Pull(PullEvent::Paid | PullEvent::Connected(_)));
         match event {
-            Event::Pull(PullEvent::Paid) => _ = self.unpaid.take_if(|unpaid| *unpaid == holder),
-            Event::Pull(PullEvent::Connected(connection)) => request.connection = Some(connection),
-            Event::Pull(PullEvent::Queued) => self.plan.queued(now, holder),
-            Event::Pull(PullEvent::Receiving { at, bytes }) => {
+            RequestEvent::Pull(PullEvent::Paid) => _ = self.unpaid.take_if(|unpaid| *unpaid == holder),
+            RequestEvent::Pull(PullEvent::Connected(connection)) => request.connection = Some(connection),
+            RequestEvent::Pull(PullEvent::Queued) => self.plan.queued(now, holder),
+            RequestEvent::Pull(PullEvent::Receiving { at, bytes }) => {
                 let slot = *request.arriving.insert(request.slots[at].0);
                 self.plan.receiving(now, holder, slot, bytes);
                 self.report(slot);
             }
-            Event::Pull(PullEvent::Arrived { at }) => {
+            RequestEvent::Pull(PullEvent::Arrived { at }) => {
                 let (slot, name) = request.slots[at];
                 request.arriving = None;
                 let is_wanted = self.wants[slot as usize].is_some_and(|want| want.name == name);
@@ -301,12 +312,12 @@ impl<'a> Download<'a> {
                     self.fill(slot, piece);
                 }
             }
-            Event::Ended(Err(PullError::Local(error))) => return Err(error),
-            Event::Ended(outcome) => {
+            RequestEvent::Ended(Err(PullError::Local(error))) => return Err(error),
+            RequestEvent::Ended(outcome) => {
                 if let Err(why) = outcome {
                     tracing::debug!(?holder, %why, "a request failed");
                     if matches!(why, PullError::Lost(_)) {
-                        self.doubt(holder);
+                        self.deprioritise(holder);
                     }
                 }
                 // If all that was wanted has arrived, the plan has closed the request already, and this is no failure.
@@ -325,10 +336,10 @@ impl<'a> Download<'a> {
         }
     }
 
-    fn doubt(&self, holder: NodeId) {
+    fn deprioritise(&self, holder: NodeId) {
         let node = self.fetcher.client.node;
         if node.roster().is_notary(holder) {
-            node.peers.doubt(holder);
+            node.peers.deprioritise(holder);
         }
     }
 
