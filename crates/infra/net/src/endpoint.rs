@@ -34,9 +34,10 @@ const STREAMS_MAX: u32 = 128;
 /// A window's worth arrives as fast as its sender likes, so under a download limit it is only this long.
 const LIMITED_WINDOW: Duration = Duration::from_millis(200);
 const STREAM_WINDOW_BYTES_MIN: u32 = 32 << 10;
-/// All that a peer who could be anybody can make us buffer.
-/// A window can grow but never shrink, so all begin with this one.
+/// All that a peer who could be anybody can make us buffer on one connection.
 const STRANGER_WINDOW_BYTES: u32 = 256 << 10;
+/// A window that has been granted cannot be taken back, so every connection begins with this one.
+const FIRST_WINDOW_BYTES: u32 = 64 << 10;
 /// Three of iroh's keep-alives. Protocols that must notice a death sooner have heartbeats or deadlines.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -184,7 +185,13 @@ impl Endpoint {
     /// Accepts connections for one protocol from anybody, and closes those beyond `connections_max` at once.
     /// Keys cost nothing, so the caller must not let a stranger keep a connection for long.
     pub fn listen(&self, alpn: &[u8], connections_max: usize) -> Listener {
-        self.0.routes.add(&self.0.iroh, alpn, connections_max, None)
+        self.0.routes.add(&self.0.iroh, alpn, connections_max, None, STRANGER_WINDOW_BYTES)
+    }
+
+    /// Like [`listen`](Self::listen), but a caller can send only 64 KiB ahead of our reading. It is for a node with
+    /// little memory and many callers, none of whom has anything long to say.
+    pub fn listen_for_short_requests(&self, alpn: &[u8], connections_max: usize) -> Listener {
+        self.0.routes.add(&self.0.iroh, alpn, connections_max, None, FIRST_WINDOW_BYTES)
     }
 
     /// Like [`listen`](Self::listen), but only from the nodes that `admits` accepts. They may send faster.
@@ -194,7 +201,13 @@ impl Endpoint {
         connections_max: usize,
         admits: impl Fn(NodeId) -> bool + Send + Sync + 'static,
     ) -> Listener {
-        self.0.routes.add(&self.0.iroh, alpn, connections_max, Some(Box::new(admits)))
+        self.0.routes.add(
+            &self.0.iroh,
+            alpn,
+            connections_max,
+            Some(Box::new(admits)),
+            CONNECTION_WINDOW_BYTES,
+        )
     }
 
     /// How often a caller has found no room for its handshake, and was left to try again.
@@ -239,7 +252,7 @@ fn transport(config: &Config) -> QuicTransportConfig {
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
         .stream_receive_window(config.stream_window_bytes().into())
-        .receive_window(STRANGER_WINDOW_BYTES.into())
+        .receive_window(FIRST_WINDOW_BYTES.into())
         .send_window(CONNECTION_WINDOW_BYTES.into())
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .initial_rtt(INITIAL_ROUND_TRIP)

@@ -18,7 +18,6 @@ use tokio::{
 
 use crate::{
     Connection,
-    connection::CONNECTION_WINDOW_BYTES,
     handshakes::{HandshakeDecision, HandshakeLimiter, origin_of},
     stale_path::OpenConnections,
 };
@@ -65,6 +64,8 @@ pub(crate) struct Routes {
 
 struct Route {
     admits: Option<Admits>,
+    /// The receive window that an admitted connection gets.
+    window_bytes: u32,
     places: Arc<Semaphore>,
     listener: mpsc::Sender<Connection>,
 }
@@ -76,11 +77,12 @@ impl Routes {
         alpn: &[u8],
         connections_max: usize,
         admits: Option<Admits>,
+        window_bytes: u32,
     ) -> Listener {
         let (listener, connections) = mpsc::channel(connections_max);
         let places = Arc::new(Semaphore::new(connections_max));
         let mut routes = self.by_alpn.lock().unwrap();
-        routes.insert(alpn.to_vec(), Arc::new(Route { admits, places, listener }));
+        routes.insert(alpn.to_vec(), Arc::new(Route { admits, window_bytes, places, listener }));
         iroh.set_alpns(routes.keys().cloned().collect());
         Listener(connections)
     }
@@ -88,17 +90,15 @@ impl Routes {
     /// Hands a connection to its listener, and returns the place that it takes up there.
     fn deliver(&self, connection: Connection) -> Option<OwnedSemaphorePermit> {
         let route = self.by_alpn.lock().unwrap().get(connection.quic.alpn())?.clone();
-        if let Some(admits) = &route.admits {
-            if !admits(connection.remote()) {
-                connection.close("this node does not know your key");
-                return None;
-            }
-            connection.set_receive_window(CONNECTION_WINDOW_BYTES);
+        if route.admits.as_ref().is_some_and(|admits| !admits(connection.remote())) {
+            connection.close("this node does not know your key");
+            return None;
         }
         let Ok(place) = route.places.clone().try_acquire_owned() else {
             connection.close("this node has too many connections");
             return None;
         };
+        connection.set_receive_window(route.window_bytes);
         route.listener.try_send(connection).ok().map(|()| place)
     }
 }

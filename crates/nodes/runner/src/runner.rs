@@ -65,7 +65,12 @@ impl Runner {
         let (dir, limits) = (setup.dir, setup.limits.clone());
         let output_store = tokio::task::spawn_blocking(move || OutputStore::open(&dir, &limits)).await??;
         let limits = setup.limits;
-        let listener = setup.endpoint.listen(peer::ALPN, limits.connections);
+        // Anybody can fill a worker's 2,048 connections with junk, and QUIC frees it only a while after we close them. So
+        // their windows alone must fit in its memory. Only a notary is sent anything long: the tables that it stores.
+        let listener = match setup.role {
+            RunnerRole::Worker(_) => setup.endpoint.listen_for_short_requests(peer::ALPN, limits.connections),
+            RunnerRole::Notary { .. } => setup.endpoint.listen(peer::ALPN, limits.connections),
+        };
         let (pool, dialled) = assay_net::ConnectionPool::two_way(setup.endpoint.clone(), peer::ALPN);
         let started = Instant::now();
         let node = Arc::new(Node {

@@ -110,6 +110,20 @@ async fn holders_that_send_what_nobody_asked_for_are_cut_off_once_it_adds_up() {
     reader.expect_output(&collected([0, 1, 2])).await;
 }
 
+#[tokio::test]
+async fn a_stranger_can_make_a_worker_buffer_no_more_than_one_query() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (worker, stranger) = (grid.worker().await, bind(&new_key()).await);
+    let connection = stranger.connect(&worker.peer(), ALPN).await.unwrap();
+    // The worker reads nothing while it waits for the first stream's capability.
+    let (_silent, (mut loud, _)) = (connection.open().await.unwrap(), connection.open().await.unwrap());
+    let mut sent_bytes = 0;
+    while let Ok(Ok(bytes)) = timeout(Duration::from_secs(1), loud.write(&[0; 4096])).await {
+        sent_bytes += bytes;
+    }
+    assert!(sent_bytes <= 64 << 10, "{sent_bytes}");
+}
+
 /// A runner waits for the first stream's capability, while QUIC buffers the others. Says why the connection ended.
 async fn flood_behind_a_silent_stream(connection: Connection) -> String {
     let mut streams = Vec::new();
