@@ -223,3 +223,45 @@ fn the_ledger_stops_growing_however_many_jobs_are_deleted_or_uploads_abandoned()
     );
     assert!(grid.has_result(0));
 }
+
+#[test]
+fn forgetting_an_old_job_frees_its_key_but_not_one_that_a_newer_job_has_taken() {
+    let mut grid = Grid::new();
+    let cancel = |grid: &mut Grid, job| {
+        grid.open(job);
+        grid.submit(job, &[]);
+        grid.apply(Command::Fail { job: JobId(job), reason: "cancelled".into(), at: 0 });
+    };
+    cancel(&mut grid, 1);
+    grid.run(2, 0);
+    grid.apply(Command::Delete(JobId(2)));
+    grid.open_as(3, "2", 0);
+    (10..).take(STATUSES_KEPT_MAX).for_each(|job| cancel(&mut grid, job));
+    assert_eq!(grid.open_as(4, "1", 0), Outcome::Opened(JobId(4)));
+    assert_eq!(grid.open_as(5, "2", 0), Outcome::Opened(JobId(3)), "a retry must find its upload");
+}
+
+#[test]
+fn the_retention_clock_gains_at_most_a_fifth_of_the_period_or_twenty_minutes_at_a_step() {
+    for (seconds, step) in [(100, 20), (30 * DAY, 1200)] {
+        let mut grid = Grid::new();
+        grid.apply(Command::SetRetention(Some(Retention { seconds, clock: 0 })));
+        grid.apply(Command::Expire { now: u64::MAX });
+        assert_eq!(grid.ledger.retention(), Some(Retention { seconds, clock: step }));
+    }
+}
+
+#[test]
+fn a_job_that_exactly_fills_its_quota_is_not_failed_and_a_lowered_quota_spares_what_was_charged() {
+    let mut grid = Grid::new();
+    grid.pipeline.program.attachments = vec![piece(1, 10)];
+    grid.limit(Some(10 + RESULT_BYTES), None);
+    grid.run(1, 0);
+    assert!(grid.has_result(1));
+
+    grid.limit(Some(1000), None);
+    grid.open(2);
+    assert!(grid.charge(2, piece(1, 10)));
+    grid.limit(Some(1), None);
+    assert_eq!(grid.submit(2, &[]), Outcome::Done);
+}

@@ -1,10 +1,17 @@
 //! The ledger's rules, against commands that no well-behaved scheduler would send. Whole jobs run in `assay-sim`.
 
+mod answers;
+mod audits;
+mod intake;
+mod lineage;
+mod proofs;
+mod verdicts;
+
 use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_ledger::{
-    AccountId, Admin, AuditPolicy, Command, Ending, Job, Ledger, Outcome, Phase, Refusal, Silence,
-    Submission, Upload,
+    AccountId, Admin, AuditPolicy, CaughtBy, Command, Ending, Job, Ledger, Outcome, OutputStatus, Phase,
+    Refusal, SealState, Silence, Submission, Task, Upload,
 };
 use assay_protocol::{Answer, AttemptId, AttemptKind, Commitment, Finding, StorageState, TableLocation};
 use proptest::prelude::*;
@@ -49,6 +56,21 @@ fn pipeline(first: ProofMethod, last: ProofMethod) -> Pipeline {
     };
     let stages = vec![stage(Edge::FanIn, vec![], first), stage(Edge::AllToAll, vec![Extra::Root], last)];
     Pipeline { program, parts: 0, stages, risk: Risk::default() }
+}
+
+/// A chain of stages, given as each one's width, edge and proof method. Only the last writes a result.
+fn chain(stages: &[(u32, Edge, ProofMethod)]) -> Pipeline {
+    let mut pipeline = pipeline(ProofMethod::NotaryRun, ProofMethod::NotaryRun);
+    let model = pipeline.stages[0].clone();
+    let stage = |&(tasks, edge, proof_method)| Stage { tasks, edge, proof_method, ..model.clone() };
+    pipeline.stages = stages.iter().map(stage).collect();
+    pipeline.stages.last_mut().unwrap().extras.push(Extra::File("{}".into()));
+    pipeline
+}
+
+/// A table with one piece for each variant.
+fn pieces(variants: &[u8]) -> PieceTable {
+    PieceTable(variants.iter().map(|&variant| PieceRef::of(&[variant])).collect())
 }
 
 fn with_users_seal(mut pipeline: Pipeline) -> Pipeline {
@@ -142,6 +164,51 @@ impl Grid {
         let body = Commitment { job: JOB, task, attempt, program, manifest, root };
         let commitment = Signed { body, signer: node(who), signature: [Hash([0; 32]); 2] };
         Answer { commitment, table: TableLocation::Inline(table(variant)) }.into()
+    }
+
+    /// An answer with any table, on the inputs as they are now.
+    fn signed_table(&mut self, who: u8, task: TaskId, table: PieceTable) -> Box<Answer> {
+        let mut answer = self.signed(who, task, TRUTH);
+        (answer.commitment.body.root, answer.table) = (table.root(), TableLocation::Inline(table));
+        answer
+    }
+
+    /// An answer which says that the kernel refuses its input.
+    fn rejection(&mut self, who: u8, task: TaskId) -> Box<Answer> {
+        let mut answer = self.signed(who, task, TRUTH);
+        (answer.commitment.body.root, answer.table) = (Root::REJECTED, TableLocation::Omitted);
+        answer
+    }
+
+    /// Applies an answer: as a verdict if the notary signed it, and otherwise as a worker's.
+    fn deliver(&mut self, answer: Box<Answer>) -> Outcome {
+        match answer.commitment.signer == node(NOTARY) {
+            true => {
+                self.find(answer.commitment.body.task, Finding::Ran { answer, blame: None, rejection: None })
+            }
+            false => self.apply(Command::Answer { answer, kind: AttemptKind::Produce }),
+        }
+    }
+
+    /// A run that writes one piece for each variant.
+    fn write(&mut self, who: u8, task: TaskId, variants: &[u8]) -> Outcome {
+        let answer = self.signed_table(who, task, pieces(variants));
+        self.deliver(answer)
+    }
+
+    fn reject(&mut self, who: u8, task: TaskId) -> Outcome {
+        let answer = self.rejection(who, task);
+        self.deliver(answer)
+    }
+
+    /// Checks the seal of the task's current output, under the tally key that is in force.
+    fn seal_task(&mut self, task: TaskId, holds: bool) -> Outcome {
+        let (root, tally_round) = (self.task(task).root().unwrap(), self.job().tally_round);
+        self.find(task, Finding::Sealed { root, tally_round, holds })
+    }
+
+    fn task(&self, id: TaskId) -> &Task {
+        self.job().task(id)
     }
 
     fn answer(&mut self, who: u8, task: TaskId, variant: u8) -> Outcome {
@@ -296,7 +363,7 @@ fn an_oversized_output_is_run_by_a_notary_and_convicts_only_if_it_is_false() {
         grid.answer(0, FIRST, TRUTH);
         grid.answer(1, LAST, claimed);
         grid.find(LAST, Finding::Oversized { root });
-        assert_eq!(grid.job().task(LAST).seal, assay_ledger::SealState::Broken);
+        assert_eq!(grid.job().task(LAST).seal, SealState::Broken);
         grid.adjudicate(LAST, TRUTH);
         assert!(!grid.finalizes(), "a notary's run on unproven inputs proves nothing");
         assert_eq!(grid.find(LAST, Finding::Oversized { root }), Outcome::Stale, "it would never end");

@@ -1,0 +1,36 @@
+//! What a submission may change of the draft for which its parts were tallied.
+
+use super::*;
+
+fn with_reducers(reducers: u32) -> Pipeline {
+    chain(&[(1, Edge::FanIn, ProofMethod::NextSeal), (reducers, Edge::AllToAll, ProofMethod::Seal)])
+}
+
+/// Uploads for a draft with four reducers, and submits `pipeline`.
+fn submit(pipeline: Pipeline, parts: Vec<PieceRef>) -> Grid {
+    let mut grid = Grid { ledger: Ledger::default(), attempts: 0 };
+    let Command::Open(upload) = open(JOB, 0) else { unreachable!() };
+    grid.apply(Command::Open(Upload { draft: with_reducers(4).into(), ..*upload }.into()));
+    let audits = AuditPolicy::Weighted;
+    grid.apply(Command::Submit(
+        Submission { job: JOB, pipeline, parts, inputs: vec![], audits, at: 0, name: None }.into(),
+    ));
+    grid
+}
+
+#[test]
+fn a_job_is_refused_unless_the_drafts_tallies_can_seal_it() {
+    let is_accepted = |pipeline| submit(pipeline, vec![]).ledger.job(JOB).is_some();
+    assert_eq!([4, 2, 3, 8, 0].map(with_reducers).map(is_accepted), [true, true, false, false, false]);
+    assert!(!is_accepted(pipeline(ProofMethod::NotaryRun, ProofMethod::NotaryRun)), "it has no sealed stage");
+    assert!(!is_accepted(with_users_seal(with_reducers(4))), "it is another program");
+    assert!(!is_accepted(Pipeline { parts: 1, ..with_reducers(4) }), "a part is missing");
+}
+
+#[test]
+fn a_first_stage_answer_must_be_for_the_submitted_parts() {
+    let manifest =
+        |part| submit(Pipeline { parts: 1, ..with_reducers(4) }, table(part).0).job().manifest(FIRST);
+    assert_eq!(manifest(1), Some(assay_protocol::manifest([table(1).root()])));
+    assert_ne!(manifest(1), manifest(2));
+}

@@ -1,0 +1,118 @@
+//! What a conviction or a replaced output invalidates, and what it leaves alone.
+
+use super::*;
+use OutputStatus::{Current, Stale, Void};
+
+const REDUCERS: [TaskId; 2] = [TaskId::new(1, 0), TaskId::new(1, 1)];
+
+/// One mapper, and two reducers that are proven by `proof_method`.
+fn shuffle(mapper: ProofMethod, proof_method: ProofMethod) -> Grid {
+    Grid::running(chain(&[(1, Edge::FanIn, mapper), (2, Edge::AllToAll, proof_method)]))
+}
+
+#[test]
+fn only_the_readers_of_a_changed_piece_are_redone_and_none_is_convicted_for_it() {
+    let mut grid = shuffle(ProofMethod::NextSeal, ProofMethod::Seal);
+    grid.write(0, FIRST, &[TRUTH, LIE]);
+    grid.answer(1, REDUCERS[0], TRUTH);
+    grid.answer(2, REDUCERS[1], LIE);
+    grid.write(NOTARY, FIRST, &[TRUTH, TRUTH]);
+    assert_eq!(REDUCERS.map(|id| grid.task(id).status), [Current, Stale]);
+
+    REDUCERS.into_iter().for_each(|id| _ = grid.adjudicate(id, TRUTH));
+    assert_eq!(grid.convicted(), [node(0)]);
+    let taint = &grid.job().taints[0];
+    assert_eq!((&taint.tainted[..], &taint.sample[..]), (&[1, 1][..], &[FIRST, REDUCERS[1]][..]));
+}
+
+#[test]
+fn a_dissent_that_never_became_an_output_is_forgotten_when_its_input_changes() {
+    let mut grid = Grid::sealed();
+    grid.answer(0, FIRST, LIE);
+    // A false input makes an honest worker's output too large.
+    let answer = grid.signed_table(1, LAST, PieceTable(vec![PieceRef::of(&[0; 10])]));
+    grid.deliver(answer);
+    assert!(grid.task(LAST).disputed);
+    grid.adjudicate(FIRST, TRUTH);
+    assert_eq!(grid.task(LAST).status, OutputStatus::Uncommitted);
+    grid.adjudicate(LAST, TRUTH);
+    assert_eq!(grid.convicted(), [node(0)]);
+}
+
+#[test]
+fn an_output_that_is_sealed_against_the_input_survives_a_change_to_its_mapper() {
+    let mut grid = Grid::sealed();
+    grid.answer(0, FIRST, LIE);
+    grid.answer(1, LAST, TRUTH);
+    grid.seal(TRUTH, true);
+    grid.adjudicate(FIRST, TRUTH);
+    assert!(grid.finalizes());
+}
+
+#[test]
+fn a_conviction_voids_only_the_outputs_that_nobody_else_has_confirmed() {
+    let mut grid = Grid::running(chain(&[(6, Edge::FanIn, ProofMethod::Seal)]));
+    let tasks = [0, 1, 2, 3, 4, 5].map(|index| TaskId::new(0, index));
+    let [alone, co_signed, adjudicated, sealed, audited, lie] = tasks;
+    for task in [alone, co_signed, adjudicated, sealed] {
+        grid.answer(0, task, TRUTH);
+    }
+    grid.draw(alone, TRUTH, &[2]);
+    grid.answer(1, co_signed, TRUTH);
+    grid.adjudicate(adjudicated, TRUTH);
+    grid.seal_task(sealed, true);
+    grid.answer(1, audited, TRUTH);
+    grid.draw(audited, TRUTH, &[0, 2]);
+    grid.answer(0, lie, LIE);
+
+    grid.adjudicate(lie, TRUTH);
+    assert_eq!(tasks.map(|id| grid.task(id).status), [Void, Current, Current, Current, Current, Current]);
+    assert!(tasks.iter().all(|&id| !grid.task(id).involves(AccountId(0))));
+    assert!(grid.task(co_signed).involves(AccountId(1)) && grid.task(alone).auditors.is_empty());
+    assert_eq!(
+        (&grid.task(audited).auditors[..], grid.job().auditors_owed(audited)),
+        (&[AccountId(2)][..], Some(1))
+    );
+    let taints = Vec::from_iter(grid.job().taints.iter().map(|it| (it.conviction, it.tainted[0], it.spared)));
+    assert_eq!(taints, [(0, 2, 3)]);
+}
+
+#[test]
+fn a_void_output_that_comes_back_the_same_keeps_its_readers_and_its_place_in_the_store() {
+    let mut grid = Grid::running(chain(&[(2, Edge::FanIn, ProofMethod::NotaryRun); 2]));
+    grid.answer(0, FIRST, TRUTH);
+    grid.answer(1, LAST, TRUTH);
+    grid.find(FIRST, Finding::Persisted { root: table(TRUTH).root() });
+    grid.answer(0, TaskId::new(0, 1), LIE);
+    grid.adjudicate(TaskId::new(0, 1), TRUTH);
+    assert_eq!(grid.task(FIRST).status, Void);
+    grid.answer(2, FIRST, TRUTH);
+    assert_eq!(
+        (grid.task(LAST).status, grid.task(FIRST).stored, grid.task(FIRST).retries),
+        (Current, true, 1)
+    );
+}
+
+#[test]
+fn a_dispute_outlives_the_output_that_it_was_about() {
+    let mut grid = Grid::new(ProofMethod::FullAudit(0), ProofMethod::NotaryRun);
+    grid.answer(0, FIRST, TRUTH);
+    grid.answer(1, FIRST, LIE);
+    grid.answer(0, LAST, LIE);
+    grid.adjudicate(LAST, TRUTH);
+    grid.answer(2, FIRST, TRUTH);
+    assert!(grid.task(FIRST).disputed);
+    grid.adjudicate(FIRST, TRUTH);
+    assert_eq!(grid.convicted(), [node(0), node(1)]);
+}
+
+#[test]
+fn a_notarys_run_no_longer_counts_once_its_input_has_changed() {
+    let mut grid = shuffle(ProofMethod::NotaryRun, ProofMethod::NotaryRun);
+    grid.write(0, FIRST, &[TRUTH, LIE]);
+    REDUCERS.into_iter().for_each(|id| _ = grid.adjudicate(id, TRUTH));
+    grid.write(NOTARY, FIRST, &[TRUTH, TRUTH]);
+    assert_eq!(REDUCERS.map(|id| grid.task(id).proven), [true, false]);
+    grid.answer(1, REDUCERS[1], LIE);
+    assert!(!grid.task(REDUCERS[1]).proven);
+}
