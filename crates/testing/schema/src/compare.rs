@@ -4,6 +4,10 @@ use std::collections::BTreeSet;
 
 use crate::schema::{Member, ROOTS, Schema};
 
+/// Fields and variants that were renamed together with a sibling of the same shape, as (old name, new name). Only this
+/// list can tell two such renames from a swap. No other rename needs an entry.
+const RENAMES: &[(&str, &str)] = &[("Judge", "Adjudicate"), ("Keep", "Persist")];
+
 /// The variants that `new` has added at the ends of enums, or else the first change that is not of that kind.
 pub(crate) fn added_variants(old: &Schema, new: &Schema) -> Result<Vec<String>, String> {
     let mut comparison = Comparison { old, new, seen: BTreeSet::new(), added: Vec::new() };
@@ -36,6 +40,17 @@ impl<'a> Comparison<'a> {
         for (at, member) in old.members.iter().enumerate() {
             if new.members.iter().position(|it| it.name == member.name).is_some_and(|now| now != at) {
                 return Err(format!("{name}::{} has moved", member.name));
+            }
+        }
+        let is_same =
+            |old: &Member, new: &Member| old.name == new.name || RENAMES.contains(&(&old.name, &new.name));
+        let mut renamed_shapes = BTreeSet::new();
+        for (old, _) in old.members.iter().zip(&new.members).filter(|(old, new)| !is_same(old, new)) {
+            if !renamed_shapes.insert(&old.shape) {
+                return Err(format!(
+                    "{name}::{} may have moved (if it was only renamed, add it to RENAMES)",
+                    old.name
+                ));
             }
         }
         self.added.extend(new.members[before..].iter().map(|variant| format!("{name}::{}", variant.name)));

@@ -6,7 +6,7 @@
 //!
 //! | Change | Verdict |
 //! |---|---|
-//! | A type, field or variant is renamed | Passes, since no byte changes. |
+//! | A type, field or variant is renamed | Passes, since no byte changes. Two siblings of one shape must be listed in `compare::RENAMES`. |
 //! | A variant is added at the end of an enum | Passes only if the boundary's version number was raised. |
 //! | Anything else | Fails. Make it a new variant instead. |
 //!
@@ -162,6 +162,7 @@ mod tests {
         }
         refuses!("has 4": Task { job: u64, index: u64, state: State, more: u8 } State { Queued, Done { root: [u8; 4] } });
         refuses!("has moved": Task { index: u64, job: u64, state: State } State { Queued, Done { root: [u8; 4] } });
+        refuses!("may have moved": Task { number: u64, id: u64, state: State } State { Queued, Done { root: [u8; 4] } });
         refuses!("is now u32": Task { job: u32, index: u64, state: State } State { Queued, Done { root: [u8; 4] } });
         refuses!("has moved": Task { job: u64, index: u64, state: State } State { New, Queued, Done { root: [u8; 4] } });
         refuses!("has 1": Task { job: u64, index: u64, state: State } State { Queued });
