@@ -7,6 +7,9 @@
   10 s before. If all five stop together they need all five or the operator, and that is provably the best that can be done.
 - **Status:** current. [membership](membership.md) extends it to a cluster that grows and shrinks.
 
+The code has since taken standard names. This entry's *gate* is `RecoveryState`, *closed* and *open* are fenced and active, a *roll* is a recovery
+quorum, its *convener* the candidate, a *pledge* a promise, a *summons* a recovery vote, a *ticket* a `RecoveryToken`, and a *seat* a member id.
+
 ## The problem
 
 Raft is safe only if a disk remembers every vote and acknowledgement. Operators wipe folders and restore backups,
