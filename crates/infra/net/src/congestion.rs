@@ -1,9 +1,11 @@
-//! Congestion control: Cubic, deaf to stray losses.
+//! Congestion control: Cubic, changed to ignore random packet loss.
 //!
 //! Cubic takes every loss for congestion. On a path of 50 ms that drops one packet in a thousand, as Wi-Fi does, it
-//! settles at about 10 Mbit/s, and a mapper reads its part over one connection. So a loss is ignored if it is rare
-//! and the round trip shows no queue. A full buffer shows in the round trip, and a policer in the rate of loss:
-//! either way the sender yields to the volunteer's other traffic as Cubic always does.
+//! settles at about 10 Mbit/s. That is too slow for a mapper, which reads its whole part over one connection.
+//!
+//! So a loss is ignored if losses are rare and the round-trip time shows no queue. Real congestion fails one of those
+//! tests: a full buffer lengthens the round trip, and a traffic policer drops packets often. In both cases the sender
+//! yields to the volunteer's other traffic, as Cubic always does.
 
 use std::{any::Any, sync::Arc, time::Instant};
 
@@ -12,13 +14,14 @@ use noq_proto::{
     congestion::{Controller, ControllerFactory, ControllerMetrics, Cubic, CubicConfig},
 };
 
-/// Losses are rare while they are under one byte in this many.
+/// Losses count as rare while fewer than one byte in this many is lost.
 const DELIVERED_PER_LOST: u64 = 100;
-/// At most three full packets are forgiven in a row, however long the path was clean before.
+/// At most three full packets in a row are ignored, however long the path was free of loss before.
 const CREDIT_BYTES_MAX: u64 = 3 * 1500 * DELIVERED_PER_LOST;
-/// A round trip this many times the shortest has waited in a queue.
+/// A round trip that is this many times the shortest one seen is taken to have waited in a queue.
 const QUEUED_RATIO: f64 = 1.25;
 
+/// Makes the controller for each new path.
 pub(crate) struct LossTolerantCubicFactory;
 
 impl ControllerFactory for LossTolerantCubicFactory {
@@ -27,11 +30,13 @@ impl ControllerFactory for LossTolerantCubicFactory {
     }
 }
 
+/// Cubic behind a filter that hides random losses from it.
 #[derive(Clone, Debug)]
 struct LossTolerantCubic {
     cubic: Cubic,
-    /// Deliveries that have not yet paid for a loss.
+    /// Recently delivered bytes. Ignoring one lost byte uses up [`DELIVERED_PER_LOST`] of them.
     credit_bytes: u64,
+    /// Whether the latest round-trip estimate showed a queue.
     is_queued: bool,
 }
 
@@ -46,8 +51,8 @@ impl LossTolerantCubic {
         self.is_queued = is_queued;
     }
 
-    /// Every loss is paid for, forgiven or not, so that steady loss never earns credit.
-    fn forgives(&mut self, lost_bytes: u64) -> bool {
+    /// Whether to hide this loss from Cubic. It uses up credit either way, so steady loss never builds any up.
+    fn ignores_loss(&mut self, lost_bytes: u64) -> bool {
         let left = self.credit_bytes.checked_sub(lost_bytes * DELIVERED_PER_LOST);
         self.credit_bytes = left.unwrap_or(0);
         left.is_some() && !self.is_queued
@@ -69,7 +74,7 @@ impl Controller for LossTolerantCubic {
         lost_bytes: u64,
         pn: u64,
     ) {
-        if !self.forgives(lost_bytes) || is_persistent || is_ecn {
+        if !self.ignores_loss(lost_bytes) || is_persistent || is_ecn {
             self.cubic.on_congestion_event(now, sent, is_persistent, is_ecn, lost_bytes, pn);
         }
     }

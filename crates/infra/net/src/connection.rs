@@ -16,11 +16,12 @@ use tokio::sync::watch;
 
 use crate::Error;
 
-/// 2 MiB in flight fills 100 Mbit/s at a round trip of 160 ms.
+/// The flow-control window of one stream. 2 MiB in flight fills 100 Mbit/s at a round trip of 160 ms.
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-/// All that a peer can make us buffer on one connection, or that we buffer for it.
+/// The flow-control window of a whole connection: all that a peer can make us buffer, or that we buffer for it.
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
-/// Two seconds in all. In several steps, so that a freeze of our own uses up only one.
+/// A peer has two seconds in all to acknowledge a probe. They are counted in short steps, so that if our own process is
+/// paused for a while, the pause uses up only one step.
 const LIVENESS_CHECKS: u32 = 20;
 const LIVENESS_CHECK_PERIOD: Duration = Duration::from_millis(100);
 
@@ -30,7 +31,7 @@ pub struct Connection {
     pub(crate) quic: iroh::endpoint::Connection,
     pub(crate) accounted: Arc<Accounted>,
     /// Tells a [`TwoWay`](crate::TwoWay) that this clone still exists.
-    pub(crate) _loan: Option<watch::Receiver<()>>,
+    pub(crate) _in_use: Option<watch::Receiver<()>>,
 }
 
 /// The bytes that the application accounts for. The clones of a connection share it.
@@ -42,9 +43,10 @@ pub(crate) struct Accounted {
 
 impl Connection {
     pub(crate) fn new(quic: iroh::endpoint::Connection) -> Self {
-        Self { quic, accounted: Arc::default(), _loan: None }
+        Self { quic, accounted: Arc::default(), _in_use: None }
     }
 
+    /// The peer's public key, which it proved in the handshake.
     pub fn remote(&self) -> NodeId {
         NodeId::from_bytes(*self.quic.remote_id().as_bytes())
     }
@@ -54,15 +56,18 @@ impl Connection {
         Ok(self.quic.open_bi().await.map_err(io::Error::from)?)
     }
 
+    /// Waits for the next stream that the peer opens.
     pub async fn accept(&self) -> Result<(SendStream, RecvStream), Error> {
         Ok(self.quic.accept_bi().await.map_err(io::Error::from)?)
     }
 
-    /// Bounds what the peer may send ahead of our reading, once it has used up its present allowance.
+    /// Bounds what the peer may send ahead of our reading. A smaller window takes effect only once the peer has used up
+    /// the one that it was already given.
     pub fn set_receive_window(&self, bytes: u32) {
         self.quic.set_receive_window(bytes.into());
     }
 
+    /// Whether any of the connection's paths goes to one of these addresses.
     pub(crate) fn leads_to(&self, addresses: &[SocketAddr]) -> bool {
         let is_listed = |at: &TransportAddr| matches!(at, TransportAddr::Ip(at) if addresses.contains(at));
         self.quic.paths().iter().any(|path| is_listed(path.remote_addr()))
@@ -73,26 +78,30 @@ impl Connection {
         self.quic.close(0u32.into(), reason.as_bytes());
     }
 
-    /// A restarted peer ignores its old connections, and QUIC alone takes half a minute to give up on one. A live
-    /// peer acknowledges a packet however busy its application is. Works once for each connection.
+    /// Probes the peer, and closes the connection if no packet comes back within two seconds.
+    ///
+    /// A restarted peer ignores its old connections, and QUIC alone takes half a minute to give up on one. A live peer
+    /// acknowledges a packet however busy its application is. The probe can be sent only once on each connection.
     pub(crate) async fn close_if_unresponsive(self) {
-        let heard = || self.quic.stats().udp_rx.datagrams;
-        let before = heard();
+        let received = || self.quic.stats().udp_rx.datagrams;
+        let before = received();
         // iroh has no ping, but a new stream limit is announced in a frame that must be acknowledged.
         self.quic.set_max_concurrent_uni_streams(1u32.into());
         for _ in 0..LIVENESS_CHECKS {
             tokio::time::sleep(LIVENESS_CHECK_PERIOD).await;
-            if heard() > before {
+            if received() > before {
                 return;
             }
         }
         self.close("the peer acknowledges nothing");
     }
 
+    /// Whether either end has closed the connection, or it has timed out.
     pub fn is_closed(&self) -> bool {
         self.quic.close_reason().is_some()
     }
 
+    /// Waits until [`is_closed`](Self::is_closed).
     pub async fn closed(&self) {
         self.quic.closed().await;
     }

@@ -22,7 +22,7 @@ use crate::{
     connection::{CONNECTION_WINDOW_BYTES, STREAM_WINDOW_BYTES},
     error::with_causes,
     handshakes::HandshakeLimiter,
-    listen::{self, Routes},
+    listen::{self, Listeners},
     stale_path::OpenConnections,
 };
 
@@ -31,14 +31,15 @@ pub const ADDRESSES_MAX: usize = 4;
 
 /// The most streams that a peer may have open on one connection. Opening another waits.
 const STREAMS_MAX: u32 = 128;
-/// A window's worth arrives as fast as its sender likes, so under a download limit it is only this long.
+/// A peer may send a whole window as fast as it likes. So under a download limit, a stream's window holds only what the
+/// limit allows in this time.
 const LIMITED_WINDOW: Duration = Duration::from_millis(200);
 const STREAM_WINDOW_BYTES_MIN: u32 = 32 << 10;
 /// All that a peer who could be anybody can make us buffer on one connection.
 const STRANGER_WINDOW_BYTES: u32 = 256 << 10;
 /// A window that has been granted cannot be taken back, so every connection begins with this one.
 const FIRST_WINDOW_BYTES: u32 = 64 << 10;
-/// Three of iroh's keep-alives. Protocols that must notice a death sooner have heartbeats or deadlines.
+/// Three of iroh's keep-alive intervals. Protocols that must notice a death sooner have heartbeats or deadlines.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// All 2,000 reducers may dial a new mapper together. At 1,300 handshakes a CPU-second, that is under two seconds.
@@ -46,14 +47,15 @@ const HANDSHAKES_MAX: usize = 2048;
 /// QUIC's default guess of 333 ms makes one lost handshake packet cost a second.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
-/// QUIC starts with the first size. It tries the second, which fits PPPoE under IPv4, and none in between: a search
-/// takes four full packets each way, which is more than most connections of a small job carry.
+/// Path MTU discovery starts at the first size, and probes only the second, which fits PPPoE under IPv4. A full search
+/// would take four large packets each way, which is more than most connections of a small job carry.
 const PACKET_BYTES_MIN: u16 = 1200;
 const PACKET_BYTES_MAX: u16 = 1452;
-/// A node with an upload limit under this, 10 Mbit/s, does not try at all. The one probe is a fifth of a dial, and its
-/// small jobs are mostly dials, while larger packets save only a hundredth.
+/// A node whose upload limit is below this (10 Mbit/s) does not probe the MTU at all. The probe adds a fifth to the
+/// bytes of a dial, and a small job's traffic is mostly dials, while larger packets save only 1%.
 const PROBING_UPLOAD_MIN: u64 = 1_250_000;
 
+/// The network settings of one [`Endpoint`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
@@ -67,12 +69,14 @@ pub struct Config {
     pub invitation: Option<Hash>,
     /// What the limiters of [`Endpoint::meter_traffic`] keep to, in bytes a second.
     pub upload: Option<u64>,
+    /// The same for what it receives.
     pub download: Option<u64>,
-    /// How many callers' handshakes may be under way at once. Further dials are put off.
+    /// How many incoming handshakes may be under way at once. Further dials are ignored until there is room.
     pub handshakes_max: usize,
 }
 
 impl Config {
+    /// An endpoint at this UDP address, with no relay and no rate limits.
     pub fn at(bind: SocketAddr) -> Self {
         Self {
             bind,
@@ -85,6 +89,7 @@ impl Config {
         }
     }
 
+    /// An endpoint at any free port of 127.0.0.1.
     pub fn loopback() -> Self {
         Self::at((Ipv4Addr::LOCALHOST, 0).into())
     }
@@ -102,6 +107,8 @@ impl Default for Config {
     }
 }
 
+/// A node's QUIC socket, from which it dials and listens under its own key.
+///
 /// Clones share the socket. Dropping the last is like a crash: peers learn of it only by silence.
 #[derive(Clone)]
 pub struct Endpoint(Arc<Inner>);
@@ -109,13 +116,14 @@ pub struct Endpoint(Arc<Inner>);
 struct Inner {
     iroh: iroh::Endpoint,
     relay: Option<RelayAddress>,
-    routes: Arc<Routes>,
+    listeners: Arc<Listeners>,
     open: Arc<OpenConnections>,
     rates: (Option<u64>, Option<u64>),
     _accepting: AbortOnDropHandle<()>,
 }
 
 impl Endpoint {
+    /// Opens the socket. The endpoint's background tasks run on the runtime that calls this.
     pub async fn bind(config: &Config, key: &SecretKey) -> Result<Self, Error> {
         let relay = config.relay.as_deref().map(str::parse::<RelayAddress>).transpose()?;
         if config.relay_only && relay.is_none() {
@@ -130,13 +138,15 @@ impl Endpoint {
         }
         let failed = |why| Error::Bind { address: config.bind, why: with_causes(&why) };
         let iroh = builder.bind().await.map_err(failed)?;
-        let (routes, open) = (Arc::new(Routes::default()), Arc::new(OpenConnections::default()));
+        let (listeners, open) = (Arc::new(Listeners::default()), Arc::new(OpenConnections::default()));
         let handshakes = HandshakeLimiter::new(config.handshakes_max);
-        let accepting = tokio::spawn(listen::accept(iroh.clone(), handshakes, routes.clone(), open.clone()));
+        let accepting =
+            tokio::spawn(listen::accept(iroh.clone(), handshakes, listeners.clone(), open.clone()));
         let (rates, _accepting) = ((config.upload, config.download), AbortOnDropHandle::new(accepting));
-        Ok(Self(Arc::new(Inner { iroh, relay, routes, open, rates, _accepting })))
+        Ok(Self(Arc::new(Inner { iroh, relay, listeners, open, rates, _accepting })))
     }
 
+    /// This node's public key.
     pub fn id(&self) -> NodeId {
         NodeId::from_bytes(*self.0.iroh.id().as_bytes())
     }
@@ -182,26 +192,26 @@ impl Endpoint {
         }
     }
 
-    /// Accepts connections for one protocol from anybody, and closes those beyond `connections_max` at once.
-    /// Keys cost nothing, so the caller must not let a stranger keep a connection for long.
+    /// Accepts connections for one protocol from anybody. While `connections_max` are open, new ones are closed. Keys
+    /// cost nothing, so the caller must not let an unknown peer keep a connection for long.
     pub fn listen(&self, alpn: &[u8], connections_max: usize) -> Listener {
-        self.0.routes.add(&self.0.iroh, alpn, connections_max, None, STRANGER_WINDOW_BYTES)
+        self.0.listeners.add(&self.0.iroh, alpn, connections_max, None, STRANGER_WINDOW_BYTES)
     }
 
     /// Like [`listen`](Self::listen), but a caller can send only 64 KiB ahead of our reading. It is for a node with
     /// little memory and many callers, none of whom has anything long to say.
     pub fn listen_for_short_requests(&self, alpn: &[u8], connections_max: usize) -> Listener {
-        self.0.routes.add(&self.0.iroh, alpn, connections_max, None, FIRST_WINDOW_BYTES)
+        self.0.listeners.add(&self.0.iroh, alpn, connections_max, None, FIRST_WINDOW_BYTES)
     }
 
-    /// Like [`listen`](Self::listen), but only from the nodes that `admits` accepts. They may send faster.
+    /// Like [`listen`](Self::listen), but only from the nodes that `admits` accepts. They get a larger window.
     pub fn listen_to(
         &self,
         alpn: &[u8],
         connections_max: usize,
         admits: impl Fn(NodeId) -> bool + Send + Sync + 'static,
     ) -> Listener {
-        self.0.routes.add(
+        self.0.listeners.add(
             &self.0.iroh,
             alpn,
             connections_max,
@@ -210,9 +220,9 @@ impl Endpoint {
         )
     }
 
-    /// How often a caller has found no room for its handshake, and was left to try again.
+    /// How many first packets of a dial have been ignored for lack of a handshake slot. It rises only under overload.
     pub fn dials_ignored(&self) -> u64 {
-        self.0.routes.dials_ignored.load(Relaxed)
+        self.0.listeners.dials_ignored.load(Relaxed)
     }
 
     /// Closes every connection, and tells the peers so.
@@ -222,6 +232,7 @@ impl Endpoint {
     }
 }
 
+/// The ciphers and key exchange for all TLS between nodes.
 pub(crate) fn cryptography() -> rustls::crypto::CryptoProvider {
     #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds everywhere")]
     let mut tls = rustls::crypto::ring::default_provider();

@@ -12,10 +12,10 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::Error;
 
 const LENGTH_BYTES: usize = size_of::<u32>();
-/// All that is allocated on the strength of a length alone.
+/// The most that is allocated before a frame's content arrives, since the announced length may be a lie.
 const RESERVED_BYTES_MAX: usize = 4096;
 
-/// A whole frame, ready to be written to any number of streams.
+/// Encodes a message as a whole frame, ready to be written to any number of streams.
 pub fn encode_frame<T: Serialize + ?Sized>(message: &T) -> Bytes {
     let mut frame = postcard::to_extend(message, vec![0; LENGTH_BYTES]).expect("our messages all encode");
     let length = u32::try_from(frame.len() - LENGTH_BYTES).expect("our messages are under 4 GiB");
@@ -23,6 +23,7 @@ pub fn encode_frame<T: Serialize + ?Sized>(message: &T) -> Bytes {
     frame.into()
 }
 
+/// Writes one message as a frame.
 pub async fn write_frame<T: Serialize + ?Sized>(
     to: &mut (impl AsyncWrite + Unpin),
     message: &T,
@@ -30,7 +31,7 @@ pub async fn write_frame<T: Serialize + ?Sized>(
     Ok(to.write_all(&encode_frame(message)).await?)
 }
 
-/// Not cancel-safe: in a `select!`, use [`frames`].
+/// Reads and decodes one frame of at most `bytes_max`. It is not cancel-safe: in a `select!`, use [`frames`].
 pub async fn read_frame<T: DeserializeOwned>(
     from: &mut (impl AsyncRead + Unpin),
     bytes_max: usize,
@@ -38,7 +39,7 @@ pub async fn read_frame<T: DeserializeOwned>(
     decode(&read_frame_bytes(from, bytes_max).await?)
 }
 
-/// A frame's content, not yet decoded.
+/// Reads one frame's content, without decoding it.
 pub async fn read_frame_bytes(
     from: &mut (impl AsyncRead + Unpin),
     bytes_max: usize,
@@ -47,11 +48,12 @@ pub async fn read_frame_bytes(
     read_content(from, bytes).await
 }
 
+/// Decodes a frame's content.
 pub fn decode<T: DeserializeOwned>(content: &[u8]) -> Result<T, Error> {
     Ok(postcard::from_bytes(content)?)
 }
 
-/// The first half of reading a frame, for a reader that has to find room for the second.
+/// Reads only a frame's length, for a reader that must reserve memory before it calls [`read_content`].
 pub async fn read_length(from: &mut (impl AsyncRead + Unpin), bytes_max: usize) -> Result<usize, Error> {
     let mut length = [0; LENGTH_BYTES];
     let arrived = from.read(&mut length).await?;
@@ -63,6 +65,7 @@ pub async fn read_length(from: &mut (impl AsyncRead + Unpin), bytes_max: usize) 
     if bytes <= bytes_max { Ok(bytes) } else { Err(Error::TooLong { bytes, bytes_max }) }
 }
 
+/// Reads the content of a frame whose length [`read_length`] has returned.
 pub async fn read_content(from: &mut (impl AsyncRead + Unpin), bytes: usize) -> Result<Vec<u8>, Error> {
     let mut content = Vec::with_capacity(bytes.min(RESERVED_BYTES_MAX));
     if from.take(bytes as u64).read_to_end(&mut content).await? < bytes {

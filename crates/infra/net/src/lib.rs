@@ -5,6 +5,8 @@
 //! contacted. On top of that sit [frames](read_frame), [requests](ConnectionPool) and [a count of all traffic](TrafficMeter). Trusted nodes
 //! also have [tunnels](Tunnels) over TCP, which move bulk for less CPU.
 
+#![warn(missing_docs)]
+
 mod ask;
 mod congestion;
 mod connection;

@@ -1,4 +1,4 @@
-//! Accepting connections, and sorting them by protocol.
+//! Accepting connections, and handing each to the listener for its protocol (its ALPN name).
 
 use std::{
     collections::BTreeMap,
@@ -23,15 +23,18 @@ use crate::{
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A dial comes by all of its paths at once. Challenged on two, its caller answers the first challenge on the second
-/// path, where the answer is void and ends the dial. So the first copy waits this long, while QUIC adds the rest to it.
+/// How long a dial waits before it is sent a Retry.
+///
+/// A dial arrives over all of its paths at once, such as directly and through the relay. If each copy got a Retry, the
+/// caller would send the first token on the second path, where it is invalid, and the dial would fail. During this
+/// wait, QUIC merges the later copies into the first.
 const COPIES_WAIT: Duration = Duration::from_millis(50);
 
 /// The connections that arrive for one protocol.
 pub struct Listener(mpsc::Receiver<Connection>);
 
 impl Listener {
-    /// `None` once the endpoint is gone. Cancel-safe.
+    /// Waits for the next connection, or returns `None` once the endpoint is gone. It is cancel-safe.
     pub async fn accept(&mut self) -> Option<Connection> {
         self.0.recv().await
     }
@@ -54,23 +57,27 @@ impl Listener {
     }
 }
 
+/// Decides by its key whether a peer may connect.
 type Admits = Box<dyn Fn(NodeId) -> bool + Send + Sync>;
 
+/// An endpoint's listeners, by protocol.
 #[derive(Default)]
-pub(crate) struct Routes {
-    by_alpn: Mutex<BTreeMap<Vec<u8>, Arc<Route>>>,
+pub(crate) struct Listeners {
+    by_alpn: Mutex<BTreeMap<Vec<u8>, Arc<Registration>>>,
     pub dials_ignored: AtomicU64,
 }
 
-struct Route {
+/// The endpoint's side of one [`Listener`].
+struct Registration {
     admits: Option<Admits>,
     /// The receive window that an admitted connection gets.
     window_bytes: u32,
-    places: Arc<Semaphore>,
+    /// One permit for each connection that may be open.
+    slots: Arc<Semaphore>,
     listener: mpsc::Sender<Connection>,
 }
 
-impl Routes {
+impl Listeners {
     pub fn add(
         &self,
         iroh: &iroh::Endpoint,
@@ -80,62 +87,63 @@ impl Routes {
         window_bytes: u32,
     ) -> Listener {
         let (listener, connections) = mpsc::channel(connections_max);
-        let places = Arc::new(Semaphore::new(connections_max));
-        let mut routes = self.by_alpn.lock().unwrap();
-        routes.insert(alpn.to_vec(), Arc::new(Route { admits, window_bytes, places, listener }));
-        iroh.set_alpns(routes.keys().cloned().collect());
+        let slots = Arc::new(Semaphore::new(connections_max));
+        let mut listeners = self.by_alpn.lock().unwrap();
+        listeners.insert(alpn.to_vec(), Arc::new(Registration { admits, window_bytes, slots, listener }));
+        iroh.set_alpns(listeners.keys().cloned().collect());
         Listener(connections)
     }
 
-    /// Hands a connection to its listener, and returns the place that it takes up there.
+    /// Hands a connection to its listener, and returns the slot that it takes up there.
     fn deliver(&self, connection: Connection) -> Option<OwnedSemaphorePermit> {
-        let route = self.by_alpn.lock().unwrap().get(connection.quic.alpn())?.clone();
-        if route.admits.as_ref().is_some_and(|admits| !admits(connection.remote())) {
+        let registration = self.by_alpn.lock().unwrap().get(connection.quic.alpn())?.clone();
+        if registration.admits.as_ref().is_some_and(|admits| !admits(connection.remote())) {
             connection.close("this node does not know your key");
             return None;
         }
-        let Ok(place) = route.places.clone().try_acquire_owned() else {
+        let Ok(slot) = registration.slots.clone().try_acquire_owned() else {
             connection.close("this node has too many connections");
             return None;
         };
-        connection.set_receive_window(route.window_bytes);
-        route.listener.try_send(connection).ok().map(|()| place)
+        connection.set_receive_window(registration.window_bytes);
+        registration.listener.try_send(connection).ok().map(|()| slot)
     }
 }
 
+/// The endpoint's accept loop. It ends when the endpoint closes.
 pub(crate) async fn accept(
     iroh: iroh::Endpoint,
     mut handshakes: HandshakeLimiter,
-    routes: Arc<Routes>,
+    listeners: Arc<Listeners>,
     open: Arc<OpenConnections>,
 ) {
     while let Some(incoming) = iroh.accept().await {
         match handshakes.decide(origin_of(incoming.remote_addr()), incoming.remote_addr_validated()) {
             HandshakeDecision::Accept(origin) => {
-                handshakes.spawn(origin, admit(incoming, routes.clone(), open.clone()))
+                handshakes.spawn(origin, complete_handshake(incoming, listeners.clone(), open.clone()))
             }
-            HandshakeDecision::Retry => drop(tokio::spawn(challenge(incoming))),
+            HandshakeDecision::Retry => drop(tokio::spawn(send_retry(incoming))),
             HandshakeDecision::Ignore => {
-                routes.dials_ignored.fetch_add(1, Relaxed);
+                listeners.dials_ignored.fetch_add(1, Relaxed);
                 incoming.ignore();
             }
         }
     }
-    routes.by_alpn.lock().unwrap().clear();
+    listeners.by_alpn.lock().unwrap().clear();
 }
 
-async fn challenge(incoming: Incoming) {
+async fn send_retry(incoming: Incoming) {
     tokio::time::sleep(COPIES_WAIT).await;
     let _ = incoming.retry();
 }
 
-async fn admit(incoming: Incoming, routes: Arc<Routes>, open: Arc<OpenConnections>) {
+async fn complete_handshake(incoming: Incoming, listeners: Arc<Listeners>, open: Arc<OpenConnections>) {
     let Ok(Ok(connection)) = tokio::time::timeout(HANDSHAKE_TIMEOUT, incoming).await else { return };
     let connection = Connection::new(connection);
     let closed = open.track(&connection);
-    let place = routes.deliver(connection);
+    let slot = listeners.deliver(connection);
     tokio::spawn(async move {
         closed.await;
-        drop(place);
+        drop(slot);
     });
 }

@@ -19,13 +19,15 @@ use rustls::{
 
 use crate::{Config, Error};
 
-/// The name of the relay at `HOST:PORT` that has this key.
+/// The URL of the relay at `HOST:PORT` that has this key. It parses as a [`RelayAddress`].
 pub fn relay_url(host_and_port: &str, id: NodeId) -> String {
     format!("https://{host_and_port}#{id}")
 }
 
+/// Where the grid's relay is, and the key that it must prove.
 #[derive(Clone, Debug)]
 pub struct RelayAddress {
+    /// The relay's public key.
     pub id: NodeId,
     pub(crate) url: RelayUrl,
 }
@@ -42,6 +44,7 @@ impl FromStr for RelayAddress {
 }
 
 impl RelayAddress {
+    /// Makes an endpoint use this relay, and no other.
     pub(crate) fn configure(&self, builder: Builder, config: &Config) -> Builder {
         let discovery = self.url.port_or_known_default().filter(|_| !config.relay_only);
         let mut relay = RelayConfig::new(self.url.clone(), discovery.map(RelayQuicConfig::new));

@@ -20,72 +20,78 @@ use crate::{
     Connection, Endpoint, Error, TwoWay, connection::CONNECTION_WINDOW_BYTES, read_frame, write_frame,
 };
 
-/// An idle connection costs about 100 kB at each end.
+/// The most connections that a pool keeps. An idle one costs about 100 kB at each end.
 const POOLED_MAX: usize = 256;
+/// The most requests of one connection that [`serve_requests`] works on at once.
 const REQUESTS_AT_ONCE_MAX: usize = 128;
 
-/// At most one connection to each peer, for one protocol. Clones share them.
+/// Connections that are kept open for reuse: at most one to each peer, all for one protocol. Clones share them.
 #[derive(Clone)]
 pub struct ConnectionPool {
     endpoint: Endpoint,
     alpn: &'static [u8],
-    slots: Arc<Mutex<HashMap<NodeId, Slot>>>,
+    entries: Arc<Mutex<HashMap<NodeId, PoolEntry>>>,
+    /// In a two-way pool, where each new connection is sent to have the peer's requests answered.
     dialled: Option<mpsc::UnboundedSender<TwoWay>>,
 }
 
-struct Slot {
-    /// A peer at new addresses has probably restarted, and would ignore the old connection. `None` for an
-    /// adopted connection that nobody has asked for yet.
+/// The pool's connection to one peer, or the dial that will make it.
+struct PoolEntry {
+    /// The addresses that it was asked for at. A peer with new ones has probably restarted, and would ignore the old
+    /// connection. It is `None` for an adopted connection that nobody has asked for yet.
     addresses: Option<Vec<SocketAddr>>,
     connection: Arc<OnceCell<Connection>>,
     used: Instant,
 }
 
-impl Slot {
-    /// A request may be queued for minutes. Its connection stays open anyway, so others should share it.
+impl PoolEntry {
+    /// Such an entry is not dropped for being idle. A request may be queued for minutes, and keeps its connection open
+    /// anyway, so other requests should share it.
     fn expects_reply(&self) -> bool {
         self.connection.get().is_some_and(Connection::expects_reply)
     }
 
     fn reaches(&self, peer: &Peer) -> bool {
         let connection = self.connection.get();
-        let is_there = match &self.addresses {
+        let has_same_address = match &self.addresses {
             Some(addresses) => *addresses == peer.addresses,
             None => connection.is_some_and(|connection| connection.leads_to(&peer.addresses)),
         };
-        is_there && !connection.is_some_and(Connection::is_closed)
+        has_same_address && !connection.is_some_and(Connection::is_closed)
     }
 }
 
 impl ConnectionPool {
+    /// An empty pool that dials from `endpoint`, for the protocol `alpn`.
     pub fn new(endpoint: Endpoint, alpn: &'static [u8]) -> Self {
-        Self { endpoint, alpn, slots: Arc::default(), dialled: None }
+        Self { endpoint, alpn, entries: Arc::default(), dialled: None }
     }
 
-    /// For a protocol whose peers may [`adopt`](Self::adopt) our connections. Each one that is dialled comes out
-    /// of the channel, to have its requests answered.
+    /// A pool for a protocol whose peers may [`adopt`](Self::adopt) our connections. The channel yields each connection
+    /// that the pool dials, and the caller must answer the peer's requests on it.
     pub fn two_way(endpoint: Endpoint, alpn: &'static [u8]) -> (Self, mpsc::UnboundedReceiver<TwoWay>) {
         let (dialled, to_answer) = mpsc::unbounded_channel();
         (Self { dialled: Some(dialled), ..Self::new(endpoint, alpn) }, to_answer)
     }
 
-    /// A peer has made a good request on this connection. Ours may go the same way, unless we have another.
-    pub fn adopt(&self, line: &TwoWay) {
-        let (peer, mut slots) = (line.connection.remote(), self.slots.lock().unwrap());
-        if let Some(slot) = slots.get_mut(&peer) {
-            match slot.connection.get() {
-                Some(kept) if *kept == line.connection => {
-                    slot.used = Instant::now();
+    /// Lets our own requests use a connection that the peer dialled, unless the pool already has a better one. Call it
+    /// only after the peer has made a valid request there.
+    pub fn adopt(&self, two_way: &TwoWay) {
+        let (peer, mut entries) = (two_way.connection.remote(), self.entries.lock().unwrap());
+        if let Some(entry) = entries.get_mut(&peer) {
+            match entry.connection.get() {
+                Some(kept) if *kept == two_way.connection => {
+                    entry.used = Instant::now();
                     return;
                 }
-                Some(kept) if kept.is_closed() || slot.addresses.is_none() => {}
+                Some(kept) if kept.is_closed() || entry.addresses.is_none() => {}
                 _ => return,
             }
-        } else if slots.len() >= POOLED_MAX {
+        } else if entries.len() >= POOLED_MAX {
             return;
         }
-        let connection = Arc::new(OnceCell::from(line.lend()));
-        slots.insert(peer, Slot { addresses: None, connection, used: Instant::now() });
+        let connection = Arc::new(OnceCell::from(two_way.handle()));
+        entries.insert(peer, PoolEntry { addresses: None, connection, used: Instant::now() });
     }
 
     /// Sends one frame and reads one. The time allowed includes dialling.
@@ -112,53 +118,55 @@ impl ConnectionPool {
         reply
     }
 
-    /// The kept connection, or a new one. Callers that arrive together share one dial.
+    /// The pooled connection to `peer`, or a new one. Callers that arrive together share one dial.
     pub async fn connection(&self, peer: &Peer) -> Result<Connection, Error> {
-        let cell = self.slot(peer);
+        let cell = self.connection_cell(peer);
         cell.get_or_try_init(|| Box::pin(self.dial(peer))).await.cloned()
     }
 
     async fn dial(&self, peer: &Peer) -> Result<Connection, Error> {
         let connection = self.endpoint.connect(peer, self.alpn).await?;
         let Some(dialled) = &self.dialled else { return Ok(connection) };
-        let line = TwoWay::dialled(connection);
-        let lent = line.lend();
+        let two_way = TwoWay::dialled(connection);
+        let handle = two_way.handle();
         // If nobody answers any more, the node is stopping.
-        let _ = dialled.send(line);
-        Ok(lent)
+        let _ = dialled.send(two_way);
+        Ok(handle)
     }
 
     /// Stops handing out this connection. Streams already open on it carry on if the peer is merely slow, and fail
     /// within two seconds if it has died or restarted.
     pub fn forget(&self, connection: &Connection) {
-        let (peer, mut slots) = (connection.remote(), self.slots.lock().unwrap());
-        if slots.get(&peer).is_some_and(|slot| slot.connection.get() == Some(connection)) {
-            slots.remove(&peer);
+        let (peer, mut entries) = (connection.remote(), self.entries.lock().unwrap());
+        if entries.get(&peer).is_some_and(|entry| entry.connection.get() == Some(connection)) {
+            entries.remove(&peer);
             tokio::spawn(connection.clone().close_if_unresponsive());
         }
     }
 
-    /// Lets go of the connections that nobody has asked for in this long, unless a reply is expected on them.
+    /// Drops the connections that nobody has asked for in this long, unless a reply is expected on them.
     pub fn forget_idle(&self, idle: Duration) {
-        self.slots.lock().unwrap().retain(|_, slot| slot.used.elapsed() < idle || slot.expects_reply());
+        self.entries.lock().unwrap().retain(|_, entry| entry.used.elapsed() < idle || entry.expects_reply());
     }
 
-    fn slot(&self, peer: &Peer) -> Arc<OnceCell<Connection>> {
-        let mut slots = self.slots.lock().unwrap();
-        let kept = slots.remove(&peer.id).filter(|slot| slot.reaches(peer));
-        if let Some(Slot { addresses: None, connection, .. }) = &kept {
-            // It was accepted with a stranger's window, and now stands in for a dial.
+    /// Finds or makes the entry for `peer`. If the pool is full, it drops the least recently used one.
+    fn connection_cell(&self, peer: &Peer) -> Arc<OnceCell<Connection>> {
+        let mut entries = self.entries.lock().unwrap();
+        let kept = entries.remove(&peer.id).filter(|entry| entry.reaches(peer));
+        if let Some(PoolEntry { addresses: None, connection, .. }) = &kept {
+            // It was accepted with the small initial window. It now replaces a dial, so it gets a dial's window.
             connection.get().inspect(|adopted| adopted.set_receive_window(CONNECTION_WINDOW_BYTES));
         }
-        let connection = kept.map(|slot| slot.connection).unwrap_or_default();
-        if slots.len() >= POOLED_MAX
-            && let Some((&oldest, _)) = slots.iter().min_by_key(|(_, slot)| (slot.expects_reply(), slot.used))
+        let connection = kept.map(|entry| entry.connection).unwrap_or_default();
+        if entries.len() >= POOLED_MAX
+            && let Some((&oldest, _)) =
+                entries.iter().min_by_key(|(_, entry)| (entry.expects_reply(), entry.used))
         {
-            slots.remove(&oldest);
+            entries.remove(&oldest);
         }
-        slots.insert(
+        entries.insert(
             peer.id,
-            Slot {
+            PoolEntry {
                 addresses: Some(peer.addresses.clone()),
                 connection: connection.clone(),
                 used: Instant::now(),

@@ -1,8 +1,11 @@
 //! Dialling a peer that has restarted at another address.
 //!
-//! iroh chooses one path for each key, sends new handshakes down it alone, and forgets the choice only when the
-//! last connection to that key closes. A crashed peer closes nothing, and its successor soon connects to us, so
-//! the successor could stay out of reach for good.
+//! iroh selects one path for each key, and sends new handshakes down that path alone. It forgets the selection only
+//! when the last connection to that key closes. A crashed peer closes nothing, and once restarted it soon connects to
+//! us, so there is never a moment with no connection. Our dials would then go to the old address for ever.
+//!
+//! So when a dial stalls while the selected path is silent and leads to none of the peer's present addresses, we close
+//! every connection to that peer.
 
 use std::{
     collections::BTreeMap,
@@ -20,7 +23,7 @@ use iroh::{TransportAddr, endpoint::WeakConnectionHandle};
 use crate::Connection;
 
 /// A live peer answers a handshake sooner. QUIC's third try, at 0.9 s, then goes to the new address.
-const SILENCE: Duration = Duration::from_millis(750);
+const STALE_AFTER: Duration = Duration::from_millis(750);
 
 /// Every open connection of an endpoint, whoever dialled it.
 #[derive(Default)]
@@ -30,7 +33,7 @@ pub(crate) struct OpenConnections {
 }
 
 impl OpenConnections {
-    /// Lists a connection until the returned future ends, which is when it closes.
+    /// Records a connection until it closes, which is when the returned future ends.
     pub fn track(self: Arc<Self>, connection: &Connection) -> impl Future<Output = ()> + use<> {
         let (key, handle) =
             ((connection.remote(), connection.quic.stable_id()), connection.quic.weak_handle());
@@ -43,7 +46,7 @@ impl OpenConnections {
         }
     }
 
-    /// By every connection that there has been.
+    /// The UDP datagrams sent by all of this endpoint's connections, open or closed.
     pub fn datagrams_sent(&self) -> u64 {
         let handles = self.handles.lock().unwrap();
         let open = handles.values().filter_map(WeakConnectionHandle::upgrade);
@@ -51,32 +54,33 @@ impl OpenConnections {
         by_open + self.datagrams_sent_by_closed.load(Relaxed)
     }
 
-    /// Runs beside a dial. If that is going down a silent path to some other address, closes every connection to
-    /// the peer. Live ones go too, since any one of them keeps iroh's choice in force; their users dial again.
+    /// Runs beside a dial to `peer`, and closes every connection to it if the selected path turns out to be stale. Live
+    /// connections go too, since any one of them keeps iroh's selection in force. Their users dial again.
     pub async fn close_stale_paths(&self, peer: &Peer) {
-        let before = self.astray(peer);
-        tokio::time::sleep(SILENCE).await;
-        if self.astray(peer).iter().any(|seen| before.contains(seen)) {
+        let before = self.on_other_paths(peer);
+        tokio::time::sleep(STALE_AFTER).await;
+        if self.on_other_paths(peer).iter().any(|seen| before.contains(seen)) {
             self.to(peer.id).iter().for_each(|connection| connection.close("the peer has moved"));
         }
     }
 
-    /// Connections which show that iroh's choice is none of the peer's addresses, with what that path has brought.
-    fn astray(&self, peer: &Peer) -> Vec<(usize, u64)> {
-        let heard_astray = |Connection { quic: connection, .. }| {
+    /// The connections to `peer` that show a selected path to none of its addresses. Each is given as its id, and the
+    /// number of datagrams that it has received. An entry that does not change over time means that the path is silent.
+    fn on_other_paths(&self, peer: &Peer) -> Vec<(usize, u64)> {
+        let received_elsewhere = |Connection { quic: connection, .. }| {
             let paths = connection.paths();
-            let heard =
+            let received =
                 match paths.iter().find(|path| path.is_selected()).as_ref().map(|path| path.remote_addr()) {
                     Some(TransportAddr::Ip(at)) if !peer.addresses.contains(at) => {
                         connection.stats().udp_rx.datagrams
                     }
                     Some(_) => return None,
-                    // The successor's own connection, on which the chosen path never opens.
+                    // A connection that the restarted peer made. The selected path never opens on it.
                     None => 0,
                 };
-            Some((connection.stable_id(), heard))
+            Some((connection.stable_id(), received))
         };
-        self.to(peer.id).into_iter().filter_map(heard_astray).collect()
+        self.to(peer.id).into_iter().filter_map(received_elsewhere).collect()
     }
 
     fn to(&self, peer: NodeId) -> Vec<Connection> {

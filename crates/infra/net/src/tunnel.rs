@@ -1,8 +1,8 @@
-//! TLS over TCP between nodes that know each other's keys, for bulk.
+//! TLS over TCP between nodes that know each other's keys, for bulk transfers.
 //!
-//! QUIC is handled a packet at a time in our own process, so a byte costs several times the CPU that it does here.
-//! But a tunnel needs a reachable TCP port, and carries one stream. As with QUIC, both ends prove their node keys,
-//! and no certificate authority is involved.
+//! QUIC is handled a packet at a time in our own process, so a byte costs several times the CPU that it does here. But
+//! a tunnel needs a reachable TCP port, and carries only one stream. As with QUIC, both ends prove their node keys, and
+//! no certificate authority is involved. `journal/tunnel-or-https.md` compares this with HTTPS.
 
 use std::{collections::BTreeSet, io, net::Ipv4Addr, sync::Arc, time::Duration};
 
@@ -33,16 +33,17 @@ use crate::{Error, endpoint::cryptography};
 
 /// The first byte of a tunnel. No HTTP request or TLS handshake begins with it, so they can all share a port.
 pub const TUNNEL_MAGIC_BYTE: u8 = 0xF5;
-/// Short, since QUIC is there to fall back on, and since a stranger can keep us waiting this long.
+/// It is short, since there is QUIC to fall back on, and since anybody can occupy a connection slot for this long.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// By itself, rustls would make a system call for every 16 KiB that it reads, and every 64 KiB that it writes.
 const BUFFER_BYTES: usize = 256 << 10;
 /// What comes before the seed in the PKCS #8 form of an Ed25519 key (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
+/// One end of an open tunnel.
 pub type Tunnel = TlsStream<BufReader<TcpStream>>;
 
-/// One node's ends of its tunnels.
+/// Dials and accepts tunnels under one node's key.
 pub struct Tunnels {
     provider: Arc<CryptoProvider>,
     identity: Arc<CertifiedKey>,
@@ -50,6 +51,7 @@ pub struct Tunnels {
 }
 
 impl Tunnels {
+    /// Only the nodes in `callers` may open a tunnel to this one.
     pub fn new(key: &SecretKey, callers: impl IntoIterator<Item = NodeId>) -> Self {
         let provider = Arc::new(cryptography());
         let pkcs8 = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &key.to_bytes()].concat());
@@ -58,50 +60,50 @@ impl Tunnels {
         let mut config = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("ring speaks TLS 1.3")
-            .with_client_cert_verifier(Known::keys(callers, &provider))
+            .with_client_cert_verifier(ExpectedKeys::keys(callers, &provider))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity.clone())));
         config.send_tls13_tickets = 0;
         Self { provider, identity, acceptor: Arc::new(config).into() }
     }
 
-    /// Succeeds only if `node` answers. Whether it admits us shows when we first read.
+    /// Opens a tunnel, and succeeds only if it is `node` that answers. If `node` refuses our key, the first read fails.
     pub async fn dial(&self, node: NodeId, address: impl ToSocketAddrs) -> Result<Tunnel, Error> {
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("ring speaks TLS 1.3")
             .dangerous()
-            .with_custom_certificate_verifier(Known::keys([node], &self.provider))
+            .with_custom_certificate_verifier(ExpectedKeys::keys([node], &self.provider))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 self.identity.clone(),
             )));
         config.resumption = Resumption::disabled();
-        shake_hands(async {
+        finish_handshake(async {
             let mut socket = TcpStream::connect(address).await?;
             socket.write_u8(TUNNEL_MAGIC_BYTE).await?;
             let nameless = ServerName::from(Ipv4Addr::UNSPECIFIED);
-            Ok(TlsConnector::from(Arc::new(config)).connect(nameless, tuned(socket)?).await?.into())
+            Ok(TlsConnector::from(Arc::new(config)).connect(nameless, buffered(socket)?).await?.into())
         })
         .await
     }
 
-    /// Takes a connection that has knocked. Succeeds only for one of the callers.
+    /// Completes a tunnel on a connection that begins with [`TUNNEL_MAGIC_BYTE`]. It succeeds only for a known caller.
     pub async fn accept(&self, mut socket: TcpStream) -> Result<Tunnel, Error> {
-        shake_hands(async {
-            let _knock = socket.read_u8().await?;
-            Ok(self.acceptor.accept(tuned(socket)?).await?.into())
+        finish_handshake(async {
+            let _magic = socket.read_u8().await?;
+            Ok(self.acceptor.accept(buffered(socket)?).await?.into())
         })
         .await
     }
 }
 
-fn tuned(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+fn buffered(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
     socket.set_nodelay(true)?;
     Ok(BufReader::with_capacity(BUFFER_BYTES, socket))
 }
 
-async fn shake_hands(handshake: impl Future<Output = io::Result<Tunnel>>) -> Result<Tunnel, Error> {
-    let shaken = timeout(HANDSHAKE_TIMEOUT, handshake).await;
-    let mut tunnel = shaken.map_err(|_| Error::Timeout(HANDSHAKE_TIMEOUT))??;
+async fn finish_handshake(handshake: impl Future<Output = io::Result<Tunnel>>) -> Result<Tunnel, Error> {
+    let finished = timeout(HANDSHAKE_TIMEOUT, handshake).await;
+    let mut tunnel = finished.map_err(|_| Error::Timeout(HANDSHAKE_TIMEOUT))??;
     match &mut tunnel {
         TlsStream::Client(end) => end.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES)),
         TlsStream::Server(end) => end.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES)),
@@ -116,20 +118,20 @@ fn raw_key(node: NodeId) -> Vec<u8> {
 
 /// Admits a peer that shows one of these keys, and signs the handshake with it.
 #[derive(Debug)]
-struct Known {
+struct ExpectedKeys {
     keys: BTreeSet<Vec<u8>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
-type Verdict<T> = Result<T, rustls::Error>;
+type TlsResult<T> = Result<T, rustls::Error>;
 
-impl Known {
+impl ExpectedKeys {
     fn keys(nodes: impl IntoIterator<Item = NodeId>, provider: &CryptoProvider) -> Arc<Self> {
         let keys = nodes.into_iter().map(raw_key).collect();
         Arc::new(Self { keys, algorithms: provider.signature_verification_algorithms })
     }
 
-    fn recognise(&self, key: &CertificateDer) -> Verdict<()> {
+    fn recognise(&self, key: &CertificateDer) -> TlsResult<()> {
         if self.keys.contains(&**key) { Ok(()) } else { Err(CertificateError::UnknownIssuer.into()) }
     }
 }
@@ -142,7 +144,7 @@ macro_rules! handshake_signed_by_raw_key {
             _: &[u8],
             _: &CertificateDer,
             _: &DigitallySignedStruct,
-        ) -> Verdict<HandshakeSignatureValid> {
+        ) -> TlsResult<HandshakeSignatureValid> {
             Err(rustls::PeerIncompatible::Tls12NotOffered.into())
         }
 
@@ -151,7 +153,7 @@ macro_rules! handshake_signed_by_raw_key {
             message: &[u8],
             key: &CertificateDer,
             signature: &DigitallySignedStruct,
-        ) -> Verdict<HandshakeSignatureValid> {
+        ) -> TlsResult<HandshakeSignatureValid> {
             verify_tls13_signature_with_raw_key(message, &key.as_ref().into(), signature, &self.algorithms)
         }
 
@@ -165,7 +167,7 @@ macro_rules! handshake_signed_by_raw_key {
     };
 }
 
-impl ServerCertVerifier for Known {
+impl ServerCertVerifier for ExpectedKeys {
     handshake_signed_by_raw_key!();
 
     fn verify_server_cert(
@@ -175,12 +177,12 @@ impl ServerCertVerifier for Known {
         _: &ServerName,
         _: &[u8],
         _: UnixTime,
-    ) -> Verdict<ServerCertVerified> {
+    ) -> TlsResult<ServerCertVerified> {
         self.recognise(key).map(|()| ServerCertVerified::assertion())
     }
 }
 
-impl ClientCertVerifier for Known {
+impl ClientCertVerifier for ExpectedKeys {
     handshake_signed_by_raw_key!();
 
     fn verify_client_cert(
@@ -188,7 +190,7 @@ impl ClientCertVerifier for Known {
         key: &CertificateDer,
         _: &[CertificateDer],
         _: UnixTime,
-    ) -> Verdict<ClientCertVerified> {
+    ) -> TlsResult<ClientCertVerified> {
         self.recognise(key).map(|()| ClientCertVerified::assertion())
     }
 
@@ -218,7 +220,7 @@ mod tests {
     }
 
     /// Whether each end takes the other for genuine, when the caller wants node 2.
-    async fn meet(caller: Tunnels, called: Tunnels) -> (bool, bool) {
+    async fn handshake(caller: Tunnels, called: Tunnels) -> (bool, bool) {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         let accepting = async { called.accept(listener.accept().await.unwrap().0).await };
         let (dialled, accepted) =
@@ -228,10 +230,10 @@ mod tests {
 
     #[tokio::test]
     async fn each_end_must_show_an_expected_key_and_have_it() {
-        assert_eq!(meet(node(1, 1), node(2, 2)).await, (true, true));
-        assert!(!meet(node(3, 3), node(2, 2)).await.1);
-        assert!(!meet(node(1, 3), node(2, 2)).await.1);
-        assert!(!meet(node(1, 1), node(1, 1)).await.0);
-        assert!(!meet(node(1, 1), node(2, 3)).await.0);
+        assert_eq!(handshake(node(1, 1), node(2, 2)).await, (true, true));
+        assert!(!handshake(node(3, 3), node(2, 2)).await.1);
+        assert!(!handshake(node(1, 3), node(2, 2)).await.1);
+        assert!(!handshake(node(1, 1), node(1, 1)).await.0);
+        assert!(!handshake(node(1, 1), node(2, 3)).await.0);
     }
 }

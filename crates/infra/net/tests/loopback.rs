@@ -9,7 +9,7 @@ use futures::FutureExt;
 use tokio::sync::oneshot;
 
 const ECHO: &[u8] = b"test/echo";
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 async fn endpoint(seed: u8) -> Endpoint {
     Endpoint::bind(&Config::loopback(), &SecretKey::from_bytes([seed; 32])).await.unwrap()
@@ -20,7 +20,7 @@ fn echo(listener: assay_net::Listener) {
 }
 
 async fn is_answered(pool: &ConnectionPool, server: &Endpoint) -> bool {
-    pool.request::<u32, u32>(&server.peer(), &7, 16, PATIENCE).await.is_ok_and(|reply| reply == 7)
+    pool.request::<u32, u32>(&server.peer(), &7, 16, TIMEOUT).await.is_ok_and(|reply| reply == 7)
 }
 
 #[tokio::test]
@@ -36,8 +36,8 @@ async fn a_listener_turns_away_strangers_and_connections_beyond_its_bound() {
     assert!(!is_answered(&second, &server).await);
 
     drop(first);
-    let place_is_freed = async { while !is_answered(&second, &server).await {} };
-    tokio::time::timeout(PATIENCE, place_is_freed).await.unwrap();
+    let slot_is_freed = async { while !is_answered(&second, &server).await {} };
+    tokio::time::timeout(TIMEOUT, slot_is_freed).await.unwrap();
 }
 
 #[tokio::test]
@@ -47,7 +47,7 @@ async fn a_long_reply_that_has_been_read_leaves_nothing_that_seems_unsolicited()
     tokio::spawn(server.listen(ECHO, 1).serve(reply));
     let (pool, peer) = (ConnectionPool::new(client, ECHO), server.peer());
     let connection = pool.connection(&peer).await.unwrap();
-    connection.count_reply(pool.request::<(), String>(&peer, &(), 2 * long, PATIENCE).await.unwrap().len());
+    connection.count_reply(pool.request::<(), String>(&peer, &(), 2 * long, TIMEOUT).await.unwrap().len());
     assert_eq!(connection.unsolicited_bytes(), 0);
 }
 
@@ -67,7 +67,7 @@ async fn a_host_that_never_finishes_its_handshakes_keeps_no_other_out() {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
-    tokio::time::timeout(PATIENCE, is_full).await.unwrap();
+    tokio::time::timeout(TIMEOUT, is_full).await.unwrap();
     for _ in 0..10 {
         assert!(is_answered(&ConnectionPool::new(caller.clone(), ECHO), &server).await);
     }
@@ -149,7 +149,7 @@ async fn a_peer_that_restarted_at_another_address_can_be_dialled() {
     let crash = move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         let pool = ConnectionPool::new(runtime.block_on(endpoint(2)), ECHO);
-        runtime.block_on(pool.request::<u32, u32>(&at, &7, 16, PATIENCE)).unwrap();
+        runtime.block_on(pool.request::<u32, u32>(&at, &7, 16, TIMEOUT)).unwrap();
         std::mem::forget((runtime, pool));
     };
     tokio::task::spawn_blocking(|| std::thread::spawn(crash).join().unwrap()).await.unwrap();

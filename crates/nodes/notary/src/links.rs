@@ -1,7 +1,7 @@
 //! Carries the store's streams between notaries. Only the roster's notaries are admitted.
 //!
-//! Large objects go through a tunnel to the other notary's HTTP port, which takes less CPU. Everything else goes over
-//! QUIC, and so do they where no tunnel can be made, as behind a proxy.
+//! Large objects go through a [tunnel](Tunnels) to the other notary's HTTP port, which takes less than half of QUIC's
+//! CPU. Everything else goes over QUIC. So do large objects where no tunnel can be made, as behind an HTTP proxy.
 
 use std::{
     collections::BTreeMap,
@@ -19,22 +19,25 @@ use futures::future::BoxFuture;
 use tokio::{net::TcpStream, task::JoinSet};
 
 const ALPN: &[u8] = b"assay/store";
-/// Room for those that a restarted notary leaves behind.
+/// A notary needs one. The rest is room for the dead connections that restarts leave behind.
 const CONNECTIONS_PER_NOTARY_MAX: usize = 16;
-/// As much as all of a connection's streams may buffer, so that a stalled one never holds up the rest.
+/// The connection's window is the sum of all its streams' windows, so that a stalled stream never holds up the rest.
 const WINDOW_BYTES: u32 = 256 << 20;
-/// How long QUIC stands in for a tunnel that could not be made. Each new try may hold a save up for two seconds.
-const DETOUR: Duration = Duration::from_secs(60);
+/// After a tunnel could not be made, QUIC is used for this long, since each new try may delay a save by two seconds.
+const TUNNEL_RETRY_AFTER: Duration = Duration::from_secs(60);
 
-pub(crate) struct Links {
+/// The store's way of reaching the other notaries.
+pub(crate) struct StoreLinks {
     pool: ConnectionPool,
     tunnels: Tunnels,
     notaries: BTreeMap<NodeId, Member>,
+    /// The QUIC connection that was last used for each notary. Its window has been raised.
     in_use: Mutex<BTreeMap<NodeId, Connection>>,
+    /// When a tunnel to each notary last failed.
     tunnel_failed: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
-impl Links {
+impl StoreLinks {
     pub fn new(endpoint: &Endpoint, key: &SecretKey, roster: &Roster) -> Self {
         let notaries: BTreeMap<_, _> =
             roster.notaries.iter().map(|member| (member.peer.id, member.clone())).collect();
@@ -43,8 +46,15 @@ impl Links {
         Self { pool, tunnels, notaries, in_use: Mutex::default(), tunnel_failed: Mutex::default() }
     }
 
+    /// A new tunnel to `notary`, or `None` if QUIC must be used.
     async fn tunnel(&self, notary: NodeId) -> Option<Tunnel> {
-        if self.tunnel_failed.lock().unwrap().get(&notary).is_some_and(|when| when.elapsed() < DETOUR) {
+        if self
+            .tunnel_failed
+            .lock()
+            .unwrap()
+            .get(&notary)
+            .is_some_and(|when| when.elapsed() < TUNNEL_RETRY_AFTER)
+        {
             return None;
         }
         let dialled = self.tunnels.dial(notary, socket_of(&self.notaries[&notary].url)?).await;
@@ -55,6 +65,7 @@ impl Links {
         dialled.ok()
     }
 
+    /// Answers the store's requests on a connection that the HTTP server has recognised as a tunnel.
     pub async fn answer_tunnel(self: Arc<Self>, socket: TcpStream, store: Arc<Store>) {
         if let Ok(tunnel) = self.tunnels.accept(socket).await {
             store.answer(tunnel).await.ok();
@@ -62,13 +73,14 @@ impl Links {
     }
 }
 
+/// The `HOST:PORT` of a notary's URL.
 fn socket_of(url: &str) -> Option<String> {
     let url: Uri = url.parse().ok()?;
     let usual_port = if url.scheme_str()? == "https" { 443 } else { 80 };
     Some(format!("{}:{}", url.host()?, url.port_u16().unwrap_or(usual_port)))
 }
 
-impl Dial for Links {
+impl Dial for StoreLinks {
     fn dial(&self, notary: NodeId) -> BoxFuture<'_, io::Result<Box<dyn Duplex>>> {
         Box::pin(async move {
             let connection =
@@ -141,7 +153,7 @@ mod tests {
         let ids: Vec<_> = notaries.iter().map(|member| member.peer.id).collect();
         let (roster, mut stores) = (Roster::new(ids[0], None, vec![], notaries), Vec::new());
         for (key, endpoint, mut server) in nodes {
-            let links = Arc::new(Links::new(&endpoint, &key, &roster));
+            let links = Arc::new(StoreLinks::new(&endpoint, &key, &roster));
             let store =
                 Store::on_disks(&dir.path().join(key.id().to_string()), key.id(), &ids, links.clone());
             let store = Arc::new(store.unwrap());

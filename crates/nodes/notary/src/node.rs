@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 
 use crate::{
     Config, http,
-    links::{self, Links},
+    links::{self, StoreLinks},
     notary::Notary,
 };
 
@@ -45,7 +45,7 @@ impl NotaryNode {
         let roster = &config.roster;
         let net = assay_net::Config { relay: roster.relay.clone(), ..assay_net::Config::at(config.bind) };
         let endpoint = Endpoint::bind(&net, &config.key).await?;
-        let links = Arc::new(Links::new(&endpoint, &config.key, roster));
+        let links = Arc::new(StoreLinks::new(&endpoint, &config.key, roster));
         let store = Arc::new(open_store(&config, links.clone()).await?);
         store.check_format().await.context("cannot use the store")?;
         let mut services = JoinSet::new();
@@ -145,7 +145,7 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
     Ok(file)
 }
 
-async fn open_store(config: &Config, links: Arc<Links>) -> anyhow::Result<Store> {
+async fn open_store(config: &Config, links: Arc<StoreLinks>) -> anyhow::Result<Store> {
     if let Some(bucket) = &config.store {
         return Ok(Store::in_bucket(bucket, config.key.id()).await?);
     }

@@ -1,7 +1,8 @@
-//! Connections that the [`MemberAccess`](crate::access::MemberAccess) has yet to admit.
+//! The relay's TCP accept loop, which limits connections that have not authenticated yet.
 //!
-//! Left to itself, the library takes any number, and once one has become a WebSocket it waits for its key for ever,
-//! with up to a frame of 1 MiB in memory. So we accept them, and hang up on those that linger or crowd others out.
+//! The library's own loop takes any number of them. Once one has become a WebSocket, it waits for the client's key for
+//! ever, with up to a frame of 1 MiB in memory. So we accept connections ourselves, under a [`ConnectionLimiter`] and a
+//! timeout, until [`MemberAccess`](crate::access::MemberAccess) has decided on them.
 
 use std::{future::ready, io, net::Shutdown, sync::Arc, time::Duration};
 
@@ -24,10 +25,11 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-/// Strangers can pin about a gigabyte. With four round trips of 100 ms each, 2,500 members a second can still get in.
+/// The most connections that have not authenticated. They can pin about a gigabyte. With four round trips of 100 ms
+/// each, 2,500 members a second can still get in.
 const PENDING_MAX: usize = 1024;
-/// An endpoint itself gives up after this long.
-const STAY_MAX: Duration = Duration::from_secs(10);
+/// The time allowed from accepting a connection to admitting it. An endpoint itself gives up after this long.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 pub(crate) async fn serve(
@@ -42,19 +44,20 @@ pub(crate) async fn serve(
             sleep(ACCEPT_RETRY).await;
             continue;
         };
-        let visit = timeout(STAY_MAX, greet(socket, tls.clone(), relay.clone(), metrics.clone()));
-        pending.spawn(from.ip().into(), async { drop(visit.await) });
+        let connection =
+            timeout(HANDSHAKE_TIMEOUT, handshake(socket, tls.clone(), relay.clone(), metrics.clone()));
+        pending.spawn(from.ip().into(), async { drop(connection.await) });
     }
 }
 
-/// Returns once the connection is admitted or over. Dropped before that, it ends the connection.
-async fn greet(
+/// Returns once the connection is admitted or has ended. If this future is dropped before that, it ends the connection.
+async fn handshake(
     socket: TcpStream,
     tls: TlsAcceptor,
     relay: RelayService,
     metrics: Arc<Metrics>,
 ) -> anyhow::Result<()> {
-    // No TLS handshake begins like an HTTP request.
+    // A plain `GET` is a metrics scrape. No TLS handshake begins with that byte.
     let mut first = [0];
     if socket.peek(&mut first).await? == 1 && first == *b"G" {
         return show_metrics(socket, &metrics).await;
@@ -62,7 +65,8 @@ async fn greet(
     let (socket, guard) = ShutdownGuard::attach(socket)?;
     let stream = TokioIo::new(MaybeTlsStream::Tls(tls.accept(socket).await?));
     let relay = RelayServiceWithNotify::new(relay, Arc::default());
-    // The library hands the request to a task of its own, which drops it when the door has decided.
+    // The library moves the request to a task of its own, which drops it once access has been decided. We learn of that
+    // by putting a channel's sender in the request.
     let (undecided, mut decided) = mpsc::channel::<()>(1);
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(undecided.clone());
@@ -88,7 +92,7 @@ async fn show_metrics(socket: TcpStream, metrics: &Metrics) -> anyhow::Result<()
     Ok(http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), service).await?)
 }
 
-/// A second handle on a socket. Dropping it ends the connection, whichever task has the first.
+/// A second handle on a socket. Dropping it ends the connection, even if the library's own task holds the first.
 struct ShutdownGuard(Option<std::net::TcpStream>);
 
 impl ShutdownGuard {

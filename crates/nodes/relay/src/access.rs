@@ -1,7 +1,8 @@
-//! Who may use the relay: trusted nodes, workers in good standing, and newcomers with a valid invitation.
+//! Who may use the relay: trusted nodes, workers whose account is not suspended, and newcomers with a valid invitation.
 //!
-//! The coordinators decide, each time that a node connects and now and then while it stays. While none can answer,
-//! only trusted nodes get in, and nobody is put out; no work is handed out then either.
+//! The coordinators decide, each time that a node connects and every few minutes while it stays. While no coordinator
+//! can answer, only trusted nodes get in, and nobody is disconnected. That costs little, since no work is handed out
+//! then either.
 
 use std::{collections::HashMap, fmt, sync::Mutex};
 
@@ -12,31 +13,37 @@ use iroh::EndpointId;
 use iroh_relay::server::{Access, AccessControl, ClientRequest, ConnectionId, clients::Clients};
 use tokio::sync::Semaphore;
 
-/// Strangers cannot make more questions than this wait. Those turned away connect again.
+/// The most admission questions that may wait for the coordinators at once. Further clients are refused, and try again.
 const QUESTIONS_MAX: usize = 1024;
-/// A node needs one. Those that it left behind on another network take 20 s to be noticed.
+/// A node needs one. The rest is room for dead connections, which take 20 s to be noticed after it changes network.
 const CONNECTIONS_PER_KEY_MAX: usize = 8;
-/// A newcomer's keys are free. This is two for each of the workers that an invitation can enrol.
+/// A newcomer can make any number of keys, so its invitation has a limit too: two for each worker that it can enrol.
 const CONNECTIONS_PER_INVITATION_MAX: usize = 20_000;
 
+/// The relay's access control, which the library consults for each connection.
 pub(crate) struct MemberAccess {
     own_id: NodeId,
     roster: Roster,
     former_coordinators: Vec<NodeId>,
     coordinators: Asker,
     questions: Semaphore,
-    inside: Mutex<HashMap<ConnectionId, ClientIdentity>>,
+    connected: Mutex<HashMap<ConnectionId, ClientIdentity>>,
 }
 
+/// What a client shows when it connects.
 #[derive(Clone, Copy)]
 struct ClientIdentity {
     key: EndpointId,
+    /// The secret of its invitation, if it is a worker.
     invitation: Option<Hash>,
 }
 
+/// Why a client is not admitted.
 #[derive(Debug)]
-enum Denial {
+enum Rejection {
+    /// It has no right to the relay. If it is connected, it is disconnected.
     Refused(String),
+    /// The question cannot be settled now. A new connection is refused, but an existing one is kept.
     Undecided(String),
 }
 
@@ -50,31 +57,32 @@ impl MemberAccess {
             former_coordinators,
             coordinators,
             questions: Semaphore::new(QUESTIONS_MAX),
-            inside: Mutex::default(),
+            connected: Mutex::default(),
         }
     }
 
-    /// Asks about one connection at a time, so that a whole fleet is no burden to the coordinators.
+    /// Disconnects the clients that are now refused. It asks about one at a time, to spare the coordinators.
     pub async fn disconnect_revoked(&self, clients: &Clients) {
-        let inside = self.inside.lock().unwrap().clone();
-        for (connection, client) in inside {
-            if let Err(Denial::Refused(why)) = self.admits(client).await {
-                tracing::debug!(node = %client.key, why, "put out");
+        let connected = self.connected.lock().unwrap().clone();
+        for (connection, client) in connected {
+            if let Err(Rejection::Refused(why)) = self.admits(client).await {
+                tracing::debug!(node = %client.key, why, "disconnected a revoked member");
                 clients.disconnect(client.key, Some(connection));
             }
         }
     }
 
-    fn seat(&self, connection: ConnectionId, client: ClientIdentity) -> Result<(), Denial> {
-        let mut inside = self.inside.lock().unwrap();
-        if !client.has_room_among(inside.values()) {
-            return Err(Denial::Undecided("this key, or its invitation, has too many connections".into()));
+    /// Records an admitted connection, unless its key or its invitation has too many.
+    fn register(&self, connection: ConnectionId, client: ClientIdentity) -> Result<(), Rejection> {
+        let mut connected = self.connected.lock().unwrap();
+        if !client.has_room_among(connected.values()) {
+            return Err(Rejection::Undecided("this key, or its invitation, has too many connections".into()));
         }
-        inside.insert(connection, client);
+        connected.insert(connection, client);
         Ok(())
     }
 
-    async fn admits(&self, ClientIdentity { key, invitation }: ClientIdentity) -> Result<(), Denial> {
+    async fn admits(&self, ClientIdentity { key, invitation }: ClientIdentity) -> Result<(), Rejection> {
         let node = NodeId::from_bytes(*key.as_bytes());
         if node == self.own_id || self.roster.is_coordinator(node) || self.roster.is_notary(node) {
             return Ok(());
@@ -82,22 +90,22 @@ impl MemberAccess {
         // Workers with an old invitation or roster dial these keys, believe whoever answers, and hand over their
         // invitation. Through the relay, the key alone would be enough to answer.
         if self.former_coordinators.contains(&node) {
-            return Err(Denial::Refused("this is the key of a former coordinator".into()));
+            return Err(Rejection::Refused("this is the key of a former coordinator".into()));
         }
-        let _turn =
-            self.questions.try_acquire().map_err(|_| Denial::Undecided("the relay is busy".into()))?;
+        let _permit =
+            self.questions.try_acquire().map_err(|_| Rejection::Undecided("the relay is busy".into()))?;
         match self.coordinators.ask(&Ask::Admits { node, invitation }).await {
-            Ok(Reply::Admits(verdict)) => verdict.map_err(Denial::Refused),
-            Ok(_) => Err(Denial::Undecided("a coordinator answered another question".into())),
-            Err(error) => Err(Denial::Undecided(error.to_string())),
+            Ok(Reply::Admits(decision)) => decision.map_err(Rejection::Refused),
+            Ok(_) => Err(Rejection::Undecided("a coordinator answered another question".into())),
+            Err(error) => Err(Rejection::Undecided(error.to_string())),
         }
     }
 }
 
 impl ClientIdentity {
-    fn has_room_among<'a>(&self, inside: impl Iterator<Item = &'a Self>) -> bool {
+    fn has_room_among<'a>(&self, connected: impl Iterator<Item = &'a Self>) -> bool {
         let (mut same_key, mut same_invitation) = (0, 0);
-        for other in inside {
+        for other in connected {
             same_key += usize::from(other.key == self.key);
             same_invitation += usize::from(self.invitation.is_some() && other.invitation == self.invitation);
         }
@@ -109,17 +117,17 @@ impl AccessControl for MemberAccess {
     async fn on_connect(&self, request: &ClientRequest) -> Access {
         let invitation = request.auth_token().and_then(|token| token.parse().ok());
         let client = ClientIdentity { key: request.endpoint_id(), invitation };
-        match self.admits(client).await.and_then(|()| self.seat(request.connection_id(), client)) {
+        match self.admits(client).await.and_then(|()| self.register(request.connection_id(), client)) {
             Ok(()) => Access::Allow,
-            Err(Denial::Refused(why) | Denial::Undecided(why)) => {
-                tracing::debug!(node = %client.key, why, "turned away");
+            Err(Rejection::Refused(why) | Rejection::Undecided(why)) => {
+                tracing::debug!(node = %client.key, why, "refused a connection");
                 Access::Deny { reason: Some(why) }
             }
         }
     }
 
     fn on_disconnect(&self, _: EndpointId, connection: ConnectionId) {
-        self.inside.lock().unwrap().remove(&connection);
+        self.connected.lock().unwrap().remove(&connection);
     }
 }
 
@@ -139,9 +147,9 @@ mod tests {
 
     #[test]
     fn fresh_keys_get_an_invitation_no_more_connections() {
-        let (crowded, other) = (Some(Hash([1; 32])), Some(Hash([2; 32])));
-        let inside = [client(0, crowded), client(1, None)].repeat(CONNECTIONS_PER_INVITATION_MAX);
-        let has_room = |invitation| client(2, invitation).has_room_among(inside.iter());
-        assert_eq!([crowded, other, None].map(has_room), [false, true, true]);
+        let (exhausted, other) = (Some(Hash([1; 32])), Some(Hash([2; 32])));
+        let connected = [client(0, exhausted), client(1, None)].repeat(CONNECTIONS_PER_INVITATION_MAX);
+        let has_room = |invitation| client(2, invitation).has_room_among(connected.iter());
+        assert_eq!([exhausted, other, None].map(has_room), [false, true, true]);
     }
 }

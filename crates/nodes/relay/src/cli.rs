@@ -6,6 +6,7 @@ use anyhow::{Context, anyhow};
 
 use crate::{Config, Relay};
 
+/// The subcommands of `assay relay`.
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run the relay until it is stopped
@@ -16,6 +17,7 @@ pub enum Command {
     },
 }
 
+/// Runs the relay that the configuration file describes. It returns only with an error.
 pub async fn run(Command::Run { config: path }: Command) -> anyhow::Result<()> {
     let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
     // Only the message: the whole error quotes a line, which may hold the key.

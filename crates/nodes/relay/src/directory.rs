@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 /// When no coordinator answers, the whole fleet asks. Those that find no room ask again in their next round.
 const CONNECTIONS_MAX: usize = 256;
-const VISIT_MAX: Duration = Duration::from_secs(5);
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const REQUEST_BYTES_MAX: usize = 16;
 
 /// Connects to the relay at `bind`. The future answers for as long as it is polled.
@@ -33,12 +33,12 @@ pub(crate) async fn serve(
     let (listener, roster) = (endpoint.listen(alpn::ROSTER, CONNECTIONS_MAX), Arc::new(roster));
     Ok(async move {
         let _kept_open = endpoint;
-        let visits = listener.serve(|connection| {
+        let serving = listener.serve(|connection| {
             let roster = roster.clone();
             let answer =
                 serve_requests(connection, REQUEST_BYTES_MAX, move |(): ()| std::future::ready(roster));
-            async { drop(timeout(VISIT_MAX, answer).await) }
+            async { drop(timeout(CONNECTION_TIMEOUT, answer).await) }
         });
-        visits.await;
+        serving.await;
     })
 }

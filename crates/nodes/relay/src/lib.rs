@@ -3,6 +3,8 @@
 //! What passes through is encrypted from end to end, so the relay is trusted with nothing but the secrets of
 //! the invitations that it is shown. It keeps no state, and can be restarted or moved at any time.
 
+#![warn(missing_docs)]
+
 mod accept;
 mod access;
 pub mod cli;
@@ -21,22 +23,26 @@ use tokio::{net::TcpListener, task::JoinSet};
 
 use crate::access::MemberAccess;
 
-/// Four times the fleet. The library's default reserves room for a million.
+/// The size of the library's cache of parsed keys: four times the fleet. Its default reserves room for a million.
 const KEYS_CACHED_MAX: usize = 100_000;
-/// Between two rounds of asking who has been revoked or suspended. For 25,000 members, that is under 100 a second.
-const REVIEW_PAUSE: Duration = Duration::from_secs(300);
+/// The pause between rounds of asking who has been revoked or suspended. For 25,000 members, that averages under 100
+/// questions a second.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(300);
 /// What comes before an Ed25519 seed in PKCS #8 (RFC 8410).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
+/// The relay's configuration file, which `assay init` writes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The relay's own key. The roster's relay URL must name its public half.
     pub key: SecretKey,
-    /// Used for both TCP and UDP.
+    /// The address to listen on, for both TCP and UDP.
     pub bind: SocketAddr,
+    /// The grid's trusted nodes. They are always admitted, and the coordinators among them decide on everybody else.
     pub roster: Roster,
-    /// The same, signed with the grid key, for workers that know only coordinators which have since been retired. A grid
-    /// that has never been changed needs none.
+    /// The roster, signed with the grid key, for workers that know only coordinators which have since been retired. A
+    /// grid whose hosts have never changed needs none.
     pub signed_roster: Option<Signed<Roster>>,
     /// The keys of coordinators that were replaced or retired. They are refused, whatever invitation they show.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -52,16 +58,17 @@ pub struct Relay {
 }
 
 impl Relay {
+    /// Binds the relay's ports, and starts relaying.
     pub async fn start(config: Config) -> anyhow::Result<Self> {
         let Config { key, bind, roster, signed_roster, former_coordinators } = config;
         let named = roster.relay.as_deref().context("the roster names no relay: set roster.relay")?;
         let expected = named.parse::<assay_net::RelayAddress>()?.id;
         ensure!(key.id() == expected, "the roster's relay has the key {expected}, but this is {}", key.id());
 
-        let asking = assay_net::Config::at(SocketAddr::new(bind.ip(), 0));
-        let endpoint = Endpoint::bind(&asking, &key).await?;
+        let client = assay_net::Config::at(SocketAddr::new(bind.ip(), 0));
+        let endpoint = Endpoint::bind(&client, &key).await?;
         let (access, tls) = (Arc::new(MemberAccess::new(endpoint, roster, former_coordinators)), tls(&key)?);
-        // The library insists on a TCP port of its own. Nobody uses it.
+        // The library insists on a TCP listener of its own. It gets an unused one on loopback: see the module `accept`.
         let mut relay = RelayConfig::new(assay_net::Config::loopback().bind);
         relay.key_cache_capacity = Some(KEYS_CACHED_MAX);
         relay.access = access.clone();
@@ -87,28 +94,28 @@ impl Relay {
         Ok(Self { server, service, access, services })
     }
 
-    /// Returns only if the relay fails.
+    /// Rechecks the connected members every few minutes. It returns only if the relay fails.
     pub async fn run(mut self) -> anyhow::Result<()> {
-        let review = async {
+        let recheck = async {
             loop {
-                tokio::time::sleep(REVIEW_PAUSE).await;
+                tokio::time::sleep(RECHECK_INTERVAL).await;
                 self.access.disconnect_revoked(self.service.clients()).await;
             }
         };
         tokio::select! {
             ended = self.server.join() => Ok(ended??),
             Some(ended) = self.services.join_next() => Ok(ended?),
-            never = review => never,
+            never = recheck => never,
         }
     }
 
-    /// Hangs up on those who would no longer be admitted, as [`Self::run`] does every few minutes.
+    /// Disconnects those who would no longer be admitted, as [`Self::run`] does every few minutes.
     pub async fn disconnect_revoked(&self) {
         self.access.disconnect_revoked(self.service.clients()).await;
     }
 }
 
-/// Endpoints check the key and nothing else, so a self-signed certificate does.
+/// The relay's TLS settings. Endpoints check the key and nothing else, so a self-signed certificate is enough.
 fn tls(key: &SecretKey) -> anyhow::Result<rustls::ServerConfig> {
     let key = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &key.to_bytes()].concat());
     let signer = rcgen::KeyPair::try_from(&key)?;

@@ -121,8 +121,8 @@ async fn whoever_has_a_former_coordinators_key_and_an_invitation_cannot_be_reach
 #[tokio::test]
 async fn a_member_that_never_hangs_up_is_disconnected_once_its_invitation_is_revoked() {
     let Grid { relay, url, holder, revoked, .. } = &Grid::start().await;
-    let (stays, lapses) = (relayed(4, url, INVITATION).await, relayed(5, url, REVOCABLE).await);
-    let both = async || tokio::join!(reaches(stays.clone(), holder), reaches(lapses.clone(), holder));
+    let (stays, to_revoke) = (relayed(4, url, INVITATION).await, relayed(5, url, REVOCABLE).await);
+    let both = async || tokio::join!(reaches(stays.clone(), holder), reaches(to_revoke.clone(), holder));
     assert_eq!(both().await, (true, true));
     revoked.store(true, Relaxed);
     relay.disconnect_revoked().await;
@@ -134,7 +134,7 @@ async fn a_dial_that_comes_both_directly_and_through_the_relay_can_answer_a_retr
     let Grid { url, holder, .. } = &Grid::start().await;
     let on_both_paths = async |seed| {
         let (relay, invitation) = (Some(url.clone()), Some(INVITATION));
-        // With only one place, a door challenges every dial.
+        // With only one handshake slot, an endpoint answers every dial with a Retry.
         let config =
             assay_net::Config { relay, invitation, handshakes_max: 1, ..assay_net::Config::loopback() };
         let endpoint = Endpoint::bind(&config, &key(seed)).await.unwrap();
