@@ -24,6 +24,7 @@ use crate::{
     handshakes::HandshakeLimiter,
     listen::{self, Listeners},
     stale_path::OpenConnections,
+    tls::cryptography,
 };
 
 /// The most addresses that a node advertises, or is dialled at.
@@ -230,15 +231,6 @@ impl Endpoint {
         // A dead peer would keep us waiting for its acknowledgement.
         let _ = tokio::time::timeout(CLOSE_TIMEOUT, self.0.iroh.close()).await;
     }
-}
-
-/// The ciphers and key exchange for all TLS between nodes.
-pub(crate) fn cryptography() -> rustls::crypto::CryptoProvider {
-    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds everywhere")]
-    let mut tls = rustls::crypto::ring::default_provider();
-    // The provider's first choice, P-384, halves the handshake rate.
-    tls.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
-    tls
 }
 
 /// An endpoint with no sockets, and with all of iroh's ways to call out switched off.

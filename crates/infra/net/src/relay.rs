@@ -9,15 +9,8 @@ use std::{str::FromStr, sync::Arc};
 use assay_commitment::NodeId;
 use iroh::{NetReportConfig, RelayConfig, RelayMode, RelayUrl, dns::DnsResolver, endpoint::Builder};
 use iroh_relay::{RelayQuicConfig, tls::CaTlsConfig};
-use rustls::{
-    DigitallySignedStruct, SignatureScheme,
-    client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
-    crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key},
-    pki_types::{CertificateDer, ServerName, UnixTime, alg_id},
-    sign::public_key_to_spki,
-};
 
-use crate::{Config, Error};
+use crate::{Config, Error, tls::NodeKeyVerifier};
 
 /// The URL of the relay at `HOST:PORT` that has this key. It parses as a [`RelayAddress`].
 pub fn relay_url(host_and_port: &str, id: NodeId) -> String {
@@ -58,50 +51,7 @@ impl RelayAddress {
             .net_report_config(probes)
             .dns_resolver(DnsResolver::builder().with_system_defaults().disable_fallback().build())
             .ca_tls_config(CaTlsConfig::custom_server_cert_verifier(Arc::new(move |provider| {
-                Ok(Arc::new(PinnedKey { id, algorithms: provider.signature_verification_algorithms }))
+                Ok(NodeKeyVerifier::pinned(id, &provider))
             })))
-    }
-}
-
-/// Ignores the certificate, and checks the handshake's signature against the one key that may make it.
-#[derive(Debug)]
-struct PinnedKey {
-    id: NodeId,
-    algorithms: WebPkiSupportedAlgorithms,
-}
-
-impl ServerCertVerifier for PinnedKey {
-    fn verify_server_cert(
-        &self,
-        _: &CertificateDer,
-        _: &[CertificateDer],
-        _: &ServerName,
-        _: &[u8],
-        _: UnixTime,
-    ) -> Result<ServerCertVerified, rustls::Error> {
-        Ok(ServerCertVerified::assertion())
-    }
-
-    fn verify_tls13_signature(
-        &self,
-        message: &[u8],
-        _: &CertificateDer,
-        signature: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        let key = public_key_to_spki(&alg_id::ED25519, self.id.as_bytes());
-        verify_tls13_signature_with_raw_key(message, &key, signature, &self.algorithms)
-    }
-
-    fn verify_tls12_signature(
-        &self,
-        _: &[u8],
-        _: &CertificateDer,
-        _: &DigitallySignedStruct,
-    ) -> Result<HandshakeSignatureValid, rustls::Error> {
-        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
-    }
-
-    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-        vec![SignatureScheme::ED25519]
     }
 }

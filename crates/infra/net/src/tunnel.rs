@@ -4,22 +4,16 @@
 //! a tunnel needs a reachable TCP port, and carries only one stream. As with QUIC, both ends prove their node keys, and
 //! no certificate authority is involved. `journal/tunnel-or-https.md` compares this with HTTPS.
 
-use std::{collections::BTreeSet, io, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use assay_commitment::{NodeId, SecretKey};
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureScheme,
-    client::{
-        AlwaysResolvesClientRawPublicKeys, Resumption,
-        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
-    },
-    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key},
-    pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime, alg_id},
-    server::{
-        AlwaysResolvesServerRawPublicKeys,
-        danger::{ClientCertVerified, ClientCertVerifier},
-    },
-    sign::{CertifiedKey, public_key_to_spki},
+    ClientConfig, ServerConfig,
+    client::{AlwaysResolvesClientRawPublicKeys, Resumption},
+    crypto::CryptoProvider,
+    pki_types::ServerName,
+    server::AlwaysResolvesServerRawPublicKeys,
+    sign::CertifiedKey,
     version::TLS13,
 };
 use tokio::{
@@ -29,7 +23,10 @@ use tokio::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use crate::{Error, endpoint::cryptography};
+use crate::{
+    Error,
+    tls::{NodeKeyVerifier, cryptography, pkcs8_of, raw_key},
+};
 
 /// The first byte of a tunnel. No HTTP request or TLS handshake begins with it, so they can all share a port.
 pub const TUNNEL_MAGIC_BYTE: u8 = 0xF5;
@@ -37,8 +34,6 @@ pub const TUNNEL_MAGIC_BYTE: u8 = 0xF5;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// By itself, rustls would make a system call for every 16 KiB that it reads, and every 64 KiB that it writes.
 const BUFFER_BYTES: usize = 256 << 10;
-/// What comes before the seed in the PKCS #8 form of an Ed25519 key (RFC 8410).
-const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 /// One end of an open tunnel.
 pub type Tunnel = TlsStream<BufReader<TcpStream>>;
@@ -54,13 +49,12 @@ impl Tunnels {
     /// Only the nodes in `callers` may open a tunnel to this one.
     pub fn new(key: &SecretKey, callers: impl IntoIterator<Item = NodeId>) -> Self {
         let provider = Arc::new(cryptography());
-        let pkcs8 = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &key.to_bytes()].concat());
-        let signer = provider.key_provider.load_private_key(pkcs8.into()).expect("any seed is a key");
+        let signer = provider.key_provider.load_private_key(pkcs8_of(key).into()).expect("any seed is a key");
         let identity = Arc::new(CertifiedKey::new(vec![raw_key(key.id()).into()], signer));
         let mut config = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("ring speaks TLS 1.3")
-            .with_client_cert_verifier(ExpectedKeys::keys(callers, &provider))
+            .with_client_cert_verifier(NodeKeyVerifier::one_of(callers, &provider))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity.clone())));
         config.send_tls13_tickets = 0;
         Self { provider, identity, acceptor: Arc::new(config).into() }
@@ -72,7 +66,7 @@ impl Tunnels {
             .with_protocol_versions(&[&TLS13])
             .expect("ring speaks TLS 1.3")
             .dangerous()
-            .with_custom_certificate_verifier(ExpectedKeys::keys([node], &self.provider))
+            .with_custom_certificate_verifier(NodeKeyVerifier::one_of([node], &self.provider))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 self.identity.clone(),
             )));
@@ -109,94 +103,6 @@ async fn finish_handshake(handshake: impl Future<Output = io::Result<Tunnel>>) -
         TlsStream::Server(end) => end.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES)),
     }
     Ok(tunnel)
-}
-
-/// A node's key, as TLS shows it in place of a certificate (RFC 7250).
-fn raw_key(node: NodeId) -> Vec<u8> {
-    public_key_to_spki(&alg_id::ED25519, node.as_bytes()).to_vec()
-}
-
-/// Admits a peer that shows one of these keys, and signs the handshake with it.
-#[derive(Debug)]
-struct ExpectedKeys {
-    keys: BTreeSet<Vec<u8>>,
-    algorithms: WebPkiSupportedAlgorithms,
-}
-
-type TlsResult<T> = Result<T, rustls::Error>;
-
-impl ExpectedKeys {
-    fn keys(nodes: impl IntoIterator<Item = NodeId>, provider: &CryptoProvider) -> Arc<Self> {
-        let keys = nodes.into_iter().map(raw_key).collect();
-        Arc::new(Self { keys, algorithms: provider.signature_verification_algorithms })
-    }
-
-    fn recognise(&self, key: &CertificateDer) -> TlsResult<()> {
-        if self.keys.contains(&**key) { Ok(()) } else { Err(CertificateError::UnknownIssuer.into()) }
-    }
-}
-
-/// What rustls asks alike of both verifiers, in two traits that share nothing.
-macro_rules! handshake_signed_by_raw_key {
-    () => {
-        fn verify_tls12_signature(
-            &self,
-            _: &[u8],
-            _: &CertificateDer,
-            _: &DigitallySignedStruct,
-        ) -> TlsResult<HandshakeSignatureValid> {
-            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
-        }
-
-        fn verify_tls13_signature(
-            &self,
-            message: &[u8],
-            key: &CertificateDer,
-            signature: &DigitallySignedStruct,
-        ) -> TlsResult<HandshakeSignatureValid> {
-            verify_tls13_signature_with_raw_key(message, &key.as_ref().into(), signature, &self.algorithms)
-        }
-
-        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            vec![SignatureScheme::ED25519]
-        }
-
-        fn requires_raw_public_keys(&self) -> bool {
-            true
-        }
-    };
-}
-
-impl ServerCertVerifier for ExpectedKeys {
-    handshake_signed_by_raw_key!();
-
-    fn verify_server_cert(
-        &self,
-        key: &CertificateDer,
-        _: &[CertificateDer],
-        _: &ServerName,
-        _: &[u8],
-        _: UnixTime,
-    ) -> TlsResult<ServerCertVerified> {
-        self.recognise(key).map(|()| ServerCertVerified::assertion())
-    }
-}
-
-impl ClientCertVerifier for ExpectedKeys {
-    handshake_signed_by_raw_key!();
-
-    fn verify_client_cert(
-        &self,
-        key: &CertificateDer,
-        _: &[CertificateDer],
-        _: UnixTime,
-    ) -> TlsResult<ClientCertVerified> {
-        self.recognise(key).map(|()| ClientCertVerified::assertion())
-    }
-
-    fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        &[]
-    }
 }
 
 #[cfg(test)]

@@ -17,7 +17,6 @@ use assay_commitment::{NodeId, SecretKey, Signed};
 use assay_net::Endpoint;
 use assay_protocol::Roster;
 use iroh_relay::server::{QuicConfig, RelayConfig, RelayService, Server, ServerConfig};
-use rustls::pki_types::PrivatePkcs8KeyDer;
 use serde::{Deserialize, Serialize};
 use tokio::{net::TcpListener, task::JoinSet};
 
@@ -28,8 +27,6 @@ const KEYS_CACHED_MAX: usize = 100_000;
 /// The pause between rounds of asking who has been revoked or suspended. For 25,000 members, that averages under 100
 /// questions a second.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(300);
-/// What comes before an Ed25519 seed in PKCS #8 (RFC 8410).
-const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 /// The relay's configuration file, which `assay init` writes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,7 +114,7 @@ impl Relay {
 
 /// The relay's TLS settings. Endpoints check the key and nothing else, so a self-signed certificate is enough.
 fn tls(key: &SecretKey) -> anyhow::Result<rustls::ServerConfig> {
-    let key = PrivatePkcs8KeyDer::from([PKCS8_PREFIX, &key.to_bytes()].concat());
+    let key = assay_net::pkcs8_of(key);
     let signer = rcgen::KeyPair::try_from(&key)?;
     let certificate = rcgen::CertificateParams::new(["relay".to_owned()])?.self_signed(&signer)?;
     Ok(rustls::ServerConfig::builder_with_provider(iroh_relay::tls::default_provider())

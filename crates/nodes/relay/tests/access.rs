@@ -15,7 +15,7 @@ use assay_protocol::{Ask, Member, Peer, Reply, Roster, alpn};
 use assay_relay::{Config, Relay};
 use iroh::{RelayUrl, dns::DnsResolver};
 use iroh_relay::{client::ClientBuilder, tls::make_dangerous_client_config};
-use rustls::{ClientConfig, RootCertStore, pki_types::PrivatePkcs8KeyDer};
+use rustls::{ClientConfig, RootCertStore};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -165,8 +165,7 @@ async fn a_member_gets_only_a_few_connections() {
 
 /// Gets as far as being asked for its key.
 async fn upgrade_to_websocket(relay: SocketAddr) -> TlsStream<TcpStream> {
-    let pkcs8 = [b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20", &[2; 32][..]].concat();
-    let signer = rcgen::KeyPair::try_from(&PrivatePkcs8KeyDer::from(pkcs8)).unwrap();
+    let signer = rcgen::KeyPair::try_from(&assay_net::pkcs8_of(&key(2))).unwrap();
     let mut roots = RootCertStore::empty();
     roots.add(rcgen::CertificateParams::default().self_signed(&signer).unwrap().into()).unwrap();
     let config = ClientConfig::builder_with_provider(iroh_relay::tls::default_provider());
