@@ -63,12 +63,13 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [copies](copies.md) | Two copies of the input, asking its holders, and what moving a byte costs a notary. |
 | [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |
 | [memory](memory.md) | A notary that seemed to leak, and what each role holds after 5,000 jobs. |
+| [tunnel-or-https](tunnel-or-https.md) | Why notaries keep their own TLS tunnel: HTTPS, built and measured against it. |
 | [shuffle](shuffle.md) | Spare copies, pushing, width, and auditing every mapper. |
 | [shuffle-group](shuffle-group.md) | How many workers take part in a shuffle, and where the time of the `home` benchmark went. |
 | [tail](tail.md) | Where the bytes of `home` go, and why its last ten seconds were idle. |
 | [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
 | [simulated-network](simulated-network.md) | Running the real reader in the simulator, and how far it agrees with real processes. |
-| [connection-limiter](connection-limiter.md) | Why a coordinator that fell behind stayed behind, and who gets a handshake. |
+| [connection-limiter](connection-limiter.md) | Why a coordinator that fell behind stayed behind, who gets a handshake, and the one eviction rule of all our servers. |
 | [failover](failover.md) | Trying the next server: hedged requests for the few, and rounds for the many. |
 | [swarm](swarm.md) | 25,000 real workers, and how a crowd of dials once cost the grid its leader. |
 | [long-jobs](long-jobs.md) | Benchmarks that keep links full for minutes, and what they showed before and after the new scheduler. |

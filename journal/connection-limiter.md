@@ -6,10 +6,10 @@
   workers' heartbeat interval by up to four times.
 - **Result.** With the coordinators short of CPU, 95% of 6,000 workers were back in 33 and 68 s in two runs, where before they never were. The price is that a
   dead worker is noticed later for a while.
-- **Status.** Current.
+- **Status.** Current. The HTTP servers and the relay now use [the same limiter](#one-limiter-for-every-server).
 
-The *door* is this admission control, a *beat* is a heartbeat, and a *dial* is the opening of a connection. A *leg* is one of the runs that a benchmark
-compares.
+Below, a *dial* is the opening of a connection, a *place* is a slot for one handshake, and a *beat* is a heartbeat. A dial is *put off* when it is ignored, and *challenged*
+when it is sent a QUIC Retry. A *leg* is one of the runs that a benchmark compares.
 
 With three cores for all coordinators, a leader's death [cost 25,000 workers four minutes](swarm.md). And one host could take all
 2,048 places for handshakes, by never finishing any.
@@ -37,7 +37,7 @@ The trials before the last three rows challenged earlier, and some freed a place
 
 **We blamed the handshakes, and were half right.** Limiting them only slowed the collapse. The beat is set to keep the grid at
 10,000 beats a second, so a gateway that loses sessions makes the rest beat faster, and gains nothing. Now the beat is stretched,
-up to four times and to 10 s, while dials are being put off (`strain.rs`). A burst of a second changes nothing. The price: for up
+up to four times and to 10 s, while dials are being put off (`gateway/overload.rs`). A burst of a second changes nothing. The price: for up
 to half a minute after a crowd, a dead worker or coordinator is noticed that much later. The leader does not know of the stretch,
 so if a strained coordinator dies, some of its workers' tasks are run again.
 
@@ -62,6 +62,20 @@ The runs above had no relay. Now a dial waits 50 ms for its copies before it is 
 
 Only coordinators' public sockets have 128 places. All others keep 2,048 and challenge from 1,024 on, as before, so a
 shuffle's readers are not put off unless there are over 2,048.
+
+## One limiter for every server
+The HTTP servers and the relay had a second implementation of these shares. Now all use [`ConnectionLimiter`](../crates/infra/limits/src/connections.rs), and QUIC adds only
+its Retry. The two differed in two rules, and each side took one from the other:
+
+| Rule | From | Effect on the other |
+|---|---|---|
+| The origin with the most slots yields only to one that holds at least **two** fewer. | QUIC | At HTTP servers and the relay, a difference of one used to be enough. So when every slot was held by a different address, each newcomer evicted somebody, and honest clients could evict each other before any had finished. Now the newcomer is refused, and tries again. |
+| It yields to anybody once its oldest connection is 30 s old. | HTTP | None, since a handshake times out after 10 s. |
+
+**The price** is in that same case. An attacker with as many addresses as there are slots (768 at an HTTP server, 1,024 at the relay), who renews its connections every 30 s, now
+keeps newcomers out altogether. Before, a newcomer got in, and stayed until the attacker had opened that many more connections. This change was reasoned, and not measured.
+
+A runner's limit on its peers' connections stays separate. It shares out bytes of memory among authenticated keys, and not slots among addresses.
 
 ## Do the tests guard it?
 Each of these was broken, and a test failed: yielding, the difference of two, the challenge, ignoring rather than refusing, and
