@@ -42,12 +42,12 @@ impl From<IpAddr> for Origin {
 pub struct ConnectionLimiter {
     capacity: usize,
     /// Oldest first.
-    slots: Vec<Slot>,
+    slots: Vec<OccupiedSlot>,
     /// How many of `slots` each origin holds. An origin that holds none has no entry.
     held: HashMap<Origin, usize>,
 }
 
-struct Slot {
+struct OccupiedSlot {
     origin: Origin,
     since: Instant,
     task: AbortOnDropHandle<()>,
@@ -85,7 +85,7 @@ impl ConnectionLimiter {
             release(&mut self.held, evicted.origin);
         }
         let task = AbortOnDropHandle::new(tokio::spawn(connection));
-        self.slots.push(Slot { origin, since: Instant::now(), task });
+        self.slots.push(OccupiedSlot { origin, since: Instant::now(), task });
         *self.held.entry(origin).or_default() += 1;
     }
 

@@ -26,20 +26,22 @@ const PAGE_OUTPUTS_MAX: usize = 16_384;
 pub(crate) async fn serve(shared: Arc<Shared>, endpoint: Endpoint) {
     // Weak, because the endpoint keeps this filter and the replica keeps the endpoint.
     let weak = Arc::downgrade(&shared);
-    let may_ask = move |node| weak.upgrade().is_some_and(|shared| asker(&shared, node).is_some());
+    let may_ask = move |node| weak.upgrade().is_some_and(|shared| requester(&shared, node).is_some());
     let listener = endpoint.listen_to(alpn::ASK, CONNECTIONS_MAX, may_ask);
     let connections = listener.serve(|connection| {
         let (shared, node) = (shared.clone(), connection.remote());
         async move {
-            let Some(asker) = asker(&shared, node) else { return };
+            let Some(requester) = requester(&shared, node) else { return };
             let answer = async move |ask| {
-                let reply = answer(&shared, asker, ask).await;
+                let reply = answer(&shared, requester, ask).await;
                 reply.unwrap_or_else(|why| Reply::Unavailable(why.to_string()))
             };
             let requests = serve_requests(connection, ASK_BYTES_MAX, answer);
-            match asker {
-                Asker::Worker(_) => drop(tokio::time::timeout(WORKER_CONNECTION_TIME_MAX, requests).await),
-                Asker::Notary | Asker::Relay => requests.await,
+            match requester {
+                Requester::Worker(_) => {
+                    drop(tokio::time::timeout(WORKER_CONNECTION_TIME_MAX, requests).await)
+                }
+                Requester::Notary | Requester::Relay => requests.await,
             }
         }
     });
@@ -47,35 +49,37 @@ pub(crate) async fn serve(shared: Arc<Shared>, endpoint: Endpoint) {
 }
 
 #[derive(Clone, Copy)]
-enum Asker {
+enum Requester {
     Notary,
     Relay,
     Worker(NodeId),
 }
 
-fn asker(shared: &Shared, node: NodeId) -> Option<Asker> {
+fn requester(shared: &Shared, node: NodeId) -> Option<Requester> {
     let roster = &shared.config.roster;
     if roster.is_notary(node) {
-        Some(Asker::Notary)
+        Some(Requester::Notary)
     } else if shared.replica.peek(|ledger| ledger.members().account_of(node)).is_some() {
-        Some(Asker::Worker(node))
+        Some(Requester::Worker(node))
     } else {
-        (roster.relay.as_ref()?.parse::<RelayAddress>().ok()?.id == node).then_some(Asker::Relay)
+        (roster.relay.as_ref()?.parse::<RelayAddress>().ok()?.id == node).then_some(Requester::Relay)
     }
 }
 
-async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavailable> {
+async fn answer(shared: &Shared, requester: Requester, ask: Ask) -> Result<Reply, Unavailable> {
     shared.metrics.asks.inc();
     let replica = &shared.replica;
-    Ok(match (asker, ask) {
-        (Asker::Notary, Ask::Job(job)) => Reply::Job(replica.read(|ledger| ledger.storage_state(job)).await?),
-        (Asker::Notary, Ask::Persisted { job, skip }) => {
+    Ok(match (requester, ask) {
+        (Requester::Notary, Ask::Job(job)) => {
+            Reply::Job(replica.read(|ledger| ledger.storage_state(job)).await?)
+        }
+        (Requester::Notary, Ask::Persisted { job, skip }) => {
             replica.read(|ledger| persisted(ledger, job, skip)).await?
         }
-        (Asker::Notary, Ask::StoredJobs) => {
+        (Requester::Notary, Ask::StoredJobs) => {
             Reply::StoredJobs(replica.read(|ledger| ledger.stored_jobs().collect()).await?)
         }
-        (Asker::Notary, Ask::NotariesOnline) => {
+        (Requester::Notary, Ask::NotariesOnline) => {
             // A coordinator that is cut off itself would say that nobody is.
             replica.read(|_| ()).await?;
             let notaries = &shared.config.roster.notaries;
@@ -83,7 +87,7 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
                 shared.view().notaries.iter().filter_map(|&at| Some(notaries.get(at)?.peer.id)).collect();
             Reply::NotariesOnline(online)
         }
-        (Asker::Notary, Ask::Producers { job, task, skip }) => {
+        (Requester::Notary, Ask::Producers { job, task, skip }) => {
             let page = |ledger: &Replicated| {
                 let producers = ledger.running_job(job)?.proven_producers(task)?;
                 Some(producers.skip(skip as usize).take(PAGE_OUTPUTS_MAX).collect())
@@ -91,30 +95,30 @@ async fn answer(shared: &Shared, asker: Asker, ask: Ask) -> Result<Reply, Unavai
             Reply::Producers(replica.read(page).await?)
         }
         // The format never falls, so an old answer only delays a migration.
-        (Asker::Notary, Ask::Format) => Reply::Format(replica.peek(|ledger| ledger.format())),
-        (Asker::Notary, Ask::Charge { upload, piece }) => {
+        (Requester::Notary, Ask::Format) => Reply::Format(replica.peek(|ledger| ledger.format())),
+        (Requester::Notary, Ask::Charge { upload, piece }) => {
             match replica.propose(Command::Charge { upload, piece }).await {
                 Ok(Outcome::Refused(refusal)) => Reply::Charged(Err(refusal.to_string())),
                 Ok(_) => Reply::Charged(Ok(())),
                 Err(why) => Reply::Unavailable(why.to_string()),
             }
         }
-        (Asker::Notary, Ask::Note(trouble)) => {
+        (Requester::Notary, Ask::Note(trouble)) => {
             shared.notary_alerts.note(trouble);
             Reply::Noted
         }
-        (Asker::Relay, Ask::Admits { node, invitation }) => {
+        (Requester::Relay, Ask::Admits { node, invitation }) => {
             Reply::Admits(admits(shared, node, invitation).await?)
         }
         // Credit is only shown, so it need not cost the leader a round.
-        (Asker::Worker(worker), Ask::Credit) => {
+        (Requester::Worker(worker), Ask::Credit) => {
             let snapshot = shared.public_snapshot().await?;
             Reply::Credit(replica.peek(|ledger| credit(ledger, &snapshot.ranking, worker)))
         }
-        (Asker::Worker(_), Ask::JobName(job)) if replica.health().is_ready() => {
+        (Requester::Worker(_), Ask::JobName(job)) if replica.health().is_ready() => {
             Reply::JobName(replica.peek(|ledger| ledger.running_job(job)?.name.clone()))
         }
-        (Asker::Worker(_), Ask::JobName(_)) => return Err(Unavailable::CatchingUp),
+        (Requester::Worker(_), Ask::JobName(_)) => return Err(Unavailable::CatchingUp),
         _ => Reply::Unavailable("this node may not ask that".to_owned()),
     })
 }

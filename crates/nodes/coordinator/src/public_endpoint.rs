@@ -1,8 +1,9 @@
 //! The socket that anybody can reach, and the threads that serve it.
 //!
-//! A crowd of workers can send more than a coordinator can read. When Raft shared their socket and their queue of
-//! tasks, its heartbeats were lost among their handshakes. With no leader nobody was let in, so all went on
-//! dialling, and the grid never came back. Now a crowd can delay only itself.
+//! Thousands of workers that reconnect at once can send more than a coordinator can read. If Raft shared their socket
+//! and their queue of tasks, its heartbeats would be lost among their handshakes. With no leader no worker is admitted,
+//! so all would go on dialling, and the grid would never recover. With a socket and threads of their own, they can
+//! delay only each other.
 
 use assay_commitment::SecretKey;
 use assay_net::Endpoint;
@@ -10,10 +11,12 @@ use tokio::runtime::{Builder, Handle};
 
 use crate::threads::DedicatedRuntime;
 
-/// On a sixth of a core these are done within about a second, which is what a runner first allows for a dial. At a
-/// round trip of 100 ms they still let in 1,300 a second, which is all that a whole core can do.
+/// Even on a sixth of a core, this many handshakes finish within about a second, which is what a runner first allows
+/// for a dial. At a round trip of 100 ms they still admit 1,300 runners a second, which is all that a whole core can
+/// do.
 const HANDSHAKES_MAX: usize = 128;
 
+/// The endpoint for workers, notaries and the relay, with the runtime that all its tasks run on.
 pub(crate) struct PublicEndpoint {
     pub endpoint: Endpoint,
     threads: DedicatedRuntime,

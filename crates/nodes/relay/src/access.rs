@@ -40,7 +40,7 @@ struct ClientIdentity {
 
 /// Why a client is not admitted.
 #[derive(Debug)]
-enum Rejection {
+enum AccessError {
     /// It has no right to the relay. If it is connected, it is disconnected.
     Refused(String),
     /// The question cannot be settled now. A new connection is refused, but an existing one is kept.
@@ -65,7 +65,7 @@ impl MemberAccess {
     pub async fn disconnect_revoked(&self, clients: &Clients) {
         let connected = self.connected.lock().unwrap().clone();
         for (connection, client) in connected {
-            if let Err(Rejection::Refused(why)) = self.admits(client).await {
+            if let Err(AccessError::Refused(why)) = self.admits(client).await {
                 tracing::debug!(node = %client.key, why, "disconnected a revoked member");
                 clients.disconnect(client.key, Some(connection));
             }
@@ -73,16 +73,18 @@ impl MemberAccess {
     }
 
     /// Records an admitted connection, unless its key or its invitation has too many.
-    fn register(&self, connection: ConnectionId, client: ClientIdentity) -> Result<(), Rejection> {
+    fn register(&self, connection: ConnectionId, client: ClientIdentity) -> Result<(), AccessError> {
         let mut connected = self.connected.lock().unwrap();
         if !client.has_room_among(connected.values()) {
-            return Err(Rejection::Undecided("this key, or its invitation, has too many connections".into()));
+            return Err(AccessError::Undecided(
+                "this key, or its invitation, has too many connections".into(),
+            ));
         }
         connected.insert(connection, client);
         Ok(())
     }
 
-    async fn admits(&self, ClientIdentity { key, invitation }: ClientIdentity) -> Result<(), Rejection> {
+    async fn admits(&self, ClientIdentity { key, invitation }: ClientIdentity) -> Result<(), AccessError> {
         let node = NodeId::from_bytes(*key.as_bytes());
         if node == self.own_id || self.roster.is_coordinator(node) || self.roster.is_notary(node) {
             return Ok(());
@@ -90,14 +92,14 @@ impl MemberAccess {
         // Workers with an old invitation or roster dial these keys, believe whoever answers, and hand over their
         // invitation. Through the relay, the key alone would be enough to answer.
         if self.former_coordinators.contains(&node) {
-            return Err(Rejection::Refused("this is the key of a former coordinator".into()));
+            return Err(AccessError::Refused("this is the key of a former coordinator".into()));
         }
         let _permit =
-            self.questions.try_acquire().map_err(|_| Rejection::Undecided("the relay is busy".into()))?;
+            self.questions.try_acquire().map_err(|_| AccessError::Undecided("the relay is busy".into()))?;
         match self.coordinators.ask(&Ask::Admits { node, invitation }).await {
-            Ok(Reply::Admits(decision)) => decision.map_err(Rejection::Refused),
-            Ok(_) => Err(Rejection::Undecided("a coordinator answered another question".into())),
-            Err(error) => Err(Rejection::Undecided(error.to_string())),
+            Ok(Reply::Admits(decision)) => decision.map_err(AccessError::Refused),
+            Ok(_) => Err(AccessError::Undecided("a coordinator answered another question".into())),
+            Err(error) => Err(AccessError::Undecided(error.to_string())),
         }
     }
 }
@@ -119,7 +121,7 @@ impl AccessControl for MemberAccess {
         let client = ClientIdentity { key: request.endpoint_id(), invitation };
         match self.admits(client).await.and_then(|()| self.register(request.connection_id(), client)) {
             Ok(()) => Access::Allow,
-            Err(Rejection::Refused(why) | Rejection::Undecided(why)) => {
+            Err(AccessError::Refused(why) | AccessError::Undecided(why)) => {
                 tracing::debug!(node = %client.key, why, "refused a connection");
                 Access::Deny { reason: Some(why) }
             }
