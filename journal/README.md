@@ -17,7 +17,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 |---|---|
 | [attack](attack.md) | Independent attacks: those that are still open, those that are closed and by which test, and those that failed. |
 | [attack-on-operations](attack-on-operations.md) | A second independent attack, on deletion, rotation, membership, versions, prefetching, self-update and the public page. |
-| [buffers](buffers.md) | One bound on the memory that peers can take up, under which nobody starves. |
+| [buffers](buffers.md) | One bound on the memory that peers can take up, under which nobody starves, and why QUIC's own windows are not enough. |
 | [spot-checks](spot-checks.md) | Catching a lying mapper for a twentieth of the bytes of an audit. |
 | [output-limits](output-limits.md) | Leaving a liar no room to pad an output, or to spell it in another way. |
 | [notary](notary.md) | Tallies, their secrecy, and serving the input. |
@@ -70,6 +70,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
 | [simulated-network](simulated-network.md) | Running the real reader in the simulator, and how far it agrees with real processes. |
 | [connection-limiter](connection-limiter.md) | Why a coordinator that fell behind stayed behind, who gets a handshake, and the one eviction rule of all our servers. |
+| [rate-limits](rate-limits.md) | One token bucket for every limit on a rate, and how it meets the fair queue. |
 | [failover](failover.md) | Trying the next server: hedged requests for the few, and rounds for the many. |
 | [swarm](swarm.md) | 25,000 real workers, and how a crowd of dials once cost the grid its leader. |
 | [long-jobs](long-jobs.md) | Benchmarks that keep links full for minutes, and what they showed before and after the new scheduler. |

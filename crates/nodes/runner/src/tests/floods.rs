@@ -43,7 +43,7 @@ async fn readers_who_never_read_neither_fill_a_holders_memory_nor_keep_others_fr
     let (mut grid, _notary) = Grid::start().await;
     let (mut mapper, part) = (grid.worker().await, noise(0, toy::OUTPUT_BYTES_MAX as usize));
     grid.map(&mut mapper, 0, &part).await;
-    let mut holder = SeparateHolder::start(&grid, mapper, BUFFER_BYTES);
+    let mut holder = SeparateHolder::start(&grid, mapper);
     let (_, _session, inventory) = grid.admit().await;
     let before = holder.resident_bytes();
 
@@ -137,18 +137,17 @@ async fn flood_behind_a_silent_stream(connection: Connection) -> String {
 }
 
 /// A worker that has restarted in a process of its own, so that its memory can be measured.
-pub struct SeparateHolder {
+struct SeparateHolder {
     process: Child,
     _dir: tempfile::TempDir,
 }
 
-type HolderSetup = ([u8; 32], PathBuf, Invitation, u64);
+type HolderSetup = ([u8; 32], PathBuf, Invitation);
 
 impl SeparateHolder {
-    pub fn start(grid: &Grid, Node { runner, key, dir, .. }: Node, buffer_bytes: u64) -> Self {
+    fn start(grid: &Grid, Node { runner, key, dir, .. }: Node) -> Self {
         drop(runner);
-        let setup: HolderSetup =
-            (key.to_bytes(), dir.path().into(), grid.roster.invitation(Hash([0; 32])), buffer_bytes);
+        let setup: HolderSetup = (key.to_bytes(), dir.path().into(), grid.roster.invitation(Hash([0; 32])));
         let file = dir.path().join("setup");
         std::fs::write(&file, postcard::to_stdvec(&setup).unwrap()).unwrap();
         let mut command = Command::new(env::current_exe().unwrap());
@@ -157,7 +156,7 @@ impl SeparateHolder {
         Self { process: command.spawn().unwrap(), _dir: dir }
     }
 
-    pub fn resident_bytes(&mut self) -> u64 {
+    fn resident_bytes(&mut self) -> u64 {
         writeln!(self.process.stdin.as_ref().unwrap()).unwrap();
         let line = BufReader::new(self.process.stderr.as_mut().unwrap()).lines().next().unwrap().unwrap();
         line.parse().expect(&line)
@@ -166,13 +165,11 @@ impl SeparateHolder {
 
 /// Answers each line of its input with its resident size, and ends when the input does.
 async fn be_holder(setup_file: &str) {
-    let (key, dir, invitation, buffer_bytes): HolderSetup =
+    let (key, dir, invitation): HolderSetup =
         postcard::from_bytes(&std::fs::read(setup_file).unwrap()).unwrap();
     let (key, toy) = (SecretKey::from_bytes(key), Arc::new(toy::Toy::default()));
     let setup = RunnerSetup::new(key.clone(), bind(&key).await, dir, toy, RunnerRole::Worker(invitation));
-    let _runner = Runner::start(RunnerSetup { limits: Limits { buffer_bytes, ..Limits::worker() }, ..setup })
-        .await
-        .unwrap();
+    let _runner = Runner::start(RunnerSetup { limits: limits(), ..setup }).await.unwrap();
     for _ in std::io::stdin().lines() {
         eprintln!("{}", memory_stats::memory_stats().unwrap().physical_mem);
     }

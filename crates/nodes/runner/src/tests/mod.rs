@@ -5,7 +5,6 @@ mod commit_rules;
 mod floods;
 mod grid;
 mod limits;
-mod measure;
 mod prefetch;
 mod serving;
 mod toy;
