@@ -19,6 +19,7 @@ Pausing was not enough by itself, because a seal that takes hours also keeps wha
 | The notary's 512 MiB for uploads, while a part waits to be tallied. | Parts that wait for a user's seal get half of it. Any more wait in scratch files. | `parts_that_wait_for_users_seals_leave_half_of_the_memory_to_other_uploads` |
 | A core for up to 20 s while its module compiles, which cannot be paused. | It gives its core up first, and keeps only its slot. The operating system shares out that time. | `a_module_gives_up_its_core_while_it_is_compiled_and_only_then` |
 
+No test of real processes has a hostile *kernel* in a dispute. It takes the same path as a seal, and unit tests of the sandbox and of the queue cover it.
 Each test was run with its rule switched off. The unit tests failed. The two tests of real processes, which take seconds, had not finished when they were stopped after 500 s.
 
 Two things in the sandbox had to change. It could be interrupted every 2²⁴ units of fuel, which for this seal is 3 s, and that is now 2¹⁸. And each call to the host restarts Wasmtime's count,
