@@ -43,6 +43,34 @@ fn a_leaving_worker_hands_over_an_output_until_it_is_sealed() {
     assert!(!hands_over(&fixture, SHARD) && !hands_over(&fixture, MAPPER));
 }
 
+/// Otherwise a job would wait for ever for inputs that nobody restores, since no task needs them.
+#[test]
+fn sealing_needs_only_the_output_and_publishing_needs_no_holder_at_all() {
+    let mut fixture = Fixture::sealed(1);
+    (0..3).for_each(|stage| fixture.commit_stage(stage));
+    let can_fetch = |it: &Fixture, kind| needs::can_fetch(&it.state, &it.job, SHARD, kind);
+    fixture.state.task_mut(JOB, REDUCER).available = false;
+    assert!(can_fetch(&fixture, AttemptKind::Seal) && !can_fetch(&fixture, AttemptKind::Restore));
+    fixture.state.task_mut(JOB, SHARD).is_held = false;
+    assert!(can_fetch(&fixture, AttemptKind::Publish) && !can_fetch(&fixture, AttemptKind::Seal));
+}
+
+#[test]
+fn a_task_that_a_notary_proves_by_running_it_goes_to_a_worker_first() {
+    let mut fixture = Fixture::new(pipeline(1, [ProofMethod::NotaryRun; 3]));
+    assert_eq!(needs_of(&fixture, MAPPER), [AttemptKind::Produce]);
+    fixture.commit(0, MAPPER, MB);
+    assert_eq!(needs_of(&fixture, MAPPER), [AttemptKind::Adjudicate]);
+}
+
+#[test]
+fn a_dispute_does_not_wait_for_the_diagnosis_of_other_tasks_seals() {
+    let mut fixture = Fixture::sealed(1);
+    (0..2).for_each(|stage| fixture.commit_stage(stage));
+    (fixture.job.stages[1].broken, fixture.stage(REDUCER).adjudicating) = (BROKEN_SEALS_TOLERATED + 1, 1);
+    assert_eq!(needs::start(&fixture.state, &fixture.job, REDUCER, AttemptKind::Adjudicate), Readiness::Now);
+}
+
 #[test]
 fn sealing_stops_while_most_seals_break() {
     let readiness = |(broken, proven)| {

@@ -1,8 +1,11 @@
-//! Who gets a task that has gone wrong before.
+//! Who gets a task when the obvious choice is late, full, or has failed at it.
 
 use super::*;
 use crate::{
-    policy::placement::{self, Placement},
+    policy::{
+        placement::{self, Placement},
+        shuffle,
+    },
     state::SlotPool,
 };
 
@@ -15,8 +18,12 @@ fn two_workers() -> Fixture {
 
 /// Places another try at the first mapper.
 fn place(fixture: &mut Fixture, kind: AttemptKind) -> Placement {
+    place_as(fixture, kind, false)
+}
+
+fn place_as(fixture: &mut Fixture, kind: AttemptKind, is_routine: bool) -> Placement {
     let soft = fixture.state.job_mut(JOB);
-    soft.enqueue(SlotPool::Narrow, MAPPER, kind, false);
+    soft.enqueue(SlotPool::Narrow, MAPPER, kind, is_routine);
     let queued = soft.queues[SlotPool::Narrow as usize].pop_first().unwrap();
     placement::choose(&fixture.state, &fixture.job, SlotPool::Narrow, queued)
 }
@@ -39,6 +46,54 @@ fn a_copy_is_not_made_on_a_worker_that_holds_the_output_already() {
     assert_eq!(place(&mut fixture, AttemptKind::Restore), Placement::Assign(node(1)));
     fixture.hold(1, MAPPER);
     assert_eq!(place(&mut fixture, AttemptKind::Restore), Placement::Skip);
+}
+
+#[test]
+fn an_output_is_handed_over_to_a_worker_that_has_room_for_it() {
+    let mut fixture = two_workers();
+    fixture.change(0, |worker| worker.disk_bytes = MB);
+    assert_eq!(place(&mut fixture, AttemptKind::Copy), Placement::Assign(node(1)));
+}
+
+#[test]
+fn a_disk_that_seems_too_small_is_tried_only_if_the_stage_would_otherwise_stand_still() {
+    let mut fixture = two_workers();
+    [0, 1].into_iter().for_each(|it| fixture.change(it, |worker| worker.disk_bytes = MB + u64::from(it)));
+    assert_eq!(place_as(&mut fixture, AttemptKind::Produce, true), Placement::Assign(node(1)));
+    fixture.stage(MAPPER).making = 1;
+    assert_eq!(place_as(&mut fixture, AttemptKind::Produce, true), Placement::Wait);
+}
+
+#[test]
+fn a_task_queues_at_its_inputs_busy_holder_only_if_it_runs_sooner_than_the_input_is_sent() {
+    // The input takes 4 s to send.
+    let chosen = [3, 5].map(|run_time_s| {
+        let mut fixture = two_workers();
+        (0..2).for_each(|stage| fixture.commit_stage(stage));
+        fixture.stage(SHARD).shortest_time = Some(seconds(run_time_s));
+        while fixture.runner(0).has_slot(SlotPool::Narrow, 1) {
+            fixture.begin(0, MAPPER, AttemptKind::Audit);
+        }
+        let soft = fixture.state.job_mut(JOB);
+        soft.enqueue(SlotPool::Narrow, SHARD, AttemptKind::Produce, true);
+        let queued = soft.queues[SlotPool::Narrow as usize].pop_first().unwrap();
+        placement::choose(&fixture.state, &fixture.job, SlotPool::Narrow, queued)
+    });
+    assert_eq!(chosen, [0, 1].map(|worker| Placement::Assign(node(worker))));
+}
+
+/// They may compute for hours on a few bytes.
+#[test]
+fn a_users_tasks_are_not_crowded_together_to_save_connections() {
+    let is_crowded = [vec![], vec![PieceRef::of(b"module")]].map(|attachments| {
+        let mut pipeline = pipeline(1, [ProofMethod::FullAudit(2); 3]);
+        pipeline.program.attachments = attachments;
+        let mut fixture = Fixture::new(pipeline);
+        fixture.stage(MAPPER).output_bytes.push(None, 1000);
+        fixture.state.job_mut(JOB).shuffle_group = (0..100).map(node).collect();
+        shuffle::dials_outweigh(&fixture.state, &fixture.job, 0, 1)
+    });
+    assert_eq!(is_crowded, [true, false]);
 }
 
 /// Otherwise one hostile worker could take every retry, once each honest one had failed once.
