@@ -35,6 +35,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 |---|---|
 | [torture](torture.md) | Holding the grid to its promises from outside. |
 | [outages](outages.md) | Telling an outage, which is waited out, from a failure that ends a job. |
+| [mutation-testing](mutation-testing.md) | Breaking the ledger and the scheduler on purpose, and what no test noticed. |
 | [rejoin](rejoin.md) | A coordinator that comes back with an empty or an old disk, and when five can restart with one dead. |
 | [membership](membership.md) | Growing from one host to five and retiring hosts, when any disk may be a backup from a smaller grid. |
 | [versions](versions.md) | Upgrading host by host, and why auditors who lack a kernel are drawn all the same. |

@@ -110,7 +110,7 @@ Half of the old scheduler's special cases could be switched off without any test
 were put behind switches, in a scratch copy, and switched off one at a time. `tests/policies` has a story for each
 rule that the other tests did not guard. Of 79 switches, 78 now fail a test. The one that does not keeps a holder from being
 asked to copy its own output, which other rules seem always to prevent first. The switches covered `policy` and the
-accounts' records, and only some of the arithmetic in `step` and `state`.
+accounts' records, and only some of the arithmetic in `step` and `state`. [Mutation testing](mutation-testing.md) later went further.
 
 Writing those stories found more than the profiles had:
 

@@ -197,4 +197,6 @@ Real processes, as the median and the worst. Every root was the reference's. **T
 - **`pilot` cannot get much below 1.35 in this design.** Tables add a fifth to the floor's bytes, and packets a tenth. The rest is the upload, ten seconds before the first pieces flow, and ten at the end.
 - **At full size the copies are many,** nearly all of them after the shuffle. A reducer's table and its 200 shards leave through one uplink while nine tenths of the fleet idle, and the rule then spreads shards by making them again.
   That does not feed itself, but placing those tasks elsewhere to begin with would be better.
+- **Long tasks that all read one output queue at its holder,** until one of them has finished and shown how long they take. Simulated, a job with 400 such tasks of 2 s took 184 s on 40 cores, and started 356 rivals.
+  The k-mer job's graph tasks are quick, so this concerns users' pipelines.
 - Records are the leader's soft state, so a failover forgets them.
