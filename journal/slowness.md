@@ -6,7 +6,7 @@
 - **Decision.** Have no fixed rate. Redo work when waiting for it is expected to take twice as long as a fresh attempt, going only by what *other* workers report.
   Give each worker its next task when it has sent the output of its last.
 - **Result.** A job on 40 honest workers now regenerates 13 outputs where it did 566, and a terabyte 166 where it did 6,109. The `pilot` benchmark takes about half
-  the time, but misses its aims of 1.4 and 1.65 times the floor. At full size, simulated, 2 to 5% of the outputs are still made twice.
+  the time, but misses its aims of 1.4 and 1.65 times the floor. At full size, simulated, 2 to 6% of the outputs are still made twice.
 - **Status.** Current, in [`policy/speculation`](../crates/core/scheduler/src/policy/speculation.rs). It replaces the timeouts of [scheduler.md](scheduler.md) and the
   extra replicas of [tail.md](tail.md). [fetching.md](fetching.md) has the readers' and holders' side.
 
@@ -192,6 +192,21 @@ Real processes, as the median and the worst. Every root was the reference's. **T
 - **The simulator** is 5 to 13% faster than real runs of `pilot`, and 2 to 4% on `saturated`. It regenerates too little on calm lines: 17 where real processes did 36 to 61. See [simulated-network.md](simulated-network.md).
 - **Full size, simulated,** one seed of 49b9169: 2.55 hours, of which the upload is 0.53. The input is sent 1.49 times, and 66,614 of 400,388 outputs are regenerated.
   With [prefetching](prefetch.md) and the order of reads above, three seeds of 68995b7 take 2.00, 1.71 and 1.64 hours, send the input 1.18 times, and regenerate 20,328, 8,993 and 14,849.
+
+### The latest simulated figures
+These are of the scheduler with the paused clock, on seeds 1, 2 and 3. Every run gave the right result.
+
+    cargo run --release -p assay-sim --example profile -- tidewater 1 --quiet
+
+| Profile | Time, with the upload | Over the floor | Aim | Regenerated | Times that the input is sent |
+|---|---|---|---|---|---|
+| `tidewater`, the full size | **1.88, 1.69, 1.69 hours** | | 1.5 hours | 23,868; 7,949; 14,127 of 400,388 | 1.18, 1.17, 1.18 |
+| `pilot`, calm | 263, 275, 256 s | **1.48**, 1.40, **1.45** | 1.4 | 17, 8, 16 of 1,071 | 1.12, 1.08, 1.08 |
+| `pilot`, liars and churn | 302, 317, 293 s | **1.70**, 1.61, **1.66** | 1.65 | 83, 77, 66 | 1.40, 1.37, 1.31 |
+| `miniature`, liars and churn | 261, 259, 255 s | 1.44, 1.43, 1.41 | 1.55 | 68, 64, 48 | 1.08, 1.08, 1.05 |
+
+The full size differs from the earlier 2.00, 1.71 and 1.64 hours by less than its seeds differ from each other. We did not run it with and without the paused clock.
+At that size [the ETA](eta.md) is poor: from a third of the way on, it was off by up to 32%, 32% and 26% of the job's whole time.
 
 ## What is left
 - **`pilot` cannot get much below 1.35 in this design.** Tables add a fifth to the floor's bytes, and packets a tenth. The rest is the upload, ten seconds before the first pieces flow, and ten at the end.
