@@ -22,7 +22,7 @@ const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8
 /// Weighing the ledger walks all of it. However often it is scraped, that takes a twentieth of one core at most.
 const REST_PER_WEIGHING: u32 = 19;
 /// A large ledger is reported with its last weight.
-const WEIGHING_PATIENCE: Duration = Duration::from_millis(20);
+const WEIGHING_TIMEOUT: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 struct Scales {
@@ -46,7 +46,7 @@ async fn scrape(State((shared, scales)): State<(Arc<Shared>, Arc<Scales>)>) -> i
                 drop(turn);
             });
         });
-        let _or_not = timeout(WEIGHING_PATIENCE, weighing).await;
+        let _or_not = timeout(WEIGHING_TIMEOUT, weighing).await;
     }
     ([(CONTENT_TYPE, FORMAT)], render(&shared, scales.bytes.load(Relaxed)))
 }
