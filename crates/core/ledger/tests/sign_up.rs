@@ -57,6 +57,9 @@ fn one_address_or_provider_cannot_crowd_out_other_applicants() {
     assert_eq!(grid.request("same provider", address("2001:db8:ffff::")), NETWORK_IS_FULL);
     assert_eq!(grid.request("next provider", address("2001:db9::")), Outcome::Done);
 
+    assert_eq!(grid.flood((0..2000).map(|host| Ipv4Addr::from_bits(0x0a01_0000 + 30 * host).into())), 500);
+    assert_eq!(grid.request("next provider", address("10.2.0.0")), Outcome::Done);
+
     assert_eq!(grid.request("late", address("192.0.2.1")), NETWORK_IS_FULL);
     grid.apply(Command::SignUp(SignUp::Decline(vec![id(1)])));
     assert_eq!(grid.request("late", address("192.0.2.1")), Outcome::Done);
@@ -85,6 +88,7 @@ fn a_request_admits_nobody_until_approved_and_never_to_anothers_account() {
     grid.flood([address("192.0.2.1")]);
     grid.request("ada", address("192.0.2.1"));
     assert_eq!(grid.account_name(id(2)), Err(Refusal::UnknownInvitation));
+    assert_eq!(grid.ledger.account_requests().pending().len(), 2);
 
     grid.apply(Command::SignUp(SignUp::Decline(vec![id(1)])));
     for _ in 0..2 {
@@ -93,6 +97,8 @@ fn a_request_admits_nobody_until_approved_and_never_to_anothers_account() {
     assert_eq!(grid.account_name(id(1)), Err(Refusal::UnknownInvitation));
     assert_eq!(grid.account_name(id(2)), Ok("ada#2#2"));
     assert_eq!(grid.ledger.members().accounts().count(), 3);
+    let approved = |from| grid.ledger.account_requests().approved_from(address(from));
+    assert_eq!(["192.0.2.1", "192.0.2.2"].map(approved), [1, 0]);
 
     // A copy of the request that was delayed until after its approval.
     grid.requests = 1;

@@ -83,8 +83,8 @@ impl Grid {
         ))
     }
 
-    /// A notary runs the task, stores its output, and publishes it.
-    fn finish(&mut self, job: u64, at: u64) {
+    /// A notary runs the task, and stores its output.
+    fn store(&mut self, job: u64, at: u64) {
         let (job, table) = (JobId(job), PieceTable(vec![piece(9, RESULT_BYTES)]));
         let (manifest, root) = (self.ledger.job(job).unwrap().manifest(TASK).unwrap(), table.root());
         let body = Commitment {
@@ -100,9 +100,14 @@ impl Grid {
         for finding in [Finding::Ran { answer, blame: None, rejection: None }, Finding::Persisted { root }] {
             self.apply(Command::Finding { job, task: TASK, finding, at });
         }
+    }
+
+    /// A notary runs the task, stores its output, and publishes it.
+    fn finish(&mut self, job: u64, at: u64) {
+        self.store(job, at);
+        let (job, root) = (JobId(job), Hash([7; 32]));
         let revision = self.ledger.job(job).unwrap().revision;
-        let finding =
-            Finding::Published { revision, root: root.0, listing: piece(8, 1), bytes: RESULT_BYTES };
+        let finding = Finding::Published { revision, root, listing: piece(8, 1), bytes: RESULT_BYTES };
         self.apply(Command::Finding { job, task: TASK, finding, at });
     }
 
@@ -175,7 +180,7 @@ fn a_quota_counts_uploads_running_jobs_and_results_until_they_are_gone() {
     // A part that was uploaded and left out is stored all the same.
     assert_eq!((grid.submit(1, &[piece(1, 500); 2]), grid.usage()), (Outcome::Done, (1000, 2)));
     grid.apply(Command::Abandon(JobId(2)));
-    assert_eq!(grid.usage(), (600, 1));
+    assert_eq!((grid.usage(), grid.ledger.upload_bytes(JobId(2))), ((600, 1), 0));
     grid.finish(1, 0);
     assert_eq!(grid.usage(), (RESULT_BYTES, 0));
     grid.apply(Command::Delete(JobId(1)));
@@ -264,4 +269,13 @@ fn a_job_that_exactly_fills_its_quota_is_not_failed_and_a_lowered_quota_spares_w
     assert!(grid.charge(2, piece(1, 10)));
     grid.limit(Some(1), None);
     assert_eq!(grid.submit(2, &[]), Outcome::Done);
+}
+
+#[test]
+fn a_built_in_jobs_outputs_do_not_use_up_the_quota_of_its_submitters_other_jobs() {
+    let mut grid = Grid::new();
+    grid.open(1);
+    grid.submit(1, &[piece(1, 10)]);
+    grid.store(1, 0);
+    assert_eq!(grid.usage(), (10, 1));
 }

@@ -560,6 +560,15 @@ fn a_worker_whose_invitation_was_revoked_comes_back_only_under_its_own_account()
 }
 
 #[test]
+fn an_enrolled_worker_keeps_its_account_whatever_invitation_it_shows_later() {
+    let mut grid = Grid::sealed();
+    for invitation in [1, 77] {
+        assert_eq!(grid.enroll(0, invitation, 0), Outcome::Done);
+        assert_eq!(grid.ledger.members().admit(node(0)), Ok(AccountId(0)));
+    }
+}
+
+#[test]
 fn a_key_names_one_job_until_its_upload_is_abandoned() {
     let mut grid = Grid { ledger: Ledger::default(), attempts: 0 };
     assert_eq!(grid.apply(open(JobId(1), 0)), Outcome::Opened(JobId(1)));

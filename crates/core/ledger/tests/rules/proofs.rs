@@ -149,3 +149,30 @@ fn only_the_signers_of_a_finalized_result_are_credited() {
     let credit = |id| grid.ledger.members().account(AccountId(id));
     assert_eq!([0, 1, 2].map(credit).map(|it| (it.proven_tasks, it.proven_bytes)), [(0, 0), (0, 0), (1, 1)]);
 }
+
+#[test]
+fn replacing_a_proven_output_unproves_even_the_readers_of_its_unchanged_pieces() {
+    let mut grid = Grid::running(chain(&[
+        (1, Edge::FanIn, ProofMethod::Seal),
+        (2, Edge::FanOut, ProofMethod::NotaryRun),
+    ]));
+    grid.write(0, FIRST, &[TRUTH, LIE]);
+    grid.seal_task(FIRST, true);
+    grid.adjudicate(LAST, TRUTH);
+    assert!(grid.task(LAST).proven);
+    grid.write(NOTARY, FIRST, &[TRUTH, TRUTH]);
+    assert!(!grid.task(LAST).proven);
+    grid.seal_task(FIRST, true);
+    assert!(grid.task(LAST).proven);
+}
+
+#[test]
+fn a_built_in_seal_waives_an_overdue_audit_of_its_own_output() {
+    let mut grid = Grid::sealed();
+    grid.answer(0, FIRST, TRUTH);
+    grid.answer(1, LAST, TRUTH);
+    grid.draw(LAST, TRUTH, &[2]);
+    grid.seal(TRUTH, true);
+    grid.end_audit(LAST, 2, Silence::Overdue);
+    assert!(grid.finalizes());
+}
