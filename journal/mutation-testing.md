@@ -2,8 +2,47 @@
 
 - **Problem.** A test suite can pass while a rule that it should guard is broken. We did not know which rules of the trusted core were in that state.
 - **Decision.** Break the code in small ways (*mutants*) with [cargo-mutants](https://mutants.rs), and see which breaks no test notices. Write tests for those that matter.
-- **Result.** Of about 870 mutants of the scheduler's policies, 345 got past the quick tests. With the new tests 92 do, and none of those bears on the fairness of a draw or on the rule for slowness.
+- **Result.** Of 562 mutants of the ledger, 157 got past its tests. With the new tests 26 do, and none of those bears on a result, a conviction or a saved job.
+  Of about 870 mutants of the scheduler's policies, 345 got past the quick tests. With the new tests 92 do, and none of those bears on the fairness of a draw or on the rule for slowness.
 - **Status.** Current. It is run by hand, and is not part of `./test`.
+
+## The ledger
+
+    scripts/mutate-ledger
+
+**The ledger's own tests now catch 536 of its 562 mutants, against 405 before. No survivor can finalize a wrong result, convict an honest worker or lose a job.** No bug was found in the ledger itself.
+
+**What was run.** cargo-mutants 27.1 lists 631 mutants, of which 562 compile. Each met only the tests in `crates/core/ledger`, which take about two seconds. Three made a test hang, and count as caught.
+The simulator and the tests of real processes were not run, and would have caught some of the survivors. After the new tests were written, only the survivors were tried again.
+
+| Code | Mutants | Survived before | Survive now |
+|---|---|---|---|
+| `work`: answers, audits, proofs, verdicts and lineage | 302 | 93 | 6 |
+| All else: jobs, intake, members, quotas, deletion | 260 | 64 | 20 |
+
+These are the worst of the mutants that had survived. Each now fails [a short test](../crates/core/ledger/tests/rules/main.rs).
+
+| With the mutant | Could have |
+|---|---|
+| A full audit counted as proof while an auditor disagreed, or had yet to answer. | Built later proofs on a doubted output |
+| A notary's acknowledgement counted for another table, or after a comparison with the wrong earlier one. | Left the readers of a false piece in place, or convicted them |
+| A replacement inherited the old output's place in the store. | Finalized a result that was not stored |
+| A conviction voided outputs that a seal, a notary or another worker had confirmed. | Thrown away good work |
+| A submission was accepted for another program than the one its parts were tallied for. | Sealed against the wrong tallies |
+| Forgetting an old deleted job freed the idempotency key that a newer job had taken. | Run a retried job twice |
+| An enrolled worker that showed another invitation moved to that account. | Let one machine vouch as two accounts |
+
+The first 48 tests, written from the code and the list of survivors, left 39. We had expected those to be harmless, and two were not. One was the last row above. With the other, the readers of a replaced output
+stayed proven, if their own pieces had not changed, although the output itself no longer was. So read every survivor, also after a good score.
+
+| What survives | Mutants | Why it does not matter |
+|---|---|---|
+| Activating a format | 6 | There is only one format, so there is nothing to activate. The upgrade test does it with a second. |
+| The public page's project and certificate, and an owner's name | 6 | The ledger only stores these. No job depends on them. |
+| Which cause a conviction is shown with, and which conviction a redone task is counted under | 5 | Figures for people. They change neither who is convicted nor what is redone. |
+| Shortcuts, and one equivalent comparison | 5 | The ledger ends in the same state, though it may take longer. |
+| The exact bound on an upload's charges | 3 | It is twice the most parts that a job may have, and no mutant brings it below that number of parts. |
+| A stage with no auditors needing some after many retries | 1 | It is stricter than the original, and only the lab allows such a stage. |
 
 ## The scheduler's policies
 
