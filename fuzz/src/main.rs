@@ -4,12 +4,29 @@
 
 use std::{env, fs, panic, path::Path, process, sync::OnceLock};
 
-use assay_fuzz::{TARGETS, Target};
+use assay_fuzz::{FuzzTarget, TARGETS, replace_number};
 
-static TARGET: OnceLock<&Target> = OnceLock::new();
+static TARGET: OnceLock<&FuzzTarget> = OnceLock::new();
 
 libfuzzer_sys::fuzz_target!(init: start(), |input: &[u8]| {
     (TARGET.wait().run)(input);
+});
+
+// One mutation in eight puts a number near a power of two into the input, to provoke overflows.
+libfuzzer_sys::fuzz_mutator!(|buffer: &mut [u8], length: usize, length_max: usize, seed: u32| {
+    let [choice, power, ..] = seed.to_le_bytes();
+    let edge = [0, 0, 1 << 63, 1 << 32, 1 << 16, 1 << (power % 64)][usize::from(choice / 8) % 6];
+    let mut input = buffer[..length].to_vec();
+    replace_number(
+        &mut input,
+        (seed >> 16) as usize % (length + 1),
+        u64::wrapping_sub(edge, (power / 64).into()),
+    );
+    if choice % 8 > 0 || input.len() > length_max {
+        return libfuzzer_sys::fuzzer_mutate(buffer, length, length_max);
+    }
+    buffer[..input.len()].copy_from_slice(&input);
+    input.len()
 });
 
 fn start() {

@@ -23,7 +23,7 @@ use assay_protocol::{
 use assay_scheduler::{Effect, Scheduler, SchedulerEvent, TermStart};
 use serde::{Deserialize, Serialize};
 
-use crate::{Edit, Target, decode_each, encode, key};
+use crate::{Edit, FuzzTarget, decode_each, encode, key};
 
 pub const JOB: JobId = JobId(1);
 /// The numbers of the runners' keys. The workers after the honest one are hostile.
@@ -40,10 +40,10 @@ pub static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
 
 /// The first byte chooses the job's pipeline. The honest worker must never be convicted, and a job that has no full
 /// audit must never finalize with a false output. An input counts as accepted if the job finalizes.
-pub const SESSION: Target = Target {
+pub const SESSION: FuzzTarget = FuzzTarget {
     name: "session",
     seeds: || (0..PIPELINES).flat_map(|choice| [false, true].map(|lies| seed(choice, lies))).collect(),
-    run: |input| Grid::play(input).is_finalized(),
+    run: |input| FuzzedLeader::play(input).is_finalized(),
 };
 
 /// What happens next. `attempt` chooses among the open attempts, and `worker` among the hostile workers.
@@ -84,7 +84,8 @@ enum Step {
     FailOver,
 }
 
-struct Grid {
+/// A leader with its scheduler and ledger, and what its runners have been given.
+struct FuzzedLeader {
     ledger: Ledger,
     /// Every command that the ledger has applied.
     log: Vec<Command>,
@@ -99,12 +100,12 @@ struct Grid {
     tables: BTreeMap<Root, PieceTable>,
 }
 
-impl Grid {
+impl FuzzedLeader {
     fn play(input: &[u8]) -> Self {
         let (&choice, steps) = input.split_first().unwrap_or((&0, &[]));
-        let mut grid = Self::new(choice);
-        decode_each(steps).take(STEPS_MAX).for_each(|step| grid.take(step));
-        grid
+        let mut leader = Self::new(choice);
+        decode_each(steps).take(STEPS_MAX).for_each(|step| leader.take(step));
+        leader
     }
 
     fn new(choice: u8) -> Self {
@@ -113,9 +114,9 @@ impl Grid {
         log.iter().for_each(|command| _ = ledger.apply(command.clone(), &mut Vec::new()));
         let scheduler = scheduler(1, &ledger);
         let (now, attempts, holdings, tables) = Default::default();
-        let mut grid = Self { ledger, log, scheduler, term: 1, now, attempts, holdings, tables };
-        grid.connect_all();
-        grid
+        let mut leader = Self { ledger, log, scheduler, term: 1, now, attempts, holdings, tables };
+        leader.connect_all();
+        leader
     }
 
     fn take(&mut self, step: Step) {
@@ -434,28 +435,29 @@ fn opening_commands(choice: u8) -> Vec<Command> {
 
 /// Steps that take a job to its end. With `lies`, they also show the fuzzer each thing that a hostile worker can do.
 fn seed(choice: u8, lies: bool) -> Vec<u8> {
-    let (mut grid, mut input) = (Grid::new(choice), vec![choice]);
+    let (mut leader, mut input) = (FuzzedLeader::new(choice), vec![choice]);
     for turn in (0..STEPS_MAX).map(|turn| turn as u8) {
         let step = match turn {
-            _ if grid.is_finalized() => break,
+            _ if leader.is_finalized() => break,
             2 | 9 if lies => Step::Lie { attempt: 0, bytes: 999 },
             3..6 if lies => Step::Report { attempt: 0, kind: turn, edits: Edit::harmless() },
+            10 if lies => Step::Inventory { worker: 1, edits: vec![Edit::Number { at: 41, value: 4 }] },
             6 if lies => Step::Disconnect { worker: 0 },
             7 if lies => Step::Inventory { worker: 0, edits: Edit::harmless() },
             8 if lies => {
                 Step::Send { worker: 1, bytes: encode(&ToCoordinator::Report(Report::DiskLimit(1 << 30))) }
             }
             12 if lies => Step::FailOver,
-            _ if grid.attempts.is_empty() => Step::Wait { seconds: 30 },
+            _ if leader.attempts.is_empty() => Step::Wait { seconds: 30 },
             _ => Step::Finish { attempt: 0 },
         };
         input.extend(encode(&step));
-        grid.take(step);
+        leader.take(step);
     }
     input
 }
 
 /// The log of each seed's run.
 pub fn logs() -> impl Iterator<Item = Vec<Command>> {
-    (SESSION.seeds)().into_iter().map(|seed| Grid::play(&seed).log)
+    (SESSION.seeds)().into_iter().map(|seed| FuzzedLeader::play(&seed).log)
 }

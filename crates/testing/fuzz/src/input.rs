@@ -5,14 +5,14 @@ use std::io::{self, Cursor, Read, Write};
 use assay_program::{CutError, CutOptions, InputFile, Tally, collect_parts, text::InputContents};
 use flate2::{Compression, read::MultiGzDecoder, write::GzEncoder};
 
-use crate::{Target, kmers::JOBS};
+use crate::{FuzzTarget, kmers::JOBS};
 
 /// A few bytes of bzip2 can stand for gigabytes of text, which would only waste the fuzzer's time.
 const TEXT_BYTES_MAX: u64 = 256 << 10;
 
 /// FASTA, FASTQ and BAM, plain or compressed. A file that is read in slices must give the same k-mers as when it is
 /// read from start to end, and our gzip decoder must give the same text as another.
-pub const FILES: Target = Target { name: "input-file", run, seeds };
+pub const FILES: FuzzTarget = FuzzTarget { name: "input-file", run, seeds };
 
 fn run(bytes: &[u8]) -> bool {
     let file = InputFile::in_memory("reads", bytes);

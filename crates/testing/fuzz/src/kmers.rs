@@ -17,7 +17,7 @@ use assay_tidewater::{
     query, root_of,
 };
 
-use crate::{Folder, Target, piece, unless_rejected, workspace};
+use crate::{FuzzTarget, TempFolder, piece, unless_rejected, workspace};
 
 const MAPPER: TaskId = TaskId::new(0, 0);
 const REDUCER: TaskId = TaskId::new(1, 0);
@@ -27,11 +27,11 @@ const MEMORY_BYTES: usize = 16 << 20;
 
 /// Packed reads from a submitter. A notary and a mapper must agree on whether they are valid, and if they are, every
 /// honest task must pass its seal.
-pub const PART: Target = Target {
+pub const PART: FuzzTarget = FuzzTarget {
     name: "kmer-part",
     seeds: || seeds(|job| job.part.clone()),
     run: |input| {
-        let (job, part) = Job::choose(input);
+        let (job, part) = SmallJob::choose(input);
         let (implied, output) = (job.tally_part(part), job.run(MAPPER, part));
         assert_eq!(implied.is_some(), output.is_some(), "the notary and the mapper disagree");
         let (Some(implied), Some(output)) = (implied, output) else { return false };
@@ -45,11 +45,11 @@ pub const PART: Target = Target {
 
 /// A mapper's piece. No piece may make an honest reducer's table look malformed, and only the honest piece may pass a
 /// spot check.
-pub const PIECE: Target = Target {
+pub const PIECE: FuzzTarget = FuzzTarget {
     name: "kmer-piece",
     seeds: || seeds(|job| job.honest[0][0].clone()),
     run: |input| {
-        let (job, bytes) = Job::choose(input);
+        let (job, bytes) = SmallJob::choose(input);
         let tally = job.spot_check(bytes);
         let passes = tally.is_some_and(|tally| tally.has_same_runs(job.tally_part(&job.part).unwrap()));
         assert_eq!(passes, bytes == job.honest[0][0], "the spot check");
@@ -58,11 +58,11 @@ pub const PIECE: Target = Target {
 };
 
 /// A reducer's table and its witness. The graph task reads the table before it is sealed, so it gets any bytes too.
-pub const TABLE: Target = Target {
+pub const TABLE: FuzzTarget = FuzzTarget {
     name: "kmer-table",
     seeds: || seeds(|job| join(&job.honest[1])),
     run: |input| {
-        let (job, bytes) = Job::choose(input);
+        let (job, bytes) = SmallJob::choose(input);
         let table = split(bytes);
         let is_well_formed = job.check_form(REDUCER, &table);
         if is_well_formed {
@@ -75,32 +75,32 @@ pub const TABLE: Target = Target {
 };
 
 /// A graph task's digest and shard.
-pub const SHARD: Target = Target {
+pub const SHARD: FuzzTarget = FuzzTarget {
     name: "kmer-shard",
     seeds: || seeds(|job| join(&job.honest[2])),
     run: |input| {
-        let (job, bytes) = Job::choose(input);
+        let (job, bytes) = SmallJob::choose(input);
         job.check_form(GRAPH, &split(bytes))
     },
 };
 
 /// A digest, as a summarize task reads it before it is sealed.
-pub const DIGEST: Target = Target {
+pub const DIGEST: FuzzTarget = FuzzTarget {
     name: "kmer-digest",
     seeds: || seeds(|job| job.honest[2][0].clone()),
     run: |input| {
-        let (job, digest) = Job::choose(input);
+        let (job, digest) = SmallJob::choose(input);
         job.run(SUMMARY, digest).is_some()
     },
 };
 
 /// A downloaded result's summary and shard. Only the honest files may have the honest root.
-pub const RESULT: Target = Target {
+pub const RESULT: FuzzTarget = FuzzTarget {
     name: "kmer-result",
     seeds: || seeds(|job| join(&job.result_files())),
     run: |input| {
-        let (job, bytes) = Job::choose(input);
-        let (files, folder) = (split(bytes), Folder::new());
+        let (job, bytes) = SmallJob::choose(input);
+        let (files, folder) = (split(bytes), TempFolder::new());
         folder.write("spectrum.histo", &job.honest[3][0]);
         folder.write("summary.json", &files[0]);
         folder.write("graph/0000000.shard", &files[1]);
@@ -115,22 +115,23 @@ pub const RESULT: Target = Target {
     },
 };
 
-type Output = Vec<Vec<u8>>;
+type Pieces = Vec<Vec<u8>>;
 
 /// A small job, and what an honest run of it gives.
-pub struct Job {
+pub struct SmallJob {
     k: usize,
     pipeline: Pipeline,
     pub program: Arc<dyn Program>,
     part: Vec<u8>,
     /// The output of each stage's one task.
-    honest: Vec<Output>,
+    honest: Vec<Pieces>,
 }
 
 /// Short k-mers overlap by chance, and so make branches and palindromes.
-pub static JOBS: LazyLock<[Job; 3]> = LazyLock::new(|| [Job::new(31, 2), Job::new(11, 3), Job::new(17, 1)]);
+pub static JOBS: LazyLock<[SmallJob; 3]> =
+    LazyLock::new(|| [SmallJob::new(31, 2), SmallJob::new(11, 3), SmallJob::new(17, 1)]);
 
-impl Job {
+impl SmallJob {
     fn new(k: u32, min_count: u64) -> Self {
         let mut reads = Vec::new();
         lab::write_reads(Shape::Hot, 750, 1, &mut reads).unwrap();
@@ -155,13 +156,13 @@ impl Job {
         (&JOBS[usize::from(choice) % JOBS.len()], rest)
     }
 
-    fn result_files(&self) -> Output {
+    fn result_files(&self) -> Pieces {
         vec![self.honest[3][1].clone(), self.honest[2][1].clone()]
     }
 
     /// Runs a task twice, the second time with no memory to spare. If the two runs differed, a liar could have an
     /// honest worker convicted by feeding it this input.
-    fn run(&self, task: TaskId, input: &[u8]) -> Option<Output> {
+    fn run(&self, task: TaskId, input: &[u8]) -> Option<Pieces> {
         let [roomy, cramped] = [MEMORY_BYTES, 0].map(|memory_bytes| {
             let mut output = vec![Vec::new(); self.pipeline.pieces(task) as usize];
             unless_rejected(self.program.run(task, &[piece(input)], &mut output, &workspace(memory_bytes)))?;
@@ -183,7 +184,7 @@ impl Job {
         unless_rejected(self.seal().tally_input(&tally_key(), REDUCER, &piece(bytes)))
     }
 
-    fn tally_output(&self, task: TaskId, output: &Output) -> Option<Tallied> {
+    fn tally_output(&self, task: TaskId, output: &Pieces) -> Option<Tallied> {
         unless_rejected(self.seal().tally_output(
             &tally_key(),
             task,
@@ -194,7 +195,7 @@ impl Job {
 
     /// Asserts that a table is well formed, with the `expected` tally if one is given, and that the shard which an
     /// honest worker makes of it passes its seal.
-    fn assert_is_proven(&self, table: &Output, expected: Option<Tally>) {
+    fn assert_is_proven(&self, table: &Pieces, expected: Option<Tally>) {
         let tallied = self.tally_output(REDUCER, table).expect("the seal refuses an honest table");
         assert!(expected.is_none_or(|expected| expected == tallied.tally), "an honest table breaks its seal");
         let shard = self.run(GRAPH, &table[0]).expect("a graph task refuses a well-formed table");
@@ -204,7 +205,7 @@ impl Job {
 
     /// Whether the seal finds an output well formed. By definition it must do so exactly if decoding the output and
     /// writing it again gives the same bytes. And only the honest output may have the honest tally.
-    fn check_form(&self, task: TaskId, output: &Output) -> bool {
+    fn check_form(&self, task: TaskId, output: &Pieces) -> bool {
         let tallied = self.tally_output(task, output);
         let rewritten = lab::rewrite(&self.pipeline, task, &pieces(output));
         assert_eq!(tallied.is_some(), rewritten.as_ref() == Some(output), "the seal, and writing it again");
@@ -223,22 +224,22 @@ fn tally_key() -> TallyKey {
     TallyKey::new([7; 16])
 }
 
-fn pieces(output: &Output) -> Vec<Piece> {
+fn pieces(output: &Pieces) -> Vec<Piece> {
     output.iter().map(|bytes| piece(bytes)).collect()
 }
 
-fn seeds(of_job: fn(&Job) -> Vec<u8>) -> Vec<Vec<u8>> {
+fn seeds(of_job: fn(&SmallJob) -> Vec<u8>) -> Vec<Vec<u8>> {
     (0..).zip(&*JOBS).map(|(choice, job)| [vec![choice], of_job(job)].concat()).collect()
 }
 
 /// Stands between the two pieces of an input. Unlike a length, it lets the fuzzer insert bytes into the first.
 const SEPARATOR: &[u8; 4] = b"\xfe--\xfe";
 
-fn join(two: &Output) -> Vec<u8> {
+fn join(two: &Pieces) -> Vec<u8> {
     two.join(&SEPARATOR[..])
 }
 
-fn split(bytes: &[u8]) -> Output {
+fn split(bytes: &[u8]) -> Pieces {
     match bytes.array_windows().position(|window| window == SEPARATOR) {
         Some(at) => vec![bytes[..at].to_vec(), bytes[at + SEPARATOR.len()..].to_vec()],
         None => vec![bytes.to_vec(), Vec::new()],

@@ -4,7 +4,7 @@ use assay_commitment::{Hash, PieceRef};
 use assay_ledger::{AccountRequest, Admin, Command, Ledger, SignUp};
 
 use crate::{
-    Target,
+    FuzzTarget,
     coordinator::{self, JOB},
     decode_each, encode,
 };
@@ -14,7 +14,7 @@ const TASKS_MAX: u64 = 1000;
 
 /// Any list of commands, also those that no correct leader would propose. The ledger must not panic, must never change
 /// how a job has ended, and must come back from its snapshot as it was.
-pub const COMMANDS: Target = Target { name: "ledger", run, seeds };
+pub const COMMANDS: FuzzTarget = FuzzTarget { name: "ledger", run, seeds };
 
 fn run(input: &[u8]) -> bool {
     let (mut ledger, mut ending) = (Ledger::default(), None);

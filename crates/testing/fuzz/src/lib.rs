@@ -1,6 +1,6 @@
 //! A fuzz target for each decoder of bytes that come from a stranger, or from a disk that may be damaged.
 //!
-//! A [`Target`] is a function of some bytes that panics if it finds a bug. No input may make the product panic, and
+//! A [`FuzzTarget`] is a function of some bytes that panics if it finds a bug. No input may make the product panic, and
 //! most targets assert more than that: for example, that a seal accepts only the one canonical encoding.
 //!
 //! This crate does not depend on a fuzzer. `fuzz/run` links it to libFuzzer, and the ordinary tests run every target on
@@ -29,7 +29,7 @@ use assay_program::{Fault, Scratch, Workspace};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// One decoder, and the code behind it that uses what it decodes.
-pub struct Target {
+pub struct FuzzTarget {
     /// What `fuzz/run` calls it.
     pub name: &'static str,
     /// Tries one input, and panics if that shows a bug. Returns whether the product accepted the input.
@@ -39,7 +39,7 @@ pub struct Target {
 }
 
 /// Every target.
-pub const TARGETS: &[Target] = &[
+pub const TARGETS: &[FuzzTarget] = &[
     input::FILES,
     kmers::PART,
     kmers::PIECE,
@@ -104,9 +104,9 @@ fn unless_rejected<T>(outcome: Result<T, Fault>) -> Option<T> {
 }
 
 /// A temporary folder for one run of a target.
-struct Folder(tempfile::TempDir);
+struct TempFolder(tempfile::TempDir);
 
-impl Folder {
+impl TempFolder {
     fn new() -> Self {
         Self(tempfile::tempdir().unwrap())
     }
@@ -124,6 +124,13 @@ impl Folder {
     }
 }
 
+/// Puts `value` in place of the LEB128 number that starts at `at`. Messages and the k-mer formats write all their
+/// numbers so. Mutating single bytes hardly ever makes a very large one, since that takes ten particular bytes.
+pub fn replace_number(bytes: &mut Vec<u8>, at: usize, value: u64) {
+    let end = bytes[at..].iter().position(|&byte| byte < 0x80).map_or(bytes.len(), |last| at + last + 1);
+    bytes.splice(at..end, encode(&value));
+}
+
 /// A change to some honest bytes. Targets take these where the bytes are too long to mutate whole, or where they
 /// depend on what happened before.
 #[derive(Serialize, serde::Deserialize)]
@@ -134,6 +141,8 @@ enum Edit {
     Splice { at: u32, removed: u16, inserted: Vec<u8> },
     /// Drops all bytes from here on.
     Truncate { at: u32 },
+    /// Replaces the variable-length number that starts here.
+    Number { at: u32, value: u64 },
 }
 
 impl Edit {
@@ -148,6 +157,7 @@ impl Edit {
                 bytes.splice(place(at)..end, inserted.iter().copied());
             }
             Self::Truncate { at } => bytes.truncate(place(at)),
+            Self::Number { at, value } => replace_number(bytes, place(at), *value),
         }
     }
 

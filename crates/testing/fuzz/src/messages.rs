@@ -15,14 +15,14 @@ use futures::{StreamExt, executor::block_on};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Edit, Folder, Target,
+    Edit, FuzzTarget, TempFolder,
     coordinator::{JOB, ROSTER, pipeline},
     decode_each, encode, key,
 };
 
 /// A piece in transit, with its Merkle proofs. The input is the size that the sender claims, the size of each network
 /// read, and edits to the honest stream. The decoder must return the true piece or none.
-pub const PIECE_STREAM: Target = Target {
+pub const PIECE_STREAM: FuzzTarget = FuzzTarget {
     name: "piece-stream",
     seeds: || {
         let seed = |which: u8| {
@@ -42,7 +42,7 @@ pub const PIECE_STREAM: Target = Target {
         decode_each::<Edit>(edits).for_each(|edit| edit.apply(&mut stream));
         let name = PieceRef { bytes: claimed.unwrap_or(piece.name().bytes), ..piece.name() };
         // A reader keeps a piece in memory only if it has room for the size that is claimed.
-        let folder = (name.bytes > 4 * CHUNK_BYTES as u64).then(Folder::new);
+        let folder = (name.bytes > 4 * CHUNK_BYTES as u64).then(TempFolder::new);
         let mut decoder =
             Decoder::new(name, folder.as_ref().map(|folder| Extent::start_of(folder.write("piece", &[]))));
         let mut reads = stream.chunks(usize::from(read_bytes).max(64)).chain([&[][..]]);
@@ -74,7 +74,7 @@ static STREAMS: LazyLock<[(Piece, Vec<u8>); 5]> = LazyLock::new(|| {
 
 /// Frames of every type that a coordinator or a runner reads, and the stored forms of piece tables and listings. The
 /// first byte chooses the type. What is decoded must survive being passed on.
-pub const MESSAGES: Target = Target {
+pub const MESSAGES: FuzzTarget = FuzzTarget {
     name: "messages",
     seeds: || {
         let join = Join { build: Build::current([("tidewater", 1)]), invitation: Some(Hash([1; 32])) };
@@ -86,7 +86,7 @@ pub const MESSAGES: Target = Target {
             encode_frame(&Reply::NotariesOnline(vec![key(1).id()])).to_vec(),
             PieceTable(vec![name; 2]).encode(),
             Listing::new(vec![ResultFile::new("graph/{}.shard", 1, name)]).encode(),
-            assay_api::notary::bearer(&PASS).into_bytes(),
+            assay_api::notary::bearer(&CLIENT_CAPABILITY).into_bytes(),
             encode(&key(0).sign(ROSTER.clone())),
         ];
         (0..).zip(seeds).map(|(choice, seed)| [vec![choice], seed].concat()).collect()
@@ -102,7 +102,7 @@ pub const MESSAGES: Target = Target {
         [5, bytes @ ..] => Listing::decode(bytes).inspect(assert_round_trip).is_some(),
         [6, bytes @ ..] => assay_api::notary::parse_bearer(&String::from_utf8_lossy(bytes))
             .filter(|pass| ROSTER.verify_client_capability(pass).is_ok())
-            .inspect(|pass| assert_eq!(*pass, *PASS, "a forged capability"))
+            .inspect(|pass| assert_eq!(*pass, *CLIENT_CAPABILITY, "a forged capability"))
             .is_some(),
         [7, bytes @ ..] => assay_net::decode::<Signed<assay_protocol::Roster>>(bytes)
             .ok()
@@ -127,7 +127,7 @@ fn assert_round_trip<T: Serialize + DeserializeOwned>(message: &T) {
 
 /// A request from one runner to another: a capability, and then a query. Only the capability that the grid signed may
 /// be accepted.
-pub const PEER_REQUEST: Target = Target {
+pub const PEER_REQUEST: FuzzTarget = FuzzTarget {
     name: "peer-request",
     seeds: || {
         assay_runner::fuzzing::queries()
@@ -157,6 +157,6 @@ static CAPABILITY: LazyLock<Signed<FetchCapability>> = LazyLock::new(|| {
     ))
 });
 
-static PASS: LazyLock<Signed<ClientCapability>> = LazyLock::new(|| {
+static CLIENT_CAPABILITY: LazyLock<Signed<ClientCapability>> = LazyLock::new(|| {
     key(0).sign(ClientCapability { job: JOB, access: Access::Upload, submitter: "ada".into(), expires: 1000 })
 });

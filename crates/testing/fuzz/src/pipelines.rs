@@ -15,11 +15,11 @@ use assay_tidewater::{
     plan::{self, FleetSize, Overrides},
 };
 
-use crate::{Folder, Target, piece, unless_rejected, workspace};
+use crate::{FuzzTarget, TempFolder, piece, unless_rejected, workspace};
 
 /// The JSON that opens an upload. A pipeline that passes validation is trusted everywhere afterwards, so its edges must
 /// agree from both ends, its files must stay inside the result's folder, and its tasks must be fit to run.
-pub const SUBMISSION: Target = Target {
+pub const SUBMISSION: FuzzTarget = FuzzTarget {
     name: "submission",
     seeds: || {
         let widths = Overrides { mappers: Some(2), reducers: Some(3), graph_tasks: Some(7) };
@@ -75,7 +75,7 @@ fn check_task(pipeline: &Pipeline, task: TaskId) {
 }
 
 /// A pipeline file. What the client makes of one must not be refused by the grid.
-pub const FILE: Target = Target {
+pub const FILE: FuzzTarget = FuzzTarget {
     name: "pipeline-file",
     seeds: || vec![PIPELINE_FILE.into()],
     run: |input| {
@@ -92,18 +92,18 @@ pub const FILE: Target = Target {
 
 /// A WebAssembly module, through admission, rewriting, compiling, and a run of its kernel and its seal. A module that
 /// is admitted must compile, and its kernel must give the same outcome twice.
-pub const MODULE: Target = Target {
+pub const MODULE: FuzzTarget = FuzzTarget {
     name: "wasm-module",
     seeds: || vec![WASM.clone()],
     run: |wasm| {
         static SANDBOX: LazyLock<Sandbox> = LazyLock::new(Sandbox::default);
         let Some(user) = read_pipeline(PIPELINE_FILE.as_bytes(), wasm) else { return false };
         let program = SANDBOX.load(&Pipeline { parts: 2, ..user.draft }, &user.attachments).unwrap();
-        let (task, inputs, room) =
+        let (task, inputs, workspace) =
             (TaskId::new(1, 0), [piece(b"some input"), piece(b"")], workspace(1 << 30));
         let [first, second] = [(); 2].map(|()| {
             let mut output = vec![Vec::new(); 2];
-            unless_rejected(program.run(task, &inputs, &mut output, &room)).map(|()| output)
+            unless_rejected(program.run(task, &inputs, &mut output, &workspace)).map(|()| output)
         });
         assert!(first == second, "two runs differ");
         let Some(output) = first else { return false };
@@ -188,7 +188,7 @@ static USER_PIPELINE: LazyLock<UserPipeline> =
     LazyLock::new(|| read_pipeline(PIPELINE_FILE.as_bytes(), &WASM).unwrap());
 
 fn read_pipeline(text: &[u8], wasm: &[u8]) -> Option<UserPipeline> {
-    let folder = Folder::new();
+    let folder = TempFolder::new();
     folder.write("m.wasm", wasm);
     folder.write("side", b"a side input");
     let mut user = UserPipeline::read(&folder.write("pipeline.toml", text), Risk::default()).ok()?;

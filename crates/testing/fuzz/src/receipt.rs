@@ -9,13 +9,13 @@ use assay_program::InputSummary;
 use assay_protocol::{KeyChain, KeyChange};
 
 use crate::{
-    Target,
+    FuzzTarget,
     coordinator::{JOB, pipeline},
     key,
 };
 
 /// With the grid's first key pinned, a change to any byte of a receipt must be refused.
-pub const RECEIPT: Target = Target {
+pub const RECEIPT: FuzzTarget = FuzzTarget {
     name: "receipt",
     seeds: || GENUINE.to_vec(),
     run: |input| {

@@ -5,11 +5,11 @@ use assay_commitment::Hash;
 use assay_protocol::Invitation;
 use assay_website::text::{check_name, check_note};
 
-use crate::{Target, coordinator::ROSTER, key};
+use crate::{FuzzTarget, coordinator::ROSTER, key};
 
 /// The one request that needs no token. Text that is accepted reaches the operator's terminal, so it must have no
 /// control characters, and a name must have nothing that a shell or a page would act on.
-pub const SIGN_UP: Target = Target {
+pub const SIGN_UP: FuzzTarget = FuzzTarget {
     name: "sign-up",
     seeds: || {
         let (secret, note) = (Hash([1; 32]), "I have two PCs.".into());
@@ -36,7 +36,7 @@ pub const SIGN_UP: Target = Target {
 };
 
 /// The text that a volunteer pastes. What is read from it must be written and read again as the same.
-pub const INVITATION: Target = Target {
+pub const INVITATION: FuzzTarget = FuzzTarget {
     name: "invitation",
     seeds: || {
         let coordinators = vec![ROSTER.notaries[0].peer.clone(); 2];
@@ -56,7 +56,7 @@ pub const INVITATION: Target = Target {
 
 /// A release's checksums and their signature, from a download site, with a zero byte between them. Nothing but the
 /// signed version and checksum may come of them.
-pub const RELEASE: Target = Target {
+pub const RELEASE: FuzzTarget = FuzzTarget {
     name: "release",
     seeds: || vec![format!("{CHECKSUM}  {PROGRAM}\n\0{SIGNATURE}").into()],
     run: |input| {
