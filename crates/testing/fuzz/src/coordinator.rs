@@ -42,7 +42,11 @@ pub static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
 /// audit must never finalize with a false output. An input counts as accepted if the job finalizes.
 pub const SESSION: FuzzTarget = FuzzTarget {
     name: "session",
-    seeds: || (0..PIPELINES).flat_map(|choice| [false, true].map(|lies| seed(choice, lies))).collect(),
+    seeds: || {
+        (0..PIPELINES)
+            .flat_map(|choice| [seed(choice, false), seed(choice, true), literal_seed(choice)])
+            .collect()
+    },
     run: |input| FuzzedLeader::play(input).is_finalized(),
 };
 
@@ -453,6 +457,37 @@ fn seed(choice: u8, lies: bool) -> Vec<u8> {
         };
         input.extend(encode(&step));
         leader.take(step);
+    }
+    input
+}
+
+/// Like an honest seed, but the hostile workers' messages are written out in it. The fuzzer then mutates their fields
+/// directly, where an [`Edit`] has to hit them by luck.
+fn literal_seed(choice: u8) -> Vec<u8> {
+    let (mut leader, mut input) = (FuzzedLeader::new(choice), vec![choice]);
+    let mut has_sent_all_kinds = false;
+    while !leader.is_finalized() {
+        let steps = match leader.attempt(0, |_| true) {
+            None => vec![Step::Wait { seconds: 30 }],
+            Some((..=HONEST, _)) => vec![Step::Finish { attempt: 0 }],
+            Some((runner, assignment)) => {
+                let Assignment { job, task, attempt, .. } = assignment;
+                let mut messages = vec![ToCoordinator::Report(leader.outcome(runner, &assignment, None))];
+                if !std::mem::replace(&mut has_sent_all_kinds, true) {
+                    let progress = Report::Progress(vec![Progress { attempt, missing: Missing::all(2) }]);
+                    let (inventory, dropped) = (leader.inventory(runner), Report::Dropped { job, task });
+                    messages.insert(0, ToCoordinator::Report(progress));
+                    messages.extend([inventory.clone(), ToCoordinator::Report(dropped), inventory]);
+                }
+                let send = |message| Step::Send { worker: runner - HONEST - 1, bytes: encode(message) };
+                messages.iter().map(send).collect()
+            }
+        };
+        for step in steps {
+            input.extend(encode(&step));
+            leader.take(step);
+        }
+        assert!(input.len() < 100_000, "an honest job does not end");
     }
     input
 }
