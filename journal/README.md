@@ -34,6 +34,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | | |
 |---|---|
 | [torture](torture.md) | Holding the grid to its promises from outside. |
+| [fuzzing](fuzzing.md) | Coverage-guided fuzzing of the decoders of untrusted bytes: what it found, and which planted bug it missed. |
 | [outages](outages.md) | Telling an outage, which is waited out, from a failure that ends a job. |
 | [mutation-testing](mutation-testing.md) | Breaking the ledger and the scheduler on purpose, and what no test noticed. |
 | [rejoin](rejoin.md) | A coordinator that comes back with an empty or an old disk, and when five can restart with one dead. |

@@ -237,7 +237,7 @@ None of them found a fault.
 | trusted nodes | Raft's messages; the store's | `no_bytes_make_a_decoder_panic`; `no_request_panics_or_stores_wrong_bytes` |
 | our own disks | snapshots, shelves, packs, tallies, stored tables | a test beside each |
 
-Not fuzzed, since each is a derived decoder or reads only the operator's own words: JSON bodies, the gateways' link to the
+[Coverage-guided fuzzing](fuzzing.md) came later. Not fuzzed at the time, since each is a derived decoder or reads only the operator's own words: JSON bodies, the gateways' link to the
 leader, a notary's replies to runners, configuration files and flags.
 
 ### Mends that failed, or were not built
