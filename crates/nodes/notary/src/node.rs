@@ -30,10 +30,33 @@ const SESSION_CHECK_EVERY: Duration = Duration::from_millis(100);
 pub struct NotaryNode {
     notary: Arc<Notary>,
     config: Config,
-    endpoint: Endpoint,
+    endpoints: Endpoints,
     runner: Runner,
     services: JoinSet<()>,
     dir_lock: File,
+}
+
+/// A notary's two UDP sockets, which share its key.
+///
+/// When thousands of workers fetch at once, one socket's queue is seconds long, or overflows. Heartbeats that waited in
+/// it would make a busy notary look dead, and its work would then be done again by others, adding to the overload.
+struct Endpoints {
+    /// At the configured address, for workers and other notaries.
+    data: Endpoint,
+    /// At any free port, only for dialling the coordinators. It does without the relay, which knows one socket for each key.
+    control: Endpoint,
+}
+
+impl Endpoints {
+    async fn bind(config: &Config) -> Result<Self, assay_net::Error> {
+        let data =
+            assay_net::Config { relay: config.roster.relay.clone(), ..assay_net::Config::at(config.bind) };
+        let control = assay_net::Config::at((config.bind.ip(), 0).into());
+        Ok(Self {
+            data: Endpoint::bind(&data, &config.key).await?,
+            control: Endpoint::bind(&control, &config.key).await?,
+        })
+    }
 }
 
 impl NotaryNode {
@@ -43,13 +66,12 @@ impl NotaryNode {
         let unusable = || format!("cannot use {} as the data directory", config.dir.display());
         let dir_lock = lock(&config.dir).with_context(unusable)?;
         let roster = &config.roster;
-        let net = assay_net::Config { relay: roster.relay.clone(), ..assay_net::Config::at(config.bind) };
-        let endpoint = Endpoint::bind(&net, &config.key).await?;
-        let links = Arc::new(StoreLinks::new(&endpoint, &config.key, roster));
+        let endpoints = Endpoints::bind(&config).await?;
+        let links = Arc::new(StoreLinks::new(&endpoints.data, &config.key, roster));
         let store = Arc::new(open_store(&config, links.clone()).await?);
         store.check_format().await.context("cannot use the store")?;
         let mut services = JoinSet::new();
-        services.spawn(links::serve(&endpoint, roster, store.clone()));
+        services.spawn(links::serve(&endpoints.data, roster, store.clone()));
         services.spawn(store.clone().run_self_checks(&config.dir).with_context(unusable)?);
         let buckets = open_imports(&config).await?;
         let server = Server::bind(config.http, config.tls.as_ref()).await?;
@@ -58,12 +80,14 @@ impl NotaryNode {
             links.clone().answer_tunnel(socket, answering.clone())
         });
 
-        let asker =
-            Asker::new(endpoint.clone(), roster.coordinators.iter().map(|member| member.peer.clone()));
+        let asker = Asker::new(
+            endpoints.control.clone(),
+            roster.coordinators.iter().map(|member| member.peer.clone()),
+        );
         let notary = Arc::new(Notary::new(&config, store, asker, catalog));
         fs::remove_dir_all(&notary.scratch).ok();
         fs::create_dir_all(&notary.scratch).with_context(unusable)?;
-        let runner = start_runner(&notary, &config, &endpoint).await.with_context(unusable)?;
+        let runner = start_runner(&notary, &config, &endpoints).await.with_context(unusable)?;
 
         services.spawn(server.serve(http::router(notary.clone(), roster.clone(), buckets)));
         let kept = notary.clone();
@@ -76,7 +100,7 @@ impl NotaryNode {
             );
         });
         tracing::info!(id = %config.key.id(), bind = %config.bind, http = %config.http, "the notary is up");
-        Ok(Self { notary, config, endpoint, runner, services, dir_lock })
+        Ok(Self { notary, config, endpoints, runner, services, dir_lock })
     }
 
     /// Returns only if the notary cannot go on.
@@ -84,7 +108,7 @@ impl NotaryNode {
     /// While the notary has withdrawn it has no runner. To the coordinators and the workers that is a crash: its session
     /// and connections close, its attempts go to other notaries, and none is left to complain of a worker.
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { notary, config, endpoint, mut runner, mut services, dir_lock: _dir_lock } = self;
+        let Self { notary, config, endpoints, mut runner, mut services, dir_lock: _dir_lock } = self;
         let serving = async {
             loop {
                 let why = tokio::select! {
@@ -98,7 +122,7 @@ impl NotaryNode {
                 tracing::error!("this notary is {why}");
                 notary.until_may_rejoin().await;
                 tracing::info!("this notary rejoins");
-                runner = start_runner(&notary, &config, &endpoint).await.context("cannot rejoin")?;
+                runner = start_runner(&notary, &config, &endpoints).await.context("cannot rejoin")?;
             }
         };
         tokio::select! {
@@ -108,15 +132,16 @@ impl NotaryNode {
     }
 }
 
-async fn start_runner(notary: &Arc<Notary>, config: &Config, endpoint: &Endpoint) -> io::Result<Runner> {
+async fn start_runner(notary: &Arc<Notary>, config: &Config, endpoints: &Endpoints) -> io::Result<Runner> {
     let role = RunnerRole::Notary { roster: config.roster.clone(), notary_service: notary.clone() };
     let mut setup = RunnerSetup::new(
         config.key.clone(),
-        endpoint.clone(),
+        endpoints.data.clone(),
         config.dir.clone(),
         notary.catalog.clone(),
         role,
     );
+    setup.control_endpoint = endpoints.control.clone();
     setup.limits = Limits::notary(config.cores());
     (setup.up, setup.down) = (notary.metrics.to_workers.clone(), notary.metrics.from_workers.clone());
     Runner::start(setup).await

@@ -7,6 +7,7 @@ use std::{
 };
 
 use assay_commitment::{NodeId, SecretKey};
+use assay_net::Endpoint;
 use assay_protocol::{Build, Report, Roster};
 use tokio::sync::watch;
 
@@ -24,6 +25,8 @@ use crate::{
 /// The state of one runner, which its background tasks and attempts share.
 pub(crate) struct Node {
     pub key: SecretKey,
+    /// Where peers reach this runner.
+    pub endpoint: Endpoint,
     pub role: RunnerRole,
     pub build: Build,
     pub limits: RwLock<Limits>,

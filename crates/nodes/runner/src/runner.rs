@@ -75,6 +75,7 @@ impl Runner {
         let started = Instant::now();
         let node = Arc::new(Node {
             key: setup.key,
+            endpoint: setup.endpoint,
             roster: RwLock::new(Arc::new(roster)),
             saved_roster,
             fair_cpu: matches!(setup.role, RunnerRole::Notary { .. }).then(|| FairCpu::new(limits.cores)),
@@ -95,7 +96,7 @@ impl Runner {
         let tasks = [
             tokio::spawn(async move { uplink_owner.peers.metered.up.dispatch().await }),
             tokio::spawn(progress::report(node.clone())),
-            tokio::spawn(session::maintain(node.clone(), setup.endpoint)),
+            tokio::spawn(session::maintain(node.clone(), setup.control_endpoint)),
             tokio::spawn(peer::serve(node.clone(), listener, dialled)),
         ];
         Ok(Self { node, _tasks: tasks.map(AbortOnDropHandle::new) })

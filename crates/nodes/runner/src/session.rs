@@ -54,7 +54,7 @@ pub async fn maintain(node: Arc<Node>, endpoint: Endpoint) {
             Err(refusal) => break refusal,
         };
         tracing::info!(coordinator = coordinator.name, "joined the grid");
-        let Err(why) = run_session(&node, &endpoint, streams).await;
+        let Err(why) = run_session(&node, streams).await;
         node.attempt_table.disconnect();
         if let SessionError::Refused(refusal) = why {
             break refusal;
@@ -173,11 +173,7 @@ fn accept(
     Ok(())
 }
 
-async fn run_session(
-    node: &Arc<Node>,
-    endpoint: &Endpoint,
-    streams: Streams,
-) -> Result<Infallible, SessionError> {
+async fn run_session(node: &Arc<Node>, streams: Streams) -> Result<Infallible, SessionError> {
     let (send, mut receive) = streams;
     // Unbounded, but it holds a few messages for each attempt at most, and the session ends if it stalls.
     let (outbox, queued) = mpsc::unbounded_channel();
@@ -185,7 +181,7 @@ async fn run_session(
         loop {
             let silence_max = node.heartbeat() * Welcome::HEARTBEATS_MISSED_MAX;
             let message = within(silence_max, read_frame(&mut receive, MESSAGE_BYTES_MAX)).await?;
-            handle_message(node, endpoint, &outbox, message)?;
+            handle_message(node, &outbox, message)?;
         }
     };
     tokio::select! {
@@ -197,7 +193,6 @@ async fn run_session(
 
 fn handle_message(
     node: &Arc<Node>,
-    endpoint: &Endpoint,
     outbox: &mpsc::UnboundedSender<ToCoordinator>,
     message: ToRunner,
 ) -> Result<(), SessionError> {
@@ -210,7 +205,7 @@ fn handle_message(
         }
         ToRunner::TakeInventory => {
             node.programs.clear();
-            node.attempt_table.take_inventory(endpoint.peer(), &node.output_store, outbox.clone());
+            node.attempt_table.take_inventory(node.endpoint.peer(), &node.output_store, outbox.clone());
         }
         ToRunner::Assign { assignment, capability } => {
             let run = |assignment, capability, updates| {

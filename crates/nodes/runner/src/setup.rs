@@ -16,6 +16,8 @@ pub struct RunnerSetup {
     pub key: SecretKey,
     /// The socket for the session and for peers.
     pub endpoint: Endpoint,
+    /// Carries the session with a coordinator. By default it is `endpoint` itself.
+    pub control_endpoint: Endpoint,
     /// The runner owns two folders in here: `shelf`, which is its output store, and `scratch`, which it empties when it
     /// starts.
     pub dir: PathBuf,
@@ -51,6 +53,7 @@ impl RunnerSetup {
         };
         Self {
             key,
+            control_endpoint: endpoint.clone(),
             endpoint,
             dir,
             catalog,
