@@ -67,6 +67,12 @@ impl Connection {
         self.quic.set_receive_window(bytes.into());
     }
 
+    /// Whether one of its open paths goes through the relay, in use or as a backup.
+    #[cfg(feature = "testing")]
+    pub fn has_relay_path(&self) -> bool {
+        self.quic.paths().iter().any(|path| path.is_relay())
+    }
+
     /// Whether any of the connection's paths goes to one of these addresses.
     pub(crate) fn leads_to(&self, addresses: &[SocketAddr]) -> bool {
         let is_listed = |at: &TransportAddr| matches!(at, TransportAddr::Ip(at) if addresses.contains(at));

@@ -23,6 +23,7 @@ use crate::{
     error::with_causes,
     handshakes::HandshakeLimiter,
     listen::{self, Listeners},
+    relay_fallback::RelayFallback,
     stale_path::OpenConnections,
     tls::cryptography,
 };
@@ -134,12 +135,13 @@ impl Endpoint {
         if !config.relay_only {
             builder = builder.bind_addr(config.bind).map_err(|why| Error::Config(why.to_string()))?;
         }
+        let (listeners, open) = (Arc::new(Listeners::default()), Arc::new(OpenConnections::default()));
         if let Some(relay) = &relay {
-            builder = relay.configure(builder, config);
+            let fallback = RelayFallback { url: relay.url.clone(), open: open.clone() };
+            builder = relay.configure(builder, config).address_lookup(fallback);
         }
         let failed = |why| Error::Bind { address: config.bind, why: with_causes(&why) };
         let iroh = builder.bind().await.map_err(failed)?;
-        let (listeners, open) = (Arc::new(Listeners::default()), Arc::new(OpenConnections::default()));
         let handshakes = HandshakeLimiter::new(config.handshakes_max);
         let accepting =
             tokio::spawn(listen::accept(iroh.clone(), handshakes, listeners.clone(), open.clone()));
@@ -172,7 +174,10 @@ impl Endpoint {
         for &socket in peer.addresses.iter().take(ADDRESSES_MAX) {
             address = address.with_ip_addr(socket);
         }
-        if let Some(relay) = &self.0.relay {
+        // Where a direct path may exist, `RelayFallback` adds the relay later.
+        if let Some(relay) = &self.0.relay
+            && (peer.addresses.is_empty() || self.0.iroh.bound_sockets().is_empty())
+        {
             address = address.with_relay_url(relay.url.clone());
         }
         let mut dial = pin!(tokio::time::timeout(DIAL_TIMEOUT, self.0.iroh.connect(address, alpn)));

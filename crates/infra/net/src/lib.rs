@@ -18,6 +18,7 @@ mod half_open_flood;
 mod handshakes;
 mod listen;
 mod relay;
+mod relay_fallback;
 mod request;
 mod stale_path;
 mod tls;

@@ -83,7 +83,8 @@ impl OpenConnections {
         self.to(peer.id).into_iter().filter_map(received_elsewhere).collect()
     }
 
-    fn to(&self, peer: NodeId) -> Vec<Connection> {
+    /// The open connections with this peer.
+    pub fn to(&self, peer: NodeId) -> Vec<Connection> {
         let open = self.handles.lock().unwrap();
         let handles = open.range((peer, 0)..=(peer, usize::MAX));
         handles.filter_map(|(_, handle)| handle.upgrade().map(Connection::new)).collect()

@@ -1,7 +1,7 @@
 //! A real relay, with a stand-in coordinator that knows two invitations.
 
 use std::{
-    net::{SocketAddr, TcpListener},
+    net::{SocketAddr, TcpListener, UdpSocket},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -144,8 +144,40 @@ async fn a_dial_that_comes_both_directly_and_through_the_relay_can_answer_a_retr
     let server = on_both_paths(4).await;
     let _listener = server.listen(ECHO, 8);
     for seed in 10..18 {
-        on_both_paths(seed).await.connect(&server.peer(), ECHO).await.unwrap();
+        let caller = on_both_paths(seed).await;
+        // This dial is refused, but leaves the caller knowing the way through the relay.
+        caller.connect(&Peer { id: server.id(), addresses: vec![] }, b"test/unknown").await.unwrap_err();
+        caller.connect(&server.peer(), ECHO).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn the_relay_is_used_only_for_a_peer_that_does_not_answer_directly() {
+    let Grid { url, holder, .. } = &Grid::start().await;
+    let with_a_socket = async |seed| {
+        let (relay, invitation) = (Some(url.clone()), Some(INVITATION));
+        let config = assay_net::Config { relay, invitation, ..assay_net::Config::loopback() };
+        let endpoint = Endpoint::bind(&config, &key(seed)).await.unwrap();
+        assert!(reaches(endpoint.clone(), holder).await);
+        endpoint
+    };
+    let server = with_a_socket(4).await;
+    tokio::spawn(server.listen(ECHO, 16).serve(|connection| serve_requests(connection, 16, async |n: u8| n)));
+
+    let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let behind_a_nat = Peer { id: server.id(), addresses: vec![silent.local_addr().unwrap()] };
+    assert!(reaches(with_a_socket(5).await, &behind_a_nat).await);
+
+    // On a busy machine a direct handshake may miss its head start, so one dial in eight is enough.
+    for seed in 10..18 {
+        let caller = with_a_socket(seed).await;
+        let connection = caller.connect(&server.peer(), ECHO).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        if !connection.has_relay_path() {
+            return;
+        }
+    }
+    panic!("every direct connection keeps a path through the relay");
 }
 
 #[tokio::test]
