@@ -8,7 +8,7 @@
   or to leave the sandbox. One was found to [a wrong result of a user's pipeline](#the-k-mer-formats-and-users-seals), and is closed. **What broke again and again was
   progress:** one worker could fail a job, or hold it up for ever, and never be convicted.
 - **Status.** Current. The many separate mends for slowness have since been replaced by [one rule](slowness.md) and [a new fetcher](fetching.md), and are marked † below.
-  [slowness.md](slowness.md#an-independent-attack) has seven later attacks on that rule. [The threat model](../docs/threat-model.md#what-is-not) is the full list of what is not promised.
+  [slowness.md](slowness.md#an-independent-attack) has seven later attacks on that rule. [The threat model](../docs/threat-model.md#what-is-not-guaranteed) is the full list of what is not promised.
 
 Besides [the glossary](../docs/glossary.md)'s words, this page uses these. A *staller* takes a task and never answers. A *withholder* commits an output and does not serve it, and a *dripper*
 serves it as slowly as it can. An *inventory* is a worker's report of what it holds and runs. A *ticket* lets an attempt fetch its inputs. To *restore* an output is to regenerate it.
