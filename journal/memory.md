@@ -52,7 +52,7 @@ The same load on the finished program, with three notaries. The third took a ste
 ## The other roles
 
 Workers hold 30 to 48 MB under this load. A coordinator rises by 25 kB a job for the first 2,500 jobs, which looks far more like a leak than the notary did. It is the Raft log, which is
-kept in memory and compacted at 16 MB of entries. From there on it stood at 75 to 82 MB. Coordinators now call `malloc_trim` too, and move between 50 and 75 MB.
+kept in memory and compacted at 16 MB of entries. From there on it stood at 75 to 82 MB, before the change. Coordinators now call `malloc_trim` too, as in the table above, and move between 50 and 75 MB.
 
 Two things do grow for good. The ledger keeps about 2.5 kB for every job, since a status never goes away. And iroh keeps about 100 bytes for every peer that a
 node has ever met.

@@ -1,5 +1,9 @@
 //! Verified bytes: the only thing a kernel can read.
 //!
+//! A [`Piece`] is any bytes that are known to match their *name*, which is their hash and length. Besides the pieces of
+//! outputs, the type holds parts and attachments. The hash is the root of a BLAKE3 Merkle tree over chunks of 16 KiB, so
+//! each chunk can be checked alone.
+//!
 //! A piece in memory was checked when it was made. A piece on disk is checked again on every read, a chunk at
 //! a time, because a volunteer's disk is no more trusted than the network.
 

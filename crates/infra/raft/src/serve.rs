@@ -1,5 +1,13 @@
-//! Raft's incoming messages. The [`RecoveryState`] is checked before a message reaches Raft and again before the reply
-//! leaves, so a member that has reported itself fenced gives no more votes or acknowledgements.
+//! Answers the messages of other members: Raft's own, and those of the [recovery protocol](crate::recovery).
+//!
+//! A member that has just booted may have an old disk, so what it answers depends on its [`RecoveryState`]:
+//!
+//! - While *fenced*, it answers only reports, promises, and the vote request of a recovery quorum that includes it.
+//! - Once it has a barrier it is *catching up*, and also takes entries and snapshots from leaders of that term or later.
+//! - Once it has applied the barrier it is *active*, and answers everything.
+//!
+//! The state is checked before a message reaches Raft and again before the reply leaves, so a member that has reported
+//! itself fenced gives no more votes or acknowledgements. In this file `None` means that the request is refused.
 
 use openraft::{
     ReadPolicy,
@@ -21,12 +29,13 @@ impl<M: StateMachine> RaftNode<M> {
             Request::Append(request) => self.append(request).await,
             Request::PreVote(request) => self.pre_vote(request).await,
             Request::Vote { request, recovery_vote } => self.vote(request, recovery_vote).await,
-            Request::Snapshot(chunk) => self.receive(chunk).await,
+            Request::Snapshot(chunk) => self.receive_snapshot_chunk(chunk).await,
             Request::Propose(batch) if Self::is_valid(&batch) => Some(self.write(batch).await),
             Request::Propose(_) => None,
             Request::ReadIndex => self.read_index().await,
             Request::Admit => self.admit().await,
             Request::Report => self.report(|_| {}).await,
+            // The second round of a recovery quorum: void all earlier admissions and recovery votes, then report.
             Request::Promise => self.report(RecoveryState::promise).await,
         };
         reply.unwrap_or(Reply::Refused)
@@ -36,7 +45,7 @@ impl<M: StateMachine> RaftNode<M> {
         (self.stopped.borrow().is_none() && self.recovery.borrow().may_replicate(term)).then_some(())
     }
 
-    fn open(&self) -> Option<()> {
+    fn require_active(&self) -> Option<()> {
         self.recovery.borrow().is_active().then_some(())
     }
 
@@ -71,7 +80,7 @@ impl<M: StateMachine> RaftNode<M> {
     }
 
     async fn pre_vote(&self, request: VoteRequest<Types>) -> Option<Reply> {
-        self.open()?;
+        self.require_active()?;
         self.raft.pre_vote(request).await.ok().map(Reply::Voted)
     }
 
@@ -84,6 +93,8 @@ impl<M: StateMachine> RaftNode<M> {
         match self.with_recovery(|recovery| recovery.on_vote_request(term, recovery_vote)) {
             VoteHandling::Ignore => return None,
             VoteHandling::Consider => {}
+            // No leadership is being transferred. This field makes openraft vote without waiting for the old leader's
+            // lease to end, which is safe because the recovery quorum shows that no leader is alive.
             VoteHandling::Recovery => {
                 request.leadership_transfer_from = Some(self.metrics(|metrics| metrics.vote))
             }
@@ -93,7 +104,7 @@ impl<M: StateMachine> RaftNode<M> {
         Some(Reply::Voted(response))
     }
 
-    async fn receive(&self, chunk: SnapshotChunk) -> Option<Reply> {
+    async fn receive_snapshot_chunk(&self, chunk: SnapshotChunk) -> Option<Reply> {
         let vote = chunk.vote;
         self.may_replicate(vote.leader_id.term)?;
         let saved = self.incoming.save(chunk, &self.snapshots).await;
@@ -113,7 +124,7 @@ impl<M: StateMachine> RaftNode<M> {
     }
 
     async fn write(&self, batch: EncodedBatch) -> Reply {
-        if self.open().is_none() {
+        if self.require_active().is_none() {
             return Reply::Refused;
         }
         match self.raft.client_write(batch).await {
@@ -125,17 +136,20 @@ impl<M: StateMachine> RaftNode<M> {
 
     /// Confirms leadership with a round of heartbeats. A lease would be wrong after a pause that stops the clock.
     async fn read_index(&self) -> Option<Reply> {
-        self.open()?;
+        self.require_active()?;
         let linearizer = self.raft.get_read_linearizer(ReadPolicy::ReadIndex).await.ok()?;
         Some(Reply::Position(position(*linearizer.read_log_id().log_id())))
     }
 
+    /// As leader, commits an empty entry for a fenced member, and returns its position: that member's barrier.
     async fn admit(&self) -> Option<Reply> {
-        self.open()?;
+        self.require_active()?;
         let barrier = self.raft.client_write(EncodedBatch::default()).await.ok()?;
         Some(Reply::Position(position(barrier.log_id)))
     }
 
+    /// Describes this member to one that is looking for a recovery quorum, after applying `first` to the recovery state.
+    ///
     /// The recovery state is read first, so the term and the log reflect every vote and acknowledgement that this
     /// member gave before it was fenced.
     async fn report(&self, first: fn(&mut RecoveryState)) -> Option<Reply> {

@@ -32,7 +32,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// It doubles with each round of the notaries, in case our own upload is what delays the probes.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Every notary is tried at least this often, even if one round takes longer than [`GIVE_UP_AFTER`].
 const ROUNDS_MIN: u32 = 2;
+/// How long a notary that failed is tried last.
 const AVOID_FOR: Duration = Duration::from_secs(30);
 
 /// Which kind of capability to ask for when the present one expires.
@@ -49,7 +51,7 @@ pub(crate) struct NotaryPool {
     direction: TransferDirection,
     urls: Vec<String>,
     ids: Vec<NodeId>,
-    /// How many transfers have been begun with each.
+    /// How often each notary has been the first choice for a transfer.
     transfers: Vec<AtomicUsize>,
     capability: Mutex<String>,
     avoided_until: Mutex<Vec<Instant>>,
@@ -139,8 +141,8 @@ impl NotaryPool {
         Err(outage.into())
     }
 
-    /// The order in which to try the notaries. Those that failed recently come last. Before them come those that do
-    /// not own `part`, and would only forward it. Among equals, the one with the fewest transfers comes first, which
+    /// The order in which to try the notaries. First come the owners of `part`, then those that would only forward
+    /// it, and last any that failed recently. Among equals, the one with the fewest transfers comes first, which
     /// spreads the load.
     fn order(&self, part: Option<Hash>) -> Vec<usize> {
         let mut owners: Vec<_> = (0..self.ids.len()).collect();

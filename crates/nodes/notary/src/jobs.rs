@@ -1,4 +1,7 @@
 //! Asking the coordinators about jobs. A notary decides nothing about a job's state by itself.
+//!
+//! The answers say whether an upload is still open, what a running job's pipeline is, and where a finalized job's listing
+//! is. Through [`LedgerQueries`] they also tell the store what it must keep, and what it may delete.
 
 use std::{sync::Arc, time::Duration};
 
@@ -19,7 +22,9 @@ const ATTACHMENTS_AT_ONCE: usize = 4;
 /// An upload that was open when we last asked.
 pub(crate) struct OpenUpload {
     pub job: JobId,
+    /// The pipeline as it was planned before the input was read. Parts are tallied for it as they arrive.
     pub draft: Arc<Pipeline>,
+    /// Whether the submitter has a quota.
     is_metered: bool,
 }
 
@@ -51,6 +56,7 @@ impl Notary {
         }
     }
 
+    /// A running job. The answer is cached, so the job may have ended since.
     pub async fn job(&self, id: JobId) -> Result<Arc<RunningJob>, Error> {
         let load = async {
             let StorageState::Running { pipeline, draft, parts } = self.storage_state(id).await? else {
@@ -61,6 +67,7 @@ impl Notary {
         self.caches.jobs.get(id, (), load).await
     }
 
+    /// The names and hashes of a finalized job's files. The answer is cached.
     pub async fn listing(&self, job: JobId) -> Result<Arc<Listing>, Error> {
         let load = async {
             let listing = match self.storage_state(job).await? {
@@ -120,6 +127,7 @@ impl Notary {
 }
 
 impl LedgerQueries for Notary {
+    /// What the store must keep of a job. If the job has ended, this also drops it from the notary's caches.
     fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, assay_store::Error>> {
         Box::pin(async move {
             let needed = match self.storage_state(job).await.map_err(store_unavailable)? {

@@ -1,7 +1,15 @@
 //! The host functions, which are all that a module can call. A kernel reads its inputs and writes its outputs. A seal reads, and feeds secret tallies.
 //!
-//! `sdk/c/assay.h` is the other side. What a call returns and what it costs follow from the calls made so far and
-//! the bytes of the inputs, and never from how the host happens to buffer them.
+//! `sdk/c/assay.h` declares the same functions for the module's author, and documents each. What a call returns and the
+//! fuel that it costs follow from the calls made so far and the bytes of the inputs, and never from how the host happens
+//! to buffer them.
+//!
+//! In the arguments:
+//!
+//! - `at` is an address in the module's memory.
+//! - `side` numbers a side input: a file that every task of the stage can read at any offset.
+//! - `account` numbers one of a seal's running tallies, and has nothing to do with a volunteer's account. It is a sum
+//!   modulo 2^128, which the module can add to but never read. The host compares it with another tally afterwards.
 
 use std::ops::Range;
 
@@ -22,7 +30,8 @@ pub const MODULE: &str = "assay";
 /// A C library imports these for files and clocks, even if nothing calls them. A call is a rejection.
 pub const WASI_MODULE: &str = "wasi_snapshot_preview1";
 pub const MEMORY: &str = "memory";
-/// A kernel, and each function of a seal, is `f(task, tasks, inputs, consumers)`.
+/// A kernel, and each function of a seal, is `f(task, tasks, inputs, consumers)`: the task's index, and the numbers of
+/// tasks in its stage, of its inputs, and of the tasks that read it. Result files and a witness are further outputs.
 pub const KERNEL_PARAMS: usize = 4;
 pub const IMPORTS: [HostFunction; 11] = [
     HostFunction { name: "read", params: &[I32; 3], results: &[I32] },
@@ -64,6 +73,7 @@ pub struct HostState {
     /// How many pieces the task writes.
     pub output_count: u32,
     pub inputs: Inputs,
+    /// The stage's side inputs.
     pub sides: Inputs,
     pub log: GuestLog,
     pub role: GuestRole,

@@ -1,7 +1,9 @@
 //! How an answer, a worker's or a notary's, becomes a task's output.
 //!
-//! The ledger holds no long piece table, so which pieces changed comes from a notary's signed acknowledgement. That
-//! counts only if it compares the new table with the task's present one.
+//! When an output replaces an earlier one, only the readers of the pieces that changed run again. Finding those pieces
+//! takes both piece tables. The ledger holds a table of up to [`INLINE_PIECES_MAX`] pieces, and compares those itself. A
+//! longer one is in the store, so a notary compares it, and lists the changed pieces in its table acknowledgement. That
+//! list counts only if the notary compared the new table with the task's present one.
 
 use assay_commitment::Root;
 use assay_dataflow::{ProofMethod, TaskId};
@@ -18,13 +20,15 @@ pub(super) struct Replacement {
 
 /// Why an answer cannot become its task's output.
 pub(super) enum ReplacementError {
-    /// The root's table was not shown, or was compared with an output that has since been replaced.
+    /// The answer comes without its root's table, or that was compared with an output that has since been replaced.
+    /// The answer is ignored, and nobody is blamed.
     Outdated,
-    /// No honest run gives such a table.
+    /// The table is the root's own, and no honest run gives such a table. A worker's answer then opens a dispute.
     Malformed,
 }
 
 impl Work<'_> {
+    /// Checks that an answer can become its task's output, and finds the pieces that would change. It changes nothing.
     pub(super) fn replacement(&self, id: TaskId, answer: &Answer) -> Result<Replacement, ReplacementError> {
         let (root, pieces) = (answer.commitment.body.root, self.job.pipeline.pieces(id));
         let earlier = self.job.task(id).output.as_ref().filter(|earlier| earlier.root != Root::REJECTED);
@@ -69,17 +73,23 @@ impl Work<'_> {
         let is_same = earlier == Some(output.root);
         // A rejection conserves nothing, so its seal is broken without anybody having to look.
         let is_broken = stage.proof_method == ProofMethod::Seal && output.root == Root::REJECTED;
+        // The revision dates the result's files, so that a listing of earlier ones is refused.
         self.job.revision += u64::from(stage.writes_result() && !is_same);
         self.count_commitment(id, earlier.is_some());
         self.update(id, |task| {
+            // Signers, audits and checks were of the earlier output, so they are reset. A dispute and its dissenters
+            // concern the inputs, which are the same, so they stay.
             *task = Task {
                 output: Some(output),
                 status: OutputStatus::Current,
                 seal: if is_broken { SealState::Broken } else { SealState::Unchecked },
                 stored: task.stored && is_same,
                 dissenters: std::mem::take(&mut task.dissenters),
+                // The taints that have counted this task, so that none counts it twice.
                 counted_by: std::mem::take(&mut task.counted_by),
                 disputed: task.disputed,
+                // The new output does not inherit the proof. `update` works this out afresh, and needs the old value to
+                // see whether it has changed.
                 proven: task.proven,
                 retries: task.retries.saturating_add(earlier.is_some().into()),
                 ..Task::default()
@@ -101,10 +111,11 @@ impl Work<'_> {
     }
 }
 
-/// Only the root's own table can show that the root is false. With any other, a worker that signed the true root
-/// could have a notary run each of its tasks, and never be convicted.
-fn check_table(is_the_roots: bool, has_right_length: bool) -> Result<(), ReplacementError> {
-    match (is_the_roots, has_right_length) {
+/// A table of the wrong length opens a dispute only if it is the table of the signed root, since only then does it show
+/// that the root is false. Otherwise a worker could sign the true root and attach a bad table. Each of its tasks would
+/// cost a notary a run, and it would never be convicted.
+fn check_table(matches_root: bool, has_right_length: bool) -> Result<(), ReplacementError> {
+    match (matches_root, has_right_length) {
         (false, _) => Err(ReplacementError::Outdated),
         (true, false) => Err(ReplacementError::Malformed),
         (true, true) => Ok(()),

@@ -1,4 +1,10 @@
-//! Dividing files into slices, and the slices among shares. Both depend only on the files' sizes and first bytes.
+//! Divides a job's input files into *slices*, so that many threads and many machines can read them at once.
+//!
+//! A slice is a range of a file that one thread reads. Only plain text and bgzip can be entered in the middle, so any
+//! other file, or a pipe, is one slice. When several machines upload one input, each reads one *share* of the slices.
+//!
+//! Slices and shares depend only on the files' sizes and first bytes. So the machines agree on them without talking to
+//! each other, and an upload that is resumed yields the same parts as before.
 
 use std::{
     cmp::Reverse,
@@ -18,9 +24,10 @@ use crate::{
     },
 };
 
-/// A file's slices grow until there are this many, which is several for each core of a large machine.
+/// A file is divided into this many slices, several for each core of a large machine, unless that would make them
+/// smaller than `slice_bytes_min` or larger than [`SLICE_BYTES_MAX`].
 const SLICES_WANTED: u64 = 256;
-/// At this size, a request to a bucket spends most of its time on bytes, and not on the round trip.
+/// At this size, a request to an object store such as S3 spends most of its time on bytes, and not on the round trip.
 const SLICE_BYTES_MAX: u64 = 64 << 20;
 /// The number of lines in a slice that was not read to its end here.
 const UNKNOWN: u64 = u64::MAX;
@@ -78,7 +85,8 @@ impl<'a> Slices<'a> {
         Ok(Self { files, seekable, pipes, splits })
     }
 
-    /// `None` if no record starts in the slice.
+    /// Opens a slice, or returns `None` if no record starts in it. If the slice is a whole file, `reads_ahead` has
+    /// another thread decompress it, and setting `stop` interrupts it.
     pub fn open(
         &'a self,
         slice: &FileSlice,
@@ -96,11 +104,13 @@ impl<'a> Slices<'a> {
         };
         let mut later_starts = (slice.index + 1..split.slices.len()).map(|later| split.start(file, later));
         let end = later_starts.find_map(Result::transpose).transpose()?;
-        // It is short, so it is read to its end whatever fails meanwhile. A later slice's error needs its lines.
+        // A range of a file is short, so it ignores `stop`. If a later slice is malformed, `locate` needs this one's count
+        // of lines to say where.
         Ok(Some(InputContents::slice(file, split.layout.is_bgzf, start, end)?.counting_lines_in(lines)))
     }
 
-    /// Turns a line of a slice into a line of its file, if the slices before it were read here.
+    /// Turns the line number in `error`, which counts from the start of `slice`, into one that counts from the start of
+    /// the file. If this machine has not read all the slices before it, the error gives a byte offset as well.
     pub fn locate(&self, slice: &FileSlice, mut error: CutError) -> CutError {
         if let (Some(split), CutError::Malformed { place, .. }) = (&self.splits[slice.file], &mut error)
             && let Some(line) = place.strip_prefix("line ").and_then(|line| line.parse::<u64>().ok())

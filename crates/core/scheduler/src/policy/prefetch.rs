@@ -2,10 +2,14 @@
 //!
 //! During an upload the notaries' outbound link and the whole fleet are idle, and afterwards that link is what every task
 //! waits for. So **each part goes to one idle worker as soon as it is saved,** and the tasks read it from there. Large
-//! attachments go to one worker, which passes them to a second, and so on.
+//! attachments (a user's modules and side inputs) go to one worker, and each worker that has them passes them on.
 //!
 //! A prefetch is only a hint. Nothing waits for one, every byte is checked against its hash, and the notaries still have
 //! everything. Holding a part earns a worker no task either: it only decides which task the worker gets in its turn.
+//!
+//! A *lease* is the leader's record of one prefetch, from its order until the worker may delete the bytes. It is *under
+//! way* until they have arrived. [`SlotPool::Narrow`] is the workers' pool for tasks that do not read across a shuffle,
+//! which includes all that read the input.
 
 use std::{collections::BTreeMap, ops::Bound};
 
@@ -41,12 +45,13 @@ pub(crate) fn shared_attachments(pipeline: &Pipeline) -> Vec<PieceRef> {
     pipeline.program.attachments.iter().copied().filter(is_shared_attachment).collect()
 }
 
-/// The sizes of a draft's attachments are the submitter's claim, so their sum may not overflow.
+/// The sum of the sizes. It saturates, since the sizes in a draft are whatever the submitter claims.
 pub(crate) fn total_bytes(names: &[PieceRef]) -> u64 {
     names.iter().fold(0, |sum, name| name.bytes.saturating_add(sum))
 }
 
-/// How many more prefetches may start. An old one does not count, so workers that stall cannot use up the room.
+/// How many more prefetches may start in the whole grid. One that has been under way for [`PREFETCH_ACTIVE_FOR`] no
+/// longer counts, so workers that stall cannot block the rest.
 pub(crate) fn room(state: &State) -> usize {
     let active = state.prefetches.under_way().filter(|(_, it)| state.now < it.started + PREFETCH_ACTIVE_FOR);
     (PREFETCHES_PER_NOTARY * serving(state, SlotPool::Notary)).saturating_sub(active.count())
@@ -100,12 +105,12 @@ pub(crate) fn next_attachments(state: &State, upload: &Upload) -> Option<Prefetc
     })
 }
 
-/// An upload that is over in a moment would gain nothing.
+/// Whether the upload has gone on long enough to be worth prefetching. One that is over in a moment would gain nothing.
 fn has_lasted(state: &State, job: JobId) -> bool {
     state.prefetches.inputs.get(&job).is_some_and(|input| state.now >= input.first_seen + PREFETCH_AFTER)
 }
 
-/// Whether a worker is idle, and has room for this.
+/// Whether a worker is idle, with no attempt or prefetch under way, has room for `wanted`, and does not have it yet.
 pub(crate) fn may_take(state: &State, job: JobId, wanted: &PrefetchOrder, worker: &RunnerState) -> bool {
     let mut leases = state.prefetches.of_worker(worker.id());
     let bytes = leases.clone().fold(wanted.bytes(), |sum, (_, lease)| lease.bytes.saturating_add(sum));
@@ -119,7 +124,7 @@ pub(crate) fn may_take(state: &State, job: JobId, wanted: &PrefetchOrder, worker
 }
 
 /// Whether a second run of a mapper would use only what is idle: the fleet is much larger than the shuffle, and workers
-/// have prefetched most of its parts.
+/// have prefetched most of its parts. The audit policy may then audit the mapper just to give its output a second holder.
 pub(crate) fn is_free_to_repeat(state: &State, job: &Job, id: TaskId) -> bool {
     let (parts, mappers) = (job.pipeline.reads(id).producers, job.pipeline.stage(id.stage).tasks as usize);
     let is_held = |&part: &u32| state.prefetches.holder(job.id, job.parts[part as usize]).is_some();
@@ -128,10 +133,10 @@ pub(crate) fn is_free_to_repeat(state: &State, job: &Job, id: TaskId) -> bool {
         && 2 * parts.clone().filter(is_held).count() > parts.len()
 }
 
-/// The task to give a worker that has been chosen for `head`.
+/// The task to give a worker that has been chosen for `head`, the entry of the job's queue that is being placed.
 ///
 /// First tries in the first stage are interchangeable. So the worker gets the one of which it has prefetched the most, or
-/// failing that, one that it does not take away from a holder. Hadoop picks a map task for a free node in the same way.
+/// failing that, one whose parts nobody has prefetched. Hadoop picks a map task for a free node in the same way.
 pub(crate) fn most_local(state: &State, job: &Job, head: Queued, worker: NodeId) -> Queued {
     let is_like_head = |it: &Queued| {
         it.is_routine && it.kind == AttemptKind::Produce && it.task.stage == job.pipeline.input_stage()

@@ -1,4 +1,8 @@
 //! The grid as a whole: its own machines, its volunteers, and those who lied.
+//!
+//! Who is online comes from the [`View`], the leader's latest summary of its soft state. Accounts and convictions come
+//! from the ledger. A [`Reader`] argument checks the caller's token against an up-to-date ledger, so a handler that takes
+//! one needs a majority of the coordinators.
 
 use std::{cmp::Reverse, sync::Arc};
 
@@ -28,7 +32,7 @@ pub async fn health(State(shared): Api) -> Result<String, Problem> {
 #[utoipa::path(get, path = "/v1/cluster", tag = "grid", responses((status = OK, body = Cluster)))]
 pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluster> {
     auth::authorize_diagnosis(&shared, &headers).await?;
-    // It has no link to the leader, and would show a grid with nobody online.
+    // A coordinator that has been retired from the grid has no link to the leader, and would show a grid with nobody online.
     if let retired @ Health::Retired = shared.replica.health() {
         return Err(Cause::Unavailable.because(retired));
     }
@@ -61,6 +65,7 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluste
     }))
 }
 
+/// What a coordinator knows of a host. The client fills in `store` and `revision`, by asking the host itself.
 fn node(roster: &Roster, view: &View, member: &Member, is_online: bool) -> NodeHealth {
     NodeHealth {
         name: member.name.clone(),

@@ -1,9 +1,17 @@
-//! Adds up the k-mers of one bucket after another, and hands them to a [`Slicer`], solid apart from weak.
+//! The reducer's counting step: from super-k-mers, in the order of their buckets, to each distinct k-mer with its count.
 //!
-//! K-mers are counted in a hash table that fits the processor's cache, a batch of super-k-mers at a time. A small
-//! bucket is one batch. In a large one, each super-k-mer is split at the middle place. All k-mers of such a half have
-//! the same [`neighbourhood`], so sorting the halves by that brings equal k-mers together, at a tenth of the cost of
-//! sorting k-mers. Only a neighbourhood that is itself too large for the table has its k-mers sorted.
+//! A super-k-mer comes with its *weight*, the number of times that it occurred. The counted k-mers go to a [`Slicer`] in
+//! two *classes*, solid and then weak. [`crate::kmer`] draws a super-k-mer, and defines *flank* and *place*.
+//!
+//! K-mers are counted in a hash table that fits the processor's cache, a batch of super-k-mers at a time. All
+//! occurrences of a k-mer must be in the same batch.
+//!
+//! - **A small bucket** is one batch. Its *isolated* super-k-mers, which share no k-mer or junction with another, skip
+//!   the hash table, since each of their k-mers' counts is simply the weight.
+//! - **A large bucket** has to be divided into batches. Each super-k-mer is split into two *halves*, after the k-mer that
+//!   has the minimizer at its centre. All k-mers of a half contain the same few bases on one side of the minimizer: their
+//!   [`neighbourhood`]. So sorting the halves by that brings equal k-mers together, at a tenth of the cost of sorting
+//!   k-mers. Only a neighbourhood that is itself too large for the hash table has its k-mers sorted.
 
 use assay_program::{Fault, Workspace};
 
@@ -40,8 +48,8 @@ pub struct KmerCounter<'a, S> {
 }
 
 impl<'a, S: SliceSink> KmerCounter<'a, S> {
-    /// Takes a quarter of the room. It rejects its input rather than take more than `kmers_max` k-mers of large
-    /// buckets.
+    /// Uses a quarter of the workspace's memory. It rejects its input rather than count more than `kmers_max` k-mers
+    /// of large buckets.
     pub fn new(params: Params, kmers_max: u64, workspace: &'a Workspace, sink: S) -> Self {
         let geometry = Geometry::new(params.k);
         let mut halves = Sorter::new(workspace.memory_bytes / 32 * 7, &workspace.scratch);
@@ -98,8 +106,8 @@ impl<'a, S: SliceSink> KmerCounter<'a, S> {
         cpu::fastest(
             #[inline(always)]
             || {
-                let (meeting, isolated) = self.isolation.divide(super_kmers, geometry);
-                for (super_kmer, weight) in meeting.iter().map(|&at| super_kmers[at as usize]) {
+                let (overlapping, isolated) = self.isolation.divide(super_kmers, geometry);
+                for (super_kmer, weight) in overlapping.iter().map(|&at| super_kmers[at as usize]) {
                     batch.pending.push_super_kmer(super_kmer, weight, geometry);
                 }
                 batch.end(self.bucket)?;
@@ -173,13 +181,15 @@ struct KmerBatch<'a, S> {
     /// The batch's earlier k-mers, if they were too many for the table.
     overflow: Sorter<'a>,
     has_overflowed: bool,
-    /// How many more k-mers large buckets may have. A few hostile bytes can stand for many.
+    /// How many more k-mers large buckets may have. It bounds the work that a lying mapper can cause, since a few
+    /// bytes of its piece can decode to many k-mers.
     kmers_left: u64,
     slicer: Slicer<S>,
 }
 
 impl<S: SliceSink> KmerBatch<'_, S> {
-    /// In a large bucket: ends the batch if it may end here, and otherwise sees that it can take so many more k-mers.
+    /// In a large bucket, ends the batch if `may_end`, which is true between neighbourhoods. Otherwise it makes room
+    /// for `kmers` more, by counting the pending k-mers into `overflow` if necessary.
     #[inline(never)]
     fn make_room(&mut self, bucket: u32, may_end: bool, kmers: usize) -> Result<(), Fault> {
         if !may_end && self.pending.len() + kmers <= SMALL_BUCKET_KMERS_MAX {
@@ -230,6 +240,7 @@ fn count<'a>(
     totals: &'a mut Vec<u64>,
 ) -> Result<(&'a [u64], &'a [u64]), Fault> {
     let mut numbering = index.start(pending.len());
+    // The index numbers distinct k-mers from 1, so `totals[0]` is unused.
     totals.clear();
     totals.resize(pending.len() + 1, 0);
     let (totals, mut overflowed) = (&mut totals[..], false);
@@ -255,6 +266,7 @@ fn classify(kmers: &[u64], counts: &[u64], min_count: u64, [solid, weak]: &mut [
     }
     let (solid_kmers, weak_kmers) = (&mut solid.kmers[..], &mut weak.kmers[..]);
     let solid_counts = &mut solid.counts[..solid_kmers.len()];
+    // Otherwise every weak count is 1, which `resize` has written already.
     if min_count > 2 {
         let mut at = weaks;
         for &count in counts {
