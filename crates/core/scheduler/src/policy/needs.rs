@@ -124,9 +124,16 @@ pub(crate) fn can_fetch(state: &State, job: &Job, id: TaskId, kind: AttemptKind)
 }
 
 /// First tries wait for a free slot. Repairs do not, as the attempts that fill the fleet may be waiting for them.
+///
+/// A task whose first try has vanished with its worker is no more urgent than the first tries that are still queued, so it
+/// joins them. Were it pressed on a busy worker, then overloaded workers that drop out would overload the rest in turn.
 pub(crate) fn is_routine(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
     match kind {
-        AttemptKind::Produce => job.task(id).output.is_none() && !state.task(job.id, id).was_tried,
+        AttemptKind::Produce => {
+            let soft = state.task(job.id, id);
+            let can_queue_again = soft.attempts.is_empty() && state.stage(job.id, id.stage).queued > 0;
+            job.task(id).output.is_none() && (!soft.was_tried || can_queue_again)
+        }
         AttemptKind::Adjudicate => job.pipeline.stage(id.stage).proof_method == ProofMethod::NotaryRun,
         AttemptKind::Seal | AttemptKind::Persist | AttemptKind::Copy | AttemptKind::Prefetch => true,
         AttemptKind::Audit | AttemptKind::Restore | AttemptKind::SpotCheck | AttemptKind::Publish => false,

@@ -92,3 +92,19 @@ fn a_new_leader_restores_nothing_that_a_slow_returner_holds() {
         (0, 10)
     );
 }
+
+#[test]
+fn the_mappers_of_workers_that_drop_out_are_not_piled_on_the_rest() {
+    let mut grid = grid(40);
+    let job = grid.submit(job(2e11, 200, 20));
+    grid.run_for(Duration::from_secs(10));
+    let workers = grid.workers();
+    let (staying, dropping) = workers.split_at(10);
+    let before = mappers_given_to(&grid, job, staying);
+    assert!(before >= 10 && mappers_given_to(&grid, job, dropping) >= 30);
+
+    dropping.iter().for_each(|&who| grid.cut_off(who, Duration::from_secs(15)));
+    grid.run_for(Duration::from_secs(14));
+    assert_eq!(mappers_given_to(&grid, job, staying), before);
+    finish(&mut grid, job);
+}
