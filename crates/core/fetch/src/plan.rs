@@ -112,12 +112,12 @@ impl<H: Ord> ReadyHolders<H> {
 struct PieceState<H> {
     bytes: u64,
     is_here: bool,
-    listings: SmallVec<[Listing<H>; 2]>,
+    candidates: SmallVec<[CandidateHolder<H>; 2]>,
 }
 
-/// One holder of one piece. The first four fields are those of [`ListedHolder`].
+/// One holder that could be asked for one piece. The first four fields are those of [`ListedHolder`].
 #[derive(Clone, Copy, Debug)]
-struct Listing<H> {
+struct CandidateHolder<H> {
     holder: H,
     rank: u8,
     is_notary: bool,
@@ -150,7 +150,7 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
     /// The seed orders the holders. Give all of a runner's attempts the same one, so that they share connections, and
     /// each runner its own, so that readers do not all start at one holder.
     pub fn new(pieces: u32, seed: u64) -> Self {
-        let unknown = |_| PieceState { bytes: 0, is_here: false, listings: SmallVec::new() };
+        let unknown = |_| PieceState { bytes: 0, is_here: false, candidates: SmallVec::new() };
         Self {
             seed,
             pieces: (0..pieces).map(unknown).collect(),
@@ -181,23 +181,23 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
             return;
         }
         self.unchoose(piece);
-        let mut listings = SmallVec::<[Listing<H>; 2]>::new();
+        let mut candidates = SmallVec::<[CandidateHolder<H>; 2]>::new();
         for ListedHolder { id, rank, is_notary, is_proxy } in holders {
-            if listings.iter().all(|listing| listing.holder != id) {
+            if candidates.iter().all(|candidate| candidate.holder != id) {
                 let usage = self.usage(piece, id).unwrap_or(HolderUse::Unused);
-                listings.push(Listing { holder: id, rank, is_notary, is_proxy, usage });
+                candidates.push(CandidateHolder { holder: id, rank, is_notary, is_proxy, usage });
                 self.notaries.extend(is_notary.then_some(id));
             }
         }
         for holder in self.asked(piece) {
-            if listings.iter().all(|listing| listing.holder != holder) {
+            if candidates.iter().all(|candidate| candidate.holder != holder) {
                 // Colluders could get themselves unlisted in turn, to keep the reader from an honest holder. So this
                 // counts as a failure.
                 self.failures.entry(holder).or_default().count += 1;
                 self.withdraw(now, piece, holder);
             }
         }
-        self.pieces[piece as usize] = PieceState { bytes, is_here: false, listings };
+        self.pieces[piece as usize] = PieceState { bytes, is_here: false, candidates };
         self.assign(now, piece);
         self.asked(piece).into_iter().for_each(|holder| self.ensure_review(now, holder));
     }
@@ -214,7 +214,7 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
         self.unchoose(piece);
         self.asked(piece).into_iter().for_each(|holder| self.withdraw(now, piece, holder));
         let piece = &mut self.pieces[piece as usize];
-        piece.listings = SmallVec::new();
+        piece.candidates = SmallVec::new();
         self.missing += usize::from(std::mem::take(&mut piece.is_here));
     }
 
@@ -320,9 +320,9 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
     /// the piece in the backlog of its best unused holder.
     fn assign(&mut self, now: Duration, piece: u32) {
         self.unchoose(piece);
-        let listings = &self.pieces[piece as usize].listings;
-        let asked = || listings.iter().filter(|listing| listing.usage == HolderUse::Asked);
-        if !asked().all(|listing| self.is_slow(listing.holder)) {
+        let candidates = &self.pieces[piece as usize].candidates;
+        let asked = || candidates.iter().filter(|candidate| candidate.usage == HolderUse::Asked);
+        if !asked().all(|candidate| self.is_slow(candidate.holder)) {
             return;
         }
         // Notaries are trusted to serve their queues in order, and when one is busy so are the rest. So a second notary
@@ -331,8 +331,9 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
         let notaries_suffice = at_notaries().any(OpenRequest::is_moving)
             || at_notaries().filter(|request| request.is_acknowledged()).count() >= NOTARY_QUEUES_MAX;
         let is_usable =
-            |it: &&Listing<H>| it.usage == HolderUse::Unused && !(it.is_notary && notaries_suffice);
-        let Some(best) = listings.iter().filter(is_usable).min_by_key(|listing| self.score(listing)) else {
+            |it: &&CandidateHolder<H>| it.usage == HolderUse::Unused && !(it.is_notary && notaries_suffice);
+        let Some(best) = candidates.iter().filter(is_usable).min_by_key(|candidate| self.score(candidate))
+        else {
             return;
         };
         let (holder, is_hedge) = (best.holder, asked().next().is_some());
@@ -343,19 +344,19 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
     }
 
     /// Orders the holders of a piece. The lowest score is asked first.
-    fn score(&self, listing: &Listing<H>) -> impl Ord {
-        let holder = listing.holder;
+    fn score(&self, candidate: &CandidateHolder<H>) -> impl Ord {
+        let holder = candidate.holder;
         let failures = self.failures.get(&holder).map_or(0, |failure| failure.count);
-        let preference = (listing.is_proxy, self.is_slow(holder), listing.rank, self.position(holder));
+        let preference = (candidate.is_proxy, self.is_slow(holder), candidate.rank, self.position(holder));
         (self.is_backing_off(holder), failures, preference)
     }
 
     /// Takes the piece out of whichever backlog it is in.
     fn unchoose(&mut self, piece: u32) {
-        for listing in &mut self.pieces[piece as usize].listings {
-            if listing.usage == HolderUse::Chosen {
-                listing.usage = HolderUse::Unused;
-                self.backlog.remove(&(listing.holder, piece));
+        for candidate in &mut self.pieces[piece as usize].candidates {
+            if candidate.usage == HolderUse::Chosen {
+                candidate.usage = HolderUse::Unused;
+                self.backlog.remove(&(candidate.holder, piece));
             }
         }
     }
@@ -478,9 +479,10 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
     fn schedule_review(&mut self, now: Duration, holder: H) {
         let Some(request) = self.requests.get(&holder) else { return };
         // Once a request is known to be slow, a review can only lead to a holder that has not been asked yet.
-        let is_other =
-            |it: &Listing<H>| it.holder != holder && !(request.is_slow && it.usage == HolderUse::Asked);
-        let has_others = |piece: u32| self.pieces[piece as usize].listings.iter().any(is_other);
+        let is_other = |it: &CandidateHolder<H>| {
+            it.holder != holder && !(request.is_slow && it.usage == HolderUse::Asked)
+        };
+        let has_others = |piece: u32| self.pieces[piece as usize].candidates.iter().any(is_other);
         let due =
             request.review_due(now, || self.wanted_of(holder).chain(self.backlog_of(holder)).any(has_others));
         request.next_review.map(|due| self.timers.remove(&(due, holder)));
@@ -512,18 +514,18 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
     }
 
     fn usage(&self, piece: u32, holder: H) -> Option<HolderUse> {
-        self.pieces[piece as usize].listings.iter().find(|it| it.holder == holder).map(|it| it.usage)
+        self.pieces[piece as usize].candidates.iter().find(|it| it.holder == holder).map(|it| it.usage)
     }
 
     fn set_usage(&mut self, piece: u32, holder: H, usage: HolderUse) {
-        let listings = self.pieces[piece as usize].listings.iter_mut();
-        listings.filter(|it| it.holder == holder).for_each(|it| it.usage = usage);
+        let candidates = self.pieces[piece as usize].candidates.iter_mut();
+        candidates.filter(|it| it.holder == holder).for_each(|it| it.usage = usage);
     }
 
     /// The holders that have an open request for this piece.
     fn asked(&self, piece: u32) -> SmallVec<[H; 2]> {
-        let listings = self.pieces[piece as usize].listings.iter();
-        listings.filter(|it| it.usage == HolderUse::Asked).map(|it| it.holder).collect()
+        let candidates = self.pieces[piece as usize].candidates.iter();
+        candidates.filter(|it| it.usage == HolderUse::Asked).map(|it| it.holder).collect()
     }
 
     /// The pieces of the holder's open request that are still wanted from it.

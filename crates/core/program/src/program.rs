@@ -23,7 +23,7 @@ pub trait Catalog: Send + Sync {
 
     /// Validates a pipeline during its upload, along with those of its attachments that have arrived. It gives
     /// [`Fault::Rejected`] for whatever can already be seen to be wrong.
-    fn vet(&self, pipeline: &Pipeline, _at_hand: &[Piece]) -> Result<(), Fault> {
+    fn validate(&self, pipeline: &Pipeline, _at_hand: &[Piece]) -> Result<(), Fault> {
         if pipeline.program.attachments.is_empty() { self.load(pipeline, &[]).map(drop) } else { Ok(()) }
     }
 }

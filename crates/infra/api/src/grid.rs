@@ -27,7 +27,8 @@ pub struct Fleet {
 /// The health of the grid's own machines, as one coordinator sees it. It is answered without a Raft majority, since it
 /// is needed most when there is none.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Cluster {
+#[schema(as = Cluster)]
+pub struct ClusterStatus {
     /// Receipts are signed with this key.
     #[schema(value_type = String)]
     pub grid_key: NodeId,

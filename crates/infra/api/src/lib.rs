@@ -29,7 +29,7 @@ pub use admin::{
 };
 pub use explain::{Explanation, StageTaint, Taint};
 pub use grid::{
-    Account, Activation, COORDINATORS_HEADER, Cluster, Conviction, Fleet, NodeHealth, NodeState,
+    Account, Activation, COORDINATORS_HEADER, ClusterStatus, Conviction, Fleet, NodeHealth, NodeState,
     OnlineWorker, REVISION_HEADER, StoreHealth,
 };
 pub use problem::{Cause, Problem};
@@ -39,8 +39,8 @@ pub use public::{
 };
 pub use receipt::{BadReceipt, RECEIPT_FILE, Receipt, RemainingRisk, SignedReceipt, StageProof};
 pub use status::{
-    Activity, JobInput, JobStatus, MissingProgram, Phase, Progress, StageActivity, StageStatus, StatusQuery,
-    numeric_params,
+    Activity, JobInput, JobProgress, JobStatus, MissingProgram, Phase, StageActivity, StageStatus,
+    StatusQuery, numeric_params,
 };
 pub use storage::{NewRetention, Quota, QuotaUsage, Retention};
 pub use upload::{Acknowledged, Admission, NewUpload, Submission, Upload};

@@ -42,7 +42,7 @@ pub struct JobStatus {
     /// When it was accepted, in Unix time.
     pub submitted_at: u64,
     /// Counts for the whole job.
-    pub progress: Progress,
+    pub progress: JobProgress,
     /// Counts for each stage, in pipeline order.
     pub stages: Vec<StageStatus>,
     /// The workers convicted of a lie in this job, in the order of their convictions.
@@ -108,7 +108,8 @@ impl Phase {
 
 /// Counts for a whole job. None of them ever falls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Progress {
+#[schema(as = Progress)]
+pub struct JobProgress {
     /// The tasks of all stages.
     pub tasks: u64,
     /// Tasks that have ever had a commitment.

@@ -19,7 +19,7 @@ pub struct Leader {
 /// Whether a member can serve, and if not, why not. Its `Display` is written for operators.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Health {
+pub enum MemberHealth {
     /// It is up to date, and in touch with this leader.
     Ready(Leader),
     /// It was up to date when it last heard, but is in touch with no leader now.
@@ -50,14 +50,14 @@ pub enum Health {
     Retired,
 }
 
-impl Health {
+impl MemberHealth {
     /// Whether the member can serve reads and proposals.
     pub fn is_ready(&self) -> bool {
         matches!(self, Self::Ready(_))
     }
 }
 
-impl fmt::Display for Health {
+impl fmt::Display for MemberHealth {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Ready(Leader { member_id, term }) => {

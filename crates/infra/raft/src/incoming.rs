@@ -11,9 +11,9 @@ use crate::{
 };
 
 #[derive(Default)]
-pub struct Incoming(Mutex<Option<Transfer>>);
+pub struct Incoming(Mutex<Option<SnapshotTransfer>>);
 
-struct Transfer {
+struct SnapshotTransfer {
     id: u64,
     length: u64,
     file: tokio::fs::File,
@@ -24,10 +24,12 @@ impl Incoming {
     pub async fn save(&self, chunk: SnapshotChunk, snapshots: &Snapshots) -> io::Result<Option<Snapshot>> {
         let mut slot = self.0.lock().await;
         if chunk.offset == 0 {
-            *slot = Some(Transfer { id: chunk.transfer, length: 0, file: snapshots.scratch()?.into() });
+            *slot =
+                Some(SnapshotTransfer { id: chunk.transfer, length: 0, file: snapshots.scratch()?.into() });
         }
-        let expected =
-            |transfer: &mut Transfer| (transfer.id, transfer.length) == (chunk.transfer, chunk.offset);
+        let expected = |transfer: &mut SnapshotTransfer| {
+            (transfer.id, transfer.length) == (chunk.transfer, chunk.offset)
+        };
         let mut transfer =
             slot.take_if(expected).ok_or_else(|| io::Error::other("a newer transfer began"))?;
         transfer.file.write_all(&chunk.bytes).await?;

@@ -5,7 +5,7 @@
 //!   everywhere;
 //! - a [read](Replica::read) on any member sees every command that was acknowledged before it began;
 //! - both still hold when members come back with an empty or an old disk, as long as those members are a
-//!   minority, whoever else is down or unreachable. Where the rest cannot tell, they [wait](Health::Waiting).
+//!   minority, whoever else is down or unreachable. Where the rest cannot tell, they [wait](MemberHealth::Waiting).
 //!
 //! Raft itself is openraft's. The last guarantee is not Raft's: it comes from the [recovery] protocol, which keeps a
 //! member out of Raft after every boot, until whatever its disk may have lost no longer matters.
@@ -50,7 +50,7 @@ pub use crate::storage::fuzzing;
 pub use crate::{
     error::{ProposeError, StartError, Unavailable},
     feed::{Feed, Lagged},
-    health::{Health, Leader},
+    health::{Leader, MemberHealth},
     member_set::MEMBER_IDS_MAX,
     replica::{Config, RaftMember, Replica},
     storage::{format, holds_data},

@@ -12,7 +12,7 @@ use openraft::{
 use tokio::sync::watch;
 
 use crate::{
-    Health, Leader, StateMachine, Unavailable,
+    Leader, MemberHealth, StateMachine, Unavailable,
     feed::Published,
     incoming::Incoming,
     link::RaftLinks,
@@ -174,30 +174,30 @@ impl<M: StateMachine> RaftNode<M> {
     /// Why a request that found no leader has failed.
     pub fn unavailable(&self) -> Unavailable {
         match self.health() {
-            Health::Stopped(_) => Unavailable::Stopped,
-            Health::DiskHung => Unavailable::DiskHung,
-            Health::Rejoining | Health::CatchingUp { .. } => Unavailable::CatchingUp,
+            MemberHealth::Stopped(_) => Unavailable::Stopped,
+            MemberHealth::DiskHung => Unavailable::DiskHung,
+            MemberHealth::Rejoining | MemberHealth::CatchingUp { .. } => Unavailable::CatchingUp,
             _ => Unavailable::NoMajority,
         }
     }
 
-    pub fn health(&self) -> Health {
+    pub fn health(&self) -> MemberHealth {
         if let Some(why) = self.stopped.borrow().clone() {
-            return Health::Stopped(why);
+            return MemberHealth::Stopped(why);
         }
         if self.log.is_hung() {
-            return Health::DiskHung;
+            return MemberHealth::DiskHung;
         }
         let voters = self.possible_voters();
         if self.plan.leaving.contains(self.member_id)
             && !voters.is_empty()
             && !voters.contains(self.member_id)
         {
-            return Health::Retired;
+            return MemberHealth::Retired;
         }
         let recovery = self.recovery.borrow().clone();
         if let Some(leader) = self.leader.borrow().filter(|_| recovery.is_active()) {
-            return Health::Ready(leader);
+            return MemberHealth::Ready(leader);
         }
         let reports = self.reports.lock().unwrap();
         if recovery.is_active() {
@@ -207,22 +207,22 @@ impl<M: StateMachine> RaftNode<M> {
             if is_stuck {
                 return self.shortfall(&reports);
             }
-            return if self.is_voter() { Health::NoLeader } else { Health::Rejoining };
+            return if self.is_voter() { MemberHealth::NoLeader } else { MemberHealth::Rejoining };
         }
         match recovery.barrier() {
             _ if !reports.is_empty() && !recovery::is_enough(&reports) => self.shortfall(&reports),
             Some(barrier) => {
                 let applied = self.published.applied().borrow().map_or(0, |applied| applied.index);
-                Health::CatchingUp { applied, needed: barrier.index.max(applied + 1) }
+                MemberHealth::CatchingUp { applied, needed: barrier.index.max(applied + 1) }
             }
-            None => Health::Rejoining,
+            None => MemberHealth::Rejoining,
         }
     }
 
-    fn shortfall(&self, reports: &[MemberReport]) -> Health {
+    fn shortfall(&self, reports: &[MemberReport]) -> MemberHealth {
         if recovery::is_mostly_wiped(reports) {
-            return Health::Unformatted;
+            return MemberHealth::Unformatted;
         }
-        Health::Waiting { absent: recovery::absent(reports), can_force: recovery::can_elect(reports) }
+        MemberHealth::Waiting { absent: recovery::absent(reports), can_force: recovery::can_elect(reports) }
     }
 }

@@ -39,13 +39,13 @@ pub struct Quic {
 /// Another member, as this one reaches it.
 struct Remote {
     peer: Peer,
-    process: Mutex<Process>,
+    process: Mutex<Incarnation>,
 }
 
 /// The process that a member runs as. When a message shows that it has restarted, calls to the old process end at once,
 /// and not when QUIC gives up.
 #[derive(Default)]
-struct Process {
+struct Incarnation {
     boot: Option<u64>,
     connection: Option<Connection>,
     gone: CancellationToken,

@@ -14,7 +14,7 @@ use tokio_util::{
 };
 
 use crate::{
-    Feed, Health, Leader, MEMBER_IDS_MAX, ProposeError, StartError, StateMachine, Unavailable,
+    Feed, Leader, MEMBER_IDS_MAX, MemberHealth, ProposeError, StartError, StateMachine, Unavailable,
     maintenance::LOG_BYTES_MIN,
     node::RaftNode,
     quic::Quic,
@@ -204,7 +204,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// Whether this member can serve, and if not, why not.
-    pub fn health(&self) -> Health {
+    pub fn health(&self) -> MemberHealth {
         self.node.health()
     }
 
@@ -213,7 +213,7 @@ impl<M: StateMachine> Replica<M> {
         self.node.possible_voters()
     }
 
-    /// The operator's override for a member that is [waiting](Health::Waiting): lets a bare majority go on from the
+    /// The operator's override for a member that is [waiting](MemberHealth::Waiting): lets a bare majority go on from the
     /// newest log among them. If one of their disks is wiped or old, acknowledged commands may be lost for good, and
     /// the absent members must then come back on empty disks. Does nothing on a member that has caught up.
     pub fn force_recovery(&self) {

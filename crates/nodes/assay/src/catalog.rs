@@ -40,10 +40,10 @@ impl Catalog for BuiltInCatalog {
         }
     }
 
-    fn vet(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
+    fn validate(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
         match pipeline.program.name.as_str() {
-            assay_tidewater::NAME => assay_tidewater::vet(pipeline),
-            assay_sandbox::NAME => self.sandbox.vet(pipeline, at_hand),
+            assay_tidewater::NAME => assay_tidewater::validate(pipeline),
+            assay_sandbox::NAME => self.sandbox.validate(pipeline, at_hand),
             _ => self.load(pipeline, &[]).map(drop),
         }
     }
@@ -60,10 +60,10 @@ mod tests {
     #[test]
     fn a_tidewater_job_cannot_trade_its_seals_for_audits() {
         let mut job = plan::draft(Params::default(), 0, Default::default(), Default::default()).pipeline;
-        BuiltInCatalog::default().vet(&job, &[]).unwrap();
+        BuiltInCatalog::default().validate(&job, &[]).unwrap();
         job.risk = Risk { accepted: 0.5, hostile_share: 1e-9 };
         job.stages.iter_mut().for_each(|stage| stage.proof_method = ProofMethod::FullAudit(1));
         assert!(job.validate().is_ok() && job.collusion_risk() < job.risk.accepted);
-        assert!(BuiltInCatalog::default().vet(&job, &[]).is_err());
+        assert!(BuiltInCatalog::default().validate(&job, &[]).is_err());
     }
 }

@@ -98,7 +98,7 @@ fn resume(archive: &Path) -> Result<()> {
     let second = grid.status("second")?;
     assert_eq!((second.root, second.convicted), (first.root, vec![]));
     until("both workers to join", TIMEOUT, || {
-        Ok((grid.json::<assay_api::Cluster>("cluster status")?.fleet.workers == 2).then_some(()))
+        Ok((grid.json::<assay_api::ClusterStatus>("cluster status")?.fleet.workers == 2).then_some(()))
     })
 }
 
@@ -188,7 +188,7 @@ impl Grid {
         self.start("notary run --config notary.toml")?;
         until("the grid to be ready", TIMEOUT, || {
             anyhow::ensure!(self.nodes.iter_mut().all(|node| node.poll().is_none()), "a node has stopped");
-            let cluster = self.json::<assay_api::Cluster>("cluster status").ok();
+            let cluster = self.json::<assay_api::ClusterStatus>("cluster status").ok();
             Ok(cluster
                 .filter(|it| it.fleet.notaries == 1 && it.store.is_some_and(|store| store.all_copies))
                 .map(drop))

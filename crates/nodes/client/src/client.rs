@@ -4,7 +4,7 @@ use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
 
 use assay_api::{
     Account, AccountEdit, Acknowledged, Activation, Admission, ApprovedRequest, COORDINATORS_HEADER, Cause,
-    Cluster, Conviction, Explanation, Fleet, InvitationInfo, IssuedInvitation, IssuedToken, JobStatus,
+    ClusterStatus, Conviction, Explanation, Fleet, InvitationInfo, IssuedInvitation, IssuedToken, JobStatus,
     NewInvitation, NewToken, NewUpload, NodeHealth, NodeState, OnlineWorker, Pardon, PendingRequest,
     REVISION_HEADER, Scope, SignedReceipt, StoreHealth, Submission, Suspension, TokenInfo, Upload,
     notary::{HEALTH_PATH, Health},
@@ -35,7 +35,7 @@ const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Which grid to talk to, and as whom.
 #[derive(Clone, Debug, Default)]
-pub struct Settings {
+pub struct ClientSettings {
     /// The coordinators' URLs.
     pub api: Vec<String>,
     /// The caller's access token.
@@ -57,7 +57,7 @@ pub struct Client {
 
 impl Client {
     /// Checks the settings. It sends no request yet.
-    pub fn new(settings: Settings) -> Result<Self, Error> {
+    pub fn new(settings: ClientSettings) -> Result<Self, Error> {
         let urls = settings.api.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
         if urls.is_empty() {
             return Err(Error::Settings("no coordinator is named".into()));
@@ -196,8 +196,8 @@ impl Client {
     }
 
     /// The state of each coordinator and notary. It asks every one of them directly.
-    pub async fn cluster(&self) -> Result<Cluster, Error> {
-        let mut cluster: Cluster = self.get("/v1/cluster").await?;
+    pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
+        let mut cluster: ClusterStatus = self.get("/v1/cluster").await?;
         tokio::join!(
             join_all(cluster.coordinators.iter_mut().map(|node| self.check_coordinator(node))),
             join_all(cluster.notaries.iter_mut().map(|node| self.check_notary(node))),
@@ -238,7 +238,7 @@ impl Client {
 
     /// The workers that are online, by account, and the coordinators that could not be asked for theirs.
     pub async fn workers(&self) -> Result<(Vec<OnlineWorker>, Vec<String>), Error> {
-        let Cluster { coordinators, .. } = self.get("/v1/cluster").await?;
+        let ClusterStatus { coordinators, .. } = self.get("/v1/cluster").await?;
         let ask = async |node: &NodeHealth| {
             let request = self.http.get(format!("{}/v1/workers", node.url)).bearer_auth(&self.token);
             Ok::<Vec<OnlineWorker>, RequestFailure>(

@@ -8,11 +8,11 @@ use anyhow::{bail, ensure};
 use assay_commitment::NodeId;
 use indicatif::ProgressBar;
 
-use crate::{Client, Input, LocalFile};
+use crate::{Client, InputSource, LocalFile};
 
 const SCHEME: &str = "job:";
 
-impl Input {
+impl InputSource {
     /// Whether any of `names` stands for a result, so that they need [`Client::inspect_with_results`].
     pub fn names_a_result(names: &[PathBuf]) -> bool {
         names.iter().any(|name| in_result(name).is_some())
@@ -20,18 +20,18 @@ impl Input {
 }
 
 impl Client {
-    /// As [`Input::inspect`], but results are first fetched into `folder`, which must outlast the upload.
+    /// As [`InputSource::inspect`], but results are first fetched into `folder`, which must outlast the upload.
     pub async fn inspect_with_results(
         &self,
         names: &[PathBuf],
         folder: &Path,
         pinned: Option<NodeId>,
         progress: &ProgressBar,
-    ) -> anyhow::Result<Input> {
+    ) -> anyhow::Result<InputSource> {
         let mut files = Vec::new();
         for name in names {
             let Some((job, wanted)) = in_result(name) else {
-                let Input::Files(local) = Input::inspect(std::slice::from_ref(name))? else {
+                let InputSource::Files(local) = InputSource::inspect(std::slice::from_ref(name))? else {
                     bail!("a job reads either a bucket or earlier results, and not both");
                 };
                 files.extend(local);
@@ -47,7 +47,7 @@ impl Client {
             }
             ensure!(files.len() > before, "the result of job {job} has no file or folder {wanted}");
         }
-        Ok(Input::Files(files))
+        Ok(InputSource::Files(files))
     }
 }
 

@@ -10,7 +10,7 @@ pub enum Error {
     Refused(#[from] Problem),
     /// No node could answer. Asking again later may help.
     #[error(transparent)]
-    Unavailable(#[from] Outage),
+    Unavailable(#[from] NodeFailures),
     /// The client's own settings are unusable.
     #[error("{0}")]
     Settings(String),
@@ -30,14 +30,14 @@ impl Error {
 /// No node could answer a request. It lists how each failed.
 #[derive(Debug, thiserror::Error)]
 #[error("{summary}{}", .nodes.iter().map(|(url, why)| format!("\n  {url}: {why}")).collect::<String>())]
-pub struct Outage {
+pub struct NodeFailures {
     /// What could not be done.
     pub summary: &'static str,
     /// Each node's URL, and its latest failure.
     pub nodes: Vec<(String, String)>,
 }
 
-impl Outage {
+impl NodeFailures {
     pub(crate) fn of(summary: &'static str, urls: &[String]) -> Self {
         Self { summary, nodes: urls.iter().map(|url| (url.clone(), "no answer".into())).collect() }
     }

@@ -14,7 +14,7 @@ use assay_limits::failover::Hedged;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    error::{Error, Outage, RequestFailure},
+    error::{Error, NodeFailures, RequestFailure},
     known::KnownCoordinators,
 };
 
@@ -57,7 +57,7 @@ impl Failover {
         let first = self.preferred.load(Relaxed);
         let requests = (first..first + urls.len()).map(|node| attempt(node % urls.len(), Duration::ZERO));
         let mut hedged = Hedged::start(requests, 1, expected + HEDGE_AFTER);
-        let mut outage = Outage::of(UNAVAILABLE, &urls);
+        let mut outage = NodeFailures::of(UNAVAILABLE, &urls);
         while let Ok(Some((node, reply))) = timeout_at(deadline, hedged.next()).await {
             outage.nodes[node].1 = match reply {
                 Err(RequestFailure::NoAnswer(why)) => why,

@@ -16,7 +16,7 @@ const STDIN: &str = "-";
 
 /// Where a job's input comes from.
 #[derive(Clone)]
-pub enum Input {
+pub enum InputSource {
     /// Files and pipes, which this machine reads and uploads.
     Files(Vec<LocalFile>),
     /// `s3://` URLs. Notaries read them, so they never pass through this machine.
@@ -33,7 +33,7 @@ pub struct LocalFile {
     pub head: Vec<u8>,
 }
 
-impl Input {
+impl InputSource {
     /// Checks the names on a command line. `-` is the standard input, and `@LIST` stands for the names in the file
     /// `LIST`, one a line.
     pub fn inspect(names: &[PathBuf]) -> anyhow::Result<Self> {

@@ -20,10 +20,10 @@ mod submit;
 mod upload;
 mod verify;
 
-pub use client::{Client, Settings};
-pub use error::{Error, Outage};
+pub use client::{Client, ClientSettings};
+pub use error::{Error, NodeFailures};
 pub use indicatif::ProgressBar;
-pub use input::{Input, LocalFile};
+pub use input::{InputSource, LocalFile};
 pub use plan::{InputSample, JobPlanner, TidewaterPlanner};
 pub use selection::{BadSelection, Selection};
 pub use submit::JobRequest;

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Client,
-    error::{Error, Outage, RequestFailure},
+    error::{Error, NodeFailures, RequestFailure},
 };
 
 /// How long one transfer may keep failing on every notary.
@@ -107,7 +107,7 @@ impl NotaryPool {
         part: Option<Hash>,
         transfer: impl Fn(NotaryEndpoint) -> F,
     ) -> Result<T, Error> {
-        let mut outage = Outage::of("no notary can take or serve the job's data", &self.urls);
+        let mut outage = NodeFailures::of("no notary can take or serve the job's data", &self.urls);
         let mut failing_since = None;
         for round in 0.. {
             let mut full = Vec::new();

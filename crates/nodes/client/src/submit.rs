@@ -14,7 +14,7 @@ use assay_program::{Catalog, Program};
 use indicatif::ProgressBar;
 
 use crate::{
-    Client, Error, Input, JobPlanner,
+    Client, Error, InputSource, JobPlanner,
     input::set_length,
     plan::{InputSample, pipes},
     upload::{Cutter, Uploader},
@@ -25,7 +25,7 @@ pub struct JobRequest {
     /// Chooses the job's pipeline.
     pub plan: Box<dyn JobPlanner>,
     /// What the job reads.
-    pub input: Input,
+    pub input: InputSource,
     /// The idempotency key. [`JobRequest::fresh_key`] makes one.
     pub key: String,
     /// How many threads read local files. The parts do not depend on it.
@@ -53,13 +53,13 @@ impl Client {
         let JobRequest { plan, input, key, .. } = request;
         let fleet = self.fleet().await?;
         let samples = match input {
-            Input::Files(files) => files.iter().map(|file| (file.bytes, file.head.clone())).collect(),
-            Input::Bucket(urls) => vec![self.measure(urls, plan.as_ref()).await?],
+            InputSource::Files(files) => files.iter().map(|file| (file.bytes, file.head.clone())).collect(),
+            InputSource::Bucket(urls) => vec![self.measure(urls, plan.as_ref()).await?],
         };
         set_length(progress, samples.iter().map(|(bytes, _)| *bytes));
         let draft = valid(plan.draft(&samples, fleet))?;
         let program = catalog.load(&draft, plan.attachments())?;
-        let urls = if let Input::Bucket(urls) = input { urls.as_slice() } else { &[] };
+        let urls = if let InputSource::Bucket(urls) = input { urls.as_slice() } else { &[] };
         let fingerprint = Hash::of_value("assay request", &(plan.choices(), draft.risk, &samples, urls));
         let expected_bytes = plan.stored_bytes_min(&samples);
         let opening = NewUpload { key: key.clone(), fingerprint, draft, expected_bytes };
@@ -93,7 +93,7 @@ impl Client {
         let cutter = |files| Cutter::start(program, files, cutting, progress);
         if let Some(submitted) = upload.submitted_input {
             // Files of the same sizes may still differ. Objects in a bucket are taken by their URLs and size.
-            let Input::Files(files) = input else { return Ok(()) };
+            let InputSource::Files(files) = input else { return Ok(()) };
             let parts = PieceTable(plan.arrange(cutter(files).names().await?));
             ensure!(parts.root().0 == submitted, key_reused(key, upload.id));
             return Ok(());
@@ -102,8 +102,8 @@ impl Client {
         let uploader = Uploader::new(self, upload, progress);
         let attachments = uploader.attach(plan.attachments()).await?;
         let (parts, inputs) = match input {
-            Input::Files(files) => uploader.send(cutter(files)).await?,
-            Input::Bucket(urls) => uploader.import(urls, cutting.part_bytes, samples[0].0).await?,
+            InputSource::Files(files) => uploader.send(cutter(files)).await?,
+            InputSource::Bucket(urls) => uploader.import(urls, cutting.part_bytes, samples[0].0).await?,
         };
         let acks: BTreeMap<_, _> = parts.iter().map(|ack| (ack.body.piece, ack)).collect();
         let names = plan.arrange(parts.iter().map(|ack| ack.body.piece).collect());

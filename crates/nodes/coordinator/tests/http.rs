@@ -3,7 +3,7 @@
 use std::{io, net::TcpListener, sync::Arc, time::Duration};
 
 use assay_api::{Cause, NewUpload, Phase, Scope, Submission, Upload};
-use assay_client::{Client, Error, Settings};
+use assay_client::{Client, ClientSettings, Error};
 use assay_commitment::{Hash, Piece, PieceRef, SecretKey};
 use assay_coordinator::{Config, Coordinator};
 use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Stage};
@@ -95,7 +95,7 @@ impl Grid {
 }
 
 fn client(url: &str, token: &str) -> Client {
-    Client::new(Settings { api: vec![url.into()], token: token.into(), ca: None }).unwrap()
+    Client::new(ClientSettings { api: vec![url.into()], token: token.into(), ca: None }).unwrap()
 }
 
 fn pipeline() -> Pipeline {

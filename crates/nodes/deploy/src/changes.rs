@@ -6,7 +6,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Result, anyhow, ensure};
-use assay_api::{Cluster, NodeHealth, NodeState};
+use assay_api::{ClusterStatus, NodeHealth, NodeState};
 use assay_commitment::{Hash, NodeId, SecretKey};
 use assay_protocol::{KeyChange, RetiredKey};
 
@@ -100,7 +100,7 @@ impl Grid {
 
     /// Fails unless the drain has ended. Every node must have the newest settings: a notary with old ones still
     /// stores objects on a draining notary, and reports that all copies exist.
-    fn check_drained(&self, cluster: &Cluster) -> Result<()> {
+    fn check_drained(&self, cluster: &ClusterStatus) -> Result<()> {
         let staying = cluster.coordinators.iter().filter(|node| !node.draining);
         for node in staying.chain(&cluster.notaries) {
             ensure!(matches!(node.state, NodeState::Leader | NodeState::Ready), "{} is not ready", node.name);

@@ -39,15 +39,15 @@ use crate::notary::Notary;
 struct NotaryApi {
     notary: Arc<Notary>,
     roster: Roster,
-    buckets: Buckets,
+    buckets: ImportBuckets,
     upload_buffer: UploadBuffer,
     imports: ImportSlots,
 }
 
 /// The buckets that input may be imported from, by name.
-pub(crate) type Buckets = BTreeMap<String, Arc<dyn ObjectStore>>;
+pub(crate) type ImportBuckets = BTreeMap<String, Arc<dyn ObjectStore>>;
 
-pub(crate) fn router(notary: Arc<Notary>, roster: Roster, buckets: Buckets) -> Router {
+pub(crate) fn router(notary: Arc<Notary>, roster: Roster, buckets: ImportBuckets) -> Router {
     let (upload_buffer, imports) = (UploadBuffer::new(notary.scratch.clone()), ImportSlots::default());
     // The dashboard is served by a coordinator, and so has another origin. Allowing every origin is safe, because a browser
     // never attaches a capability by itself, as it would a cookie.

@@ -43,7 +43,7 @@ impl Notary {
         self.save_input(job, draft, &piece).await
     }
 
-    /// A storage acknowledgement does not say what its piece is for, so a module is vetted even if it comes as a part.
+    /// A storage acknowledgement does not say what its piece is for, so a module is validated even if it comes as a part.
     async fn save_input(
         &self,
         job: JobId,
@@ -52,7 +52,7 @@ impl Notary {
     ) -> Result<Signed<StorageAck>, Error> {
         if draft.program.attachments.contains(&piece.name()) {
             let (catalog, draft, module) = (self.catalog.clone(), draft.clone(), piece.clone());
-            self.compute(job, move || Ok(catalog.vet(&draft, &[module])?)).await?;
+            self.compute(job, move || Ok(catalog.validate(&draft, &[module])?)).await?;
         }
         self.store.save(job, Kind::Input, piece).await?;
         self.metrics.input_bytes.inc_by(piece.name().bytes);

@@ -181,8 +181,8 @@ async fn open_store(config: &Config, links: Arc<StoreLinks>) -> anyhow::Result<S
         .with_context(|| format!("cannot keep the store in {}", dir.display()))
 }
 
-async fn open_imports(config: &Config) -> anyhow::Result<http::Buckets> {
-    let mut buckets = http::Buckets::new();
+async fn open_imports(config: &Config) -> anyhow::Result<http::ImportBuckets> {
+    let mut buckets = http::ImportBuckets::new();
     for bucket in &config.imports {
         buckets.insert(bucket.name.clone(), bucket.connect().await?);
     }

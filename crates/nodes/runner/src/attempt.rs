@@ -19,7 +19,7 @@ use crate::{
     error::StepError,
     fetch::{Fetcher, Sources},
     kernel::KernelRun,
-    node::Node,
+    node::RunnerNode,
     output_store::{InputCache, JobOutputs},
     peer::PeerClient,
     semaphore::Urgency,
@@ -27,7 +27,7 @@ use crate::{
 
 /// One try by this runner at one thing that a task needs. Its methods are the steps: fetch, run, store and sign.
 pub struct Attempt {
-    node: Arc<Node>,
+    node: Arc<RunnerNode>,
     assignment: Arc<Assignment>,
     capability: Signed<FetchCapability>,
     urgency: Urgency,
@@ -59,7 +59,7 @@ pub struct FetchedOutput {
 
 impl Attempt {
     pub(crate) fn new(
-        node: Arc<Node>,
+        node: Arc<RunnerNode>,
         assignment: Assignment,
         capability: Signed<FetchCapability>,
         updates: mpsc::UnboundedReceiver<Arc<Vec<Source>>>,

@@ -10,7 +10,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     HeldOutput,
     error::StepError,
-    node::Node,
+    node::RunnerNode,
     output_store::{JobOutputs, OutputWriter, check},
 };
 
@@ -24,7 +24,7 @@ pub enum KernelOutcome {
 
 /// One run of a kernel, with all that it needs on its own thread.
 pub struct KernelRun {
-    pub node: Arc<Node>,
+    pub node: Arc<RunnerNode>,
     pub job_outputs: Arc<JobOutputs>,
     pub assignment: Arc<Assignment>,
     pub inputs: Arc<[Piece]>,

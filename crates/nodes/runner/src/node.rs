@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// The state of one runner, which its background tasks and attempts share.
-pub(crate) struct Node {
+pub(crate) struct RunnerNode {
     pub key: SecretKey,
     /// Where peers reach this runner.
     pub endpoint: Endpoint,
@@ -47,7 +47,7 @@ pub(crate) struct Node {
     pub fault_hooks: Option<Arc<dyn crate::FaultHooks>>,
 }
 
-impl Node {
+impl RunnerNode {
     pub fn roster(&self) -> Arc<Roster> {
         self.roster.read().unwrap().clone()
     }

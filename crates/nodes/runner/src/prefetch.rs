@@ -5,11 +5,11 @@ use std::sync::Arc;
 use assay_commitment::Signed;
 use assay_protocol::{FetchCapability, Prefetch, PrefetchItem, Report};
 
-use crate::{UploadKind, fetch::Fetcher, node::Node, output_store::InputCache, peer::PeerClient};
+use crate::{UploadKind, fetch::Fetcher, node::RunnerNode, output_store::InputCache, peer::PeerClient};
 
 /// Fetches into `input_cache`, and reports how that ended. The output store keeps the input cache until the prefetch is ended.
 pub(crate) async fn run(
-    node: Arc<Node>,
+    node: Arc<RunnerNode>,
     prefetch: Prefetch,
     capability: Signed<FetchCapability>,
     input_cache: Arc<InputCache>,

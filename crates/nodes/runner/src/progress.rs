@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use assay_fetch::{ReportTimer, params::REPORT_INTERVAL_MIN};
 use assay_protocol::Missing;
 
-use crate::node::Node;
+use crate::node::RunnerNode;
 
 /// After a message, the pause before the next is one shortest interval, plus one more for each this many bytes. A
 /// coordinator counts each kilobyte as a message, so reports then take at most 20 of the 50 messages a second that it
@@ -57,7 +57,7 @@ impl ProgressTracker {
 }
 
 /// Sends one message whenever a report is due, with all that are nearly so.
-pub async fn report(node: Arc<Node>) {
+pub async fn report(node: Arc<RunnerNode>) {
     loop {
         let (now, heartbeat) = (node.started.elapsed(), node.heartbeat());
         match node.attempt_table.progress_due(heartbeat) {

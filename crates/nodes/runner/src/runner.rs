@@ -13,7 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     FairCpu, JoinError, Limits, RunnerRole, RunnerSetup, RunningAttempt, attempt_table::AttemptTable,
-    links::PeerLinks, node::Node, output_store::OutputStore, peer, programs::ProgramCache, progress,
+    links::PeerLinks, node::RunnerNode, output_store::OutputStore, peer, programs::ProgramCache, progress,
     roster::SavedRoster, semaphore::PrioritySemaphore, session, session_state::SessionState,
 };
 
@@ -21,7 +21,7 @@ use crate::{
 ///
 /// Dropping it is like a crash: attempts stop, peers are told nothing, and its outputs stay on disk.
 pub struct Runner {
-    node: Arc<Node>,
+    node: Arc<RunnerNode>,
     _tasks: [AbortOnDropHandle<()>; 4],
 }
 
@@ -73,7 +73,7 @@ impl Runner {
         };
         let (pool, dialled) = assay_net::ConnectionPool::two_way(setup.endpoint.clone(), peer::ALPN);
         let started = Instant::now();
-        let node = Arc::new(Node {
+        let node = Arc::new(RunnerNode {
             key: setup.key,
             endpoint: setup.endpoint,
             roster: RwLock::new(Arc::new(roster)),

@@ -19,7 +19,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{Attempt, JoinError, node::Node, prefetch, roster};
+use crate::{Attempt, JoinError, node::RunnerNode, prefetch, roster};
 
 /// The longest message assigns a task with 65,536 sources, of about 200 bytes each.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -46,7 +46,7 @@ enum SessionError {
 }
 
 /// Keeps a session with some coordinator, until the grid refuses this runner for good.
-pub async fn maintain(node: Arc<Node>, endpoint: Endpoint) {
+pub async fn maintain(node: Arc<RunnerNode>, endpoint: Endpoint) {
     let mut lost = None;
     let refusal = loop {
         let (coordinator, streams) = match find(&node, &endpoint, lost).await {
@@ -77,7 +77,7 @@ type Streams = (SendStream, BufReader<RecvStream>);
 
 /// Tries the coordinators in a random order, the one just lost last, until one gives an answer.
 async fn find(
-    node: &Node,
+    node: &RunnerNode,
     endpoint: &Endpoint,
     lost: Option<NodeId>,
 ) -> Result<(Member, Streams), JoinError> {
@@ -121,7 +121,7 @@ async fn find(
     }
 }
 
-fn note_incompatible(node: &Node, why: Incompatible) {
+fn note_incompatible(node: &RunnerNode, why: Incompatible) {
     if node.session_state.borrow().incompatible.as_ref() != Some(&why) {
         tracing::warn!("{why}. Waiting, and trying again from time to time");
     }
@@ -135,7 +135,7 @@ async fn within<T>(limit: Duration, step: impl Future<Output = Result<T, Error>>
 }
 
 async fn join(
-    node: &Node,
+    node: &RunnerNode,
     endpoint: &Endpoint,
     coordinator: &Member,
     dial: Duration,
@@ -156,7 +156,7 @@ async fn join(
 }
 
 fn accept(
-    node: &Node,
+    node: &RunnerNode,
     Welcome { protocol, build, roster, heartbeat, time }: Welcome,
 ) -> Result<(), SessionError> {
     let (expected, found) = (node.roster().first_key(), roster.first_key());
@@ -173,7 +173,7 @@ fn accept(
     Ok(())
 }
 
-async fn run_session(node: &Arc<Node>, streams: Streams) -> Result<Infallible, SessionError> {
+async fn run_session(node: &Arc<RunnerNode>, streams: Streams) -> Result<Infallible, SessionError> {
     let (send, mut receive) = streams;
     // Unbounded, but it holds a few messages for each attempt at most, and the session ends if it stalls.
     let (outbox, queued) = mpsc::unbounded_channel();
@@ -192,7 +192,7 @@ async fn run_session(node: &Arc<Node>, streams: Streams) -> Result<Infallible, S
 }
 
 fn handle_message(
-    node: &Arc<Node>,
+    node: &Arc<RunnerNode>,
     outbox: &mpsc::UnboundedSender<ToCoordinator>,
     message: ToRunner,
 ) -> Result<(), SessionError> {
@@ -244,7 +244,7 @@ fn handle_message(
 }
 
 async fn send_reports(
-    node: &Node,
+    node: &RunnerNode,
     mut send: SendStream,
     mut queued: mpsc::UnboundedReceiver<ToCoordinator>,
 ) -> Result<Infallible, SessionError> {

@@ -15,7 +15,7 @@ use toml::Spanned;
 
 use crate::{
     admit::{self, Exports},
-    params::{InputSettings, Kernel, SandboxParams, SealCode, SealKind},
+    params::{InputSettings, KernelParams, SandboxParams, SealCode, SealKind},
     side,
 };
 
@@ -190,7 +190,7 @@ impl PipelineParser<'_> {
         entry: &StageEntry,
         input: &InputSettings,
         attachments: &mut Attachments,
-    ) -> Result<Kernel, String> {
+    ) -> Result<KernelParams, String> {
         if entry.seal.is_none() && (entry.seal_module.is_some() || entry.witness) {
             return Err("seal_module and witness need a seal".into());
         }
@@ -201,7 +201,7 @@ impl PipelineParser<'_> {
         let (module, exports) = self.module(&entry.module, entry.blake3, attachments)?;
         let (seal_module, seal_exports) = self.module(seal_path, None, attachments)?;
         let sides = entry.side_inputs.iter().map(|path| self.side_input(path, input, attachments));
-        let kernel = Kernel {
+        let kernel = KernelParams {
             module,
             function: entry.function.as_ref().unwrap_or(&entry.name).clone(),
             params: entry.params.clone(),

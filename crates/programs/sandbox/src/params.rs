@@ -26,7 +26,7 @@ pub const PART_BYTES_MAX: u64 = 32 << 20;
 pub struct SandboxParams {
     pub input: InputSettings,
     /// One for each stage.
-    pub kernels: Vec<Kernel>,
+    pub kernels: Vec<KernelParams>,
 }
 
 /// How files are cut into parts. The job fixes the size, because a kernel can see where a part ends.
@@ -65,7 +65,7 @@ pub enum RecordSplit {
 /// One stage's code, and its limits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Kernel {
+pub struct KernelParams {
     /// Which of the program's attachments holds the code.
     pub module: usize,
     pub function: String,
@@ -138,8 +138,8 @@ impl SandboxParams {
         let ProgramRef { params, attachments, seals, .. } = &pipeline.program;
         let params: Self = serde_json::from_str(params).map_err(|error| error.to_string())?;
         params.input.check()?;
-        params.kernels.iter().try_for_each(Kernel::check)?;
-        let is_attached = |kernel: &Kernel| {
+        params.kernels.iter().try_for_each(KernelParams::check)?;
+        let is_attached = |kernel: &KernelParams| {
             kernel.entries().all(|entry| entry.module < attachments.len())
                 && kernel.sides.iter().all(|side| attachments.get(side.clone()).is_some())
         };
@@ -193,7 +193,7 @@ impl InputSettings {
     }
 }
 
-impl Kernel {
+impl KernelParams {
     pub fn entry(&self) -> EntryPoint {
         EntryPoint { module: self.module, function: self.function.clone(), memory_bytes: self.memory_bytes }
     }

@@ -23,7 +23,7 @@ use crate::{
     interrupt::Interrupts,
     log::{GuestLog, LogHandler},
     memory::GuestMemoryLimit,
-    params::{EntryPoint, Kernel, NAME, SandboxParams, VERSION},
+    params::{EntryPoint, KernelParams, NAME, SandboxParams, VERSION},
     streams::{Inputs, Outputs},
 };
 
@@ -46,7 +46,7 @@ impl Sandbox {
     /// Compiles each of a pipeline's modules now, instead of in the first task that needs it.
     pub(crate) fn compile_all(&self, user: &UserPipeline) -> Result<(), Fault> {
         let kernels = params_of(&user.draft)?.kernels;
-        let mut entries = kernels.iter().flat_map(Kernel::entries);
+        let mut entries = kernels.iter().flat_map(KernelParams::entries);
         entries.try_for_each(|entry| self.compiler.compile(&user.attachments[entry.module]).map(drop))
     }
 }
@@ -70,11 +70,11 @@ impl Catalog for Sandbox {
         }))
     }
 
-    fn vet(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
+    fn validate(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
         let kernels = params_of(pipeline)?.kernels;
         for piece in at_hand {
             let is_in_it = |entry: &EntryPoint| pipeline.program.attachments[entry.module] == piece.name();
-            let entries: Vec<_> = kernels.iter().flat_map(Kernel::entries).filter(is_in_it).collect();
+            let entries: Vec<_> = kernels.iter().flat_map(KernelParams::entries).filter(is_in_it).collect();
             if !entries.is_empty() {
                 let exports = admit::admit(&admit::read(piece)?).map_err(rejected)?.exports;
                 entries.iter().try_for_each(|entry| exports.check(entry)).map_err(rejected)?;
@@ -105,7 +105,7 @@ fn params_of(pipeline: &Pipeline) -> Result<SandboxParams, Fault> {
 }
 
 impl LoadedPipeline {
-    pub fn kernel(&self, stage: u8) -> &Kernel {
+    pub fn kernel(&self, stage: u8) -> &KernelParams {
         &self.params.kernels[usize::from(stage)]
     }
 

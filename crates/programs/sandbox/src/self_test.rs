@@ -3,7 +3,7 @@
 use assay_commitment::Piece;
 use assay_dataflow::{Edge, Extra, Pipeline, ProofMethod, Risk, Stage};
 
-use crate::params::{InputSettings, Kernel, RecordSplit, SandboxParams};
+use crate::params::{InputSettings, KernelParams, RecordSplit, SandboxParams};
 
 const MODULE: &[u8] = include_bytes!("self_test/mix.wasm");
 const PART_BYTES: u64 = 4096;
@@ -24,7 +24,7 @@ pub struct SelfTestJob {
 /// Builds the job. It is the same on every machine.
 pub fn self_test_job() -> SelfTestJob {
     let module = Piece::from_bytes(MODULE.to_vec());
-    let kernel = |fuel| Kernel {
+    let kernel = |fuel| KernelParams {
         module: 0,
         function: "mix".into(),
         params: String::new(),

@@ -64,7 +64,7 @@ pub fn load(pipeline: &Pipeline) -> Result<Arc<dyn Program>, Fault> {
 ///
 /// The kernels would also run under weaker proof methods. But a receipt that names this program promises a right result
 /// even if every worker lies, and only these methods keep that promise.
-pub fn vet(pipeline: &Pipeline) -> Result<(), Fault> {
+pub fn validate(pipeline: &Pipeline) -> Result<(), Fault> {
     load(pipeline)?;
     format::require(
         plan::has_our_proof_methods(pipeline),

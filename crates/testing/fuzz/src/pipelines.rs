@@ -43,7 +43,7 @@ pub const SUBMISSION: FuzzTarget = FuzzTarget {
         }
         let _ = (StageProof::of(&draft), RemainingRisk::of(&draft));
         sample_tasks(&draft).for_each(|task| check_task(&draft, task));
-        let is_kmer_job = assay_tidewater::vet(&draft).is_ok();
+        let is_kmer_job = assay_tidewater::validate(&draft).is_ok();
         if is_kmer_job {
             let program = assay_tidewater::load(&draft).unwrap();
             for task in sample_tasks(&draft) {
@@ -51,7 +51,7 @@ pub const SUBMISSION: FuzzTarget = FuzzTarget {
                 unless_rejected(program.run(task, &[], &mut output, &workspace(1 << 20)));
             }
         }
-        is_kmer_job || Sandbox::default().vet(&draft, &USER_PIPELINE.attachments).is_ok()
+        is_kmer_job || Sandbox::default().validate(&draft, &USER_PIPELINE.attachments).is_ok()
     },
 };
 
@@ -85,7 +85,7 @@ pub const FILE: FuzzTarget = FuzzTarget {
         }
         let Some(user) = read_pipeline(input, &WASM) else { return false };
         user.draft.validate().unwrap();
-        Sandbox::default().vet(&user.draft, &user.attachments).unwrap();
+        Sandbox::default().validate(&user.draft, &user.attachments).unwrap();
         true
     },
 };

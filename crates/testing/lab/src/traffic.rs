@@ -25,7 +25,7 @@ const SAVE_EVERY: Duration = Duration::from_millis(500);
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct WorkerTraffic {
     /// Payload bytes, by the stage of the task that they were fetched for.
-    pub stages: BTreeMap<u8, StageBytes>,
+    pub stages: BTreeMap<u8, StagePayload>,
     pub dials: Dials,
 }
 
@@ -38,14 +38,14 @@ pub struct Dials {
 
 /// The payload bytes that were moved for one stage's tasks, by who sent and who received them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct StageBytes {
+pub struct StagePayload {
     pub from_notaries: u64,
     pub between_workers: u64,
     pub to_notaries: u64,
     pub pieces_fetched: u64,
 }
 
-impl StageBytes {
+impl StagePayload {
     /// The seconds that these bytes need on the fleet's links or on the notaries', whichever is longer.
     pub fn floor_seconds(self, workers: usize, link: LinkRates, notary_mbit: f64) -> f64 {
         let seconds = |bytes: u64, mbit| bytes as f64 / bytes_per_second(mbit);
@@ -156,7 +156,7 @@ mod tests {
             let [from_notaries, between_workers, to_notaries] =
                 [from_notaries, between_workers, to_notaries].map(|mb| mb * 1_000_000);
             let link = LinkRates { down_mbit: 10.0, up_mbit: 2.0 };
-            StageBytes { from_notaries, between_workers, to_notaries, pieces_fetched: 0 }
+            StagePayload { from_notaries, between_workers, to_notaries, pieces_fetched: 0 }
                 .floor_seconds(200, link, 200.0)
         };
         assert_eq!(floor(250, 0, 0), 10.0);

@@ -376,7 +376,7 @@ proptest! {
         }
         harness.behaviour.clear();
         for piece in 0..6 {
-            if harness.plan.pieces[piece as usize].listings.is_empty() {
+            if harness.plan.pieces[piece as usize].candidates.is_empty() {
                 harness.list(piece, &[piece % 5]);
             }
         }

@@ -19,7 +19,7 @@ const TOTAL_MAX: u32 = 2000;
 
 /// Admits 100 requests a second from each address, and 2,000 in all.
 #[derive(Default)]
-pub struct RequestLimiter(Mutex<Buckets>);
+pub struct RequestLimiter(Mutex<TokenBuckets>);
 
 impl RequestLimiter {
     /// Returns true at once if `address` is within the limits. Otherwise it returns false, after a second.
@@ -32,20 +32,20 @@ impl RequestLimiter {
     }
 }
 
-struct Buckets {
+struct TokenBuckets {
     total: TokenBucket,
     /// Only addresses that were admitted in the last two seconds or so, since full buckets are forgotten.
     by_address: HashMap<IpAddr, TokenBucket>,
     swept: Instant,
 }
 
-impl Default for Buckets {
+impl Default for TokenBuckets {
     fn default() -> Self {
         Self { total: per_second(TOTAL_MAX), by_address: HashMap::new(), swept: Instant::now() }
     }
 }
 
-impl Buckets {
+impl TokenBuckets {
     fn admit(&mut self, address: IpAddr) -> bool {
         if self.swept.elapsed() >= DELAY {
             self.by_address.retain(|_, bucket| !bucket.is_full());
@@ -76,7 +76,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn one_address_uses_up_only_its_own_rate_and_many_cannot_pass_the_total() {
-        let mut buckets = Buckets::default();
+        let mut buckets = TokenBuckets::default();
         let mut flood = |addresses: std::ops::Range<u32>| {
             let requests = addresses.flat_map(|address| [Ipv4Addr::from_bits(address); 3000]);
             requests.filter(|&address| buckets.admit(address.into())).count() as u32

@@ -19,7 +19,7 @@ use tokio::time::sleep;
 
 use super::harness::{Cluster, values};
 use crate::{
-    Health, ProposeError,
+    MemberHealth, ProposeError,
     recovery::{MemberId, majority},
     voters::DEMOTE_AFTER,
 };
@@ -57,7 +57,7 @@ async fn client(cluster: &Cluster, id: MemberId, history: &RefCell<History>, don
     while !done.get() {
         sleep(Duration::from_millis(40)).await;
         let Some(replica) = cluster.try_at(id) else { continue };
-        if let Health::Ready(leader) = replica.health() {
+        if let MemberHealth::Ready(leader) = replica.health() {
             let earlier = history.borrow_mut().leaders.insert(leader.term, leader.member_id);
             assert!(earlier.is_none_or(|id| id == leader.member_id), "a term had two leaders");
         }
@@ -190,7 +190,7 @@ async fn torment(members: usize, severity: Severity, seed: u64) -> (usize, usize
         for _ in 0..ROUNDS {
             nemesis.round().await;
             for replica in (0..members).filter_map(|id| cluster.try_at(id)) {
-                assert!(!matches!(replica.health(), Health::Stopped(_)), "{}", replica.health());
+                assert!(!matches!(replica.health(), MemberHealth::Stopped(_)), "{}", replica.health());
             }
         }
         nemesis.heal().await;

@@ -7,7 +7,7 @@ use tokio::time::{Duration, sleep};
 
 use super::harness::{Cluster, eventually, values, wait};
 use crate::{
-    Health,
+    MemberHealth,
     recovery::{MemberId, MemberSet},
     voters::MembershipPlan,
 };
@@ -51,7 +51,7 @@ async fn one_member_grows_to_three_and_five_and_the_founder_retires() {
     change(&mut cluster, members([0, 1, 2, 3, 4]), members([])).await;
     cluster.at(4).propose(3).await.unwrap();
     change(&mut cluster, members([0, 1, 2, 3, 4]), members([0, 1])).await;
-    assert_eq!(cluster.at(0).health(), Health::Retired);
+    assert_eq!(cluster.at(0).health(), MemberHealth::Retired);
     change(&mut cluster, members([2, 3, 4]), members([])).await;
 
     cluster.stop([2]).await;
@@ -70,7 +70,7 @@ async fn a_backup_from_when_it_was_alone_does_not_elect_itself() {
     cluster.restore(0, &backup);
     cluster.start([0]).await;
     wait(30).await;
-    assert!(matches!(cluster.at(0).health(), Health::Waiting { absent, .. } if absent == [1, 2]));
+    assert!(matches!(cluster.at(0).health(), MemberHealth::Waiting { absent, .. } if absent == [1, 2]));
     cluster.start([1, 2]).await;
     assert_all_have(&cluster, members([0, 1, 2]), &[7]).await;
 }
@@ -88,7 +88,7 @@ async fn three_that_all_remember_a_cluster_of_three_wait_for_the_other_two() {
     (0..3).for_each(|id| cluster.restore(id, &backups[id]));
     cluster.start(0..3).await;
     wait(30).await;
-    assert!(matches!(cluster.at(0).health(), Health::Waiting { absent, .. } if absent == [3, 4]));
+    assert!(matches!(cluster.at(0).health(), MemberHealth::Waiting { absent, .. } if absent == [3, 4]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,7 +6,7 @@ use assay_protocol::Peer;
 use tempfile::TempDir;
 
 use super::harness::{ValueList, eventually, values};
-use crate::{Config, Health, Replica, StartError, format};
+use crate::{Config, MemberHealth, Replica, StartError, format};
 
 struct Host {
     endpoint: Endpoint,
@@ -66,6 +66,6 @@ async fn a_new_host_takes_over_a_member_id_and_the_old_key_is_locked_out() {
     assert_eq!(read(&replicas[2]).await[0], 7);
 
     let ghost = old.start(&old_members).await.unwrap();
-    let alone = Health::Waiting { absent: vec![0, 1], can_force: false };
+    let alone = MemberHealth::Waiting { absent: vec![0, 1], can_force: false };
     eventually("nobody answers the old key", || ghost.health() == alone).await;
 }

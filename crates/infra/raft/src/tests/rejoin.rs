@@ -4,7 +4,7 @@ use openraft::raft::{AppendEntriesRequest, VoteRequest};
 
 use super::harness::{Cluster, eventually, values, wait};
 use crate::{
-    Health, Unavailable,
+    MemberHealth, Unavailable,
     recovery::MemberId,
     types::{EncodedBatch, LogId, Vote},
     voters::DEMOTE_AFTER,
@@ -61,7 +61,10 @@ async fn with_recovery_the_cluster_waits_and_keeps_it() {
     for (loss, downtime) in [(Loss::Wiped, 0), (Loss::Wiped, 1), (Loss::Restored, 0), (Loss::Restored, 1)] {
         let (cluster, dead, forgetful) = leave_the_write_on_the_dead_leader_alone(true, loss, downtime).await;
         assert_eq!(cluster.at(forgetful).read(values).await, Err(Unavailable::NoMajority));
-        assert_eq!(cluster.at(forgetful).health(), Health::Waiting { absent: vec![dead], can_force: true });
+        assert_eq!(
+            cluster.at(forgetful).health(),
+            MemberHealth::Waiting { absent: vec![dead], can_force: true }
+        );
         cluster.start([dead]).await;
         cluster.settle(0..3).await;
         assert_eq!(cluster.at(forgetful).read(values).await, Ok(vec![7]));
@@ -83,7 +86,7 @@ async fn five_that_stopped_together_need_all_five() {
     {
         cluster.start(started).await;
         wait(30).await;
-        assert_eq!(cluster.at(0).health(), Health::Waiting { absent, can_force });
+        assert_eq!(cluster.at(0).health(), MemberHealth::Waiting { absent, can_force });
     }
     cluster.wipe(4);
     cluster.start([4]).await;
@@ -120,7 +123,7 @@ async fn two_old_disks_and_two_that_missed_a_write_wait_for_the_fifth() {
     cluster.start([old_a, old_b]).await;
     wait(30).await;
     for id in [old_a, behind_a] {
-        assert_eq!(cluster.at(id).health(), Health::Waiting { absent: vec![leader], can_force: true });
+        assert_eq!(cluster.at(id).health(), MemberHealth::Waiting { absent: vec![leader], can_force: true });
     }
     cluster.heal();
     cluster.settle(0..5).await;
@@ -176,7 +179,7 @@ async fn backups_that_call_a_member_demoted_do_not_hide_its_return() {
     backups.iter().for_each(|(id, backup)| cluster.restore(*id, backup));
     cluster.start(rest).await;
     wait(30).await;
-    assert_eq!(cluster.at(a).health(), Health::Waiting { absent: vec![back], can_force: true });
+    assert_eq!(cluster.at(a).health(), MemberHealth::Waiting { absent: vec![back], can_force: true });
 }
 
 /// The price of demotion. Three members were away at once, so there was no majority before the cut healed either.
@@ -189,7 +192,7 @@ async fn a_demoted_member_cannot_stand_in_for_two_that_died_before_it_returned()
     wait(30).await;
     assert_eq!(
         cluster.at(c).health(),
-        Health::Waiting { absent: vec![a.min(b), a.max(b)], can_force: false }
+        MemberHealth::Waiting { absent: vec![a.min(b), a.max(b)], can_force: false }
     );
 
     cluster.wipe(a);
@@ -216,7 +219,7 @@ async fn two_wiped_of_five_need_everybody() {
     cluster.wipe(1);
     cluster.start(0..4).await;
     wait(30).await;
-    assert_eq!(cluster.at(0).health(), Health::Waiting { absent: vec![4], can_force: true });
+    assert_eq!(cluster.at(0).health(), MemberHealth::Waiting { absent: vec![4], can_force: true });
     cluster.start([4]).await;
     cluster.settle(0..5).await;
     assert_eq!(cluster.at(0).read(values).await, Ok(vec![7]));
@@ -254,14 +257,14 @@ async fn a_cluster_with_most_disks_empty_never_starts_by_itself() {
     cluster.wipe(2);
     cluster.start(0..3).await;
     wait(30).await;
-    assert_eq!(cluster.at(0).health(), Health::Unformatted);
+    assert_eq!(cluster.at(0).health(), MemberHealth::Unformatted);
 
     cluster.stop([0]).await;
     cluster.wipe(0);
     cluster.start([0]).await;
     cluster.at(0).force_recovery();
     wait(30).await;
-    assert_eq!(cluster.at(0).health(), Health::Unformatted);
+    assert_eq!(cluster.at(0).health(), MemberHealth::Unformatted);
 }
 
 #[tokio::test(start_paused = true)]
@@ -273,7 +276,8 @@ async fn a_member_that_is_admitted_but_behind_does_not_answer() {
     cluster.wipe(follower);
     cluster.world.lock().unwrap().delay_max *= 100;
     cluster.start([follower]).await;
-    eventually("admission", || matches!(cluster.at(follower).health(), Health::CatchingUp { .. })).await;
+    eventually("admission", || matches!(cluster.at(follower).health(), MemberHealth::CatchingUp { .. }))
+        .await;
     cluster.isolate(follower);
     assert!(cluster.at(follower).read(values).await.is_err());
     cluster.heal();
@@ -344,7 +348,7 @@ async fn the_newest_backup_stops_instead_of_forking_if_it_is_started_too_late() 
 
         let (theirs, late) = (cluster.at(0).read(values).await.unwrap(), cluster.at(4).read(values).await);
         let has_stopped =
-            matches!(cluster.at(4).health(), Health::Stopped(why) if why.contains("others lost"));
+            matches!(cluster.at(4).health(), MemberHealth::Stopped(why) if why.contains("others lost"));
         assert!(has_stopped || late == Ok(theirs), "{}: {late:?}", cluster.at(4).health());
     }
 }
@@ -373,7 +377,7 @@ async fn a_late_backup_of_a_higher_term_never_gets_a_vote_in_the_restored_cluste
         wait(30).await;
 
         assert!(
-            matches!(cluster.at(4).health(), Health::Stopped(_))
+            matches!(cluster.at(4).health(), MemberHealth::Stopped(_))
                 && !cluster.at(4).node.recovery.borrow().is_active()
         );
         assert_eq!(cluster.at(0).read(values).await.unwrap(), [200]);

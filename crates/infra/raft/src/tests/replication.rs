@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::harness::{Cluster, eventually, values, wait};
 use crate::{
-    Health, Lagged, ProposeError, StateMachine, Unavailable,
+    Lagged, MemberHealth, ProposeError, StateMachine, Unavailable,
     types::EncodedBatch,
     wire::{ENTRY_BYTES_MAX, MESSAGE_BYTES, Reply, Request},
 };
@@ -67,7 +67,7 @@ async fn a_leader_that_cannot_hear_makes_way() {
     let [old, a, b] = cluster.roles().await;
     cluster.deafen(old);
     cluster.settle([a, b]).await;
-    assert_eq!(cluster.at(old).health(), Health::NoLeader);
+    assert_eq!(cluster.at(old).health(), MemberHealth::NoLeader);
     assert_eq!(cluster.at(a).propose(7).await, Ok(0));
 }
 

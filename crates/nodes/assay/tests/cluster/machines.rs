@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use assay_api::{Acknowledged, NodeState, Progress};
+use assay_api::{Acknowledged, JobProgress, NodeState};
 use assay_dataflow::JobId;
 use assay_lab::{
     Cluster, Metrics, Role,
@@ -34,7 +34,7 @@ fn in_mid_shuffle(flags: &str) -> (Cluster, Reads, JobId) {
     (cluster, reads, job)
 }
 
-fn replace_the_whole_fleet(flags: &str) -> Progress {
+fn replace_the_whole_fleet(flags: &str) -> JobProgress {
     let (mut cluster, reads, job) = in_mid_shuffle(flags);
     let before = cluster.status(job).unwrap().progress;
     cluster.remove_workers(&cluster.names(Role::Worker)).unwrap();
@@ -42,7 +42,7 @@ fn replace_the_whole_fleet(flags: &str) -> Progress {
     // Counted over the shuffle alone, since a whole job's audits would make up ten runs by themselves.
     let after = cluster.wait_until(job, |status| status.stages[1].committed == 10).unwrap().progress;
     // A mapper whose auditors have vanished too is run again by a notary.
-    let runs = |progress: Progress| progress.runs + progress.notary_runs;
+    let runs = |progress: JobProgress| progress.runs + progress.notary_runs;
     let repeats = (runs(after) - runs(before)) - (after.committed - before.committed);
     assert!(repeats >= 10, "not every mapper ran again: {before:?}, then {after:?}");
     reads.expect_result(&cluster, job).progress

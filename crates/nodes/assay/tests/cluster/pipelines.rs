@@ -2,7 +2,7 @@
 
 use std::{env, process::Command};
 
-use assay_client::{Input, JobRequest, ProgressBar};
+use assay_client::{InputSource, JobRequest, ProgressBar};
 use assay_commitment::Piece;
 use assay_lab::waiting::block_on;
 use assay_sandbox::{Sandbox, UserPipeline};
@@ -164,7 +164,7 @@ fn the_grid_itself_refuses_an_unfit_module_before_there_is_a_job() {
         let mut user = UserPipeline::read(&words.path("words.toml"), Default::default()).unwrap();
         spoil(&mut user);
         user.draft.program.attachments = user.attachments.iter().map(Piece::name).collect();
-        let input = Input::inspect(&[words.path("text")]).unwrap();
+        let input = InputSource::inspect(&[words.path("text")]).unwrap();
         let request =
             JobRequest { name: None, threads: 1, plan: Box::new(user), input, key: JobRequest::fresh_key() };
         let submitted =

@@ -1,7 +1,7 @@
 //! `assay cluster activate`, and what `assay cluster status` says about versions.
 
 use anyhow::Context;
-use assay_api::Cluster;
+use assay_api::ClusterStatus;
 
 use super::output::Printer;
 use crate::Client;
@@ -17,7 +17,7 @@ pub(super) async fn run(client: &Client, output: Printer) -> anyhow::Result<()> 
 }
 
 /// The active format, and the next step of an upgrade if one is under way.
-pub(super) fn describe(cluster: &Cluster) -> String {
+pub(super) fn describe(cluster: &ClusterStatus) -> String {
     let active = cluster.format;
     let is_migrating = |format| (1..active).contains(&format);
     let next_step = if formats(cluster).all(|newest| newest > Some(active)) {
@@ -33,7 +33,7 @@ pub(super) fn describe(cluster: &Cluster) -> String {
 }
 
 /// The newest format of each trusted node, if it is online.
-fn formats(cluster: &Cluster) -> impl Iterator<Item = Option<u32>> {
+fn formats(cluster: &ClusterStatus) -> impl Iterator<Item = Option<u32>> {
     let nodes = cluster.coordinators.iter().chain(&cluster.notaries);
     nodes.map(|node| node.build.as_ref().map(|build| build.formats.newest))
 }

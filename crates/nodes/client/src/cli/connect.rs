@@ -7,7 +7,7 @@ use assay_commitment::NodeId;
 use serde::Deserialize;
 
 use super::{UsageError, output::Printer};
-use crate::{Client, Settings};
+use crate::{Client, ClientSettings};
 
 const HEADING: &str = "Grid";
 
@@ -71,7 +71,7 @@ impl GridArgs {
         let given: Vec<_> = self.api.iter().filter(|url| !url.trim().is_empty()).cloned().collect();
         let api = [given, file.api].into_iter().find(|urls| !urls.is_empty());
         let token = self.token.clone().filter(|token| !token.is_empty()).or(file.token);
-        let settings = Settings {
+        let settings = ClientSettings {
             api: api.ok_or_else(|| missing("no coordinator is named", "api"))?,
             token: token.ok_or_else(|| missing("no token is given", "token"))?,
             ca: self.ca.clone().or(file.ca),

@@ -22,7 +22,7 @@ use super::{
     show,
     submit::KmerArgs,
 };
-use crate::{Input, Rejection, Selection, input::set_length, verify_selection};
+use crate::{InputSource, Rejection, Selection, input::set_length, verify_selection};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -180,7 +180,7 @@ pub struct Reference {
 impl Reference {
     pub(super) fn run(self) -> anyhow::Result<()> {
         let (params, user) = (self.kmer_args.params()?, self.pipeline.read(Risk::default())?);
-        let Input::Files(files) = Input::inspect(&self.files)? else {
+        let InputSource::Files(files) = InputSource::inspect(&self.files)? else {
             bail!("the reference reads only local files and pipes, as in <(aws s3 cp s3://BUCKET/KEY -)");
         };
         let bar = bytes_bar("reading");

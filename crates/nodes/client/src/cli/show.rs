@@ -6,9 +6,9 @@ use std::{
 };
 
 use assay_api::{
-    Account, Activity, ApprovedRequest, Cluster, Conviction, Explanation, InvitationInfo, IssuedInvitation,
-    JobInput, JobStatus, NodeHealth, NodeState, OnlineWorker, PendingRequest, SignedReceipt, StoreHealth,
-    TokenInfo, numeric_params,
+    Account, Activity, ApprovedRequest, ClusterStatus, Conviction, Explanation, InvitationInfo,
+    IssuedInvitation, JobInput, JobStatus, NodeHealth, NodeState, OnlineWorker, PendingRequest,
+    SignedReceipt, StoreHealth, TokenInfo, numeric_params,
 };
 use assay_program::InputSummary;
 use assay_protocol::Project;
@@ -212,8 +212,8 @@ fn input_files(inputs: &[InputSummary]) -> String {
     lines.trim_start().into()
 }
 
-pub fn cluster(cluster: &Cluster) -> String {
-    let Cluster { grid_key, coordinators, notaries, fleet, store, .. } = cluster;
+pub fn cluster(cluster: &ClusterStatus) -> String {
+    let ClusterStatus { grid_key, coordinators, notaries, fleet, store, .. } = cluster;
     let nodes: Vec<&NodeHealth> = coordinators.iter().chain(notaries).collect();
     let newest = nodes.iter().filter_map(|node| node.revision).max();
     let nodes = table("NODE\tURL\tRELEASE\tSTATE", &nodes, "", |node| {

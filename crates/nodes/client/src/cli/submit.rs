@@ -21,7 +21,7 @@ use super::{
     pipeline::{self, PipelineFile, RiskArgs},
     show,
 };
-use crate::{Client, Input, JobPlanner, JobRequest, TidewaterPlanner, submit::is_outage};
+use crate::{Client, InputSource, JobPlanner, JobRequest, TidewaterPlanner, submit::is_outage};
 
 const WIDTHS: &str =
     "Number of tasks (chosen for you from the input and the fleet; the result is the same for any)";
@@ -90,10 +90,10 @@ impl Submit {
         catalog: &dyn Catalog,
     ) -> anyhow::Result<()> {
         let (kmer_args, user) = (self.kmer_planner()?, self.pipeline.read(self.risk_args.risk()?)?);
-        let results = Input::names_a_result(&self.files).then(tempfile::tempdir).transpose()?;
+        let results = InputSource::names_a_result(&self.files).then(tempfile::tempdir).transpose()?;
         let input = match &results {
             Some(folder) => fetch_results(grid, &self.files, folder.path()).await?,
-            None => Input::inspect(&self.files)?,
+            None => InputSource::inspect(&self.files)?,
         };
         let client = grid.connect()?;
         let plan: Box<dyn JobPlanner> = match user {
@@ -149,7 +149,7 @@ async fn wait_for(client: &Client, id: JobId, output: Printer) -> anyhow::Result
     job::ensure_finalized(&status)
 }
 
-async fn fetch_results(grid: &GridArgs, names: &[PathBuf], folder: &Path) -> anyhow::Result<Input> {
+async fn fetch_results(grid: &GridArgs, names: &[PathBuf], folder: &Path) -> anyhow::Result<InputSource> {
     let (client, bar) = (grid.connect()?, bytes_bar("fetching"));
     let fetching = client.inspect_with_results(names, folder, grid.pin.grid_key()?, &bar);
     let input = interruptible(fetching, "Nothing was submitted.").await;

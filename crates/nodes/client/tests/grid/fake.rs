@@ -11,7 +11,7 @@ use assay_api::{
     Acknowledged, Admission, Cause, Fleet, NewUpload, Problem, Receipt, RemainingRisk, SignedReceipt,
     StageProof, Submission, Upload,
 };
-use assay_client::{Client, InputSample, JobPlanner, Settings};
+use assay_client::{Client, ClientSettings, InputSample, JobPlanner};
 use assay_commitment::{Hash, Piece, PieceRef, PieceTable, SecretKey, Signed};
 use assay_dataflow::{
     Edge, Extra, JobId, Listing, Pipeline, ProgramRef, ProofMethod, ResultFile, Stage, TaskId,
@@ -95,7 +95,7 @@ impl Grid {
             record.lock().unwrap().notaries.push(url);
         }
         let api = vec![serve(coordinator(record.clone())).await];
-        Self { client: Client::new(Settings { api, token: "token".into(), ca: None }).unwrap(), record }
+        Self { client: Client::new(ClientSettings { api, token: "token".into(), ca: None }).unwrap(), record }
     }
 }
 

@@ -1,6 +1,6 @@
 use std::fs;
 
-use assay_client::{Input, JobRequest, ProgressBar};
+use assay_client::{InputSource, JobRequest, ProgressBar};
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
 
@@ -17,7 +17,7 @@ async fn submit(grid: &Grid, letters: &str) -> anyhow::Result<JobId> {
     fs::write(&path, letters.bytes().flat_map(part).collect::<Vec<_>>())?;
     let request = JobRequest {
         plan: Box::new(Verbatim),
-        input: Input::inspect(&[path])?,
+        input: InputSource::inspect(&[path])?,
         key: "key".into(),
         threads: 1,
         name: None,

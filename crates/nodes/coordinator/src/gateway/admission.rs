@@ -11,7 +11,7 @@ use crate::shared::{Replicated, Shared, unix_time};
 
 /// Why a `Join` gets no session.
 #[derive(Debug)]
-pub(super) enum JoinError {
+pub(super) enum AdmissionError {
     /// Final: the runner stops, and shows this text to its owner.
     Refused(String),
     /// Not final: the runner waits for itself or the grid to be upgraded.
@@ -20,7 +20,7 @@ pub(super) enum JoinError {
     Undecided,
 }
 
-pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Result<(), JoinError> {
+pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Result<(), AdmissionError> {
     if shared.config.roster.is_notary(runner) {
         return check_format(shared, &join.build);
     }
@@ -29,31 +29,31 @@ pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Resul
     }
     let Some(secret) = join.invitation else {
         let why = "this node has no invitation, and is not a notary in the coordinators' roster";
-        return Err(JoinError::Refused(why.to_owned()));
+        return Err(AdmissionError::Refused(why.to_owned()));
     };
     // Strangers must not be able to fill the log, so only an enrolment that should succeed is proposed.
     let check = |ledger: &Replicated| would_admit(ledger, runner, Some(secret));
     if shared.replica.peek(check).is_err() {
-        shared.replica.read(check).await.map_err(|_| JoinError::Undecided)??;
+        shared.replica.read(check).await.map_err(|_| AdmissionError::Undecided)??;
     }
     let enroll = Command::Enroll { worker: runner, invitation: Hash::of(&secret.0), at: unix_time() };
     match shared.replica.propose(enroll).await {
         Ok(Outcome::Done) => Ok(()),
         Ok(Outcome::Refused(refusal)) => Err(refusal.into()),
-        Ok(_) | Err(_) => Err(JoinError::Undecided),
+        Ok(_) | Err(_) => Err(AdmissionError::Undecided),
     }
 }
 
 /// A notary with an empty disk has no stamp to tell it that the grid has left its release behind.
-fn check_format(shared: &Shared, notary: &Build) -> Result<(), JoinError> {
+fn check_format(shared: &Shared, notary: &Build) -> Result<(), AdmissionError> {
     let active = shared.replica.peek(|ledger| ledger.format());
     match active {
         _ if notary.formats.contains(active) => Ok(()),
         // This coordinator may only be behind.
         _ if active < notary.formats.oldest && !shared.replica.health().is_ready() => {
-            Err(JoinError::Undecided)
+            Err(AdmissionError::Undecided)
         }
-        _ => Err(JoinError::Refused(format!(
+        _ => Err(AdmissionError::Refused(format!(
             "the grid is in format {active}, and assay {} has only format {}: install the release that the others run",
             notary.release, notary.formats
         ))),
@@ -63,10 +63,14 @@ fn check_format(shared: &Shared, notary: &Build) -> Result<(), JoinError> {
 /// Lets a test of self-update see what a later grid would say: with `ASSAY_LAB_OLDEST_RELEASE` set, every worker of
 /// another release than that is too old.
 #[cfg(feature = "lab")]
-pub(super) fn insist_on_lab_release(shared: &Shared, runner: NodeId, join: &Join) -> Result<(), JoinError> {
+pub(super) fn insist_on_lab_release(
+    shared: &Shared,
+    runner: NodeId,
+    join: &Join,
+) -> Result<(), AdmissionError> {
     match std::env::var("ASSAY_LAB_OLDEST_RELEASE") {
         Ok(release) if release != join.build.release && !shared.config.roster.is_notary(runner) => {
-            Err(JoinError::Incompatible(Incompatible::TooOld {
+            Err(AdmissionError::Incompatible(Incompatible::TooOld {
                 oldest_release: release.clone(),
                 grid_release: release,
             }))
@@ -84,7 +88,7 @@ pub(crate) fn would_admit(ledger: &Ledger, worker: NodeId, secret: Option<Hash>)
     }
 }
 
-impl From<Refusal> for JoinError {
+impl From<Refusal> for AdmissionError {
     fn from(refusal: Refusal) -> Self {
         Self::Refused(refusal.to_string())
     }

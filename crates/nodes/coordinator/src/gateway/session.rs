@@ -29,7 +29,7 @@ use tokio::{
 
 use super::{
     Gateway,
-    admission::{self, JoinError},
+    admission::{self, AdmissionError},
     rate_limit::MessageRateLimiter,
     validation::{ProtocolViolation, validate_inventory, validate_report},
 };
@@ -153,18 +153,18 @@ async fn greet(gateway: &Gateway, connection: &Connection) -> Option<(SessionTer
     let runner = connection.remote();
     let verdict = async {
         let join = parse_join(&frame)?;
-        let protocol = Incompatible::negotiate(join.build.protocols).map_err(JoinError::Incompatible)?;
+        let protocol = Incompatible::negotiate(join.build.protocols).map_err(AdmissionError::Incompatible)?;
         #[cfg(feature = "lab")]
         admission::insist_on_lab_release(&gateway.shared, runner, &join)?;
-        gateway.uplink.subscribe().wait_for(Option::is_some).await.map_err(|_| JoinError::Undecided)?;
+        gateway.uplink.subscribe().wait_for(Option::is_some).await.map_err(|_| AdmissionError::Undecided)?;
         admission::admit(&gateway.shared, runner, &join).await?;
         Ok(SessionTerms { protocol, build: Arc::new(join.build) })
     };
     let refusal = match verdict.await {
         Ok(terms) => return Some((terms, to, from)),
-        Err(JoinError::Undecided) => return None,
-        Err(JoinError::Refused(why)) => ToRunner::Refused(why),
-        Err(JoinError::Incompatible(why)) => ToRunner::Incompatible(why),
+        Err(AdmissionError::Undecided) => return None,
+        Err(AdmissionError::Refused(why)) => ToRunner::Refused(why),
+        Err(AdmissionError::Incompatible(why)) => ToRunner::Incompatible(why),
     };
     tracing::debug!(%runner, ?refusal, "refused a runner");
     gateway.shared.metrics.refusals.inc();
@@ -175,16 +175,16 @@ async fn greet(gateway: &Gateway, connection: &Connection) -> Option<(SessionTer
 }
 
 /// The first number is read by itself, since releases before 0.2.0 sent another `Join`, and understand only `Refused`.
-fn parse_join(frame: &[u8]) -> Result<Join, JoinError> {
+fn parse_join(frame: &[u8]) -> Result<Join, AdmissionError> {
     if let Ok((0u32, ..FIRST_NEGOTIATED_PROTOCOL)) = decode(frame) {
-        return Err(JoinError::Refused(format!(
+        return Err(AdmissionError::Refused(format!(
             "this release of assay is too old for the grid: the oldest supported is {OLDEST_SUPPORTED_RELEASE}, \
              and the grid runs {RELEASE}. Install a newer one"
         )));
     }
     match decode(frame) {
         Ok(ToCoordinator::Join(join)) if join.build.is_well_formed() => Ok(join),
-        _ => Err(JoinError::Refused("a session must begin with a well-formed Join".to_owned())),
+        _ => Err(AdmissionError::Refused("a session must begin with a well-formed Join".to_owned())),
     }
 }
 

@@ -6,10 +6,12 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use assay_api::{Account, Cause, Cluster, Conviction, Fleet, NodeHealth, NodeState, OnlineWorker, Problem};
+use assay_api::{
+    Account, Cause, ClusterStatus, Conviction, Fleet, NodeHealth, NodeState, OnlineWorker, Problem,
+};
 use assay_ledger::Ledger;
 use assay_protocol::{Member, Roster};
-use assay_raft::Health;
+use assay_raft::MemberHealth;
 use axum::{Extension, Json, extract::State, http::HeaderMap};
 
 use super::{
@@ -29,11 +31,11 @@ pub async fn health(State(shared): Api) -> Result<String, Problem> {
 }
 
 /// List the coordinators and notaries, as this one sees them. It works without a majority.
-#[utoipa::path(get, path = "/v1/cluster", tag = "grid", responses((status = OK, body = Cluster)))]
-pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluster> {
+#[utoipa::path(get, path = "/v1/cluster", tag = "grid", responses((status = OK, body = ClusterStatus)))]
+pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<ClusterStatus> {
     auth::authorize_diagnosis(&shared, &headers).await?;
     // A coordinator that has been retired from the grid has no link to the leader, and would show a grid with nobody online.
-    if let retired @ Health::Retired = shared.replica.health() {
+    if let retired @ MemberHealth::Retired = shared.replica.health() {
         return Err(Cause::Unavailable.because(retired));
     }
     let (view, roster) = (shared.view(), &shared.config.roster);
@@ -55,7 +57,7 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluste
         }
     }
     let format = shared.replica.peek(|ledger| ledger.format());
-    Ok(Json(Cluster {
+    Ok(Json(ClusterStatus {
         grid_key: roster.grid_key,
         coordinators,
         notaries,

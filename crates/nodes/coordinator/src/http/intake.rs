@@ -173,6 +173,6 @@ fn check_pipeline(pipeline: &Pipeline, catalog: &dyn Catalog) -> Result<(), Prob
             "its audits leave a risk of {risk:.1e}, but it accepts only {accepted:.1e}"
         )));
     }
-    // A coordinator holds no job data. A notary vets each module, before it signs for it.
-    catalog.vet(pipeline, &[]).map_err(invalid)
+    // A coordinator holds no job data. A notary validates each module, before it signs for it.
+    catalog.validate(pipeline, &[]).map_err(invalid)
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use assay_api::{
-    Activity, Conviction, JobInput, JobStatus, MissingProgram, Phase, Progress, Receipt, RemainingRisk,
+    Activity, Conviction, JobInput, JobProgress, JobStatus, MissingProgram, Phase, Receipt, RemainingRisk,
     StageActivity, StageProof, StageStatus, numeric_params,
 };
 use assay_commitment::{Hash, PieceRef};
@@ -65,10 +65,10 @@ fn phase(phase: ledger::Phase) -> Phase {
     }
 }
 
-fn progress(progress: ledger::JobProgress) -> Progress {
+fn progress(progress: ledger::JobProgress) -> JobProgress {
     let ledger::JobProgress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs } =
         progress;
-    Progress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs }
+    JobProgress { tasks, committed, runs, audits, recomputed, regenerated, notary_runs }
 }
 
 pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {

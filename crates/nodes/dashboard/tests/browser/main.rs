@@ -6,7 +6,7 @@ mod full_size;
 
 use std::collections::BTreeMap;
 
-use assay_api::{Cause, Cluster, Explanation, Fleet};
+use assay_api::{Cause, ClusterStatus, Explanation, Fleet};
 use assay_dashboard::{JobView, Overview, Timelines};
 use assay_scheduler::{Forecast, JobActivity, StageActivity};
 use axum::{Json, http::HeaderMap, routing::get};
@@ -21,7 +21,14 @@ async fn serve(overview: serde_json::Value, job: serde_json::Value) -> String {
         }
         let fleet = Fleet { workers: 24_999, cores: 99_996, accounts: 24_999, notaries: 3 };
         let grid_key = assay_commitment::SecretKey::from_bytes([0; 32]).id();
-        Ok(Json(Cluster { grid_key, coordinators: vec![], notaries: vec![], fleet, format: 1, store: None }))
+        Ok(Json(ClusterStatus {
+            grid_key,
+            coordinators: vec![],
+            notaries: vec![],
+            fleet,
+            format: 1,
+            store: None,
+        }))
     };
     let explanation =
         Explanation { headline: String::new(), waiting_for: vec![LIAR.into()], convictions: vec![] };

@@ -39,7 +39,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 
 pub use self::limits::ImportSlots;
 use self::limits::WaitBudget;
-use super::{Buckets, NotaryApi, Uploading, invalid};
+use super::{ImportBuckets, NotaryApi, Uploading, invalid};
 use crate::{
     error::Error,
     jobs::OpenUpload,
@@ -178,7 +178,7 @@ impl Importer {
 
 /// The files that `urls` stand for, and their total size. Reading them adds to `read_bytes`.
 async fn find(
-    buckets: &Buckets,
+    buckets: &ImportBuckets,
     urls: &[String],
     read_bytes: &Arc<AtomicU64>,
 ) -> Result<(Vec<InputFile>, u64), Problem> {

@@ -46,7 +46,7 @@ const WRITE_BYTES: usize = 256 << 10;
 const INPUT_CACHES_MAX: usize = 256;
 
 /// The task for which inputs are cached.
-type Reader = (JobId, TaskId);
+type ReadingTask = (JobId, TaskId);
 
 /// A runner's outputs and cached inputs, within its budgets of memory and disk.
 pub struct OutputStore {
@@ -56,7 +56,7 @@ pub struct OutputStore {
     files: AtomicU64,
     jobs: Mutex<HashMap<JobId, Arc<JobOutputs>>>,
     /// Oldest first.
-    input_caches: Mutex<VecDeque<(Reader, Arc<InputCache>)>>,
+    input_caches: Mutex<VecDeque<(ReadingTask, Arc<InputCache>)>>,
     prefetched: Mutex<Vec<Prefetched>>,
     disk: ByteBudget,
     output_memory: ByteBudget,
@@ -191,7 +191,7 @@ impl OutputStore {
     }
 
     /// A place for fetched pieces. With a reader named, it is kept for that task's next attempt.
-    pub fn input_cache(&self, reader: Option<Reader>) -> Arc<InputCache> {
+    pub fn input_cache(&self, reader: Option<ReadingTask>) -> Arc<InputCache> {
         let Some(reader) = reader else { return Arc::default() };
         let mut input_caches = self.input_caches.lock().unwrap();
         let kept =
@@ -205,7 +205,7 @@ impl OutputStore {
     }
 
     /// A piece that was fetched for this task, if it is still kept.
-    pub fn cached_input(&self, reader: Reader, name: PieceRef) -> Option<Piece> {
+    pub fn cached_input(&self, reader: ReadingTask, name: PieceRef) -> Option<Piece> {
         self.input_caches.lock().unwrap().iter().find(|(of, _)| *of == reader)?.1.get(name)
     }
 

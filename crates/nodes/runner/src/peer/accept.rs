@@ -21,7 +21,7 @@ use super::{
     send_buffer::SendBuffer,
     serve::IncomingRequest,
 };
-use crate::node::Node;
+use crate::node::RunnerNode;
 
 const CAPABILITY_BYTES_MAX: usize = 256;
 /// How many verified capabilities a connection caches. A caller shows the same few again and again, and checking a
@@ -38,7 +38,11 @@ const REQUEST_BYTES: usize = 3 << 10;
 const TABLE_UPLOADS_PER_CONNECTION_MAX: usize = 2;
 
 /// Serves peers for as long as the runner lives, on the connections that they dial and those that we do.
-pub async fn serve(node: Arc<Node>, mut listener: Listener, mut dialled: mpsc::UnboundedReceiver<TwoWay>) {
+pub async fn serve(
+    node: Arc<RunnerNode>,
+    mut listener: Listener,
+    mut dialled: mpsc::UnboundedReceiver<TwoWay>,
+) {
     let (connections, mut serving) = (Arc::new(PeerConnections::new(&node.limits())), JoinSet::new());
     let [mut idle_checks, mut sweeps] = [node.limits().linger, SWEEP_EVERY].map(|period| {
         let mut ticks = interval(period);
@@ -71,7 +75,7 @@ pub async fn serve(node: Arc<Node>, mut listener: Listener, mut dialled: mpsc::U
     }
 }
 
-async fn serve_connection(node: Arc<Node>, connections: Arc<PeerConnections>, two_way: TwoWay) {
+async fn serve_connection(node: Arc<RunnerNode>, connections: Arc<PeerConnections>, two_way: TwoWay) {
     let connection = &two_way.connection;
     let quota = connections.register(&two_way);
     let ended = tokio::select! {
@@ -86,7 +90,7 @@ async fn serve_connection(node: Arc<Node>, connections: Arc<PeerConnections>, tw
 }
 
 async fn accept_requests(
-    node: Arc<Node>,
+    node: Arc<RunnerNode>,
     two_way: &TwoWay,
     quota: Arc<ConnectionQuota>,
 ) -> Result<(), Error> {
@@ -147,7 +151,7 @@ async fn accept_requests(
 }
 
 async fn read_capability(
-    node: &Node,
+    node: &RunnerNode,
     two_way: &TwoWay,
     from: &mut RecvStream,
     wait_max: Duration,

@@ -27,7 +27,7 @@ pub use self::{
     accept::serve,
     pull::{PullError, PullEvent},
 };
-use crate::{UploadKind, node::Node};
+use crate::{UploadKind, node::RunnerNode};
 
 pub const ALPN: &[u8] = b"assay/peer";
 
@@ -72,7 +72,7 @@ pub enum PieceLocation {
 /// Makes requests of other runners for one attempt, showing its fetch capability.
 #[derive(Clone, Copy)]
 pub struct PeerClient<'a> {
-    pub node: &'a Node,
+    pub node: &'a RunnerNode,
     pub capability: &'a Signed<FetchCapability>,
 }
 

@@ -18,7 +18,7 @@ use super::{
     denied, notaries,
     send_buffer::{PendingWrite, SendBuffer},
 };
-use crate::{HeldOutput, NotaryService, UploadKind, links::UplinkReply, node::Node};
+use crate::{HeldOutput, NotaryService, UploadKind, links::UplinkReply, node::RunnerNode};
 
 /// For a query or a table to arrive, behind all that its sender is serving.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -31,7 +31,7 @@ const MEMORY_PER_FRAME_BYTE: usize = 4;
 
 /// A peer's request, whose fetch capability has been verified.
 pub(super) struct IncomingRequest {
-    pub node: Arc<Node>,
+    pub node: Arc<RunnerNode>,
     pub connection: Connection,
     pub quota: Arc<ConnectionQuota>,
     pub is_notary: bool,
@@ -323,7 +323,7 @@ impl IncomingRequest {
     }
 }
 
-impl Node {
+impl RunnerNode {
     /// Counts a frame that a caller has sent, and waits until our download limit allows for it.
     pub(super) async fn pay_for_reading(&self, connection: &Connection, bytes: usize) {
         connection.count_read(bytes);

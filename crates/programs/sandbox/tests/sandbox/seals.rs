@@ -223,17 +223,17 @@ fn tallies_depend_on_the_key_and_do_not_wrap_at_64_bits() {
 /// A client that bypasses ours must not get a receipt that speaks of the grid's own seals, or of none.
 #[test]
 fn a_pipeline_can_neither_hide_its_seal_nor_claim_one_that_it_lacks() {
-    let vet = |user: &UserPipeline| Sandbox::default().vet(&user.draft, &user.attachments);
+    let validate = |user: &UserPipeline| Sandbox::default().validate(&user.draft, &user.attachments);
     let mut hiding = sealed("", "", "");
-    vet(&hiding).unwrap();
+    validate(&hiding).unwrap();
     hiding.draft.program.seals.clear();
-    assert!(vet(&hiding).unwrap_err().to_string().contains("does not name its seals"));
+    assert!(validate(&hiding).unwrap_err().to_string().contains("does not name its seals"));
 
     let mut claiming = read(ONE_STAGE, &module("", "")).unwrap();
     claiming.draft.stages[0].proof_method = ProofMethod::Seal;
-    assert!(vet(&claiming).unwrap_err().to_string().contains("has no such seal"));
+    assert!(validate(&claiming).unwrap_err().to_string().contains("has no such seal"));
     claiming.draft.stages[0].proof_method = ProofMethod::NotaryRun;
-    assert!(vet(&claiming).unwrap_err().to_string().contains("cannot ask the notaries"));
+    assert!(validate(&claiming).unwrap_err().to_string().contains("cannot ask the notaries"));
     let lacking = read(&format!("{ONE_STAGE}seal = 'check'"), &module("", "")).err().unwrap();
     assert!(lacking.cause.contains("exports no function run_check("), "{lacking}");
 }

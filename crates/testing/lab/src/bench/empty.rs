@@ -30,8 +30,8 @@ impl<C: Catalog> Catalog for WithEmpty<C> {
         if pipeline.program.name == NAME { Ok(Arc::new(Empty)) } else { self.0.load(pipeline, attachments) }
     }
 
-    fn vet(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
-        if pipeline.program.name == NAME { Ok(()) } else { self.0.vet(pipeline, at_hand) }
+    fn validate(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
+        if pipeline.program.name == NAME { Ok(()) } else { self.0.validate(pipeline, at_hand) }
     }
 }
 

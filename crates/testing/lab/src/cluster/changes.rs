@@ -6,7 +6,7 @@
 use std::{fs, path::Path};
 
 use anyhow::{Context, Result};
-use assay_client::{Client, Settings};
+use assay_client::{Client, ClientSettings};
 use assay_deploy::{Grid, Secret};
 use serde::de::DeserializeOwned;
 
@@ -139,7 +139,7 @@ impl Cluster {
             }
         }
         let Manifest { api, token, .. } = self.manifest.clone();
-        self.client = Client::new(Settings { api, token, ca: None })?;
+        self.client = Client::new(ClientSettings { api, token, ca: None })?;
         Ok(())
     }
 }

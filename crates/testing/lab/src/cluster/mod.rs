@@ -37,7 +37,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use assay_api::{NodeHealth, NodeState};
-use assay_client::{Client, Settings};
+use assay_client::{Client, ClientSettings};
 use assay_deploy::Grid;
 use assay_protocol::Roster;
 pub use changes::GridChange;
@@ -145,7 +145,7 @@ impl Cluster {
 
     fn start_trusted(assay: &Assay, dir: &Path, host_spec: HostSpec) -> Result<Self> {
         let manifest = provisioning::provision(assay, dir, &host_spec)?;
-        let settings = Settings { api: manifest.api.clone(), token: manifest.token.clone(), ca: None };
+        let settings = ClientSettings { api: manifest.api.clone(), token: manifest.token.clone(), ca: None };
         let mut cluster = Self {
             assay: assay.clone(),
             dir: dir.into(),

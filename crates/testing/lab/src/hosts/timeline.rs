@@ -117,7 +117,7 @@ impl GatheredLogs {
                 times().map(|time| 100.0 * f64::from(current(time)) / f64::from(stage.tasks)).collect(),
             )
         });
-        let count = |count: fn(assay_api::Progress) -> u64| {
+        let count = |count: fn(assay_api::JobProgress) -> u64| {
             times().map(|time| status_at(time).map_or(0.0, |status| count(status.progress) as f64)).collect()
         };
         let of_hosts = |figure: fn(&HostUsage) -> f64| -> Vec<Vec<_>> {

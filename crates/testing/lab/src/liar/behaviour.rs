@@ -24,7 +24,7 @@ use assay_runner::{
 };
 use tokio::{sync::Notify, time::sleep};
 
-use super::{Collusion, Liar, LiarKind, LoggedLie, collusion::KernelRun, forgery::Forgery};
+use super::{Collusion, Liar, LiarKind, LoggedLie, collusion::KernelRunId, forgery::Forgery};
 
 /// How many tasks a sleeper runs honestly before it lies.
 const SLEEPER_RUNS: usize = 12;
@@ -177,7 +177,7 @@ impl LiarBehaviour {
         truth: &Arc<HeldOutput>,
     ) -> io::Result<Option<Answer>> {
         let Assignment { job, task, kind, .. } = *attempt.assignment();
-        let kernel_run = KernelRun::new(job, task, &inputs.pieces);
+        let kernel_run = KernelRunId::new(job, task, &inputs.pieces);
         if kind != AttemptKind::Produce
             && let Some(forgery) = self.collusion.recall(kernel_run)
         {

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use assay_api::JobStatus;
-use assay_client::{Client, Settings};
+use assay_client::{Client, ClientSettings};
 use assay_commitment::{Hash, NodeId, Piece};
 use assay_dataflow::{JobId, TaskId};
 use serde::{Deserialize, Serialize};
@@ -38,13 +38,13 @@ pub struct Collusion(PathBuf);
 
 /// One run of a kernel. A lie is worth repeating only about the very same run.
 #[derive(Clone, Copy, Serialize)]
-pub struct KernelRun {
+pub struct KernelRunId {
     job: JobId,
     task: TaskId,
     inputs: Hash,
 }
 
-impl KernelRun {
+impl KernelRunId {
     pub fn new(job: JobId, task: TaskId, inputs: &[Piece]) -> Self {
         let names: Vec<_> = inputs.iter().map(Piece::name).collect();
         Self { job, task, inputs: Hash::of_value("assay lab inputs", &names) }
@@ -56,7 +56,7 @@ impl Collusion {
         Self(lab.into())
     }
 
-    pub fn share(&self, kernel_run: KernelRun, forgery: &Forgery) -> io::Result<()> {
+    pub fn share(&self, kernel_run: KernelRunId, forgery: &Forgery) -> io::Result<()> {
         let folder = self.0.join("cabal");
         fs::create_dir_all(&folder)?;
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
@@ -65,18 +65,18 @@ impl Collusion {
     }
 
     /// The forgery that an accomplice has made of this run, if any.
-    pub fn recall(&self, kernel_run: KernelRun) -> Option<Forgery> {
+    pub fn recall(&self, kernel_run: KernelRunId) -> Option<Forgery> {
         postcard::from_bytes(&fs::read(self.path(kernel_run)).ok()?).ok()
     }
 
-    fn path(&self, kernel_run: KernelRun) -> PathBuf {
+    fn path(&self, kernel_run: KernelRunId) -> PathBuf {
         self.0.join("cabal").join(Hash::of_value("assay lab subject", &kernel_run).to_string())
     }
 
     /// A job's status, so that liars can choose their moment.
     pub async fn status(&self, job: JobId) -> Result<JobStatus> {
         let Manifest { api, token, .. } = Manifest::read(&self.0)?;
-        Ok(Client::new(Settings { api, token, ca: None })?.status(job).await?)
+        Ok(Client::new(ClientSettings { api, token, ca: None })?.status(job).await?)
     }
 
     /// Adds a line to `lies.jsonl`. It is one write in append mode, so that the lines of many liars never mix.
