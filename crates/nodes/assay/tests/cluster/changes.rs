@@ -45,7 +45,7 @@ fn receipt_in(result: &Path) -> SignedReceipt {
 
 /// Holds each notary's disk, as it is at this moment, against the files that the jobs' receipts name.
 #[track_caller]
-fn assert_every_notary_holds(cluster: &Cluster, jobs: &[JobId]) {
+pub fn assert_every_notary_holds(cluster: &Cluster, jobs: &[JobId]) {
     let disks: Vec<_> = cluster.nodes(Role::Notary).map(|node| inventory(&node.dir.join("store"))).collect();
     for &job in jobs {
         let SignedReceipt { files, receipt, .. } = receipt_in(&fetch(cluster, job));

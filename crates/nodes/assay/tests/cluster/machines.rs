@@ -15,13 +15,15 @@ use std::{
 use assay_api::{Acknowledged, JobProgress, NodeState};
 use assay_dataflow::JobId;
 use assay_lab::{
-    Cluster, Metrics, Role,
+    Cluster, Metrics, Role, RunToEnd,
     waiting::{block_on, until},
 };
 use assay_store::Kind;
 use assay_torture::disk::LoopDisk;
 
-use crate::{Reads, cluster, fetch, files_in, skip};
+use crate::{
+    Reads, assay, changes::assert_every_notary_holds, cluster, fetch, files_in, skip, volunteer::await_cores,
+};
 
 const TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -181,19 +183,30 @@ fn every_notary_in_turn_loses_its_disk_and_the_copies_are_restored() {
     fetch(&cluster, job);
 }
 
+/// The job starts just after the disk hangs, so the notary is given seals before it has noticed.
+///
+/// The job is small and the lines are fast, because the scheduler may copy an output from a holder that is really slow,
+/// with no notary at fault. Here only a notary that makes no progress could make a holder look slow.
 #[test]
 fn a_notary_with_a_hung_disk_withdraws_and_no_worker_pays_for_it() {
-    let (mut cluster, reads) = (cluster("--workers 5 --link 100/1 --audit-rate 0"), Reads::new("5M", 1));
+    let (mut cluster, reads) = (cluster("--workers 5 --audit-rate 0"), Reads::new("200K", 1));
     cluster.kill("notary-0");
     let Ok(mut disk) = LoopDisk::mount(&cluster.node("notary-0").unwrap().dir) else {
         return skip("root, loop devices and mkfs.ext4");
     };
     cluster.restart("notary-0").unwrap();
     cluster.await_trusted().unwrap();
+    let tell_workers = |verb| {
+        for worker in cluster.nodes(Role::Worker) {
+            assay().command(["worker", verb, "--dir"]).arg(&worker.dir).succeed().unwrap();
+        }
+    };
+    tell_workers("pause");
+    await_cores(&cluster, 0);
     let job = reads.submit(&cluster, "--mappers 10 --reducers 10");
-    cluster.wait_until(job, |status| status.stages[0].committed == 10).unwrap();
 
     disk.freeze().unwrap();
+    tell_workers("resume");
     until("the status to show it, and the coordinators to count it out", TIMEOUT, || {
         let grid = block_on(cluster.client().cluster())?;
         Ok((grid.notaries[0].state != NodeState::Ready && grid.fleet.notaries == 2).then_some(()))
@@ -218,8 +231,7 @@ fn a_notary_with_a_hung_disk_withdraws_and_no_worker_pays_for_it() {
 
     disk.thaw().unwrap();
     cluster.await_trusted().unwrap();
-    let results = |name| stored(&cluster, name).into_iter().filter(|key| key.kind == Kind::Result);
-    assert!(results("notary-0").eq(results("notary-1")));
+    assert_every_notary_holds(&cluster, &[job, second]);
     cluster.kill("notary-1");
     reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 2 --reducers 2"));
 }

@@ -120,7 +120,7 @@ fn number(value: &Value) -> u64 {
 }
 
 /// Waits until the grid counts on this many cores.
-fn await_cores(cluster: &Cluster, cores: u64) {
+pub fn await_cores(cluster: &Cluster, cores: u64) {
     let status = || cluster.command(["cluster", "status", "--json"]).succeed().ok();
     let counted = || serde_json::from_str::<Value>(&status()?).ok()?["fleet"]["cores"].as_u64();
     until("the fleet's cores", TIMEOUT, || Ok(counted().filter(|&counted| counted == cores))).unwrap();
