@@ -228,34 +228,47 @@ fn is_spinning(cluster: &Cluster, role: Role) -> bool {
     ticks() - before >= 20
 }
 
-/// First a kernel's long output earns its seal minutes of fuel. Then the kernel itself spins.
+/// Division is the slowest that a unit of fuel can be.
+const SPIN: &str = "for (volatile uint64_t n = -1, d = 1;;) n = n / d / d / d / d / d / d / d / d;";
+
+/// Submits a job of one task, with this kernel and a seal that spins. Another job must then finish while nodes of `role`
+/// are still spinning, and they must stop when the first job is cancelled. Returns its last status before that.
+fn run_beside_endless_job(cluster: &Cluster, role: Role, kernel: &str) -> JobStatus {
+    let stage = format!("KERNEL(hog) {{ {kernel} }} CHECK(hog) {{ {SPIN} }} KERNEL(copy) {{");
+    let hostile = Words::with(&[("KERNEL(copy) {", &stage)]);
+    let stage = "name = 'hog', module = 'parts.wasm', tasks = 1, fuel = 2_000_000_000_000, files = ['out'], seal = 'check'";
+    fs::write(hostile.path("sealed.toml"), format!("input = {{ split = 'lines' }}\nstage = [{{ {stage} }}]"))
+        .unwrap();
+    let job = cluster.submit(hostile.args()).unwrap();
+    until("it to spin", Duration::from_secs(120), || Ok(is_spinning(cluster, role).then_some(()))).unwrap();
+
+    Words::new().expect_result(cluster);
+    let status = cluster.status(job).unwrap();
+    assert!(is_spinning(cluster, role) && !status.phase.is_final());
+
+    cluster.command(["job", "cancel", &job.to_string()]).succeed().unwrap();
+    assert!((0..5).any(|_| !is_spinning(cluster, role)), "a {role:?} still works on a cancelled job");
+    status
+}
+
+/// The kernel's long output earns its seal minutes of fuel.
 #[test]
 #[cfg(target_os = "linux")]
-fn other_jobs_go_on_beside_an_endless_seal_or_kernel_and_cancelling_its_job_stops_it() {
+fn other_jobs_go_on_beside_an_endless_seal_and_cancelling_its_job_stops_it() {
     let cluster = cluster("--notaries 1 --notary-cores 2 --workers 2 --audit-rate 0");
-    // Division is the slowest that a unit of fuel can be.
-    let spin = "for (volatile uint64_t n = -1, d = 1;;) n = n / d / d / d / d / d / d / d / d;";
     let bulk =
         "static char zeros[1 << 20]; for (int i = 0; i < 60; i++) assay_write(0, zeros, sizeof zeros);";
-    for (role, kernel) in [(Role::Notary, bulk), (Role::Worker, spin)] {
-        let stage = format!("KERNEL(hog) {{ {kernel} }} CHECK(hog) {{ {spin} }} KERNEL(copy) {{");
-        let hostile = Words::with(&[("KERNEL(copy) {", &stage)]);
-        let stage = "name = 'hog', module = 'parts.wasm', tasks = 1, fuel = 2_000_000_000_000, files = ['out'], seal = 'check'";
-        fs::write(
-            hostile.path("sealed.toml"),
-            format!("input = {{ split = 'lines' }}\nstage = [{{ {stage} }}]"),
-        )
-        .unwrap();
-        let job = cluster.submit(hostile.args()).unwrap();
-        until("it to spin", Duration::from_secs(120), || Ok(is_spinning(&cluster, role).then_some(())))
-            .unwrap();
+    run_beside_endless_job(&cluster, Role::Notary, bulk);
+}
 
-        Words::new().expect_result(&cluster);
-        assert!(is_spinning(&cluster, role) && !cluster.status(job).unwrap().phase.is_final());
-
-        cluster.command(["job", "cancel", &job.to_string()]).succeed().unwrap();
-        assert!((0..5).any(|_| !is_spinning(&cluster, role)), "a {role:?} still works on a cancelled job");
-    }
+/// A worker does not pause a kernel, and a task that is late gets rivals on other workers. After five workers, the
+/// rival is a notary. So one endless task can hold five workers' cores, and must leave the sixth alone.
+#[test]
+#[cfg(target_os = "linux")]
+fn other_jobs_go_on_beside_an_endless_kernel_and_cancelling_its_job_stops_it() {
+    let cluster = cluster("--notaries 1 --notary-cores 2 --workers 6 --audit-rate 0");
+    let status = run_beside_endless_job(&cluster, Role::Worker, SPIN);
+    assert_eq!(status.progress.runs, 0, "the other job had to wait for the kernel's fuel to run out");
 }
 
 /// Follows pointers at random through 128 MiB for ever. Each step takes one unit of fuel, and misses the cache.
