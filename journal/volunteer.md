@@ -74,6 +74,10 @@ each stream's window is at least 32 KiB, and that a request does not wait for th
 a download limit under 1 Mbit/s. We did not try fewer transfers at once, which would slow every fetch from slow holders. By the same
 arithmetic, 64 large downloads from fast holders can run 13 s ahead at any limit, and further at 1 Mbit/s; we have not measured that.
 
+**The test of download limits can fail on a starved machine.** With several runnable threads for each core, the fastest 10 s were once 1,211 kbit/s and once 1,167, against a bound of 1,100.
+In twelve runs with cores to spare, the 24 downloads were between 872 and 1,026. The likely cause is that requests are paced when they are sent, so holders that stall
+and then go on answer several at once. We left the bound as it is. The cure would be a cap on unanswered requests, which has the cost named above.
+
 Honest links are slower. `home --workers 100 --bases 500M`, unchecked, on an overloaded machine, took 26.5 and 28.2 s before, and
 29.8 and 38.1 s after; that last run made 102 outputs again for no fault, with the load near 400. Notaries' limits count job data alone, and losing the 7 kB took 4% off their bytes.
 
