@@ -94,4 +94,5 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [public-page](public-page.md) | Signing up without e-mail, a leaderboard that accuses nobody, and floods. |
 | [acme](acme.md) | One public certificate for several coordinators. |
 | [libraries](libraries.md) | What is still written by hand, and why. |
+| [readability](readability.md) | An independent reader explains files drawn at random: what was misread, and what was rewritten. |
 | [lab](lab.md) | Real clusters and real liars on one machine. |

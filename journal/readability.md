@@ -1,0 +1,45 @@
+# Can a stranger explain a file?
+
+- **Problem.** The code and the journal had been rewritten for strangers, but only people who knew the project had judged the result.
+- **Decision.** An independent reader, who knew Rust and distributed systems, explained ten source files and three journal entries that were drawn at random, and the threat model.
+  It had only each file and the glossary. It then read the code around each, marked its own explanations, and rewrote what it had misread or guessed.
+- **Result.** Of the ten source files, five were explained rightly and five partly wrongly. The three journal entries were right, and the threat model partly wrong. No file's purpose was
+  mistaken, but every source file needed guesses. Most came from a word that is defined in another file, or has two meanings.
+- **Status.** Current. It is one reader, who marked its own work, and saw 10 of 284 files. Nobody has yet read the rewritten text cold.
+
+## Method
+
+The reader first read the README, the opening of ARCHITECTURE.md and the glossary. The source files were drawn with `shuf` from the product's files of over 100 lines at commit b10c4c1: at most one from a crate,
+and one from the scheduler's policies. The explanations and every guess were written down before anything else was opened. One wrong statement about how a file works made it *partly wrong*.
+
+## Marks
+
+| File | Mark | Misread | Guessed rightly |
+|---|---|---|---|
+| [`scheduler/policy/prefetch`](../crates/core/scheduler/src/policy/prefetch.rs) | Partly wrong | Took the *narrow* pool to be for small tasks: it is for those that read across no shuffle. Took a mapper's "second run" for a rival: it is an audit. | attachment, draft, lease, `head` |
+| [`sandbox/abi`](../crates/programs/sandbox/src/abi.rs) | Partly wrong | Thought that accounts are sums modulo a prime and must end at zero. They are modulo 2^128, and are compared. | that *account* is not the glossary's; `side`, `at` |
+| [`raft/serve`](../crates/infra/raft/src/serve.rs) | Partly wrong | Could not see how a member that "takes no part in Raft" catches up, since the glossary left out the state between fenced and active. Guessed wrongly what a `Promise` promises. | `open`, `admit`, why a vote poses as a transfer of leadership |
+| [`ledger/work/replace`](../crates/core/ledger/src/work/replace.rs) | Partly wrong | Took `counted_by` for credit to accounts: it lists taints. | that a new output does not inherit `proven`, although the field is copied; `revision`; what follows from each error |
+| [`tidewater/stage/counter`](../crates/programs/tidewater/src/stage/counter.rs) | Partly wrong | Placed it in the *count* stage. That stage is the mappers, and the counting is done in the *shuffle* stage. | weight, class, place, isolated, "the room" |
+| [`coordinator/http/grid`](../crates/nodes/coordinator/src/http/grid.rs) | Right | | `View`, `Reader`, who fills in `store` |
+| [`program/cut/slices`](../crates/core/program/src/cut/slices.rs) | Right | | that *share* and *bucket* are not the glossary's; why slices must be deterministic |
+| [`notary/jobs`](../crates/nodes/notary/src/jobs.rs) | Right | | draft, metered |
+| [`client/notaries`](../crates/nodes/client/src/notaries.rs) | Right | | an order that was described from last to first |
+| [`commitment/piece`](../crates/core/commitment/src/piece.rs) | Right | | name, chunk; that a `Piece` is more than the glossary's piece |
+| [third-pipeline](third-pipeline.md) | Right | | fuel and how it is earned, "a tenth of one", "holes" |
+| [versions](versions.md) | Right | | "the gate", "the able", "the keys", "the link" |
+| [memory](memory.md) | Right | | which figures were from before the change |
+| [The threat model](../docs/threat-model.md) | Partly wrong | The guarantees and the worst case were right. But it took "three times a task's time" for a bound, and the delays of all hostile accounts to add up. The wait is longer while bytes flow, while tasks are queued and once much has been redone, and stalls of different tasks overlap. | "passed" for exceeded, "folder" for settings, the ports |
+
+## What was rewritten
+
+- **Each source file** now says, in its opening or beside the line in question, what the reader had to guess. Four private names changed, such as `open` to `require_active`. No behaviour did.
+- **The glossary** gained *fleet*, *soft state*, *slot* and *pool*, *draft*, *width*, *cut*, *side input*, *attachment*, *fuel*, *name* and *weight*, and the k-mer job's stages. It now gives the second
+  meanings of *account*, *share*, *bucket* and *piece*, and says how a fenced coordinator catches up.
+- **The journal entries** name what they had only alluded to. Every figure is as it was.
+- **The threat model** says when a delay exceeds three times a task's time, and its summary mentions the release key.
+
+## What is left
+
+The two meanings of *account*, *share* and *bucket* are explained, and not removed. Nor is the stage called *count* renamed, although it does not count. Those names are public. If the
+sample is typical, about half of the other files would also leave a stranger with a wrong detail.
