@@ -36,7 +36,7 @@ static const uint8_t *map_file(const char *prefix, const char *suffix, size_t *b
 
 static uint64_t seed;
 
-static uint64_t dice(void) {
+static uint64_t next_random(void) {
     uint64_t x = seed += 0x9e3779b97f4a7c15;
     x = (x ^ x >> 30) * 0xbf58476d1ce4e5b9, x = (x ^ x >> 27) * 0x94d049bb133111eb;
     return x ^ x >> 31;
@@ -45,7 +45,7 @@ static uint64_t dice(void) {
 // 64 bits, each of which is set with a chance of 2^-rarity.
 static uint64_t rare_bits(uint32_t rarity) {
     uint64_t bits = -1;
-    while (rarity--) bits &= dice();
+    while (rarity--) bits &= next_random();
     return bits;
 }
 
@@ -58,10 +58,10 @@ static int simulate(const char *prefix, uint32_t samples, uint32_t sites) {
     uint32_t words = (samples + WORD_SAMPLES - 1) / WORD_SAMPLES;
     uint64_t *row = calloc(words, 8), low = 0x5555555555555555;
     for (uint32_t site = 0; site < sites; site++) {
-        uint32_t rarity = 1 + dice() % 6, miss_rarity = 4 + dice() % 4;
+        uint32_t rarity = 1 + next_random() % 6, miss_rarity = 4 + next_random() % 4;
         for (uint32_t word = 0; word < words; word++) {
             uint64_t alleles = ~rare_bits(rarity), missing = rare_bits(miss_rarity) & low;
-            alleles = (alleles & ~4ull) | (alleles >> dice() % 2 & 1) << 2;
+            alleles = (alleles & ~4ull) | (alleles >> next_random() % 2 & 1) << 2;
             uint64_t both = alleles & alleles >> 1 & low, either = (alleles | alleles >> 1) & low;
             row[word] = (either & ~missing) << 1 | both | missing;
         }

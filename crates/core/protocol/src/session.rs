@@ -23,7 +23,7 @@ pub enum ToCoordinator {
     Heartbeat,
     /// The answer to [`ToRunner::TakeInventory`].
     Inventory(Inventory),
-    /// News of an attempt, or of the runner itself.
+    /// A report about an attempt, or about the runner itself.
     Report(Report),
 }
 
@@ -137,7 +137,7 @@ pub enum ToRunner {
         /// What the runner shows to holders, to fetch the attempt's data.
         capability: Box<Signed<FetchCapability>>,
     },
-    /// News of outputs of one stage, for every attempt that reads them: first commitments, new holders and
+    /// Updates about outputs of one stage, for every attempt that reads them: first commitments, new holders and
     /// replaced roots. Each source supersedes what was known of it.
     Sources {
         /// The job that the outputs belong to.

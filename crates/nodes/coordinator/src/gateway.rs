@@ -156,12 +156,12 @@ impl Gateway {
     }
 
     async fn watch_ignored_dials(&self, public: &Endpoint) {
-        let counted = &self.shared.metrics.dials_put_off;
+        let counted = &self.shared.metrics.dials_ignored;
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
-            let put_off = public.dials_ignored() - counted.get();
-            counted.inc_by(put_off);
-            self.overload.note_second(put_off > 0);
+            let ignored = public.dials_ignored() - counted.get();
+            counted.inc_by(ignored);
+            self.overload.note_second(ignored > 0);
         }
     }
 

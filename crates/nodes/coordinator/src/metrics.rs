@@ -12,7 +12,7 @@ pub(crate) struct Metrics {
     pub assignments: Counter,
     pub asks: Counter,
     pub refusals: Counter,
-    pub dials_put_off: Counter,
+    pub dials_ignored: Counter,
     pub false_alarms: Counter,
     pub proposals: Counter,
     pub proposal_bytes: Counter,
@@ -33,7 +33,7 @@ impl Metrics {
             ("assignments", "Assignments passed on to runners", &self.assignments),
             ("asks", "Questions from notaries, workers and the relay", &self.asks),
             ("refusals", "Runners turned away", &self.refusals),
-            ("dials_put_off", "Dials that found no room for their handshake", &self.dials_put_off),
+            ("dials_put_off", "Dials that found no room for their handshake", &self.dials_ignored),
             ("false_alarms", "Runners that spoke again after being given up for gone", &self.false_alarms),
             (
                 "rate_limited_requests",

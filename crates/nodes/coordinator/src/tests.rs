@@ -118,7 +118,7 @@ async fn a_flood_of_handshakes_stretches_the_heartbeat_and_keeps_no_other_addres
     let grid = Grid::start().await;
     let (member_id, invitation) = (grid.follower(), Some(grid.invite(None).await));
     tokio::spawn(half_open_flood(grid.roster.coordinators[member_id].peer.clone(), alpn::SESSION, 300));
-    until(|| grid.node(member_id).metrics.dials_put_off.get() > 0).await;
+    until(|| grid.node(member_id).metrics.dials_ignored.get() > 0).await;
     let welcomed_with_a_long_heartbeat = async {
         loop {
             let mut worker = grid.dial(member_id, fresh_key(), Join { build: build(), invitation }).await;

@@ -29,10 +29,10 @@ export const get = async (path) => (await request(path, token.get())).json();
 
 /** One file of a result, from the first notary that answers. No job data passes through a coordinator. */
 export async function resultFile(job, path) {
-  const { notaries, pass } = await get(`/v1/jobs/${job}/pass`);
+  const { notaries, pass: capability } = await get(`/v1/jobs/${job}/pass`);
   for (const notary of notaries) {
     try {
-      return await (await request(new URL(`/v1/jobs/${job}/result/${path}`, notary), pass)).text();
+      return await (await request(new URL(`/v1/jobs/${job}/result/${path}`, notary), capability)).text();
     } catch {
       // Any notary will do.
     }

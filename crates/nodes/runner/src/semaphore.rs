@@ -69,7 +69,7 @@ impl PrioritySemaphore {
                 queue.waiting.insert(place, grant);
             }
         }
-        futures::FutureExt::map(granted, |permit| permit.expect("a gate with waiters has permits out"))
+        futures::FutureExt::map(granted, |permit| permit.expect("a semaphore with waiters has permits out"))
     }
 
     /// Changes the number of permits. Those that are out stay valid.

@@ -1,8 +1,9 @@
 //! Real processes under random faults, and a checker of what their clients saw.
 //!
-//! This crate was written from the promises, without reading the code that keeps them, and it depends on no other
-//! crate of the grid. It knows the executable's commands, the HTTP API, `cluster.json` and `lies.jsonl`. So it
-//! cannot inherit a mistake from what it checks.
+//! This crate was written from the promises, without reading the code that keeps them, and its clients and checker
+//! use no other crate of the grid. They know the executable's commands, the HTTP API, `cluster.json` and
+//! `lies.jsonl`. So they cannot inherit a mistake from what they check. Only the injection of faults borrows from the
+//! grid: the store's layout on disk, and the first byte of a tunnel.
 //!
 //! Its three parts meet only in the `record`: `clients` use the grid and write down all that they send and get
 //! back, `faults` injects failures and writes them down, and `check` holds the record against each promise. The first and the

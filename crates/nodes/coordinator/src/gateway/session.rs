@@ -274,7 +274,7 @@ impl Session {
             }
             let message = self.read(gateway, &mut from, bytes).await?;
             gateway.shared.metrics.runner_messages.inc();
-            let news = match message {
+            let for_leader = match message {
                 ToCoordinator::Inventory(mut inventory) => {
                     validate_inventory(roster, self.runner, &mut inventory).await?;
                     self.set_cores(Some(inventory.cores));
@@ -293,9 +293,9 @@ impl Session {
                     None
                 }
             };
-            if let (Some(news), Some(uplink)) = (news, &uplink) {
+            if let (Some(message), Some(uplink)) = (for_leader, &uplink) {
                 // If the link has broken, the next one asks for everything again.
-                let _ = uplink.send(news).await;
+                let _ = uplink.send(message).await;
             }
         }
     }

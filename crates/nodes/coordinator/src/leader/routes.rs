@@ -93,14 +93,14 @@ impl Routes {
             let batches: Vec<_> = self.links.iter_mut().filter_map(poll).collect();
             if batches.is_empty() { Poll::Pending } else { Poll::Ready(batches) }
         });
-        let mut news = Vec::new();
+        let mut events = Vec::new();
         for (member_id, batch) in batches.await {
             if batch.is_empty() {
-                news.extend(self.unlink(member_id));
+                events.extend(self.unlink(member_id));
             }
-            news.extend(batch.into_iter().filter_map(|message| self.interpret(member_id, message)));
+            events.extend(batch.into_iter().filter_map(|message| self.interpret(member_id, message)));
         }
-        news
+        events
     }
 
     pub fn assign(&mut self, runner: NodeId, assignment: Box<Assignment>) {

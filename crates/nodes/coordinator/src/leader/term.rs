@@ -78,7 +78,7 @@ impl Term {
                     self.publish_view();
                     self.events_of(away)
                 }
-                news = self.routes.receive() => self.events_of(news),
+                received = self.routes.receive() => self.events_of(received),
                 Some(decided) = decisions.recv() => {
                     decided.into_iter().map(|(proposal, outcome)| SchedulerEvent::Decided { proposal, outcome }).collect()
                 }
@@ -126,8 +126,8 @@ impl Term {
         }
     }
 
-    fn events_of(&self, news: Vec<RunnerEvent>) -> Vec<SchedulerEvent> {
-        let event = |news| match news {
+    fn events_of(&self, received: Vec<RunnerEvent>) -> Vec<SchedulerEvent> {
+        let event = |received| match received {
             RunnerEvent::Inventory(inventory, build) => {
                 let runner = inventory.peer.id;
                 SchedulerEvent::Present {
@@ -141,7 +141,7 @@ impl Term {
             RunnerEvent::Gone(runner) => SchedulerEvent::Gone(runner),
             RunnerEvent::Away(runner) => SchedulerEvent::Away(runner),
         };
-        news.into_iter().map(event).collect()
+        received.into_iter().map(event).collect()
     }
 
     fn publish_view(&mut self) {
