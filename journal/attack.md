@@ -30,7 +30,7 @@ None of these can change a k-mer result. A cost was not staged unless its row sa
 | Flood the relay as a member, or at its UDP port. | We set no limit on either. | Either limit means [rewriting part of the library](#hogs). |
 | Announce long piece tables to a notary, and send nothing. | A job with over 3,000 reducers can be held up. | Room is [taken when a frame is announced](buffers.md#what-is-left). The planner stops at 2,000 reducers. |
 | Submit a module that is expensive to compile. | An estimated 20 s, on the cores that its own tasks were given. | Admission bounds only [the attacks that we thought of](sandbox.md). |
-| Submit seals that run for as long as their bytes pay for. | Other jobs' seals wait, for up to ten minutes each time. | A running seal is [not preempted](user-seals.md#a-seals-fuel-is-bounded-for-the-job). |
+| Submit seals that run for as long as their bytes pay for. | Other jobs' checks [take about twice as long](fair-cpu.md). With three tokens, other WebAssembly jobs can be made to wait. | Each submitter gets an equal share of the notaries' cores. Before users' seals could be paused, other jobs' seals [waited for them](user-seals.md#a-seals-fuel-is-bounded-for-the-job). |
 | No attacker: give a notary the wrong tally secret. | It cannot pass a lie or convict anybody, since its tallies have other names. But it cannot seal shards of tables that the others sealed, nor they of its. | It refuses to start only if the fingerprint beside the secret in its configuration differs. |
 
 ## Closed

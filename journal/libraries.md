@@ -40,4 +40,4 @@ shown to cost nothing, so the next commit went back to plain threads, which the 
 - The scheduler asks again whether audits or disputes are open, before it has a listing made. Only the ledger's answer counts.
 - The leader's view carries each job's attempts twice, and two figures for each stage that nobody shows. Dropping them
   would change the link between coordinators.
-- The API has its own `Phase`, `Progress` and `Scope`, so that clients never compile against the ledger.
+- The API has its own `Phase`, `JobProgress` and `Scope`, so that clients never compile against the ledger.
