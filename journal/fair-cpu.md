@@ -16,7 +16,7 @@ Pausing was not enough by itself, because a seal that takes hours also keeps wha
 | A core, while it checks an output, tallies an uploaded part, or is a kernel in a dispute. | The rule above. Attempts and uploads have a queue each, as before. | `other_jobs_finish_before_the_first_of_a_hostile_jobs_slow_seals_does`; `other_jobs_finish_before_a_hostile_seal_has_tallied_one_uploaded_part` |
 | Its memory, while it is paused: up to 256 MiB for a seal, and 500 MB for a kernel. | Each queue has 3 slots for each core, and 4 more. A job takes one only while it and its submitter hold fewer than are free. So a submitter gets at most half. Built-in programs are never paused, and need no slot. | `one_submitter_cannot_take_the_slots_that_another_needs` |
 | One of the 128 or more attempts that the scheduler gives a notary at once. | A job that has less than its share of those does not wait for one to end. | The first test above |
-| The notary's 512 MiB for uploads, while a part waits to be tallied. | Parts that wait for a user's seal get half of it. Any more wait in scratch files. | `parts_that_wait_for_users_seals_leave_half_of_the_memory_to_other_uploads` |
+| The notary's 512 MiB for uploads, while a part waits to be tallied. | The parts and attachments of jobs with users' seals get half of it. Any more wait in scratch files. | `parts_that_wait_for_users_seals_leave_half_of_the_memory_to_other_uploads`; `attachments_that_wait_behind_a_hostile_seal_shut_no_other_upload_out` |
 | A core for up to 20 s while its module compiles, which cannot be paused. | It gives its core up first, and keeps only its slot. The operating system shares out that time. | `a_module_gives_up_its_core_while_it_is_compiled_and_only_then` |
 
 No test of real processes has a hostile *kernel* in a dispute. It takes the same path as a seal, and unit tests of the sandbox and of the queue cover it.

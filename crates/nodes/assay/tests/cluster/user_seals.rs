@@ -1,11 +1,17 @@
 //! Seals that users write: sound ones against liars, and unsound and hostile ones against the grid.
 
-use std::{process::Command, time::Duration};
+use std::{io::Write, net::TcpStream, process::Command, time::Duration};
 
+use assay_api::{
+    NewUpload,
+    notary::{attachment_path, part_path},
+};
+use assay_commitment::Piece;
 use assay_lab::{
     Metrics, Role,
     waiting::{block_on, until},
 };
+use assay_sandbox::UserPipeline;
 
 use super::{
     pipelines::{BUILD, EXAMPLE},
@@ -328,6 +334,49 @@ fn other_jobs_finish_before_a_hostile_seal_has_tallied_one_uploaded_part() {
     assert_eq!(upload.try_wait().unwrap(), None, "the part was refused, so its seal had ended");
     upload.kill().unwrap();
     upload.wait().unwrap();
+}
+
+/// An attachment runs no user's code, but it is vetted on a core, and so it waits for its own job's seals.
+#[test]
+#[cfg(target_os = "linux")]
+fn attachments_that_wait_behind_a_hostile_seal_shut_no_other_upload_out() {
+    let cluster = cluster("--notaries 1 --notary-cores 1 --workers 2 --audit-rate 0");
+    let (reads, hostile) = (Reads::new("1M", 1), cache_missing_seal("tally", 1));
+    let stages = fs::read_to_string(hostile.path("sealed.toml")).unwrap();
+    fs::write(hostile.path("sealed.toml"), stages.replace("seal =", "side_inputs = ['side'], seal ="))
+        .unwrap();
+    fs::write(hostile.path("side"), vec![b'\n'; 64 << 20]).unwrap();
+    let UserPipeline { draft, attachments, .. } =
+        UserPipeline::read(&hostile.path("sealed.toml"), Default::default()).unwrap();
+    let request = NewUpload { key: "hostile".into(), fingerprint: Hash([0; 32]), draft, expected_bytes: 0 };
+    let upload = block_on(cluster.client().open_upload(&request)).unwrap();
+
+    // The request goes on for as long as the socket is open.
+    let put = |path: fn(_, _) -> String, piece: &Piece| {
+        let (path, bytes) = (path(upload.id, piece.name()), piece.to_bytes().unwrap());
+        let (capability, length) = (&upload.admission.capability, bytes.len());
+        let head = format!(
+            "PUT {path} HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {capability}\r\ncontent-length: {length}\r\n\r\n"
+        );
+        let mut socket =
+            TcpStream::connect(upload.admission.notaries[0].trim_start_matches("http://")).unwrap();
+        socket.write_all(head.as_bytes()).and_then(|()| socket.write_all(&bytes)).unwrap();
+        socket
+    };
+    for attachment in &attachments {
+        put(attachment_path, attachment).peek(&mut [0]).expect("the notary answers");
+    }
+    let tallying = put(part_path, &Piece::from_bytes("a line\n".repeat(2_000_000).into_bytes()));
+    until("it to spin", Duration::from_secs(120), || Ok(is_spinning(&cluster, Role::Notary).then_some(())))
+        .unwrap();
+    // Eight copies of the side input are as large as all of the notary's memory for uploads.
+    let side = attachments.iter().max_by_key(|attachment| attachment.name().bytes).unwrap();
+    let _waiting: Vec<_> = (0..8).map(|_| put(attachment_path, side)).collect();
+
+    reads.expect_result(&cluster, reads.submit(&cluster, ""));
+
+    tallying.set_nonblocking(true).unwrap();
+    assert!(tallying.peek(&mut [0]).is_err(), "the part was answered, so its seal had ended");
 }
 
 #[test]

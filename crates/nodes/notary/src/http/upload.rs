@@ -36,12 +36,7 @@ pub async fn part(
     name: PieceInPath,
     body: Body,
 ) -> AckResponse {
-    let ReceivedPiece { job, draft, piece, permit } = receive(&api, capability, name.0, body).await?;
-    let (piece, _permits) = if draft.has_user_seals() {
-        api.upload_buffer.hold_for_user_seal(piece, permit).await?
-    } else {
-        (piece, None)
-    };
+    let ReceivedPiece { job, draft, piece, _permits } = receive(&api, capability, name.0, body).await?;
     Ok(Json(api.notary.take_part(job, &draft, piece).await?))
 }
 
@@ -51,8 +46,7 @@ pub async fn attachment(
     name: PieceInPath,
     body: Body,
 ) -> AckResponse {
-    let ReceivedPiece { job, draft, piece, permit: _permit } =
-        receive(&api, capability, name.0, body).await?;
+    let ReceivedPiece { job, draft, piece, _permits } = receive(&api, capability, name.0, body).await?;
     Ok(Json(api.notary.take_attachment(job, &draft, piece).await?))
 }
 
@@ -60,7 +54,7 @@ struct ReceivedPiece<'a> {
     job: JobId,
     draft: Arc<Pipeline>,
     piece: Piece,
-    permit: MemoryPermit<'a>,
+    _permits: Vec<MemoryPermit<'a>>,
 }
 
 async fn receive(
@@ -86,7 +80,12 @@ async fn receive(
     let verify = move || Piece::verify(name, bytes).map_err(|why| Error::Invalid(why.to_string()));
     let piece = blocking(verify).await?;
     api.notary.charge(&upload, name).await?;
-    Ok(ReceivedPiece { job, draft: upload.draft, piece, permit })
+    let (piece, _permits) = if upload.draft.has_user_seals() {
+        api.upload_buffer.hold_for_user_seal(piece, permit).await?
+    } else {
+        (piece, vec![permit])
+    };
+    Ok(ReceivedPiece { job, draft: upload.draft, piece, _permits })
 }
 
 /// Answering in mid-body resets the connection, and the client would never learn why it was refused.

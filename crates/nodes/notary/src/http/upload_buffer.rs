@@ -4,8 +4,9 @@
 //! scratch file, and asks for memory again once all of it is there. So any number of slow clients, honest or not, delay
 //! another's upload by at most twice that time.
 //!
-//! A part then waits to be tallied, and a user's seal may take hours over that. So such parts get only half of the
-//! memory, and any more of them wait in scratch files.
+//! A part then waits to be tallied, and a user's seal may take hours over that. The job's attachments wait as long, for
+//! a core on which to be vetted. So all that is sent for jobs with such seals gets only half of the memory, and any more
+//! waits in scratch files.
 
 use std::{
     io,
@@ -47,7 +48,7 @@ const UPLOAD_TIME_MAX: Duration = Duration::from_secs(12 * 3600);
 /// The memory that all uploads share, and the folder that they spill to.
 pub struct UploadBuffer {
     kib: Semaphore,
-    /// How much of `kib` may still go to parts that wait for a user's seal.
+    /// How much of `kib` may still go to uploads that wait for a user's seal.
     user_seal_kib: Semaphore,
     scratch: PathBuf,
     buffers: SpareBuffers,
@@ -89,21 +90,22 @@ impl UploadBuffer {
         Ok((fs::read(&file).await.map_err(local)?.into(), permit))
     }
 
-    /// Prepares a part for a wait of any length. Returns it with the permits to hold meanwhile, or else as a scratch file.
+    /// Prepares a part or an attachment for a wait of any length. Returns it with the permits to hold meanwhile, or else
+    /// as a scratch file.
     pub async fn hold_for_user_seal<'a>(
         &'a self,
         part: Piece,
         permit: MemoryPermit<'a>,
-    ) -> Result<(Piece, Option<[MemoryPermit<'a>; 2]>), Problem> {
+    ) -> Result<(Piece, Vec<MemoryPermit<'a>>), Problem> {
         if let Ok(share) = self.user_seal_kib.try_acquire_many(permit.num_permits() as u32) {
-            return Ok((part, Some([permit, share])));
+            return Ok((part, vec![permit, share]));
         }
         let mut file = NamedTempFile::new_in(&self.scratch).map_err(local)?;
         let spill = move || {
             io::copy(&mut part.reader(), &mut file)?;
             Ok(Piece::verify_file(part.name(), Extent::start_of(file.into_temp_path()))?)
         };
-        Ok((blocking(spill).await?, None))
+        Ok((blocking(spill).await?, Vec::new()))
     }
 
     async fn reserve(&self, bytes: u64) -> MemoryPermit<'_> {
