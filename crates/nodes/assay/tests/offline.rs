@@ -158,11 +158,12 @@ fn a_query_of_part_of_a_result_says_what_to_fetch() {
 }
 
 #[test]
-fn a_workers_status_may_be_piped_to_a_reader_that_stops_early() {
-    let (shell, (reader, writer)) = (Shell::new(), std::io::pipe().unwrap());
-    drop(reader);
-    let mut status = Command::new(env!("CARGO_BIN_EXE_assay"));
-    let output =
-        status.args(["worker", "status", "--dir"]).arg(shell.path()).stdout(writer).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+fn output_may_be_piped_to_a_reader_that_stops_early() {
+    for line in ["worker status --dir .", "init 192.0.2.1"] {
+        let (shell, (reader, writer)) = (Shell::new(), std::io::pipe().unwrap());
+        drop(reader);
+        let mut command = Command::new(env!("CARGO_BIN_EXE_assay"));
+        let output = command.args(line.split(' ')).current_dir(shell.path()).stdout(writer).output().unwrap();
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+    }
 }

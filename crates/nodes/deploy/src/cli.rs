@@ -8,6 +8,14 @@ use crate::{
     host::Host,
 };
 
+/// Prints a line of advice. The change itself has been made by then, so a reader that has gone, as in
+/// `assay init ... | head -1`, is no failure. `println!` would panic.
+macro_rules! advise {
+    ($($text:tt)*) => {
+        _ = std::io::Write::write_fmt(&mut std::io::stdout(), format_args!("{}\n", format_args!($($text)*)))
+    };
+}
+
 /// The commands that create and change a grid.
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -99,7 +107,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Init(init) => init.run()?,
         Command::Reconfigure { forget_store, dir } => {
             dir.folder().reconfigure(forget_store)?;
-            println!(
+            advise!(
                 "Copy each host's folder to it, and there run as root, one host at a time: sh install.sh"
             );
         }
@@ -107,12 +115,12 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::AddHost { hosts, notary_only, dir } => add(&dir, &hosts, notary_only)?,
         Command::DrainHost { hosts, dir } => {
             dir.say_how_to_install(&dir.folder().drain(&hosts)?);
-            println!("Then run `assay remove-drained`. It refuses until the other hosts have every copy.");
+            advise!("Then run `assay remove-drained`. It refuses until the other hosts have every copy.");
         }
         Command::RemoveDrained(dir) => remove_drained(&dir).await?,
         Command::Rotate { secret, dir } => {
             dir.say_how_to_install(&dir.folder().change(|grid| grid.begin_rotation(secret))?);
-            println!(
+            advise!(
                 "Then run `assay finish-rotation`. Until that is installed too, the old secret is in use."
             );
         }
@@ -120,7 +128,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             let status = dir.folder().status().await?;
             let grid = dir.folder().change(|grid| grid.finish_rotation(&status))?;
             dir.say_how_to_install(&grid);
-            println!(
+            advise!(
                 "Receipts are then signed with {}. Pinned keys and invitations stay good.",
                 grid.grid_key.id()
             );
@@ -137,12 +145,12 @@ impl Dir {
     /// Prints the hosts' folders in the order in which to install them. A new host must come after those that are to
     /// know it, and the list of notaries is in the order in which they were added.
     fn say_how_to_install(&self, grid: &Grid) {
-        println!("Copy each of these folders to its host, and there run as root: sh install.sh");
-        println!("Go in this order, one host at a time.");
+        advise!("Copy each of these folders to its host, and there run as root: sh install.sh");
+        advise!("Go in this order, one host at a time.");
         let mut hosts = Vec::new();
         for host in grid.notaries.iter().chain(grid.nodes()).map(folder_of) {
             if !hosts.contains(&host) {
-                println!("     {}/{host}", self.dir.display());
+                advise!("     {}/{host}", self.dir.display());
                 hosts.push(host);
             }
         }
@@ -151,24 +159,20 @@ impl Dir {
 
 fn add(dir: &Dir, hosts: &[Host], notary_only: bool) -> anyhow::Result<()> {
     let grid = dir.folder().add(hosts, notary_only)?;
-    println!("Open the same ports on the new hosts as on the old, and put assay in /usr/local/bin.");
+    advise!("Open the same ports on the new hosts as on the old, and put assay in /usr/local/bin.");
     dir.say_how_to_install(&grid);
     if grid.notaries.len() == hosts.len() + 1 {
-        println!(
-            "The grid pauses from the first of these steps until the last, so have the new hosts ready."
-        );
-        println!(
-            "Do not wait between the steps, and do not force recovery: no node is ready until the last."
-        );
+        advise!("The grid pauses from the first of these steps until the last, so have the new hosts ready.");
+        advise!("Do not wait between the steps, and do not force recovery: no node is ready until the last.");
     } else {
-        println!(
+        advise!(
             "After each, wait only for its coordinator. Running jobs may wait until the last step, since"
         );
-        println!("a restarted notary is not ready until the new ones answer. So have the new hosts ready.");
+        advise!("a restarted notary is not ready until the new ones answer. So have the new hosts ready.");
     }
-    println!("It has grown once `assay cluster status` shows every node ready, and all copies.");
+    advise!("It has grown once `assay cluster status` shows every node ready, and all copies.");
     if !notary_only && grid.coordinators.len() % 2 == 0 {
-        println!(
+        advise!(
             "An even number of coordinators survives no more failures than one fewer. Add or drain another."
         );
     }
@@ -177,20 +181,20 @@ fn add(dir: &Dir, hosts: &[Host], notary_only: bool) -> anyhow::Result<()> {
 
 async fn remove_drained(dir: &Dir) -> anyhow::Result<()> {
     let (grid, hosts) = dir.folder().remove_drained().await?;
-    println!("The drain has ended.");
+    advise!("The drain has ended.");
     for host in &hosts {
         // A host may lack the coordinator's unit, and the failure to disable it must not leave the notary running.
-        println!("On {host}:");
-        println!("     systemctl disable --now assay-coordinator     # if it has one");
-        println!("     systemctl disable --now assay-notary && rm -r /etc/assay /var/lib/assay");
+        advise!("On {host}:");
+        advise!("     systemctl disable --now assay-coordinator     # if it has one");
+        advise!("     systemctl disable --now assay-notary && rm -r /etc/assay /var/lib/assay");
     }
     dir.say_how_to_install(&grid);
-    println!(
+    advise!(
         "After each, wait only for its coordinator: copies are confirmed once the last host is installed."
     );
     if let Some(relay) = grid.relay.as_ref().map(folder_of).filter(|relay| hosts.contains(*relay)) {
-        println!("{relay} still runs the relay, which invitations name. To move it and keep the name:");
-        println!("     assay replace-host {relay} {relay}=NEW-IP");
+        advise!("{relay} still runs the relay, which invitations name. To move it and keep the name:");
+        advise!("     assay replace-host {relay} {relay}=NEW-IP");
     }
     Ok(())
 }
@@ -199,26 +203,24 @@ impl Init {
     fn run(self) -> anyhow::Result<()> {
         let grid = OperatorFolder(self.dir.clone()).initialize(&self.hosts, self.port)?;
         let (dir, first, last) = (self.dir.display(), self.port, self.port + 3);
-        println!("Created the grid {}.", grid.grid_key.id());
-        println!("Keep {dir} safe and private: it holds every secret.\n");
-        println!(
+        advise!("Created the grid {}.", grid.grid_key.id());
+        advise!("Keep {dir} safe and private: it holds every secret.\n");
+        advise!(
             "1. On each host, open ports {first}-{} for TCP and UDP, and put assay in /usr/local/bin.",
             last - 1
         );
-        println!("   Open UDP port {last} to the grid's other hosts, and to nobody else.");
-        println!(
-            "2. Copy each of these folders to its host, and there run as root: sh install.sh --new-grid"
-        );
-        self.hosts.iter().for_each(|host| println!("     {dir}/{}", host.name));
-        println!("3. export ASSAY_CONFIG={dir}/client.toml");
-        println!("   assay cluster status");
-        println!("   assay invitation create NAME-OF-A-VOLUNTEER");
-        println!("4. Volunteers can ask for an account at {}", grid.coordinators[0].url());
+        advise!("   Open UDP port {last} to the grid's other hosts, and to nobody else.");
+        advise!("2. Copy each of these folders to its host, and there run as root: sh install.sh --new-grid");
+        self.hosts.iter().for_each(|host| advise!("     {dir}/{}", host.name));
+        advise!("3. export ASSAY_CONFIG={dir}/client.toml");
+        advise!("   assay cluster status");
+        advise!("   assay invitation create NAME-OF-A-VOLUNTEER");
+        advise!("4. Volunteers can ask for an account at {}", grid.coordinators[0].url());
         if self.hosts.len() == 1 {
-            println!(
+            advise!(
                 "\nOne host survives a crash or a power cut, but not the loss of its disk: jobs, results and"
             );
-            println!(
+            advise!(
                 "accounts then go back to your last backup. `assay add-host HOST HOST` grows it to three."
             );
         }
@@ -230,12 +232,12 @@ impl ReplaceHost {
     fn run(self) -> anyhow::Result<()> {
         let grid = OperatorFolder(self.dir.clone()).replace(&self.old, &self.new)?;
         let (dir, new) = (self.dir.display(), &self.new.name);
-        println!("Copy each of these folders to its host, and there run as root: sh install.sh");
-        println!("Go in this order, since the new host is refused until the others know it.");
+        advise!("Copy each of these folders to its host, and there run as root: sh install.sh");
+        advise!("Go in this order, since the new host is refused until the others know it.");
         let others: BTreeSet<_> = grid.nodes().map(folder_of).filter(|host| host != new).collect();
-        others.into_iter().chain([new.as_str()]).for_each(|host| println!("     {dir}/{host}"));
+        others.into_iter().chain([new.as_str()]).for_each(|host| advise!("     {dir}/{host}"));
         if grid.relay.as_ref().is_some_and(|relay| folder_of(relay) == new) && *new != self.old {
-            println!(
+            advise!(
                 "The relay has moved too, so volunteers need new invitations. Reusing the old name avoids that."
             );
         }
