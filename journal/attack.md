@@ -29,6 +29,7 @@ None of these can change a k-mer result. A cost was not staged unless its row sa
 | Flood a coordinator from many keys or addresses. | Each key has its own allowance of messages, at each coordinator. 128 addresses can keep newcomers out. | Floods are bounded, and not repelled. Handshakes were not [shared by address](connection-limiter.md) until after the first review. |
 | Flood the relay as a member, or at its UDP port. | We set no limit on either. | Either limit means [rewriting part of the library](#hogs). |
 | Announce long piece tables to a notary, and send nothing. | A job with over 3,000 reducers can be held up. | Room is [taken when a frame is announced](buffers.md#what-is-left). The planner stops at 2,000 reducers. |
+| Submit thousands of tiny jobs, and keep them running behind a few slow seals. | **Everybody's jobs stop.** On real processes, a k-mer job of 0.5 s [had not finished after 45 s](#fair-sharing-and-the-shared-limiters) beside 4,000 of them. | Nothing limits a submitter's jobs until the operator sets `assay quota set NAME --jobs N`, which does stop it. A default limit would change what the ledger accepts. |
 | Submit a module that is expensive to compile. | An estimated 20 s, on the cores that its own tasks were given. | Admission bounds only [the attacks that we thought of](sandbox.md). |
 | Submit seals that run for as long as their bytes pay for. | Other jobs' checks [take about twice as long](fair-cpu.md). With three tokens, other WebAssembly jobs can be made to wait. | Each submitter gets an equal share of the notaries' cores. Before users' seals could be paused, other jobs' seals [waited for them](user-seals.md#a-seals-fuel-is-bounded-for-the-job). |
 | No attacker: give a notary the wrong tally secret. | It cannot pass a lie or convict anybody, since its tallies have other names. But it cannot seal shards of tables that the others sealed, nor they of its. | It refuses to start only if the fingerprint beside the secret in its configuration differs. |
@@ -178,6 +179,38 @@ One review read only what the earlier ones had changed. It found no deadlock amo
 | The headers of an honest reply counted as bytes that nobody had asked for. | They were 0.4 to 0.9% on loopback, so by arithmetic a holder was cut off every 4 to 8 GB. | [An allowance for them](buffers.md). | `a_long_reply_that_has_been_read_leaves_nothing_that_seems_unsolicited` |
 | While a notary read a table, a crowd at the same 2 Mbit/s holder waited past the 10 s at which readers gave up. | In a test of the holder's queue alone: 21 s for 1,500 readers, and 15 s for 600. | † [Notaries went first only while others' turns were on time](tail.md). | `a_reader_waits_in_a_busy_holders_queue_for_longer_than_any_timeout_and_nothing_is_sent_twice` |
 
+### Fair sharing and the shared limiters
+
+This review attacked the [sharing of a notary's cores](fair-cpu.md), and read the code that had just been merged or renamed. Three attacks worked, and each needs a submitter's token.
+None changes a result. They ran on real processes, on a busy machine: one coordinator, one notary with one core, and two workers.
+
+| Attack | What it cost | The mend | The test |
+|---|---|---|---|
+| Upload a part whose seal is slow, and then a side input of 64 MiB eight times. | An attachment is vetted on a core, after its own job's paused seals. Meanwhile it held memory outside the half that parts were limited to, so **no other upload got into that notary.** The test was stopped after 120 s. | The limit covers all that is sent for a job with users' seals. The test takes 7 s. | `attachments_that_wait_behind_a_hostile_seal_shut_no_other_upload_out` |
+| Fill one's own slots for paused code with five slow seals. Then submit jobs with two bytes of input, whose seals wait for those slots. Submitting 4,000 took under 30 s. | A k-mer job took 0.5 s beside 500 such jobs, and 3.4 s beside 2,000. Beside 4,000 it had not finished after 45 s, and the leader's scheduler was using a whole core. | **None: [it is open](#still-open).** With a quota of ten jobs, the eleventh was refused, and the k-mer job ran as usual. | |
+| Upload parts for six pipelines whose modules are slow to compile. | Compiling is charged to nobody, so four threads ran beside the notary's one core. With the notary pinned to one processor, a k-mer job took 1.9 to 2.0 s. It took 0.9 to 1.2 s alone, and 1.1 s beside a slow seal. | None. The slots for paused code bound the number of threads. | |
+
+**A mend for the second that failed.** A profile put half of the leader's time in `place_queued`, which searches all waiting jobs once for each of them. With an ordered map in its place, in the tests' build,
+the k-mer job still took 44 s beside 4,000 jobs, and over 45 s beside 8,000. So that was not kept. By reading, two more things stand in the way. Workers are shared between jobs and not between submitters, with the older job first.
+And each job may have one attempt on the notaries beyond their slots, until a notary has 8,192, after which nobody gets any.
+
+These attacks failed. Only the first was run.
+
+| Attack | What stops it |
+|---|---|
+| Fill a coordinator's 768 HTTP connections with unfinished requests, now that eviction needs a difference of two. | A newcomer got in past 1, 384 and 767 addresses. It took 768 to keep it out, as the threat model says. |
+| Escape being paused by returning from a deep recursion, since fuel is checked only on entering a function or a loop. | A frame weighs its bytes of code, so all frames together hold at most 1 MiB of it. |
+| Have a notary and a worker run out of fuel at different points, or a stopped seal count as a refusal. | Pausing does not change the fuel that is left, and a stopped run is a local fault. |
+| Choose one's submitter byte, or get a new one with each job. | The coordinator derives it from the token's name, which the operator chooses. |
+| Pass the merged TLS verifier by presenting one key and signing with another, or with TLS 1.2. | The signature is checked against the expected key, and never against what was presented. TLS 1.2 is refused. |
+| Keep a table of token buckets growing, or regain tokens by reconnecting. | Only full buckets are forgotten, and an address gets a bucket only while the total has room. |
+| Have a save counted from too few copies, or a missed write go unreported, after the change to the failover helpers. | Each location is asked once. Missed writes are reported however the save ends, also if it is cancelled. |
+| As an auditor, claim an outage of the notaries to get a free retry. | An audit's failure is never waited out. |
+| Use a notary's second socket, or the delayed relay path, to get past a check of keys. | That socket accepts no protocol. Both paths end in the same handshake, and a worker with `--relay-only` still opens no socket. |
+
+For twenty commits that only renamed or documented, we compared how often each literal and each comparison occurs in the code before and after. The differences were messages, serde's former names, and the merging of the web pages' headers, which we read.
+No domain string changed. That comparison would not notice two names that were swapped.
+
 ## What was tried and did not work
 
 ### Attacks that failed
@@ -301,3 +334,4 @@ Each was made by somebody who had written none of the code, mostly by reading.
 | The fifth | All of `ledger` and `schedule`, the notary's checks, the fetching of pieces, and the seals with their formats | |
 | The sixth | What the earlier ones had changed | |
 | The seventh | The new k-mer formats, the parallel reader and users' seals | |
+| The eighth | The sharing of a notary's cores and upload memory, the `limits` crate, the TLS verifier, the store's saves, and the guard of the worker's page | Prefetching, sign-up, self-update and membership, which [the review of operations](attack-on-operations.md) had read. The smaller QUIC windows were read, and not flooded. |
