@@ -77,7 +77,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [swarm](swarm.md) | 25,000 real workers, and how a crowd of dials once cost the grid its leader. |
 | [long-jobs](long-jobs.md) | Benchmarks that keep links full for minutes, and what they showed before and after the new scheduler. |
 | [many-hosts](many-hosts.md) | Starting a grid on many machines, and checking a result that is too large for the reference. |
-| [terabytes](terabytes.md) | One terabyte before and after the storm was ended, and how three overloaded the notaries. |
+| [terabytes](terabytes.md) | One terabyte before and after the storm was ended, and how three runs with 400 workers collapsed. |
 | [separate-machines](separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 
 **People**

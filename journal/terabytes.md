@@ -3,7 +3,8 @@
 - **Problem.** The first run of a terabyte was right, but took 2,997 s, made 6,109 outputs again and filled the volunteers' disks. Nothing smaller had shown that.
 - **Decision.** Run the same grid again after [the rule for slowness](slowness.md), [parallel intake](intake.md) and [two copies](copies.md), with [a harness that is kept](many-hosts.md).
 - **Result.** 1,296 s with 166 outputs made again, and on uneven lines 1,184 s with 49. The volunteers' uplinks are full from the end of the upload to the last 40 s.
-  **Three terabytes failed:** the notaries collapsed under the mappers' first requests. That is mended in part, and the run has not been repeated.
+  **No run with 400 workers has finished.** Two of 3 TB and one of 0.8 TB overloaded their machines, and the grid made the overload worse instead of slowing down.
+  Seven mends have not cured it. The cause that we know to remain is that [a few seconds of silence cost a worker all its attempts](#four-hundred-workers-again).
 - **Status.** Current. Every figure is from one run. All traffic went through tunnels that use the machines' own cores, so packets cost several times what they would on a real network.
 
 ## One terabyte
@@ -85,12 +86,71 @@ We then did the rehearsal that should have come first: the same 400 workers, 16 
 | A notary's memory | 1.8 GB, on 3 TB | 0.16 GB |
 
 So an overloaded notary now makes progress, but still drops out and comes back. We stopped this run too, to keep the machines' time for a real one. The fourth mend came from it:
-by the bytes copied, about a third of its requests still went to notaries without the part. That one has a unit test, and has not run on separate machines.
+by the bytes copied, about a third of its requests still went to notaries without the part. That one has a unit test, and is in all the runs below.
+
+## The relay, and notaries' heartbeats
+Two more rehearsals followed, with two cores for each notary, 0.3% loss and a fifth of the workers behind the relay.
+
+**The first** had 160 workers on 16 machines and four notaries, whose sessions with the coordinators now had [a socket of their own](../crates/nodes/notary/src/node.rs).
+No notary lost its session, although each served 40 workers. But the workers' machines and the relay's were full, the job crawled, and we stopped it.
+
+Reading iroh's code showed one reason. It keeps a path through the relay open beside every direct one, and pings it from both ends every five seconds. So the relay's load grows with the number of
+connections, whether or not they need it: by our count about 10,000 frames a second with 160 workers, and 80,000 with 400. Now [a dial tries the relay only after 250 ms of silence](../crates/infra/net/src/relay_fallback.rs).
+Peers behind NAT pay 300 ms for each dial, and still keep the second path, since iroh offers no way to close it. We did not measure this mend by itself.
+
+**The second** had 64 workers on uneven lines, four to a machine, eight notaries and 60 Gbases. The leader was killed and a notary's disk wiped while the last mappers ran.
+
+| | |
+|---|---|
+| Whole time; upload; floor | 416 s; 71 s; 179 s. That is **2.3 times the floor**, against an aim of 1.65 |
+| Regenerated; run by notaries; input sent | 42 of 3,843 tasks; 6; 1.16 times |
+| Liars | 2 of 2 convicted, one for a forged table |
+| Status at p99 | 14 ms |
+| Independent count | Passed: the exact total, 7,064 k-mers equal and 17,088 rightly absent |
+
+The relay's machine was full at 50 to 60 MB/s, because each machine's tunnel has one thread, which moves about 25,000 packets a second. A fifth of 400 workers would need 400 MB/s.
+So the runs below have only 2% of the workers behind the relay.
+
+## Four hundred workers again
+Both runs had 400 workers on 100 machines of two cores, uneven lines, 0.3% loss, 8 liars and 10% churn an hour. We stopped each once it could no longer finish within our budget of machine time.
+
+| | 3 TB | 0.8 TB |
+|---|---|---|
+| Code | f92696b's two mends, on slightly older code | b340b92 |
+| Notaries | 50, with no limit on their link | 24, on 4 Gbit/s in all |
+| Mappers and reducers | 2,000 and 1,920 | 1,200 and 800, set by hand to keep the pieces large |
+| Upload | 910 s, bound by the client | 167 s |
+| Mappers committed when we stopped | 815, after 390 s | 635, after 280 s |
+| Of those, run by notaries | about 260 | over 200 |
+| Fewest workers online | 239 | 208 |
+| Sessions that workers lost | 1,062 | 1,954 |
+| Largest notary and worker, GB of memory | 1.15, 0.88 | 0.89, 1.10 |
+
+The start of each was healthy: in the first, notaries sent 2.6 GB/s with 27 of their 100 cores. Then this happened:
+
+1. Some 800 reducers start while every worker is mapping. The workers' machines are full, with half a core for each worker, of which the tunnels take about half.
+2. Workers miss four heartbeats, and lose their sessions. **The scheduler ends all their attempts,** and does not take them back when they return seconds later.
+3. Those tasks start again elsewhere, and fetch everything again. In the second run workers went on sending 550 MB/s, while their disks grew by only 100.
+4. Each loss counts as a failure of the task, and after five a notary runs it. Now the notaries are full as well, and serve at a fraction of their earlier rate.
+
+After the first run we blamed step 3's placement. A retry counted as a repair, which may be pressed on a full worker, and some one-core workers had seven mappers.
+[That is mended](../crates/core/scheduler/src/policy/needs.rs), and in the second run the attempts fell instead of doubling. **But it was the wrong guess at the cause:** the run collapsed all the same.
+Step 2 is what turns overload into waste. It is a fixed timeout that overrides [the rule for slowness](slowness.md), which would have waited.
+
+A volunteer's PC has several times this much CPU and pays far less for a packet, so these machines are harsher than a real fleet. But a congested line at the operator's end would silence many workers in the same way.
+
+Smaller findings:
+- Coordinators with one core could not keep up with the start of a piped upload, whose first parts are tiny and each cost a question to a coordinator. We restarted the first run with four cores.
+- Prefetching did almost nothing. In a fleet this small it takes one part for each mapper, and with pipes those are the tiny first ones.
+- A second job had four mappers of 5 Gbases, on workers that we had limited to 10 GB of disk, half the default. They hit that limit 18 times, and then filled notaries' disks.
+  So the scheduler underestimates such a mapper's scratch space. At the default limit, in the earlier run, they committed.
+- Each notary that misses a ping makes the others survey the store, and while they do, `job status` calls all of them "not ready".
 
 ## What stands between us and 20 TB
-1. **Three terabytes have to finish,** with two cores for each notary, the leader killed and a notary's disk lost. Whatever lies behind the first bottleneck has not been seen.
-2. **A busy notary looks dead.** Its heartbeats share a socket with its bulk traffic. The coordinators had the same fault until Raft got a port of its own.
-3. **Every worker dials every notary,** because a mapper's parts are scattered by hash. With 25,000 workers and ten notaries, that is 25,000 connections each.
-4. **One client uploads 500 MB/s here,** so the upload alone is as long as the floor. An import from a bucket is shared among the notaries, but has not been run at this size.
-5. **There is one relay.** It takes about 5 ns of CPU a byte, and at full size, simulated, it carries 2 TB. The scheduler does not prefer workers that need none.
-6. **An idle fleet's uplinks are unknown,** so some of the largest tasks go to the slowest lines. Simulated, the last 1% of the tables takes up to 1,400 s.
+1. **A worker that returns soon must keep its attempts.** Silence should be one more kind of slowness, and should not count towards sending a task to a notary.
+2. **Three terabytes have to finish,** with the leader killed and a notary's disk lost. Whatever lies behind the first bottleneck has not been seen, and the simulator has not been held to such a run.
+3. **A shuffle among more than 256 workers has not finished on separate machines.** That is the size of a worker's pool of connections, so dials may be repeated there. We have not counted them.
+4. **Every worker dials every notary,** because a mapper's parts are scattered by hash. With 25,000 workers and ten notaries, that is 25,000 connections each. The notaries' pings to each other still share a socket with that traffic.
+5. **One client uploads 370 to 500 MB/s here,** so the upload alone is as long as the floor. An import from a bucket is shared among the notaries, but has not been run at this size.
+6. **There is one relay.** It takes about 5 ns of CPU a byte on loopback, and at full size, simulated, it carries 2 TB. It also carries the pings of every connection between two peers behind NAT. The scheduler does not prefer workers that need none.
+7. **An idle fleet's uplinks are unknown,** so some of the largest tasks go to the slowest lines. Simulated, the last 1% of the tables takes up to 1,400 s.
