@@ -24,7 +24,7 @@ pub(crate) fn handle(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, eve
             let until = state.now + state.reconnect_time();
             state.fleet.update(runner, |runner| _ = runner.away_until.get_or_insert(until));
         }
-        SchedulerEvent::Gone(runner) => presence::remove(state, ledger, runner),
+        SchedulerEvent::Gone(runner) => presence::lose_session(state, ledger, runner),
         SchedulerEvent::Changed(Change::Job(id)) => match ledger.running_job(id) {
             Some(job) if !state.jobs.contains_key(&id) => {
                 prefetch::note_acknowledged(state, job);

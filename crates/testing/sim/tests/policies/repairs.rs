@@ -108,3 +108,23 @@ fn the_mappers_of_workers_that_drop_out_are_not_piled_on_the_rest() {
     assert_eq!(mappers_given_to(&grid, job, staying), before);
     finish(&mut grid, job);
 }
+
+#[test]
+fn a_worker_that_is_silent_for_a_few_seconds_keeps_its_long_attempts_but_one_that_has_left_does_not() {
+    let mut grid = grid(10);
+    let job = grid.submit(job(5e10, 10, 10));
+    grid.run_for(Duration::from_secs(30));
+    let (left, tries) = (producer(&mut grid, job, FIRST_MAPPER), |grid: &Sim| {
+        attempts(grid, job, 0, AttemptKind::Produce).len()
+    });
+    assert_eq!((tries(&grid), grid.job(job).counts(0).current), (10, 0));
+
+    grid.workers().into_iter().for_each(|who| grid.cut_off(who, Duration::from_secs(10)));
+    grid.run_for(Duration::from_secs(12));
+    assert_eq!(tries(&grid), 10);
+
+    grid.kill(left, true);
+    grid.run_for(Duration::from_secs(30));
+    assert_eq!(tries(&grid), 11);
+    finish(&mut grid, job);
+}
