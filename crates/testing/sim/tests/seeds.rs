@@ -40,6 +40,12 @@ fn a_notary_with_an_outdated_copy_still_reports_what_it_lacks() {
     run(2805);
 }
 
+/// Every honest worker was restoring a table, and waiting for a withheld mapper. None counted as idle, so that was never copied.
+#[test]
+fn workers_that_wait_for_a_withheld_output_are_free_to_make_it_again() {
+    run(1465);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let (once, again) = (run(7), run(7));

@@ -198,12 +198,13 @@ fn summarize_uplinks(state: &State) -> FleetUplinks {
     let quantile = |values: &mut [f64], share: f64| {
         *values.select_nth_unstable_by((values.len() as f64 * share) as usize, f64::total_cmp).1
     };
+    // A restoration that reads from other workers does not count, since it may be waiting for the very copy that needs an idle worker.
     let is_copying = |worker: &RunnerState| {
         worker
             .attempts
             .iter()
             .map(|id| &state.attempts[id])
-            .any(|it| it.kind == AttemptKind::Restore && !it.is_late)
+            .any(|it| it.kind == AttemptKind::Restore && !it.is_late && it.reading.is_none())
     };
     let load_s =
         |worker: &RunnerState| (worker.uplink.unsent_bytes + worker.pending_bytes()) / worker.uplink.rate;
