@@ -3,10 +3,12 @@
 //! A member that has just booted may have an old disk, so what it answers depends on its [`RecoveryState`]:
 //!
 //! - While *fenced*, it answers only reports, promises, and the vote request of a recovery quorum that includes it.
-//! - Once it has a barrier it is *catching up*, and also takes entries and snapshots from leaders of that term or later.
+//! - Once it has a barrier it is *catching up*, and also takes entries and snapshots from leaders of the barrier's term or
+//!   later. It does not vote yet.
 //! - Once it has applied the barrier it is *active*, and answers everything.
 //!
-//! The state is checked before a message reaches Raft and again before the reply leaves, so a member that has reported
+//! A running member can be fenced again, when too few are active to elect a leader. So for votes, entries and snapshots
+//! the state is checked before the message reaches Raft and again before the reply leaves, and a member that has reported
 //! itself fenced gives no more votes or acknowledgements. In this file `None` means that the request is refused.
 
 use openraft::{
@@ -35,7 +37,8 @@ impl<M: StateMachine> RaftNode<M> {
             Request::ReadIndex => self.read_index().await,
             Request::Admit => self.admit().await,
             Request::Report => self.report(|_| {}).await,
-            // The second round of a recovery quorum: void all earlier admissions and recovery votes, then report.
+            // The second round of a recovery quorum. A fenced member replaces its token, and so will ignore any barrier
+            // or recovery vote that is still on its way. Any other member only reports: a promise fences nobody.
             Request::Promise => self.report(RecoveryState::promise).await,
         };
         reply.unwrap_or(Reply::Refused)
@@ -84,6 +87,8 @@ impl<M: StateMachine> RaftNode<M> {
         self.raft.pre_vote(request).await.ok().map(Reply::Voted)
     }
 
+    /// A fenced member votes only if `recovery_vote` is the token that it last reported. It is then catching up in the
+    /// candidate's term, which lets the reply pass the second check.
     async fn vote(
         &self,
         mut request: VoteRequest<Types>,

@@ -1,7 +1,11 @@
 //! The changes that a running grid takes: more hosts, fewer hosts, and new secrets.
 //!
-//! Each makes a new revision of the [`Grid`], which the operator installs on one host after another. A change that
-//! is safe only once every host has the step before it is split in two, and its second half asks the grid first.
+//! Each makes a new revision of the [`Grid`], which is the operator's `grid.toml`. Nothing here touches a host: the
+//! operator installs the new settings on one host after another.
+//!
+//! Removing a host and replacing a secret each take two steps, because the second is safe only once the hosts have the
+//! first. The second step therefore needs a [`GridStatus`]: the running grid's state, asked for twice in a row because
+//! one answer can be stale. Both answers must allow the step.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -16,7 +20,8 @@ use crate::{Grid, GridStatus, Node};
 const STAYING_MIN: usize = 3;
 /// Five, and two more while those replace others.
 const COORDINATORS_MAX: usize = 7;
-/// How long after a rotation the old key's capabilities count. It is the time to install the last step in.
+/// How long after a rotation the old key's capabilities count. A coordinator goes on signing with the old key until
+/// it has the new settings, so the operator must install those within this time.
 const OLD_KEY_GRACE: Duration = Duration::from_secs(24 * 3600);
 
 /// A secret that can be replaced.
@@ -29,7 +34,7 @@ pub enum Secret {
 }
 
 impl Grid {
-    /// Adds nodes. The coordinators get member ids that no other has had.
+    /// Adds nodes. Each coordinator gets a member id, its number in Raft, that no other has ever had.
     pub fn add(&mut self, coordinators: Vec<Node>, notaries: Vec<Node>) -> Result<()> {
         let count = self.coordinators.len() + coordinators.len();
         ensure!(
@@ -139,7 +144,8 @@ impl Grid {
 
     /// Puts the new secrets to use, unless `status` shows a node that is up and has not learned them.
     ///
-    /// A node that is down does not hold this up. If it comes back with old settings, it refuses the work that it cannot do.
+    /// A node that is down reports no revision, and does not hold this up. If it comes back with old settings, it
+    /// refuses the work that it cannot do.
     pub fn finish_rotation(&mut self, status: &GridStatus) -> Result<()> {
         ensure!(
             self.next_grid_key.is_some() || self.has_unused_tally_secret(),
@@ -158,6 +164,7 @@ impl Grid {
         Ok(())
     }
 
+    /// Generation 0 is the grid's first tally secret, and generation `n` is the `n`th of `new_tally_secrets`.
     fn has_unused_tally_secret(&self) -> bool {
         self.new_tally_secrets.len() > self.changes.tally_generation.into()
     }

@@ -1,8 +1,10 @@
 //! Tally keys, and tallies at rest.
 //!
-//! A few leaked tallies are enough to forge a table, so they are as secret as the key. Keys are derived when
-//! needed and never stored. Tallies reach the store only encrypted, under a key of their own that depends on the
-//! job, the round and the subject: one cannot be read there, altered, or passed off as another.
+//! A tally is a sum, so a few leaked ones are enough to forge a reducer's table, and they are as secret as the key. Keys
+//! are derived from the grid's tally secret when needed, and never stored.
+//!
+//! Tallies reach the store only encrypted, under a key of their own that depends on the job, the round and the subject.
+//! So one cannot be read there, altered, or passed off as another.
 
 use assay_commitment::{Hash, Root};
 use assay_dataflow::{JobId, TaskId};
@@ -14,7 +16,8 @@ use crate::TallySecret;
 
 const NONCE_BYTES: usize = 24;
 
-/// One job's keys in one tally round. A new round begins if a seal breaks and nobody is found to have lied.
+/// One job's keys in one tally round. If a seal breaks and nobody is found to have lied, a notary's own tally may be
+/// wrong. The ledger then begins a second round, in which everything is tallied again under new keys.
 #[derive(Clone)]
 pub(crate) struct TallyKeys {
     pub job: JobId,
@@ -22,7 +25,8 @@ pub(crate) struct TallyKeys {
     secret: [u8; 32],
 }
 
-/// What a list of tallies is about.
+/// What a list of tallies is about. Proven bytes *imply* a tally for each task downstream, and a task's output must
+/// tally to the sum of all that is implied for it.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(crate) enum Subject {
     /// What an input part implies for each of the `width` tasks of the first sealed stage. The program and

@@ -4,12 +4,20 @@
 //! fuel that it costs follow from the calls made so far and the bytes of the inputs, and never from how the host happens
 //! to buffer them.
 //!
+//! A seal has up to three kinds of function. `implies` adds up what an input says that the next outputs must tally to,
+//! `tally` adds up one output, and `check` reads a task's inputs and output together. A seal reads an output as further
+//! inputs, which are numbered after the task's own.
+//!
+//! A *rejection* is the module's own failure, such as a bad argument, a trap or running out of fuel. It is the same on
+//! every machine, so a kernel's rejection is signed like an output. `Fault::Local` is this machine's failure, and is not.
+//!
 //! In the arguments:
 //!
 //! - `at` is an address in the module's memory.
 //! - `side` numbers a side input: a file that every task of the stage can read at any offset.
 //! - `account` numbers one of a seal's running tallies, and has nothing to do with a volunteer's account. It is a sum
-//!   modulo 2^128, which the module can add to but never read. The host compares it with another tally afterwards.
+//!   modulo 2^128, which the module can add to but never read. The host compares it with another tally afterwards:
+//!   that of `tally` with what `implies` gave for the task, or the two accounts of `check` with each other.
 
 use std::ops::Range;
 
@@ -215,7 +223,8 @@ fn random(mut caller: Caller<HostState>, first: u64, at: u32, count: u32) -> Res
     Ok(host.role.accounts()?.fill_random(first, &mut memory[buffer])?)
 }
 
-/// Adds `factor` times the dot product of two arrays of words to an account. WebAssembly has no wide multiplication.
+/// Adds `factor` times the dot product of two arrays of unsigned 64-bit words to an account. The host does this because
+/// WebAssembly has no multiplication with a 128-bit result.
 fn add_products(
     mut caller: Caller<HostState>,
     account: u32,
@@ -230,7 +239,7 @@ fn add_products(
     Ok(host.role.accounts()?.add_products(account, a, b, factor)?)
 }
 
-/// Begins a host call: charges its fuel, checks for interrupts, and returns the module's memory.
+/// Begins a host call: charges its fuel, lets the run be paused or stopped, and returns the module's memory.
 fn enter<'a>(
     caller: &'a mut Caller<HostState>,
     extra_fuel: u64,

@@ -2,6 +2,10 @@
 //!
 //! The decision depends on the module's bytes alone. The client checks first, so that it can refuse a job with a good
 //! message. Runners check again, since anyone with a token can bypass the client.
+//!
+//! An admitted module still goes through `rewrite` before it is compiled. That adds a counter which limits its stack, and
+//! replaces floating-point arithmetic with a trap. So a module that contains such arithmetic is admitted, and fails only
+//! if it reaches it.
 
 use std::collections::BTreeSet;
 
@@ -15,9 +19,10 @@ use wasmparser::{
 
 use crate::{abi, fault::rejected, params::EntryPoint, rewrite};
 
-/// What today's C and Rust compilers emit, integer SIMD included. Without reference types no table can grow, and without
-/// tail calls or exceptions every frame is left by way of its caller, which `rewrite` relies on. Arithmetic in
-/// constants is code that no function's limits would bound, and only shared libraries have any.
+/// The WebAssembly features that a module may use: what today's C and Rust compilers emit, which is the standard set
+/// called Lime1, with bulk memory and SIMD. Without reference types no table can grow. Without tail calls or exceptions
+/// every call returns to its caller, which the stack counter relies on. Arithmetic in constants is left out because no
+/// function's limits would bound it, and only shared libraries have any.
 pub const FEATURES: WasmFeatures = WasmFeatures::LIME1
     .union(WasmFeatures::BULK_MEMORY)
     .union(WasmFeatures::SIMD)
@@ -26,7 +31,7 @@ pub const FEATURES: WasmFeatures = WasmFeatures::LIME1
 // Compiling burns no fuel, so these bound what it can cost a volunteer.
 pub const MODULE_BYTES_MAX: u64 = 1 << 20;
 const FUNCTION_BYTES_MAX: usize = 64 << 10;
-/// Even an empty one takes 6 kB to compile.
+/// Even an empty function takes 6 kB of memory to compile.
 const FUNCTIONS_MAX: u32 = 8192;
 /// The compiler's work on a function grows as its basic blocks times the values that are live across them. This bounds
 /// the sum over a module. It allows one function of 4,000 blocks, or 400 of 200.
@@ -40,10 +45,10 @@ const SEGMENTS_MAX: u32 = 512;
 /// In all of a module's element segments: enough to name each function once.
 const ELEMENTS_MAX: u32 = FUNCTIONS_MAX;
 
-/// A module that is safe to compile, and gives the same outcome everywhere.
+/// A module that is safe to compile, and once rewritten gives the same outcome everywhere.
 pub struct Admitted<'a> {
     pub wasm: &'a [u8],
-    /// How many globals it defines.
+    /// How many globals it defines, which is the index that the stack counter will get.
     pub globals: u32,
     pub exports: Exports,
 }
@@ -51,6 +56,7 @@ pub struct Admitted<'a> {
 /// The functions of a module that a stage could call, and the memory that it starts with.
 #[derive(Clone)]
 pub struct Exports {
+    /// Every export that has a kernel's signature. A seal's functions have it too.
     kernels: BTreeSet<String>,
     initial_memory_bytes: u64,
 }

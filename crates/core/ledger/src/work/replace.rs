@@ -23,7 +23,8 @@ pub(super) enum ReplacementError {
     /// The answer comes without its root's table, or that was compared with an output that has since been replaced.
     /// The answer is ignored, and nobody is blamed.
     Outdated,
-    /// The table is the root's own, and no honest run gives such a table. A worker's answer then opens a dispute.
+    /// The table is the root's own, and no honest run gives such a table: it has the wrong number of pieces, or more
+    /// bytes than the stage allows. A worker's answer then opens a dispute. A notary's is ignored.
     Malformed,
 }
 
@@ -31,6 +32,7 @@ impl Work<'_> {
     /// Checks that an answer can become its task's output, and finds the pieces that would change. It changes nothing.
     pub(super) fn replacement(&self, id: TaskId, answer: &Answer) -> Result<Replacement, ReplacementError> {
         let (root, pieces) = (answer.commitment.body.root, self.job.pipeline.pieces(id));
+        // Nobody can have read an earlier rejection, so it counts as no output.
         let earlier = self.job.task(id).output.as_ref().filter(|earlier| earlier.root != Root::REJECTED);
         let (output, changed_pieces) = match (&answer.table, earlier) {
             (_, Some(earlier)) if earlier.root == root => (earlier.clone(), Vec::new()),
@@ -77,8 +79,8 @@ impl Work<'_> {
         self.job.revision += u64::from(stage.writes_result() && !is_same);
         self.count_commitment(id, earlier.is_some());
         self.update(id, |task| {
-            // Signers, audits and checks were of the earlier output, so they are reset. A dispute and its dissenters
-            // concern the inputs, which are the same, so they stay.
+            // Signers, audits and checks were of the earlier output, so they are reset. A dispute and its dissenters, who
+            // signed another root, stay. They concern the present inputs, since a change of input removes them.
             *task = Task {
                 output: Some(output),
                 status: OutputStatus::Current,

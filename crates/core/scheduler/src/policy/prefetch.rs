@@ -10,6 +10,9 @@
 //! A *lease* is the leader's record of one prefetch, from its order until the worker may delete the bytes. It is *under
 //! way* until they have arrived. [`SlotPool::Narrow`] is the workers' pool for tasks that do not read across a shuffle,
 //! which includes all that read the input.
+//!
+//! These functions only answer questions. `step::prefetch` acts on the answers, and offers each prefetch to the accounts
+//! in turn.
 
 use std::{collections::BTreeMap, ops::Bound};
 
@@ -65,13 +68,15 @@ pub(crate) fn serving(state: &State, pool: SlotPool) -> usize {
 /// The upload's next part, if one is worth prefetching in a fleet of this many workers.
 ///
 /// A mapper reads a prefetched part either from its own disk or over the holder's uplink. In a fleet that is not much
-/// larger than the shuffle, the shuffle needs every uplink. Then only one part for each mapper is prefetched, since
-/// each mapper can be run where one of its parts is.
+/// larger than the shuffle, the shuffle needs every uplink. A part is then of use only to a mapper that runs where
+/// it lies, so no more parts are prefetched than there are mappers. They are simply the first to be saved, and two may
+/// turn out to belong to one mapper: which mapper reads which part is not known until the upload has ended.
 pub(crate) fn next_part(state: &State, upload: &Upload, workers: usize) -> Option<PrefetchOrder> {
     let (input, stage) = (state.prefetches.inputs.get(&upload.job)?, upload.draft.input_stage());
     let mappers = upload.draft.stage(stage).tasks as usize;
     let are_uplinks_scarce =
         upload.draft.shuffled_to(stage).is_some() && workers < WORKERS_PER_MAPPER_TO_SPARE * mappers;
+    // `waiting` has the saved parts that no worker has been given.
     let given = input.parts.len().saturating_sub(input.waiting.len());
     let part = *input.waiting.front().filter(|_| !are_uplinks_scarce || given < mappers)?;
     has_lasted(state, upload.job).then(|| PrefetchOrder {
@@ -136,7 +141,8 @@ pub(crate) fn is_free_to_repeat(state: &State, job: &Job, id: TaskId) -> bool {
 /// The task to give a worker that has been chosen for `head`, the entry of the job's queue that is being placed.
 ///
 /// First tries in the first stage are interchangeable. So the worker gets the one of which it has prefetched the most, or
-/// failing that, one whose parts nobody has prefetched. Hadoop picks a map task for a free node in the same way.
+/// failing that, one whose parts nobody has prefetched. Hadoop picks a map task for a free node in the same way. If that
+/// is another task, `head` stays in the queue.
 pub(crate) fn most_local(state: &State, job: &Job, head: Queued, worker: NodeId) -> Queued {
     let is_like_head = |it: &Queued| {
         it.is_routine && it.kind == AttemptKind::Produce && it.task.stage == job.pipeline.input_stage()

@@ -1,7 +1,12 @@
-//! From a source's root to the name of the one piece that a task reads of it.
+//! Finds the name (the hash and length) of the piece that a task reads from each output of the stage before it.
 //!
-//! The name comes from the ledger's own copy of the table, from our output store, or from a notary. It never comes from
-//! the holder, who could otherwise show each consumer a different table.
+//! The leader describes such an output as a [`Source`], which has its root. The name is one entry of the piece table
+//! behind that root. A short table is in the ledger, and comes with the source. A long one is in our output store if we
+//! hold that output, and otherwise we ask a notary, whose answer is trusted. The name never comes from the holder, who
+//! could otherwise show each consumer a different table.
+//!
+//! A *slot* here is a position in the task's list of inputs. A *column* is the same entry of many tables, which one query
+//! to a notary returns.
 
 use std::{
     io,
@@ -22,15 +27,19 @@ use crate::{
 /// reducers that is 8,000 queries a second, shared among the notaries.
 const QUERY_GAP: Duration = Duration::from_millis(250);
 
+/// The slots and roots that a query asked about, and the notary's answer in the same order.
 type Column = (Vec<(usize, Root)>, io::Result<Vec<PieceRef>>);
 
 /// For one attempt, the name of the piece that it reads from each source.
 pub struct PieceNames<'a> {
     client: PeerClient<'a>,
+    /// The stage that wrote the sources.
     stage: u8,
+    /// Which piece of each source the task reads.
     piece: u32,
-    /// For each slot, the root last heard of, and the name once it is known.
+    /// For each slot, the root last heard of, and the name once it is known. A root changes if its output is replaced.
     rows: Vec<Option<(Root, Option<PieceRef>)>>,
+    /// How many slots have had no source yet. While there are any, queries wait for more to ask about.
     unknown_roots: usize,
     to_query: Vec<(usize, Root)>,
     query: Option<BoxFuture<'a, Column>>,
@@ -76,7 +85,8 @@ impl<'a> PieceNames<'a> {
         Ok(name)
     }
 
-    /// Waits until some more slots have names, and returns those. Cancel-safe.
+    /// Waits until some more slots have names, and returns those. If there is nothing to ask it never returns, so
+    /// it belongs in a `select!`. It is cancel-safe.
     pub async fn learn(&mut self) -> io::Result<Vec<usize>> {
         let query = match &mut self.query {
             Some(query) => query,

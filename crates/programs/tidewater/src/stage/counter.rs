@@ -1,7 +1,8 @@
 //! The reducer's counting step: from super-k-mers, in the order of their buckets, to each distinct k-mer with its count.
 //!
 //! A super-k-mer comes with its *weight*, the number of times that it occurred. The counted k-mers go to a [`Slicer`] in
-//! two *classes*, solid and then weak. [`crate::kmer`] draws a super-k-mer, and defines *flank* and *place*.
+//! two *classes*, solid and then weak. It hands them on in *slices*, which are portions of a bucket small enough to encode
+//! in memory. [`crate::kmer`] draws a super-k-mer, and defines its *flanks*.
 //!
 //! K-mers are counted in a hash table that fits the processor's cache, a batch of super-k-mers at a time. All
 //! occurrences of a k-mer must be in the same batch.
@@ -42,14 +43,15 @@ pub struct KmerCounter<'a, S> {
     kmers: usize,
     is_large: bool,
     isolation: IsolationFilter,
-    /// The halves of a large bucket's earlier super-k-mers. Each has its neighbourhood in place of its bucket.
+    /// The halves of a large bucket's earlier super-k-mers. Each has its neighbourhood in place of its bucket. A
+    /// [`Sorter`] adds up the weights of equal keys, and goes on into files when its memory is full.
     halves: Sorter<'a>,
     batch: KmerBatch<'a, S>,
 }
 
 impl<'a, S: SliceSink> KmerCounter<'a, S> {
     /// Uses a quarter of the workspace's memory. It rejects its input rather than count more than `kmers_max` k-mers
-    /// of large buckets.
+    /// of large buckets. That limit is above what the job's whole input can give, so no honest input reaches it.
     pub fn new(params: Params, kmers_max: u64, workspace: &'a Workspace, sink: S) -> Self {
         let geometry = Geometry::new(params.k);
         let mut halves = Sorter::new(workspace.memory_bytes / 32 * 7, &workspace.scratch);
