@@ -3,10 +3,12 @@
 - **Problem.** Notaries sent each other 790 GB for 126 GB of input, and about a third of their CPU went on moving, hashing and
   storing bytes.
 - **Decision.** The input has two copies, on notaries that clients and workers work out from a part's hash. Notaries keep
-  no witnesses, and touch bulk bytes less often. The tunnel between notaries stays, and is kept open between objects.
+  no witnesses, and touch bulk bytes less often. The TLS tunnel between notaries stays, and is kept open between objects.
 - **Result.** A part crosses between notaries once. CPU outside the seals fell from 2.7 to 2.2 ns a base on tmpfs, and from
   3.2 to 2.2 on ext4. **The aim of 2.0 is missed, and so is a `trusted_share` of 0.5: it is 0.89.**
-- **Status.** Current.
+- **Status.** Current. [kernel-cpu.md](kernel-cpu.md) has the latest trusted share.
+
+In this entry a part's *holders* are the notaries that store it, which the glossary calls its owners.
 
 ## Where the copies came from
 
@@ -18,7 +20,7 @@ Now [placement](../crates/core/protocol/src/placement.rs) is public. The client 
 less, and that one sends it to the other. Workers ask the holders first. Any notary still takes or serves any part, so a
 wrong guess costs only bytes. A large write waits for its holder until pings show that it is gone.
 
-| 2 Gbases of `natural` reads, 479 MiB packed; result 63 MiB | Before | After |
+| 2 Gbases of synthetic reads of the `natural` shape, 479 MiB packed; result 63 MiB | Before | After |
 |---|---|---|
 | Between 3 notaries (`assay_notary_copies_bytes_total`), MiB | not counted | 606: the input once, the result twice |
 | Between 8 notaries | not counted | 654 |
@@ -53,12 +55,12 @@ An earlier estimate, by subtraction, had put the first figure at 4.0. The steps,
 |---|---|
 | Before | 2.95 |
 | Two copies, and holders asked first | 2.63 |
-| No witnesses or result files on the shelf; objects written chunk by chunk; a part that was just checked is sent without a second hash | 2.48 |
+| No witnesses or result files among the task outputs that a notary keeps; objects written chunk by chunk; a part that was just checked is sent without a second hash | 2.48 |
 | Tunnels kept open; pieces hashed where they lie | 2.41 |
 
-Using an upload's buffer again shows only in longer jobs: its page faults cost 0.22 s with 6 Gbases, the same as with 2.
+Reusing an upload's buffer gains only in longer jobs: its page faults cost 0.22 s with 6 Gbases, the same as with 2.
 
-What is left is flat. QUIC to and from workers is about 0.8, the tunnel 0.35, writing two copies 0.25, and BLAKE3 0.2.
+No one item dominates what is left. In ns a base, QUIC to and from workers is about 0.8, the tunnel 0.35, writing two copies 0.25, and BLAKE3 0.2.
 In `assay lab bench local --only trusted-share` the trusted side takes 20.3 CPU-seconds against the reference's 22.7: about 11.7 in seals, 4.4 here,
 2.5 in the client and 1.6 in coordinators. **If bytes moved for free the share would still be 0.7.** Only cheaper seals can reach 0.5.
 
@@ -73,7 +75,7 @@ three runs each, in a development build with optimised libraries. It compares th
 | HTTPS | 0.88 to 0.89 | 1.19 to 1.26 |
 
 Both are rustls over TCP, and HTTPS won on small objects only by keeping its connections. So tunnels are now kept for a few
-seconds too. With the cost level, the tunnel stays because it proves both ends by their node keys. HTTPS would need every notary to
+seconds too. Since the cost is now equal, the tunnel stays because it proves both ends by their node keys. HTTPS would need every notary to
 trust the clients' certificate authority, which an operator may replace with a public one, and a second way to show who is calling.
 HTTPS was [later built in full](tunnel-or-https.md), with the same result.
 

@@ -3,9 +3,11 @@
 - **Problem.** The code and the journal had been rewritten for strangers, but only people who knew the project had judged the result.
 - **Decision.** An independent reader, who knew Rust and distributed systems, explained ten source files and three journal entries that were drawn at random, and the threat model.
   It had only each file and the glossary. It then read the code around each, marked its own explanations, and rewrote what it had misread or guessed.
-- **Result.** Of the ten source files, five were explained rightly and five partly wrongly. The three journal entries were right, and the threat model partly wrong. No file's purpose was
+  [A second reader](#a-second-reader) then did the same with the five files that the first had misread, five new ones, three new entries and the threat model.
+- **Result.** Of the first reader's ten source files, five were explained rightly and five partly wrongly. The three journal entries were right, and the threat model partly wrong. No file's purpose was
   mistaken, but every source file needed guesses. Most came from a word that is defined in another file, or has two meanings.
-- **Status.** Current. It is one reader, who marked its own work, and saw 10 of 284 files. Nobody has yet read the rewritten text cold.
+  The second reader repeated none of the first's mistakes, but made new ones in four of the five rewritten files, in two of the five new ones, and in the threat model.
+- **Status.** Current. Each reader marked its own work, and together they saw 15 of about 284 files. Nobody has read the second rewriting cold.
 
 ## Method
 
@@ -39,7 +41,34 @@ and one from the scheduler's policies. The explanations and every guess were wri
 - **The journal entries** name what they had only alluded to. Every figure is as it was.
 - **The threat model** says when a delay exceeds three times a task's time, and its summary mentions the release key.
 
+## A second reader
+
+A second independent reader followed the same method at commit 2721168, without opening this entry until its explanations were written down. It read the five files that had been misread and rewritten, and five more that were
+drawn with `shuf`: at most one from a crate, and none from the scheduler. The three journal entries were drawn too. A wrong guess counted as a wrong statement, even if it was marked as a guess.
+
+| File | Mark | Misread | Guessed rightly |
+|---|---|---|---|
+| [`scheduler/policy/prefetch`](../crates/core/scheduler/src/policy/prefetch.rs), again | Partly wrong | Took "one part for each mapper" to mean that parts are dealt to mappers in turn. It is only a count: nobody knows yet which mapper will read a part. | `waiting`; that `head` stays queued |
+| [`sandbox/abi`](../crates/programs/sandbox/src/abi.rs), again | Partly wrong | Thought that a seal has two kinds of function. There is a third, which compares two accounts of its own. | rejections against local faults; what an interrupt is |
+| [`raft/serve`](../crates/infra/raft/src/serve.rs), again | Partly wrong | Thought that a promise fences a member that is catching up. It changes only one that is fenced already. | the token; why a recovery vote passes the second check |
+| [`ledger/work/replace`](../crates/core/ledger/src/work/replace.rs), again | Partly wrong | Thought that a notary's malformed answer fails the job. It is ignored. | dissenters; why an earlier rejection counts as no output |
+| [`tidewater/stage/counter`](../crates/programs/tidewater/src/stage/counter.rs), again | Right | | slice; that a `Sorter` adds up equal keys; `kmers_max` |
+| [`deploy/changes`](../crates/nodes/deploy/src/changes.rs) | Partly wrong | Took a `GridStatus` for one answer from each coordinator. It is the same question asked twice. | what a `Grid` is; a revision of `None`; tally generations |
+| [`sandbox/admit`](../crates/programs/sandbox/src/admit.rs) | Partly wrong | Thought that floating-point arithmetic runs, with its NaNs made canonical. It traps. | what `rewrite` counts; Lime1; that `kernels` includes seals |
+| [`runner/fetch/names`](../crates/nodes/runner/src/fetch/names.rs) | Right | | source, column; that *slot* is not the glossary's |
+| [`notary/tally_keys`](../crates/nodes/notary/src/tally_keys.rs) | Right | | implies; why a new round begins |
+| [`limits/failover`](../crates/infra/limits/src/failover.rs) | Right | | No guess was needed. |
+| [copies](copies.md) | Right | | "the shelf", "flat"; that *holders* are the glossary's owners |
+| [trusted-cpu](trusted-cpu.md) | Right | | `dispatch`, `cpu_vs_kmc`, "no item in it" |
+| [lineage](lineage.md) | Right | | "testimony", "diagnosis", "hedge", "a task that gathers" |
+| [The threat model](../docs/threat-model.md) | Partly wrong | Thought that a coordinator which was away for 10 s is fenced again. It is demoted, and only in a grid of five or more. | that the limit of 64 times a task's share and the k-mer job's lower limits both apply |
+
+The first rewriting worked as far as it went: none of the first reader's misreadings recurred. But it did not make the files proof against a new reader. Every new mistake in a source file was a guess at what
+a caller or a neighbouring module does, and none was about the file's purpose.
+
+All of these but `limits/failover` now say what had to be guessed. The glossary gained *demoted*, *source*, *implies*, *tally round*, *restore* and *tunnel*, and the second meanings of *slot*, *table* and *holder*. Only comments and documents changed.
+
 ## What is left
 
 The two meanings of *account*, *share* and *bucket* are explained, and not removed. Nor is the stage called *count* renamed, although it does not count. Those names are public. If the
-sample is typical, about half of the other files would also leave a stranger with a wrong detail.
+fifteen files are typical, about half of the other files would also leave a stranger with a wrong detail.

@@ -25,7 +25,7 @@ In `lab bench local` the coordinators and notaries should together use a quarter
 | Notaries: the rest | 0.6 | 0.4 |
 | Coordinators | 1.3 | 0.75 |
 
-We had aimed at 2.8 for all but the first row, and got 3.4. No item in it is above 0.25.
+We had aimed at 2.8 for all but the first row, and got 3.4. Within those rows, no single item of the profile is above 0.25.
 
 ## What we kept
 
@@ -35,7 +35,7 @@ by its first byte. Plain HTTP with signed requests would have saved the cipher t
 network, or else need the clients' certificate authority. Where no tunnel can be made, as behind a proxy, QUIC is used.
 
 **Small batches of commands start 25 ms apart.** A commit costs milliseconds of CPU whatever it holds, and most held one or
-two commands. The first after a lull does not wait, nor does a batch of 32. `dispatch` gave 25,700 tasks a second with it, in one run.
+two commands. The first after a lull does not wait, nor does a batch of 32. The `dispatch` benchmark, whose tasks do nothing, gave 25,700 tasks a second with it, in one run.
 Heartbeats are left out while entries flow, and a waiting client is woken by the log instead of looking every 5 ms.
 
 Alternately on an idle 32-core machine, with mappers still audited. Median and range of three, each on new reads:
@@ -47,7 +47,7 @@ Alternately on an idle 32-core machine, with mappers still audited. Median and r
 | `trusted_cpu_vs_kmc` | 0.41 (0.38-0.41) | 0.34 (0.34-0.37) |
 
 With spot checks as well, on the shared machine: 0.234 and 0.249 at a load of about 30, and 0.245 to 0.283 (median 0.267, five
-runs) at about 70. `cpu_vs_kmc` was 0.63 to 0.73. Of the workers' 8.5 s, kernels are 4.9, page faults 0.9, and much of the rest is QUIC.
+runs) at about 70. The whole grid's CPU over KMC's (`cpu_vs_kmc`) was 0.63 to 0.73. Of the workers' 8.5 s, kernels are 4.9, page faults 0.9, and much of the rest is QUIC.
 
 ## What failed
 
@@ -81,4 +81,4 @@ limited them after all.
 ## Do the tests guard it?
 
 A test failed when a tunnel admitted any key, and when large objects stopped asking for one. The fault test's partitions cut only
-UDP. A notary that misses its pings is not sought by tunnel, so they still cut copies off, but up to four seconds later.
+UDP, and tunnels use TCP. But no tunnel is opened to a notary that misses its pings, so a partition still stops copies, up to four seconds later.
