@@ -40,7 +40,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [rejoin](rejoin.md) | A coordinator that comes back with an empty or an old disk, and when five can restart with one dead. |
 | [membership](membership.md) | Growing from one host to five and retiring hosts, when any disk may be a backup from a smaller grid. |
 | [versions](versions.md) | Upgrading host by host, and why auditors who lack a kernel are drawn all the same. |
-| [replication](replication.md) | The log's speed, failover and space. |
+| [replication](replication.md) | The Raft log's speed, failover and disk space. |
 | [store](store.md) | Keeping what cannot be recomputed. |
 | [deletion](deletion.md) | Deleting results, expiring them by age, and quotas, with a ledger that stays bounded. |
 | [catching-up](catching-up.md) | When a notary is ready, and when a result is lost. |
@@ -48,7 +48,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [slowness](slowness.md) | One rule for slow PCs, stallers and slow senders, and the end of the regeneration storm. |
 | [two-jobs](two-jobs.md) | Judging a holder that serves several jobs in turns. |
 | [scheduler](scheduler.md) | One path for every event, and the stalls that the simulator found. |
-| [gateway](gateway.md) | Sessions, beats and false alarms. |
+| [gateway](gateway.md) | Workers' sessions, their heartbeats, and not mistaking a live worker for a dead one. |
 | [client-failover](client-failover.md) | How a client finds a node that works. |
 
 **Speed and scale**
@@ -61,20 +61,20 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [pieces](pieces.md), [fetching](fetching.md) | Verified bytes, and moving them over home links. |
 | [intake](intake.md) | Reading the input on every core and every notary, and planning a pipe of unknown size. |
 | [prefetch](prefetch.md) | Idle workers take the input during the upload, and serve it to each other. |
-| [transport-cpu](transport-cpu.md) | What a connection costs. |
+| [transport-cpu](transport-cpu.md) | What a QUIC connection costs in CPU. |
 | [copies](copies.md) | Two copies of the input, asking its holders, and what moving a byte costs a notary. |
 | [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |
 | [memory](memory.md) | A notary that seemed to leak, and what each role holds after 5,000 jobs. |
 | [tunnel-or-https](tunnel-or-https.md) | Why notaries keep their own TLS tunnel: HTTPS, built and measured against it. |
-| [shuffle](shuffle.md) | Spare copies, pushing, width, and auditing every mapper. |
+| [shuffle](shuffle.md) | Choices about the shuffle: keeping spare copies, pushing pieces, the number of mappers, and auditing every one. |
 | [shuffle-group](shuffle-group.md) | How many workers take part in a shuffle, and where the time of the `home` benchmark went. |
-| [tail](tail.md) | Where the bytes of `home` go, and why its last ten seconds were idle. |
+| [tail](tail.md) | Where the bytes of the `home` benchmark go, and why its last ten seconds were idle. |
 | [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
 | [simulated-network](simulated-network.md) | Running the real reader in the simulator, and how far it agrees with real processes. |
 | [connection-limiter](connection-limiter.md) | Why a coordinator that fell behind stayed behind, who gets a handshake, and the one eviction rule of all our servers. |
 | [rate-limits](rate-limits.md) | One token bucket for every limit on a rate, and how it meets the fair queue. |
-| [failover](failover.md) | Trying the next server: hedged requests for the few, and rounds for the many. |
-| [swarm](swarm.md) | 25,000 real workers, and how a crowd of dials once cost the grid its leader. |
+| [failover](failover.md) | Trying the next server: clients and notaries ask a second one as well, and workers ask it instead. |
+| [swarm](swarm.md) | 25,000 real workers, and how a crowd of them connecting at once cost the grid its leader. |
 | [long-jobs](long-jobs.md) | Benchmarks that keep links full for minutes, and what they showed before and after the new scheduler. |
 | [many-hosts](many-hosts.md) | Starting a grid on many machines, and checking a result that is too large for the reference. |
 | [terabytes](terabytes.md) | One terabyte before and after the storm was ended, and how three runs with 400 workers collapsed. |
@@ -90,9 +90,9 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [new-users](new-users.md) | All three roles tried from the documents alone, and what got in the way. |
 | [eta](eta.md) | Estimating a job's time left from its bytes, and how far off that has been. |
 | [worker-settings](worker-settings.md), [worker-page](worker-page.md) | Pauses, limits and a data cap that cost the grid little; a local page that only its owner can use, and starting at login. |
-| [dashboard](dashboard.md) | A page that does not grow with the job. |
+| [dashboard](dashboard.md) | A job's page that stays the same size however many tasks the job has. |
 | [public-page](public-page.md) | Signing up without e-mail, a leaderboard that accuses nobody, and floods. |
 | [acme](acme.md) | One public certificate for several coordinators. |
 | [libraries](libraries.md) | What is still written by hand, and why. |
-| [readability](readability.md) | An independent reader explains files drawn at random: what was misread, and what was rewritten. |
+| [readability](readability.md) | Two independent readers explain files drawn at random: what was misread, and what was rewritten. |
 | [lab](lab.md) | Real clusters and real liars on one machine. |
