@@ -86,8 +86,16 @@ impl WorkerFolder {
     }
 
     fn lock_file(&self, name: &str) -> io::Result<File> {
+        self.open_or_create(&self.0.join(name))
+    }
+
+    /// It follows no link. Otherwise the folder's owner could have an administrator's command make or empty any file.
+    fn open_or_create(&self, path: &Path) -> io::Result<File> {
         self.create()?;
-        File::options().create(true).write(true).truncate(false).open(self.0.join(name))
+        let mut options = File::options();
+        #[cfg(unix)]
+        std::os::unix::fs::OpenOptionsExt::custom_flags(&mut options, nix::libc::O_NOFOLLOW);
+        options.create(true).write(true).truncate(false).open(path)
     }
 
     pub fn is_running(&self) -> io::Result<bool> {
@@ -182,8 +190,7 @@ impl WorkerFolder {
     }
 
     pub fn set_flag(&self, flag: FlagFile) -> io::Result<()> {
-        self.create()?;
-        File::create(self.flag_path(flag)).map(drop)
+        self.open_or_create(&self.flag_path(flag)).map(drop)
     }
 
     pub fn clear_flag(&self, flag: FlagFile) -> io::Result<()> {
@@ -253,5 +260,19 @@ mod tests {
 
         folder.delete_job_data().unwrap();
         assert_eq!(folder.key().unwrap().id(), key.id());
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn a_link_in_the_folder_cannot_have_another_file_made_or_emptied() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, [precious, absent]) =
+            (WorkerFolder::new(dir.path()), ["precious", "absent"].map(|name| dir.path().join(name)));
+        fs::write(&precious, "kept").unwrap();
+        std::os::unix::fs::symlink(&precious, folder.flag_path(FlagFile::StatusWanted)).unwrap();
+        std::os::unix::fs::symlink(&absent, dir.path().join("settings.lock")).unwrap();
+
+        let _refused = (folder.set_flag(FlagFile::StatusWanted), folder.change_settings(Changes::default()));
+        assert_eq!((fs::read_to_string(precious).unwrap().as_str(), absent.exists()), ("kept", false));
     }
 }

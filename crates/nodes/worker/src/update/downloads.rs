@@ -53,24 +53,32 @@ impl Downloads {
         self.program(&version).exists().then_some(version)
     }
 
-    /// Fails unless the folder, and this version's program if it is there, belong to this user or to root.
+    /// The same folder by its real path, if no other user could swap this version's program there for another.
     ///
     /// A signature is checked only during the download. So without this, an administrator who looked at another user's
-    /// worker with `sudo` would run whatever that user had put here.
+    /// worker with `sudo` would run whatever that user had put here. Whoever owns a folder can rename what is in it at
+    /// any moment. So every folder on the way must belong to this user or to root, and they are checked from the top
+    /// down, each inside one that is already known to be safe.
     #[cfg(unix)]
-    pub fn check_owner(&self, version: &Version) -> Result<(), Error> {
+    pub fn owned(self, version: &Version) -> Result<Self, Error> {
         use std::os::unix::fs::MetadataExt;
-        let trusted = [0, nix::unistd::geteuid().as_raw()];
-        let is_foreign =
-            |path: &PathBuf| fs::symlink_metadata(path).is_ok_and(|it| !trusted.contains(&it.uid()));
-        let foreign = [self.0.clone(), self.program(version)].into_iter().find(is_foreign);
-        foreign.map_or(Ok(()), |path| Err(Error::OtherOwner(path)))
+        let (real, trusted) = (Self(fs::canonicalize(&self.0)?), [0, nix::unistd::geteuid().as_raw()]);
+        let program = real.program(version);
+        for path in program.ancestors().collect::<Vec<_>>().into_iter().rev() {
+            match fs::symlink_metadata(path) {
+                Ok(found) if trusted.contains(&found.uid()) && !found.is_symlink() => {}
+                Ok(_) => return Err(Error::OtherOwner(path.to_owned())),
+                Err(error) if error.kind() == io::ErrorKind::NotFound && path == program => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(real)
     }
 
     /// Owners are not checked on Windows.
     #[cfg(not(unix))]
-    pub fn check_owner(&self, _: &Version) -> Result<(), Error> {
-        Ok(())
+    pub fn owned(self, _: &Version) -> Result<Self, Error> {
+        Ok(self)
     }
 
     /// Records that `version` works, and deletes the programs that it supersedes.

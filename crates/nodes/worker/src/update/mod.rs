@@ -56,7 +56,7 @@ enum Error {
     #[error("the last attempt to update to {0} failed, and it is too soon for another")]
     TriedRecently(Version),
     #[cfg(unix)]
-    #[error("{} belongs to another user, so nothing there will be run. Give this command as that user", .0.display())]
+    #[error("{} belongs to another user or is a link, so nothing there will be run. Give this command as that user", .0.display())]
     OtherOwner(PathBuf),
     #[error("cannot save the update")]
     Disk(#[from] io::Error),
@@ -72,7 +72,7 @@ async fn fetch_newer(worker_dir: &Path, limiter: RateLimiter) -> Result<PathBuf,
         return Err(Error::NotNewer { offered: version.clone(), known: running });
     }
     downloads.begin_attempt(version, SystemTime::now())?;
-    downloads.check_owner(version)?;
+    let downloads = downloads.owned(version)?;
     let mut download = downloads.begin_download(&running)?;
     publisher.download(&release, &format!("assay-{ARCH}-{OS}{EXE_SUFFIX}"), &mut download).await?;
     let program = downloads.keep(download, version)?;
@@ -91,8 +91,7 @@ pub fn hand_over_to_newer(worker_dir: &Path) -> anyhow::Result<()> {
     let Some(newer) = downloads.current().filter(|current| *current > running_version()) else {
         return Ok(());
     };
-    downloads.check_owner(&newer)?;
-    let program = downloads.program(&newer);
+    let program = downloads.owned(&newer)?.program(&newer);
     let error = run_instead(std::process::Command::new(&program).args(std::env::args_os().skip(1)));
     anyhow::bail!("cannot start {} ({error}). Delete that file to go back to this release", program.display())
 }

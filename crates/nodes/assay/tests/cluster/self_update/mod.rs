@@ -318,3 +318,26 @@ fn a_program_that_another_user_put_in_the_folder_is_not_run() {
         std::os::unix::fs::chown(path, Some(0), None).unwrap();
     }
 }
+
+/// The owner of a folder can swap what is in it between the check and the start, so it does not help that the update
+/// itself is root's at the moment of the check.
+#[test]
+fn an_update_below_another_users_folder_is_not_run() {
+    let outer = tempfile::tempdir().unwrap();
+    let (dir, updates) = (outer.path().join("worker"), outer.path().join("worker/updates"));
+    fs::create_dir_all(&updates).unwrap();
+    fs::write(updates.join("current"), NEEDED).unwrap();
+    Command::new("install").arg("/bin/echo").arg(updates.join("assay-9.0.0")).succeed().unwrap();
+    let link = outer.path().join("link");
+    std::os::unix::fs::symlink(&dir, &link).unwrap();
+    let status = || assay().command(["worker", "status", "--dir"]).arg(&link).succeed();
+    assert!(status().unwrap().starts_with("worker status"), "one's own folder may be reached by a link");
+
+    for path in [&dir, outer.path()] {
+        if std::os::unix::fs::chown(path, Some(54321), None).is_err() {
+            return skip("root, to give a file to another user");
+        }
+        assert!(status().unwrap_err().to_string().contains("belongs to another user"));
+        std::os::unix::fs::chown(path, Some(0), None).unwrap();
+    }
+}
