@@ -27,6 +27,7 @@ its own owner's job of the same name (`a_deleted_jobs_name_does_not_pass_to_anot
 **`sudo assay worker status --dir DIR` ran any program that the folder's owner had put there.** Every worker command hands over to the newest update, whose signature is checked only while it is downloaded.
 A script planted as `nobody` ran as root, with updates switched off. Updates must now belong to the user who runs the command, or to root (`a_program_that_another_user_put_in_the_folder_is_not_run`).
 The owner of the worker's folder itself is not checked, since a container's volume often has another. Windows has no such check.
+Leaving the folder out was a mistake: [a later review](attack.md#updates-membership-and-silent-workers) raced the check, and every folder on the way is now checked.
 
 ## What did not work
 

@@ -32,6 +32,9 @@ None of these can change a k-mer result. A cost was not staged unless its row sa
 | Submit thousands of tiny jobs, and keep them running behind a few slow seals. | **Everybody's jobs stop.** On real processes, a k-mer job of 0.5 s [had not finished after 45 s](#fair-sharing-and-the-shared-limiters) beside 4,000 of them. | Nothing limits a submitter's jobs until the operator sets `assay quota set NAME --jobs N`, which does stop it. A default limit would change what the ledger accepts. |
 | Submit a module that is expensive to compile. | An estimated 20 s, on the cores that its own tasks were given. | Admission bounds only [the attacks that we thought of](sandbox.md). |
 | Submit seals that run for as long as their bytes pay for. | Other jobs' checks [take about twice as long](fair-cpu.md). With three tokens, other WebAssembly jobs can be made to wait. | Each submitter gets an equal share of the notaries' cores. Before users' seals could be paused, other jobs' seals [waited for them](user-seals.md#a-seals-fuel-is-bounded-for-the-job). |
+| Take over a coordinator for a while, and stay in after the host is replaced and the secrets are rotated. | The thief's tokens and invitations still work, and workers that it has sent elsewhere [stay there](#updates-membership-and-silent-workers). | The ledger cannot tell who issued a token, and a worker must believe a coordinator about the others. The guide now says to revoke them all. |
+| Have an administrator start or install the worker in one's own folder. | Files are overwritten through links, or one's own program runs at the administrator's next login. | Refusing every command in another user's folder would also refuse a container's volume. |
+| No attacker: retire every notary during one upload. | On real processes, the client was still waiting for the old notaries 90 s later. No job had been acknowledged. | A client keeps the list of notaries with which its upload began. |
 | No attacker: give a notary the wrong tally secret. | It cannot pass a lie or convict anybody, since its tallies have other names. But it cannot seal shards of tables that the others sealed, nor they of its. | It refuses to start only if the fingerprint beside the secret in its configuration differs. |
 
 ## Closed
@@ -211,6 +214,55 @@ These attacks failed. Only the first was run.
 For twenty commits that only renamed or documented, we compared how often each literal and each comparison occurs in the code before and after. The differences were messages, serde's former names, and the merging of the web pages' headers, which we read.
 No domain string changed. That comparison would not notice two names that were swapped.
 
+### Updates, membership and silent workers
+
+This review attacked the final form of prefetching, sign-up, self-update, changes of membership and the worker's page, and the rule that lets a worker keep its attempts through a short silence.
+It found no wrong result, no lost job or result, and no conviction of an honest worker. Two attacks worked on real processes. Each needs a login on the volunteer's PC, and an
+administrator who runs `sudo assay worker status --dir` on the attacker's folder.
+
+| Attack | What it cost | The mend | The test |
+|---|---|---|---|
+| Plant an update, and rename its folder to and fro. The check of owners passed a path that was absent at that instant. | **The planted program ran as root,** in 29 and in 45 tries of 500. | Every folder on the way must exist, and belong to the caller or to root. They are checked from the top down. It then ran in none of 500. | `an_update_below_another_users_folder_is_not_run` |
+| Make the flag that asks for the status a link to one of root's files. | **That file was emptied.** | Flags and locks follow no link. | `a_link_in_the_folder_cannot_have_another_file_made_or_emptied` |
+
+Both tests fail without their mends. The first mend has a price: a worker whose folder lies below another user's, as on some containers' volumes, no longer updates itself, and says why.
+
+**Recovering from a break-in takes more than the guide said.** On real processes, an operator's token that was made before both secrets were rotated still worked afterwards. By reading, so do invitations,
+and a worker saves whatever list of coordinators it is welcomed with, and asks nobody else while one of those answers. [That stays open](#still-open), and [the guide](../docs/growing.md#if-a-secret-was-stolen) now has the missing steps.
+
+These were run on real processes, from scripts that are not kept.
+
+| Tried | Outcome |
+|---|---|
+| During an upload, damage all eight parts that the workers had prefetched: flip a bit, cut them short, swap them, or delete them. | Each of the four jobs gave the reference's root, and nobody was convicted. |
+| Keep pausing four of ten workers for 2 to 4 s, with a staller, a withholder and one that corrupts what it serves among the ten. | Each of three jobs gave the reference's root, and no honest worker was convicted. |
+| Add three hosts, drain all three old ones and begin to rotate both secrets, all in one install, with an upload open. | An earlier result was whole on each new notary, and verified. The upload [did not finish](#still-open). |
+| Sign up as a foreign page could, with a form's content type, or after a preflight request. | Refused. |
+| Send 60 requests for accounts at once, each with another `X-Forwarded-For`. | The queue stopped at the address's limit of 20. |
+| Ask for an existing account's name. Use a request's id as its secret, or its secret as a token. Send the request again after its invitation was revoked. | The first got a new account, and the others nothing. |
+| Reach the worker's API by six odd spellings of its path, a token in the query, three hosts that only look like loopback, or `Origin: null`. | Refused. |
+
+**Silence gains a staller next to nothing.** These figures are **simulated**. Two of 20 workers stall a job of 50 Gbases. Each figure is the job's median (worst) time in seconds, over 20 seeds.
+
+| The two workers | Sealed | Fully audited |
+|---|---|---|
+| Are honest | 1,283 (1,326) | 1,528 (1,676) |
+| Stall, and stay connected | 2,684 (3,000) | 2,211 (2,610) |
+| Stall, and hang up and return every second | 2,684 (3,070) | 2,140 (2,256) |
+| Stall, and are cut off for 3 s in every 4 | 2,777 (3,225) | 2,078 (2,237) |
+| Stall, and are cut off for 10, 40 or 70 s at a time: the largest figures of the three | 1,659 (1,793) | 1,684 (1,955) |
+
+So a staller that hangs up briefly costs about what one that stays does: at most 3% more in the median. Besides, 3,000 simulated jobs had up to five hostile workers that hung up at random. In about two thirds, honest workers
+were cut off too, and leaders changed. All finalized rightly, with no honest worker convicted, and the slowest took 2.1 hours.
+
+These were only read.
+
+- **Silence.** A silent worker's probation and measured speed are kept, and its audits fail at once, as before. Its reports reach the leader only after a new inventory, and an answer whose inputs have been replaced is refused as before.
+- **Idle workers.** Counting a waiting restorer as idle allows more copies, but each still raises the price of the next.
+- **Prefetching.** Only a notary can announce a part. A false claim to hold one costs its readers a request. A prefetch's capability for one part opens no other.
+- **Self-update.** Neither a coordinator nor the download site can choose the key, the platform or an older version. A worker also looks for an update when the grid has a program that it lacks, which the threat model had left out.
+- **Users' seals,** briefly: only a yes or a no comes out, a local fault is never a verdict, and an unread byte of output is a refusal, unless it is a witness's.
+
 ## What was tried and did not work
 
 ### Attacks that failed
@@ -335,3 +387,4 @@ Each was made by somebody who had written none of the code, mostly by reading.
 | The sixth | What the earlier ones had changed | |
 | The seventh | The new k-mer formats, the parallel reader and users' seals | |
 | The eighth | The sharing of a notary's cores and upload memory, the `limits` crate, the TLS verifier, the store's saves, and the guard of the worker's page | Prefetching, sign-up, self-update and membership, which [the review of operations](attack-on-operations.md) had read. The smaller QUIC windows were read, and not flooded. |
+| The ninth | Prefetching, sign-up, self-update, drains and rotations, the worker's page, and the rule for silent workers | Changes of voters, ACME, stores in buckets, Windows and floods. Users' seals were only skimmed. |
