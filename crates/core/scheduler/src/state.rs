@@ -9,6 +9,7 @@ mod prefetch;
 mod ranking;
 mod read_order;
 mod runner;
+mod silences;
 mod takeover;
 
 use std::{
@@ -32,6 +33,7 @@ pub(crate) use self::{
     prefetch::{PrefetchLease, Prefetches},
     read_order::is_ordered_read,
     runner::{POOLS, Principal, RunnerState, SlotPool, UplinkEstimate},
+    silences::Silences,
     takeover::Takeover,
 };
 use crate::{
@@ -50,6 +52,7 @@ pub(crate) struct State {
     pub notary_failures_max: u8,
     pub takeover: Takeover,
     pub fleet: FleetState,
+    pub silences: Silences,
     pub jobs: BTreeMap<JobId, JobState>,
     pub attempts: BTreeMap<AttemptId, AttemptState>,
     /// The latest id that was given out. Its high bits are the term, so two leaders never give out the same.
@@ -79,6 +82,7 @@ impl State {
             notary_failures_max: NOTARY_FAILURES_MAX,
             takeover: Takeover::new(ledger, first_attempt),
             fleet: FleetState::default(),
+            silences: Silences::default(),
             jobs: BTreeMap::new(),
             attempts: BTreeMap::new(),
             last_attempt: first_attempt,

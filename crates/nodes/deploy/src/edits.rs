@@ -31,7 +31,7 @@ pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
     ensure!(
         (&after.changes, after.member_ids_used, &after.former_coordinators)
             == (&before.changes, before.member_ids_used, &before.former_coordinators),
-        "[changes], seats_used or former_coordinators has been edited. They are the record of the operator's commands"
+        "[changes], member_ids_used or former_coordinators has been edited. They are the record of the operator's commands"
     );
     ensure!(
         after.coordinators.len() == before.coordinators.len(),

@@ -31,6 +31,7 @@ pub(super) fn take(
         Err(refusal) => return state.send(vec![id], ToRunner::Refused(refusal.to_string())),
     };
     state.takeover.hear_inventory(state.now);
+    state.silences.end(id, state.now);
     if state.fleet.get(id).is_none() {
         state.fleet.insert(inventory.peer.clone(), build.clone(), account, rng.random(), state.now);
     }

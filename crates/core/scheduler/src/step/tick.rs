@@ -41,8 +41,9 @@ fn review_runners(state: &mut State, ledger: &Ledger) {
         state.fleet.iter().filter(|runner| test(runner)).map(RunnerState::id).collect()
     };
     for id in those(state, &|runner| runner.away_until.is_some_and(|until| until <= state.now)) {
-        presence::remove(state, ledger, id);
+        presence::give_up_what_is_due(state, ledger, id);
     }
+    state.silences.forget_old(state.now);
     let is_needed =
         |(job, task)| ledger.running_job(job).is_some_and(|job| needs::needs_handing_over(state, job, task));
     let released = those(state, &|runner| runner.leaving && !runner.holdings().any(is_needed));

@@ -128,3 +128,45 @@ fn a_worker_that_is_silent_for_a_few_seconds_keeps_its_long_attempts_but_one_tha
     assert_eq!(tries(&grid), 11);
     finish(&mut grid, job);
 }
+
+/// Twenty workers in mid-shuffle, of which each holds two mappers' outputs.
+fn shuffling_grid() -> (Sim, JobId) {
+    let mut grid = grid(20);
+    let job = grid.submit(job(4e10, 40, 40));
+    wait(&mut grid, |grid| grid.job(job).counts(0).current == 40);
+    (grid, job)
+}
+
+#[test]
+fn once_a_silent_worker_has_come_back_the_outputs_of_the_next_are_waited_for() {
+    let (mut grid, job) = shuffling_grid();
+    let restorations = |grid: &Sim| attempts(grid, job, 0, AttemptKind::Restore).len();
+    let mut counts = Vec::new();
+    for who in grid.workers() {
+        grid.suspend(who, Duration::from_secs(5));
+        grid.run_for(Duration::from_secs(7));
+        counts.push(restorations(&grid));
+    }
+    assert!(counts[0] > 0 && counts[0] == counts[19], "{counts:?}");
+    finish(&mut grid, job);
+}
+
+#[test]
+fn a_worker_that_has_left_is_waited_for_briefly_after_false_alarms_and_not_at_all_a_minute_later() {
+    for (calm, wait_s) in [(Duration::ZERO, 10..=18), (2 * MINUTE, 0..=3)] {
+        let (mut grid, job) = shuffling_grid();
+        let workers = grid.workers();
+        grid.cut_off(workers[0], Duration::from_secs(14));
+        grid.run_for(Duration::from_secs(15) + calm);
+
+        let restorations = |grid: &Sim| attempts(grid, job, 0, AttemptKind::Restore).len();
+        let before = restorations(&grid);
+        grid.kill(workers[1], true);
+        let waited_s = (1..60).find(|_| {
+            grid.run_for(Duration::from_secs(1));
+            restorations(&grid) > before
+        });
+        assert!(waited_s.is_some_and(|it| wait_s.contains(&it)), "{waited_s:?}");
+        finish(&mut grid, job);
+    }
+}
