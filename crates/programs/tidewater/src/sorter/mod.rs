@@ -23,7 +23,7 @@ use crate::format::add;
 /// Few weights need a second record, and records stay at 16 bytes.
 const DIGIT_BITS: u32 = 12;
 const WEIGHT_BITS: u32 = DIGIT_BITS + 3;
-const RECORD_BYTES: usize = 16;
+pub const RECORD_BYTES: usize = 16;
 const RECORDS_MIN: usize = 256;
 /// The radix sort counts in 32 bits.
 const RECORDS_MAX: usize = 1 << 30;

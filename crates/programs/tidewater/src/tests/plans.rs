@@ -1,5 +1,11 @@
 //! The result is the definition's, whatever the plan, the room or the processor.
 
+use std::{
+    io::ErrorKind,
+    path::Path,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
 use proptest::{collection::vec, prelude::*};
 
 use super::{naive::*, *};
@@ -178,6 +184,33 @@ fn a_neighbourhood_of_more_than_a_slice_is_still_right() {
     }
     assert!(sizes.values().any(|&kmers| kmers > SLICE_KMERS));
     assert_matches_the_definition(&grid, &sequences);
+}
+
+/// A quota like a worker's: it refuses a write that would take the live scratch files past `bytes_max`.
+fn limited_scratch(dir: &Path, bytes_max: u64) -> Scratch {
+    struct Lease(Arc<AtomicU64>, u64);
+    impl Drop for Lease {
+        fn drop(&mut self) {
+            self.0.fetch_sub(self.1, Relaxed);
+        }
+    }
+    let used = Arc::new(AtomicU64::new(0));
+    Scratch::limited(dir, move |bytes| {
+        let (before, lease) = (used.fetch_add(bytes, Relaxed), Lease(used.clone(), bytes));
+        if before + bytes <= bytes_max { Ok(lease) } else { Err(ErrorKind::StorageFull.into()) }
+    })
+}
+
+#[test]
+fn a_mapper_that_sorts_in_passes_writes_the_same_pieces_with_no_more_scratch_space_than_its_input() {
+    let mut grid = TestJob::plan(&reads(Shape::Genome, 6_000_000), Params::default(), [1, 7, 7], 100_000);
+    let mapper = TaskId::new(COUNT, 0);
+    let parts = grid.inputs(mapper);
+    let (roomy, input_bytes): (_, u64) =
+        (grid.attempt(mapper, &parts).unwrap(), parts.iter().map(|part| part.name().bytes).sum());
+    let scratch = limited_scratch(grid.scratch.path(), input_bytes);
+    grid.workspace = Workspace { memory_bytes: input_bytes as usize / 5, scratch };
+    assert!(grid.attempt(mapper, &parts).unwrap() == roomy);
 }
 
 #[test]
