@@ -9,6 +9,7 @@
 //! some of it. The streams then slow down to make room for the overhead.
 
 use std::{
+    collections::VecDeque,
     io,
     sync::{
         Arc,
@@ -20,7 +21,7 @@ use std::{
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
     sync::Mutex,
-    time::sleep_until,
+    time::{Instant, sleep_until},
 };
 
 use crate::TokenBucket;
@@ -41,6 +42,8 @@ const QUANTUM_BYTES_MAX: u64 = 256 << 10;
 const DEFICIT_QUANTA_PER_QUANTUM: u64 = 2;
 /// Twice what 2,000 dials cost at 2 Mbit/s. More is written off, or a stranger's flood could slow us for days.
 const DEFICIT_MAX: Duration = Duration::from_secs(120);
+/// The period over which [`RateLimiter::spare_bytes`] holds the wire against the limit.
+const AVERAGING_PERIOD: Duration = Duration::from_secs(10);
 
 /// One direction of a link, limited to a number of bytes a second. Clones share the limit and the count.
 ///
@@ -57,6 +60,8 @@ struct Shared {
     /// How much of the wire's count has been paid for. It changes only under the bucket's lock.
     paid_bytes: AtomicU64,
     passed_bytes: AtomicU64,
+    /// The wire's count at each settling, oldest first. Only the first is older than [`AVERAGING_PERIOD`].
+    wire_history: std::sync::Mutex<VecDeque<(Instant, u64)>>,
 }
 
 /// A running count of all the bytes that have really crossed a link in one direction.
@@ -101,6 +106,7 @@ impl RateLimiter {
             wire,
             paid_bytes: 0.into(),
             passed_bytes: 0.into(),
+            wire_history: Default::default(),
         }))
     }
 
@@ -129,6 +135,24 @@ impl RateLimiter {
     pub fn deficit(&self) -> Duration {
         let seconds = self.bytes_per_second().map(|rate| self.deficit_bytes() as f64 / rate as f64);
         Duration::try_from_secs_f64(seconds.unwrap_or(0.0)).unwrap_or(Duration::MAX)
+    }
+
+    /// How many more bytes could cross the wire at once, without taking the last ten seconds over the limit. It is
+    /// `None` without a limit or a [`WireCounter`].
+    pub fn spare_bytes(&self) -> Option<u64> {
+        let (rate, counted_bytes) = (self.bytes_per_second()?, (self.0.wire.as_ref()?.read)());
+        let earlier_bytes = self.0.wire_history.lock().unwrap().front().map_or(0, |&(_, bytes)| bytes);
+        let allowed_bytes = rate.saturating_mul(AVERAGING_PERIOD.as_secs());
+        Some(allowed_bytes.saturating_sub(counted_bytes.saturating_sub(earlier_bytes)))
+    }
+
+    fn record_wire_count(&self) {
+        let Some(wire) = &self.0.wire else { return };
+        let mut history = self.0.wire_history.lock().unwrap();
+        history.push_back((Instant::now(), (wire.read)()));
+        while history.get(1).is_some_and(|(at, _)| at.elapsed() >= AVERAGING_PERIOD) {
+            history.pop_front();
+        }
     }
 
     fn deficit_bytes(&self) -> u64 {
@@ -166,6 +190,7 @@ impl RateLimiter {
 
     /// Lets idle time pay off the deficit, and forgets payments for bytes that were never sent.
     pub async fn settle(&self) {
+        self.record_wire_count();
         let (Some(rate), Some(wire)) = (self.bytes_per_second(), &self.0.wire) else { return };
         let mut bucket = self.0.bucket.lock().await;
         let (idle_bytes, counted_bytes) = ((bucket.refill() * rate as f64) as u64, (wire.read)());
@@ -205,8 +230,6 @@ fn encode(bytes_per_second: Option<u64>) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use tokio::time::Instant;
-
     use super::*;
 
     #[tokio::test(start_paused = true)]

@@ -14,7 +14,10 @@ use futures::{
 use tokio::{sync::mpsc, time::Sleep};
 
 use super::Fetcher;
-use crate::peer::{PieceLocation, PullError, PullEvent, WantedPiece};
+use crate::{
+    links::AwaitedReply,
+    peer::{PieceLocation, PullError, PullEvent, WantedPiece},
+};
 
 /// What a fetch's progress reports describe.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,6 +75,7 @@ struct OpenPull {
     slots: Vec<(u32, PieceRef)>,
     sent: Duration,
     is_answered: bool,
+    _awaited: Option<AwaitedReply>,
     /// The slot whose piece is partly here.
     arriving: Option<u32>,
     connection: Option<Connection>,
@@ -251,10 +255,11 @@ impl<'a> FetchDriver<'a> {
         let wants: Vec<_> = slots.iter().map(want).collect();
         let slots = slots.into_iter().zip(wants.iter().map(|want| want.name)).collect();
         let (Fetcher { client, input_cache }, peer) = (self.fetcher, self.peers[&holder].clone());
+        let mut awaited = None;
         if holder != client.node.key.id() {
             let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
             let link = client.node.link_with(holder);
-            link.down.charge_request(bytes);
+            awaited = Some(link.down.charge_request(bytes));
             self.unpaid = link.up.has_large_deficit().then_some(holder);
         }
         let (id, events) = (self.next_request_id, self.event_sender.clone());
@@ -267,8 +272,16 @@ impl<'a> FetchDriver<'a> {
         });
         self.pulls.push(pull.map(drop).boxed());
         let sent = self.now();
-        let request =
-            OpenPull { id, slots, sent, is_answered: false, arriving: None, connection: None, pull: handle };
+        let request = OpenPull {
+            id,
+            slots,
+            sent,
+            is_answered: false,
+            _awaited: awaited,
+            arriving: None,
+            connection: None,
+            pull: handle,
+        };
         self.requests.insert(holder, request);
     }
 

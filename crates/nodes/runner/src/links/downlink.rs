@@ -3,9 +3,16 @@
 //! A download limit is kept by reading slowly, so that QUIC's flow control holds the sender back. But the first window
 //! of each reply arrives as fast as its holder likes, and most replies are no longer than that. So requests are paced
 //! too, at the rate at which the limit would pass their first windows.
+//!
+//! Pacing alone would let requests pile up at a holder that has stalled, to be answered all at once while the link is
+//! already full. So each open request also keeps room for one window in what the limit has left of the last
+//! ten seconds, and requests slow down while there is none.
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -16,9 +23,9 @@ use tokio::{sync::Mutex, time::Instant};
 const UNPACED_BYTES_MAX: u64 = 32 << 10;
 /// How far requests may run ahead of the limit, and the wire ahead of what has been paid for.
 const BURST: Duration = Duration::from_millis(200);
-/// Once the wire is further ahead, requests slow down by this factor. They never stop, or a stranger's flood could
-/// stop them.
-const SLOWDOWN_IN_DEFICIT: f64 = 3.0;
+/// Once the wire is further ahead, or has no room for the replies that are awaited, requests slow down by this factor.
+/// They never stop, or a stranger's flood or a few silent holders could stop them.
+const SLOWDOWN: f64 = 3.0;
 
 /// The receiving side of a runner's link.
 pub struct Downlink {
@@ -30,12 +37,20 @@ pub struct Downlink {
     transfers: AtomicUsize,
     /// Paces requests. Each spends the time that the link needs for the first window of its reply.
     requests: std::sync::Mutex<TokenBucket>,
+    /// One window for each open request.
+    awaited_bytes: Arc<AtomicU64>,
 }
 
 impl From<RateLimiter> for Downlink {
     fn from(limiter: RateLimiter) -> Self {
         let requests = TokenBucket::of_time(BURST).into();
-        Self { limiter, pieces: Mutex::default(), transfers: 0.into(), requests }
+        Self {
+            limiter,
+            pieces: Mutex::default(),
+            transfers: 0.into(),
+            requests,
+            awaited_bytes: Arc::default(),
+        }
     }
 }
 
@@ -45,11 +60,18 @@ impl Downlink {
         self.requests.lock().unwrap().debt_ends()
     }
 
-    /// Counts a request for this many bytes.
-    pub fn charge_request(&self, bytes: u64) {
-        let Some(rate) = self.limiter.bytes_per_second() else { return };
-        let slowdown = if self.limiter.deficit() > BURST { SLOWDOWN_IN_DEFICIT } else { 1.0 };
-        self.requests.lock().unwrap().spend(bytes.min(UNPACED_BYTES_MAX) as f64 / rate as f64 * slowdown);
+    /// Counts a request for this many bytes. Keep the result while the request is open, since a holder can stall in
+    /// the middle of a reply too.
+    pub fn charge_request(&self, bytes: u64) -> AwaitedReply {
+        let bytes = bytes.min(UNPACED_BYTES_MAX);
+        let awaited_bytes = self.awaited_bytes.fetch_add(bytes, Relaxed) + bytes;
+        if let Some(rate) = self.limiter.bytes_per_second() {
+            let is_ahead = self.limiter.deficit() > BURST
+                || self.limiter.spare_bytes().is_some_and(|spare_bytes| spare_bytes < awaited_bytes);
+            let slowdown = if is_ahead { SLOWDOWN } else { 1.0 };
+            self.requests.lock().unwrap().spend(bytes as f64 / rate as f64 * slowdown);
+        }
+        AwaitedReply { bytes, total: self.awaited_bytes.clone() }
     }
 
     /// Counts a transfer as delivering, for as long as the result lives.
@@ -62,6 +84,18 @@ impl Downlink {
     pub fn load(&self) -> assay_fetch::DownlinkLoad {
         let (bytes_per_second, transfers) = (self.limiter.bytes_per_second(), self.transfers.load(Relaxed));
         assay_fetch::DownlinkLoad { bytes_per_second, transfers }
+    }
+}
+
+/// The room that one request keeps for a window of its reply.
+pub struct AwaitedReply {
+    bytes: u64,
+    total: Arc<AtomicU64>,
+}
+
+impl Drop for AwaitedReply {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -85,6 +119,8 @@ impl Drop for DownlinkShare<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use assay_limits::{LinkDirection, WireCounter};
 
     use super::*;
@@ -107,5 +143,52 @@ mod tests {
         assert_eq!(requests_sent(10_000, 0).await, 102);
         assert_eq!(requests_sent(1 << 30, 0).await, 32);
         assert_eq!(requests_sent(10_000, 1 << 30).await, 34);
+    }
+
+    /// The bytes that arrive in each ten seconds of a minute, at 100 kB/s. Each request is for 10 kB. Those of the
+    /// `stalled` seconds are all answered at second 35, and the others at once.
+    async fn bytes_in_each_period(stalled: Range<u64>) -> Vec<u64> {
+        let wire = Arc::new(AtomicU64::new(0));
+        let count = wire.clone();
+        let read = Box::new(move || count.load(Relaxed));
+        let counter = WireCounter { direction: LinkDirection::Down, read };
+        let link = Arc::new(Downlink::from(RateLimiter::metered(Some(100_000), counter)));
+        let (mut awaited, mut counts) = (Vec::new(), Vec::new());
+        for hundredths in 0..6000 {
+            let second = hundredths / 100;
+            if hundredths % 100 == 0 {
+                let link = link.clone();
+                tokio::spawn(async move { link.limiter.settle().await });
+            }
+            while link.requests_held_until().is_none() {
+                let due = if stalled.contains(&second) { 35 } else { second };
+                awaited.push((due, link.charge_request(10_000)));
+            }
+            for _ in awaited.extract_if(.., |(due, _)| *due <= second) {
+                wire.fetch_add(10_000, Relaxed);
+                let link = link.clone();
+                tokio::spawn(async move { link.share().pay(10_000).await });
+            }
+            counts.push(wire.load(Relaxed));
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        counts.iter().zip(&counts[1000..]).map(|(before, after)| after - before).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_holder_that_stalls_and_then_answers_everything_at_once_does_not_break_the_limit() {
+        for stalled in [20..21, 20..23, 15..20, 28..33] {
+            let most = bytes_in_each_period(stalled.clone()).await.into_iter().max().unwrap();
+            assert!(most <= 1_050_000, "{stalled:?}: {most}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn holders_that_answer_at_once_nearly_fill_the_limit_and_silent_ones_only_slow_the_rest() {
+        let least = bytes_in_each_period(0..0).await.into_iter().min().unwrap();
+        assert!(least >= 880_000, "{least}");
+        // Until second 35, more is awaited than the limit passes in ten seconds.
+        let from_second_20 = bytes_in_each_period(0..20).await[2000];
+        assert!(from_second_20 >= 300_000, "{from_second_20}");
     }
 }

@@ -14,7 +14,7 @@ use assay_limits::RateLimiter;
 use assay_net::ConnectionPool;
 
 pub use self::{
-    downlink::{Downlink, DownlinkShare},
+    downlink::{AwaitedReply, Downlink, DownlinkShare},
     uplink::{COPIED_BYTES_MAX, Uplink, UplinkReply},
 };
 
