@@ -47,6 +47,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [withdrawal](withdrawal.md) | A notary with a hung disk, or without its peers. |
 | [slowness](slowness.md) | One rule for slow PCs, stallers and slow senders, and the end of the regeneration storm. |
 | [two-jobs](two-jobs.md) | Judging a holder that serves several jobs in turns. |
+| [many-jobs](many-jobs.md) | One submitter whose thousands of jobs stopped everybody else's. |
 | [scheduler](scheduler.md) | One path for every event, and the stalls that the simulator found. |
 | [gateway](gateway.md) | Workers' sessions, their heartbeats, and not mistaking a live worker for a dead one. |
 | [client-failover](client-failover.md) | How a client finds a node that works. |

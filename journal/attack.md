@@ -29,7 +29,6 @@ None of these can change a k-mer result. A cost was not staged unless its row sa
 | Flood a coordinator from many keys or addresses. | Each key has its own allowance of messages, at each coordinator. 128 addresses can keep newcomers out. | Floods are bounded, and not repelled. Handshakes were not [shared by address](connection-limiter.md) until after the first review. |
 | Flood the relay as a member, or at its UDP port. | We set no limit on either. | Either limit means [rewriting part of the library](#hogs). |
 | Announce long piece tables to a notary, and send nothing. | A job with over 3,000 reducers can be held up. | Room is [taken when a frame is announced](buffers.md#what-is-left). The planner stops at 2,000 reducers. |
-| Submit thousands of tiny jobs, and keep them running behind a few slow seals. | **Everybody's jobs stop.** On real processes, a k-mer job of 0.5 s [had not finished after 45 s](#fair-sharing-and-the-shared-limiters) beside 4,000 of them. | Nothing limits a submitter's jobs until the operator sets `assay quota set NAME --jobs N`, which does stop it. A default limit would change what the ledger accepts. |
 | Submit a module that is expensive to compile. | An estimated 20 s, on the cores that its own tasks were given. | Admission bounds only [the attacks that we thought of](sandbox.md). |
 | Submit seals that run for as long as their bytes pay for. | Other jobs' checks [take about twice as long](fair-cpu.md). With three tokens, other WebAssembly jobs can be made to wait. | Each submitter gets an equal share of the notaries' cores. Before users' seals could be paused, other jobs' seals [waited for them](user-seals.md#a-seals-fuel-is-bounded-for-the-job). |
 | Take over a coordinator for a while, and stay in after the host is replaced and the secrets are rotated. | The thief's tokens and invitations still work, and workers that it has sent elsewhere [stay there](#updates-membership-and-silent-workers). | The ledger cannot tell who issued a token, and a worker must believe a coordinator about the others. The guide now says to revoke them all. |
@@ -190,12 +189,12 @@ None changes a result. They ran on real processes, on a busy machine: one coordi
 | Attack | What it cost | The mend | The test |
 |---|---|---|---|
 | Upload a part whose seal is slow, and then a side input of 64 MiB eight times. | An attachment is vetted on a core, after its own job's paused seals. Meanwhile it held memory outside the half that parts were limited to, so **no other upload got into that notary.** The test was stopped after 120 s. | The limit covers all that is sent for a job with users' seals. The test takes 7 s. | `attachments_that_wait_behind_a_hostile_seal_shut_no_other_upload_out` |
-| Fill one's own slots for paused code with five slow seals. Then submit jobs with two bytes of input, whose seals wait for those slots. Submitting 4,000 took under 30 s. | A k-mer job took 0.5 s beside 500 such jobs, and 3.4 s beside 2,000. Beside 4,000 it had not finished after 45 s, and the leader's scheduler was using a whole core. | **None: [it is open](#still-open).** With a quota of ten jobs, the eleventh was refused, and the k-mer job ran as usual. | |
+| Fill one's own slots for paused code with five slow seals. Then submit jobs with two bytes of input, whose seals wait for those slots. Submitting 4,000 took under 30 s. | A k-mer job took 0.5 s beside 500 such jobs, and 3.4 s beside 2,000. Beside 4,000 it had not finished after 45 s, and the leader's scheduler was using a whole core. | [Only 256 of a submitter's jobs are active](many-jobs.md), and they have one share of the workers. Beside 4,000, the k-mer job takes 0.45 s. | `thousands_of_jobs_delay_another_submitters_no_more_than_dozens_do` |
 | Upload parts for six pipelines whose modules are slow to compile. | Compiling is charged to nobody, so four threads ran beside the notary's one core. With the notary pinned to one processor, a k-mer job took 1.9 to 2.0 s. It took 0.9 to 1.2 s alone, and 1.1 s beside a slow seal. | None. The slots for paused code bound the number of threads. | |
 
 **A mend for the second that failed.** A profile put half of the leader's time in `place_queued`, which searches all waiting jobs once for each of them. With an ordered map in its place, in the tests' build,
-the k-mer job still took 44 s beside 4,000 jobs, and over 45 s beside 8,000. So that was not kept. By reading, two more things stand in the way. Workers are shared between jobs and not between submitters, with the older job first.
-And each job may have one attempt on the notaries beyond their slots, until a notary has 8,192, after which nobody gets any.
+the k-mer job still took 44 s beside 4,000 jobs, and over 45 s beside 8,000. So that was not kept. By reading, two more things stood in the way. Workers were shared between jobs and not between submitters, with the older job first.
+And each job may have one attempt on the notaries beyond their slots, until a notary has 8,192, after which nobody gets any. [The later mend](many-jobs.md) deals with all three.
 
 These attacks failed. Only the first was run.
 

@@ -63,7 +63,7 @@ None of these was built.
 
 - Someone with several tokens gets several shares. Three tokens can be enough to take every memory slot, and then other *WebAssembly* jobs wait for a seal to end. A k-mer job does not.
 - A submitter's own jobs compete for that submitter's slots, so a few hostile ones can hold up the rest.
-- So a submitter with no quota can keep thousands of jobs running, and [that stops the scheduler](attack.md#fair-sharing-and-the-shared-limiters) for everybody.
+- So a submitter with no quota can keep thousands of jobs running. That stopped the scheduler for everybody, until [only 256 of them were active](many-jobs.md).
 - Compiling is charged to nobody, so several modules that are slow to compile get more than their submitter's share.
 - A slow seal keeps one of a notary's two imports for as long as it takes.
 - Paused seals raise a notary's worst case for memory, from one module for each core in each queue to a little over three.

@@ -4,13 +4,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
-use assay_ledger::Ledger;
+use assay_ledger::{Job, Ledger};
 use assay_protocol::Build;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Forecast, Outage,
     forecast::ResourceNeeds,
+    params::ACTIVE_JOBS_MAX,
     state::{JobState, SlotPool, StageState, State},
 };
 
@@ -20,6 +21,12 @@ pub const TASK_RANGES: u32 = 96;
 /// The range that holds the task with this index, in a stage of `tasks` tasks.
 pub fn task_range(index: u32, tasks: u32) -> u32 {
     (u64::from(index) * u64::from(tasks.min(TASK_RANGES)) / u64::from(tasks)) as u32
+}
+
+/// How many of its submitter's earlier jobs must end before this one becomes active. See [`ACTIVE_JOBS_MAX`].
+pub fn jobs_to_wait_for(ledger: &Ledger, job: &Job) -> usize {
+    let is_ahead = |other: &&Job| other.number < job.number && other.owner_name() == job.owner_name();
+    (ledger.running_jobs().filter(is_ahead).count() + 1).saturating_sub(ACTIVE_JOBS_MAX)
 }
 
 /// The fleet, and what each running job is doing on it.
@@ -37,7 +44,7 @@ pub struct FleetActivity {
     pub notaries: u32,
     /// The build of each notary that has a session.
     pub notary_builds: BTreeMap<NodeId, Arc<Build>>,
-    /// Every running job.
+    /// Every running job, but for those that [wait for their turn](jobs_to_wait_for).
     pub jobs: BTreeMap<JobId, JobActivity>,
 }
 
@@ -107,8 +114,8 @@ pub(crate) fn renew_forecasts(state: &mut State, ledger: &Ledger) {
         return;
     }
     let (now, mut cores) = (state.now, None);
-    for job in ledger.running_jobs() {
-        if state.jobs.get(&job.id).is_some_and(|soft| soft.forecaster.is_due(now)) {
+    for job in state.active_jobs(ledger) {
+        if state.jobs[&job.id].forecaster.is_due(now) {
             let workload = ResourceNeeds::of(state, job, *cores.get_or_insert_with(|| working_cores(state)));
             state.job_mut(job.id).forecaster.observe(now, workload);
         }

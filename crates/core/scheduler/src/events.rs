@@ -26,12 +26,12 @@ pub(crate) fn handle(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, eve
         }
         SchedulerEvent::Gone(runner) => presence::lose_session(state, ledger, runner),
         SchedulerEvent::Changed(Change::Job(id)) => match ledger.running_job(id) {
-            Some(job) if !state.jobs.contains_key(&id) => {
+            Some(job) if !state.submitters.contains(id) => {
                 prefetch::note_acknowledged(state, job);
                 state.open_job(job);
             }
             Some(job) => state.open_job(job),
-            None => state.close_job(id),
+            None => state.close_job(ledger, id),
         },
         SchedulerEvent::Changed(Change::Task(job, task)) => {
             if let Some(job) = ledger.running_job(job) {

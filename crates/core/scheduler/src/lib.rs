@@ -35,10 +35,11 @@ mod step;
 
 use std::time::Duration;
 
-pub use activity::{FleetActivity, JobActivity, StageActivity, TASK_RANGES, task_range};
+pub use activity::{FleetActivity, JobActivity, StageActivity, TASK_RANGES, jobs_to_wait_for, task_range};
 use assay_ledger::Ledger;
 pub use forecast::Forecast;
 pub use interface::{Effect, Outage, ProposalId, SchedulerEvent, TermStart};
+pub use params::ACTIVE_JOBS_MAX;
 use rand::{SeedableRng, rngs::StdRng};
 use state::State;
 
@@ -52,7 +53,9 @@ impl Scheduler {
     /// A scheduler that knows the ledger's running jobs, and no runner yet.
     pub fn new(start: TermStart, ledger: &Ledger) -> Self {
         let mut state = State::new(&start, ledger);
-        ledger.running_jobs().for_each(|job| state.open_job(job));
+        let mut jobs: Vec<_> = ledger.running_jobs().collect();
+        jobs.sort_by_key(|job| job.number);
+        jobs.into_iter().for_each(|job| state.open_job(job));
         Self { state, rng: StdRng::from_seed(start.seed) }
     }
 

@@ -125,6 +125,16 @@ pub const SHUFFLE_GROUP_MIN: usize = 32;
 /// A home downlink is about this many uplinks wide.
 pub const DOWNLINK_WIDTH: u64 = 4;
 
+// Sharing the grid (`state::submitters`, `step::attempts`).
+
+/// Only this many of one submitter's jobs are active at once. The later ones wait, in order, and cost the leader's steps
+/// nothing. Each active job may have an attempt on a notary that is full, so it takes 32 submitters to reach a runner's
+/// limit of 8,192 attempts.
+pub const ACTIVE_JOBS_MAX: usize = 256;
+/// Each job has an equal share of the runners' slots, if its submitter has at most this many. More jobs than that have
+/// one share between them, so that submitting more of them takes nothing from others.
+pub const JOBS_WITH_OWN_SHARE_MAX: usize = 4;
+
 // Prefetching (`policy::prefetch`).
 
 /// Prefetching starts once an upload has gone on for this long.
@@ -220,5 +230,6 @@ const _: () = {
     assert!(
         OVERCOMMIT_FOR_GROUP <= OVERCOMMIT_FOR_REPAIR && OVERCOMMIT_FOR_REPAIR <= OVERCOMMIT_FOR_LOCALITY
     );
+    assert!(JOBS_WITH_OWN_SHARE_MAX < ACTIVE_JOBS_MAX);
     assert!(LISTENING_MIN.as_millis() <= LISTENING_MAX.as_millis());
 };

@@ -10,6 +10,7 @@ mod ranking;
 mod read_order;
 mod runner;
 mod silences;
+mod submitters;
 mod takeover;
 
 use std::{
@@ -34,6 +35,7 @@ pub(crate) use self::{
     read_order::is_ordered_read,
     runner::{POOLS, Principal, RunnerState, SlotPool, UplinkEstimate},
     silences::Silences,
+    submitters::Submitters,
     takeover::Takeover,
 };
 use crate::{
@@ -53,6 +55,8 @@ pub(crate) struct State {
     pub takeover: Takeover,
     pub fleet: FleetState,
     pub silences: Silences,
+    pub submitters: Submitters,
+    /// The active jobs. Those that wait for their turn are only in `submitters`.
     pub jobs: BTreeMap<JobId, JobState>,
     pub attempts: BTreeMap<AttemptId, AttemptState>,
     /// The latest id that was given out. Its high bits are the term, so two leaders never give out the same.
@@ -83,6 +87,7 @@ impl State {
             takeover: Takeover::new(ledger, first_attempt),
             fleet: FleetState::default(),
             silences: Silences::default(),
+            submitters: Submitters::default(),
             jobs: BTreeMap::new(),
             attempts: BTreeMap::new(),
             last_attempt: first_attempt,
@@ -132,7 +137,11 @@ impl State {
 
 /// Jobs and tasks.
 impl State {
+    /// Takes on a running job. If it is active, this marks its tasks as dirty, also when it was open already.
     pub fn open_job(&mut self, job: &Job) {
+        if !self.submitters.insert(job) && !self.jobs.contains_key(&job.id) {
+            return;
+        }
         self.jobs.entry(job.id).or_insert_with(|| JobState::new(job));
         self.fleet.open_job(job);
         // Later stages are woken by their producers, unless a previous leader has been at work.
@@ -140,7 +149,8 @@ impl State {
         self.dirty.extend(job.pipeline.tasks().take_while(is_awake).map(|task| (job.id, task)));
     }
 
-    pub fn close_job(&mut self, id: JobId) {
+    /// Forgets a job or an upload that has ended, and gives its place to its submitter's next job.
+    pub fn close_job(&mut self, ledger: &Ledger, id: JobId) {
         let attempts: Vec<_> = self.attempts.values().filter(|it| it.job == id).map(|it| it.id).collect();
         attempts.into_iter().for_each(|attempt| self.end_attempt(attempt));
         self.jobs.remove(&id);
@@ -149,9 +159,17 @@ impl State {
         // Any runner may have pieces of it, whether or not it holds an output.
         let everybody = self.fleet.forget_job(id);
         self.send(everybody, ToRunner::Forget(id));
+        // If the next job has ended too, its own event is still to come, and will pass the place on.
+        let next = self.submitters.remove(id).filter(|next| !self.jobs.contains_key(next));
+        next.and_then(|next| ledger.running_job(next)).into_iter().for_each(|next| self.open_job(next));
     }
 
-    /// The ledger's job, if it is running and the scheduler has heard so.
+    /// The ledger's jobs that are running and active, in the order of their ids.
+    pub fn active_jobs<'a>(&self, ledger: &'a Ledger) -> Vec<&'a Job> {
+        self.jobs.keys().filter_map(|&id| ledger.running_job(id)).collect()
+    }
+
+    /// The ledger's job, if it is running and active.
     pub fn running_job<'a>(&self, ledger: &'a Ledger, id: JobId) -> Option<&'a Job> {
         ledger.running_job(id).filter(|_| self.jobs.contains_key(&id))
     }

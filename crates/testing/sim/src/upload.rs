@@ -27,15 +27,26 @@ impl Sim {
         job
     }
 
+    /// Like [`submit`](Self::submit), for the submitter with this name.
+    pub fn submit_as(&mut self, submitter: &str, model: JobModel) -> JobId {
+        let job = self.open_upload_as(submitter, model);
+        self.acknowledge(job);
+        job
+    }
+
     /// Opens an upload, which has no part yet.
     pub fn open_upload(&mut self, model: JobModel) -> JobId {
+        self.open_upload_as("", model)
+    }
+
+    fn open_upload_as(&mut self, submitter: &str, model: JobModel) -> JobId {
         let (job, pipeline) = (JobId(self.jobs.len() as u64 + 1), model.pipeline());
         assert_eq!(
             pipeline.validate().err().map(|why| why.to_string()),
             None,
             "the model is not a valid job"
         );
-        let (key, fingerprint, owner) = (job.to_string(), Hash([0; 32]), String::new());
+        let (key, fingerprint, owner) = (job.to_string(), Hash([0; 32]), submitter.into());
         let upload =
             Upload { job, key, fingerprint, draft: pipeline.into(), owner, opened: 0, expected_bytes: 0 };
         self.leader.append(Command::Open(upload.into()));
@@ -69,6 +80,11 @@ impl Sim {
     /// The submitter gives an upload up.
     pub fn abandon(&mut self, job: JobId) {
         self.leader.append(Command::Abandon(job));
+    }
+
+    /// The submitter cancels a job.
+    pub fn cancel(&mut self, job: JobId) {
+        self.leader.append(Command::Fail { job, reason: "cancelled".into(), at: self.now.as_secs() });
     }
 
     /// The bytes of prefetched parts on a worker's disk.

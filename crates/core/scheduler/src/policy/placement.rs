@@ -5,8 +5,6 @@
 //! only as a worker's earlier ones are sent, so each worker ends up with a share of the shuffle in proportion to its
 //! uplink, even though nothing was known of it when the job began.
 
-use std::collections::BTreeSet;
-
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
@@ -80,16 +78,14 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -
 /// which their jobs split evenly.
 ///
 /// Such a job does not wait for a slot, since a user's seal can keep one for hours. A notary shares its cores fairly among
-/// all the attempts that it is given. With `n` jobs this adds at most about `ln n` times the usual number, and one for each job.
+/// all the attempts that it is given. With `n` jobs this adds at most about `ln n` times the usual number, and one for each active job.
 fn is_crowded_out(state: &State, job: &Job) -> bool {
     let notaries = state.fleet.ranked(job.id, SlotPool::Notary);
     if notaries.clone().any(|notary| notary.has_slot(SlotPool::Notary, 1)) {
         return false;
     }
     let slots: u32 = notaries.map(|notary| notary.slots(SlotPool::Notary)).sum();
-    let tags = || state.jobs.keys().map(|id| id.submitter_tag());
-    let submitters = tags().collect::<BTreeSet<_>>().len();
-    let own_jobs = tags().filter(|&tag| tag == job.id.submitter_tag()).count();
+    let (submitters, own_jobs) = (state.submitters.count(), state.submitters.active_jobs(job));
     state.jobs[&job.id].running[SlotPool::Notary as usize] < slots.div_ceil((submitters * own_jobs) as u32)
 }
 

@@ -33,9 +33,8 @@ pub(super) fn sources_for(state: &mut State, job: &Job, id: TaskId, kind: Attemp
 }
 
 pub(super) fn changed_sources(state: &mut State, ledger: &Ledger) {
-    for job in ledger.running_jobs() {
-        let stages = state.jobs.get(&job.id).map_or(0, |soft| soft.stages.len());
-        (0..stages as u8).for_each(|stage| changed_in_stage(state, job, stage));
+    for job in state.active_jobs(ledger) {
+        (0..job.stages.len() as u8).for_each(|stage| changed_in_stage(state, job, stage));
     }
 }
 

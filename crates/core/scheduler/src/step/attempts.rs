@@ -1,14 +1,16 @@
 //! Starting attempts, and ending those that will give no outcome.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use assay_commitment::NodeId;
-use assay_dataflow::TaskId;
+use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{AccountId, Command, Job, Ledger, SealState, Silence};
 use assay_protocol::{Assignment, AttemptId, AttemptKind, FetchCapability, ToRunner};
 
 use super::announce;
 use crate::{
     Effect, ProposalId,
-    params::{TAKEOVER_ASSIGNMENTS_PER_SECOND, WORKER_FAILURES_MAX},
+    params::{JOBS_WITH_OWN_SHARE_MAX, TAKEOVER_ASSIGNMENTS_PER_SECOND, WORKER_FAILURES_MAX},
     policy::{
         claims, estimate,
         needs::{self, Readiness, TaskNeeds},
@@ -18,23 +20,52 @@ use crate::{
     state::{AttemptState, POOLS, Queued, SlotPool, State},
 };
 
-/// Jobs share each pool evenly: the next attempt goes to the job that has the fewest, the older first.
+/// The jobs that hold one share of a pool. Shares are ordered by these fields in turn, and the least is served next.
+#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Share {
+    /// The attempts that all its jobs have under way.
+    running: u32,
+    /// Those of its jobs that have something queued, by their own attempts and then by age.
+    queued: BTreeSet<(u32, u64, JobId)>,
+}
+
+/// Divides each pool evenly: the next attempt goes to the share that has the fewest, and within it to the job that has the
+/// fewest, the older first.
 pub(super) fn place_queued(state: &mut State, ledger: &Ledger) {
+    let jobs = state.active_jobs(ledger);
     for pool in POOLS {
-        let has_queue =
-            |job: &&Job| state.jobs.get(&job.id).is_some_and(|it| !it.queues[pool as usize].is_empty());
-        let mut waiting: Vec<&Job> = ledger.running_jobs().filter(has_queue).collect();
-        let share = |state: &State, job: &Job| (state.jobs[&job.id].running[pool as usize], job.number);
-        while let Some(next) = (0..waiting.len()).min_by_key(|&at| share(state, waiting[at])) {
+        let mut shares = shares(state, &jobs, pool);
+        while let Some(mut share) = shares.pop_first() {
+            let Some((before, number, id)) = share.queued.pop_first() else { continue };
+            let job = ledger.running_job(id).expect("it is one of the active jobs");
             let is_paced = pool != SlotPool::Notary
                 && state.is_expecting_runners()
                 && state.takeover.assignments * 1000
                     > TAKEOVER_ASSIGNMENTS_PER_SECOND * state.now.as_millis() as u64;
-            if is_paced || !place_first(state, waiting[next], pool) {
-                waiting.swap_remove(next);
+            if !is_paced && place_first(state, job, pool) {
+                let running = state.jobs[&id].running[pool as usize];
+                share.running += running - before;
+                share.queued.insert((running, number, id));
             }
+            shares.insert(share);
         }
     }
+}
+
+/// Each job has a share of its own, unless its submitter has so many that they have one between them.
+fn shares(state: &State, jobs: &[&Job], pool: SlotPool) -> BTreeSet<Share> {
+    let mut shares = BTreeMap::<_, Share>::new();
+    for job in jobs {
+        let has_own_share = state.submitters.active_jobs(job) <= JOBS_WITH_OWN_SHARE_MAX;
+        let share = shares.entry((job.owner_name(), has_own_share.then_some(job.id))).or_default();
+        let soft = &state.jobs[&job.id];
+        let running = soft.running[pool as usize];
+        share.running += running;
+        share
+            .queued
+            .extend((!soft.queues[pool as usize].is_empty()).then_some((running, job.number, job.id)));
+    }
+    shares.into_values().collect()
 }
 
 /// Places the head of a queue. Returns false if there is none, or it has to wait for capacity.

@@ -41,7 +41,7 @@ impl HolderBytes {
 /// Returns how many outputs it looked at.
 pub(super) fn run(state: &mut State, ledger: &Ledger) -> usize {
     let (mut sums, mut outputs) = (BTreeMap::<NodeId, HolderBytes>::new(), 0);
-    for job in ledger.running_jobs().filter(|job| state.jobs.contains_key(&job.id)).collect::<Vec<_>>() {
+    for job in state.active_jobs(ledger) {
         let mut of_job = BTreeMap::new();
         state.job_mut(job.id).newly_flowed = Duration::ZERO;
         for stage in 0..job.stages.len() as u8 {

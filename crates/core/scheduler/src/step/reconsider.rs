@@ -31,7 +31,7 @@ pub(super) fn dirty_tasks(state: &mut State, rng: &mut impl Rng, ledger: &Ledger
                 reconsider(state, rng, ledger, job, task);
             }
         }
-        for job in ledger.running_jobs().filter(|job| state.jobs.contains_key(&job.id)).collect::<Vec<_>>() {
+        for job in state.active_jobs(ledger) {
             review_shuffles(state, job);
             review_closing(state, job);
         }

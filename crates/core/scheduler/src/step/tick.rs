@@ -19,7 +19,7 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) {
     review_runners(state, ledger);
     state.dirty.append(&mut state.parked);
     let outputs = measure::run(state, ledger);
-    for job in ledger.running_jobs().filter(|job| state.jobs.contains_key(&job.id)).collect::<Vec<_>>() {
+    for job in state.active_jobs(ledger) {
         if retry::are_notaries_out(state, job.id) {
             state.job_mut(job.id).notaries_out_at = state.now;
         } else {

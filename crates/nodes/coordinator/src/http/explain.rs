@@ -9,7 +9,7 @@ use assay_api::{Explanation, StageActivity, StageTaint, Taint};
 use assay_dataflow::{ProofMethod, Stage};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
 use assay_protocol::FailureKind;
-use assay_scheduler::Outage;
+use assay_scheduler::{ACTIVE_JOBS_MAX, Outage, jobs_to_wait_for};
 
 use super::report;
 use crate::shared::Shared;
@@ -27,13 +27,13 @@ pub fn explain(ledger: &Ledger, job: &Job, shared: &Shared) -> Explanation {
         Some(Ending::Failed { reason, .. }) => {
             (format!("Job {id} failed, and has no result: {reason}"), vec![])
         }
-        None => (format!("Job {id} is not final yet."), obstacles(job, shared)),
+        None => (format!("Job {id} is not final yet."), obstacles(ledger, job, shared)),
     };
     let convictions = job.taints.iter().map(|taint| tell(ledger, job, taint)).collect();
     Explanation { headline, waiting_for, convictions }
 }
 
-fn obstacles(job: &Job, shared: &Shared) -> Vec<String> {
+fn obstacles(ledger: &Ledger, job: &Job, shared: &Shared) -> Vec<String> {
     let view = shared.view();
     let activity = report::activity(job, shared, &view);
     let warnings = activity.warnings();
@@ -55,7 +55,7 @@ fn obstacles(job: &Job, shared: &Shared) -> Vec<String> {
     if let Some(outage) = view.jobs.get(&job.id).and_then(|job| job.outage.as_ref()) {
         reasons.insert(0, name_outage(outage));
     }
-    reasons.splice(..0, warnings);
+    reasons.splice(..0, name_turn(jobs_to_wait_for(ledger, job)).into_iter().chain(warnings));
     if view.fleet.notaries == 0 {
         reasons.insert(0, "No notary is online, and nothing can be proven without one.".into());
     }
@@ -63,6 +63,16 @@ fn obstacles(job: &Job, shared: &Shared) -> Vec<String> {
         reasons.insert(0, "No worker is online. The job will wait for volunteers; it will not fail.".into());
     }
     reasons
+}
+
+fn name_turn(jobs_to_wait_for: usize) -> Option<String> {
+    (jobs_to_wait_for > 0).then(|| {
+        format!(
+            "The job waits for its turn, since the grid works on {ACTIVE_JOBS_MAX} of a submitter's jobs at once. \
+             It starts after {jobs_to_wait_for} more of the earlier ones {} ended.",
+            if jobs_to_wait_for == 1 { "has" } else { "have" }
+        )
+    })
 }
 
 fn name_outage(outage: &Outage) -> String {

@@ -1,0 +1,57 @@
+//! Each submitter's running jobs, in the order in which they were acknowledged.
+//!
+//! Only a submitter's oldest [`ACTIVE_JOBS_MAX`] jobs are *active*. The others wait here and have no other state, so
+//! however many there are, a step does not look at them and no runner hears of them. The rule depends on the ledger alone, and
+//! a job only ever moves forward. So a new leader finds the same jobs active, and no job is ever set aside once begun.
+
+use std::collections::BTreeMap;
+
+use assay_dataflow::JobId;
+use assay_ledger::Job;
+
+use crate::params::ACTIVE_JOBS_MAX;
+
+/// The running jobs of all submitters, active or waiting.
+#[derive(Default)]
+pub(crate) struct Submitters {
+    /// By the submitter's name, and then by [`Job::number`].
+    queues: BTreeMap<String, BTreeMap<u64, JobId>>,
+    /// Each job's keys in `queues`. The ledger may have forgotten a job by the time that the scheduler hears of its end.
+    places: BTreeMap<JobId, (String, u64)>,
+}
+
+impl Submitters {
+    /// Puts a job in its submitter's queue, unless it is there. Returns whether it is active.
+    pub fn insert(&mut self, job: &Job) -> bool {
+        self.places.insert(job.id, (job.owner_name().into(), job.number));
+        let queue = self.queues.entry(job.owner_name().into()).or_default();
+        queue.insert(job.number, job.id);
+        queue.values().take(ACTIVE_JOBS_MAX).any(|&id| id == job.id)
+    }
+
+    /// Removes a job that has ended. Returns the job that now has its submitter's last active place, if any has.
+    pub fn remove(&mut self, id: JobId) -> Option<JobId> {
+        let (name, number) = self.places.remove(&id)?;
+        let queue = self.queues.get_mut(&name).expect("a queue lasts as long as its jobs");
+        queue.remove(&number);
+        let last_active = queue.values().nth(ACTIVE_JOBS_MAX - 1).copied();
+        if queue.is_empty() {
+            self.queues.remove(&name);
+        }
+        last_active
+    }
+
+    pub fn contains(&self, id: JobId) -> bool {
+        self.places.contains_key(&id)
+    }
+
+    /// How many submitters have a running job.
+    pub fn count(&self) -> usize {
+        self.queues.len()
+    }
+
+    /// How many active jobs this job's submitter has.
+    pub fn active_jobs(&self, job: &Job) -> usize {
+        self.queues.get(job.owner_name()).map_or(0, BTreeMap::len).min(ACTIVE_JOBS_MAX)
+    }
+}

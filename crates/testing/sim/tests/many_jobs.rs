@@ -1,0 +1,81 @@
+//! A submitter with very many jobs. They take turns in order, and delay nobody else's.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use assay_dataflow::JobId;
+use assay_scheduler::{ACTIVE_JOBS_MAX, jobs_to_wait_for};
+use assay_sim::{Behaviour, JobModel, MachineModel, Sim, Timing, profile::tidewater_job};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// One notary, and two workers with eight slots each.
+fn small_grid() -> Sim {
+    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    grid.add_notary(MachineModel::NOTARY);
+    (0..2).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
+    grid.step();
+    grid
+}
+
+/// A job with one task in each stage, the first of which computes for a second.
+fn tiny_job() -> JobModel {
+    let mut model = tidewater_job(1e4, 1, 1, 1).with_audit_rate(0.0);
+    model.stages[0].run_cpu_s = 1.0;
+    model
+}
+
+fn submit_batch(grid: &mut Sim, jobs: usize) -> Vec<JobId> {
+    (0..jobs).map(|_| grid.submit_as("batch", tiny_job())).collect()
+}
+
+fn active(grid: &Sim) -> BTreeSet<JobId> {
+    grid.activity().jobs.into_keys().collect()
+}
+
+#[test]
+fn thousands_of_jobs_delay_another_submitters_no_more_than_dozens_do() {
+    let [dozens, thousands] = [40, 4000].map(|jobs| {
+        let mut grid = small_grid();
+        submit_batch(&mut grid, jobs);
+        grid.run_for(Duration::from_secs(1));
+        let (job, began) = (grid.submit_as("scientist", tiny_job()), grid.now());
+        assert!(grid.run_until(Duration::from_secs(60), |grid| grid.is_right(job)), "beside {jobs} jobs");
+        grid.now() - began
+    });
+    assert!(thousands <= 2 * dozens, "{thousands:?} beside thousands, and {dozens:?} beside dozens");
+}
+
+/// A step visits only the active jobs, so this also bounds the leader's work.
+#[test]
+fn only_a_submitters_oldest_jobs_are_active_under_any_leader_and_all_finish() {
+    let mut grid = small_grid();
+    let jobs = submit_batch(&mut grid, ACTIVE_JOBS_MAX + 100);
+    for step in 0..HOUR.as_millis() / 100 {
+        if step % 200 == 199 {
+            grid.fail_over();
+        }
+        grid.step();
+        let running = jobs.iter().copied().filter(|&job| grid.job(job).ending.is_none());
+        let oldest: BTreeSet<_> = running.take(ACTIVE_JOBS_MAX).collect();
+        assert_eq!(active(&grid), oldest);
+        if oldest.is_empty() {
+            break;
+        }
+    }
+    assert!(jobs.iter().all(|&job| grid.is_right(job)));
+}
+
+#[test]
+fn a_cancelled_job_passes_its_place_on_even_if_the_next_is_cancelled_with_it() {
+    let mut grid = small_grid();
+    let jobs = submit_batch(&mut grid, ACTIVE_JOBS_MAX + 3);
+    let [second_to_last, last] = *jobs.last_chunk().unwrap();
+    let to_wait_for = |grid: &Sim, job| jobs_to_wait_for(grid.ledger(), grid.job(job));
+    grid.step();
+    assert_eq!([jobs[ACTIVE_JOBS_MAX - 1], last].map(|job| to_wait_for(&grid, job)), [0, 3]);
+
+    [jobs[0], jobs[ACTIVE_JOBS_MAX]].into_iter().for_each(|job| grid.cancel(job));
+    grid.step();
+    assert_eq!([second_to_last, last].map(|job| active(&grid).contains(&job)), [true, false]);
+    assert_eq!([second_to_last, last].map(|job| to_wait_for(&grid, job)), [0, 1]);
+}
