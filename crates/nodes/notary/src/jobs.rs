@@ -72,7 +72,7 @@ impl Notary {
         let load = async {
             let listing = match self.storage_state(job).await? {
                 StorageState::Finalized { listing } => listing,
-                StorageState::Discarded => return Err(deleted(job)),
+                StorageState::Discarded => return Err(discarded(job)),
                 _ => return Err(Error::Phase { job, expected: "finalized" }),
             };
             let bytes = match self.store.load(Kind::Result.key(job, listing.hash)).await {
@@ -96,7 +96,7 @@ impl Notary {
     /// this comes before any missing file of a result is reported as lost.
     pub async fn check_not_deleted(&self, job: JobId) -> Result<(), Error> {
         match timeout(CLIENT_WAIT_MAX, self.storage_state(job)).await.map_err(coordinator_timeout)?? {
-            StorageState::Discarded => Err(deleted(job)),
+            StorageState::Discarded => Err(discarded(job)),
             _ => Ok(()),
         }
     }
@@ -167,8 +167,9 @@ impl LedgerQueries for Notary {
     }
 }
 
-fn deleted(job: JobId) -> Error {
-    Error::Refused(format!("job {job} was deleted"))
+/// The coordinators' answer does not say in which of these ways the job ended.
+fn discarded(job: JobId) -> Error {
+    Error::Refused(format!("job {job} has no result: it failed, was cancelled, or was deleted"))
 }
 
 fn coordinator_timeout(_: Elapsed) -> Error {
