@@ -20,7 +20,7 @@ Another submits 1 million bases, and waits for the result. That takes 0.22 s on 
 
 Without the slow seals, 3,000 tiny jobs finished about as fast as they could be submitted, both before and after.
 
-Ten simulated runs of seven profiles, two of them with a second job, printed the same timelines and figures before and after.
+Ten simulated runs of six profiles, two of them with a second job, printed the same timelines and figures before and after.
 
 ## Why it takes two rules
 
@@ -43,6 +43,6 @@ The tests are in [`many_jobs.rs`](../crates/testing/sim/tests/many_jobs.rs), in 
 - A batch of thousands of jobs with one task each uses at most 256 workers at once, however large the grid. One job with thousands of tasks has no such limit.
 - If 256 of a submitter's jobs cannot finish, their later jobs wait until some are cancelled. Only `job explain` says that a job waits for its turn: `job status` and the dashboard show no progress.
 - The bound is for each token's name. By arithmetic, 32 of them could fill a notary's 8,192 attempts.
-- Waiting jobs still take room in the ledger and the store, and opening an upload or listing jobs visits them all. Only a quota bounds that. More than 8,000 were not tried.
+- Waiting jobs still take room in the ledger and the store, and opening an upload or listing jobs visits them all. Each tick still makes one lookup for each, among the inputs that may be prefetched. Only a quota bounds that. More than 8,000 were not tried.
 - Holders' uplinks are still shared between active jobs, and not between submitters.
 - When a leader of this build takes over from an earlier one, a submitter's jobs beyond the 256th are set aside, and their unsaved outputs are made again later. That was not tested.
