@@ -23,19 +23,21 @@ use super::{
 };
 use crate::{Client, InputSource, JobPlanner, JobRequest, TidewaterPlanner, submit::is_outage};
 
+/// It is no doc comment, because rustdoc would take its table for code.
+const FILES_HELP: &str = "\
+FASTA, FASTQ or BAM (plain, gzip, zstd, xz or bzip2), or a pipeline's input. Each is one of:
+  PATH             a file or a pipe
+  -                the standard input
+  @LIST            the names in the file LIST, one a line
+  job:ID/PATH      a file or folder of an earlier job's result
+  s3://BUCKET/KEY  objects in a bucket; KEY may have * or ?, or end in / for a whole folder";
 const WIDTHS: &str =
     "Number of tasks (chosen for you from the input and the fleet; the result is the same for any)";
 
 #[derive(clap::Args)]
 #[command(mut_arg("pipeline", |arg| arg.conflicts_with_all(["mappers", "reducers", "graph_tasks"])))]
 pub struct Submit {
-    /// FASTA, FASTQ or BAM (plain, gzip, zstd, xz or bzip2), or a pipeline's input. Each is one of:
-    ///   PATH             a file or a pipe
-    ///   -                the standard input
-    ///   @LIST            the names in the file LIST, one a line
-    ///   job:ID/PATH      a file or folder of an earlier job's result
-    ///   s3://BUCKET/KEY  objects in a bucket; KEY may have * or ?, or end in / for a whole folder
-    #[arg(required = true, verbatim_doc_comment)]
+    #[arg(required = true, help = FILES_HELP)]
     files: Vec<PathBuf>,
     /// What to call the job. Other users see it, and so do the volunteers who work on it
     #[arg(long, value_name = "TEXT", value_parser = parse_name)]
