@@ -31,6 +31,7 @@ There were two causes, which is why the first mend, a faster search alone, faile
 2. **Ties went to the older job.** With more jobs than slots, most jobs have no attempt, so a newcomer waited until the whole backlog had drained. The bound does not mend this: each job that becomes active is still older than the newcomer. Sharing by submitter does.
 
 The tests are in [`many_jobs.rs`](../crates/testing/sim/tests/many_jobs.rs), in virtual time. With the bound taken out, two of the three fail. With the joint share taken out, the third does.
+The simulator's 4,000 random seeds also pass with the bound lowered to one job and to two, so that jobs wait for their turn while nodes fail.
 
 ## Choices
 
