@@ -146,6 +146,25 @@ Smaller findings:
   So the scheduler underestimates such a mapper's scratch space. At the default limit, in the earlier run, they committed.
 - Each notary that misses a ping makes the others survey the store, and while they do, `job status` calls all of them "not ready".
 
+## A mapper of full size
+One job of 5 Gbases of `natural` reads ran with `--mappers 1` on one machine. Its four workers had one core each, the default 20 GB of disk and 1 GB of memory, and no limits on their rates.
+Each column is one run, and each gave the root of `assay reference`. Disk was sampled about ten times a second, with the files that have no name.
+
+| The worker that ran the mapper | Before, release build | Before, debug build | After, debug build | Default limit |
+|---|---|---|---|---|
+| Peak disk, GB | 11.7 | 11.8 | **3.0** | 20 |
+| Peak memory, GB | 0.57 | 0.46 | 0.47 | 1.5 |
+| CPU over the whole job, s | 116 | 115 | 149 | |
+
+The input is 1.3 GB, and the scheduler allows six times that until a mapper has finished. But a super-k-mer takes 16 bytes while it is sorted, against about 3 in the input, so the sorted runs came to about 6 GB.
+The sorter then merged the first 32 runs into one, and held both copies until it had finished.
+
+Now [a mapper whose runs would pass four times its kernel's memory scans its input in passes](../crates/programs/tidewater/src/stage/count.rs), each for one range of buckets. This one takes four, and no longer merges twice.
+No byte of its output changes. With the default memory, a mapper of under about 1.4 Gbases still makes one pass. The price is about 30% more CPU, on a task whose output takes far longer to send than to make.
+
+These reads repeat so much that the output is only 0.44 GB. In a job of 20 TB it would be about 2.5 GB, and an output is on disk twice while its pieces are put in order. By arithmetic the peak would then be 6.3 GB.
+That is under the scheduler's first estimate of 7.6, but over the 5.1 that it uses once it knows the outputs' size. We did not run that case.
+
 ## What stands between us and 20 TB
 1. **A worker that returns soon must keep its attempts.** Silence should be one more kind of slowness, and should not count towards sending a task to a notary.
 2. **Three terabytes have to finish,** with the leader killed and a notary's disk lost. Whatever lies behind the first bottleneck has not been seen, and the simulator has not been held to such a run.

@@ -74,9 +74,25 @@ each stream's window is at least 32 KiB, and that a request does not wait for th
 a download limit under 1 Mbit/s. We did not try fewer transfers at once, which would slow every fetch from slow holders. By the same
 arithmetic, 64 large downloads from fast holders can run 13 s ahead at any limit, and further at 1 Mbit/s; we have not measured that.
 
-**The test of download limits can fail on a starved machine.** With several runnable threads for each core, the fastest 10 s were once 1,211 kbit/s and once 1,167, against a bound of 1,100.
-In twelve runs with cores to spare, the 24 downloads were between 872 and 1,026. The likely cause is that requests are paced when they are sent, so holders that stall
-and then go on answer several at once. We left the bound as it is. The cure would be a cap on unanswered requests, which has the cost named above.
+**The test of download limits failed twice on a starved machine.** The fastest 10 s were 1,211 and 1,167 kbit/s, against a bound of 1,100. With cores to spare they were between 872 and 1,026.
+We could not make it fail that way again, in 86 runs under busy loops and pauses, but came within 2% of the bound. The three fastest windows that we looked into each ended with 140 to 180 kB in a third of a second.
+That fits the cause that we had guessed: requests are paced when they are sent, so holders that stall and then go on answer several at once, on top of a link that was already full.
+
+Now [each open request keeps room for one window](../crates/nodes/runner/src/links/downlink.rs) in what the limit has left of the last ten seconds. While there is no room, requests go at a third of their pace.
+A cap on unanswered requests would have let a few silent holders stop a reader. In virtual time, with the new rule switched off, a stall of one second takes ten seconds to 110% of the limit.
+With it, stalls of up to five seconds stay within 105%, and a link that is full of small replies keeps at least 88% of its limit.
+
+The test's script and bounds are unchanged. Debug builds from before and after the mend ran it side by side, with two or three copies of each on four to six cores:
+
+| | Runs of each | Over 1,100, before and after | Over 1,050 | Fastest 10 s |
+|---|---|---|---|---|
+| Six busy loops for each core, for 1 to 3 s at a time | 23 | 0, 0 | 2, 0 | 1,088, 1,039 |
+| Three of the four workers stopped for 2.8 s in every 7.8 | 18 | 0, 0 | 3, 1 | 1,085, 1,057 |
+
+So the margin is wider, but these runs do not prove that the failure is gone. A backlog of more than ten seconds of the link can still arrive at once.
+
+Stopping workers also broke another of the test's bounds, in two of the 18 runs after the mend, none of the 18 before, and one of six earlier runs with other pauses. A stopped worker behind the relay counted 110.0% of its upload twice, and 88% of
+a download of 0.4 MB once. Busy loops never did that. The mend does not touch the counting, and we did not look for the cause.
 
 Honest links are slower. `home --workers 100 --bases 500M`, unchecked, on an overloaded machine, took 26.5 and 28.2 s before, and
 29.8 and 38.1 s after; that last run made 102 outputs again for no fault, with the load near 400. Notaries' limits count job data alone, and losing the 7 kB took 4% off their bytes.
