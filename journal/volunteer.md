@@ -76,7 +76,7 @@ arithmetic, 64 large downloads from fast holders can run 13 s ahead at any limit
 
 **The test of download limits failed twice on a starved machine.** The fastest 10 s were 1,211 and 1,167 kbit/s, against a bound of 1,100. With cores to spare they were between 872 and 1,026.
 We could not make it fail that way again, in 86 runs under busy loops and pauses, but came within 2% of the bound. The three fastest windows that we looked into each ended with 140 to 180 kB in a third of a second.
-That fits the cause that we had guessed: requests are paced when they are sent, so holders that stall and then go on answer several at once, on top of a link that was already full.
+We took that for the cause that we had guessed, which is real but **not the only one:** requests are paced when they are sent, so holders that stall and then go on answer several at once, on top of a link that was already full.
 
 Now [each open request keeps room for one window](../crates/nodes/runner/src/links/downlink.rs) in what the limit has left of the last ten seconds. While there is no room, requests go at a third of their pace.
 A cap on unanswered requests would have let a few silent holders stop a reader. In virtual time, with the new rule switched off, a stall of one second takes ten seconds to 110% of the limit.
@@ -89,7 +89,10 @@ The test's script and bounds are unchanged. Debug builds from before and after t
 | Six busy loops for each core, for 1 to 3 s at a time | 23 | 0, 0 | 2, 0 | 1,088, 1,039 |
 | Three of the four workers stopped for 2.8 s in every 7.8 | 18 | 0, 0 | 3, 1 | 1,085, 1,057 |
 
-So the margin is wider, but these runs do not prove that the failure is gone. A backlog of more than ten seconds of the link can still arrive at once.
+**The test can still fail.** After the mend it failed once, on a busy machine, and we did not keep the message. Twenty more runs, four or eight at a time on six cores, all passed, but one reached 1,099.
+Bursts of 110 to 300 kB in a quarter of a second remain. In four traced runs, the worker finished between none and 16 pieces around each, mostly of about 3 kB, so most of those bytes do not seem to be pieces.
+Our next guess, which we have not tested, is the session: it never waits for the limit, and a dozen reducers' assignments can come together, each listing 40 sources. Dials are the other candidate.
+If it is the session, the cure is to pace it, or to keep room for it. A backlog of more than ten seconds of the link can also still arrive at once.
 
 Stopping workers also broke another of the test's bounds, in two of the 18 runs after the mend, none of the 18 before, and one of six earlier runs with other pauses. A stopped worker behind the relay counted 110.0% of its upload twice, and 88% of
 a download of 0.4 MB once. Busy loops never did that. The mend does not touch the counting, and we did not look for the cause.
