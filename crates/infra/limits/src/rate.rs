@@ -44,6 +44,10 @@ const DEFICIT_QUANTA_PER_QUANTUM: u64 = 2;
 const DEFICIT_MAX: Duration = Duration::from_secs(120);
 /// The period over which [`RateLimiter::spare_bytes`] holds the wire against the limit.
 const AVERAGING_PERIOD: Duration = Duration::from_secs(10);
+/// A receiver cannot slow down what it has not asked for, such as other peers' dials. So it leaves this much of a
+/// download limit unused, but no more than a fifth. That is room for a burst of 250 kB in any ten seconds.
+const HEADROOM_BYTES_PER_SECOND: u64 = 25_000;
+const HEADROOM_ONE_IN: u64 = 5;
 
 /// One direction of a link, limited to a number of bytes a second. Clones share the limit and the count.
 ///
@@ -115,6 +119,13 @@ impl RateLimiter {
         Some(self.0.bytes_per_second.load(Relaxed)).filter(|&rate| rate > 0)
     }
 
+    /// The rate that the limiter aims at: the limit, less the headroom that a metered download keeps.
+    pub fn target_bytes_per_second(&self) -> Option<u64> {
+        let limit = self.bytes_per_second()?;
+        let is_download = self.0.wire.as_ref().is_some_and(|wire| wire.direction == LinkDirection::Down);
+        Some(if is_download { limit - HEADROOM_BYTES_PER_SECOND.min(limit / HEADROOM_ONE_IN) } else { limit })
+    }
+
     /// Changes the limit from the next quantum on. With `None` it only counts.
     pub fn set_bytes_per_second(&self, rate: Option<u64>) {
         // What crossed the wire while there was no limit is not a deficit.
@@ -133,14 +144,14 @@ impl RateLimiter {
 
     /// How long the link needs to pay for the bytes that have crossed the wire unpaid. It is zero without a limit.
     pub fn deficit(&self) -> Duration {
-        let seconds = self.bytes_per_second().map(|rate| self.deficit_bytes() as f64 / rate as f64);
+        let seconds = self.target_bytes_per_second().map(|rate| self.deficit_bytes() as f64 / rate as f64);
         Duration::try_from_secs_f64(seconds.unwrap_or(0.0)).unwrap_or(Duration::MAX)
     }
 
-    /// How many more bytes could cross the wire at once, without taking the last ten seconds over the limit. It is
+    /// How many more bytes could cross the wire at once, without taking the last ten seconds over the target. It is
     /// `None` without a limit or a [`WireCounter`].
     pub fn spare_bytes(&self) -> Option<u64> {
-        let (rate, counted_bytes) = (self.bytes_per_second()?, (self.0.wire.as_ref()?.read)());
+        let (rate, counted_bytes) = (self.target_bytes_per_second()?, (self.0.wire.as_ref()?.read)());
         let earlier_bytes = self.0.wire_history.lock().unwrap().front().map_or(0, |&(_, bytes)| bytes);
         let allowed_bytes = rate.saturating_mul(AVERAGING_PERIOD.as_secs());
         Some(allowed_bytes.saturating_sub(counted_bytes.saturating_sub(earlier_bytes)))
@@ -171,7 +182,7 @@ impl RateLimiter {
     pub async fn take(&self, mut bytes: usize) {
         while bytes > 0 {
             let quantum = bytes.min(self.quantum());
-            if let Some(rate) = self.bytes_per_second() {
+            if let Some(rate) = self.target_bytes_per_second() {
                 self.pay(quantum as u64, rate).await;
             }
             self.0.passed_bytes.fetch_add(quantum as u64, Relaxed);
@@ -191,7 +202,7 @@ impl RateLimiter {
     /// Lets idle time pay off the deficit, and forgets payments for bytes that were never sent.
     pub async fn settle(&self) {
         self.record_wire_count();
-        let (Some(rate), Some(wire)) = (self.bytes_per_second(), &self.0.wire) else { return };
+        let (Some(rate), Some(wire)) = (self.target_bytes_per_second(), &self.0.wire) else { return };
         let mut bucket = self.0.bucket.lock().await;
         let (idle_bytes, counted_bytes) = ((bucket.refill() * rate as f64) as u64, (wire.read)());
         let least = counted_bytes.saturating_sub(rate.saturating_mul(DEFICIT_MAX.as_secs()));
@@ -279,10 +290,23 @@ mod tests {
         let (up, wire) = metered(LinkDirection::Up);
         assert_eq!(seconds(send(&up, &wire, 500, 1000)).await, 10.0);
 
-        // However early the bytes arrive, they are paid for once.
+        // However early the bytes arrive, they are paid for once. A tenth of this limit is headroom.
         let (down, wire) = metered(LinkDirection::Down);
-        wire.store(2_500_000, Relaxed);
-        assert_eq!(seconds(down.take(2_000_000)).await, 10.0);
+        wire.store(2_250_000, Relaxed);
+        assert_eq!(seconds(down.take(1_800_000)).await, 10.0);
+    }
+
+    #[test]
+    fn only_a_download_keeps_headroom_and_a_fast_one_hardly_any() {
+        let target = |direction, limit| {
+            let (limiter, _) = metered(direction);
+            limiter.set_bytes_per_second(Some(limit));
+            limiter.target_bytes_per_second().unwrap()
+        };
+        assert_eq!(target(LinkDirection::Up, 125_000), 125_000);
+        assert_eq!(target(LinkDirection::Down, 125_000), 100_000);
+        assert_eq!(target(LinkDirection::Down, 6_250_000), 6_225_000);
+        assert_eq!(target(LinkDirection::Down, 1), 1);
     }
 
     #[tokio::test(start_paused = true)]

@@ -65,7 +65,7 @@ impl Downlink {
     pub fn charge_request(&self, bytes: u64) -> AwaitedReply {
         let bytes = bytes.min(UNPACED_BYTES_MAX);
         let awaited_bytes = self.awaited_bytes.fetch_add(bytes, Relaxed) + bytes;
-        if let Some(rate) = self.limiter.bytes_per_second() {
+        if let Some(rate) = self.limiter.target_bytes_per_second() {
             let is_ahead = self.limiter.deficit() > BURST
                 || self.limiter.spare_bytes().is_some_and(|spare_bytes| spare_bytes < awaited_bytes);
             let slowdown = if is_ahead { SLOWDOWN } else { 1.0 };
@@ -125,10 +125,13 @@ mod tests {
 
     use super::*;
 
+    /// The least limit that a worker accepts. Less its headroom, it is 100 kB a second.
+    const LIMIT: u64 = 125_000;
+
     /// How many requests of this size go out in ten seconds, at 100 kB/s.
     async fn requests_sent(bytes: u64, deficit_bytes: u64) -> usize {
         let counter = WireCounter { direction: LinkDirection::Down, read: Box::new(move || deficit_bytes) };
-        let link = Downlink::from(RateLimiter::metered(Some(100_000), counter));
+        let link = Downlink::from(RateLimiter::metered(Some(LIMIT), counter));
         let (end, mut sent) = (Instant::now() + Duration::from_millis(9999), 0);
         while sent < 10_000 && link.requests_held_until().is_none_or(|until| until < end) {
             tokio::time::sleep_until(link.requests_held_until().unwrap_or_else(Instant::now)).await;
@@ -152,7 +155,7 @@ mod tests {
         let count = wire.clone();
         let read = Box::new(move || count.load(Relaxed));
         let counter = WireCounter { direction: LinkDirection::Down, read };
-        let link = Arc::new(Downlink::from(RateLimiter::metered(Some(100_000), counter)));
+        let link = Arc::new(Downlink::from(RateLimiter::metered(Some(LIMIT), counter)));
         let (mut awaited, mut counts) = (Vec::new(), Vec::new());
         for hundredths in 0..6000 {
             let second = hundredths / 100;
