@@ -4,9 +4,11 @@
 
 use std::{
     fs,
+    io::Write,
     net::TcpStream,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
+    sync::LazyLock,
 };
 
 use assay_api::{
@@ -35,7 +37,7 @@ struct Garage {
 
 impl Garage {
     async fn start() -> Self {
-        let (program, dir) = (installed(), TempDir::new().unwrap());
+        let (program, dir) = (&*PROGRAM, TempDir::new().unwrap());
         let (api, rpc) = (free_address(), free_address());
         let (id, secret) = (format!("GK{}", "0".repeat(32)), "1".repeat(64));
         let config = format!(
@@ -71,13 +73,20 @@ impl Drop for Garage {
     }
 }
 
-fn installed() -> PathBuf {
+/// Tests run side by side, and only the first that needs the server may build it.
+static PROGRAM: LazyLock<PathBuf> = LazyLock::new(find_or_build);
+
+fn find_or_build() -> PathBuf {
     let root = Path::new(env!("CARGO_TARGET_TMPDIR")).join("garage");
     let built = root.join("bin/garage");
     if Command::new("garage").arg("--version").output().is_ok() {
         return "garage".into();
     }
     if !built.exists() {
+        // The test harness would hide an `eprintln!`.
+        std::io::stderr()
+            .write_all(b"Building the S3 server Garage, once. It takes some minutes.\n")
+            .unwrap();
         let mut install = Command::new(env!("CARGO"));
         install.args(["install", "garage", "--version", "2.5.0", "--locked", "--root"]).arg(root);
         assert!(install.status().unwrap().success(), "cannot install Garage");
