@@ -46,6 +46,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [catching-up](catching-up.md) | When a notary is ready, and when a result is lost. |
 | [withdrawal](withdrawal.md) | A notary with a hung disk, or without its peers. |
 | [slowness](slowness.md) | One rule for slow PCs, stallers and slow senders, and the end of the regeneration storm. |
+| [silent-workers](silent-workers.md) | How long to wait for a worker that has missed its heartbeats. |
 | [two-jobs](two-jobs.md) | Judging a holder that serves several jobs in turns. |
 | [many-jobs](many-jobs.md) | One submitter whose thousands of jobs stopped everybody else's. |
 | [scheduler](scheduler.md) | One path for every event, and the stalls that the simulator found. |
@@ -78,7 +79,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [swarm](swarm.md) | 25,000 real workers, and how a crowd of them connecting at once cost the grid its leader. |
 | [long-jobs](long-jobs.md) | Benchmarks that keep links full for minutes, and what they showed before and after the new scheduler. |
 | [many-hosts](many-hosts.md) | Starting a grid on many machines, and checking a result that is too large for the reference. |
-| [terabytes](terabytes.md) | One terabyte before and after the storm was ended, and how three runs with 400 workers collapsed. |
+| [terabytes](terabytes.md) | One terabyte before and after the storm was ended, how three runs with 400 workers collapsed, and what a wide shuffle costs. |
 | [separate-machines](separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 
 **People**

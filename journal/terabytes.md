@@ -3,8 +3,9 @@
 - **Problem.** The first run of a terabyte was right, but took 2,997 s, made 6,109 outputs again and filled the volunteers' disks. Nothing smaller had shown that.
 - **Decision.** Run the same grid again after [the rule for slowness](slowness.md), [parallel intake](intake.md) and [two copies](copies.md), with [a harness that is kept](many-hosts.md).
 - **Result.** 1,296 s with 166 outputs made again, and on uneven lines 1,184 s with 49. The volunteers' uplinks are full from the end of the upload to the last 40 s.
-  **No run with 400 workers has finished.** Two of 3 TB and one of 0.8 TB overloaded their machines, and the grid made the overload worse instead of slowing down.
-  Seven mends have not cured it. The cause that we know to remain is that [a few seconds of silence cost a worker all its attempts](#four-hundred-workers-again).
+  **Three terabytes have not finished.** Three large runs with 400 workers overloaded their machines, and the grid made the overload worse by discarding the work of workers that fell silent.
+  With [that mended](silent-workers.md), 400 workers have finished a job of 50 GB, rightly and through a killed leader and a lost notary disk, but at 6.9 times its floor.
+  What limits a wide shuffle now is [the cost of each pair of workers](#the-cost-of-each-pair).
 - **Status.** Current. Every figure is from one run. All traffic went through tunnels that use the machines' own cores, so packets cost several times what they would on a real network.
 
 ## One terabyte
@@ -135,7 +136,7 @@ The start of each was healthy: in the first, notaries sent 2.6 GB/s with 27 of t
 
 After the first run we blamed step 3's placement. A retry counted as a repair, which may be pressed on a full worker, and some one-core workers had seven mappers.
 [That is mended](../crates/core/scheduler/src/policy/needs.rs), and in the second run the attempts fell instead of doubling. **But it was the wrong guess at the cause:** the run collapsed all the same.
-Step 2 is what turns overload into waste. It is a fixed timeout that overrides [the rule for slowness](slowness.md), which would have waited.
+Step 2 is what turns overload into waste. It was a fixed timeout that overrode [the rule for slowness](slowness.md), and has since [been replaced](silent-workers.md).
 
 A volunteer's PC has several times this much CPU and pays far less for a packet, so these machines are harsher than a real fleet. But a congested line at the operator's end would silence many workers in the same way.
 
@@ -165,10 +166,49 @@ No byte of its output changes. With the default memory, a mapper of under about 
 These reads repeat so much that the output is only 0.44 GB. In a job of 20 TB it would be about 2.5 GB, and an output is on disk twice while its pieces are put in order. By arithmetic the peak would then be 6.3 GB.
 That is under the scheduler's first estimate of 7.6, but over the 5.1 that it uses once it knows the outputs' size. We did not run that case.
 
+## The cost of each pair
+Too little machine time was left for another run of terabytes. So these runs keep the 400 workers, and make the lines a tenth as fast: 10/2 Mbit/s, with a spread of 0.5.
+The notaries share 1 Gbit/s. Except in the third column, a twentieth of the workers are behind the relay, eight lie, and 10% leave each hour.
+On separate machines there are twelve workers on each of 34 machines of two cores, with 80 ms between them and 0.3% loss. The widths were set by hand. Each column is one run, and the third had debug logging on.
+
+| | 45 machines, b7ff150 | One machine, 15 cores, b7ff150 | One machine, 28 shared cores, b7ff150 | 45 machines, 08be23d |
+|---|---|---|---|---|
+| Workers; Gbases | 400; 60 | 400; 20 | 300; 11 | 400; 24 |
+| Mappers and reducers | 1,200 and 800 | 800 and 400 | 600 and 300 | 800 and **100** |
+| A piece, kB | about 30 | about 30 | 31 | 154 |
+| The workers' cores | Full | Full | Full | Two thirds used |
+| Outcome | **Stopped** after 330 s, at 7% | **Stopped** after 250 s, at 15% | Right, in 435 s | Right, in 816 s |
+| Over the floor | | | **6.4** | **6.9** |
+| Regenerated; run by notaries | 74; 13 | 7; 3 | 123; 1 | 479; 8 |
+| Fewest workers online, failover aside | 282 | 264 | 283 | 393 |
+
+```sh
+assay lab hosts plan --out plan.toml --coordinators c{1..3} --notaries n{1..6} --relay r --workers w{1..34} -- --seed 78 --workers 400 \
+    --link 10/2 --link-spread 0.5 --notary-link 1000 --relayed 5 --churn 10/3600 --liars always=2,once@count=2,once@shuffle=2,once@graph=2
+assay lab hosts run DIR --plan plan.toml --bases 24G --seed 78 --mappers 800 --reducers 100 --check
+```
+
+**Overload no longer sends hundreds of tasks to the notaries, but a wide shuffle of small pieces crawls.** In the first column the workers sent 34 GB, which filled their uplinks. Going by the forecast's 7%, only about 3 GB of that were pieces.
+Each worker sent about 440 packets a second of under 100 bytes, and 160 large ones. We did not account for all the large ones. What we did see:
+
+- **Every reducer has a connection to every holder,** and iroh pings each connection from both ends every five seconds. That interval cannot be made longer. Each dial also probes every address of the peer.
+- **Connections are made more than once.** In the third column 82,600 ended, among 44,850 pairs. A worker keeps 256 unused ones, for 25 s.
+- **A slow dial falls back to the relay,** and keeps that path. So the relay's machine was full although only 20 workers needed it.
+- **A worker's session shares a socket with its transfers.** Up to an eighth of a machine's packets were dropped at full sockets, and a quarter of the workers could not get back in.
+- All this takes about a tenth of a core for each worker, in a profile with no peak. A volunteer's PC has that, and our machines did not. But the bytes would be the same on a real line.
+
+The last column tests that explanation with an eighth of the first's reducers, and there the workers stayed online. In mid-shuffle we killed the leader, and wiped one notary's disk. All but two workers were back within 15 s,
+and the store had all its copies again before the job ended. Seven of the eight liars were convicted. We did not keep the logs that would show whether the eighth had lied.
+An independent count found the exact total of 19,192,051,555 k-mers, 30,564 sampled ones equal and 75,842 rightly absent. Status took 12 ms at p99. The largest notary took 0.45 GB of memory, and the largest worker 1.25.
+
+That run is slow for another reason. With only 100 reducers, three quarters of the lines have nothing to send once the shuffle is over, and most of the time went in waiting for the rest to send their tables and shards.
+The input was sent 1.9 times. The ETA was off by up to half of the job's time. We have not held the simulator to this run.
+
 ## What stands between us and 20 TB
-1. **A worker that returns soon must keep its attempts.** Silence should be one more kind of slowness, and should not count towards sending a task to a notary.
-2. **Three terabytes have to finish,** with the leader killed and a notary's disk lost. Whatever lies behind the first bottleneck has not been seen, and the simulator has not been held to such a run.
-3. **A shuffle among more than 256 workers has not finished on separate machines.** That is the size of a worker's pool of connections, so dials may be repeated there. We have not counted them.
+1. **Three terabytes have to finish.** The mends for silent workers came after the last large run, so we do not know whether they are enough. The simulator has not been held to such a run.
+2. **The cost of each pair has to fall.** At full size a piece is about a megabyte, so it matters less there than above. But a young grid of some hundred slow lines is exactly this case. We would try, in this order:
+   a planner that makes fewer and larger pieces, closing a connection as soon as nothing more is wanted from it, and a shuffle in two levels.
+3. **A worker's session needs a socket of its own,** as a notary's has, and a timeout that stays long after a reconnection. Today each new session starts again at 1.6 s.
 4. **Every worker dials every notary,** because a mapper's parts are scattered by hash. With 25,000 workers and ten notaries, that is 25,000 connections each. The notaries' pings to each other still share a socket with that traffic.
 5. **One client uploads 370 to 500 MB/s here,** so the upload alone is as long as the floor. An import from a bucket is shared among the notaries, but has not been run at this size.
 6. **There is one relay.** It takes about 5 ns of CPU a byte on loopback, and at full size, simulated, it carries 2 TB. It also carries the pings of every connection between two peers behind NAT. The scheduler does not prefer workers that need none.

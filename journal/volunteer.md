@@ -89,10 +89,14 @@ The test's script and bounds are unchanged. Debug builds from before and after t
 | Six busy loops for each core, for 1 to 3 s at a time | 23 | 0, 0 | 2, 0 | 1,088, 1,039 |
 | Three of the four workers stopped for 2.8 s in every 7.8 | 18 | 0, 0 | 3, 1 | 1,085, 1,057 |
 
-**The test can still fail.** After the mend it failed once, on a busy machine, and we did not keep the message. Twenty more runs, four or eight at a time on six cores, all passed, but one reached 1,099.
+**That was not enough.** After the mend the test failed once, on a busy machine, and we did not keep the message. Twenty more runs, four or eight at a time on six cores, all passed, but one reached 1,099.
 Bursts of 110 to 300 kB in a quarter of a second remain. In four traced runs, the worker finished between none and 16 pieces around each, mostly of about 3 kB, so most of those bytes do not seem to be pieces.
 Our next guess, which we have not tested, is the session: it never waits for the limit, and a dozen reducers' assignments can come together, each listing 40 sources. Dials are the other candidate.
 If it is the session, the cure is to pace it, or to keep room for it. A backlog of more than ten seconds of the link can also still arrive at once.
+
+It then failed a second time, at 1,110. **So the limiter now aims below the limit,** by 25 kB a second and at most a fifth. We had been holding the link at exactly its limit, and looking for each source of bursts in turn.
+But a receiver can never pace what it has not asked for, so it has to leave room. In 16 runs of each build, side by side on four busy cores, the fastest 10 s fell from 1,100 to 945 kbit/s. The test is unchanged.
+The price is a fifth of the lowest limit, 2% of 10 Mbit/s, and 0.4% of the default. A burst of over 375 kB would still fail the test.
 
 Stopping workers also broke another of the test's bounds, in two of the 18 runs after the mend, none of the 18 before, and one of six earlier runs with other pauses. A stopped worker behind the relay counted 110.0% of its upload twice, and 88% of
 a download of 0.4 MB once. Busy loops never did that. The mend does not touch the counting, and we did not look for the cause.
