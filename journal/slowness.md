@@ -208,6 +208,9 @@ These are of the scheduler with the paused clock, on seeds 1, 2 and 3. Every run
 The full size differs from the earlier 2.00, 1.71 and 1.64 hours by less than its seeds differ from each other. We did not run it with and without the paused clock.
 At that size [the ETA](eta.md) is poor: from a third of the way on, it was off by up to 32%, 32% and 26% of the job's whole time.
 
+With [the rule for silent workers](silent-workers.md), at 23ef60e, the same seeds give 2.01, 1.69 and 1.63 hours at full size, with 17,366, 12,593 and 27,384 regenerated, and the input sent 1.17 to 1.18 times.
+`pilot` is unchanged when calm, and takes 1.74, 1.57 and 1.62 times its floor with liars and churn. `miniature` takes 1.41 to 1.42. A full-size seed took 20 to 30 minutes to simulate, on a busy machine.
+
 ## What is left
 - **`pilot` cannot get much below 1.35 in this design.** Tables add a fifth to the floor's bytes, and packets a tenth. The rest is the upload, ten seconds before the first pieces flow, and ten at the end.
 - **At full size the copies are many,** nearly all of them after the shuffle. A reducer's table and its 200 shards leave through one uplink while nine tenths of the fleet idle, and the rule then spreads shards by making them again.
