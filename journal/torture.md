@@ -4,7 +4,7 @@
 - **Decision.** Run real processes under random faults and liars, and record all that clients send and receive. A separate checker, written from the promises
   alone, then judges the record.
 - **Result.** It found that a retried submission could be refused for ever, and that refilling a notary was slow. It caught all nine planted bugs. Two runs on
-  30 machines failed through faults of the test's own script.
+  30 machines failed through faults of the test's own script. [The latest runs](#after-the-rules-for-silent-workers-and-many-jobs) found no violation.
 - **Status.** Current. The sections are in the order of the runs, and each names its commit, so "final" and "last" mean at that time.
 
 ## The problem
@@ -278,3 +278,53 @@ The system was not changed, and the weakness is listed in the threat model.
 
 We tried both fleets by hand on 2721168, once each, with a k-mer job of 200 kbases beside the endless task. On two workers it finished three times, in 45 to 61 s. On six it took a second or less five
 times, and 15 s once. The endless task needed between 90 and 120 s to reach five attempts there.
+
+From 2721168 to 08be23d, tests were only added. Then 23ef60e gave download limits headroom, and changed unit tests to match. The one in `rate.rs` is the same test at the new rate. Those in `downlink.rs` keep their
+bounds in bytes, under a limit that is a quarter higher. So they are stricter against passing the limit, and looser about filling it: 70%, where it was 88%. That is the stated price of the headroom.
+The test on the wire, which had failed, is unchanged.
+
+## After the rules for silent workers and many jobs
+
+An independent check of release builds, with new seeds. Each run was made once, and **none had a violation.** The check began on 08be23d. One more fix followed, the headroom under download limits, so all but
+the planted bugs were run again on 23ef60e. The runs on one machine shared it with each other, and with builds and tests.
+
+| Commit | Run | Seed | Coordinators | Faults | Jobs | Lies | Convictions | Slowest end after a calm |
+|---|---|---|---|---|---|---|---|---|
+| 23ef60e | `lab torture --seconds 510 --outage 120` | 71851 | 5 | 709 | 548 | 474 | 99 | 21 s |
+| | The same | 71852 | 3 | 702 | 521 | 388 | 79 | 18 s |
+| | `--seconds 450 --outage 30 --link 10/2` | 71853 | 5 | 626 | 366 | 311 | 82 | 17 s |
+| | `--seconds 450 --outage 30 --link 4/4` | 71854 | 3 | 616 | 321 | 277 | 67 | 19 s |
+| | `--seconds 510 --outage 60 --changes` | 71855 | from 1 | 475 | 510 | 452 | 74 | 15 s |
+| | A second checker, with 600 s of faults | 71856 | 5 | 339 | 313 | 376 | 38 | 59 s |
+| | `lab liars --jobs 1000` | 71857 | | | 1,006 with a lie | 2,586 | 1,035 | |
+| | 11 machines, for 320 s | 71858 | 5 | 14 | 324 | 619 | 88 | 20 s |
+| 08be23d | `lab torture --seconds 840 --outage 210` | 64231 | 5 | 1,140 | 782 | 610 | 157 | 20 s |
+| | `--seconds 840 --outage 330` | 64232 | 3 | 1,211 | 652 | 840 | 124 | 17 s |
+| | `--seconds 840 --outage 120 --changes` | 64233 | from 1 | 792 | 844 | 552 | 99 | 18 s |
+| | The second checker, with 640 s of faults | 64234 | 5 | 363 | 251 | 387 | 44 | 155 s |
+| | The same | 64235 | 3 | 344 | 316 | 351 | 29 | 87 s |
+| | `lab liars --jobs 1000` | 64239 | | | 1,002 with a lie | 2,573 | 1,010 | |
+| | 14 machines, for 610 s | 64237 | 5 | 28 | 801 | 953 | 146 | 46 s |
+
+**All nine planted bugs were caught,** in development builds of 08be23d with seed 64236. The narrowest catch was `early-finalization`, with two violations. In the campaigns of liars, five pairs of kind and stage never got to lie on 23ef60e, and six on 08be23d.
+
+**The second checker** is a new script, written from the documents, and is not in the repository. Nine clients retry, race, cancel, delete, reuse keys and run into a quota, while nodes of every role are killed, paused,
+cut off, emptied and rolled back. It noticed each of 33 edits to a record. Its jobs have up to 45 Mbases, on lines of 10 and 2 Mbit/s, so that attempts grow old enough for the [rule for silent workers](silent-workers.md) to matter. In its three runs
+it stopped 119 workers in mid-task, for 5 to 50 s. Every one lost its session, and 53 were still running the same task four seconds after they woke. All 26 new submissions without a majority were refused, within 7.1 s.
+It allows a calm 420 s, since its largest jobs take minutes. Its first trial raised the [false alarm about SIGHUP](#what-was-found) again: three paused workers died when the shell that had started the run ended.
+
+**Its slowest end was a job of only 3 Mbases.** One liar withheld its table for about 40 s, and then two of the five graph tasks waited 100 s more, with liars that never answer. Probably the wait for the table had been counted in
+that stage's normal time, and so lengthened the second delay. We did not confirm that.
+
+**The separate machines** were five hosts as `assay init` lays them out, a client, and five or eight machines of workers, with four liars at a time. Two pairs of hosts were 60 ms apart, and the workers lost and reordered 1% of their packets.
+The torture's clients and the second checker's ran together, and each checker judged its own jobs. A fault there may hit many machines.
+
+| Commit | Power cuts that dropped unsynced writes | Of those, all hosts at once | Partitions | Pauses | Hosts that came back empty, or with an old disk |
+|---|---|---|---|---|---|
+| 23ef60e | 8 | 4 | 3 | 3 | 1 and 1 |
+| 08be23d | 15 | 6 | 5 | 8 | 2 and 2 |
+
+Each run also made two submissions without a majority, which were refused in 7.0 s.
+
+**Not checked:** three hosts on separate machines, torn blocks, buckets, wrong clocks, retention, upgrades, and outages that outlast a fetch capability. No submitter had more than a few jobs running, so the limit of 256 active ones met no faults here.
+No job had over 45 Mbases, and no grid more than about 20 workers. Nothing here measured whether a worker keeps to its rates.

@@ -80,7 +80,7 @@ We took that for the cause that we had guessed, which is real but **not the only
 
 Now [each open request keeps room for one window](../crates/nodes/runner/src/links/downlink.rs) in what the limit has left of the last ten seconds. While there is no room, requests go at a third of their pace.
 A cap on unanswered requests would have let a few silent holders stop a reader. In virtual time, with the new rule switched off, a stall of one second takes ten seconds to 110% of the limit.
-With it, stalls of up to five seconds stay within 105%, and a link that is full of small replies keeps at least 88% of its limit.
+With it, stalls of up to five seconds stay within 105%, and a link that is full of small replies keeps at least 88% of the rate that the limiter aims at.
 
 The test's script and bounds are unchanged. Debug builds from before and after the mend ran it side by side, with two or three copies of each on four to six cores:
 
