@@ -67,7 +67,7 @@ That job now gets 2³⁷ units in all, where it got 2 × 10¹³, and starting a 
 kilobyte a piece. Input parts keep their fixed 0.1 s, since nobody knows during an upload how many will follow.
 
 A notary now hands each seal a flag, which is set when the attempt or the upload's request is dropped. Kernels were already stopped that way, but no test showed it on real processes.
-The two tests `other_jobs_go_on_beside_an_endless_...` do for both. They were one test, with two workers, in which the job beside an endless *kernel* took about 150 s and once over 600. The endless task was late, so its rival took the second worker, and the other job waited for the fuel to run out. A worker does not pause a kernel, so one such task can hold five workers before a notary gets it. The test now has six, and requires that no fuel has run out. A seal was not preempted then, so one job could hold all of a notary's cores [for hours](third-pipeline.md#attacking-the-bounds-on-a-seal). [Now it is](fair-cpu.md).
+The two tests `other_jobs_go_on_beside_an_endless_...` do for both. They were one test, with two workers, in which the job beside an endless *kernel* took about 150 s and once over 600. The endless task was late, so its rival took the second worker, and the other job waited for the fuel to run out. A worker does not pause a kernel, so one such task can hold five workers before a notary gets it. That test is kept, and the second has six workers and requires that no fuel has run out. A seal was not preempted then, so one job could hold all of a notary's cores [for hours](third-pipeline.md#attacking-the-bounds-on-a-seal). [Now it is](fair-cpu.md).
 
 ## Helping the author
 

@@ -257,14 +257,16 @@ fn run_beside_endless_job(cluster: &Cluster, role: Role, kernel: &str) -> JobSta
     status
 }
 
-/// The kernel's long output earns its seal minutes of fuel.
+/// First a kernel's long output earns its seal minutes of fuel. Then the kernel itself spins. It and its rival fill both
+/// workers, so the other job may have to wait for their fuel to run out, but it must not starve.
 #[test]
 #[cfg(target_os = "linux")]
-fn other_jobs_go_on_beside_an_endless_seal_and_cancelling_its_job_stops_it() {
+fn other_jobs_go_on_beside_an_endless_seal_or_kernel_and_cancelling_its_job_stops_it() {
     let cluster = cluster("--notaries 1 --notary-cores 2 --workers 2 --audit-rate 0");
     let bulk =
         "static char zeros[1 << 20]; for (int i = 0; i < 60; i++) assay_write(0, zeros, sizeof zeros);";
     run_beside_endless_job(&cluster, Role::Notary, bulk);
+    run_beside_endless_job(&cluster, Role::Worker, SPIN);
 }
 
 /// A worker does not pause a kernel, and a task that is late gets rivals on other workers. After five workers, the
