@@ -279,7 +279,7 @@ The system was not changed, and the weakness is listed in the threat model.
 We tried both fleets by hand on 2721168, once each, with a k-mer job of 200 kbases beside the endless task. On two workers it finished three times, in 45 to 61 s. On six it took a second or less five
 times, and 15 s once. The endless task needed between 90 and 120 s to reach five attempts there.
 
-**So the old test is back,** with its two workers and its limits, beside the new one. The scheduler is still not mended: a rival does not give way to another job's first try.
+**So the old test is back,** with its two workers and its limits, beside the new one. An independent check found it as strict as before. The scheduler is still not mended: a rival does not give way to another job's first try.
 The test waits for fuel to run out, so it can still fail on a badly overloaded machine.
 
 From 2721168 to 08be23d, tests were only added. Then 23ef60e gave download limits headroom, and changed unit tests to match. The one in `rate.rs` is the same test at the new rate. Those in `downlink.rs` keep their
