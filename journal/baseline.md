@@ -6,7 +6,7 @@
   the CPU of the k-mer counter KMC, down from 1.40. The trusted nodes' CPU (0.32 of KMC's, against 0.25) and the sandbox's time (1.68 times native code's,
   against 1.5) missed their targets.
 - **Status.** Historical: "final" here means commit b384953. These jobs last under a minute, which hid a fault that [longer jobs](long-jobs.md) showed.
-  [slowness.md](slowness.md#figures), [kernel-cpu.md](kernel-cpu.md) and [sandbox.md](sandbox.md) have later figures.
+  [second-round.md](second-round.md), [slowness.md](slowness.md#figures), [kernel-cpu.md](kernel-cpu.md) and [sandbox.md](sandbox.md) have later figures.
 
 `T` is a job's time with no checks, liars or churn. A job's *floor* is the time that its bytes need on the grid's links, with no overhead. A *leg* is one of the
 runs that a benchmark compares. [measuring.md](../docs/measuring.md) describes the benchmarks.
