@@ -3,7 +3,8 @@
 - **Problem.** The second round changed the scheduler, the upload and the kernels. Its figures came from many commits, mostly on busy machines, and often without the old build beside them.
 - **Decision.** Run the first round's last commit, 658607a, and the second's, 08be23d, alternately on an idle machine, on three fresh seeds, and publish every run.
 - **Result.** A calm `pilot` takes 251 s where it took 529, and a small job beside it 1.4 s where it took 136. `saturated` regenerates 2 outputs where it did over 500. `miniature` meets its aims.
-  **`pilot` misses two:** it takes 1.52 times the floor when calm and 1.72 with liars and churn, against 1.4 and 1.65.
+  **`pilot` misses two:** it takes 1.52 times the floor when calm and 1.72 with liars and churn, against 1.4 and 1.65. Short jobs gained little: `local` and `dispatch` are level,
+  and in `home` only the unchecked leg is faster, so **its price of trust rose to 1.46.** **The trusted share is 0.91, against an aim of 0.5.**
 - **Status.** Current.
 
 [measuring.md](../docs/measuring.md) describes the benchmarks, and defines *floor* and *leg*. Both commits were release builds, on a 32-core AMD EPYC virtual machine without AVX-512
@@ -93,3 +94,85 @@ A cancelled job's figures are those that it had reached. Every hostile leg had 4
 |  | | 203 | 411.1 | 1.6 | 295 | 1.39 | 0 of 760 | 1.03 | | 55% |
 
 The worst error of 08be23d's ETA, over the job's whole time, was 9 to 11% in `pilot`, 12 to 13% in `miniature`, and 5 to 6% in `saturated`.
+
+## Short jobs
+These ran one at a time, on a second machine of the same kind. Median, and worst in brackets. The first baseline, 6bafacd, was [measured earlier](baseline.md), on other seeds and with link limits that counted only payload.
+
+| Profile | Figure | Aim | 6bafacd | 658607a | 08be23d | |
+|---|---|---|---|---|---|---|
+| `local` | `cpu_vs_kmc` | 1.25 | 1.40 (1.52) | 0.79 (0.83) | 0.79 (0.98) | met |
+| | `wall_vs_kmc` | 2.0 | 0.83 (0.91) | 0.55 (0.58) | 0.62 (0.66) | met |
+| | `trusted_cpu_vs_kmc` | 0.25 | 0.61 (0.66) | 0.31 (0.33) | 0.31 (0.38) | **missed** |
+| | `reference_cpu_vs_kmc` | 0.75 | 0.43 (0.46) | 0.35 (0.36) | 0.36 (0.38) | met |
+| | `trusted_share` | 0.5 | | 0.90 (0.91) | 0.91 (0.97) | **missed** |
+| Reads at 2x coverage | trusted share | | | 0.80 (0.81) | **1.02 (1.08)** | |
+| `dispatch` | `tasks_per_s` | 10,000 | 24,100 (23,400) | 19,300 (17,900) | 19,700 (17,300) | met |
+| `home` | unchecked, s | | 29.6 (30.0) | 36.0 (41.2) | 30.7 (33.8) | |
+| | sealed, with liars and churn, s | | 39.5 (44.2) | 45.7 (47.8) | 44.9 (49.0) | |
+| | `price_of_trust` | 1.5 | 1.32 (1.49) | 1.21 (1.42) | **1.46 (1.47)** | met, but worse |
+| | `t_vs_floor` | 1.5 | 1.18 (1.19) | 1.43 (1.57) | 1.25 (1.38) | met |
+| | `work_ratio` | 1.6 | 1.29 (1.36) | 1.25 (1.42) | 1.29 (1.30) | met |
+| | `trusted_bytes_per_fastq_byte` | 0.6 | 0.37 (0.37) | 0.38 (0.39) | 0.27 (0.28) | met |
+| `swarm` of 2,000 | seconds for all three legs | | over 150 | 53 (53) | 50 (67) | |
+| | a coordinator's memory, MB | | | 290 (293) | 324 (328) | |
+
+**`home` is about a tenth slower than [in the middle of the round](slowness.md#figures),** when its legs took 27.3 and 40.3 s. But 658607a is 3 to 8% slower here than it was then, too, so the machine explains a part.
+We did not run that commit beside this one, and cannot say whether it explains all. The price of trust was 1.45 then.
+
+**Noise.** The cores waited for their host for 391, 548 and 184 s in the turns of 658607a, and for 1,049, 35 and 184 s in those of 08be23d, whose first turn was twice as long. KMC's own CPU ranged from 20.6 to 27.4 s.
+So differences of a tenth in `local`, `dispatch` and `swarm` mean nothing here.
+
+```sh
+$NEW lab bench local --binary $BUILD --seed $seed --json
+$BUILD lab bench dispatch --seed $seed --json
+$BUILD lab bench home --legs unchecked,sealed --seed $seed --json
+$BUILD lab bench swarm --workers 2000 --seed $seed --json
+$NEW lab reads --bases 15G --share 0/15 --seed $seed --out low.fq
+```
+
+The last makes a billion bases at 2x coverage, with 0.5% errors. (Those in [kernel-cpu.md](kernel-cpu.md) had 2%.) No profile uses them, so we submitted them to `lab up --workers 8` on eight cores,
+and divided the CPU of `job submit`, the notaries and the coordinators by that of `assay reference`.
+
+### Every run
+| | 658607a: 201 | 202 | 203 | 08be23d: 201 | 202 | 203 |
+|---|---|---|---|---|---|---|
+| `local`, s | 3.11 | 3.36 | 2.41 | 2.99 | 3.18 | 3.50 |
+| KMC, s | 5.42 | 6.14 | 4.63 | 6.00 | 5.12 | 5.30 |
+| KMC, CPU s | 25.3 | 27.3 | 20.6 | 27.4 | 24.4 | 24.4 |
+| `wall_vs_kmc` | 0.575 | 0.547 | 0.520 | 0.499 | 0.621 | 0.661 |
+| `cpu_vs_kmc` | 0.827 | 0.791 | 0.778 | 0.751 | 0.787 | 0.978 |
+| `trusted_cpu_vs_kmc` | 0.326 | 0.311 | 0.306 | 0.277 | 0.310 | 0.376 |
+| `reference_cpu_vs_kmc` | 0.360 | 0.350 | 0.322 | 0.357 | 0.287 | 0.375 |
+| Trusted share, plain | 0.860 | 0.674 | 0.760 | 0.969 | 0.868 | 0.840 |
+| The reference's CPU s | 45.8 | 50.5 | 34.0 | 31.8 | 30.4 | 35.4 |
+| Trusted share, gzip | 0.906 | 0.860 | 0.901 | 0.885 | 0.912 | 0.822 |
+| The reference's CPU s | 44.7 | 50.6 | 38.7 | 40.6 | 32.0 | 37.4 |
+| Trusted share at 2x | 0.795 | 0.757 | 0.809 | 1.017 | 0.917 | 1.082 |
+| The reference's CPU s | 35.0 | 32.5 | 31.2 | 32.2 | 24.8 | 27.1 |
+| `dispatch`, tasks a second | 17,869 | 19,297 | 23,719 | 17,293 | 19,723 | 19,988 |
+| `home`, unchecked, s | 36.0 | 41.2 | 32.2 | 33.8 | 30.6 | 30.7 |
+| sealed, s | 43.5 | 47.8 | 45.7 | 49.0 | 44.7 | 44.9 |
+| `price_of_trust` | 1.210 | 1.159 | 1.421 | 1.452 | 1.461 | 1.465 |
+| `t_vs_floor` | 1.425 | 1.567 | 1.278 | 1.376 | 1.249 | 1.251 |
+| `work_ratio` | 1.253 | 1.110 | 1.421 | 1.295 | 1.292 | 1.182 |
+| `trusted_bytes_per_fastq_byte` | 0.384 | 0.382 | 0.389 | 0.277 | 0.262 | 0.267 |
+| lies | 6 | 6 | 6 | 6 | 6 | 4 |
+| `swarm`, calm, s | 11.8 | 10.9 | 11.3 | 16.6 | 9.5 | 12.6 |
+| rough, s | 13.1 | 11.9 | 13.2 | 16.3 | 11.1 | 11.4 |
+| storm, s | 11.1 | 11.6 | 11.5 | 14.3 | 8.5 | 8.7 |
+| the whole command, s | 53 | 51 | 53 | 67 | 46 | 50 |
+| failover, s | 2.8 | 3.0 | 3.0 | 3.4 | 3.0 | 3.1 |
+| a coordinator's memory, MB | 286 | 290 | 293 | 309 | 328 | 324 |
+
+## Attacks on a short job
+One run of 08be23d: `assay lab bench attacks --jobs short --parallel 5 --seed 203`. The calm job took 0.56 s, so the bound is 30.8 s. The liars struck in one or two jobs of each attack.
+
+| Attack | `confess` | `three` | `reconnect` | `pad` | `respell` | `stall` | `silent` | `slow:21000` | `slow:140` | `sink` |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Worst, s | 0.7 | 0.7 | 0.7 | 1.3 | 2.2 | 4.5 | 5.0 | 5.2 | 8.5 | 9.7 |
+
+## What was not run
+- **`intake` gave no figures.** We allowed it 330 s, which was too little: it was stopped in its last part, and prints only at the end. [intake.md](intake.md) has figures from four cores, and none exist from 32.
+  The uploads of `pilot` above, 6 Gbases in eight gzip files, took 4 to 6 s against 26 to 39.
+- For lack of time: the calm leg of `miniature`, `home` with every task run twice or with the leader killed, `local --shape hot`, and `attacks --jobs long`.
+- `examples/kinship/run --bench` needs about 80 GB, and the machine had 79.
