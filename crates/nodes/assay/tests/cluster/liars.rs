@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use assay_api::Phase;
-use assay_lab::{Liar, LiarTrial};
+use assay_commitment::NodeId;
+use assay_lab::{Cluster, Liar, LiarTrial};
 
 use crate::{Reads, assay, cluster};
 
@@ -46,18 +47,34 @@ fn one_lie_in(stage: &str) -> String {
     format!("--workers 4 --liars once@{stage}={}", if stage == "summarize" { 4 } else { 1 })
 }
 
+/// The workers that told the one lie. That is a single worker, unless the task was late and its rival, a colluder, forged
+/// the same pieces. Only the summary has more than one liar.
+fn tellers_of_the_one_lie(cluster: &Cluster, stage: &str) -> BTreeSet<NodeId> {
+    let lies = cluster.lies().unwrap();
+    let forgeries: BTreeSet<_> = lies.iter().map(|lie| (lie.stage.as_str(), lie.task, &lie.pieces)).collect();
+    let tellers: BTreeSet<_> = lies.iter().map(|lie| lie.worker).collect();
+    assert!(forgeries.len() == 1 && tellers.len() == lies.len(), "not one lie: {lies:?}");
+    assert_eq!(lies[0].stage, stage);
+    tellers
+}
+
 fn one_lie_is_caught_without_audits_and_spoils_an_unchecked_result(stage: &str) {
     let reads = Reads::new("500K", 1);
     let sealed = cluster(&format!("{} --audit-rate 0", one_lie_in(stage)));
     let status = reads.expect_result(&sealed, reads.submit(&sealed, WIDTHS));
-    let [lie] = &sealed.lies().unwrap()[..] else { panic!("not one lie: {:?}", sealed.lies()) };
-    assert_eq!((lie.stage.as_str(), &status.convicted[..]), (stage, &[lie.worker][..]));
+    let (tellers, convicted) = (tellers_of_the_one_lie(&sealed, stage), &status.convicted);
+    // The slower of two rivals may have been stopped before its signature reached the ledger.
+    assert!((1..=tellers.len()).contains(&convicted.len()), "{convicted:?} of {tellers:?}");
+    assert!(convicted.iter().all(|worker| tellers.contains(worker)), "{convicted:?} of {tellers:?}");
+    // A second liar must not have been given the task after the first was convicted.
+    assert!(stage != "summarize" || status.stages.last().unwrap().recomputed <= 1);
     assert_eq!(status.progress.audits, 0);
     drop(sealed);
 
     let unchecked = cluster(&format!("{} --assurance none", one_lie_in(stage)));
     let status = unchecked.wait(reads.submit(&unchecked, WIDTHS)).unwrap();
-    assert_eq!((status.phase, unchecked.lies().unwrap().len()), (Phase::Finalized, 1));
+    assert_eq!(status.phase, Phase::Finalized);
+    tellers_of_the_one_lie(&unchecked, stage);
     assert_ne!(status.root, Some(reads.root));
 }
 
