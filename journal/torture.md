@@ -286,6 +286,9 @@ From 2721168 to 08be23d, tests were only added. Then 23ef60e gave download limit
 bounds in bytes, under a limit that is a quarter higher. So they are stricter against passing the limit, and looser about filling it: 70%, where it was 88%. That is the stated price of the headroom.
 The test on the wire, which had failed, is unchanged.
 
+**The test of one lie about the summary was replaced too.** It failed once because two colluders signed the same forgery, most likely as a late task and its rival. Both were convicted, and the root was right.
+The test had assumed that the task runs once. It now accepts several signers of one forgery. An independent check agreed that the test had been wrong, and asked for one more assertion to keep it as strict, which was added.
+
 ## After the rules for silent workers and many jobs
 
 An independent check of release builds, with new seeds. Each run was made once, and **none had a violation.** The check began on 08be23d. One more fix followed, the headroom under download limits, so all but
