@@ -4,7 +4,7 @@
 - **Decision.** Files are divided into slices whose bounds depend only on their bytes. Threads and notaries take slices, and leftovers are joined in a
   fixed order. A pipe is tallied for 1,920 reducers, and the job gets a divisor of that.
 - **Result.** On four cores, which the notaries share, 32 gzip files take 0.36 of the old time and one takes 0.41. Four notaries import in 0.32 of the
-  time of one. What is left is mostly the notaries' tally.
+  time of one. [On 32 cores](#on-32-cores) the aims for many files and for imports are met. What is left is mostly the notaries' tally.
 - **Status.** Current.
 
 ## How we knew
@@ -87,3 +87,13 @@ In six plans from ten thousand bases to 50 trillion, no mapper gets 1.4 times th
 - If a notary dies during an import, one other takes all of its share, so that import takes twice as long. Sharing it out again would cut other parts.
 - A file's size in bases is still a guess from its first byte, which affects only the widths.
 - A single BAM file could be split as bgzip is, and is not.
+
+## On 32 cores
+
+`assay lab bench intake --seed 204`, with a release build of 23ef60e on an idle machine. Each time is the median of three runs, with the worst in brackets.
+
+| | Seconds | Held against, s | Ratio | Aim |
+|---|---|---|---|---|
+| 4 Gbases in 32 gzip files | 2.42 (2.45) | `gzip -t`: 40.7 | 0.059 | 0.08, met |
+| An import with 8 notaries | 6.14 (6.33) | One notary: 31.1 (32.3) | 0.198 | 0.2, met within the noise |
+| 2 Gbases in one gzip file | 4.21 (4.40) | The old build was not run | | |

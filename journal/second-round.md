@@ -172,7 +172,7 @@ One run of 08be23d: `assay lab bench attacks --jobs short --parallel 5 --seed 20
 | Worst, s | 0.7 | 0.7 | 0.7 | 1.3 | 2.2 | 4.5 | 5.0 | 5.2 | 8.5 | 9.7 |
 
 ## What was not run
-- **`intake` gave no figures.** We allowed it 330 s, which was too little: it was stopped in its last part, and prints only at the end. [intake.md](intake.md) has figures from four cores, and none exist from 32.
+- **`intake` gave no figures here.** We allowed it 330 s, which was too little: it was stopped in its last part, and prints only at the end. We ran it afterwards on another machine of 32 cores, [without the old build](intake.md#on-32-cores).
   The uploads of `pilot` above, 6 Gbases in eight gzip files, took 4 to 6 s against 26 to 39.
 - For lack of time: the calm leg of `miniature`, `home` with every task run twice or with the leader killed, `local --shape hot`, and `attacks --jobs long`.
 - `examples/kinship/run --bench` needs about 80 GB, and the machine had 79.
