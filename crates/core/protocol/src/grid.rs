@@ -10,7 +10,7 @@ use assay_commitment::{Hash, NodeId};
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
-use crate::RosterChanges;
+use crate::{Reach, RosterChanges};
 
 /// The bytes that each end sends to open a connection between peers. It takes 1.5 ms of each one's CPU too.
 pub const DIAL_BYTES: u64 = 10 << 10;
@@ -22,6 +22,16 @@ pub struct Peer {
     pub id: NodeId,
     /// The UDP addresses at which to try it directly.
     pub addresses: Vec<SocketAddr>,
+    /// Who can connect to it: see [`can_connect`](crate::can_connect).
+    #[serde(default)]
+    pub reach: Reach,
+}
+
+impl Peer {
+    /// A node that anybody can dial at these addresses.
+    pub fn open(id: NodeId, addresses: Vec<SocketAddr>) -> Self {
+        Self { id, addresses, reach: Reach::Open }
+    }
 }
 
 /// The address that stands for one client in limits and quotas. One IPv6 subscriber may have a whole /48, so the rest
@@ -138,7 +148,7 @@ mod tests {
         #[test]
         fn a_mistyped_invitation_makes_no_panic_and_half_of_one_is_refused(at: Index, typo: char) {
             let id = NodeId::from_bytes([1; 32]);
-            let coordinators = vec![Peer { id, addresses: vec![([127, 0, 0, 1], 7400).into()] }];
+            let coordinators = vec![Peer::open(id, vec![([127, 0, 0, 1], 7400).into()])];
             let mut text = Invitation { grid_key: id, relay: Some("relay".into()), coordinators, secret: Hash([2; 32]) }.to_string();
             let at = at.index(text.len());
             prop_assert!(text.parse::<Invitation>().is_ok() && text[..at].parse::<Invitation>().is_err());

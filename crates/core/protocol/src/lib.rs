@@ -16,6 +16,7 @@ pub mod placement;
 mod prefetch;
 mod progress;
 mod project;
+mod reach;
 mod session;
 pub mod stamp;
 mod version;
@@ -31,6 +32,7 @@ pub use grid::{BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, netw
 pub use prefetch::{Prefetch, PrefetchItem, is_shared_attachment};
 pub use progress::{Missing, Progress};
 pub use project::Project;
+pub use reach::{Reach, can_connect};
 pub use session::{Holding, Inventory, Join, Report, ToCoordinator, ToRunner, Welcome};
 pub use version::{
     Build, FIRST_NEGOTIATED_PROTOCOL, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, PROTOCOLS,

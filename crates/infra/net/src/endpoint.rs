@@ -8,7 +8,7 @@ use std::{
 };
 
 use assay_commitment::{Hash, NodeId, SecretKey};
-use assay_protocol::Peer;
+use assay_protocol::{Peer, Reach};
 use iroh::{
     EndpointAddr, NetReportConfig, RelayMode,
     dns::DnsResolver,
@@ -163,7 +163,8 @@ impl Endpoint {
     /// How others may reach this node, as far as it knows now.
     pub fn peer(&self) -> Peer {
         let addresses = self.0.iroh.addr().ip_addrs().copied().take(ADDRESSES_MAX).collect();
-        Peer { id: self.id(), addresses }
+        let reach = if self.0.iroh.bound_sockets().is_empty() { Reach::None } else { Reach::Open };
+        Peer { reach, ..Peer::open(self.id(), addresses) }
     }
 
     /// Dials a peer, giving up after ten seconds. A node cannot dial itself.

@@ -18,7 +18,7 @@ const RETRY: u8 = 0b1011_0000;
 pub async fn half_open_flood(victim: Peer, alpn: &[u8], dials: usize) {
     let endpoint = Endpoint::bind(&Config::loopback(), &SecretKey::from_bytes([0xee; 32])).await.unwrap();
     let filter = UdpSocket::bind((ADDRESS, 0)).await.unwrap();
-    let filtered = Peer { id: victim.id, addresses: vec![filter.local_addr().unwrap()] };
+    let filtered = Peer::open(victim.id, vec![filter.local_addr().unwrap()]);
     let dial = async |_| while endpoint.connect(&filtered, alpn).await.is_err() {};
     let forwarding = forward_only_retries(&filter, endpoint.peer().addresses[0], victim.addresses[0]);
     tokio::join!(join_all((0..dials).map(dial)), forwarding);

@@ -79,8 +79,7 @@ fn main() {
     let ballast: u32 = std::env::args().nth(1).map_or(0, |megabytes| megabytes.parse().unwrap());
     let keys = [0; 3].map(|_| SecretKey::from_bytes(rand::random()));
     let free_port = || std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    let members: Vec<_> =
-        keys.iter().map(|key| Peer { id: key.id(), addresses: vec![free_port()] }).collect();
+    let members: Vec<_> = keys.iter().map(|key| Peer::open(key.id(), vec![free_port()])).collect();
     let root = TempDir::new().unwrap();
     let dir = |id: usize| root.path().join(id.to_string());
     let start = |id: usize| {

@@ -152,7 +152,7 @@ impl Config {
         self.roster.coordinators.iter().zip(&self.raft_peers).enumerate().map(
             |(place, (member, &address))| assay_raft::RaftMember {
                 member_id: self.member_id_at(place),
-                peer: Peer { id: member.peer.id, addresses: vec![address] },
+                peer: Peer::open(member.peer.id, vec![address]),
                 is_leaving: self.roster.is_draining(member.peer.id),
             },
         )

@@ -57,7 +57,7 @@ impl Grid {
         let url = format!("http://{address}");
         let member = |name: &str, key: SecretKey| Member {
             name: name.into(),
-            peer: Peer { id: key.id(), addresses: vec![address] },
+            peer: Peer::open(key.id(), vec![address]),
             url: url.clone(),
         };
         let (coordinators, notaries) =

@@ -185,7 +185,7 @@ impl Node {
     }
 
     fn member(&self) -> Member {
-        let peer = Peer { id: self.key.id(), addresses: vec![self.address] };
+        let peer = Peer::open(self.key.id(), vec![self.address]);
         Member { name: self.name.clone(), peer, url: self.url() }
     }
 

@@ -130,7 +130,7 @@ mod tests {
     #[test]
     fn a_changed_tally_secret_is_refused_by_name() {
         let (key, secret, at) = (SecretKey::from_bytes([1; 32]), Hash([2; 32]), ([127, 0, 0, 1], 0).into());
-        let peer = Peer { id: key.id(), addresses: vec![] };
+        let peer = Peer::open(key.id(), vec![]);
         let notaries = vec![Member { name: String::new(), peer, url: String::new() }];
         let roster = Roster::new(key.id(), None, vec![], notaries);
         let file = toml::to_string(&Config::new(key, secret, PathBuf::new(), at, at, roster)).unwrap();

@@ -112,7 +112,7 @@ async fn whoever_has_a_former_coordinators_key_and_an_invitation_cannot_be_reach
     let thief = relayed(FORMER_COORDINATOR, url, INVITATION).await;
     tokio::spawn(thief.listen(ECHO, 8).serve(|connection| serve_requests(connection, 16, async |n: u8| n)));
     // The thief does not have the address that an old invitation gives.
-    let as_invited = Peer { id: thief.id(), addresses: Vec::new() };
+    let as_invited = Peer::open(thief.id(), Vec::new());
     let worker = relayed(4, url, INVITATION).await;
     assert!(reaches(worker.clone(), holder).await);
     assert!(!reaches(worker, &as_invited).await);
@@ -146,7 +146,7 @@ async fn a_dial_that_comes_both_directly_and_through_the_relay_can_answer_a_retr
     for seed in 10..18 {
         let caller = on_both_paths(seed).await;
         // This dial is refused, but leaves the caller knowing the way through the relay.
-        caller.connect(&Peer { id: server.id(), addresses: vec![] }, b"test/unknown").await.unwrap_err();
+        caller.connect(&Peer::open(server.id(), vec![]), b"test/unknown").await.unwrap_err();
         caller.connect(&server.peer(), ECHO).await.unwrap();
     }
 }
@@ -165,7 +165,7 @@ async fn the_relay_is_used_only_for_a_peer_that_does_not_answer_directly() {
     tokio::spawn(server.listen(ECHO, 16).serve(|connection| serve_requests(connection, 16, async |n: u8| n)));
 
     let silent = UdpSocket::bind("127.0.0.1:0").unwrap();
-    let behind_a_nat = Peer { id: server.id(), addresses: vec![silent.local_addr().unwrap()] };
+    let behind_a_nat = Peer::open(server.id(), vec![silent.local_addr().unwrap()]);
     assert!(reaches(with_a_socket(5).await, &behind_a_nat).await);
 
     // On a busy machine a direct handshake may miss its head start, so one dial in eight is enough.

@@ -53,7 +53,7 @@ impl SavedRoster {
 
 /// The relay's roster, if it is newer than `known`. The relay is not trusted, so the grid must have signed it.
 pub(crate) async fn newer_from_relay(endpoint: &Endpoint, known: &Roster) -> Option<Roster> {
-    let relay = Peer { id: known.relay.as_ref()?.parse::<RelayAddress>().ok()?.id, addresses: Vec::new() };
+    let relay = Peer::open(known.relay.as_ref()?.parse::<RelayAddress>().ok()?.id, Vec::new());
     let pool = ConnectionPool::new(endpoint.clone(), alpn::ROSTER);
     let signed: Signed<Roster> = pool.request(&relay, &(), ROSTER_BYTES_MAX, RELAY_TIMEOUT).await.ok()?;
     is_genuine_and_newer(&signed, known).then_some(signed.body)

@@ -353,7 +353,7 @@ fn scheduler(term: u64, ledger: &Ledger) -> Scheduler {
 }
 
 fn peer(number: u8) -> Peer {
-    Peer { id: key(number).id(), addresses: vec![([127, 0, 0, number], 1).into()] }
+    Peer::open(key(number).id(), vec![([127, 0, 0, number], 1).into()])
 }
 
 fn number_of(id: NodeId) -> u8 {

@@ -120,7 +120,7 @@ impl SimNode {
 
     pub fn inventory(&self) -> Inventory {
         Inventory {
-            peer: Peer { id: self.id, addresses: Vec::new() },
+            peer: Peer::open(self.id, Vec::new()),
             cores: self.machine.cores,
             disk_bytes: self.machine.disk_bytes,
             running: self

@@ -129,7 +129,7 @@ impl Fixture {
     }
 
     fn add_runner(&mut self, runner: u8, account: Option<AccountId>) {
-        let peer = Peer { id: node(runner), addresses: Vec::new() };
+        let peer = Peer::open(node(runner), Vec::new());
         self.state.fleet.insert(peer, build(1), account, [0; 3], self.state.now);
         self.change(runner, |runner| (runner.cores, runner.disk_bytes) = (1, DISK_BYTES));
     }

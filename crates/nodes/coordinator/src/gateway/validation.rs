@@ -133,7 +133,7 @@ mod tests {
     }
 
     fn peer(seed: u8) -> Peer {
-        Peer { id: key(seed).id(), addresses: vec![] }
+        Peer::open(key(seed).id(), vec![])
     }
 
     fn roster() -> Roster {

@@ -213,7 +213,7 @@ mod tests {
     }
 
     fn inventory() -> Up {
-        let peer = Peer { id: RUNNER, addresses: vec![] };
+        let peer = Peer::open(RUNNER, vec![]);
         Up::Inventory(
             SESSION,
             Box::new(Inventory { peer, cores: 1, disk_bytes: u64::MAX, running: vec![], holding: vec![] }),

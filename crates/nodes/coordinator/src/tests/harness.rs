@@ -203,7 +203,7 @@ pub fn build() -> Build {
 }
 
 fn member(key: &SecretKey) -> Member {
-    let peer = Peer { id: key.id(), addresses: vec![free_address()] };
+    let peer = Peer::open(key.id(), vec![free_address()]);
     Member { name: key.id().to_string(), peer, url: String::new() }
 }
 

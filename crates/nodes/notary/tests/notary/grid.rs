@@ -94,10 +94,7 @@ impl Grid {
             grid_key: key.id(),
             relay: None,
             coordinators: vec![member(endpoint.peer())],
-            notaries: identities
-                .iter()
-                .map(|(key, at)| member(Peer { id: key.id(), addresses: vec![*at] }))
-                .collect(),
+            notaries: identities.iter().map(|(key, at)| member(Peer::open(key.id(), vec![*at]))).collect(),
         };
         let configure = |(key, at): (SecretKey, SocketAddr)| {
             let dir = dir.path().join(key.id().to_string());

@@ -1,0 +1,43 @@
+//! Which workers can connect to which.
+//!
+//! Nearly every volunteer's PC is behind a NAT. Whether two of them can connect depends on the kinds of their NATs, and
+//! not on luck. So each worker learns its kind when it joins, and the scheduler places tasks around those that cannot
+//! reach each other.
+
+use serde::{Deserialize, Serialize};
+
+/// How well other workers can reach a worker, from best to worst.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reach {
+    /// Anybody can dial it: it has a public address, or its router forwards its port.
+    #[default]
+    Open,
+    /// Its NAT or firewall drops what it did not ask for, but shows the same port to everybody. So a hole can be punched.
+    Punchable,
+    /// Its NAT is symmetric: it shows another port to each destination, which nobody can foresee.
+    Hard,
+    /// It cannot use UDP at all.
+    None,
+}
+
+/// Whether two workers can open a connection. It does not matter which of them wants to.
+pub fn can_connect(a: Reach, b: Reach) -> bool {
+    match (a.min(b), a.max(b)) {
+        (_, Reach::None) => false,
+        (Reach::Open, _) => true,
+        (_, worse) => worse == Reach::Punchable,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Reach::*, *};
+
+    #[test]
+    fn a_hard_nat_needs_an_open_partner() {
+        let kinds = [Open, Punchable, Hard, None];
+        let table = kinds.map(|a| kinds.map(|b| u8::from(can_connect(a, b))));
+        assert_eq!(table, [[1, 1, 1, 0], [1, 1, 0, 0], [1, 0, 0, 0], [0, 0, 0, 0]]);
+    }
+}
