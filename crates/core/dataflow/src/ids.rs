@@ -27,7 +27,7 @@ impl JobId {
     }
 
     /// A byte that is the same for all of one submitter's jobs, by which notaries share their cores. Two submitters
-    /// have the same with a chance of 1 in 256, and then split one share. In ids from release 0.2.0 it is random.
+    /// have the same with a chance of 1 in 256, and then split one share.
     pub fn submitter_tag(self) -> u8 {
         (self.0 >> u8::BITS) as u8
     }

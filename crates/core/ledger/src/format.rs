@@ -15,16 +15,16 @@ use crate::{Ledger, Outcome};
 /// than going on with a ledger that differs from the others'.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum Format {
-    /// That of release 0.2.0, in which every log begins.
+    /// That of release 0.3.0, in which every log begins.
     #[default]
-    V1,
+    V2,
 }
 
 impl Format {
     /// The format with this number, with its tables empty, if this release has it.
     pub fn numbered(number: u32) -> Option<Self> {
         match number {
-            1 => Some(Self::V1),
+            2 => Some(Self::V2),
             _ => None,
         }
     }
@@ -32,7 +32,7 @@ impl Format {
     /// Its place among [`FORMATS`](assay_protocol::FORMATS).
     pub fn number(&self) -> u32 {
         match self {
-            Self::V1 => 1,
+            Self::V2 => 2,
         }
     }
 }
@@ -56,7 +56,7 @@ impl Ledger {
     /// on every replica.
     fn migrate(&mut self, next: Format) -> Format {
         match next {
-            Format::V1 => next,
+            Format::V2 => next,
         }
     }
 }
@@ -70,7 +70,7 @@ mod tests {
     #[test]
     fn a_ledger_can_be_migrated_to_the_newest_format_that_this_release_claims_and_never_goes_back() {
         let mut ledger = Ledger::default();
-        for number in (1..=FORMATS.newest).chain([1]) {
+        for number in (FORMATS.oldest..=FORMATS.newest).chain([FORMATS.oldest]) {
             assert_eq!(ledger.activate(Format::numbered(number).unwrap()), Outcome::Done);
         }
         assert_eq!(ledger.format(), FORMATS.newest);

@@ -35,8 +35,7 @@ pub use project::Project;
 pub use reach::{Reach, can_connect};
 pub use session::{Holding, Inventory, Join, Report, ToCoordinator, ToRunner, Welcome};
 pub use version::{
-    Build, FIRST_NEGOTIATED_PROTOCOL, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, PROTOCOLS,
-    ProgramVersion, RELEASE, Versions,
+    Build, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, PROTOCOLS, ProgramVersion, RELEASE, Versions,
 };
 
 /// Names of the protocols that a coordinator accepts.

@@ -3,7 +3,7 @@
 //! Our encoding does not describe itself, so data of another format can be misread rather than rejected. A node
 //! therefore reads this one line of text before anything else, and does not touch data that it may not understand.
 
-use crate::{FORMATS, RELEASE};
+use crate::{FORMATS, OLDEST_SUPPORTED_RELEASE, RELEASE};
 
 /// The name of the file.
 pub const FILE_NAME: &str = "FORMAT";
@@ -15,9 +15,7 @@ const PREFIX: &str = "assay format ";
 pub enum Unsupported {
     /// There is data, and no stamp.
     #[error(
-        "it holds data but no {FILE_NAME} file, so it was written by a release before 0.2.0, which cannot be \
-         migrated. Fetch its results with that release, and then found the grid again. If only this \
-         node has lost the file, copy it from another"
+        "it holds data but no {FILE_NAME} file, which says how to read it. Copy that file from another node"
     )]
     Unstamped,
     /// A later release has migrated it.
@@ -26,10 +24,10 @@ pub enum Unsupported {
          is activated: install the later release again"
     )]
     TooNew(u32),
-    /// This release has dropped the code that could migrate it.
+    /// It is from before the first release that can be upgraded.
     #[error(
-        "it is in format {0}, and assay {RELEASE} reads only format {FORMATS}. Upgrade one release at a time, and \
-         run `assay cluster activate` after each"
+        "it is in format {0}, from a release before {OLDEST_SUPPORTED_RELEASE}, and cannot be migrated. Fetch its \
+         results with that release, and then create the grid again. This release verifies those results too"
     )]
     TooOld(u32),
 }

@@ -21,16 +21,13 @@ use serde::{Deserialize, Serialize};
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// The versions of the session protocol that this release speaks.
-pub const PROTOCOLS: Versions = Versions { newest: 5, oldest: 5 };
+pub const PROTOCOLS: Versions = Versions { newest: 6, oldest: 6 };
 
 /// The first release that spoke the oldest of [`PROTOCOLS`].
-pub const OLDEST_SUPPORTED_RELEASE: &str = "0.2.0";
-
-/// The first protocol in which a runner can be told that it is [`Incompatible`].
-pub const FIRST_NEGOTIATED_PROTOCOL: u32 = 5;
+pub const OLDEST_SUPPORTED_RELEASE: &str = "0.3.0";
 
 /// The versions of the grid's format that this release can read and write.
-pub const FORMATS: Versions = Versions { newest: 1, oldest: 1 };
+pub const FORMATS: Versions = Versions { newest: 2, oldest: 2 };
 
 /// A range of version numbers, including both ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,11 +82,11 @@ impl fmt::Display for ProgramVersion {
 /// What a node's binary is, and what it can do. A worker's is only a claim.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Build {
-    /// The session protocols that it speaks. First, since that is where releases before 0.2.0 put their one number.
+    /// The session protocols that it speaks.
     pub protocols: Versions,
     /// The formats of the grid that it can read and write.
     pub formats: Versions,
-    /// Such as `0.2.0`. It is for people, and decides nothing.
+    /// Such as `0.3.0`. It is for people, and decides nothing.
     pub release: String,
     /// Its operating system and processor, as Rust names them: `linux-x86_64`.
     pub platform: String,

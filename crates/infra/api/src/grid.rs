@@ -159,7 +159,7 @@ pub struct OnlineWorker {
     pub id: NodeId,
     /// The name of its account.
     pub account: String,
-    /// The release of assay that it runs, such as `0.2.0`.
+    /// The release of assay that it runs, such as `0.3.0`.
     pub release: String,
     /// Such as `linux-x86_64`.
     pub platform: String,

@@ -10,7 +10,6 @@ use crate::recovery::MemberId;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leader {
     /// The member that leads.
-    #[serde(rename = "seat")]
     pub member_id: MemberId,
     /// The Raft term in which it was elected.
     pub term: u64,

@@ -1,7 +1,8 @@
 //! This build against what earlier releases really wrote, as `tests/formats/record` kept it.
 //!
-//! Each release's folder has `grid.tar.gz`: the configuration and disks of a small grid that was killed in the middle
-//! of its second job, the result of its first, an invitation, a token, and what its API answered. Its keys guard nothing.
+//! Each release's folder has `result.tar.gz`: a k-mer result, its receipt and its k-mers as text. That of a release which
+//! can still be upgraded also has `grid.tar.gz`: the configuration and disks of the small grid that made the result,
+//! killed in the middle of its second job, with an invitation, a token, and what its API answered. Its keys guard nothing.
 
 #![cfg(feature = "lab")]
 
@@ -22,7 +23,7 @@ use assay_lab::{Assay, Process, RunToEnd, waiting::until};
 use assay_protocol::{
     Ask, ClientCapability, Invitation, RELEASE, Reply, Roster, StorageAck, ToCoordinator, ToRunner,
 };
-use assay_schema::{FIXTURES, Schema, VersionedBy, is_recording, recorded_releases};
+use assay_schema::{FIXTURES, Schema, VersionedBy, is_before_first_release, is_recording, recorded_releases};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -33,7 +34,8 @@ const COORDINATOR_PORT: u16 = 7400;
 const NOTARY_PORT: u16 = 7401;
 /// Whoever listens here has the other ports.
 const LOCK_PORT: u16 = 7409;
-const ARCHIVE: &str = "grid.tar.gz";
+const GRID_ARCHIVE: &str = "grid.tar.gz";
+const RESULT_ARCHIVE: &str = "result.tar.gz";
 const SUBMIT: &str = "job submit --mappers 4 --reducers 6 --graph-tasks 6";
 const ANY_PC: &str = "--cores 1 --pause-on-battery no";
 /// Commands that print what the API answers.
@@ -56,28 +58,57 @@ fn sessions_keep_their_released_format() {
 
 #[test]
 fn what_users_hold_keeps_its_released_format() {
-    let kept = Schema::default()
+    let published = Schema::default().with::<Receipt>("receipt").with::<Listing>("listing");
+    published.check("results", VersionedBy::Format);
+    Schema::default()
         .with::<Invitation>("invitation")
-        .with::<Receipt>("receipt")
-        .with::<Listing>("listing");
-    kept.with::<Signed<ClientCapability>>("pass")
-        .with::<Signed<StorageAck>>("slip")
+        .with::<Signed<ClientCapability>>("client-capability")
+        .with::<Signed<StorageAck>>("storage-ack")
         .check("documents", VersionedBy::Format);
+}
+
+#[test]
+fn the_result_that_any_release_published_still_verifies() -> Result<()> {
+    for release in recorded_releases() {
+        let dir = tempfile::tempdir()?;
+        unpack(&release.join(RESULT_ARCHIVE), dir.path())?;
+        let run = |line: &str| assay().command(line.split_whitespace()).current_dir(&dir).succeed();
+        run("result verify result")?;
+        assert!(
+            run("result export kmers result")?.trim() == fs::read_to_string(dir.path().join("kmers.tsv"))?
+        );
+
+        fs::write(dir.path().join("result/spectrum.histo"), "1 1\n")?;
+        assert!(run("result verify result").is_err());
+    }
+    Ok(())
 }
 
 #[test]
 fn the_grid_that_each_release_left_behind_goes_on_under_this_one() -> Result<()> {
     if is_recording() {
-        record(&Path::new(FIXTURES).join(RELEASE).join(ARCHIVE))?;
+        record(&Path::new(FIXTURES).join(RELEASE))?;
+    } else if is_before_first_release() {
+        // With no release to resume, this build stands in for one.
+        let release = tempfile::tempdir()?;
+        record(release.path())?;
+        return resume(&release.path().join(GRID_ARCHIVE));
     }
-    recorded_releases().iter().try_for_each(|release| resume(&release.join(ARCHIVE)))
+    let archives = recorded_releases().into_iter().map(|release| release.join(GRID_ARCHIVE));
+    archives.filter(|archive| archive.exists()).try_for_each(|archive| resume(&archive))
+}
+
+fn assay() -> Assay {
+    Assay::at(env!("CARGO_BIN_EXE_assay"))
+}
+
+fn unpack(archive: &Path, into: &Path) -> Result<()> {
+    Command::new("tar").arg("-xzf").arg(archive).current_dir(into).succeed().map(drop)
 }
 
 fn resume(archive: &Path) -> Result<()> {
     let mut grid = Grid::empty()?;
-    Command::new("tar").arg("-xzf").arg(archive).current_dir(&grid.dir).succeed()?;
-    grid.run("result verify result")?;
-    assert!(grid.run("result export kmers result")? == grid.read("kmers.tsv")?);
+    unpack(archive, grid.dir.path())?;
     grid.run("reconfigure --dir founded")?;
 
     grid.start_trusted_nodes()?;
@@ -102,7 +133,7 @@ fn resume(archive: &Path) -> Result<()> {
     })
 }
 
-fn record(archive: &Path) -> Result<()> {
+fn record(release: &Path) -> Result<()> {
     let mut grid = Grid::empty()?;
     let node = |name: &str, port| vec![Node::new(name.into(), (HOST, port).into(), name.into())];
     let plan =
@@ -135,13 +166,13 @@ fn record(archive: &Path) -> Result<()> {
     grid.run(&format!("{SUBMIT} --name second reads.fq"))?;
     until("a commitment", TIMEOUT, || Ok((grid.status("second")?.progress.committed > 4).then_some(())))?;
     grid.nodes.clear();
-    let mut tar = Command::new("tar");
-    tar.args(["--owner=0", "--group=0", "-czf"])
-        .arg(archive)
-        .arg(".")
-        .current_dir(&grid.dir)
-        .succeed()
-        .map(drop)
+    let pack = |archive, files: &[&str]| {
+        let mut tar = Command::new("tar");
+        tar.args(["--owner=0", "--group=0", "-czf"]).arg(release.join(archive)).args(files);
+        tar.current_dir(&grid.dir).succeed().map(drop)
+    };
+    pack(RESULT_ARCHIVE, &["result", "kmers.tsv"])?;
+    pack(GRID_ARCHIVE, &["."])
 }
 
 /// An old client needs every field that it was built with, and ignores those that it does not know.
@@ -196,7 +227,7 @@ impl Grid {
     }
 
     fn command(&self, line: &str) -> Command {
-        let mut command = Assay::at(env!("CARGO_BIN_EXE_assay")).command(line.split_whitespace());
+        let mut command = assay().command(line.split_whitespace());
         let api = format!("http://{}", std::net::SocketAddr::from((HOST, COORDINATOR_PORT)));
         command
             .current_dir(&self.dir)

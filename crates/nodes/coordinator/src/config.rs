@@ -34,11 +34,10 @@ pub struct Config {
     pub bind: SocketAddr,
     /// The UDP address at which each coordinator, in the roster's order, hears the others. Nobody else need reach
     /// these.
-    #[serde(alias = "council")]
     pub raft_peers: Vec<SocketAddr>,
     /// Each coordinator's id in Raft, in the roster's order. Until a grid gains or loses a coordinator this is empty,
     /// and they are numbered from 0.
-    #[serde(default, alias = "seats", skip_serializing_if = "Vec::is_empty")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub member_ids: Vec<usize>,
     /// The TCP address of the clients' API.
     pub http: SocketAddr,

@@ -27,7 +27,6 @@ mod leader;
 mod link;
 mod metrics;
 mod notary_alerts;
-mod old_members;
 mod public_cache;
 mod public_endpoint;
 mod scrape;
@@ -114,7 +113,6 @@ impl Coordinator {
         parts.spawn_on(gateway.clone().serve(public.endpoint.clone()), public.threads());
         parts.spawn_on(ask::serve(shared.clone(), public.endpoint.clone()), public.threads());
         parts.spawn(folder_format::follow_ledger(shared.clone(), stamped));
-        parts.spawn(old_members::refuse(shared.clone(), raft_endpoint.clone()));
         parts.spawn(log_health(shared.clone()));
         parts.spawn(record_timelines(shared.clone()));
         parts.spawn(leader::run(shared.clone(), raft_endpoint.clone(), inbox.clone()));

@@ -37,9 +37,7 @@ async fn a_runner_of_another_release_is_admitted_if_it_shares_a_protocol_and_is_
         answer_to(ours + 1, ours + 1).await,
         ToRunner::Incompatible(Incompatible::TooNew { .. })
     ));
-    assert!(
-        matches!(answer_to(4, 4).await, ToRunner::Refused(why) if why.contains("the oldest supported is 0."))
-    );
+    assert!(matches!(answer_to(4, 4).await, ToRunner::Incompatible(Incompatible::TooOld { .. })));
 }
 
 #[tokio::test(flavor = "multi_thread")]

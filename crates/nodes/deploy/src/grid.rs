@@ -27,7 +27,6 @@ pub struct Grid {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub new_tally_secrets: Vec<Hash>,
     /// How many coordinators it has had in all, once it has gained or lost any.
-    #[serde(alias = "seats_used")]
     pub member_ids_used: Option<usize>,
     /// The keys of coordinators that were replaced or retired. Old invitations still name them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -67,7 +66,6 @@ pub struct Node {
     /// The certificate for its HTTP port, or `None` for plain HTTP.
     pub tls: Option<Tls>,
     /// A coordinator's number in the ledger's log. Until the grid gains or loses one, that is its place in the list.
-    #[serde(alias = "seat")]
     pub member_id: Option<usize>,
 }
 

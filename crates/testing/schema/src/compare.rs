@@ -6,7 +6,7 @@ use crate::schema::{Member, ROOTS, Schema};
 
 /// Fields and variants that were renamed together with a sibling of the same shape, as (old name, new name). Only this
 /// list can tell two such renames from a swap. No other rename needs an entry.
-const RENAMES: &[(&str, &str)] = &[("Judge", "Adjudicate"), ("Keep", "Persist")];
+const RENAMES: &[(&str, &str)] = &[];
 
 /// The variants that `new` has added at the ends of enums, or else the first change that is not of that kind.
 pub(crate) fn added_variants(old: &Schema, new: &Schema) -> Result<Vec<String>, String> {

@@ -20,7 +20,7 @@ mod trace;
 
 use std::{env, fs, path::Path};
 
-use assay_protocol::{FORMATS, PROTOCOLS, RELEASE, Versions};
+use assay_protocol::{FORMATS, OLDEST_SUPPORTED_RELEASE, PROTOCOLS, RELEASE, Versions};
 
 pub use crate::schema::Schema;
 
@@ -54,6 +54,11 @@ pub fn is_recording() -> bool {
     env::var_os("ASSAY_RECORD_FORMATS").is_some()
 }
 
+/// Whether the oldest release that this one must mix with has yet to be made. Until then, only results are fixed.
+pub fn is_before_first_release() -> bool {
+    !Path::new(FIXTURES).join(OLDEST_SUPPORTED_RELEASE).exists()
+}
+
 /// The folder of each release that has been recorded.
 pub fn recorded_releases() -> Vec<std::path::PathBuf> {
     let entries = fs::read_dir(FIXTURES).expect("tests/formats exists").map(|entry| entry.unwrap().path());
@@ -74,7 +79,7 @@ impl Schema {
         }
         let files = recorded_releases().into_iter().map(|release| release.join(&file_name));
         let files: Vec<_> = files.filter(|file| file.exists()).collect();
-        assert!(!files.is_empty(), "no release has a {file_name}");
+        assert!(!files.is_empty() || is_before_first_release(), "no release has a {file_name}");
         for file in files {
             if let Err(problem) = self.check_against(&fs::read_to_string(&file).unwrap(), &numbers) {
                 panic!("{problem}\nThat release's schema is {}. See docs/compatibility.md.", file.display());

@@ -20,7 +20,7 @@ pub(crate) struct LoadOptions {
     #[arg(long, value_name = "SECONDS")]
     outage: Option<u64>,
     /// Seconds without recovery that count as a stall
-    #[arg(long, alias = "patience", value_name = "SECONDS", default_value_t = 180)]
+    #[arg(long, value_name = "SECONDS", default_value_t = 180)]
     recovery_timeout: u64,
 }
 

@@ -129,7 +129,6 @@ fn a_worker_that_is_too_old_waits_and_says_so_and_joins_when_it_may() {
     cluster.await_workers(1).unwrap();
 }
 
-/// Releases before 0.2.0 wrote no stamp.
 #[test]
 fn a_disk_from_before_the_first_supported_release_is_refused_and_left_alone() {
     let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 0"), Reads::new("100K", 2));
@@ -137,10 +136,10 @@ fn a_disk_from_before_the_first_supported_release_is_refused_and_left_alone() {
     for (name, folder) in [("notary-0", "store"), ("coordinator-0", "")] {
         cluster.kill(name);
         let dir = cluster.node(name).unwrap().dir.join(folder);
-        fs::remove_file(dir.join(stamp::FILE_NAME)).unwrap();
+        fs::write(dir.join(stamp::FILE_NAME), stamp::encode(FORMATS.oldest - 1)).unwrap();
         let contents = || files_in(&dir).into_iter().map(|file| fs::read(file).unwrap()).collect::<Vec<_>>();
         let before = contents();
-        expect_refusal(&mut cluster, name, "written by a release before 0.2.0");
+        expect_refusal(&mut cluster, name, "from a release before 0.3.0");
         assert!(contents() == before);
     }
 }

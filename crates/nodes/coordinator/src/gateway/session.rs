@@ -18,8 +18,7 @@ use assay_net::{
     read_length, write_frame,
 };
 use assay_protocol::{
-    Assignment, Build, FIRST_NEGOTIATED_PROTOCOL, FetchCapability, Incompatible, Join,
-    OLDEST_SUPPORTED_RELEASE, RELEASE, Report, ToCoordinator, ToRunner, Welcome,
+    Assignment, Build, FetchCapability, Incompatible, Join, Report, ToCoordinator, ToRunner, Welcome,
 };
 use bytes::Bytes;
 use tokio::{
@@ -174,14 +173,7 @@ async fn greet(gateway: &Gateway, connection: &Connection) -> Option<(SessionTer
     None
 }
 
-/// The first number is read by itself, since releases before 0.2.0 sent another `Join`, and understand only `Refused`.
 fn parse_join(frame: &[u8]) -> Result<Join, AdmissionError> {
-    if let Ok((0u32, ..FIRST_NEGOTIATED_PROTOCOL)) = decode(frame) {
-        return Err(AdmissionError::Refused(format!(
-            "this release of assay is too old for the grid: the oldest supported is {OLDEST_SUPPORTED_RELEASE}, \
-             and the grid runs {RELEASE}. Install a newer one"
-        )));
-    }
     match decode(frame) {
         Ok(ToCoordinator::Join(join)) if join.build.is_well_formed() => Ok(join),
         _ => Err(AdmissionError::Refused("a session must begin with a well-formed Join".to_owned())),

@@ -45,7 +45,7 @@ pub struct Options {
     #[arg(long, default_value_t = 3)]
     notaries: u8,
     /// How many attempts of one stage the 250 workers of a process have under way at once
-    #[arg(long, alias = "turns", default_value_t = 64, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u32).range(1..))]
     attempts_at_once: u32,
     /// Let the trusted nodes compete with the workers for cores
     #[arg(long)]

@@ -13,7 +13,6 @@ mod faults;
 mod jobs;
 mod manifest;
 mod metrics;
-mod older_builds;
 pub(crate) mod pid_registry;
 mod ports;
 pub(crate) mod process;
@@ -86,8 +85,6 @@ pub struct Cluster {
     /// Every process that was ever started, oldest first, by node name. Dead ones are kept for their CPU time.
     processes: BTreeMap<String, Vec<(Role, Process)>>,
     workers_started: usize,
-    /// Given to every worker: see [`older_builds::headless_flags`].
-    headless_flags: String,
     random: StdRng,
     /// Which of the workers run on this machine.
     share: WorkShare,
@@ -154,7 +151,6 @@ impl Cluster {
             manifest,
             processes: BTreeMap::new(),
             workers_started: 0,
-            headless_flags: older_builds::headless_flags(assay)?,
             random: StdRng::seed_from_u64(host_spec.spec.seed),
             spec: host_spec.spec,
             share: host_spec.workers.unwrap_or(WorkShare::WHOLE),

@@ -14,7 +14,7 @@ use assay_deploy::Grid;
 use serde::Serialize;
 
 use super::{HostSpec, Manifest, Node, PidRegistry, Ports, Role, Spec};
-use crate::{Assay, BucketServer, liar::Collusion};
+use crate::{Assay, BucketServer, RunToEnd, liar::Collusion};
 
 /// The trusted nodes of a grid that is all on this machine.
 pub(super) fn on_loopback(lab: &Path, spec: &Spec, ports: &mut Ports) -> Result<Grid> {
@@ -58,7 +58,7 @@ pub(super) fn provision(
         };
         nodes.push(install(assay, lab, Role::Coordinator, host, &config)?);
         // By the binary that will read the folder, which need not be this one.
-        super::older_builds::format_coordinator(assay, &config_file(lab, &host.name))?;
+        assay.command(["coordinator", "format", "--config"]).arg(config_file(lab, &host.name)).succeed()?;
     }
     for host in grid.notaries.iter().filter(is_here) {
         let mut config = grid.notary_config(host);

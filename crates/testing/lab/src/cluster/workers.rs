@@ -69,7 +69,8 @@ impl Cluster {
         let (down, up) = (rate(link.map(|link| link.down_mbit)), rate(link.map(|link| link.up_mbit)));
         let flags = [
             Some(format!("--cores {} --download {down} --upload {up} --priority normal", spec.cores)),
-            Some(self.headless_flags.clone()),
+            // They must keep working on an unplugged laptop, and hundreds of them must not each serve a web page.
+            Some("--pause-on-battery=no --no-page".to_owned()),
             liar.map(|liar| format!("--liar {liar}")),
             spec.disk.map(|disk| format!("--disk {}", disk.0)),
             if spec.is_relayed(number) { Some("--relay-only".into()) } else { self.bind_flag(number) },
