@@ -33,7 +33,10 @@ pub use prefetch::{Prefetch, PrefetchItem, is_shared_attachment};
 pub use progress::{Missing, Progress};
 pub use project::Project;
 pub use reach::{Reach, can_connect};
-pub use session::{Holding, Inventory, Join, Report, ToCoordinator, ToRunner, Welcome};
+pub use session::{
+    Holding, Inventory, Join, Report, ToCoordinator, ToRunner, UPLINK_TIMING, UPLINK_TIMING_BYTES_MAX,
+    Welcome,
+};
 pub use version::{
     Build, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, PROTOCOLS, ProgramVersion, RELEASE, Versions,
 };

@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use assay_commitment::{Hash, Root, Signed};
+use assay_commitment::{Hash, NodeId, Root, Signed};
 use assay_dataflow::{JobId, TaskId};
 use serde::{Deserialize, Serialize};
 
@@ -115,6 +115,15 @@ pub enum Report {
     Saved(StorageAck),
     /// All that a [`Prefetch`] named has arrived.
     Prefetched(AttemptId),
+    /// Notaries only: the answer to [`ToRunner::TimeUplink`].
+    UplinkTimed {
+        /// The worker that uploaded.
+        worker: NodeId,
+        /// The rate over the second half of the time, which leaves out the slow start. `None` if nothing came.
+        bytes_per_second: Option<u64>,
+    },
+    /// Notaries only, after each inventory: its operator has limited what it takes in to this many bytes a second.
+    LinkLimit(u64),
 }
 
 /// A message from a coordinator on a session.
@@ -169,7 +178,15 @@ pub enum ToRunner {
         /// What the runner shows to holders, to fetch it.
         capability: Box<Signed<FetchCapability>>,
     },
+    /// Notaries only: have this worker upload junk for [`UPLINK_TIMING`] or [`UPLINK_TIMING_BYTES_MAX`], whichever ends
+    /// first, and answer with [`Report::UplinkTimed`].
+    TimeUplink(Peer),
 }
+
+/// How long an uplink is timed for, from its first byte. It is 25 round trips across a continent.
+pub const UPLINK_TIMING: Duration = Duration::from_secs(2);
+/// The most that timing an uplink takes of a volunteer's data cap.
+pub const UPLINK_TIMING_BYTES_MAX: u64 = 4 << 20;
 
 /// A coordinator's answer to the [`Join`] of a runner that it admits.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use std::{
 
 use assay_commitment::NodeId;
 use assay_net::{Endpoint, Error, RecvStream, SendStream, encode_frame, read_frame, write_frame};
-use assay_protocol::{Incompatible, Join, Member, ToCoordinator, ToRunner, Welcome, alpn};
+use assay_protocol::{Incompatible, Join, Member, Report, ToCoordinator, ToRunner, Welcome, alpn};
 use rand::seq::SliceRandom;
 use tokio::{
     io::{AsyncWriteExt, BufReader},
@@ -206,6 +206,14 @@ fn handle_message(
         ToRunner::TakeInventory => {
             node.programs.clear();
             node.attempt_table.take_inventory(node.endpoint.peer(), &node.output_store, outbox.clone());
+            if let Some(limit) = node.peers.metered.down.load().bytes_per_second
+                && node.notary_service().is_some()
+            {
+                node.attempt_table.send(Report::LinkLimit(limit));
+            }
+        }
+        ToRunner::TimeUplink(worker) => {
+            node.attempt_table.send(Report::UplinkTimed { worker: worker.id, bytes_per_second: None })
         }
         ToRunner::Assign { assignment, capability } => {
             let run = |assignment, capability, updates| {

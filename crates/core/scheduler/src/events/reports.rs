@@ -53,6 +53,7 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
                 state.fleet.penalize(runner, state.now, Duration::ZERO);
             }
         }
+        Report::UplinkTimed { .. } | Report::LinkLimit(_) => {}
         Report::Cores(cores) => {
             state.fleet.update(runner, |runner| runner.cores = cores);
             if cores == 0 {

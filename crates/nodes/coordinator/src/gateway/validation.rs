@@ -76,7 +76,7 @@ pub(crate) fn validate_report(
         }
         Report::Cores(cores) => *cores = CORES_MAX.min(*cores),
         Report::Draining | Report::DiskLimit(_) => {}
-        Report::Saved(_) => _ = notary(roster, runner)?,
+        Report::Saved(_) | Report::UplinkTimed { .. } | Report::LinkLimit(_) => _ = notary(roster, runner)?,
         Report::Copied { .. } | Report::Dropped { .. } | Report::Prefetched(_) | Report::Leaving => {}
     }
     Ok(())
