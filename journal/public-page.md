@@ -55,7 +55,7 @@ with the ACME certificate, and "clients'" is 7400. Figures for the final code ar
 | Clients', wrong tokens | 79 | 12 | 19 (19) | 3.8 | 3.2 (3.3) | 32 | 21 (24) |
 
 No status call failed, and the leader never changed. With no limit, `wrk` got over 20,000 replies a second, and doubled the median status call at the clients' port.
-For the first column, raise both constants in `crates/infra/api/src/server/request_limiter.rs`. The second is commit 9595ef1.
+For the first column, raise both constants in `crates/infra/https/src/server/request_limiter.rs`. The second is commit 9595ef1.
 
 - **We guessed that limiting requests would be enough.** It did nothing against a flood of new connections, because a handshake costs far more than a cached reply.
 - **Delaying each excess handshake by one second** and then doing it gave 28% for a connection each, and 40% for 1,000 connections: every one of 768 connections could still

@@ -1,5 +1,5 @@
 //! The JSON that clients exchange with coordinators and notaries. Both sides compile against it, and
-//! the feature `axum` adds the server that the two kinds of node share.
+//! the feature `axum` adds what the two kinds of node share in serving it.
 //!
 //! Every request is safe to send twice, and to two nodes at once. That is what lets a client fail over without
 //! knowing whether a silent node is dead or only slow. A coordinator lists its routes at `/v1/openapi.json`.
@@ -15,8 +15,6 @@ pub mod notary;
 mod problem;
 mod public;
 mod receipt;
-#[cfg(feature = "axum")]
-pub mod server;
 mod status;
 mod storage;
 mod upload;

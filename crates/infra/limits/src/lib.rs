@@ -12,7 +12,9 @@ mod connections;
 pub mod failover;
 mod rate;
 mod token_bucket;
+mod wire;
 
 pub use connections::{ConnectionLimiter, Origin};
 pub use rate::{LinkDirection, RateLimiter, WireCounter};
 pub use token_bucket::TokenBucket;
+pub use wire::WireBytes;

@@ -7,9 +7,9 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, ensure};
-use assay_api::server::Tls;
 use assay_commitment::SecretKey;
 use assay_dataflow::Pipeline;
+use assay_https::Tls;
 use assay_ledger::AuditPolicy;
 use assay_protocol::{Member, Peer, Roster};
 use serde::{Deserialize, Serialize};

@@ -41,7 +41,7 @@ mod website;
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{anyhow, bail, ensure};
-use assay_api::server::Server;
+use assay_https::Server;
 use assay_net::Endpoint;
 use assay_program::Catalog;
 use assay_protocol::Build;

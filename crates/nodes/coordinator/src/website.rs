@@ -13,7 +13,7 @@ mod certificate;
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::ensure;
-use assay_api::server::Server;
+use assay_https::Server;
 use axum::{
     Router,
     extract::{Path, State},

@@ -16,8 +16,8 @@ use std::{
 };
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
-use assay_api::server::Tls;
 use assay_commitment::NodeId;
+use assay_https::Tls;
 use serde::Serialize;
 use tempfile::NamedTempFile;
 

@@ -5,8 +5,8 @@ use std::{
     path::PathBuf,
 };
 
-use assay_api::server::Tls;
 use assay_commitment::{Hash, NodeId, SecretKey};
+use assay_https::Tls;
 use assay_protocol::{Member, Peer, Roster, RosterChanges};
 use assay_store::Bucket;
 use serde::{Deserialize, Serialize};

@@ -3,8 +3,8 @@
 use std::{fmt, net::SocketAddr, path::PathBuf, thread};
 
 use anyhow::ensure;
-use assay_api::server::Tls;
 use assay_commitment::{Hash, SecretKey};
+use assay_https::Tls;
 use assay_protocol::Roster;
 use assay_store::Bucket;
 use serde::{Deserialize, Serialize};

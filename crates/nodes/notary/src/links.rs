@@ -132,9 +132,9 @@ async fn answer(connection: Connection, store: Arc<Store>) {
 
 #[cfg(test)]
 mod tests {
-    use assay_api::server::Server;
     use assay_commitment::Piece;
     use assay_dataflow::JobId;
+    use assay_https::Server;
     use assay_net::{Config, TUNNEL_MAGIC_BYTE};
     use assay_store::Kind;
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use assay_api::server::Server;
+use assay_https::Server;
 use assay_net::{Asker, Endpoint, TUNNEL_MAGIC_BYTE};
 use assay_program::Catalog;
 use assay_runner::{Limits, Runner, RunnerRole, RunnerSetup};

@@ -2,7 +2,8 @@
 
 use std::{net::SocketAddr, sync::Arc};
 
-use assay_api::{Cause, server::RequestLimiter};
+use assay_api::Cause;
+use assay_https::RequestLimiter;
 use axum::{
     Json,
     extract::{ConnectInfo, Request, State},

@@ -1,19 +1,22 @@
-//! The HTTP server that coordinators and notaries share. It serves with or without TLS, to clients that may be slow or
-//! hostile.
+//! The one TCP port of a coordinator or a notary. It serves clients and nodes, any of which may be slow or hostile.
 //!
-//! Three limits protect it:
+//! Every connection begins as a client's. Three limits protect that side:
 //!
 //! - Once it has 512 connections it is *busy*, and closes those that are idle.
 //! - At 768 it is full, and the [`ConnectionLimiter`] evicts a connection or refuses the new one.
 //! - TLS handshakes beyond the [`RequestLimiter`]'s rate must wait.
+//!
+//! A connection whose first message asks for the grid's protocol moves to [a limit of its own](NodeRoutes), so that
+//! workers and clients cannot crowd each other out. One that then proves a trusted key is under no limit.
 
+mod nodes;
 mod request_limiter;
 
 use std::{
     io,
     net::SocketAddr,
     path::{Path, PathBuf},
-    pin::{Pin, pin},
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -21,8 +24,9 @@ use std::{
     time::Duration,
 };
 
-use assay_limits::ConnectionLimiter;
+use assay_limits::{ConnectionLimiter, Origin};
 use axum::{Router, extract::ConnectInfo};
+use futures::future::BoxFuture;
 use hyper::service::{Service, service_fn};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -35,23 +39,33 @@ use rustls::{
 };
 use serde::{Deserialize, Serialize};
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    net::{TcpListener, TcpStream},
-    sync::watch,
+    io::{AsyncRead, AsyncWrite, BufReader},
+    net::{TcpListener, TcpSocket, TcpStream},
+    sync::{mpsc, watch},
+    task::JoinSet,
 };
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
-pub use self::request_limiter::RequestLimiter;
+use self::nodes::NodeAcceptor;
+pub use self::{
+    nodes::{Caller, NodeRoutes, only_for},
+    request_limiter::RequestLimiter,
+};
+use crate::ALPN;
 
 /// A server with this many connections is busy, and with half as many again it is full. That is below the usual limit
 /// of 1,024 open files, so clients cannot keep a node from opening its own files.
 const BUSY_CONNECTIONS: usize = 512;
 /// The time allowed for the TLS handshake, and for each request's headers. It also ends idle connections.
-const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Once the server is busy, a connection has this long to send a request before it is closed.
 const BUSY_GRACE: Duration = Duration::from_secs(2);
 /// The pause after `accept` fails, as it does when the process has run out of file descriptors.
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// How many connections may wait to be accepted. Thousands of workers dial together when a job starts.
+const BACKLOG: u32 = 4096;
+/// The first byte of a TLS handshake. No HTTP request begins with it.
+const TLS_HANDSHAKE_BYTE: u8 = 0x16;
 
 /// The PEM files with which a server serves HTTPS.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,20 +100,34 @@ pub struct Server {
 /// How a new TCP connection is told apart and secured. Each connection's task has a clone.
 #[derive(Clone)]
 struct Acceptor {
-    tls: Option<TlsAcceptor>,
+    /// For clients. Without it they speak plain HTTP.
+    tls: Option<Arc<ServerConfig>>,
     handshakes: Arc<RequestLimiter>,
+    nodes: Option<Arc<NodeAcceptor>>,
     /// Another protocol on the same port, and the byte that its connections begin with.
     other_protocol: Option<(u8, ProtocolHandler)>,
 }
 
-type ProtocolHandler = Arc<dyn Fn(TcpStream) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync>;
+type ProtocolHandler = Arc<dyn Fn(TcpStream) -> BoxFuture<'static, ()> + Send + Sync>;
+
+type Socket = BufReader<TcpStream>;
+
+/// The rest of a connection's work, which its task gives back to the server to be run under another limit.
+enum Handoff {
+    Node(Origin, BoxFuture<'static, ()>),
+    Trusted(BoxFuture<'static, ()>),
+}
+
+/// It holds no more than the limits have let in.
+type Handoffs = mpsc::UnboundedSender<Handoff>;
 
 impl Server {
     /// Binds the port, and reads the TLS files if there are any. Nothing is accepted until [`serve`](Self::serve).
     pub async fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self, StartError> {
-        let tls = tls.map(Tls::acceptor).transpose()?;
-        let listener = TcpListener::bind(address).await.map_err(|why| StartError::Bind(address, why))?;
-        Ok(Self { listener, acceptor: Acceptor { tls, handshakes: Arc::default(), other_protocol: None } })
+        let tls = tls.map(Tls::server_config).transpose()?;
+        let listener = listen(address).map_err(|why| StartError::Bind(address, why))?;
+        let acceptor = Acceptor { tls, handshakes: Arc::default(), nodes: None, other_protocol: None };
+        Ok(Self { listener, acceptor })
     }
 
     /// Serves TLS with certificates that may change while it runs: `certificates` is asked at each handshake.
@@ -107,8 +135,14 @@ impl Server {
         mut self,
         certificates: Arc<dyn ResolvesServerCert>,
     ) -> Result<Self, StartError> {
-        self.acceptor.tls = Some(Arc::new(tls_builder()?.with_cert_resolver(certificates)).into());
+        self.acceptor.tls = Some(tls_builder()?.with_cert_resolver(certificates).into());
         Ok(self)
+    }
+
+    /// Serves nodes as well as clients.
+    pub fn with_nodes(mut self, routes: NodeRoutes) -> Self {
+        self.acceptor.nodes = Some(NodeAcceptor::new(routes).into());
+        self
     }
 
     /// Hands `serve` the connections that begin with `first_byte`. They take slots like any other, but are not closed
@@ -127,36 +161,59 @@ impl Server {
         self.listener.local_addr()
     }
 
-    /// Serves for ever. Dropping this future ends every connection. Handlers get the client's address as [`ConnectInfo`].
+    /// Serves for ever, with `router` for clients, whose address its handlers get as [`ConnectInfo`]. Dropping this future
+    /// ends every connection that has not become a [`Stream`](crate::Stream).
     pub async fn serve(self, router: Router) {
         self.serve_at_most(BUSY_CONNECTIONS, router).await;
     }
 
     async fn serve_at_most(self, busy_at: usize, router: Router) {
-        let (mut connections, busy) = (ConnectionLimiter::new(busy_at + busy_at / 2), watch::Sender::new(()));
+        let (mut clients, busy) = (ConnectionLimiter::new(busy_at + busy_at / 2), watch::Sender::new(()));
+        let nodes_max = self.acceptor.nodes.as_ref().map_or(0, |nodes| nodes.routes.connections_max);
+        let (mut nodes, mut trusted) = (ConnectionLimiter::new(nodes_max), JoinSet::new());
+        let (handoffs, mut handed_off) = mpsc::unbounded_channel();
         loop {
-            let Ok((stream, from)) = self.listener.accept().await else {
-                tokio::time::sleep(ACCEPT_RETRY).await;
-                continue;
-            };
-            connections.spawn(
-                from.ip().into(),
-                serve_connection(stream, from, self.acceptor.clone(), router.clone(), busy.subscribe()),
-            );
-            if connections.in_use() >= busy_at {
-                busy.send_replace(());
+            tokio::select! {
+                biased;
+                Some(handoff) = handed_off.recv() => match handoff {
+                    Handoff::Node(origin, connection) => nodes.spawn(origin, connection),
+                    Handoff::Trusted(connection) => drop(trusted.spawn(connection)),
+                },
+                Some(_) = trusted.join_next() => {}
+                accepted = self.listener.accept() => {
+                    let Ok((stream, from)) = accepted else {
+                        tokio::time::sleep(ACCEPT_RETRY).await;
+                        continue;
+                    };
+                    let acceptor = self.acceptor.clone();
+                    let connection = acceptor.serve(stream, from, router.clone(), busy.subscribe(), handoffs.clone());
+                    clients.spawn(from.ip().into(), connection);
+                    if clients.in_use() >= busy_at {
+                        busy.send_replace(());
+                        // A burst of nodes must get the chance to move to their own limit.
+                        tokio::task::yield_now().await;
+                    }
+                }
             }
         }
     }
 }
 
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    // On Unix this lets a restarted node have its port at once. On Windows it would let anybody take the port.
+    socket.set_reuseaddr(cfg!(unix))?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
 impl Tls {
-    fn acceptor(&self) -> Result<TlsAcceptor, StartError> {
+    fn server_config(&self) -> Result<Arc<ServerConfig>, StartError> {
         let unreadable = |path: &Path, why| StartError::Pem(path.to_owned(), why);
         let chain = CertificateDer::pem_file_iter(&self.certificate).and_then(Iterator::collect);
         let chain = chain.map_err(|why| unreadable(&self.certificate, why))?;
         let key = PrivateKeyDer::from_pem_file(&self.key).map_err(|why| unreadable(&self.key, why))?;
-        Ok(Arc::new(tls_builder()?.with_single_cert(chain, key)?).into())
+        Ok(tls_builder()?.with_single_cert(chain, key)?.into())
     }
 }
 
@@ -174,57 +231,76 @@ async fn close_requested(mut busy: watch::Receiver<()>) {
     tokio::time::sleep(BUSY_GRACE).await;
 }
 
-/// Takes one connection from its first byte, through the TLS handshake if there is one, to its end.
-async fn serve_connection(
-    stream: TcpStream,
-    from: SocketAddr,
-    acceptor: Acceptor,
-    router: Router,
-    busy: watch::Receiver<()>,
-) {
-    let _ = stream.set_nodelay(true);
-    let mut close_requested = pin!(close_requested(busy));
-    if let Some((first_byte, other_protocol)) = acceptor.other_protocol {
-        let mut first = [0];
-        tokio::select! {
-            peeked = tokio::time::timeout(HEADER_TIMEOUT, stream.peek(&mut first)) => if peeked.is_err() { return },
-            () = &mut close_requested => return,
-        }
-        if first == [first_byte] {
-            return other_protocol(stream).await;
-        }
-    }
-    let Some(tls) = acceptor.tls else { return serve_http(stream, from, router, close_requested).await };
-    // A handshake over the limit waits, and is not refused, since nothing yet shows whether its client has a token.
-    let handshake = async {
-        while !acceptor.handshakes.admit_or_delay(from.ip()).await {}
-        tls.accept(stream).await
-    };
-    let handshake = tokio::select! {
-        handshake = tokio::time::timeout(HEADER_TIMEOUT, handshake) => handshake,
-        () = &mut close_requested => return,
-    };
-    if let Ok(Ok(stream)) = handshake {
-        serve_http(stream, from, router, close_requested).await;
+/// Runs one step of opening a connection, unless that takes too long or the server needs the slot.
+async fn in_time<T>(step: impl Future<Output = io::Result<T>>, close_requested: impl Future) -> Option<T> {
+    tokio::select! {
+        done = tokio::time::timeout(HEADER_TIMEOUT, step) => done.ok()?.ok(),
+        _ = close_requested => None,
     }
 }
 
-/// Answers requests until `close_requested` resolves. It then finishes the request under way, if any, and closes.
+impl Acceptor {
+    /// Takes a client's connection from its first byte to its end, and a node's as far as its first message.
+    async fn serve(
+        self,
+        stream: TcpStream,
+        from: SocketAddr,
+        router: Router,
+        busy: watch::Receiver<()>,
+        handoffs: Handoffs,
+    ) {
+        let _ = stream.set_nodelay(true);
+        let (mut close_requested, mut first) = (pin!(close_requested(busy)), [0]);
+        let Some(_) = in_time(stream.peek(&mut first), &mut close_requested).await else { return };
+        if let Some((first_byte, other_protocol)) = self.other_protocol
+            && first == [first_byte]
+        {
+            return other_protocol(stream).await;
+        }
+        if first != [TLS_HANDSHAKE_BYTE] && self.tls.is_none() {
+            return serve_http(stream, ConnectInfo(from), router, close_requested).await;
+        }
+
+        let buffer_bytes = self.nodes.as_ref().map_or(0, |nodes| nodes.routes.read_buffer_bytes);
+        let hello =
+            LazyConfigAcceptor::new(Default::default(), BufReader::with_capacity(buffer_bytes, stream));
+        let Some(hello) = in_time(hello, &mut close_requested).await else { return };
+        let is_node = hello.client_hello().alpn().is_some_and(|mut names| names.any(|name| name == ALPN));
+        if is_node && let Some(nodes) = self.nodes {
+            let connection = Box::pin(nodes.serve(hello, from, handoffs.clone()));
+            let _ = handoffs.send(Handoff::Node(from.ip().into(), connection));
+            return;
+        }
+
+        let Some(tls) = self.tls else { return };
+        // A handshake over the limit waits, and is not refused, since nothing yet shows whether its client has a token.
+        let handshake = async {
+            while !self.handshakes.admit_or_delay(from.ip()).await {}
+            hello.into_stream(tls).await
+        };
+        if let Some(stream) = in_time(handshake, &mut close_requested).await {
+            serve_http(stream, ConnectInfo(from), router, close_requested).await;
+        }
+    }
+}
+
+/// Answers requests, each with `caller` among its extensions, until `close_requested` resolves. It then finishes the
+/// request under way, if any, and closes.
 async fn serve_http(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    from: SocketAddr,
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    caller: impl Clone + Send + Sync + 'static,
     router: Router,
     close_requested: impl Future,
 ) {
     let (router, has_request) = (TowerToHyperService::new(router), AtomicBool::new(false));
     let service = service_fn(|mut request: hyper::Request<_>| {
-        request.extensions_mut().insert(ConnectInfo(from));
+        request.extensions_mut().insert(caller.clone());
         has_request.store(true, Relaxed);
         router.call(request)
     });
     let mut http = hyper::server::conn::http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEADER_TIMEOUT);
-    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service).with_upgrades());
     tokio::select! {
         biased;
         // A client that disconnects or sends malformed requests harms only itself.

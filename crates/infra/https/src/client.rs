@@ -1,0 +1,235 @@
+//! A node's requests to servers, over connections that are kept for the next.
+
+use std::{
+    collections::HashMap,
+    io,
+    net::{Ipv4Addr, SocketAddr},
+    pin::Pin,
+    sync::{Arc, Mutex},
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use assay_commitment::{NodeId, SecretKey};
+use assay_limits::WireBytes;
+use assay_protocol::Peer;
+use axum::body::Body;
+use futures::{TryStreamExt, future::BoxFuture};
+use hyper::{Request, Response, StatusCode, Uri, header};
+use hyper_util::{
+    client::legacy::{self, connect::Connected},
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{
+    io::{AsyncBufRead, AsyncReadExt, BufReader},
+    net::TcpSocket,
+};
+use tokio_rustls::{TlsConnector, client::TlsStream};
+use tokio_util::io::StreamReader;
+
+use crate::{
+    ALPN, Error, Stream,
+    error::with_causes,
+    server::HEADER_TIMEOUT,
+    socket::{CountedSocket, tune},
+    stream,
+    tls::Identity,
+};
+
+/// The most of a refusal's text that is read.
+const REFUSAL_BYTES_MAX: u64 = 1024;
+
+/// Makes requests under one node's key. Clones share their connections.
+///
+/// It sets no deadline on a request, since only the caller knows how long an answer may take. Dropping a request's
+/// future, or its response, closes its connection.
+#[derive(Clone)]
+pub struct Client {
+    http: legacy::Client<Dialler, Body>,
+    dialler: Dialler,
+}
+
+/// How a [`Client`]'s sockets are set up. The default suits a node with little to say.
+#[derive(Clone, Default)]
+pub struct ClientOptions {
+    /// Where to count all that it sends and receives.
+    pub wire: Arc<WireBytes>,
+    /// Bounds what a server can send ahead of our reading, for a node whose downloads are limited.
+    pub receive_window_bytes: Option<u32>,
+    /// How much to read from the socket at once. A large buffer saves system calls, and costs memory for each connection.
+    pub read_buffer_bytes: usize,
+}
+
+impl Client {
+    /// A client with no connection yet.
+    pub fn new(key: &SecretKey, options: ClientOptions) -> Self {
+        let dialler = Dialler { identity: Identity::new(key), options, addresses: Arc::default() };
+        let http = legacy::Client::builder(TokioExecutor::new())
+            .set_host(false)
+            .pool_timer(TokioTimer::new())
+            // We close an idle connection well before the server would, so that no request meets a closing one.
+            .pool_idle_timeout(HEADER_TIMEOUT / 2)
+            .build(dialler.clone());
+        Self { http, dialler }
+    }
+
+    /// Sends a request whose URI is a path, and returns once the answer's head has come. Any status of 400 or more is an
+    /// error.
+    pub async fn send(&self, to: &Peer, mut request: Request<Body>) -> Result<Response<Body>, Error> {
+        self.dialler.addresses.lock().unwrap().insert(to.id, to.addresses.clone());
+        let uri = format!("https://{}{}", to.id, request.uri());
+        *request.uri_mut() = uri.parse().expect("a key is a valid host name");
+        let response = match self.http.request(request).await {
+            Ok(response) => response.map(Body::new),
+            Err(why) if why.is_connect() => {
+                let why = with_causes(std::error::Error::source(&why).unwrap_or(&why));
+                return Err(Error::Unreachable { peer: to.id, why });
+            }
+            Err(why) => return Err(io::Error::other(with_causes(&why)).into()),
+        };
+        if response.status().is_client_error() || response.status().is_server_error() {
+            return Err(refusal(response).await);
+        }
+        Ok(response)
+    }
+
+    /// Posts one message to a route that takes and returns [`Postcard`](crate::Postcard), and decodes the answer.
+    pub async fn call<Q: Serialize + ?Sized, R: DeserializeOwned>(
+        &self,
+        to: &Peer,
+        path: &str,
+        message: &Q,
+        reply_bytes_max: usize,
+    ) -> Result<R, Error> {
+        let body = postcard::to_stdvec(message).expect("our messages all encode");
+        let response =
+            self.send(to, Request::post(path).body(body.into()).expect("our paths are valid")).await?;
+        let mut reply = Vec::new();
+        let mut body = body_reader(response.into_body()).take(reply_bytes_max as u64 + 1);
+        match body.read_to_end(&mut reply).await? {
+            bytes if bytes > reply_bytes_max => Err(Error::TooLong { bytes, bytes_max: reply_bytes_max }),
+            _ => crate::decode(&reply),
+        }
+    }
+
+    /// Opens a stream to the [`StreamListener`](crate::StreamListener) at this path. It has its connection to itself.
+    pub async fn open_stream(&self, to: &Peer, path: &str) -> Result<Stream, Error> {
+        let request = Request::get(path)
+            .header(header::CONNECTION, "upgrade")
+            .header(header::UPGRADE, stream::PROTOCOL);
+        let response = self.send(to, request.body(Body::empty()).expect("our paths are valid")).await?;
+        Ok(TokioIo::new(hyper::upgrade::on(response).await.map_err(io::Error::other)?))
+    }
+}
+
+/// Reads the body of a request or a response as a stream of bytes. A body that is cut short gives an error.
+pub fn body_reader(body: Body) -> impl AsyncBufRead + Send + Unpin {
+    StreamReader::new(body.into_data_stream().map_err(|why| io::Error::other(with_causes(&why))))
+}
+
+async fn refusal(response: Response<Body>) -> Error {
+    let status = response.status();
+    let pause =
+        response.headers().get(header::RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+    if let (StatusCode::SERVICE_UNAVAILABLE, Some(seconds)) = (status, pause) {
+        return Error::Later(Duration::from_secs(seconds));
+    }
+    let mut text = Vec::new();
+    let _ = body_reader(response.into_body()).take(REFUSAL_BYTES_MAX).read_to_end(&mut text).await;
+    Error::Refused { status, why: String::from_utf8_lossy(&text).into_owned() }
+}
+
+/// Makes the pool's connections. The pool knows a server by its URI's host, which is the server's key.
+#[derive(Clone)]
+struct Dialler {
+    identity: Identity,
+    options: ClientOptions,
+    /// Where each server was last said to be.
+    addresses: Arc<Mutex<HashMap<NodeId, Vec<SocketAddr>>>>,
+}
+
+impl Dialler {
+    /// Dials all of a server's addresses at once, and keeps the first that proves its key.
+    async fn dial(self, uri: Uri) -> io::Result<Dialled> {
+        let node: NodeId = uri.host().and_then(|host| host.parse().ok()).expect("`send` names a key");
+        let addresses = self.addresses.lock().unwrap().get(&node).cloned().unwrap_or_default();
+        if addresses.is_empty() {
+            return Err(io::Error::other("it has no known address"));
+        }
+        let dials = addresses.into_iter().map(|address| Box::pin(self.dial_at(node, address)));
+        Ok(tokio::time::timeout(HEADER_TIMEOUT, futures::future::select_ok(dials)).await??.0)
+    }
+
+    async fn dial_at(&self, node: NodeId, address: SocketAddr) -> io::Result<Dialled> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        if let Some(bytes) = self.options.receive_window_bytes {
+            socket.set_recv_buffer_size(bytes)?;
+        }
+        let socket = socket.connect(address).await?;
+        tune(&socket)?;
+        let counted = CountedSocket { socket, wire: self.options.wire.clone() };
+        let buffered = BufReader::with_capacity(self.options.read_buffer_bytes, counted);
+        let tls = TlsConnector::from(Arc::new(self.identity.client_config(node, ALPN)));
+        Ok(Dialled(TokioIo::new(tls.connect(Ipv4Addr::UNSPECIFIED.into(), buffered).await?)))
+    }
+}
+
+impl tower_service::Service<Uri> for Dialler {
+    type Response = Dialled;
+    type Error = io::Error;
+    type Future = BoxFuture<'static, io::Result<Dialled>>;
+
+    fn poll_ready(&mut self, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, uri: Uri) -> Self::Future {
+        Box::pin(self.clone().dial(uri))
+    }
+}
+
+/// A connection, wrapped only so that it can have the traits that hyper's pool asks for.
+struct Dialled(TokioIo<TlsStream<BufReader<CountedSocket>>>);
+
+impl legacy::connect::Connection for Dialled {
+    fn connected(&self) -> Connected {
+        Connected::new()
+    }
+}
+
+impl hyper::rt::Read for Dialled {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        buffer: hyper::rt::ReadBufCursor,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(cx, buffer)
+    }
+}
+
+impl hyper::rt::Write for Dialled {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,92 @@
+//! The TCP socket under a node's connection: how it is tuned, and what it counts.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use assay_limits::WireBytes;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::TcpStream,
+};
+
+/// The kernel closes a connection whose other end has acknowledged nothing, or read nothing, for this long. It also
+/// probes a connection that has been idle for this long, which keeps a home router from forgetting it.
+const DEAD_AFTER: Duration = Duration::from_secs(60);
+/// What one segment carries on an Ethernet path, and the Ethernet, IP and TCP headers around it.
+const SEGMENT_BYTES: usize = 1448;
+const HEADER_BYTES: u64 = 14 + 20 + 32;
+
+/// Sets the options that every connection between nodes has.
+pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let socket = SockRef::from(socket);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(DEAD_AFTER))?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(DEAD_AFTER).with_interval(DEAD_AFTER / 6))
+}
+
+/// A socket that adds its traffic to a count, as a router would see it.
+///
+/// No portable call says how many packets a socket has sent, so the headers are estimated. At a home's rates segments
+/// come one by one, and nearly each draws an acknowledgement of its own.
+pub(crate) struct CountedSocket {
+    pub socket: TcpStream,
+    pub wire: Arc<WireBytes>,
+}
+
+impl CountedSocket {
+    fn count_sent(&self, written: io::Result<usize>) -> Poll<io::Result<usize>> {
+        if let Ok(bytes) = written {
+            self.wire.add(bytes as u64 + headers_of(bytes), headers_of(bytes));
+        }
+        Poll::Ready(written)
+    }
+}
+
+fn headers_of(bytes: usize) -> u64 {
+    bytes.div_ceil(SEGMENT_BYTES) as u64 * HEADER_BYTES
+}
+
+impl AsyncRead for CountedSocket {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
+        let bytes = buffer.filled().len() - before;
+        self.wire.add(headers_of(bytes), bytes as u64 + headers_of(bytes));
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for CountedSocket {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        let written = ready!(Pin::new(&mut self.socket).poll_write(cx, bytes));
+        self.count_sent(written)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        slices: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(cx, slices));
+        self.count_sent(written)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}
