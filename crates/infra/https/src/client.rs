@@ -169,7 +169,7 @@ impl Dialler {
         let socket = socket.connect(address).await?;
         tune(&socket)?;
         let counted = CountedSocket { socket, wire: self.options.wire.clone() };
-        let buffered = BufReader::with_capacity(self.options.read_buffer_bytes, counted);
+        let buffered = BufReader::with_capacity(self.options.read_buffer_bytes.max(1), counted);
         let tls = TlsConnector::from(Arc::new(self.identity.client_config(node, ALPN)));
         Ok(Dialled(TokioIo::new(tls.connect(Ipv4Addr::UNSPECIFIED.into(), buffered).await?)))
     }

@@ -261,7 +261,7 @@ impl Acceptor {
             return serve_http(stream, ConnectInfo(from), router, close_requested).await;
         }
 
-        let buffer_bytes = self.nodes.as_ref().map_or(0, |nodes| nodes.routes.read_buffer_bytes);
+        let buffer_bytes = self.nodes.as_ref().map_or(0, |nodes| nodes.routes.read_buffer_bytes).max(1);
         let hello =
             LazyConfigAcceptor::new(Default::default(), BufReader::with_capacity(buffer_bytes, stream));
         let Some(hello) = in_time(hello, &mut close_requested).await else { return };
