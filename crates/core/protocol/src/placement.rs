@@ -9,9 +9,9 @@ use assay_commitment::{Hash, NodeId};
 
 use crate::{Member, Roster};
 
-/// How many notaries keep each part of a job's input. Two survive the loss of any one disk. A third would be the
-/// largest flow of bytes among the trusted nodes, spent on the one thing that the submitter can send again.
-pub const INPUT_COPIES: usize = 2;
+/// The fewest notaries that keep each part of a job's input, which survives the loss of any one. A grid of five or more
+/// keeps a third copy, unless its operator says otherwise. Only the notaries need to know that.
+pub const INPUT_COPIES_MIN: usize = 2;
 
 /// A notary's score for an object. The notaries with the lowest scores hold it.
 pub fn score(notary: NodeId, object: Hash) -> Hash {
@@ -19,7 +19,7 @@ pub fn score(notary: NodeId, object: Hash) -> Hash {
 }
 
 impl Roster {
-    /// Every notary, in the order in which to ask for this input part. The first [`INPUT_COPIES`] hold it, and are
+    /// Every notary, in the order in which to ask for this input part. The first [`INPUT_COPIES_MIN`] hold it, and are
     /// equally good. The rest must first fetch it, unless they stood in for a holder that was down.
     pub fn notaries_for(&self, part: Hash) -> Vec<&Member> {
         let mut notaries: Vec<_> = self.notaries.iter().collect();

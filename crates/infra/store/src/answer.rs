@@ -59,7 +59,7 @@ impl Store {
             StoreRequest::Confirm { key, bytes } => {
                 volume.confirm(key, bytes).await.map(|()| StoreReply::Done)
             }
-            StoreRequest::Names(job, kind) => volume.good_copies(job, kind).await.map(StoreReply::Names),
+            StoreRequest::Holdings(jobs) => Ok(StoreReply::Holdings(volume.holdings(jobs).await)),
         };
         let goes_on = is_bulk && reply.is_ok();
         wire::send(&mut *stream.lock().await, &reply.unwrap_or_else(StoreReply::Failed))

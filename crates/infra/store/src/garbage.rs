@@ -3,16 +3,13 @@
 //! An object is deleted only when the ledger explicitly says that its job does not need it. If the ledger cannot be
 //! reached, nothing is deleted.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
-use assay_commitment::{Hash, PieceRef};
+use assay_commitment::PieceRef;
 use assay_dataflow::{JobId, Listing};
 use futures::future::BoxFuture;
 
-use crate::{Error, Kind, Store};
+use crate::{Error, Key, Kind, Store, volume::Objects};
 
 /// Periodic collection covers deleted results, jobs whose end was not announced, and writes that landed after the
 /// end.
@@ -90,18 +87,25 @@ impl Store {
             Needed::Nothing => return self.volume.erase(job).await,
             Needed::Result { listing } => self.result_files(job, listing).await?,
         };
-        self.volume.prune(job, |key| key.kind == Kind::Result && kept.contains_key(&key.name)).await
+        self.volume.prune(job, |key| kept.contains_key(&key)).await
     }
 
-    /// The names and sizes of a result's files, and of the listing itself.
-    pub(crate) async fn result_files(
-        &self,
-        job: JobId,
-        listing: PieceRef,
-    ) -> Result<BTreeMap<Hash, u64>, Error> {
+    /// Whether the ledger, asked now, still has a use for this object.
+    pub(crate) async fn is_needed(&self, key: Key, ledger: &dyn LedgerQueries) -> Result<bool, Error> {
+        Ok(match ledger.of(key.job).await? {
+            Needed::Everything => true,
+            Needed::Result { listing } if key.kind == Kind::Result => {
+                self.result_files(key.job, listing).await?.contains_key(&key)
+            }
+            Needed::Result { .. } | Needed::Nothing => false,
+        })
+    }
+
+    /// A result's files, and the listing itself.
+    pub(crate) async fn result_files(&self, job: JobId, listing: PieceRef) -> Result<Objects, Error> {
         let key = Kind::Result.key(job, listing.hash);
         let files = Listing::decode(&self.load(key).await?).ok_or(Error::Corrupt(key))?;
         let names = files.files().iter().map(|file| file.piece).chain([listing]);
-        Ok(names.map(|name| (name.hash, name.bytes)).collect())
+        Ok(names.map(|name| (Kind::Result.key(job, name.hash), name.bytes)).collect())
     }
 }

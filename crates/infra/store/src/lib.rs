@@ -3,12 +3,12 @@
 //! Objects are kept either on the notaries' own disks or in an S3 bucket. Either way:
 //!
 //! - Objects never change, and every read is checked against the object's name.
-//! - A save returns once the object would survive a power cut and the loss of any one notary.
+//! - A save returns once the object would survive a power cut and the loss of any one notary, or any two of five.
 //! - Each notary knows whether it holds its share, and what is lost for good: see [`ShareHealth`].
 //! - A notary whose disk hangs, or that is cut off from the others, says so within seconds: see [`Withdrawal`].
 //! - Nothing is deleted unless the ledger has said, of that job, that it is no longer [`Needed`].
 //!
-//! On disks, the design is Dynamo's for immutable objects: rendezvous hashing, a sloppy write quorum of two, and
+//! On disks, the design is Dynamo's for immutable objects: rendezvous hashing, a sloppy write quorum, and
 //! anti-entropy repair. Read `store` for saving and reading, then `survey` and `repair`.
 //!
 //! The store opens no socket between notaries. The caller gives it a way to [`Dial`] the others, and passes their
@@ -49,5 +49,6 @@ pub use inventory::inventory;
 pub use key::{Key, Kind};
 pub use object::Object;
 pub use peer::{Dial, Duplex};
+pub use placement::default_input_copies;
 pub use self_check::Withdrawal;
 pub use store::Store;

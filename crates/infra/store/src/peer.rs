@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use assay_commitment::{NodeId, PieceRef};
+use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use futures::future::BoxFuture;
 use tokio::{
@@ -21,9 +21,9 @@ use tokio::{
 };
 
 use crate::{
-    Error, Key, Kind, Object,
+    Error, Key, Object,
     liveness::{Liveness, WatchedStream, until_gone},
-    volume::Volume,
+    volume::{Objects, Volume},
     wire::{self, StoreReply, StoreRequest},
 };
 
@@ -247,9 +247,10 @@ impl PeerStore {
         }
     }
 
-    pub async fn good_copies(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
-        match self.ask(StoreRequest::Names(job, kind)).await? {
-            StoreReply::Names(names) => Ok(names),
+    /// What [`Volume::holdings`] says there.
+    pub async fn holdings(&self, jobs: Vec<JobId>) -> Result<Vec<Result<Objects, Error>>, Error> {
+        match self.ask(StoreRequest::Holdings(jobs)).await? {
+            StoreReply::Holdings(holdings) => Ok(holdings),
             other => Err(other.into_error()),
         }
     }

@@ -7,26 +7,24 @@ use std::{sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, NodeId};
 use assay_limits::failover::Hedged;
-use assay_protocol::placement::{INPUT_COPIES, score};
+use assay_protocol::placement::{INPUT_COPIES_MIN, score};
 use futures::stream::FuturesUnordered;
 
 use crate::{Error, Key, Kind, Object, Store, peer::PeerStore, volume::Volume};
 
 /// How many notaries keep an object that is not input.
 const COPIES: usize = 3;
-/// How many copies make an object saved.
-pub(crate) const SYNCED_COPIES: usize = 2;
 /// When no notary has answered for this long, one more is asked beside those that are slow.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
 /// A write's hedge delay grows by a second for each of these. Large writes are slow when links or disks are full,
 /// and one more copy would only fill them further. A dead notary is detected by its missed pings instead.
 const HEDGE_BYTES_PER_SECOND: u64 = 256 << 10;
 
-impl Kind {
-    /// How many notaries own each object of this kind.
-    pub(crate) fn copies(self) -> usize {
-        if self == Self::Input { INPUT_COPIES } else { COPIES }
-    }
+/// How many notaries keep each part of the input, unless the operator chooses. Five hosts are meant to carry on with any
+/// two down, and with two copies each pair would hold the only ones of a tenth of the parts. Fewer hosts stop when two
+/// are down in any case, so they are spared the third copy, which doubles the input's traffic between notaries.
+pub fn default_input_copies(notaries: usize) -> usize {
+    if notaries >= 5 { COPIES } else { INPUT_COPIES_MIN }
 }
 
 /// A place where a copy can be: this notary's volume, or another notary's.
@@ -105,7 +103,7 @@ impl Store {
     }
 
     pub(crate) fn owns(&self, key: Key) -> bool {
-        self.writable(key.name).iter().take(key.kind.copies()).any(|location| location.peer().is_none())
+        self.writable(key.name).iter().take(self.copies(key.kind)).any(|location| location.peer().is_none())
     }
 
     fn id_of(&self, location: &Location) -> NodeId {
@@ -116,8 +114,24 @@ impl Store {
         self.draining.contains(&self.id_of(location))
     }
 
+    /// How many notaries own each object of this kind.
+    pub(crate) fn copies(&self, kind: Kind) -> usize {
+        match kind {
+            Kind::Input => self.input_copies.unwrap_or_else(|| default_input_copies(self.staying())),
+            _ => COPIES,
+        }
+    }
+
+    /// How many synced copies make an object saved: as many as the input has, since a job that cannot read a table
+    /// stops as surely as one that cannot read a part. But a majority of the notaries is always enough to save.
     pub(crate) fn quorum(&self) -> usize {
-        SYNCED_COPIES.min(self.peers.len() + 1)
+        self.copies(Kind::Input).min(self.staying() / 2 + 1)
+    }
+
+    /// How many notaries are not draining.
+    fn staying(&self) -> usize {
+        let all = self.peers.iter().map(|peer| peer.id).chain([self.me]);
+        all.filter(|notary| !self.draining.contains(notary)).count()
     }
 }
 

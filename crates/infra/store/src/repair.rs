@@ -36,7 +36,7 @@ impl Store {
             let began = Instant::now();
             let survey = self.survey_and_record(ledger).await;
             let rest = began.elapsed().clamp(REST_MIN, REST_MAX);
-            let pause = if let Err(error) = self.restore(survey).await {
+            let pause = if let Err(error) = self.restore(survey, ledger).await {
                 tracing::info!(%error, "some copies are not restored yet");
                 // A failed round spent its time waiting for dead notaries and not on the disk, so it needs no long
                 // pause.
@@ -57,17 +57,19 @@ impl Store {
 
     /// One round of repair of our own volume. A silent notary's return starts another.
     pub async fn repair(&self, ledger: &dyn LedgerQueries) -> Result<(), Error> {
-        self.restore(self.survey_and_record(ledger).await).await
+        self.restore(self.survey_and_record(ledger).await, ledger).await
     }
 
     async fn survey_and_record(&self, ledger: &dyn LedgerQueries) -> Survey {
         let all_answer = || self.peers.iter().all(|peer| !peer.is_silent());
         let (reports, all_answered) = (self.volume.repair_trigger.reports(), all_answer());
         let mut survey = self.survey(ledger).await;
-        for (job, objects) in &survey.lost {
+        let repair_state = &mut *self.repair_state.lock().unwrap();
+        for (job, objects) in
+            survey.lost.iter().filter(|(job, _)| !repair_state.health.lost.contains_key(job))
+        {
             tracing::error!(%job, objects, "DATA IS LOST: no notary has a good copy; restore one from a backup");
         }
-        let repair_state = &mut *self.repair_state.lock().unwrap();
         if survey.may_have_missed_objects && !repair_state.has_seen_all {
             let why = "a notary that does not answer may hold objects of an unfinished job";
             survey.failure.get_or_insert(Error::Unavailable(why.into()));
@@ -98,7 +100,11 @@ impl Store {
     }
 
     /// Copies what is missing, results first, since they alone cannot be had again by submitting the job again.
-    async fn restore(&self, Survey { missing, failure, .. }: Survey) -> Result<(), Error> {
+    async fn restore(
+        &self,
+        Survey { missing, failure, .. }: Survey,
+        ledger: &dyn LedgerQueries,
+    ) -> Result<(), Error> {
         let mut missing: Vec<_> = missing.into_iter().collect();
         if !missing.is_empty() {
             let bytes: u64 = missing.iter().map(|(_, bytes)| bytes).sum();
@@ -106,7 +112,7 @@ impl Store {
         }
         missing.sort_by_key(|(key, _)| key.kind != Kind::Result);
         let outcome = stream::iter(missing)
-            .map(|(key, bytes)| self.restore_one(key, bytes))
+            .map(|(key, bytes)| self.restore_one(key, bytes, ledger))
             .buffer_unordered(COPIES_AT_ONCE)
             .fold(failure.map_or(Ok(()), Err), |outcome, copied| ready(outcome.and(copied)))
             .await;
@@ -114,8 +120,12 @@ impl Store {
         outcome
     }
 
-    async fn restore_one(&self, key: Key, bytes: u64) -> Result<(), Error> {
-        self.first_good(key, ReadScope::SkipSilent, |object| self.volume.put(key, object)).await?;
+    async fn restore_one(&self, key: Key, bytes: u64, ledger: &dyn LedgerQueries) -> Result<(), Error> {
+        let copied = self.first_good(key, ReadScope::SkipSilent, |object| self.volume.put(key, object)).await;
+        // On a busy grid some job ends during every round, and the others delete what we were about to copy.
+        if !matches!(copied, Err(Error::Missing(_))) || self.is_needed(key, ledger).await? {
+            copied?;
+        }
         let health = &mut self.repair_state.lock().unwrap().health;
         health.missing_objects = health.missing_objects.saturating_sub(1);
         health.missing_bytes = health.missing_bytes.saturating_sub(bytes);

@@ -29,7 +29,7 @@ const HUNG_ALONE: Duration = Duration::from_secs(3);
 const QUICK: Duration = Duration::from_secs(1);
 /// Beyond this it is hung, however the others fare.
 const HUNG: Duration = Duration::from_secs(15);
-/// How long no other notary may answer before this one withdraws. A notary that restarts misses one ping, and this
+/// How long too few notaries may answer before this one withdraws. A notary that restarts misses one ping, and this
 /// leaves time for the next.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 
@@ -41,7 +41,7 @@ pub enum Withdrawal {
     Disk(String),
     /// It cannot save, but can still serve what its own disk holds.
     #[error(
-        "withdrawn, because no other notary answers and so nothing can be saved: start one, or fix the network"
+        "withdrawn, because too few other notaries answer for anything to be saved: start them, or fix the network"
     )]
     CutOff,
 }

@@ -1,7 +1,8 @@
 //! Saving and reading objects.
 //!
-//! A save writes to the object's owners at once, and returns when two copies are synced. A read takes the first copy
-//! that matches its name. A store in a bucket is the special case of one volume and no peers.
+//! A save writes to the object's owners at once, and returns when a quorum of copies is synced: two, or three in a grid
+//! of five. A read takes the first copy that matches its name. A store in a bucket is the special case of one volume and
+//! no peers.
 
 use std::{
     path::{Path, PathBuf},
@@ -32,7 +33,7 @@ use crate::{
     volume::Volume,
 };
 
-/// A third copy finishes in the background, after its save has returned. This bounds the memory of those writes.
+/// A copy beyond the quorum finishes after its save has returned. This bounds the memory of those writes.
 /// Beyond it they are dropped, and the slow notary repairs itself later.
 const TRAILING_KIB_MAX: u32 = 256 << 10;
 /// What a trailing copy counts for at the least, so that there are at most 1,024.
@@ -47,6 +48,8 @@ pub struct Store {
     pub(crate) peers: Vec<Arc<PeerStore>>,
     /// The notaries that are to hold nothing, which may include this one.
     pub(crate) draining: Vec<NodeId>,
+    /// What the operator chose, if anything.
+    pub(crate) input_copies: Option<usize>,
     pub(crate) collection_wanted: Notify,
     pub(crate) repair_state: Mutex<RepairState>,
     pub(crate) disk: DiskProbe,
@@ -72,6 +75,12 @@ impl Store {
         Self { draining: draining.to_vec(), ..self }
     }
 
+    /// Keeps the input on two or three notaries. `None` leaves it to [`default_input_copies`](crate::default_input_copies).
+    pub fn with_input_copies(self, input_copies: Option<usize>) -> Self {
+        assert!(matches!(input_copies, None | Some(2 | 3)), "the configuration was checked");
+        Self { input_copies, ..self }
+    }
+
     /// A store in an S3 bucket, which all notaries share. Fails unless the bucket can be both read and written.
     pub async fn in_bucket(bucket: &Bucket, me: NodeId) -> Result<Self, Error> {
         let objects = bucket.connect().await?;
@@ -88,6 +97,7 @@ impl Store {
             volume: Arc::new(volume),
             peers,
             draining: Vec::new(),
+            input_copies: None,
             collection_wanted: Notify::new(),
             repair_state: Mutex::default(),
             disk: DiskProbe::default(),
@@ -139,12 +149,12 @@ impl Store {
 
     /// Writes until a quorum of copies is synced, and returns whether those copies count. They do not if one of
     /// their notaries has restarted since its write began: it may have come back on an empty disk, and finished its
-    /// repair before the other copy existed.
+    /// repair before another copy existed.
     async fn write_copies(&self, key: Key, piece: &Piece) -> Result<bool, Error> {
         let mut locations = self.writable(key.name);
         // Notaries that miss this write are told so when this function ends. If they were told at once, they could
         // look for the object before any copy of it exists, find nothing, and report their share complete.
-        let silent_owners = locations.iter().take(key.kind.copies()).filter(|owner| owner.is_silent());
+        let silent_owners = locations.iter().take(self.copies(key.kind)).filter(|owner| owner.is_silent());
         let missed = Arc::new(Mutex::new(Vec::from_iter(silent_owners.cloned().map(UnfinishedCopy::on))));
         locations.sort_by_key(Location::is_silent);
         // A silent notary is tried last, but it is tried: it may be back already, and one that seemed alive may have
@@ -162,7 +172,7 @@ impl Store {
                 Ok((location, restarts))
             }
         });
-        let at_once = answering.clamp(quorum, key.kind.copies());
+        let at_once = answering.clamp(quorum, self.copies(key.kind));
         let mut copies = QuorumRequest::start(writes, at_once, piece.name().bytes);
         let mut synced = Vec::new();
         while synced.len() < quorum {

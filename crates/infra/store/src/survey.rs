@@ -7,17 +7,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use assay_commitment::{Hash, PieceRef};
+use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
-use futures::{StreamExt, future::try_join_all, stream};
+use futures::future::{join_all, try_join_all};
 
-use crate::{Error, Key, Kind, LedgerQueries, Needed, Store};
+use crate::{Error, Key, Kind, LedgerQueries, Needed, Store, volume::Objects};
 
-/// How many jobs are surveyed at once. A small job's survey is mostly round trips.
-const JOBS_AT_ONCE: usize = 8;
-
-/// Objects and their sizes.
-type Objects = BTreeMap<Key, u64>;
+/// How many jobs are surveyed together, with one request to each other notary. On a busy grid every round trip waits
+/// its turn at both ends, so their number is what a survey of small jobs costs.
+const JOBS_AT_ONCE: usize = 64;
 
 /// What one look at the ledger and the volumes found.
 #[derive(Default)]
@@ -34,91 +32,123 @@ pub(crate) struct Survey {
     pub listed: Option<BTreeSet<JobId>>,
 }
 
+/// A job that the other notaries must be asked about.
+struct OpenQuestion {
+    job: JobId,
+    needed: Needed,
+    /// The objects that the ledger relies on.
+    required: Objects,
+}
+
 impl Store {
     /// A job that cannot be surveyed holds up no other.
     pub(crate) async fn survey(&self, ledger: &dyn LedgerQueries) -> Survey {
-        let failed = |error| Survey { failure: Some(error), ..Survey::default() };
-        let jobs = match ledger.jobs().await {
+        let mut jobs = match ledger.jobs().await {
             Ok(jobs) => jobs,
-            Err(error) => return failed(error),
+            Err(error) => return Survey { failure: Some(error), ..Survey::default() },
         };
-        let mut all =
+        let mut survey =
             Survey { listed: Some(jobs.iter().map(|&(job, _)| job).collect()), ..Survey::default() };
-        let mut surveys = stream::iter(jobs)
-            .map(|(job, needed)| self.survey_job(job, needed, ledger))
-            .buffer_unordered(JOBS_AT_ONCE);
-        while let Some(one) = surveys.next().await {
-            let one = one.unwrap_or_else(failed);
-            all.missing.extend(one.missing);
-            all.lost.extend(one.lost);
-            all.may_have_missed_objects |= one.may_have_missed_objects;
-            all.failure = all.failure.or(one.failure);
+        while !jobs.is_empty() {
+            let batch = jobs.split_off(jobs.len().saturating_sub(JOBS_AT_ONCE));
+            let lost = self.survey_batch(&mut survey, batch, ledger).await;
+            // A job that ended meanwhile has had objects deleted, which is no loss. It is surveyed again as what it has
+            // become, which happens twice at most, since what a job needs only shrinks.
+            let answers = join_all(lost.iter().map(|&(job, ..)| ledger.of(job))).await;
+            for ((job, needed, objects), answer) in lost.into_iter().zip(answers) {
+                match answer {
+                    Ok(now) if now == needed => drop(survey.lost.insert(job, objects)),
+                    Ok(now) => {
+                        survey.missing.retain(|key, _| key.job != job);
+                        jobs.push((job, now));
+                    }
+                    Err(error) => survey.fail(error),
+                }
+            }
         }
-        all
+        survey
     }
 
-    async fn survey_job(
+    /// Adds what is missing to `survey`. Returns the jobs that seem to have lost objects, and how many.
+    async fn survey_batch(
+        &self,
+        survey: &mut Survey,
+        jobs: Vec<(JobId, Needed)>,
+        ledger: &dyn LedgerQueries,
+    ) -> Vec<(JobId, Needed, u64)> {
+        let (mut questions, mut lost) = (Vec::new(), Vec::new());
+        let required = join_all(jobs.iter().map(|&(job, needed)| self.required(job, needed, ledger))).await;
+        for ((job, needed), required) in jobs.into_iter().zip(required) {
+            match required {
+                Ok(Some(required)) => questions.push(OpenQuestion { job, needed, required }),
+                Ok(None) => {}
+                // Every notary has answered, and none has a good copy of the listing. The files are no use without it.
+                Err(Error::Missing(_) | Error::Corrupt(_)) => lost.push((job, needed, 1)),
+                Err(error) => survey.fail(error),
+            }
+        }
+        if questions.is_empty() {
+            return lost;
+        }
+        let jobs: Vec<_> = questions.iter().map(|question| question.job).collect();
+        let (silent, answering): (Vec<_>, Vec<_>) = self.peers.iter().partition(|peer| peer.is_silent());
+        let theirs = match try_join_all(answering.iter().map(|peer| peer.holdings(jobs.clone()))).await {
+            Ok(theirs) => theirs,
+            Err(error) => {
+                survey.fail(error);
+                return lost;
+            }
+        };
+        let mut theirs: Vec<_> = theirs.into_iter().map(Vec::into_iter).collect();
+        // Our own volume is listed last, so that an object which is being saved just now seldom looks missing.
+        for (question, ours) in questions.into_iter().zip(self.volume.holdings(jobs).await) {
+            let OpenQuestion { job, needed, mut required } = question;
+            let lists: Vec<_> = theirs.iter_mut().filter_map(Iterator::next).collect();
+            let (ours, elsewhere) = match (ours, lists.into_iter().collect::<Result<Vec<_>, _>>()) {
+                (Ok(ours), Ok(lists)) => (ours, lists.into_iter().flatten().collect::<Objects>()),
+                (Err(error), _) | (_, Err(error)) => {
+                    survey.fail(error);
+                    continue;
+                }
+            };
+            if needed == Needed::Everything {
+                required.extend(&elsewhere);
+                survey.may_have_missed_objects |= silent.iter().any(|peer| !peer.is_gone());
+            }
+            let mut lost_objects = 0;
+            for (key, bytes) in required.into_iter().filter(|(key, _)| !ours.contains_key(key)) {
+                // An object can be called lost only if every notary has answered.
+                if silent.is_empty() && !elsewhere.contains_key(&key) {
+                    lost_objects += 1;
+                } else if self.should_hold(key) {
+                    survey.missing.insert(key, bytes);
+                }
+            }
+            if lost_objects > 0 {
+                lost.push((job, needed, lost_objects));
+            }
+        }
+        lost
+    }
+
+    /// The objects that the ledger relies on, or `None` if it is plain without asking anybody that we lack nothing.
+    async fn required(
         &self,
         job: JobId,
         needed: Needed,
         ledger: &dyn LedgerQueries,
-    ) -> Result<Survey, Error> {
-        let survey = match needed {
-            Needed::Nothing => Survey::default(),
-            Needed::Everything => self.survey_unfinished(job, ledger.input(job).await?).await?,
-            Needed::Result { listing } => self.survey_result(job, listing).await?,
-        };
-        // A job that ended meanwhile has had its objects deleted, which is no loss.
-        if !survey.lost.is_empty() && ledger.of(job).await? != needed {
-            return Err(Error::Unavailable(format!("job {job} ended while its copies were counted")));
-        }
-        Ok(survey)
-    }
-
-    async fn survey_unfinished(&self, job: JobId, input: Vec<PieceRef>) -> Result<Survey, Error> {
-        let mut survey = Survey::default();
-        for kind in Kind::ALL {
-            let (theirs, ours) = (self.held_by_peers(job, kind).await?, self.held_here(job, kind).await?);
-            let required = input.iter().filter(|_| kind == Kind::Input).map(|name| (name.hash, name.bytes));
-            let expected = theirs.objects.iter().map(|(&name, &bytes)| (name, bytes)).chain(required);
-            self.compare(&mut survey, job, kind, expected.collect(), &ours, &theirs);
-            survey.may_have_missed_objects |= theirs.awaits_an_answer;
-        }
-        Ok(survey)
-    }
-
-    async fn survey_result(&self, job: JobId, listing: PieceRef) -> Result<Survey, Error> {
-        let files = match self.result_files(job, listing).await {
-            Ok(files) => files,
-            // Every notary has answered, and none has a good copy. The files are no use without it.
-            Err(Error::Missing(_) | Error::Corrupt(_)) => {
-                return Ok(Survey { lost: [(job, 1)].into(), ..Survey::default() });
+    ) -> Result<Option<Objects>, Error> {
+        match needed {
+            Needed::Nothing => Ok(None),
+            Needed::Everything => {
+                let object = |name: PieceRef| (Kind::Input.key(job, name.hash), name.bytes);
+                Ok(Some(ledger.input(job).await?.into_iter().map(object).collect()))
             }
-            Err(error) => return Err(error),
-        };
-        let (mut survey, kind) = (Survey::default(), Kind::Result);
-        let ours = self.held_here(job, kind).await?;
-        // Most results are whole, and then the other notaries need not be asked.
-        if files.keys().any(|&name| !ours.contains(&name) && self.should_hold(kind.key(job, name))) {
-            self.compare(&mut survey, job, kind, files, &ours, &self.held_by_peers(job, kind).await?);
-        }
-        Ok(survey)
-    }
-
-    fn compare(
-        &self,
-        survey: &mut Survey,
-        job: JobId,
-        kind: Kind,
-        expected: BTreeMap<Hash, u64>,
-        ours: &BTreeSet<Hash>,
-        theirs: &Holdings,
-    ) {
-        for (name, bytes) in expected.into_iter().filter(|(name, _)| !ours.contains(name)) {
-            if theirs.is_complete && !theirs.objects.contains_key(&name) {
-                *survey.lost.entry(job).or_default() += 1;
-            } else if self.should_hold(kind.key(job, name)) {
-                survey.missing.insert(kind.key(job, name), bytes);
+            Needed::Result { listing } => {
+                let files = self.result_files(job, listing).await?;
+                let ours = self.volume.good_copies(job, Kind::Result).await?;
+                let lacks_any = files.keys().any(|&key| !ours.contains_key(&key) && self.should_hold(key));
+                Ok(lacks_any.then_some(files))
             }
         }
     }
@@ -127,27 +157,10 @@ impl Store {
     fn should_hold(&self, key: Key) -> bool {
         self.owns(key) || self.volume.is_corrupt(key)
     }
-
-    async fn held_here(&self, job: JobId, kind: Kind) -> Result<BTreeSet<Hash>, Error> {
-        Ok(self.volume.good_copies(job, kind).await?.into_iter().map(|name| name.hash).collect())
-    }
-
-    async fn held_by_peers(&self, job: JobId, kind: Kind) -> Result<Holdings, Error> {
-        let (silent, answering): (Vec<_>, Vec<_>) = self.peers.iter().partition(|peer| peer.is_silent());
-        let lists = try_join_all(answering.iter().map(|peer| peer.good_copies(job, kind))).await?;
-        Ok(Holdings {
-            objects: lists.into_iter().flatten().map(|name| (name.hash, name.bytes)).collect(),
-            is_complete: silent.is_empty(),
-            awaits_an_answer: silent.iter().any(|peer| !peer.is_gone()),
-        })
-    }
 }
 
-/// What the other notaries hold of one job and kind.
-struct Holdings {
-    objects: BTreeMap<Hash, u64>,
-    /// Every one of them answered. Only then can an object be called lost.
-    is_complete: bool,
-    /// One of them is silent, and does not count as gone yet.
-    awaits_an_answer: bool,
+impl Survey {
+    fn fail(&mut self, error: Error) {
+        self.failure.get_or_insert(error);
+    }
 }

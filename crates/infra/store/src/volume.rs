@@ -3,7 +3,7 @@
 //! On a disk, small objects lie in [packs](crate::pack), and each of the others is a file.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs, io,
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
@@ -33,6 +33,11 @@ const UPLOAD_PARTS_AT_ONCE: usize = 2;
 /// Creating a file locks its folder. More writers than this only spin on that lock, each on a thread of its own.
 const DISK_WRITES_AT_ONCE: usize = 8;
 const BUCKET_WRITES_AT_ONCE: usize = 256;
+/// Listing a small job is mostly waiting for other threads. Each takes four of them.
+const JOBS_LISTED_AT_ONCE: usize = 8;
+
+/// Objects and their sizes.
+pub(crate) type Objects = BTreeMap<Key, u64>;
 
 /// A disk folder or a bucket, with what this process knows about the objects in it.
 pub(crate) struct Volume {
@@ -226,11 +231,20 @@ impl Volume {
     }
 
     /// Like [`names`](Self::names), without the copies that are known to be corrupt.
-    pub async fn good_copies(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
-        let mut names = self.names(job, kind).await?;
+    pub async fn good_copies(&self, job: JobId, kind: Kind) -> Result<Objects, Error> {
+        let names = self.names(job, kind).await?.into_iter();
         let corrupt = self.corrupt.lock().unwrap();
-        names.retain(|name| !corrupt.contains(&kind.key(job, name.hash)));
-        Ok(names)
+        let copies = names.map(|name| (kind.key(job, name.hash), name.bytes));
+        Ok(copies.filter(|(key, _)| !corrupt.contains(key)).collect())
+    }
+
+    /// The good copies of every kind, for each of `jobs` in order.
+    pub async fn holdings(&self, jobs: Vec<JobId>) -> Vec<Result<Objects, Error>> {
+        let of_job = |job| async move {
+            let kinds = future::try_join_all(Kind::ALL.map(|kind| self.good_copies(job, kind))).await?;
+            Ok(kinds.into_iter().flatten().collect())
+        };
+        stream::iter(jobs).map(of_job).buffered(JOBS_LISTED_AT_ONCE).collect().await
     }
 
     async fn names_alone(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {

@@ -10,14 +10,14 @@ use std::{
     time::Duration,
 };
 
-use assay_commitment::{NodeId, PieceRef};
+use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use bytes::{BufMut, Bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::{Error, Key, Kind, Object, object::CHUNK_BYTES};
+use crate::{Error, Key, Kind, Object, object::CHUNK_BYTES, volume::Objects};
 
 /// Long enough for a busy disk to sync a part, or to list 400,000 files.
 const STALL_MAX: Duration = Duration::from_secs(30);
@@ -44,8 +44,8 @@ pub(crate) enum StoreRequest {
         key: Key,
         bytes: u64,
     },
-    /// The good copies that the receiver holds.
-    Names(JobId, Kind),
+    /// The good copies that the receiver holds of each of these jobs.
+    Holdings(Vec<JobId>),
 }
 
 impl StoreRequest {
@@ -66,7 +66,7 @@ pub(crate) enum StoreReply {
     Object {
         bytes: u64,
     },
-    Names(Vec<PieceRef>),
+    Holdings(Vec<Result<Objects, Error>>),
     Failed(Error),
 }
 

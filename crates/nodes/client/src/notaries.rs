@@ -16,7 +16,7 @@ use std::{
 use assay_api::{Admission, Cause};
 use assay_commitment::{Hash, NodeId};
 use assay_dataflow::JobId;
-use assay_protocol::placement::{INPUT_COPIES, score};
+use assay_protocol::placement::{INPUT_COPIES_MIN, score};
 use rand::seq::SliceRandom;
 use reqwest::{Method, RequestBuilder};
 use tokio::time::{Instant, sleep};
@@ -148,7 +148,7 @@ impl NotaryPool {
         let mut owners: Vec<_> = (0..self.ids.len()).collect();
         if let Some(part) = part {
             owners.sort_by_cached_key(|&notary| score(self.ids[notary], part));
-            owners.truncate(INPUT_COPIES);
+            owners.truncate(INPUT_COPIES_MIN);
         }
         let (now, avoided_until) = (Instant::now(), self.avoided_until.lock().unwrap());
         let mut order: Vec<_> = (0..self.urls.len()).collect();

@@ -106,7 +106,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init(init) => init.run()?,
         Command::Reconfigure { forget_store, dir } => {
-            dir.folder().reconfigure(forget_store)?;
+            warn_about_copies(&dir.folder().reconfigure(forget_store)?);
             advise!(
                 "Copy each host's folder to it, and there run as root, one host at a time: sh install.sh"
             );
@@ -135,6 +135,12 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+fn warn_about_copies(grid: &Grid) {
+    if let Some(warning) = grid.warning_about_copies() {
+        advise!("{warning}");
+    }
 }
 
 impl Dir {
@@ -170,6 +176,7 @@ fn add(dir: &Dir, hosts: &[Host], notary_only: bool) -> anyhow::Result<()> {
         );
         advise!("a restarted notary is not ready until the new ones answer. So have the new hosts ready.");
     }
+    warn_about_copies(&grid);
     advise!("It has grown once `assay cluster status` shows every node ready, and all copies.");
     if !notary_only && grid.coordinators.len() % 2 == 0 {
         advise!(

@@ -50,6 +50,7 @@ pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
         "[store] has changed, and nothing would move the stored results and inputs to the new place. If the grid \
          has none, or you have moved them, run `assay reconfigure --forget-store`"
     );
+    ensure!(matches!(after.input_copies, None | Some(2 | 3)), "input_copies must be 2 or 3, or left out");
     let pairs = || before.coordinators.iter().zip(&after.coordinators);
     for (old, new) in pairs() {
         ensure!(

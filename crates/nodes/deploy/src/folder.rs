@@ -178,10 +178,10 @@ impl OperatorFolder {
     }
 
     /// Brings the hosts' folders in line with a `grid.toml` that the operator has edited.
-    pub fn reconfigure(&self, forget_store: bool) -> Result<()> {
+    pub fn reconfigure(&self, forget_store: bool) -> Result<Grid> {
         let mut grid = self.read_grid(forget_store)?;
         grid.changes.revision += 1;
-        self.save(&grid)
+        self.save(&grid).map(|()| grid)
     }
 
     /// A host that has a certificate keeps it, since it may be from a public authority.
@@ -344,7 +344,7 @@ mod tests {
         let edit = |grid: &Grid| {
             folder
                 .write("grid.toml", &toml::to_string(grid).unwrap())
-                .and_then(|()| folder.reconfigure(false))
+                .and_then(|()| folder.reconfigure(false).map(drop))
         };
         let added = |role: &str| node(role, role.into(), &hosts("d.test=192.0.2.4")[0], 7401);
         let certificate = folder.read("192.0.2.1/tls.crt").unwrap();
@@ -376,7 +376,7 @@ mod tests {
             let mut grid = grid.clone();
             change(&mut grid);
             folder.write("grid.toml", &toml::to_string(&grid).unwrap()).unwrap();
-            folder.reconfigure(false)
+            folder.reconfigure(false).map(drop)
         };
         let refuses = |subject: &str, change| {
             let why = edit(change).unwrap_err().to_string();
@@ -393,6 +393,7 @@ mod tests {
         refuses("notary-2", |grid| drop(grid.notaries.pop()));
         refuses("notary-1", |grid| grid.notaries[1].key = other_key());
         refuses("[store]", |grid| grid.store = Some(toml::from_str("name = 'bucket'").unwrap()));
+        refuses("input_copies", |grid| grid.input_copies = Some(1));
         refuses("coordinator-1", |grid| grid.coordinators[1].key = other_key());
         refuses("coordinator-0", |grid| grid.coordinators.swap(0, 2));
         refuses("address", |grid| grid.coordinators.iter_mut().for_each(|node| node.address.set_port(8400)));
@@ -405,6 +406,19 @@ mod tests {
             grid.relay.as_mut().unwrap().address.set_ip([192, 0, 2, 8].into());
         })
         .unwrap();
+    }
+
+    #[test]
+    fn two_copies_on_five_hosts_reach_the_notaries_and_come_with_a_warning() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = OperatorFolder(dir.path().to_owned());
+        let five = hosts("192.0.2.1 192.0.2.2 192.0.2.3 192.0.2.4 192.0.2.5");
+        assert_eq!(folder.initialize(&five, 7400).unwrap().warning_about_copies(), None);
+        folder
+            .write("grid.toml", &format!("input_copies = 2\n{}", folder.read("grid.toml").unwrap()))
+            .unwrap();
+        assert!(folder.reconfigure(false).unwrap().warning_about_copies().unwrap().contains("any one host"));
+        assert!(folder.read("192.0.2.5/notary.toml").unwrap().contains("input_copies = 2"));
     }
 
     #[test]

@@ -31,6 +31,8 @@ pub struct Grid {
     /// The keys of coordinators that were replaced or retired. Old invitations still name them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_coordinators: Vec<NodeId>,
+    /// How many notaries keep each part of the input: 2 or 3. By default 3 from five notaries.
+    pub input_copies: Option<usize>,
     /// The coordinators, including those that are draining.
     pub coordinators: Vec<Node>,
     /// The notaries, in the order in which they were added.
@@ -81,6 +83,7 @@ impl Grid {
             new_tally_secrets: Vec::new(),
             member_ids_used: None,
             former_coordinators: Vec::new(),
+            input_copies: None,
             coordinators,
             notaries,
             relay,
@@ -94,6 +97,16 @@ impl Grid {
     /// The coordinators, then the notaries, then the relay.
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
         self.coordinators.iter().chain(&self.notaries).chain(&self.relay)
+    }
+
+    /// What an operator who chose fewer copies than the default must know.
+    pub fn warning_about_copies(&self) -> Option<&'static str> {
+        let staying = self.notaries.iter().filter(|node| !self.changes.draining.contains(&node.key.id()));
+        let has_fewer = self.input_copies? < assay_store::default_input_copies(staying.count());
+        (has_fewer && self.store.is_none()).then_some(
+            "With input_copies = 2, jobs survive the failure of any one host. While two are down, most running jobs \
+             wait for one of them, and if both disks are lost, those jobs must be submitted again.",
+        )
     }
 
     /// The public description of the grid, which every node is given.
@@ -133,6 +146,7 @@ impl Grid {
         assay_notary::Config {
             tls: node.tls.clone(),
             store: self.store.clone(),
+            input_copies: self.input_copies,
             imports: self.imports.clone(),
             ..config
         }

@@ -37,6 +37,8 @@ pub struct Config {
     pub tls: Option<Tls>,
     /// Keeps the store in this bucket, and not on the notaries' disks. All notaries must agree.
     pub store: Option<Bucket>,
+    /// How many notaries keep each part of the input: 2 or 3. By default 3 from five notaries. All notaries should agree.
+    pub input_copies: Option<usize>,
     /// The buckets that clients may name in `s3://` URLs. Whoever can submit a job can read these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub imports: Vec<Bucket>,
@@ -64,7 +66,7 @@ impl Config {
         http: SocketAddr,
         roster: Roster,
     ) -> Self {
-        let (link_mbit, cores, tls, store, imports) = Default::default();
+        let (link_mbit, cores, tls, store, input_copies, imports) = Default::default();
         Self {
             key,
             tally_secret: TallySecret(tally_secret),
@@ -77,6 +79,7 @@ impl Config {
             cores,
             tls,
             store,
+            input_copies,
             imports,
             roster,
         }
@@ -117,6 +120,7 @@ impl Config {
         );
         ensure!(self.link_mbit.is_none_or(|mbit| mbit > 0.0), "link_mbit must be above 0, or left out");
         ensure!(self.cores() > 0, "cores must be above 0, or left out");
+        ensure!(matches!(self.input_copies, None | Some(2 | 3)), "input_copies must be 2 or 3, or left out");
         Ok(())
     }
 }

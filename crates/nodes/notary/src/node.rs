@@ -177,7 +177,7 @@ async fn open_store(config: &Config, links: Arc<StoreLinks>) -> anyhow::Result<S
     let notaries: Vec<_> = config.roster.notaries.iter().map(|member| member.peer.id).collect();
     let dir = config.dir.join("store");
     Store::on_disks(&dir, config.key.id(), &notaries, links)
-        .map(|store| store.without(&config.roster.changes.draining))
+        .map(|store| store.without(&config.roster.changes.draining).with_input_copies(config.input_copies))
         .with_context(|| format!("cannot keep the store in {}", dir.display()))
 }
 

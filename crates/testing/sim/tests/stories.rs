@@ -486,6 +486,20 @@ fn an_outage_of_hours_is_waited_out_and_leaves_no_work_to_the_notaries() {
 }
 
 #[test]
+fn a_job_goes_on_as_soon_as_a_notary_comes_back_from_a_long_outage() {
+    let [unaided, told] = [false, true].map(|is_back| {
+        let (mut grid, job) = store_outage(FailureKind::Unavailable, 2);
+        if is_back {
+            grid.add_notary(MachineModel::NOTARY);
+        }
+        let since = grid.now();
+        finish(&mut grid, job);
+        grid.now() - since
+    });
+    assert!(told + Duration::from_secs(5) < unaided, "{told:?} against {unaided:?}");
+}
+
+#[test]
 fn a_failure_that_waiting_cannot_mend_fails_the_job() {
     for kind in [FailureKind::Program, FailureKind::InputsLost] {
         let (grid, job) = store_outage(kind, 2);

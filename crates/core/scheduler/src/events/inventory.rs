@@ -9,7 +9,7 @@ use rand::{Rng, RngExt};
 
 use crate::{
     params::FORGETTINGS_MAX,
-    policy::claims,
+    policy::{claims, retry},
     state::State,
     step::{attempts, prefetch},
 };
@@ -34,6 +34,9 @@ pub(super) fn take(
     state.silences.end(id, state.now);
     if state.fleet.get(id).is_none() {
         state.fleet.insert(inventory.peer.clone(), build.clone(), account, rng.random(), state.now);
+        if is_notary {
+            retry::forget_back_offs(state);
+        }
     }
     state.fleet.set_build(id, build);
     state.fleet.update(id, |runner| {

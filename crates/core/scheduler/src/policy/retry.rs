@@ -40,6 +40,14 @@ pub(crate) fn delay(retries: u8) -> Duration {
     (RETRY_DELAY_MIN * (1 << retries.min(10))).min(RETRY_DELAY_MAX)
 }
 
+/// A notary has arrived, which may end an outage. The tasks that were waiting it out are tried at once.
+pub(crate) fn forget_back_offs(state: &mut State) {
+    let waiting = state.jobs.values_mut().filter(|job| job.outage.is_some());
+    for task in waiting.flat_map(|job| &mut job.stages).flat_map(|stage| &mut stage.tasks) {
+        (task.retry_at, task.retries) = (Duration::ZERO, 0);
+    }
+}
+
 /// Whether a notary may have run out of room because the output that it read is a lie, and far too large.
 pub(crate) fn may_be_padded(
     state: &State,

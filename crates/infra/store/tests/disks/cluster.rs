@@ -28,6 +28,7 @@ pub struct Cluster {
     pub ids: Vec<NodeId>,
     nodes: Vec<Option<Arc<Store>>>,
     maintenance: BTreeMap<usize, JoinHandle<()>>,
+    input_copies: Option<usize>,
     pub world: Arc<World>,
 }
 
@@ -99,9 +100,14 @@ impl LedgerQueries for World {
 impl Cluster {
     /// Nothing happens in the background until [`Cluster::maintain`].
     pub fn of(notaries: u8) -> Self {
+        Self::with_input_copies(notaries, None)
+    }
+
+    pub fn with_input_copies(notaries: u8, input_copies: Option<usize>) -> Self {
         let ids: Vec<_> = (0..notaries).map(|at| NodeId::from_bytes([at; 32])).collect();
         let (dir, nodes) = (TempDir::new().unwrap(), vec![None; ids.len()]);
-        let mut cluster = Self { dir, ids, nodes, maintenance: BTreeMap::new(), world: Arc::default() };
+        let mut cluster =
+            Self { dir, ids, nodes, maintenance: BTreeMap::new(), input_copies, world: Arc::default() };
         cluster.ledger_says(Some(Needed::Everything));
         (0..notaries).for_each(|at| cluster.start(at.into()));
         cluster
@@ -109,7 +115,7 @@ impl Cluster {
 
     pub fn start(&mut self, at: usize) {
         let store = Store::on_disks(&self.dir(at), self.ids[at], &self.ids, self.world.clone());
-        let store = self.nodes[at].insert(Arc::new(store.unwrap()));
+        let store = self.nodes[at].insert(Arc::new(store.unwrap().with_input_copies(self.input_copies)));
         self.world.links.lock().unwrap().insert(self.ids[at], Link::Up(Arc::downgrade(store)));
     }
 

@@ -1,8 +1,11 @@
 //! What a notary says of its own share.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use assay_commitment::{Piece, PieceRef};
-use assay_dataflow::{Listing, ResultFile};
-use assay_store::{Kind, Needed};
+use assay_dataflow::{JobId, Listing, ResultFile};
+use assay_store::{Error, Kind, LedgerQueries, Needed};
+use futures::future::BoxFuture;
 
 use crate::cluster::{Cluster, JOB, piece, until};
 
@@ -96,4 +99,72 @@ async fn after_a_missed_write_some_notary_says_that_copies_are_short_until_it_is
     cluster.thaw(1);
     until(|| all_copies(&cluster)).await;
     assert_eq!(cluster.holders(Kind::Result.key(JOB, file.name().hash)).len(), 3);
+}
+
+#[tokio::test]
+async fn a_survey_asks_each_notary_about_many_jobs_at_once() {
+    let cluster = Cluster::of(3);
+    *cluster.world.uploads.lock().unwrap() = (100..700).map(JobId).collect();
+    cluster.node(0).repair(&*cluster.world).await.unwrap();
+    let requests = cluster.world.dials.load(Relaxed);
+    assert!(requests <= 30, "600 jobs took {requests} requests");
+}
+
+/// A ledger in which the job ends, and the other notaries delete its objects, just after the list of jobs was read.
+struct EndsAmidTheSurvey<'a>(&'a Cluster);
+
+impl LedgerQueries for EndsAmidTheSurvey<'_> {
+    fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, Error>> {
+        self.0.world.of(job)
+    }
+
+    fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, Error>> {
+        Box::pin(async { Ok(vec![(JOB, Needed::Everything)]) })
+    }
+
+    fn input(&self, _: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>> {
+        Box::pin(async { Ok(vec![piece(2, 100).name()]) })
+    }
+}
+
+#[tokio::test]
+async fn a_job_that_is_finalized_amid_a_survey_is_no_loss_and_only_its_result_is_copied() {
+    let mut cluster = Cluster::of(3);
+    let names = finalize(&cluster).await;
+    cluster.destroy(2);
+    cluster.start(2);
+    cluster.node(2).repair(&EndsAmidTheSurvey(&cluster)).await.unwrap();
+    let health = cluster.node(2).health();
+    assert!(health.is_caught_up() && health.lost.is_empty(), "{health:?}");
+    assert!(names.iter().all(|name| cluster.holders(Kind::Result.key(JOB, name.hash)).len() == 3));
+}
+
+#[tokio::test]
+async fn an_object_that_is_deleted_between_the_survey_and_its_copy_is_not_missing() {
+    let mut cluster = Cluster::of(2);
+    cluster.save_fully(Kind::Result, &piece(1, 100)).await;
+    cluster.destroy(1);
+    cluster.start(1);
+    cluster.freeze(0);
+    let end_the_job = async {
+        let listing = cluster.carry_out(0, cluster.stalled_request(0).await).await;
+        cluster.ledger_says(Some(Needed::Nothing));
+        cluster.node(0).collect(&*cluster.world).await.unwrap();
+        cluster.thaw(0);
+        listing.deliver().await;
+    };
+    tokio::join!(cluster.node(1).repair(&*cluster.world), end_the_job).0.unwrap();
+    assert!(cluster.node(1).health().is_caught_up());
+}
+
+#[tokio::test]
+async fn a_loss_is_logged_once_however_often_it_is_found() {
+    let (cluster, log) = (Cluster::of(1), tempfile::NamedTempFile::new().unwrap());
+    let logger = tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish();
+    let _logging = tracing::subscriber::set_default(logger);
+    *cluster.world.input.lock().unwrap() = vec![piece(1, 100).name()];
+    for _ in 0..3 {
+        cluster.node(0).repair(&*cluster.world).await.unwrap();
+    }
+    assert_eq!(std::fs::read_to_string(&log).unwrap().matches("DATA IS LOST").count(), 1);
 }

@@ -1,4 +1,4 @@
-//! A job's input has two copies, where all else has three.
+//! A job's input has two copies, or three from five notaries. All else has three.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -18,7 +18,7 @@ fn expected_holders(cluster: &Cluster, key: Key) -> Vec<usize> {
 #[tokio::test]
 async fn a_part_is_on_its_two_holders_when_the_save_returns_and_crosses_the_network_once_if_one_takes_it_in()
 {
-    let cluster = Cluster::of(5);
+    let cluster = Cluster::with_input_copies(5, Some(2));
     let sent = || (0..5).map(|at| cluster.node(at).sent_bytes()).sum::<u64>();
     for seed in 0..10 {
         let part = piece(seed, 2 << 20);
@@ -153,5 +153,27 @@ async fn a_corrupt_copy_of_a_part_of_any_size_is_never_read_or_counted() {
         assert!(!cluster.node(sound).is_saved(JOB, Kind::Input, part.name()).await);
         cluster.corrupt(sound, key);
         assert!(cluster.node(corrupt).load(key).await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn whatever_five_notaries_have_saved_can_be_read_with_any_two_down_and_more_can_be_saved() {
+    let mut cluster = Cluster::of(5);
+    let pairs = (0..5).flat_map(|second| (0..second).map(move |first| [first, second]));
+    for (round, down) in (0..).zip(pairs) {
+        let up = (0..5).find(|at| !down.contains(at)).unwrap();
+        let mut keys = Vec::new();
+        for seed in 0..20 {
+            let (kind, piece) = ([Kind::Input, Kind::Table][seed % 2], piece(100 * round + seed as u64, 100));
+            cluster.node(up).save(JOB, kind, &piece).await.unwrap();
+            keys.push(kind.key(JOB, piece.name().hash));
+            assert_eq!(cluster.holders(keys[seed]).len(), 3, "no copy is left for later");
+        }
+        down.iter().for_each(|&at| cluster.stop(at));
+        for key in keys {
+            cluster.node(up).load(key).await.unwrap();
+        }
+        cluster.node(up).save(JOB, Kind::Input, &piece(round, 200)).await.unwrap();
+        down.iter().for_each(|&at| cluster.start(at));
     }
 }

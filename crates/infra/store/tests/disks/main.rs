@@ -127,11 +127,16 @@ async fn a_notary_that_is_back_unnoticed_stands_in_for_one_that_died_unnoticed()
 #[tokio::test]
 async fn stand_ins_are_tried_beside_owners_that_froze_unnoticed() {
     for (kind, _) in KINDS {
-        let cluster = Cluster::of(5);
+        let cluster = Cluster::with_input_copies(5, Some(2));
         (1..4).for_each(|at| cluster.freeze(at));
         let piece = piece(1, 100);
         cluster.node(0).save(JOB, kind, &piece).await.unwrap();
         assert_eq!(cluster.holders(kind.key(JOB, piece.name().hash)), [0, 4]);
+
+        let cluster = Cluster::of(6);
+        (1..4).for_each(|at| cluster.freeze(at));
+        cluster.node(0).save(JOB, kind, &piece).await.unwrap();
+        assert_eq!(cluster.holders(kind.key(JOB, piece.name().hash)), [0, 4, 5]);
     }
 }
 

@@ -131,3 +131,14 @@ fn a_wait_that_begins_in_an_outage_goes_on_until_the_job_ends_or_its_timeout() {
     cluster.add_workers(&[None]).unwrap();
     assert!(wait.wait_with_output().unwrap().status.success());
 }
+
+#[test]
+fn five_hosts_finish_a_job_with_two_of_them_down() {
+    let (mut cluster, reads) = (cluster("--coordinators 5 --notaries 5 --workers 0"), Reads::new("1M", 6));
+    // With two copies, these two notaries would hold both of one part in ten.
+    let job = reads.submit(&cluster, "--mappers 96 --reducers 4");
+    ["coordinator-1", "notary-1", "coordinator-3", "notary-3"].iter().for_each(|name| cluster.kill(name));
+    cluster.add_workers(&[None, None]).unwrap();
+    reads.expect_result(&cluster, job);
+    crate::fetch(&cluster, job);
+}

@@ -5,7 +5,7 @@ use std::{collections::HashMap, io, pin::Pin, time::Duration};
 use assay_commitment::{NodeId, Piece, PieceRef};
 use assay_fetch::{FetchAction, FetchPlan, ListedHolder, params::HEDGE_DELAY};
 use assay_net::Connection;
-use assay_protocol::{DIAL_BYTES, Missing, Peer, placement::INPUT_COPIES};
+use assay_protocol::{DIAL_BYTES, Missing, Peer, placement::INPUT_COPIES_MIN};
 use futures::{
     FutureExt, StreamExt,
     future::{AbortHandle, BoxFuture, abortable},
@@ -220,7 +220,7 @@ impl<'a> FetchDriver<'a> {
         // An input is listed with every notary, those that store it first.
         let workers = holders.iter().take_while(|holder| !roster.is_notary(holder.id)).count();
         let first_proxy = if matches!(want.location, PieceLocation::Input(_)) {
-            workers + INPUT_COPIES
+            workers + INPUT_COPIES_MIN
         } else {
             usize::MAX
         };
