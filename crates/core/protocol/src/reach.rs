@@ -21,6 +21,16 @@ pub enum Reach {
     None,
 }
 
+impl Reach {
+    /// Every kind, from best to worst.
+    pub const ALL: [Self; 4] = [Self::Open, Self::Punchable, Self::Hard, Self::None];
+
+    /// Whether it can connect to others of its own kind, and so to every other worker of which that is true.
+    pub fn is_connectable(self) -> bool {
+        can_connect(self, self)
+    }
+}
+
 /// Whether two workers can open a connection. It does not matter which of them wants to.
 pub fn can_connect(a: Reach, b: Reach) -> bool {
     match (a.min(b), a.max(b)) {

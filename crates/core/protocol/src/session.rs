@@ -79,7 +79,7 @@ pub enum Report {
         /// What it found.
         finding: Finding,
     },
-    /// A [`Copy`](crate::AttemptKind::Copy) attempt has ended, and the runner holds the output.
+    /// A [`Copy`](crate::AttemptKind::Copy) or `Forward` attempt has ended, and the runner holds the output.
     Copied {
         /// The attempt that ended.
         attempt: AttemptId,

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_ledger::{Job, Ledger};
-use assay_protocol::Build;
+use assay_protocol::{Build, Reach};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -36,7 +36,11 @@ pub struct FleetActivity {
     pub workers: u32,
     /// Their cores, by their own word.
     pub cores: u64,
-    /// Their accounts.
+    /// How many of them have each kind of [`Reach`], from best to worst.
+    pub workers_by_reach: [u32; Reach::ALL.len()],
+    /// The size of all the outputs that notaries have forwarded under this leader.
+    pub forwarded_bytes: u64,
+    /// The workers' accounts.
     pub accounts: u32,
     /// Workers that are paused, leaving, or between coordinators.
     pub resting: u32,
@@ -83,8 +87,12 @@ pub struct StageActivity {
 impl FleetActivity {
     pub(crate) fn of(state: &State) -> Self {
         let jobs = state.jobs.iter().map(|(&id, job)| (id, JobActivity::of(state, id, job))).collect();
-        let mut activity =
-            Self { accounts: state.fleet.eligible_accounts().len() as u32, jobs, ..Self::default() };
+        let mut activity = Self {
+            accounts: state.fleet.eligible_accounts().len() as u32,
+            forwarded_bytes: state.forwarded_bytes,
+            jobs,
+            ..Self::default()
+        };
         for runner in state.fleet.iter() {
             if runner.is_notary() && runner.away_until.is_none() {
                 activity.notary_builds.insert(runner.id(), runner.build.clone());
@@ -94,6 +102,7 @@ impl FleetActivity {
                 (Some(_), false) => activity.resting += 1,
                 (Some(_), true) => {
                     activity.workers += 1;
+                    activity.workers_by_reach[runner.peer.reach as usize] += 1;
                     activity.cores += u64::from(runner.cores);
                 }
             }

@@ -78,6 +78,11 @@ impl Scheduler {
         std::mem::take(&mut self.state.effects)
     }
 
+    /// Panics if its indexes and counts disagree with each other. It visits everything, and is meant for simulators.
+    pub fn check_invariants(&self) {
+        self.state.check_invariants();
+    }
+
     /// Figures for people to watch. It visits every runner, so ask a few times a second rather than at each step.
     pub fn activity(&self) -> FleetActivity {
         FleetActivity::of(&self.state)

@@ -125,6 +125,13 @@ pub const SHUFFLE_GROUP_MIN: usize = 32;
 /// A home downlink is about this many uplinks wide.
 pub const DOWNLINK_WIDTH: u64 = 4;
 
+// Workers that others cannot connect to (`policy::reach`).
+
+/// A job keeps its reducers on connectable workers while one worker in this many is.
+pub const CONNECTABLE_ONE_IN_MIN: usize = 4;
+/// What a notary's link is taken to carry unless its operator has set a limit, in bytes a second.
+pub const NOTARY_LINK_ASSUMED: f64 = 1e9 / 8.0;
+
 // Sharing the grid (`state::submitters`, `step::attempts`).
 
 /// Only this many of one submitter's jobs are active at once. The later ones wait, in order, and cost the leader's steps

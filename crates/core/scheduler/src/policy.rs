@@ -7,6 +7,7 @@ pub(crate) mod estimate;
 pub(crate) mod needs;
 pub(crate) mod placement;
 pub(crate) mod prefetch;
+pub(crate) mod reach;
 pub(crate) mod retry;
 pub(crate) mod shuffle;
 pub(crate) mod sources;

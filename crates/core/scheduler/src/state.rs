@@ -3,6 +3,7 @@
 mod attempt;
 mod demand;
 mod fleet;
+mod invariants;
 mod job;
 mod meter;
 mod prefetch;
@@ -70,6 +71,8 @@ pub(crate) struct State {
     pub proposed: BTreeSet<ProposalId>,
     /// Attempts that a runner brought with it, which may have missed updates of their sources.
     pub lacking_sources: BTreeSet<AttemptId>,
+    /// The size of all the outputs that notaries have forwarded in this term.
+    pub forwarded_bytes: u64,
     pub last_tick: Duration,
     pub next_tick: Duration,
     /// What the next step will return.
@@ -96,6 +99,7 @@ impl State {
             parked: BTreeSet::new(),
             proposed: BTreeSet::new(),
             lacking_sources: BTreeSet::new(),
+            forwarded_bytes: 0,
             last_tick: Duration::ZERO,
             next_tick: Duration::ZERO,
             effects: Vec::new(),

@@ -22,6 +22,23 @@ pub struct Fleet {
     pub accounts: u64,
     /// Notaries that have a session.
     pub notaries: u64,
+    /// How well those workers can reach each other.
+    pub reach: FleetReach,
+    /// The outputs that notaries have forwarded between workers that could not connect, since the leader was elected.
+    pub forwarded_bytes: u64,
+}
+
+/// How many workers are behind each kind of NAT, by their own word.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FleetReach {
+    /// Anybody can connect to these.
+    pub open: u64,
+    /// These can connect to each other, by punching a hole.
+    pub punchable: u64,
+    /// These can connect only to open ones.
+    pub symmetric: u64,
+    /// These can connect to no other worker.
+    pub no_udp: u64,
 }
 
 /// The health of the grid's own machines, as one coordinator sees it. It is answered without a Raft majority, since it

@@ -27,8 +27,8 @@ pub use admin::{
 };
 pub use explain::{Explanation, StageTaint, Taint};
 pub use grid::{
-    Account, Activation, COORDINATORS_HEADER, ClusterStatus, Conviction, Fleet, NodeHealth, NodeState,
-    OnlineWorker, REVISION_HEADER, StoreHealth,
+    Account, Activation, COORDINATORS_HEADER, ClusterStatus, Conviction, Fleet, FleetReach, NodeHealth,
+    NodeState, OnlineWorker, REVISION_HEADER, StoreHealth,
 };
 pub use problem::{Cause, Problem};
 pub use public::{

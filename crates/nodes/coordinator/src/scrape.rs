@@ -65,7 +65,7 @@ fn render(shared: &Shared, ledger_bytes: u64) -> String {
 
 type Figure = (&'static str, &'static str, u64);
 
-fn node_figures(shared: &Shared) -> [Figure; 7] {
+fn node_figures(shared: &Shared) -> [Figure; 12] {
     let (view, leader) = (shared.view(), *shared.replica.leader().borrow());
     let leads = leader.is_some_and(|leader| leader.member_id == shared.config.member_id());
     [
@@ -74,6 +74,15 @@ fn node_figures(shared: &Shared) -> [Figure; 7] {
         ("term", "The leader's term, or 0 if there is none", leader.map_or(0, |leader| leader.term)),
         ("workers", "Workers online in the whole grid", view.fleet.workers),
         ("cores", "Their cores", view.fleet.cores),
+        ("workers_open", "Workers that anybody can connect to", view.fleet.reach.open),
+        ("workers_punchable", "Workers behind a NAT that can be punched", view.fleet.reach.punchable),
+        ("workers_symmetric", "Workers behind a symmetric NAT", view.fleet.reach.symmetric),
+        ("workers_no_udp", "Workers that cannot use UDP", view.fleet.reach.no_udp),
+        (
+            "forwarded_bytes",
+            "Outputs that notaries have forwarded under this leader",
+            view.fleet.forwarded_bytes,
+        ),
         ("notaries", "Notaries online", view.fleet.notaries),
         ("attempts", "Attempts under way", view.running.values().sum()),
     ]

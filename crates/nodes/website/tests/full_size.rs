@@ -52,7 +52,7 @@ fn ledger(edit: impl Fn(&mut Value)) -> Ledger {
 }
 
 fn summary(ledger: &Ledger) -> PublicSummary {
-    let fleet = Fleet { workers: 21_304, cores: 68_112, accounts: 19_000, notaries: 5 };
+    let fleet = Fleet { workers: 21_304, cores: 68_112, accounts: 19_000, notaries: 5, ..Fleet::default() };
     assay_website::summary(ledger, &Ranking::of_accounts(ledger.members()), fleet)
 }
 

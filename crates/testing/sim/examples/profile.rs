@@ -45,6 +45,12 @@ struct Options {
     reducers: Option<u32>,
     #[arg(long)]
     graph_tasks: Option<u32>,
+    /// The percentages of symmetric NATs and of homes without UDP
+    #[arg(long, num_args = 2, value_names = ["SYMMETRIC", "NO_UDP"])]
+    nats: Option<Vec<u32>>,
+    /// Attackers claim 64 cores, and have open lines of ten times the median
+    #[arg(long)]
+    rich: bool,
     /// Idle attackers hang up and come back every second
     #[arg(long)]
     rejoin: bool,
@@ -70,6 +76,9 @@ struct Options {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Name {
+    Homes,
+    #[value(name = "homes-400")]
+    Homes400,
     Pilot,
     Miniature,
     Saturated,
@@ -113,6 +122,8 @@ impl Options {
 
     fn profile(&self) -> Profile {
         let mut profile = match self.name {
+            Name::Homes => Profile::homes(),
+            Name::Homes400 => Profile::homes_400(),
             Name::Pilot => Profile::pilot(),
             Name::Miniature => Profile::miniature(),
             Name::Saturated => Profile::saturated(),
@@ -145,6 +156,8 @@ impl Options {
             let attackers = self.attackers.unwrap_or(profile.workers.div_ceil(50));
             profile.liars = Liars::Listed(self.attack.iter().copied().cycle().take(attackers).collect());
         }
+        profile.nats = self.nats.as_ref().map(|shares| [shares[0], shares[1]]).or(profile.nats);
+        profile = if self.rich { profile.with_rich_attackers() } else { profile };
         profile.upload_seconds_min = self.upload_seconds;
         profile.liars_rejoin_every = self.rejoin.then_some(Duration::from_secs(1));
         profile.worker.disk_bytes = self.disk_mb.map_or(profile.worker.disk_bytes, |mb| mb * 1_000_000);
@@ -185,7 +198,8 @@ fn main() {
     });
     println!(
         "simulated: {:.1} s ({:.0} upload), {:.2} of the floor ({:.0} s); {} regenerated of {} tasks; \
-         {} notary runs; input sent {:.2} times, and {:.2} between workers; {:.1} GB relayed; \
+         {} notary runs; input sent {:.2} times, and {:.2} between workers; {:.2} GB forwarded; \
+         operator sent {:.2}; wire over payload {:.2}; \
          disks {} MB at most, {} full; {} convicted; {} messages; {}",
         run.seconds,
         run.upload_seconds,
@@ -196,7 +210,9 @@ fn main() {
         run.progress.notary_runs,
         run.input_sent_times,
         run.input_shared_times,
-        run.bytes_relayed as f64 / 1e9,
+        run.bytes_forwarded as f64 / 1e9,
+        run.operator_sent_times,
+        run.wire_over_payload,
         run.disk_bytes_max / 1_000_000,
         run.full_disks,
         run.convictions,

@@ -17,8 +17,9 @@ pub(crate) const INFLATION: u64 = 1000;
 const SLOW_SENDER_RATE: f64 = 21_250.0;
 
 /// The attacks on a job's time that the `profile` example and the tests know by name.
-pub const ATTACKS: [(&str, Behaviour); 19] = [
+pub const ATTACKS: [(&str, Behaviour); 20] = [
     ("withhold", Behaviour::Withholds),
+    ("feign-open", Behaviour::FeignsOpenNat),
     ("starve", Behaviour::Starves(16)),
     ("trickle", Behaviour::SendsSlowly(140.0)),
     ("trickle-21k", Behaviour::SendsSlowly(SLOW_SENDER_RATE)),
@@ -60,6 +61,8 @@ pub enum Behaviour {
 
     /// Acknowledges every request, and sends nothing.
     Withholds,
+    /// Says that anybody can reach it, and lets no worker connect.
+    FeignsOpenNat,
     /// Sends a notary a reducer's table in this many seconds, but hangs up before its last bytes, every time.
     HangsUpBeforeEnd(f64),
     /// Sends each reducer all but the last 2% of what it asks for.

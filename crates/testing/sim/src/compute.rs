@@ -61,7 +61,9 @@ impl Sim {
             AttemptKind::Produce | AttemptKind::Audit | AttemptKind::Restore => {
                 Report::Answer(self.run(who, &attempt).into())
             }
-            AttemptKind::Copy => Report::Copied { attempt: id, root: self.hold_fetched(who, &attempt) },
+            AttemptKind::Copy | AttemptKind::Forward => {
+                Report::Copied { attempt: id, root: self.hold_fetched(who, &attempt) }
+            }
             AttemptKind::Prefetch => unreachable!("it has been finished above"),
             AttemptKind::Adjudicate => finding(self.adjudicate(who, &attempt)),
             AttemptKind::SpotCheck | AttemptKind::Seal if self.crashes_on(&attempt) => {

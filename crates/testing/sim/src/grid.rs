@@ -72,8 +72,10 @@ pub struct Totals {
     pub pieces_fetched: u64,
     /// Payload that workers sent to workers.
     pub bytes_between_workers: u64,
-    /// The part of it that went through the relay.
-    pub bytes_relayed: u64,
+    /// All that left the workers' lines, with packets' overhead and the cost of connections.
+    pub wire_bytes_from_workers: f64,
+    /// Connections that were opened.
+    pub dials: u64,
     /// Payload that notaries sent to workers.
     pub bytes_from_notaries: u64,
     /// The part of it that was the job's input.
@@ -82,6 +84,8 @@ pub struct Totals {
     pub input_bytes_between_workers: u64,
     /// Payload that workers sent to notaries.
     pub bytes_to_notaries: u64,
+    /// The part of it that was for workers who could not reach its holders.
+    pub bytes_forwarded: u64,
     /// Attempts that were given up because a disk was full.
     pub full_disks: u64,
     /// The most that any worker had to keep on its disk.

@@ -18,11 +18,15 @@ use crate::{
     node::{SimNode, index_of},
 };
 
+/// With up to this many runners and tasks together, the scheduler's invariants are checked after every step.
+const CHECKED_SIZE_MAX: u64 = 128;
+
 pub(crate) struct SimLeader {
     pub ledger: Ledger,
     scheduler: Scheduler,
     term: u64,
     elected: Duration,
+    unchecked_steps: u64,
     inbox: Vec<SchedulerEvent>,
     uncommitted: Vec<(ProposalId, Command)>,
     /// In real time. It is only reported, and steers nothing.
@@ -37,6 +41,7 @@ impl SimLeader {
             ledger,
             term: 1,
             elected: Duration::ZERO,
+            unchecked_steps: 0,
             inbox: vec![SchedulerEvent::Heartbeat(heartbeat)],
             uncommitted: Vec::new(),
             longest_conviction: Duration::ZERO,
@@ -105,6 +110,9 @@ impl Sim {
             let reports: Vec<_> = reports.flatten().cloned().collect();
             reports.into_iter().for_each(|report| self.report(who, report));
             self.report_progress(who, |_| true);
+            if self.nodes[who].is_notary {
+                self.report(who, Report::LinkLimit(self.nodes[who].machine.down_bytes_per_s() as u64));
+            }
         }
     }
 
@@ -134,7 +142,15 @@ impl Sim {
         for event in std::mem::take(&mut leader.inbox) {
             leader.scheduler.handle(&leader.ledger, now, event);
         }
-        for effect in leader.scheduler.step(&leader.ledger, now) {
+        let effects = leader.scheduler.step(&leader.ledger, now);
+        // The check visits everything, so a large grid has it in only some of its steps.
+        leader.unchecked_steps += 1;
+        let tasks: u64 = leader.ledger.running_jobs().map(|job| job.progress.tasks).sum();
+        if leader.unchecked_steps * CHECKED_SIZE_MAX >= tasks + self.nodes.len() as u64 {
+            leader.unchecked_steps = 0;
+            leader.scheduler.check_invariants();
+        }
+        for effect in effects {
             match effect {
                 Effect::Propose { proposal, command } => self.leader.uncommitted.push((proposal, command)),
                 Effect::Assign { to, assignment } => {

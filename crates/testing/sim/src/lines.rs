@@ -1,6 +1,7 @@
-//! The speeds of home lines. Real clusters in `assay lab` draw theirs here too, so a seed has the same fleet in both.
+//! The speeds and NATs of home lines. Real clusters in `assay lab` draw theirs here too, so a seed has the same fleet in both.
 
 use assay_commitment::Hash;
+use assay_protocol::Reach;
 
 /// How many times as fast as the median line a worker's is, in both directions.
 ///
@@ -16,6 +17,18 @@ pub fn factor(seed: u64, worker: u64, spread: f64, slow_percent: u32) -> f64 {
     // The Box-Muller transform.
     let normal = (-2.0 * first.ln()).sqrt() * (std::f64::consts::TAU * second).cos();
     (spread * normal).exp()
+}
+
+/// A worker's NAT, in a fleet in which `hard_percent` are symmetric, `no_udp_percent` pass no UDP, and the rest are
+/// port-restricted.
+pub fn reach(seed: u64, worker: u64, hard_percent: u32, no_udp_percent: u32) -> Reach {
+    // Multiples of the golden ratio are spread evenly at every scale, so a small fleet has its share of each kind too.
+    let place = (draw(seed, "nat", 0) + worker as f64 * 0.618_033_988_749_895).fract();
+    match (100.0 * place) as u32 {
+        percent if percent < no_udp_percent => Reach::None,
+        percent if percent < no_udp_percent + hard_percent => Reach::Hard,
+        _ => Reach::Punchable,
+    }
 }
 
 /// A number above 0 and up to 1, fixed by the seed, the purpose and the worker.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use assay_dataflow::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_ledger::AuditPolicy;
+use assay_protocol::Reach;
 
 /// A runner's hardware and its line.
 #[derive(Clone, Copy, Debug)]
@@ -16,13 +17,17 @@ pub struct MachineModel {
     pub up_mbit: f64,
     /// The most that it keeps of outputs, and of its running attempts' inputs.
     pub disk_bytes: u64,
+    /// Which workers its NAT lets it connect to.
+    pub reach: Reach,
 }
 
 impl MachineModel {
     /// A volunteer's PC, with more disk than any job needs.
-    pub const HOME: Self = Self { cores: 2, down_mbit: 100.0, up_mbit: 20.0, disk_bytes: 1 << 50 };
+    pub const HOME: Self =
+        Self { cores: 2, down_mbit: 100.0, up_mbit: 20.0, disk_bytes: 1 << 50, reach: Reach::Open };
     /// A server in a data centre.
-    pub const NOTARY: Self = Self { cores: 16, down_mbit: 1000.0, up_mbit: 1000.0, disk_bytes: u64::MAX };
+    pub const NOTARY: Self =
+        Self { cores: 16, down_mbit: 1000.0, up_mbit: 1000.0, disk_bytes: u64::MAX, ..Self::HOME };
 
     /// The same machine on a line that is this many times as fast, both ways.
     pub fn with_links_times(self, factor: f64) -> Self {
@@ -49,8 +54,6 @@ pub struct Timing {
     pub chunk: Duration,
     /// What a request for a piece costs besides its bytes.
     pub round_trip: Duration,
-    /// The share of pairs of workers that cannot reach each other but through the relay.
-    pub relayed_share: f64,
     /// `None` if links carry nothing but pieces.
     pub wire: Option<WireOverhead>,
 }
@@ -60,13 +63,30 @@ pub struct Timing {
 pub struct WireOverhead {
     /// Headers, acknowledgements and keep-alives, as a share of the bytes.
     pub overhead: f64,
-    /// Of each end, the first time that two workers meet.
+    /// Of each end, whenever a connection is opened.
     pub dial_bytes: u64,
+    /// What opening one takes: the introduction, the punching of the hole, and the handshake.
+    pub dial_round_trips: u32,
+    /// Of each end of an open connection, for the pings that keep the NATs from forgetting it.
+    pub open_bytes_per_s: f64,
+    /// How long a connection stays open after its last request.
+    pub linger: Duration,
+    /// The share of its uplink that a worker uses. The rest is left to the PC's owner.
+    pub share_of_uplink: f64,
 }
 
 impl WireOverhead {
-    /// As captured between real processes (journal/tail.md).
-    pub const MEASURED: Self = Self { overhead: 0.08, dial_bytes: assay_protocol::DIAL_BYTES };
+    /// As captured between real processes on one machine.
+    pub const MEASURED: Self = Self {
+        overhead: 0.08,
+        dial_bytes: 4 << 10,
+        dial_round_trips: 3,
+        open_bytes_per_s: 7.0,
+        linger: Duration::from_secs(1),
+        share_of_uplink: 1.0,
+    };
+    /// On home lines, which lose a few packets and are shared with their owners.
+    pub const IN_HOMES: Self = Self { overhead: 0.11, share_of_uplink: 0.9, ..Self::MEASURED };
 }
 
 impl Default for Timing {
@@ -77,7 +97,6 @@ impl Default for Timing {
             heartbeat: millis(400),
             chunk: millis(100),
             round_trip: millis(10),
-            relayed_share: 0.0,
             wire: None,
         }
     }

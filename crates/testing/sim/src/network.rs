@@ -5,13 +5,13 @@
 //! control: a slow or busy reader takes only what it can use, and the uplink goes on to the next request.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
 use assay_dataflow::{JobId, TaskId};
 use assay_fetch::{FairQueue, ReaderClass, SendHistory, ServingPriority, params::ACKNOWLEDGEMENT_DELAY};
-use assay_protocol::AttemptId;
+use assay_protocol::{AttemptId, AttemptKind, can_connect};
 use slab::Slab;
 
 use crate::{
@@ -30,8 +30,6 @@ const CHUNK_BYTES_MIN: f64 = 1150.0;
 pub(crate) struct SimNetwork {
     transfers: Slab<SimTransfer>,
     serials: u32,
-    /// The pairs of runners that have a connection.
-    connected: BTreeSet<(u32, u32)>,
 }
 
 /// Events may outlive their transfer, so a slot is not enough to name it.
@@ -60,7 +58,16 @@ pub(crate) struct SimTransfer {
     /// The holder's [`SimUplink::outages`] when the request was sent. One more breaks it.
     outages: u32,
     pub is_input: bool,
-    is_relayed: bool,
+    /// False if the two NATs let no connection through, whatever their workers have claimed.
+    is_connected: bool,
+}
+
+/// A reader's connection to one holder, which its requests share.
+#[derive(Clone, Copy)]
+struct SimConnection {
+    requests: u32,
+    /// When its requests last began from none, or ended.
+    since: Duration,
 }
 
 /// The sending side of a runner's line.
@@ -81,6 +88,9 @@ pub(crate) struct SimDownlink {
     line: FifoServer,
     /// How many open transfers have begun to come over it.
     pub delivering: usize,
+    connections: BTreeMap<u32, SimConnection>,
+    /// At this many connections, those that have been closed are forgotten.
+    connections_max: usize,
 }
 
 impl SimNetwork {
@@ -130,10 +140,9 @@ impl Sim {
             priority: ServingPriority { is_repeat: false, class, has_begun: false, attempt: attempt.0 },
             outages: self.nodes[holder].uplink.outages,
             is_input: of.fetch.stage.is_none(),
-            is_relayed: self.is_relayed(reader, holder),
+            is_connected: self.can_connect(reader, holder),
         };
-        let round_trips = 1 + u32::from(self.dial(reader, holder, transfer.left));
-        let delay = self.timing.round_trip * round_trips * (1 + u32::from(transfer.is_relayed));
+        let delay = self.timing.round_trip * (1 + self.use_connection(reader, holder));
         let id = TransferId { serial: transfer.serial, slot: self.network.transfers.insert(transfer) as u32 };
         self.at(self.now + delay, SimEvent::Requested(id));
         id
@@ -145,27 +154,61 @@ impl Sim {
         let transfer = self.network.transfers.remove(id.slot as usize);
         self.nodes[transfer.holder].uplink.queue.remove(transfer.job, transfer.priority, id);
         self.nodes[transfer.reader].downlink.delivering -= usize::from(transfer.priority.has_begun);
+        self.release_connection(transfer.reader, transfer.holder);
         Some(transfer)
     }
 
-    fn is_relayed(&self, one: NodeIndex, other: NodeIndex) -> bool {
-        let pair = (one.min(other) as u64) << 32 | one.max(other) as u64;
-        let luck = (pair.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as f64 / 2f64.powi(32);
-        luck < self.timing.relayed_share && !self.nodes[one].is_notary && !self.nodes[other].is_notary
+    fn can_connect(&self, reader: NodeIndex, holder: NodeIndex) -> bool {
+        let (one, other) = (&self.nodes[reader], &self.nodes[holder]);
+        let is_shut = other.behaviour == crate::Behaviour::FeignsOpenNat;
+        one.is_notary || other.is_notary || can_connect(one.machine.reach, other.machine.reach) && !is_shut
     }
 
-    /// Charges both uplinks for a new connection, if one is needed, and says whether it was.
-    fn dial(&mut self, reader: NodeIndex, holder: NodeIndex, bytes: u64) -> bool {
-        let Some(wire) = self.timing.wire else { return false };
-        // Beside a large piece, it is not worth remembering four million pairs to halve the cost of a dial.
-        let is_large = bytes > 100 * wire.dial_bytes && self.nodes.len() > 1000;
-        let pair = (reader.min(holder) as u32, reader.max(holder) as u32);
-        let is_new = is_large || self.network.connected.insert(pair);
-        for end in [reader, holder].into_iter().filter(|_| is_new) {
-            let node = &mut self.nodes[end];
-            node.uplink.line.reserve(self.now, wire.dial_bytes as f64 / node.machine.up_bytes_per_s());
+    /// Puts a request on the pair's connection, which is opened if need be. Returns how many round trips that takes.
+    fn use_connection(&mut self, reader: NodeIndex, holder: NodeIndex) -> u32 {
+        let (Some(wire), now) = (self.timing.wire, self.now) else { return 0 };
+        let is_open = |it: &SimConnection| it.requests > 0 || now <= it.since + wire.linger;
+        let SimDownlink { connections, connections_max, .. } = &mut self.nodes[reader].downlink;
+        if connections.len() > *connections_max {
+            connections.retain(|_, connection| is_open(connection));
+            *connections_max = 2 * connections.len();
         }
-        is_new
+        let before = connections.get(&(holder as u32)).copied().filter(is_open);
+        let busy = before.filter(|it| it.requests > 0).unwrap_or(SimConnection { requests: 0, since: now });
+        connections.insert(holder as u32, SimConnection { requests: busy.requests + 1, ..busy });
+        if before.is_some() {
+            return 0;
+        }
+        self.totals.dials += 1;
+        [reader, holder].into_iter().for_each(|end| _ = self.charge_uplink(end, wire.dial_bytes as f64));
+        wire.dial_round_trips
+    }
+
+    /// Takes a request off the pair's connection. After the last, both ends pay for the time that it was kept open.
+    fn release_connection(&mut self, reader: NodeIndex, holder: NodeIndex) {
+        let Some(wire) = self.timing.wire else { return };
+        let connections = &mut self.nodes[reader].downlink.connections;
+        let connection = connections.get_mut(&(holder as u32)).expect("it had a request");
+        connection.requests -= 1;
+        if connection.requests == 0 {
+            let open_s = (self.now - std::mem::replace(&mut connection.since, self.now)).as_secs_f64();
+            [reader, holder]
+                .into_iter()
+                .for_each(|end| _ = self.charge_uplink(end, wire.open_bytes_per_s * open_s));
+        }
+    }
+
+    /// Queues bytes on a runner's uplink, and returns when they will have left it.
+    pub(crate) fn charge_uplink(&mut self, who: NodeIndex, bytes: f64) -> Duration {
+        let seconds = bytes / self.usable_uplink(who);
+        self.totals.wire_bytes_from_workers += if self.nodes[who].is_notary { 0.0 } else { bytes };
+        self.nodes[who].uplink.line.reserve(self.now, seconds)
+    }
+
+    /// In bytes a second, on the wire.
+    pub(crate) fn usable_uplink(&self, who: NodeIndex) -> f64 {
+        let wire = self.timing.wire.filter(|_| !self.nodes[who].is_notary);
+        self.nodes[who].machine.up_bytes_per_s() * wire.map_or(1.0, |wire| wire.share_of_uplink)
     }
 
     /// A request has reached its holder, which leaves out the pieces that it does not have.
@@ -201,7 +244,7 @@ impl Sim {
     fn unless_broken(&mut self, id: TransferId) -> Option<&mut SimTransfer> {
         let transfer = self.network.get(id)?;
         let holder = &self.nodes[transfer.holder];
-        if !holder.is_awake(self.now) || holder.uplink.outages != transfer.outages {
+        if !transfer.is_connected || !holder.is_awake(self.now) || holder.uplink.outages != transfer.outages {
             self.at(self.now + IDLE_TIMEOUT, SimEvent::Broken(id));
             return None;
         }
@@ -266,9 +309,8 @@ impl Sim {
         let SimTransfer { holder, reader, .. } = *transfer;
         transfer.in_flight = bytes;
         let on_the_wire = bytes as f64 * (1.0 + self.timing.wire.map_or(0.0, |wire| wire.overhead));
-        let from = &mut self.nodes[holder];
-        from.uplink.is_sending = true;
-        let sent = from.uplink.line.reserve(self.now, on_the_wire / from.machine.up_bytes_per_s());
+        self.nodes[holder].uplink.is_sending = true;
+        let sent = self.charge_uplink(holder, on_the_wire);
         let to = &mut self.nodes[reader];
         let received = to.downlink.line.reserve(self.now, on_the_wire / to.machine.down_bytes_per_s());
         let arrived = received.max(self.now + Duration::from_secs_f64(bytes as f64 / pace));
@@ -300,7 +342,9 @@ impl Sim {
             (_, true) => &mut totals.bytes_to_notaries,
             _ => &mut totals.bytes_between_workers,
         } += bytes;
-        totals.bytes_relayed += bytes * u64::from(transfer.is_relayed);
+        let is_forwarded =
+            self.nodes[transfer.reader].attempts[&transfer.attempt()].assignment.kind == AttemptKind::Forward;
+        totals.bytes_forwarded += bytes * u64::from(is_forwarded);
         totals.input_bytes_from_notaries += bytes * u64::from(transfer.is_input && is_from_notary);
         totals.input_bytes_between_workers += bytes * u64::from(transfer.is_input && !is_from_notary);
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, NodeId, Signed};
-use assay_protocol::{Assignment, AttemptId, Build, Inventory, Peer, Report};
+use assay_protocol::{Assignment, AttemptId, Build, Inventory, Peer, Reach, Report};
 
 use crate::{
     Behaviour, MachineModel,
@@ -118,9 +118,13 @@ impl SimNode {
         Signed { body, signer: self.id, signature: [Hash([0; 32]); 2] }
     }
 
+    pub fn claimed_reach(&self) -> Reach {
+        if self.behaviour == Behaviour::FeignsOpenNat { Reach::Open } else { self.machine.reach }
+    }
+
     pub fn inventory(&self) -> Inventory {
         Inventory {
-            peer: Peer::open(self.id, Vec::new()),
+            peer: Peer { reach: self.claimed_reach(), ..Peer::open(self.id, Vec::new()) },
             cores: self.machine.cores,
             disk_bytes: self.machine.disk_bytes,
             running: self

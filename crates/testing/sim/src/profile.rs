@@ -18,11 +18,16 @@ const INPUT_BYTES_PER_BASE: f64 = 0.25;
 /// pack it, and a notary's, to tally and store it.
 const CLIENT_NS_PER_BASE: f64 = 2.0;
 const NOTARY_NS_PER_BASE: f64 = 5.0;
+/// What TLS, TCP, IP and Ethernet add to the upload's bytes.
+const UPLOAD_OVERHEAD: f64 = 0.05;
 /// The planner's largest part, and its most digests for one summarizing task.
 const PART_BYTES: f64 = (64 << 20) as f64;
 const SUMMARY_FAN_IN: u32 = 1024;
 /// A worker's limit unless its owner sets another.
 const DEFAULT_DISK_BYTES: u64 = 20_000_000_000;
+
+/// A tenth of the homes have a symmetric NAT, and 3% pass no UDP.
+const NATS_OF_HOMES: [u32; 2] = [10, 3];
 
 /// A scenario: a job, a fleet, and the faults and attacks that they meet.
 #[derive(Clone, Debug)]
@@ -39,6 +44,8 @@ pub struct Profile {
     pub worker: MachineModel,
     /// How much workers' links vary about the median: the standard deviation of their logarithm.
     pub link_spread: f64,
+    /// The percentages of symmetric NATs and of homes without UDP. `None` if no worker is behind a NAT.
+    pub nats: Option<[u32; 2]>,
     /// How many notaries there are.
     pub notaries: usize,
     /// Each notary's machine.
@@ -49,6 +56,8 @@ pub struct Profile {
     pub has_failing_lines: bool,
     /// The hostile workers.
     pub liars: Liars,
+    /// What they run on, if not on machines like everybody else's.
+    pub hostile_machine: Option<MachineModel>,
     /// Hostile workers that have no work hang up and come back this often, to seem new.
     pub liars_rejoin_every: Option<Duration>,
     /// The client's cores, which read and pack the input.
@@ -88,12 +97,16 @@ impl Profile {
                 heartbeat: millis(2500),
                 chunk: millis(400),
                 round_trip: millis(60),
-                relayed_share: 0.2,
                 wire: Some(WireOverhead::MEASURED),
             },
             workers: 25_000 * scale as usize,
             worker: MachineModel { disk_bytes: DEFAULT_DISK_BYTES, ..MachineModel::HOME },
             link_spread: 0.5,
+            nats: Some(NATS_OF_HOMES),
+            hostile_machine: Some(MachineModel {
+                disk_bytes: DEFAULT_DISK_BYTES,
+                ..MachineModel::HOME.with_links_times(2.0)
+            }),
             notaries: 10 * scale as usize,
             notary: MachineModel::NOTARY,
             churn_per_hour: 0.1,
@@ -125,8 +138,16 @@ impl Profile {
                 ..Timing::default()
             },
             workers: 200,
-            worker: MachineModel { cores: 1, down_mbit: 10.0, up_mbit: 2.0, disk_bytes: DEFAULT_DISK_BYTES },
+            worker: MachineModel {
+                cores: 1,
+                down_mbit: 10.0,
+                up_mbit: 2.0,
+                disk_bytes: DEFAULT_DISK_BYTES,
+                ..MachineModel::HOME
+            },
             link_spread: 0.0,
+            nats: None,
+            hostile_machine: None,
             notaries: 3,
             notary: MachineModel {
                 cores: 4,
@@ -150,6 +171,28 @@ impl Profile {
         Self { workers: 60, link_spread: 0.5, ..Self::home(1, 1, 260.0) }.planned(6e9, Overrides::default())
     }
 
+    /// The `homes` benchmark: 150 workers behind NATs, on lines with real delays, and servers with a link to spare.
+    pub fn homes() -> Self {
+        let like = Self::home(1, 1, 150.0);
+        let (round_trip, wire) = (Duration::from_millis(80), Some(WireOverhead::IN_HOMES));
+        Self {
+            timing: Timing { round_trip, wire, ..like.timing },
+            workers: 150,
+            link_spread: 0.5,
+            nats: Some(NATS_OF_HOMES),
+            notary: MachineModel { cores: 4, ..MachineModel::NOTARY },
+            ..like
+        }
+        .planned(5e9, Overrides::default())
+    }
+
+    /// The same with 400 workers on lines half as fast, and twice the reads.
+    pub fn homes_400() -> Self {
+        let homes = Self::homes();
+        let (worker, churn_per_hour) = (homes.worker.with_links_times(0.5), homes.churn_per_hour * 0.75);
+        Self { workers: 400, worker, churn_per_hour, ..homes }.planned(10e9, Overrides::default())
+    }
+
     /// The `miniature` benchmark: the full-size job's proportions, in which the notaries' link is scarce.
     pub fn miniature() -> Self {
         Self {
@@ -171,7 +214,13 @@ impl Profile {
     pub fn saturated() -> Self {
         Self {
             workers: 40,
-            worker: MachineModel { cores: 1, down_mbit: 10.0, up_mbit: 1.0, disk_bytes: DEFAULT_DISK_BYTES },
+            worker: MachineModel {
+                cores: 1,
+                down_mbit: 10.0,
+                up_mbit: 1.0,
+                disk_bytes: DEFAULT_DISK_BYTES,
+                ..MachineModel::HOME
+            },
             notary: MachineModel::NOTARY,
             ..Self::home(1, 1, f64::INFINITY).calm()
         }
@@ -245,7 +294,12 @@ impl Profile {
     /// The machine of the worker with this number.
     pub fn machine(&self, seed: u64, worker: u64) -> MachineModel {
         let slow_percent = if self.has_failing_lines { 10 } else { 0 };
-        self.worker.with_links_times(lines::factor(seed, worker, self.link_spread, slow_percent))
+        let reach =
+            self.nats.map_or(self.worker.reach, |[hard, no_udp]| lines::reach(seed, worker, hard, no_udp));
+        MachineModel {
+            reach,
+            ..self.worker.with_links_times(lines::factor(seed, worker, self.link_spread, slow_percent))
+        }
     }
 
     /// What a seed's links allow: the input or the shuffle, whichever takes longer, and then the result.
@@ -263,13 +317,22 @@ impl Profile {
         let seconds = |ns: f64, cores: u32| self.bases() * ns * 1e-9 / f64::from(cores);
         let reading = seconds(CLIENT_NS_PER_BASE, self.upload_cores)
             .max(seconds(NOTARY_NS_PER_BASE, self.notaries as u32 * self.notary.cores));
-        let sending = self.job.input_bytes as f64 / (self.notaries as f64 * self.notary.down_bytes_per_s());
+        let on_the_wire = self.job.input_bytes as f64 * (1.0 + UPLOAD_OVERHEAD);
+        let sending = on_the_wire / (self.notaries as f64 * self.notary.down_bytes_per_s());
         reading.max(self.upload_seconds_min).max(if self.is_upload_capped { sending } else { 0.0 })
     }
 
     /// How many pieces cross the shuffle.
     pub fn pieces(&self) -> u64 {
         u64::from(self.job.stages[0].tasks) * u64::from(self.job.stages[1].tasks)
+    }
+
+    /// The hostile workers have open lines of ten times the median, and claim 64 cores.
+    pub fn with_rich_attackers(self) -> Self {
+        Self {
+            hostile_machine: Some(MachineModel { cores: 64, ..self.worker.with_links_times(10.0) }),
+            ..self
+        }
     }
 
     /// The same job on the same fleet, with no checks, liars or churn.

@@ -6,7 +6,7 @@ use assay_commitment::Root;
 use assay_dataflow::{JobId, TaskId};
 use assay_fetch::{DownlinkLoad, FetchAction, FetchPlan, ListedHolder};
 use assay_protocol::{
-    Assignment, AttemptId, AttemptKind, DIAL_BYTES, FailureKind, Peer, Source, spot_check_pieces,
+    Assignment, AttemptId, AttemptKind, DIAL_BYTES, FailureKind, Peer, Source, can_connect, spot_check_pieces,
 };
 
 use crate::{
@@ -211,8 +211,13 @@ impl Sim {
             is_notary: self.nodes[at].is_notary,
             is_proxy: false,
         };
-        let listed = source.holders.iter().map(|peer| index_of(peer.id)).filter(|&at| at != who);
         let is_notary = |peer: &Peer| self.nodes[index_of(peer.id)].is_notary;
+        let reader = &self.nodes[who];
+        let is_in_reach = |peer: &&Peer| {
+            reader.is_notary || is_notary(peer) || can_connect(reader.claimed_reach(), peer.reach)
+        };
+        let listed =
+            source.holders.iter().filter(is_in_reach).map(|peer| index_of(peer.id)).filter(|&at| at != who);
         let prefers_notaries = bytes < DIAL_BYTES || source.holders.first().is_some_and(is_notary);
         let rank = |(place, at): (u8, NodeIndex)| match self.nodes[at].is_notary {
             true if prefers_notaries => holder(at, 1),

@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde::Serialize;
 
 use crate::{
-    Behaviour, EtaErrors, NodeIndex, Sim, Spread, TimelineRow,
+    Behaviour, EtaErrors, NodeIndex, Sim, Spread, StageModel, TimelineRow,
     data::mix,
     profile::{Liars, Profile, tidewater_job},
 };
@@ -56,8 +56,12 @@ pub struct RunReport {
     pub pieces_fetched: u64,
     /// Payload that workers sent to workers.
     pub bytes_between_workers: u64,
-    /// The part of it that went through the relay.
-    pub bytes_relayed: u64,
+    /// Payload that workers sent to notaries, for workers who could not reach them.
+    pub bytes_forwarded: u64,
+    /// All that left the workers' lines, over one copy of the outputs.
+    pub wire_over_payload: f64,
+    /// All payload that the notaries sent to workers, over one copy of the input.
+    pub operator_sent_times: f64,
     /// Payload that notaries sent to workers.
     pub bytes_from_notaries: u64,
     /// Payload that workers sent to notaries.
@@ -170,6 +174,8 @@ impl Profile {
         let for_lies: f64 = stages
             .map(|(of, counts)| of.run_cpu_s * f64::from(counts.recomputed) / f64::from(of.tasks))
             .sum();
+        let written = |of: &StageModel| of.forward_bytes + of.extra.as_ref().map_or(0, |(_, bytes)| *bytes);
+        let payload: u64 = self.job.stages.iter().map(written).sum();
         RunReport {
             correct: grid.is_right(id),
             seconds: self.upload_seconds() + seconds,
@@ -184,7 +190,9 @@ impl Profile {
             convictions: grid.ledger().convictions().len(),
             pieces_fetched: totals.pieces_fetched,
             bytes_between_workers: totals.bytes_between_workers,
-            bytes_relayed: totals.bytes_relayed,
+            bytes_forwarded: totals.bytes_forwarded,
+            wire_over_payload: totals.wire_bytes_from_workers / payload as f64,
+            operator_sent_times: totals.bytes_from_notaries as f64 / self.job.input_bytes as f64,
             bytes_from_notaries: totals.bytes_from_notaries,
             bytes_to_notaries: totals.bytes_to_notaries,
             input_sent_times: totals.input_bytes_from_notaries as f64 / self.job.input_bytes as f64,
@@ -223,7 +231,8 @@ impl<'a> Running<'a> {
         behaviours.resize(profile.workers, Behaviour::Honest);
         behaviours.shuffle(&mut run.rng);
         for (number, behaviour) in (0..).zip(behaviours) {
-            let who = run.grid.add_worker(profile.machine(seed, number), behaviour);
+            let machine = profile.hostile_machine.filter(|_| behaviour != Behaviour::Honest);
+            let who = run.grid.add_worker(machine.unwrap_or(profile.machine(seed, number)), behaviour);
             run.workers.push(who);
             run.hostile.extend((behaviour != Behaviour::Honest).then_some(who));
         }

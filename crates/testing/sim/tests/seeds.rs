@@ -6,6 +6,7 @@ mod common;
 use std::time::Duration;
 
 use assay_dataflow::{Edge, Extra, JobId, ProofMethod, TaskId};
+use assay_protocol::Reach;
 use assay_sim::{Behaviour, JobModel, MachineModel, Sim, Spread, StageModel, Timing, profile::tidewater_job};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -19,7 +20,13 @@ fn every_promise_holds_and_every_job_finalizes() {
 /// The same faults strike during uploads, while workers prefetch.
 #[test]
 fn every_promise_holds_when_uploads_take_time() {
-    common::for_each_seed(SEEDS / 3, |seed| run_with(seed, true));
+    common::for_each_seed(SEEDS / 3, |seed| run_with(seed, true, false));
+}
+
+/// The same faults strike a fleet in which many workers cannot connect to each other.
+#[test]
+fn every_promise_holds_behind_any_mix_of_nats() {
+    common::for_each_seed(SEEDS / 3, |seed| run_with(seed, false, true));
 }
 
 /// Three stallers took turns at one task, and each failure doubled the next one's timeout.
@@ -53,10 +60,15 @@ fn a_seed_replays_exactly() {
 }
 
 fn run(seed: u64) -> Sim {
-    run_with(seed, false)
+    run_with(seed, false, false)
 }
 
-fn run_with(seed: u64, uploads_take_time: bool) -> Sim {
+fn run_with(seed: u64, uploads_take_time: bool, has_nats: bool) -> Sim {
+    let machine = |rng: &mut StdRng| {
+        let kinds = &Reach::ALL[seed as usize % Reach::ALL.len()..];
+        let reach = if has_nats { *kinds.choose(rng).unwrap() } else { Reach::Open };
+        MachineModel { reach, ..machine(rng) }
+    };
     let rng = &mut StdRng::seed_from_u64(seed);
     let mut grid = Sim::new(seed, Timing { tick: Duration::from_millis(100), ..Timing::default() });
     let notaries = [(); 3].map(|()| grid.add_notary(MachineModel::NOTARY));

@@ -23,10 +23,14 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         Report::Answer(answer) => take_answer(state, ledger, runner, answer),
         Report::Finding { attempt, finding } => take_finding(state, ledger, runner, attempt, finding),
         Report::Copied { attempt: id, root } => {
-            if let Some(&AttemptState { job, task, kind: AttemptKind::Copy, .. }) =
+            if let Some(&AttemptState { job, task, kind: AttemptKind::Copy | AttemptKind::Forward, .. }) =
                 attempts::open(state, runner, id)
             {
                 add_holder(state, ledger, id, root, None);
+                if state.attempts[&id].pool == SlotPool::Notary {
+                    let output = ledger.running_job(job).and_then(|job| job.task(task).output.as_ref());
+                    state.forwarded_bytes += output.map_or(0, |output| output.bytes);
+                }
                 // An output that is handed on again and again ends up on a notary.
                 state.count_failure(job, task, runner);
                 state.end_attempt(id);
@@ -53,7 +57,8 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
                 state.fleet.penalize(runner, state.now, Duration::ZERO);
             }
         }
-        Report::UplinkTimed { .. } | Report::LinkLimit(_) => {}
+        Report::UplinkTimed { .. } => {}
+        Report::LinkLimit(rate) => state.fleet.update(runner, |notary| notary.link_rate = rate as f64),
         Report::Cores(cores) => {
             state.fleet.update(runner, |runner| runner.cores = cores);
             if cores == 0 {

@@ -10,7 +10,7 @@ use assay_ledger::{AccountId, AuditPolicy, Job, Ledger, Silence};
 use assay_protocol::AttemptKind;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
-use super::{estimate, needs, prefetch, shuffle};
+use super::{estimate, needs, prefetch, reach, shuffle};
 use crate::{
     ProposalId,
     params::{AUDIT_RATE, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS, OUTSIZED_BYTES_MIN, OUTSIZED_SHARES},
@@ -26,7 +26,7 @@ pub(crate) enum AuditStep {
     Assign(NodeId),
     /// The auditor is between coordinators.
     AwaitReturn,
-    /// The auditor's disk is too full, and the job can finish without this audit.
+    /// The auditor's disk is too full or its NAT too strict, and the job can finish without this audit.
     AwaitRoom,
     /// Tell the ledger that the auditor will not answer, and why.
     End(Silence),
@@ -134,11 +134,15 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
     let lacks_room = |worker: &RunnerState| {
         worker.free_disk_bytes() < estimate::cost(state, job, id, AttemptKind::Audit).disk
     };
-    match workers.min_by_key(|worker| RunnerRank::of(worker, pool)) {
+    // A sample is not worth forwarding a whole shuffle for. A notary runs that one task, unless a seal makes it needless.
+    let is_barred = |worker: &RunnerState| reach::is_barred(state, job, pool, worker) && !is_proof(job, id);
+    let is_unfit = |worker: &RunnerState| lacks_room(worker) || is_barred(worker);
+    match workers.min_by_key(|worker| (!worker.is_connectable(), RunnerRank::of(worker, pool))) {
         // An auditor whose disk fills gives up, which sends the task to a notary. So where a seal will prove the
         // output anyway, the audit waits for room, and is dropped once the seal is done.
-        Some(worker) if lacks_room(worker) && job.is_sealed(id) => AuditStep::End(Silence::Overdue),
-        Some(worker) if lacks_room(worker) && is_dispensable(job, id) => AuditStep::AwaitRoom,
+        Some(worker) if is_unfit(worker) && job.is_sealed(id) => AuditStep::End(Silence::Overdue),
+        Some(worker) if is_unfit(worker) && is_dispensable(job, id) => AuditStep::AwaitRoom,
+        Some(worker) if is_barred(worker) => AuditStep::End(Silence::Starved),
         Some(worker) => AuditStep::Assign(worker.id()),
         None if lacks_program(state, job, auditor) => AuditStep::End(Silence::Starved),
         None if state.is_expecting_runners() || is_away() && !is_overdue => AuditStep::AwaitReturn,

@@ -57,7 +57,12 @@ pub(crate) fn reading(
     // late and gets a rival. A notary's attempts never count as late, so a notary always has to report what it lacks.
     let is_held_here = || state.holders(job, first).any(|holder| holder.id() == runner.id());
     let is_local = sources.len() == 1 && !runner.is_notary() && is_held_here();
-    (!is_local).then(|| ReadProgress::new(first.stage, sources, share, kind.runs_kernel(), credibility))
+    if is_local {
+        return None;
+    }
+    let mut reading = ReadProgress::new(first.stage, sources, share, kind.runs_kernel(), credibility);
+    reading.reach = (!runner.is_notary()).then_some(runner.peer.reach);
+    Some(reading)
 }
 
 /// The share of a task's output that one piece is. Only short piece tables are in the ledger.

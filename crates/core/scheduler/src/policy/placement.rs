@@ -10,7 +10,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::{AttemptKind, DIAL_BYTES};
 
-use super::{estimate, shuffle};
+use super::{estimate, reach, shuffle};
 use crate::{
     params::{
         BATCH_FROM_TASKS, BATCH_FROM_TASKS_PER_ACCOUNT, CANDIDATES_MAX, NEGLIGIBLE_TRANSFER,
@@ -26,7 +26,8 @@ pub(crate) enum Placement {
     Assign(NodeId),
     /// Nobody who is here may take this task, but somebody may take the next.
     Skip,
-    /// Every worker who may take the task is late with it already, so its rival has to be a notary.
+    /// A notary has to run the task: every worker who may take it is late with it already, or its output cannot be
+    /// forwarded.
     Escalate,
     /// The task, and all behind it in its queue, must wait for capacity.
     Wait,
@@ -51,6 +52,9 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -
     if is_routine && pool == SlotPool::Wide && shuffle::has_enough_reducers(state, job, task.stage) {
         return Placement::Wait;
     }
+    if kind == AttemptKind::Forward && reach::is_over_cap(state, job, task) {
+        return Placement::Escalate;
+    }
     let search = PlacementSearch {
         state,
         job,
@@ -61,7 +65,7 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -
         ignores_slots: pool == SlotPool::Notary && is_crowded_out(state, job),
         cost: estimate::cost(state, job, task, kind),
     };
-    if let Some(runner) = search.nearest().or_else(|| search.soonest()) {
+    if let Some(runner) = search.nearest().or_else(|| search.soonest(search.suits_everybody())) {
         return Placement::Assign(runner.id());
     }
     let mut here = state.fleet.ranked(job.id, pool);
@@ -106,9 +110,17 @@ impl<'a> PlacementSearch<'a> {
         let is_at_it =
             state.attempts_at(job.id, task).any(|other| (other.runner, other.kind) == (runner.id(), kind));
         // A restoration or a copy exists to add a holder, so it is no use on a runner that is one already.
-        let adds_nothing = matches!(kind, AttemptKind::Restore | AttemptKind::Copy)
+        let adds_nothing = matches!(kind, AttemptKind::Restore | AttemptKind::Copy | AttemptKind::Forward)
             && state.holders(job, task).any(|holder| holder.id() == runner.id());
-        !is_at_it && !adds_nothing
+        let is_cut_off = reach::is_barred(state, job, self.pool, runner)
+            || kind == AttemptKind::Copy && !reach::can_read(state, job, task, runner.peer.reach);
+        !is_at_it && !adds_nothing && !is_cut_off
+    }
+
+    /// Whether a worker that is not connectable is as good as any. Otherwise it gets the task only if no other has room.
+    fn suits_everybody(&self) -> bool {
+        reach::needs_everybody(self.state, self.job)
+            || self.is_routine && reach::is_forwarding_cheap(self.state)
     }
 
     fn has_failed(&self, runner: &RunnerState) -> bool {
@@ -178,7 +190,7 @@ impl<'a> PlacementSearch<'a> {
     }
 
     /// Of the least busy runners, the one that would deliver the output soonest.
-    fn soonest(&self) -> Option<&'a RunnerState> {
+    fn soonest(&self, includes_everybody: bool) -> Option<&'a RunnerState> {
         let Self { state, job, task, pool, .. } = *self;
         // The ranking puts the fullest last, so the search ends at the first runner without a slot.
         let has_slot = |runner: &&RunnerState| runner.has_slot(pool, self.overcommit());
@@ -188,7 +200,13 @@ impl<'a> PlacementSearch<'a> {
             .take_while(|runner| !runner.is_on_probation)
             .take_while(has_slot);
         let free = trusted.chain(state.fleet.ranked_on_probation(job.id, pool).take_while(has_slot));
-        let free = free.filter(|runner| self.may_take(runner)).take(SCANNED_MAX);
+        let free =
+            free.filter(|runner| self.may_take(runner) && (includes_everybody || runner.is_connectable()));
+        let free = free.take(SCANNED_MAX);
+        if !includes_everybody && free.clone().all(|runner| self.has_failed(runner) || !self.has_disk(runner))
+        {
+            return self.soonest(true);
+        }
 
         // A runner that has failed at the task is taken only if there is nobody else. One whose disk seems too full
         // is tried only if the stage would otherwise stand still, since the task's size is only an estimate.

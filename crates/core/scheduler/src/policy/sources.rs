@@ -19,19 +19,25 @@ pub(crate) fn output(state: &State, job: &Job, id: TaskId) -> Option<Source> {
     // An auditor that agrees becomes a holder too. But where pieces are small and it is outside the shuffle group,
     // every reader would have to connect to it. So it is left out while a member can serve.
     let is_member = |holder: &&RunnerState| state.jobs[&job.id].shuffle_group.contains(&holder.id());
-    let is_sound_member =
-        |holder: &&RunnerState| is_member(holder) && !holder.is_on_probation && !holder.leaving;
+    let is_sound_member = |holder: &&RunnerState| {
+        is_member(holder) && holder.is_connectable() && !holder.is_on_probation && !holder.leaving
+    };
     if job.feeds_a_shuffle(id.stage)
         && shuffle::dials_outweigh(state, job, id.stage, 1)
         && holders.iter().any(is_sound_member)
     {
-        holders.retain(is_member);
+        holders.retain(|holder| is_member(holder) || holder.is_notary());
     }
     // Workers with an idle uplink come first, then notaries. The newest holder was added because the others were slow.
     holders.reverse();
     holders.sort_by_key(|holder| {
         (!is_ready(state, holder), !holder.is_notary(), holder.is_on_probation, holder.leaving)
     });
+    // Only a few are listed, and among them must be the one that most readers can connect to.
+    let nearest = (0..holders.len()).min_by_key(|&at| (!holders[at].is_notary(), holders[at].peer.reach));
+    if let Some(at) = nearest.filter(|&at| at >= HOLDERS_LISTED_MAX) {
+        holders.swap(at, HOLDERS_LISTED_MAX - 1);
+    }
     Some(Source { index: id.index, root: output.root, table: output.table.clone(), holders: peers(holders) })
 }
 

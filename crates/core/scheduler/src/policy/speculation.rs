@@ -19,7 +19,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{audits, estimate};
+use super::{audits, estimate, reach};
 use crate::{
     params::{
         EVIDENCE_SHARE, FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, SPECULATION_BUDGET_MIN,
@@ -130,7 +130,7 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
             backlog.unsent_bytes / rate - SPECULATION_MARGIN * estimate::transfers_left_s(state, job);
         is_worth_redoing(state, job, id.stage, (backlog.owed_bytes / rate).min(delay_s), make_s, send_s)
     };
-    state.holders(job, id).all(is_slow)
+    reach::serving_holders(state, job, id).all(is_slow)
 }
 
 /// Whether holders that have been slow for `waited` should now be given up on. A line that pauses for a moment must

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use assay_protocol::Missing;
+use assay_protocol::{Missing, Reach};
 
 use crate::params::{FEW_SOURCES_MIN, UNBELIEVED_ONE_IN};
 
@@ -32,6 +32,8 @@ pub(crate) struct Demand {
 pub(crate) struct OutputDemand {
     /// How many attempts lack some of it.
     pub readers: u32,
+    /// How many of them are on workers with each kind of [`Reach`].
+    readers_by_reach: [u32; Reach::ALL.len()],
     /// The sum of their weights, however little each lacks.
     waiting: u64,
     /// The sum, over those readers, of weight times the share that each lacks.
@@ -60,6 +62,16 @@ impl OutputDemand {
         by_quorum.max(self.credible) as f64 / WHOLE_OUTPUT as f64
     }
 
+    /// The share of the output that notaries, and readers that are believed by themselves, wait for.
+    pub fn credible(self) -> f64 {
+        self.credible as f64 / WHOLE_OUTPUT as f64
+    }
+
+    /// The reach of the worst placed worker that lacks some of the output.
+    pub fn worst_reader(self) -> Option<Reach> {
+        Reach::ALL.into_iter().rfind(|&reach| self.readers_by_reach[reach as usize] > 0)
+    }
+
     /// Whether some of the demand could be believed before the latest deliveries.
     pub fn was_believed(self) -> bool {
         self.was_believed
@@ -82,6 +94,15 @@ impl Demand {
 
     pub fn active(&self) -> impl ExactSizeIterator<Item = u32> {
         self.active.iter().copied()
+    }
+
+    /// Whether the two have the same readers, who lack the same. What has been delivered may differ.
+    pub(super) fn is_like(&self, other: &Self) -> bool {
+        let lacking =
+            |it: &OutputDemand| (it.readers, it.readers_by_reach, it.waiting, it.awaited, it.credible);
+        (self.readers, self.pieces_lacking) == (other.readers, other.pieces_lacking)
+            && self.outputs.iter().map(lacking).eq(other.outputs.iter().map(lacking))
+            && other.active.is_subset(&self.active)
     }
 
     /// Forgets what was delivered, once a tick has credited it to the holders.
@@ -110,6 +131,8 @@ pub(crate) struct ReadProgress {
     least_missing: Option<Missing>,
     /// It was under way before this leader knew of it, so its first report tells of no recent delivery.
     pub is_inherited: bool,
+    /// `None` for a notary, which reaches everybody.
+    pub reach: Option<Reach>,
 }
 
 /// When a reader is believed without a quorum.
@@ -149,6 +172,7 @@ impl ReadProgress {
             missing,
             least_missing: None,
             is_inherited,
+            reach: None,
         };
         reading.is_credible = reading.is_credible_now();
         reading
@@ -215,6 +239,10 @@ impl ReadProgress {
         let amount = (i64::from(after) - i64::from(before)) * self.weight as i64;
         let lacking = i32::from(after > 0) - i32::from(before > 0);
         output.readers = output.readers.strict_add_signed(lacking);
+        if let Some(reach) = self.reach {
+            let readers = &mut output.readers_by_reach[reach as usize];
+            *readers = readers.strict_add_signed(lacking);
+        }
         output.waiting = output.waiting.strict_add_signed(i64::from(lacking) * self.weight as i64);
         output.awaited = output.awaited.strict_add_signed(amount);
         output.credible = output.credible.strict_add_signed(amount * i64::from(self.is_credible));

@@ -17,7 +17,7 @@ use assay_protocol::{AttemptId, Build, Peer, ProgramVersion};
 use super::{
     POOLS, RunnerState, SlotPool, UplinkEstimate,
     attempt::AttemptCost,
-    ranking::{RunnerRanking, UNRANKED, ranks_of},
+    ranking::{HeadCount, RunnerRanking, UNRANKED, ranks_of},
 };
 use crate::params::{PROBATION_FACTOR, PROBATION_MAX, PROBATION_MIN, UPLINK_ASSUMED, WORKERS_OVER_MEDIAN};
 
@@ -46,6 +46,8 @@ pub(crate) struct FleetUplinks {
     /// most 6% of it.
     pub fast_rate: f64,
     pub total_rate: f64,
+    /// What the notaries' links carry together.
+    pub notary_rate: f64,
     /// The seconds that the whole fleet needs for all that it has yet to send.
     pub unsent_s: f64,
     /// The seconds that the median worker needs for what it has yet to send, and for what it is making.
@@ -61,6 +63,7 @@ impl Default for FleetUplinks {
             typical_rate: rate,
             fast_rate: rate,
             total_rate: rate,
+            notary_rate: 0.0,
             unsent_s: 0.0,
             typical_load_s: 0.0,
             idle: 0,
@@ -82,7 +85,7 @@ struct AccountState {
 /// least goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RunnerRank {
-    is_on_probation: bool,
+    pub(super) is_on_probation: bool,
     /// The share of its slots that is taken, in 1,024ths.
     fullness: u32,
     /// In seconds, on a logarithmic scale, so that workers with about the same backlog take turns.
@@ -91,6 +94,7 @@ pub(crate) struct RunnerRank {
     slowness: u8,
     turn: u64,
     id: NodeId,
+    pub(super) is_connectable: bool,
 }
 
 impl FleetState {
@@ -104,7 +108,7 @@ impl FleetState {
 
     /// Those who have the job's program and take this kind of work, the least busy first and those on probation last.
     pub fn ranked(&self, job: JobId, pool: SlotPool) -> impl ExactSizeIterator<Item = &RunnerState> + Clone {
-        self.ranking(job, pool).iter().map(|rank| &self.runners[&rank.id])
+        self.ranking(job).pools[pool as usize].iter().map(|rank| &self.runners[&rank.id])
     }
 
     /// Those of them who are on probation.
@@ -122,13 +126,19 @@ impl FleetState {
             slowness: 0,
             turn: 0,
             id,
+            is_connectable: false,
         };
-        self.ranking(job, pool).range(first..).map(|rank| &self.runners[&rank.id])
+        self.ranking(job).pools[pool as usize].range(first..).map(|rank| &self.runners[&rank.id])
     }
 
-    fn ranking(&self, job: JobId, pool: SlotPool) -> &BTreeSet<RunnerRank> {
+    /// How many workers have the job's program and take work.
+    pub fn head_count(&self, job: JobId) -> HeadCount {
+        self.ranking(job).head_count
+    }
+
+    fn ranking(&self, job: JobId) -> &RunnerRanking {
         let ranking = self.rankings.iter().find(|ranking| ranking.jobs.contains(&job));
-        &ranking.expect("a job is ranked for as long as it is open").pools[pool as usize]
+        ranking.expect("a job is ranked for as long as it is open")
     }
 
     pub fn of_account(&self, account: AccountId) -> impl Iterator<Item = &RunnerState> {
@@ -302,6 +312,23 @@ impl FleetState {
         self.runners.keys().copied().collect()
     }
 
+    /// Panics unless the orders are what they would be if they were made afresh.
+    pub(super) fn check_invariants(&self) {
+        for ranking in &self.rankings {
+            let fresh = RunnerRanking::new(ranking.program.clone(), JobId(0), self.runners.values());
+            assert!(
+                (&ranking.pools, ranking.head_count) == (&fresh.pools, fresh.head_count),
+                "a ranking is stale"
+            );
+        }
+        let eligible: BTreeSet<_> =
+            self.iter().filter(|it| it.is_willing()).filter_map(|it| it.account).collect();
+        assert!(
+            eligible.iter().eq(&self.eligible_accounts),
+            "the auditors' pool is not the willing accounts"
+        );
+    }
+
     fn account(&mut self, id: AccountId) -> &mut AccountState {
         self.accounts.get_mut(&id).expect("an account is recorded with its first worker")
     }
@@ -317,6 +344,7 @@ impl RunnerRank {
             slowness: runner.uplink.slowness,
             turn: runner.turn[pool as usize],
             id: runner.id(),
+            is_connectable: runner.is_connectable(),
         }
     }
 }

@@ -26,6 +26,8 @@ pub(crate) struct JobState {
     /// The workers that make or read the pieces of its shuffles, and how many such have gone.
     pub shuffle_group: BTreeSet<NodeId>,
     pub shuffle_workers_lost: usize,
+    /// The size of each account's outputs that notaries have been told to forward.
+    pub forwarded_bytes: BTreeMap<AccountId, u64>,
     pub outage: Option<Outage>,
     /// The last moment at which the notaries were out. No worker is blamed for the time before it.
     pub notaries_out_at: Duration,
@@ -215,6 +217,7 @@ impl JobState {
             closing: None,
             shuffle_group: BTreeSet::new(),
             shuffle_workers_lost: 0,
+            forwarded_bytes: BTreeMap::new(),
             outage: None,
             notaries_out_at: Duration::ZERO,
             flowing_at: Duration::ZERO,

@@ -9,11 +9,12 @@ use std::{
 use assay_commitment::NodeId;
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{AccountId, Job};
-use assay_protocol::{AttemptId, AttemptKind, Build, Inventory, Peer};
+use assay_protocol::{AttemptId, AttemptKind, Build, Inventory, Peer, Reach, can_connect};
 
 use super::{attempt::AttemptCost, meter::RateMeter};
 use crate::params::{
-    ATTEMPTS_PER_CORE, CORES_MAX, NOTARY_ATTEMPTS_MIN, NOTARY_ATTEMPTS_PER_CORE, REDUCERS_PER_CORE,
+    ATTEMPTS_PER_CORE, CORES_MAX, NOTARY_ATTEMPTS_MIN, NOTARY_ATTEMPTS_PER_CORE, NOTARY_LINK_ASSUMED,
+    REDUCERS_PER_CORE,
 };
 
 /// Kinds of work that do not compete for a slot. If they did, tasks waiting for the far side of a shuffle could
@@ -64,6 +65,8 @@ pub(crate) struct RunnerState {
     /// By its own word. Zero while it is paused.
     pub cores: u32,
     pub disk_bytes: u64,
+    /// For a notary, what its link carries, in bytes a second.
+    pub link_rate: f64,
     /// It has asked to leave, and is handing over its outputs.
     pub leaving: bool,
     /// It has no session, and counts as gone at this time.
@@ -120,6 +123,7 @@ impl RunnerState {
             account,
             cores: 0,
             disk_bytes: 0,
+            link_rate: NOTARY_LINK_ASSUMED,
             leaving: false,
             away_until: None,
             is_on_probation: false,
@@ -142,6 +146,14 @@ impl RunnerState {
 
     pub fn is_notary(&self) -> bool {
         self.account.is_none()
+    }
+
+    pub fn is_connectable(&self) -> bool {
+        self.is_notary() || self.peer.reach.is_connectable()
+    }
+
+    pub fn can_serve(&self, reader: Reach) -> bool {
+        self.is_notary() || can_connect(reader, self.peer.reach)
     }
 
     pub fn principal(&self) -> Principal {

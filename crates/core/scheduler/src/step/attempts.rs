@@ -171,6 +171,12 @@ pub(crate) fn begin(
     if attempt.is_making() && (job.feeds_a_shuffle(task.stage) || attempt.pool == SlotPool::Wide) {
         soft.shuffle_group.insert(runner);
     }
+    if let (AttemptKind::Forward, Some(output), Some(producer)) =
+        (kind, &job.task(task).output, job.task(task).signers.first())
+    {
+        let forwarded = soft.forwarded_bytes.entry(producer.account).or_default();
+        *forwarded = forwarded.saturating_add(output.bytes);
+    }
     state.begin_attempt(attempt);
 }
 

@@ -13,7 +13,7 @@ use assay_protocol::AttemptKind;
 
 use crate::{
     params::{MEASUREMENT_LIFETIME, RATE_SMOOTHING, TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX},
-    policy::estimate,
+    policy::{estimate, reach},
     state::{FleetUplinks, JobState, RunnerState, SlotPool, State, UplinkEstimate, UplinkSharing},
 };
 
@@ -82,10 +82,17 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
     };
     let (mut owed, mut unsent, mut delivered) = (0.0, 0.0, 0.0);
     for id in outputs.iter().map(|&index| TaskId::new(stage, index)) {
-        let (holders, demand) = (state.holders(job, id), soft.demand.of(id.index));
+        let (holders, demand) = (reach::serving_holders(state, job, id), soft.demand.of(id.index));
         // A notary that has only just become a holder got its last bytes from the others.
         let is_settled = state.task(job.id, id).held_since < state.last_tick;
+        let (believed, credible_bytes) =
+            (demand.believed(job.is_cleared(id)), estimate::credible_bytes(state, job, id) as f64);
         if is_settled && holders.clone().any(RunnerState::is_notary) {
+            // Reducers may be queueing for a notary's link, as they would for an uplink.
+            if job.feeds_a_shuffle(stage) && demand.was_believed() {
+                owed += believed * credible_bytes;
+                delivered += demand.delivered() * credible_bytes;
+            }
             continue;
         }
         let holders = holders.filter(|holder| !holder.is_notary());
@@ -93,22 +100,27 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
             continue;
         }
         let bytes = job.task(id).output.as_ref().map_or(0, |output| output.bytes) as f64;
-        let (believed, credible_bytes) =
-            (demand.believed(job.is_cleared(id)), estimate::credible_bytes(state, job, id) as f64);
+        // An output that is forwarded leaves its holder once, however many readers wait for it.
+        let (claimed, believed, unstarted) = if reach::has_stranded_reader(state, job, id) {
+            let lacking = demand.credible().min(1.0);
+            (lacking, lacking, 0.0)
+        } else {
+            (demand.claimed(), believed, unstarted)
+        };
         let rates: f64 = holders.clone().map(|holder| holder.uplink.rate).sum();
         // A copy that is being made will take its share of what is owed.
         let with_copy =
             rates + if state.task(job.id, id).wants_copy { estimate::fresh_uplink(state) } else { 0.0 };
         for holder in holders {
             let (sums, rate) = (sums.entry(holder.id()).or_default(), holder.uplink.rate);
-            sums.claimed += demand.claimed() * bytes * rate / with_copy;
+            sums.claimed += claimed * bytes * rate / with_copy;
             sums.owed_alone += if rate == with_copy { believed * bytes } else { 0.0 };
             sums.owed += believed * bytes * rate / with_copy;
-            sums.unsent += (demand.claimed() + unstarted) * bytes * rate / with_copy;
+            sums.unsent += (claimed + unstarted) * bytes * rate / with_copy;
             sums.delivered += demand.delivered() * bytes * rate / rates;
         }
         owed += believed * credible_bytes;
-        unsent += (demand.claimed() + unstarted) * credible_bytes;
+        unsent += (claimed + unstarted) * credible_bytes;
         delivered += if demand.was_believed() { demand.delivered() * credible_bytes } else { 0.0 };
     }
 
@@ -215,6 +227,7 @@ fn summarize_uplinks(state: &State) -> FleetUplinks {
         typical_rate,
         fast_rate: quantile(&mut rates, 2.0 / 3.0).max(typical_rate),
         total_rate,
+        notary_rate: state.fleet.iter().filter(|it| it.serves(SlotPool::Notary)).map(|it| it.link_rate).sum(),
         unsent_s: working().map(|worker| worker.uplink.unsent_bytes).sum::<f64>() / total_rate,
         typical_load_s: quantile(&mut working().map(load_s).collect::<Vec<_>>(), 1.0 / 2.0),
         idle: working().filter(|worker| estimate::is_idle(state, worker) && !is_copying(worker)).count()

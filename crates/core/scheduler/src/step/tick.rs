@@ -11,7 +11,7 @@ use super::{attempts, measure, presence};
 use crate::{
     Effect,
     params::{TICK_EACH, TICK_MIN},
-    policy::{disk, estimate, needs, retry, speculation, sybils},
+    policy::{disk, estimate, needs, reach, retry, speculation, sybils},
     state::{AttemptState, ReadProgress, RunnerState, SlotPool, State},
 };
 
@@ -20,6 +20,7 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) {
     state.dirty.append(&mut state.parked);
     let outputs = measure::run(state, ledger);
     for job in state.active_jobs(ledger) {
+        (0..job.stages.len() as u8).for_each(|stage| wake_stranded_outputs(state, job, stage));
         if retry::are_notaries_out(state, job.id) {
             state.job_mut(job.id).notaries_out_at = state.now;
         } else {
@@ -67,6 +68,17 @@ fn discard_redundant_outputs(state: &mut State, ledger: &Ledger, id: NodeId) {
     }
 }
 
+/// Readers come and go without waking the outputs that they read, so this finds those that have to be forwarded.
+fn wake_stranded_outputs(state: &mut State, job: &Job, stage: u8) {
+    let awaited = state.stage(job.id, stage).demand.active().map(|index| TaskId::new(stage, index));
+    let is_unserved = |&id: &TaskId| {
+        reach::has_stranded_reader(state, job, id)
+            && state.attempts_at(job.id, id).all(|it| it.kind != AttemptKind::Forward)
+    };
+    let stranded: Vec<_> = awaited.filter(is_unserved).collect();
+    state.dirty.extend(stranded.into_iter().map(|id| (job.id, id)));
+}
+
 /// Asks for another copy of each awaited output whose holders have been too slow for too long.
 fn copy_slow_outputs(state: &mut State, job: &Job, stage: u8) {
     for index in state.stage(job.id, stage).demand.active().collect::<Vec<_>>() {
@@ -90,7 +102,7 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
     let bytes = job.task(id).output.as_ref().map_or(0, |output| output.bytes) as f64;
     let unsent = state.stage(job.id, id.stage).demand.of(id.index).claimed()
         + estimate::unstarted_share(state, job, id.stage);
-    for holder in state.holders(job, id).map(RunnerState::id).collect::<Vec<_>>() {
+    for holder in reach::serving_holders(state, job, id).map(RunnerState::id).collect::<Vec<_>>() {
         state.avoid(job.id, id, holder);
         state.fleet.penalize(holder, state.now, waited);
         // Its other outputs are judged by what it still owes, so that no more of them are copied than it takes.

@@ -6,9 +6,9 @@ use std::{
 };
 
 use assay_api::{
-    Account, Activity, ApprovedRequest, ClusterStatus, Conviction, Explanation, InvitationInfo,
-    IssuedInvitation, JobInput, JobStatus, NodeHealth, NodeState, OnlineWorker, PendingRequest,
-    SignedReceipt, StoreHealth, TokenInfo, numeric_params,
+    Account, Activity, ApprovedRequest, ClusterStatus, Conviction, Explanation, Fleet, FleetReach,
+    InvitationInfo, IssuedInvitation, JobInput, JobStatus, NodeHealth, NodeState, OnlineWorker,
+    PendingRequest, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
 };
 use assay_program::InputSummary;
 use assay_protocol::Project;
@@ -234,8 +234,22 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
         [count(fleet.workers, "worker"), count(fleet.cores, "core"), count(fleet.accounts, "account")];
     let store = store.map_or(String::new(), store_health);
     let format = super::activate::describe(cluster);
+    let reach = reach(fleet);
     format!(
-        "{nodes}\n\n{format}\n{store}{workers} online, with {cores}, from {accounts}\ngrid key {grid_key}"
+        "{nodes}\n\n{format}\n{store}{workers} online, with {cores}, from {accounts}\n{reach}grid key {grid_key}"
+    )
+}
+
+/// Nothing, for a fleet without NATs.
+fn reach(fleet: &Fleet) -> String {
+    let FleetReach { open, punchable, symmetric, no_udp } = fleet.reach;
+    if open == fleet.workers && fleet.forwarded_bytes == 0 {
+        return String::new();
+    }
+    let forwarded = HumanBytes(fleet.forwarded_bytes);
+    format!(
+        "{open} open, {punchable} behind an easy NAT, {symmetric} behind a symmetric NAT, {no_udp} without UDP; \
+         the notaries have forwarded {forwarded} between them\n"
     )
 }
 

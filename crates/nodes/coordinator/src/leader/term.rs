@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use assay_api::Fleet;
+use assay_api::{Fleet, FleetReach};
 use assay_ledger::Command;
 use assay_raft::{Feed, Lagged};
 use assay_scheduler::{Effect, FleetActivity, JobActivity, ProposalId, Scheduler, SchedulerEvent, TermStart};
@@ -145,8 +145,18 @@ impl Term {
     }
 
     fn publish_view(&mut self) {
-        let FleetActivity { workers, cores, accounts, notaries, notary_builds, jobs, .. } =
-            self.scheduler.activity();
+        let FleetActivity {
+            workers,
+            cores,
+            accounts,
+            notaries,
+            notary_builds,
+            jobs,
+            workers_by_reach,
+            forwarded_bytes,
+            ..
+        } = self.scheduler.activity();
+        let [open, punchable, symmetric, no_udp] = workers_by_reach.map(u64::from);
         let attempts = |job: &JobActivity| job.stages.iter().map(|stage| u64::from(stage.running)).sum();
         let roster = self.shared.config.roster.notaries.iter().enumerate();
         let view = View {
@@ -155,6 +165,8 @@ impl Term {
                 cores,
                 accounts: accounts.into(),
                 notaries: notaries.into(),
+                reach: FleetReach { open, punchable, symmetric, no_udp },
+                forwarded_bytes,
             },
             running: jobs.iter().map(|(&id, job)| (id, attempts(job))).collect(),
             jobs,

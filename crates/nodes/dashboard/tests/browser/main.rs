@@ -19,7 +19,8 @@ async fn serve(overview: serde_json::Value, job: serde_json::Value) -> String {
         if headers["authorization"] != "Bearer secret" {
             return Err(Cause::Unauthorized.because("no such token"));
         }
-        let fleet = Fleet { workers: 24_999, cores: 99_996, accounts: 24_999, notaries: 3 };
+        let fleet =
+            Fleet { workers: 24_999, cores: 99_996, accounts: 24_999, notaries: 3, ..Fleet::default() };
         let grid_key = assay_commitment::SecretKey::from_bytes([0; 32]).id();
         Ok(Json(ClusterStatus {
             grid_key,

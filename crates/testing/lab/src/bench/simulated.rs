@@ -64,7 +64,7 @@ fn figures(
             "input": profile.job.input_bytes,
             "to_workers": sealed.bytes_from_notaries,
             "from_workers": sealed.bytes_to_notaries,
-            "relay": sealed.bytes_relayed,
+            "forwarded": sealed.bytes_forwarded,
         },
         "redone_share": sealed.redone_for_churn + sealed.redone_for_lies,
         "real_seconds": began.elapsed().as_secs_f64(),

@@ -3,6 +3,7 @@
 mod audits;
 mod disks;
 mod placement;
+mod reach;
 mod repairs;
 mod shuffle;
 mod sources;

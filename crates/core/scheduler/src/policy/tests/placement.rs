@@ -51,6 +51,8 @@ fn a_copy_is_not_made_on_a_worker_that_holds_the_output_already() {
 #[test]
 fn an_output_is_handed_over_to_a_worker_that_has_room_for_it() {
     let mut fixture = two_workers();
+    fixture.add_worker(8, 8);
+    fixture.commit(8, MAPPER, MB);
     fixture.change(0, |worker| worker.disk_bytes = MB);
     assert_eq!(place(&mut fixture, AttemptKind::Copy), Placement::Assign(node(1)));
 }

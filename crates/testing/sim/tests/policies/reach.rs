@@ -1,0 +1,111 @@
+//! Workers that others cannot connect to.
+
+use assay_protocol::Reach;
+
+use super::*;
+
+fn behind(reach: Reach) -> MachineModel {
+    MachineModel { reach, ..MachineModel::HOME }
+}
+
+fn count(grid: &Sim, kind: AttemptKind) -> usize {
+    grid.assigned().iter().filter(|it| it.kind == kind).count()
+}
+
+#[test]
+fn a_fleet_with_lines_to_spare_leaves_them_out_of_a_shuffle() {
+    let mut grid = grid_of(400, behind(Reach::Punchable));
+    add(&mut grid, 50, behind(Reach::Hard));
+    grid.run_for(MINUTE);
+    run(&mut grid, job(1e10, 100, 100));
+    assert_eq!(grid.totals().bytes_forwarded, 0);
+}
+
+#[test]
+fn a_young_grid_uses_their_uplinks_and_forwards_only_what_they_make() {
+    let mut grid = grid_of(10, behind(Reach::Punchable));
+    let hard = add(&mut grid, 10, behind(Reach::Hard));
+    let job = run(&mut grid, job(4e9, 60, 20));
+    assert!(attempts(&grid, job, 1, AttemptKind::Produce).iter().all(|it| !hard.contains(&it.who)));
+    assert!(mappers_given_to(&grid, job, &hard) >= 20);
+    assert_eq!(count(&grid, AttemptKind::Forward), mappers_given_to(&grid, job, &hard));
+    assert_eq!(grid.activity().forwarded_bytes, grid.totals().bytes_forwarded);
+}
+
+#[test]
+fn no_job_needs_udp_and_each_output_leaves_its_worker_once() {
+    let mut grid = grid_of(20, behind(Reach::None));
+    let job = run(&mut grid, job(4e9, 60, 20));
+    assert_eq!((count(&grid, AttemptKind::Forward), grid.totals().bytes_between_workers), (60, 0));
+    // Summarizing is the notaries' own task.
+    assert_eq!((grid.job(job).progress.notary_runs, grid.job(job).progress.regenerated), (1, 0));
+}
+
+#[test]
+fn three_friends_all_do_their_share_whatever_their_nats() {
+    for kinds in [
+        [Reach::Punchable, Reach::Hard, Reach::None],
+        [Reach::Hard; 3],
+        [Reach::Open, Reach::Hard, Reach::Hard],
+    ] {
+        let mut grid = grid(0);
+        let friends = kinds.map(|reach| add(&mut grid, 1, behind(reach))[0]);
+        let job = run(&mut grid, job(1e9, 18, 9));
+        assert!(friends.iter().all(|&friend| mappers_given_to(&grid, job, &[friend]) >= 3), "{kinds:?}");
+        assert_eq!(grid.job(job).progress.notary_runs, 1, "{kinds:?}");
+    }
+}
+
+/// If it were drawn again, or never drawn, attackers with open lines would be a larger share of the auditors.
+#[test]
+fn an_auditor_that_cannot_reach_its_inputs_gets_them_from_a_notary() {
+    let mut grid = grid_of(10, behind(Reach::Punchable));
+    let cut_off = add(&mut grid, 10, behind(Reach::None));
+    let mut model = job(1e9, 20, 20).with_proof_method(ProofMethod::FullAudit(2));
+    model.stages.truncate(3);
+    let job = run(&mut grid, model);
+    let audits = attempts(&grid, job, 1, AttemptKind::Audit);
+    let by_the_cut_off = audits.iter().filter(|it| cut_off.contains(&it.who)).count();
+    assert!((12..30).contains(&by_the_cut_off), "{by_the_cut_off}");
+    assert_eq!((audits.len(), grid.job(job).progress.notary_runs), (40, 0));
+}
+
+#[test]
+fn a_sampled_audit_of_a_sealed_reducer_does_not_have_the_whole_shuffle_forwarded() {
+    let mut grid = grid_of(400, behind(Reach::Punchable));
+    add(&mut grid, 200, behind(Reach::None));
+    grid.run_for(MINUTE);
+    let job = run(&mut grid, job(1e9, 20, 20).with_audit_rate(1.0));
+    assert_eq!((grid.totals().bytes_forwarded, grid.job(job).progress.notary_runs), (0, 1));
+}
+
+#[test]
+fn a_job_ends_although_the_only_worker_that_seems_connectable_is_not() {
+    let mut grid = grid_of(2, behind(Reach::Hard));
+    grid.add_worker(behind(Reach::None), Behaviour::FeignsOpenNat);
+    grid.step();
+    run(&mut grid, job(1e9, 18, 9));
+}
+
+#[test]
+fn an_inflated_output_is_run_by_a_notary_and_not_forwarded() {
+    let mut grid = grid_of(10, behind(Reach::Punchable));
+    let liar = grid.add_worker(behind(Reach::None), Behaviour::Inflates);
+    grid.step();
+    let job = run(&mut grid, job(1e9, 22, 20));
+    assert!(mappers_given_to(&grid, job, &[liar]) > 0);
+    assert_eq!(count(&grid, AttemptKind::Forward), 0);
+}
+
+#[test]
+fn one_that_leaves_hands_its_outputs_to_a_notary() {
+    let (mut grid, mut model) = (grid_of(4, behind(Reach::Hard)), job(1e8, 4, 1));
+    (model.stages[0].forward_bytes, model.stages[1].edge) = (1 << 20, Edge::FanIn);
+    model.stages[0].run_cpu_s = 40.0;
+    let job = grid.submit(model.with_proof_method(ProofMethod::FullAudit(0)));
+    let leaver = producer(&mut grid, job, FIRST_MAPPER);
+    wait(&mut grid, |grid| grid.job(job).task(FIRST_MAPPER).output.is_some());
+    grid.ask_to_leave(leaver);
+    finish(&mut grid, job);
+    assert_eq!((count(&grid, AttemptKind::Copy), grid.job(job).progress.regenerated), (0, 0));
+}
