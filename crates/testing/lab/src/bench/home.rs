@@ -11,11 +11,11 @@ use serde_json::{Value, json};
 
 use super::{
     timed::{Timed, Widths},
+    volume::LIARS,
     workload::Workload,
 };
 use crate::{Assay, Churn, ChurnRate, Cluster, LinkRates, Metrics, Spec, traffic::WorkerTraffic};
 
-pub const LIARS: &str = "always=1,once@count=1,once@shuffle=1,once@graph=1";
 const LINK: LinkRates = LinkRates { down_mbit: 10.0, up_mbit: 2.0 };
 /// The notaries have 1 Mbit/s each way for each worker: 200 in all.
 const NOTARY_MBIT_PER_WORKER: f64 = 1.0;

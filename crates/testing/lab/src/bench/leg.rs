@@ -83,6 +83,11 @@ impl Payload {
         (self.input / notary_link).max(self.shuffle / uplinks) + self.result / notary_link.min(uplinks)
     }
 
+    /// One copy of all that workers must send.
+    pub fn sent_by_workers(self) -> f64 {
+        self.shuffle + self.tables + self.result
+    }
+
     /// Takes the size of each stage at the last moment when all of its outputs were current.
     pub fn see(&mut self, status: &JobStatus) {
         let stages = status.stages.iter().zip(&status.activity.stages);
@@ -177,7 +182,7 @@ fn time_beside(cluster: &Cluster, reads: PathBuf) -> JoinHandle<Result<(f64, Job
     })
 }
 
-fn copy_files(from: &Path, to: &Path) -> Result<()> {
+pub fn copy_files(from: &Path, to: &Path) -> Result<()> {
     fs::create_dir_all(to)?;
     for entry in fs::read_dir(from)? {
         let entry = entry?;

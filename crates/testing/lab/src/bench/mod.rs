@@ -10,6 +10,7 @@ pub mod empty;
 mod footprint;
 mod gauges;
 mod home;
+mod homes;
 pub(crate) mod host;
 mod intake;
 mod leg;
@@ -53,6 +54,8 @@ enum BenchProfile {
     Local(local::Options),
     /// How fast input gets in: many gzip files, one large one, and an import that notaries share
     Intake(intake::Options),
+    /// Where volunteers live: 5 Gbases on 150 PCs behind NATs, on lines that the kernel shapes. It needs root
+    Homes(homes::Options),
     /// A young grid, short of uplink: 6 Gbases on 60 uneven lines, unchecked, calm, and with liars and churn
     Pilot(volume::Options),
     /// The full-size job's proportions, short of the notaries' link: 4 Gbases on 125 uneven lines, in the same legs
@@ -88,6 +91,7 @@ pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<
     let mut figures = match profile {
         BenchProfile::Local(options) => local::run(assay, seed, &options),
         BenchProfile::Intake(options) => intake::run(assay, seed, &options),
+        BenchProfile::Homes(options) => homes::run(assay, seed, &options),
         BenchProfile::Pilot(options) => volume::run(assay, seed, volume::PILOT, &options),
         BenchProfile::Miniature(options) => volume::run(assay, seed, volume::MINIATURE, &options),
         BenchProfile::Saturated(options) => volume::run(assay, seed, volume::SATURATED, &options),
@@ -105,6 +109,7 @@ pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<
     figures["seed"] = seed.into();
     round(&mut figures);
     println!("{}", if json { figures.to_string() } else { format!("{figures:#}") });
+    ensure!(!figures["correct"].is_null(), "a job was stopped before its end");
     ensure!(
         figures["correct"] == true,
         "a job did not end with the reference's root, so the figures are void"

@@ -40,7 +40,7 @@ pub struct Widths {
 }
 
 impl Widths {
-    fn flags(&self) -> impl Iterator<Item = String> {
+    pub(super) fn flags(&self) -> impl Iterator<Item = String> {
         let flags =
             [("mappers", self.mappers), ("reducers", self.reducers), ("graph-tasks", self.graph_tasks)];
         flags.into_iter().filter_map(|(flag, width)| Some(format!("--{flag}={}", width?)))

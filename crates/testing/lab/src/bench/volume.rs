@@ -8,16 +8,16 @@ use std::{path::PathBuf, thread, time::Duration};
 use anyhow::Result;
 use assay_sim::EtaErrors;
 use bytesize::ByteSize;
-use clap::ValueEnum;
 use serde_json::{Map, Value, json};
 
 use super::{
     dataset::Dataset,
-    home::LIARS,
     leg::{Leg, LegOutcome, Payload},
     timed::Widths,
 };
 use crate::{Assay, ChurnRate, LinkRates, Spec, cluster::bytes_per_second, reads::BaseCount};
+
+pub const LIARS: &str = "always=1,once@count=1,once@shuffle=1,once@graph=1";
 
 /// A young grid, where uplinks are scarce.
 pub const PILOT: Setup = Setup {
@@ -27,7 +27,7 @@ pub const PILOT: Setup = Setup {
     link_spread: 0.5,
     notary_mbit: Some(200.0),
     bases: BaseCount(6_000_000_000),
-    legs: &[LegKind::Unchecked, LegKind::Calm, LegKind::Hostile],
+    legs: LegKind::ALL,
 };
 
 /// The full-size job's proportions, where the notaries' link is scarce.
@@ -52,7 +52,7 @@ pub const SATURATED: Setup = Setup {
 };
 
 /// Where the unchecked leg's time is not known, churn is paced as if it were this many times the estimated floor.
-const ASSUMED_T_VS_FLOOR: f64 = 1.25;
+pub const ASSUMED_T_VS_FLOOR: f64 = 1.25;
 
 /// A fleet and the size of its job.
 #[derive(Clone, Copy)]
@@ -68,22 +68,11 @@ pub struct Setup {
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// Only these legs
-    #[arg(long, value_delimiter = ',')]
-    legs: Vec<LegKind>,
+    #[command(flatten)]
+    legs: Legs,
     /// Run the legs at once
     #[arg(long)]
     side_by_side: bool,
-    /// The unchecked leg's time in an earlier run, which paces the churn. Without that leg before it, or this, the
-    /// hostile leg assumes 1.25 times the floor
-    #[arg(long, value_name = "SECONDS")]
-    t: Option<f64>,
-    /// In the hostile leg
-    #[arg(long, default_value = LIARS)]
-    liars: String,
-    /// The percentage of the workers that the hostile leg replaces in each `T`
-    #[arg(long, default_value_t = 20.0)]
-    churn: f64,
     /// Give each worker this many times an even share of the job's outputs as its disk
     #[arg(long, value_name = "TIMES")]
     disk_factor: Option<f64>,
@@ -102,6 +91,24 @@ pub struct Options {
     with: String,
     #[command(flatten)]
     common: Common,
+}
+
+/// Which legs to run, and how hostile the last one is.
+#[derive(clap::Args)]
+pub struct Legs {
+    /// Only these legs
+    #[arg(long, value_delimiter = ',')]
+    legs: Vec<LegKind>,
+    /// The unchecked leg's time in an earlier run, which paces the churn. Without that leg before it, or this, the
+    /// hostile leg assumes 1.25 times the floor
+    #[arg(long, value_name = "SECONDS")]
+    pub t: Option<f64>,
+    /// In the hostile leg
+    #[arg(long, default_value = LIARS)]
+    liars: String,
+    /// The percentage of the workers that the hostile leg replaces in each `T`
+    #[arg(long, default_value_t = 20.0)]
+    pub churn: f64,
 }
 
 /// The options of every benchmark that runs legs.
@@ -123,7 +130,7 @@ pub struct Common {
     pub widths: Widths,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum LegKind {
     /// No checks, liars or churn. Its time is `T`
     Unchecked,
@@ -136,11 +143,10 @@ pub enum LegKind {
 pub fn run(assay: &Assay, seed: u64, setup: Setup, options: &Options) -> Result<Value> {
     let setup = setup.resized(&options.common);
     let dataset = Dataset::get(assay, setup.bases, seed, options.common.cache.as_deref())?;
-    let asked = if options.legs.is_empty() { setup.legs } else { &options.legs };
-    let kinds = LegKind::value_variants().iter().copied().filter(|kind| asked.contains(kind));
+    let kinds = options.legs.or(setup.legs);
     let run_leg = |kind: LegKind, t: Option<f64>| {
         let floor_seconds = setup.estimated_floor_seconds();
-        let t = t.or(options.t).unwrap_or(ASSUMED_T_VS_FLOOR * floor_seconds);
+        let t = t.or(options.legs.t).unwrap_or(ASSUMED_T_VS_FLOOR * floor_seconds);
         let leg = Leg {
             name: kind.name(),
             is_quiet: false,
@@ -166,7 +172,7 @@ pub fn run(assay: &Assay, seed: u64, setup: Setup, options: &Options) -> Result<
             legs.push(run_leg(kind, find(&legs, LegKind::Unchecked).map(|leg| leg.timed.seconds))?);
         }
     }
-    Ok(figures(setup, &legs, options.t))
+    Ok(figures(setup, &legs, options.legs.t))
 }
 
 fn find(legs: &[(LegKind, LegOutcome)], wanted: LegKind) -> Option<&LegOutcome> {
@@ -208,14 +214,13 @@ impl Options {
     fn spec(&self, setup: Setup, kind: LegKind, seed: u64, t: f64) -> Result<Spec> {
         let flags = match kind {
             LegKind::Unchecked => "--assurance none".into(),
-            LegKind::Hostile if !self.liars.is_empty() => format!("--liars {}", self.liars),
-            LegKind::Calm | LegKind::Hostile => String::new(),
+            LegKind::Calm | LegKind::Hostile => self.legs.liar_flags(kind),
         };
         let failing =
             self.failing_lines.then(|| format!("--slow-lines 10 --halving 25/{t} --sleeping 10/{t}"));
         let mut spec = setup.spec(seed, &format!("{flags} {} {}", failing.unwrap_or_default(), self.with))?;
         if kind == LegKind::Hostile {
-            spec.churn = Some(ChurnRate { percent: self.churn, period: Duration::from_secs_f64(t) });
+            spec.churn = Some(ChurnRate { percent: self.legs.churn, period: Duration::from_secs_f64(t) });
         }
         if let Some(factor) = self.disk_factor {
             let Payload { shuffle, tables, result, .. } = Payload::estimate(setup.bases.0);
@@ -253,8 +258,24 @@ impl Setup {
     }
 }
 
+impl Legs {
+    /// The legs that were asked for, or else `usual`, in the order in which they run.
+    pub fn or<'a>(&'a self, usual: &'a [LegKind]) -> impl Iterator<Item = LegKind> + Send {
+        let asked = if self.legs.is_empty() { usual } else { &self.legs };
+        LegKind::ALL.iter().copied().filter(|kind| asked.contains(kind))
+    }
+
+    /// The flags of `lab up` for this leg's liars.
+    pub fn liar_flags(&self, kind: LegKind) -> String {
+        let has_liars = kind == LegKind::Hostile && !self.liars.is_empty();
+        if has_liars { format!("--liars {}", self.liars) } else { String::new() }
+    }
+}
+
 impl LegKind {
-    fn name(self) -> &'static str {
+    pub const ALL: &[Self] = &[Self::Unchecked, Self::Calm, Self::Hostile];
+
+    pub fn name(self) -> &'static str {
         match self {
             Self::Unchecked => "unchecked",
             Self::Calm => "calm",

@@ -25,8 +25,17 @@ impl Cluster {
 impl Metrics {
     /// Reads the metrics of the node whose base URL is `url`.
     pub fn scrape(url: &str) -> Result<Self> {
-        let http =
-            reqwest::Client::builder().tls_certs_only([]).no_proxy().timeout(SCRAPE_TIMEOUT).build()?;
+        Self::scrape_trusting(url, &[])
+    }
+
+    /// The same over HTTPS, with the certificates of `authorities` in PEM.
+    pub fn scrape_trusting(url: &str, authorities: &[u8]) -> Result<Self> {
+        let authorities = reqwest::Certificate::from_pem_bundle(authorities)?;
+        let http = reqwest::Client::builder()
+            .tls_certs_only(authorities)
+            .no_proxy()
+            .timeout(SCRAPE_TIMEOUT)
+            .build()?;
         let text = block_on(async { http.get(format!("{url}/metrics")).send().await?.text().await })?;
         let samples = text.lines().filter_map(|line| line.split_once(' '));
         Ok(Self(samples.filter_map(|(name, value)| Some((name.into(), value.parse().ok()?))).collect()))

@@ -1,0 +1,283 @@
+//! A small internet of network namespaces, from which no packet can escape.
+//!
+//! ```text
+//! PC ── router (NAT) ══ line ══╗
+//! PC ── router (NAT) ══ line ══╬═ backbone ─┬─ three servers
+//!                      delay ──╝            └─ the client, which is this process
+//! ```
+//!
+//! A line is a `tbf` each way. Every packet from or to a home passes the backbone's delay device once, and is then
+//! counted by nftables, and perhaps lost. Servers and client reach each other at once, and with no limit.
+
+use std::{collections::BTreeMap, net::Ipv4Addr, time::Duration};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::{
+    delay::{self, DelayLine},
+    namespace::Namespace,
+};
+use crate::{
+    LinkRates,
+    cluster::{bytes_per_second, cores},
+};
+
+/// The backbone's own address. Packets to it wait at a home's line, but are not delayed, lost or counted.
+pub const BACKBONE: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 1);
+const CLIENT: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 2);
+const SERVERS: &str = "198.51.100.0/24";
+/// The range that RFC 2544 reserves for benchmarks.
+const HOMES: &str = "198.18.0.0/15";
+const FIRST_HOME: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
+const ONE_WAY: Duration = Duration::from_millis(40);
+const LOSES_ONE_IN: u32 = 1000;
+const BUFFER: Duration = Duration::from_millis(200);
+/// A packet with fewer hops to live dies on the way, as those that only open a NAT are meant to.
+const HOPS: u8 = 8;
+/// Both ends of every cable have one hardware address and no ARP, whose packets a full line could drop.
+const PLUG: &str = "address 02:00:00:00:00:01 arp off";
+const CORES_PER_DELAY_QUEUE: usize = 4;
+
+pub struct Internet {
+    backbone: Namespace,
+    client: Namespace,
+    delay: DelayLine,
+}
+
+/// What a home's router does to UDP. None lets in a packet that was not asked for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Nat {
+    /// A socket keeps its public port, whomever it talks to.
+    PortRestricted,
+    /// A socket has another public port for each peer.
+    Symmetric,
+    NoUdp,
+}
+
+pub struct Home {
+    pub pc: Namespace,
+    router: Namespace,
+    pub line: LinkRates,
+}
+
+/// IP packets, and their bytes with the IP header.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Count {
+    pub packets: u64,
+    pub bytes: u64,
+}
+
+/// The backbone's counters, by name.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Traffic(BTreeMap<String, Count>);
+
+/// Packets that queues passed on and dropped.
+#[derive(Clone, Copy, Default, Deserialize)]
+pub struct Queued {
+    pub packets: u64,
+    pub drops: u64,
+}
+
+impl Internet {
+    /// Connects the calling thread's namespace as the client's.
+    pub fn new() -> Result<Self> {
+        let (backbone, client) = (Namespace::new()?, Namespace::current()?);
+        backbone.make_router()?;
+        let queues = cores::allowed()?.len().div_ceil(CORES_PER_DELAY_QUEUE);
+        let delay = DelayLine::open(&backbone, ONE_WAY, queues)?;
+        let device = delay::DEVICE;
+        backbone.ip(&format!(
+            "link set lo up
+            address add {BACKBONE}/32 dev lo
+            link set {device} txqueuelen 30000 up
+            route add default dev {device} table 100
+            rule add pref 10 iif {device} lookup main
+            rule add pref 11 from {BACKBONE} lookup main
+            rule add pref 20 from {HOMES} lookup 100
+            rule add pref 21 to {HOMES} lookup 100"
+        ))?;
+        backbone.run("nft -f -", &backbone_rules())?;
+        let internet = Self { backbone, client, delay };
+        internet.connect(&internet.client, "client", CLIENT)?;
+        Ok(internet)
+    }
+
+    /// The address of the server with this number, from 0.
+    pub fn server_address(number: u8) -> Ipv4Addr {
+        Ipv4Addr::new(198, 51, 100, number + 1)
+    }
+
+    pub fn add_server(&self, number: u8) -> Result<Namespace> {
+        let server = Namespace::new()?;
+        self.connect(&server, &format!("server{number}"), Self::server_address(number))?;
+        Ok(server)
+    }
+
+    /// Many threads may call this at once. All PCs have the same private address, as many real ones do.
+    pub fn add_home(&self, number: u32, line: LinkRates, nat: Nat) -> Result<Home> {
+        let (router, pc) = (Namespace::new()?, Namespace::new()?);
+        let cable = format!("home{number}");
+        router.make_router()?;
+        self.connect(&router, &cable, Ipv4Addr::from_bits(FIRST_HOME.to_bits() + number))?;
+        shape(&self.backbone, &cable, line.down_mbit)?;
+        shape(&router, "wan", line.up_mbit)?;
+        router.run("nft -f -", &router_rules(nat))?;
+        router.ip(&format!(
+            "link add lan {PLUG} type veth peer name eth0 {PLUG} netns {}
+            address add 192.168.1.1/24 dev lan
+            link set lan up",
+            pc.path()
+        ))?;
+        pc.ip("link set lo up
+            address add 192.168.1.2/24 dev eth0
+            link set eth0 up
+            route add default via 192.168.1.1")?;
+        Ok(Home { pc, router, line })
+    }
+
+    fn connect(&self, machine: &Namespace, cable: &str, address: Ipv4Addr) -> Result<()> {
+        self.backbone.ip(&format!(
+            "link add {cable} {PLUG} type veth peer name wan {PLUG} netns {}
+            link set {cable} up
+            route add {address}/32 dev {cable}",
+            machine.path()
+        ))?;
+        machine.ip(&format!(
+            "link set lo up
+            address add {address}/32 dev wan
+            link set wan up
+            route add default via {BACKBONE} dev wan onlink"
+        ))
+    }
+
+    pub fn backbone(&self) -> &Namespace {
+        &self.backbone
+    }
+
+    /// Everything that has been counted so far.
+    pub fn traffic(&self) -> Result<Traffic> {
+        let listing: Value = serde_json::from_str(&self.backbone.run("nft -j list counters", "")?)?;
+        let counters =
+            listing["nftables"].as_array().into_iter().flatten().filter_map(|it| it.get("counter"));
+        let named =
+            |counter: &Value| Some((counter["name"].as_str()?.into(), Count::deserialize(counter).ok()?));
+        Ok(Traffic(counters.map(named).collect::<Option<_>>().context("nft lists counters in another way")?))
+    }
+
+    /// The lines towards all homes together.
+    pub fn downlinks(&self) -> Result<Queued> {
+        queued(&self.backbone)
+    }
+
+    /// The share of all packets that the delay device held for too long, or had no room for. The machine is to blame.
+    pub fn mishandled_share(&self) -> Result<f64> {
+        let command = format!("ip -j -s link show {}", delay::DEVICE);
+        let device: Value = serde_json::from_str(&self.backbone.run(&command, "")?)?;
+        let dropped =
+            device[0]["stats64"]["tx"]["dropped"].as_u64().context("ip lists devices in another way")?;
+        let (packets, late) = self.delay.packets_and_late();
+        Ok((late + dropped) as f64 / (packets + dropped).max(1) as f64)
+    }
+}
+
+impl Drop for Internet {
+    /// The kernel takes its time to remove a namespace, and the next leg needs the client's end of the cable at once.
+    fn drop(&mut self) {
+        let _ = self.client.ip("link delete wan");
+    }
+}
+
+impl Home {
+    pub fn uplink(&self) -> Result<Queued> {
+        queued(&self.router)
+    }
+}
+
+impl Traffic {
+    pub fn get(&self, counter: &str) -> Count {
+        self.0.get(counter).copied().unwrap_or_default()
+    }
+
+    pub fn since(&self, earlier: &Self) -> Self {
+        let since = |(name, now): (&String, &Count)| {
+            let before = earlier.get(name);
+            (name.clone(), Count { packets: now.packets - before.packets, bytes: now.bytes - before.bytes })
+        };
+        Self(self.0.iter().map(since).collect())
+    }
+}
+
+fn backbone_rules() -> String {
+    let delayed = format!("iifname {}", delay::DEVICE);
+    let from_homes = format!("{delayed} ip saddr {HOMES}");
+    let counters = [
+        ("from_homes", from_homes.clone()),
+        ("tcp_to_servers", format!("{from_homes} ip daddr {SERVERS} ip protocol tcp")),
+        ("udp_to_servers", format!("{from_homes} ip daddr {SERVERS} ip protocol udp")),
+        ("udp_to_peers", format!("{from_homes} ip daddr {HOMES} ip protocol udp")),
+        ("tcp_syn", format!("{from_homes} tcp flags & (syn | ack) == syn")),
+        // A long header of the type Initial, and then version 1. Both ends of a new connection send some.
+        ("quic_initial", format!("{from_homes} ip protocol udp @th,64,8 & 0xb0 == 0x80 @th,72,32 1")),
+        ("servers_to_homes", format!("{delayed} ip saddr {SERVERS}")),
+        ("between_servers", format!("ip saddr {SERVERS} ip daddr {SERVERS}")),
+    ];
+    let declared: String = counters.iter().map(|(name, _)| format!("counter {name} {{}}\n")).collect();
+    let counted: String =
+        counters.iter().map(|(name, which)| format!("{which} counter name {name}\n")).collect();
+    format!(
+        "table ip backbone {{
+            {declared}
+            chain arriving {{
+                type filter hook prerouting priority filter
+                {counted}
+                {delayed} ip ttl < {HOPS} drop
+                {delayed} numgen random mod {LOSES_ONE_IN} 0 drop
+            }}
+        }}"
+    )
+}
+
+fn router_rules(nat: Nat) -> String {
+    let ports = if nat == Nat::Symmetric { "fully-random" } else { "" };
+    let udp = if nat == Nat::NoUdp { "drop" } else { "accept" };
+    format!(
+        "table ip home {{
+            chain leaving {{ type nat hook postrouting priority srcnat; oifname wan masquerade {ports}; }}
+            chain to_router {{ type filter hook input priority filter; iifname wan drop; }}
+            chain through {{
+                type filter hook forward priority filter
+                iifname wan ct state != {{ established, related }} drop
+                iifname lan ip protocol udp ip daddr != {BACKBONE} {udp}
+            }}
+        }}"
+    )
+}
+
+fn shape(namespace: &Namespace, device: &str, mbit: f64) -> Result<()> {
+    /// A full packet, with its Ethernet header.
+    const FRAME_BYTES: f64 = 1514.0;
+    let rate = bytes_per_second(mbit);
+    let burst = (rate / 1000.0).max(2.0 * FRAME_BYTES);
+    let limit = (rate * BUFFER.as_secs_f64()).max(burst);
+    let command =
+        format!("tc qdisc add dev {device} root tbf rate {rate:.0}bps burst {burst:.0} limit {limit:.0}");
+    namespace.run(&command, "").map(drop)
+}
+
+/// The sum over the namespace's `tbf` queues.
+fn queued(namespace: &Namespace) -> Result<Queued> {
+    let queues: Vec<Value> = serde_json::from_str(&namespace.run("tc -j -s qdisc show", "")?)?;
+    let lines = queues.iter().filter(|queue| queue["kind"] == "tbf");
+    lines.map(|line| Ok(Queued::deserialize(line)?)).sum()
+}
+
+impl std::iter::Sum for Queued {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, it| Self {
+            packets: sum.packets + it.packets,
+            drops: sum.drops + it.drops,
+        })
+    }
+}

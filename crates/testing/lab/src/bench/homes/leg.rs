@@ -1,0 +1,210 @@
+//! One job on a fresh grid of homes, from the start of `job submit` until it is final, and its figures.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::Path,
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use assay_api::{Acknowledged, JobStatus};
+use assay_client::Client;
+use serde_json::{Value, json};
+
+use super::{Options, delay::TOLERANCE, grid::Grid, starvation::Trial, timeline::Timeline};
+use crate::{
+    Churn,
+    bench::{
+        dataset::Dataset,
+        leg::{Payload, copy_files},
+        workload::Cost,
+    },
+    liar::Collusion,
+    waiting::{block_on, pause},
+};
+
+const WATCH: Duration = Duration::from_millis(100);
+/// The machine was the limit if its cores were this busy in this share of the seconds.
+const BUSY: (f64, f64) = (0.9, 0.1);
+/// Or if it delayed this share of the packets for too long.
+const MISHANDLED_SHARE_MAX: f64 = 0.02;
+
+pub struct Leg<'a> {
+    pub name: &'a str,
+    pub options: &'a Options,
+    pub dataset: &'a Dataset,
+    pub estimate: Payload,
+    pub churn: Option<Churn>,
+}
+
+/// What the client's thread has seen, and when.
+enum Seen {
+    Uploaded(Cost),
+    Status(Box<JobStatus>, Instant),
+    /// No coordinator answered.
+    Nothing,
+}
+
+/// What was seen of the job.
+struct Watched {
+    seconds: f64,
+    upload: Option<Cost>,
+    status: Option<JobStatus>,
+    payload: Payload,
+    timeline: Timeline,
+    trial: Option<Trial>,
+}
+
+impl Leg<'_> {
+    pub fn run(mut self, grid: &mut Grid) -> Result<Value> {
+        let (traffic_before, cpu_before) = (grid.internet.traffic()?, grid.cpu_seconds());
+        let _before_the_job = grid.owners.take();
+        let watched = self.watch(grid, Timeline::begin(traffic_before.clone()));
+        let (traffic, added_delay) = (grid.internet.traffic()?.since(&traffic_before), grid.owners.take());
+        let mut cpu: BTreeMap<_, _> = grid
+            .cpu_seconds()
+            .into_iter()
+            .map(|(role, now)| (role.clone(), now - cpu_before[&role]))
+            .collect();
+        let kept = self.options.common.logs.as_ref().map(|logs| logs.join(self.name));
+        kept.iter().try_for_each(|kept| copy_files(&grid.dir().join("logs"), kept))?;
+        let Watched { seconds, upload, status, mut payload, timeline, trial } = watched?;
+        kept.iter().try_for_each(|kept| save(&timeline, &kept.join("timeline.jsonl")))?;
+        let (upload, status) =
+            upload.zip(status).context("the job was stopped before it was acknowledged")?;
+        let starvation = trial.map(|trial| trial.figures(&timeline, status.progress.tasks));
+        cpu.insert("client".into(), upload.cpu.as_secs_f64());
+
+        let is_stopped = !status.phase.is_final();
+        if is_stopped {
+            payload = self.estimate;
+        } else {
+            payload.input = grid.notary_metric("assay_notary_input_bytes_total")?;
+        }
+        let correct = match (is_stopped, grid.has_misbehaved()?) {
+            (_, true) => Some(false),
+            (true, false) => None,
+            (false, false) => Some(self.dataset.is_answered_by(&status)?),
+        };
+        let uplinks = timeline.mean(|second| second.uplinks).unwrap_or_else(|| grid.uplinks());
+        let floor_seconds = payload.floor_seconds(uplinks, f64::INFINITY);
+        let [up, down] = grid.lines()?;
+        let lost = |drops: u64, packets: u64| drops as f64 / (drops + packets).max(1) as f64;
+        let to_workers = grid.notary_metric("assay_notary_to_workers_bytes_total").ok();
+        let busy_share = timeline.mean(|second| f64::from(second.cores_used > BUSY.0)).unwrap_or_default();
+        let mishandled_share = grid.internet.mishandled_share()?;
+        let machine_was_the_limit = busy_share > BUSY.1 || mishandled_share > MISHANDLED_SHARE_MAX;
+        if machine_was_the_limit {
+            eprintln!(
+                "This measured the machine, and not the grid: its cores were full for {:.0}% of the time, and it \
+                 dropped {:.1}% of the packets or held them over {TOLERANCE:?} too long.",
+                100.0 * busy_share,
+                100.0 * mishandled_share
+            );
+        }
+        Ok(json!({
+            "correct": correct,
+            "stopped_at_percent": is_stopped.then_some(status.activity.work_done_percent),
+            "failure": status.failure,
+            "seconds": seconds,
+            "upload_seconds": upload.wall.as_secs_f64(),
+            "floor_seconds": floor_seconds,
+            "time_vs_floor": seconds / floor_seconds,
+            "wire_over_payload": traffic.get("from_homes").bytes as f64 / payload.sent_by_workers(),
+            "operator_sent_times": traffic.get("servers_to_homes").bytes as f64 / payload.input,
+            "input_sent_times": to_workers.map(|bytes| bytes / payload.input),
+            "lost_at_lines": lost(up.drops + down.drops, up.packets + down.packets),
+            "lost_at_uplinks": lost(up.drops, up.packets),
+            "added_delay_ms": added_delay,
+            "regenerated_share": status.progress.regenerated as f64 / status.progress.tasks as f64,
+            "uplinks_used": timeline.mean(|second| second.uplinks_used),
+            "traffic": traffic,
+            "payload_bytes": payload,
+            "widths": status.stages.iter().map(|stage| stage.tasks).collect::<Vec<_>>(),
+            "progress": status.progress,
+            "cpu_seconds": cpu,
+            "lies": Collusion::of(grid.dir()).lies()?.len(),
+            "convicted": status.convicted.len(),
+            "workers_replaced": self.churn.map_or(0, |churn| churn.replaced()),
+            "nodes_that_stopped": grid.stopped(),
+            "starvation": starvation,
+            "machine_was_the_limit": machine_was_the_limit,
+            "cores_used": timeline.mean(|second| second.cores_used),
+            "packets_late_share": mishandled_share,
+        }))
+    }
+
+    fn watch(&mut self, grid: &mut Grid, timeline: Timeline) -> Result<Watched> {
+        let floor_seconds = self.estimate.floor_seconds(grid.uplinks(), f64::INFINITY);
+        let limit_seconds = self.options.stop_at.map_or(f64::INFINITY, |times| times * floor_seconds);
+        let (began, (sender, seen)) = (Instant::now(), mpsc::channel());
+        let mut submit = grid.command(["job", "submit", "--json"]);
+        submit.args(self.options.common.widths.flags()).args(&self.dataset.files);
+        let (client, dir) = (grid.client.clone(), grid.dir().to_owned());
+        // The client has a thread to itself, so that neither it nor the timeline can delay the other.
+        let client = thread::spawn(move || {
+            let (upload, printed) = Cost::of(&mut submit, &dir)?;
+            sender.send(Seen::Uploaded(upload))?;
+            follow(&client, &serde_json::from_str(&printed)?, &sender)
+        });
+
+        let mut watched = Watched {
+            seconds: 0.0,
+            upload: None,
+            status: None,
+            payload: Payload::default(),
+            timeline,
+            trial: None,
+        };
+        loop {
+            match seen.recv_timeout(WATCH) {
+                Ok(Seen::Uploaded(upload)) => {
+                    let starvation = self.options.starvation;
+                    watched.upload = Some(upload);
+                    watched.trial =
+                        starvation.starve.map(|who| Trial::begin(starvation, grid.pids(who.role())));
+                }
+                Ok(Seen::Status(status, when)) => {
+                    watched.payload.see(&status);
+                    if watched.status.insert(*status).phase.is_final() {
+                        return Ok(Watched { seconds: (when - began).as_secs_f64(), ..watched });
+                    }
+                }
+                Ok(Seen::Nothing) | Err(mpsc::RecvTimeoutError::Timeout) => {}
+                Err(mpsc::RecvTimeoutError::Disconnected) => {
+                    return client.join().expect("the client's thread does not panic").map(|()| watched);
+                }
+            }
+            watched.seconds = began.elapsed().as_secs_f64();
+            if watched.seconds > limit_seconds {
+                return Ok(watched);
+            }
+            pause(Duration::ZERO)?;
+            watched.timeline.tick(grid, watched.status.as_ref())?;
+            for _ in 0..self.churn.as_mut().map_or(0, Churn::take_due) {
+                grid.replace_a_worker()?;
+            }
+        }
+    }
+}
+
+/// Passes on the job's status until nobody listens.
+fn follow(client: &Client, job: &Acknowledged, sender: &mpsc::Sender<Seen>) -> Result<()> {
+    loop {
+        let seen = block_on(client.status(job.id)).map(|status| Seen::Status(status.into(), Instant::now()));
+        sender.send(seen.unwrap_or(Seen::Nothing))?;
+        pause(WATCH)?;
+    }
+}
+
+fn save(timeline: &Timeline, file: &Path) -> Result<()> {
+    let line = |second| {
+        let mut second = serde_json::to_value(second)?;
+        crate::bench::round(&mut second);
+        Ok(format!("{second}\n"))
+    };
+    Ok(fs::write(file, timeline.seconds().iter().map(line).collect::<Result<String>>()?)?)
+}
