@@ -27,7 +27,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [user-seals](user-seals.md) | Running a stranger's check beside the grid's secrets, and noticing when it is unsound. |
 | [kinship](kinship.md) | All-pairs genetic distance, sealed by Freivalds' test, and what the trusted side then costs. |
 | [third-pipeline](third-pipeline.md) | Writing a sealed pipeline from the guide alone, and why fuel does not bound a hostile seal's time. |
-| [fair-cpu](fair-cpu.md) | Sharing a notary's cores by time used, so that a slow seal delays only its own job. |
+| [fair-cpu](fair-cpu.md) | Sharing cores by time used, so that a slow seal or kernel delays only its own job. |
 | [sandbox](sandbox.md) | WebAssembly whose outcome is the same everywhere. |
 
 **Failure**

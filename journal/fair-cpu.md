@@ -1,4 +1,4 @@
-# Sharing a notary's cores by time used
+# Sharing cores by time used
 
 - **Problem.** Notaries run users' seals, and users' kernels when they settle a dispute. Fuel bounds the instructions of that code but not its time. A seal that misses the cache took
   [47 s on fuel meant for 0.1 s](third-pipeline.md#attacking-the-bounds-on-a-seal), so a job with two bytes of input could hold up every other job for hours.
@@ -49,11 +49,22 @@ The last row may hide a loss of a few percent. The machine was too noisy to tell
 **The sandbox's version is unchanged,** because how often a module is interrupted does not change what it is charged. To check that, we searched for the least fuel on which two kernels finish, with
 the builds before and after. Both builds gave 32,999,955 for a plain loop, and 114,574,090 for one that also calls the host and fills memory.
 
+## Workers share their cores too
+
+At first a worker ran each kernel to its end, on the guess that the greatest fuel lasts for minutes. An independent check measured a kernel that misses the cache at 77.5 s for each 1.5 × 10⁹ units,
+which makes the greatest fuel last about 29 hours (an estimate). Five such tasks kept another submitter's job from five workers. Three things were needed, and `other_jobs_finish_while_endless_kernels_fill_every_worker` holds them together.
+
+| What the kernel held | Now | What we did not choose |
+|---|---|---|
+| The core | Workers use the notaries' queue, and their own semaphore is gone. A task that has had a core for 30 minutes is given up, which signs nothing. After five workers, a notary runs it to the end of its fuel, at its submitter's share. | A limit in proportion to the declared fuel. An honest kernel with a large hash table is slow for the same reason as the hostile one, and a volunteer understands "no task takes over 30 minutes". |
+| Its memory, while paused | Seven slots of 500 MB would take a PC of one core past its limit, and restart it. So the bytes that a stage declares are set aside: one submitter may hold the kernels' half of the memory, and others a quarter as much again. A built-in kernel gets less memory meanwhile, and spills. | Counting slots alone, as for seals. |
+| The four attempts that the scheduler gives a core | Pausing is no use to a job that is never assigned. A job that has less than its share of the workers is assigned all the same, as on notaries. | |
+
 ## Options that we did not take
 
 None of these was built.
 
-- **A limit in seconds.** A verdict would depend on the machine and its load, and so could a conviction.
+- **A limit in seconds on notaries.** A verdict would depend on the machine and its load, and so could a conviction.
 - **Starting a thread for each job, and leaving the sharing to the operating system.** It needs no pausing. But it shares by thread, so a submitter gains by having many jobs, and the notary's `cores` setting would no longer hold.
 - **Counting all the time that a job has ever used.** Each new job would then stop a long one until it had used as much. So use fades, with a half-life of 10 s.
 - **Killing a paused seal to free its memory, and starting it again later.** Long seals could then kill each other for ever.

@@ -9,6 +9,7 @@
 
 #![warn(missing_docs)]
 
+mod budget;
 mod edges;
 mod ids;
 mod listing;
@@ -17,6 +18,7 @@ mod pipeline;
 mod risk;
 mod validate;
 
+pub use budget::Budget;
 pub use edges::{ReadSet, share};
 pub use ids::{JobId, TaskId};
 pub use listing::{Listing, ResultFile};

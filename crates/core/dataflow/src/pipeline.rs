@@ -3,7 +3,7 @@
 use assay_commitment::{Hash, PieceRef};
 use serde::{Deserialize, Serialize};
 
-use crate::{Risk, TaskId};
+use crate::{Budget, Risk, TaskId};
 
 /// A job's program and its chain of stages. Before the input has been cut, it is called a *draft*, and has no parts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,6 +57,8 @@ pub struct Stage {
     pub extras: Vec<Extra>,
     /// The most that one task may write. Every runner rejects a task that would write more.
     pub output_bytes_max: u64,
+    /// The time and memory that a user's task may use. A built-in program's follow from the bytes that it reads.
+    pub budget: Option<Budget>,
     /// How its outputs are proven.
     #[serde(rename = "cover")]
     pub proof_method: ProofMethod,

@@ -33,6 +33,7 @@ fn stage() -> impl Strategy<Value = Stage> {
             edge,
             extras,
             output_bytes_max,
+            budget: None,
             proof_method,
         },
     )
@@ -63,7 +64,7 @@ fn writing(name: &str, tasks: u32, paths: &[&str]) -> Pipeline {
         attachments: vec![],
         seals: Vec::new(),
     };
-    let stages = vec![Stage { name, tasks, edge, extras, output_bytes_max: 0, proof_method }];
+    let stages = vec![Stage { name, tasks, edge, extras, output_bytes_max: 0, budget: None, proof_method }];
     Pipeline { program, parts: 0, stages, risk: Risk::default() }
 }
 

@@ -38,6 +38,7 @@ impl Grid {
             edge: Edge::FanIn,
             extras: vec![Extra::File("file".into())],
             output_bytes_max: u64::MAX,
+            budget: None,
             proof_method: ProofMethod::NotaryRun,
         };
         let pipeline = Pipeline { program, parts: 0, stages: vec![stage], risk: Risk::default() };

@@ -105,6 +105,7 @@ fn pipeline() -> Pipeline {
         edge: Edge::FanIn,
         extras: vec![Extra::File("out".into())],
         output_bytes_max: 1 << 20,
+        budget: None,
         proof_method: ProofMethod::FullAudit(5),
     };
     let attachments = vec![PieceRef::of(b"module")];

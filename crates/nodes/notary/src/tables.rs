@@ -101,6 +101,7 @@ mod tests {
             edge: Edge::FanIn,
             extras,
             output_bytes_max: 100,
+            budget: None,
             proof_method,
         };
         let program = ProgramRef {

@@ -2,7 +2,12 @@
 //!
 //! An error from any step gives the attempt up, and nothing is signed. It is never a finding about the task's output.
 
-use std::{io, panic::AssertUnwindSafe, sync::Arc, time::Instant};
+use std::{
+    io,
+    panic::AssertUnwindSafe,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use assay_commitment::{Hash, Piece, PieceTable, Root, Signed};
 use assay_program::{Program, Scratch, Workspace};
@@ -17,20 +22,25 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     HeldOutput, KernelOutcome,
     error::StepError,
+    fair_cpu::Bounds,
     fetch::{Fetcher, Sources},
     kernel::KernelRun,
     node::RunnerNode,
     output_store::{InputCache, JobOutputs},
     peer::PeerClient,
-    semaphore::Urgency,
 };
+
+/// How long newer work may overtake an attempt that no consumer waits for. It is finite so that audits are answered even
+/// by a runner that is never idle.
+const BACKGROUND_DELAY: Duration = Duration::from_secs(10);
 
 /// One try by this runner at one thing that a task needs. Its methods are the steps: fetch, run, store and sign.
 pub struct Attempt {
     node: Arc<RunnerNode>,
     assignment: Arc<Assignment>,
     capability: Signed<FetchCapability>,
-    urgency: Urgency,
+    /// Among the attempts of one job, the earliest gets a core first.
+    priority: Instant,
     sources: Sources,
     job_outputs: Arc<JobOutputs>,
     input_cache: Arc<InputCache>,
@@ -69,8 +79,9 @@ impl Attempt {
         let is_worth_keeping = assignment.kind.runs_kernel()
             && (capability.body.fetched_stage().is_none()
                 || assignment.pipeline.producers(assignment.task).count() > 1);
+        let is_background = matches!(assignment.kind, AttemptKind::Audit | AttemptKind::Copy);
         Self {
-            urgency: Urgency::of(assignment.kind, Instant::now()),
+            priority: Instant::now() + if is_background { BACKGROUND_DELAY } else { Duration::ZERO },
             sources: Sources::new(&assignment, updates),
             job_outputs: node.output_store.job_outputs(assignment.job),
             input_cache: node
@@ -210,7 +221,7 @@ impl Attempt {
 
     /// Waits for a core, and runs `work` with the job's program on a thread that may block. A panic is an error.
     ///
-    /// On a notary, a user's code in that program is paused while other jobs are due the core, and is stopped if the
+    /// A user's code in that program is paused while other jobs are due the core, and is stopped if the
     /// future is dropped.
     pub async fn compute<R: Send + 'static>(
         &self,
@@ -220,21 +231,18 @@ impl Attempt {
         let scratch = Scratch::limited(self.node.output_store.scratch(), move |bytes| {
             node.output_store.allocate_disk(bytes)
         });
-        let workspace = || Workspace { memory_bytes: self.node.limits().kernel_bytes(), scratch };
-        if let Some(cpu) = &self.node.fair_cpu {
-            let (job, workspace) = (self.assignment.job, workspace());
-            return cpu
-                .run_program(job, self.urgency.0, program, move |program| work(program, &workspace))
-                .await;
-        }
-        let core = self.node.cores.enter(self.urgency).await;
-        let workspace = workspace();
-        // The thread holds the core, since it works on even if the attempt is ended.
-        let thread = tokio::task::spawn_blocking(move || {
-            let _core = core;
-            work(&*program, &workspace)
-        });
-        Ok(thread.await?)
+        let (Assignment { job, task, kind, pipeline, .. }, limits) = (&*self.assignment, self.node.limits());
+        let budget = pipeline.stage(task.stage).budget.filter(|_| kind.runs_kernel());
+        let bounds = Bounds { memory_bytes: budget.map_or(0, |it| it.memory_bytes), time: limits.task_time };
+        let cpu = self.node.cpu.clone();
+        let work = move |program: &dyn Program| {
+            let bytes = match budget {
+                Some(_) => limits.kernels_bytes(),
+                None => limits.built_in_bytes(cpu.held_bytes()),
+            };
+            work(program, &Workspace { memory_bytes: bytes.try_into().unwrap_or(usize::MAX), scratch })
+        };
+        self.node.cpu.run_within(bounds, *job, self.priority, program, work).await
     }
 
     /// Holds these pieces as the task's output, in place of any other, and serves them.

@@ -4,7 +4,7 @@
 //! repeat. So every error that a runner makes is listed here with its kind. Errors travel up through kernels and
 //! readers as [`io::Error`]s, which keep that kind. Those from the operating system get theirs in [`AttemptError`].
 
-use std::io;
+use std::{io, time::Duration};
 
 use assay_protocol::{AttemptError, AttemptKind, FailureKind};
 
@@ -19,6 +19,8 @@ pub(crate) enum StepError {
     WrongTable,
     #[error("the worker is paused")]
     Paused,
+    #[error("the task has had a core for {} s, which is this PC's limit", .0.as_secs())]
+    TimeLimit(Duration),
     #[error("the attempt was ended")]
     Cancelled,
     #[error("the attempt panicked")]
@@ -37,7 +39,7 @@ impl From<StepError> for AttemptError {
         let kind = match error {
             DiskLimit { .. } => FailureKind::DiskFull,
             NotariesUnavailable { .. } | WrongTable => FailureKind::Unavailable,
-            Paused | Cancelled => FailureKind::Machine,
+            Paused | TimeLimit(_) | Cancelled => FailureKind::Machine,
             Panicked | UnsupportedKind(_) | UnnamedPart | ShortTable => FailureKind::Program,
         };
         kind.because(error)

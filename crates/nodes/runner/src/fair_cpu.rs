@@ -1,6 +1,6 @@
-//! Sharing a notary's cores between submitters, and between each submitter's jobs.
+//! Sharing a runner's cores between submitters, and between each submitter's jobs.
 //!
-//! A notary runs code that users wrote: their seals, and their kernels when it settles a dispute. Fuel bounds the
+//! Workers and notaries run code that users wrote: their kernels and their seals. Fuel bounds the
 //! instructions of such code but not its time, since one instruction that misses the cache takes as long as hundreds
 //! that do not. So cores are shared by the time that is really used:
 //!
@@ -8,7 +8,8 @@
 //! used the least.** A user's code is paused after every [`TIME_SLICE`], and its core is given out again by that rule.
 //! A built-in program is never paused, because it takes little longer than reading its input does.
 //!
-//! Time decides only the order of computations. None is ever failed for being slow, so no verdict depends on a clock.
+//! Time decides the order of computations, and when a worker gives one up. That signs nothing, and a notary never does it,
+//! so no verdict depends on a clock.
 //! [`queue`] has the policy, and this module blocks and wakes the threads. `journal/fair-cpu.md` has the measurements.
 
 mod queue;
@@ -23,8 +24,10 @@ use std::{
 use assay_dataflow::JobId;
 use assay_program::{Preemptor, Program};
 use tokio::sync::oneshot;
+use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use self::queue::{ComputationId, RunQueue};
+use crate::error::StepError;
 
 /// How long a user's code runs before its core is given out again. A switch of threads costs a thousandth of this.
 const TIME_SLICE: Duration = Duration::from_millis(10);
@@ -33,7 +36,18 @@ const TIME_SLICE: Duration = Duration::from_millis(10);
 #[derive(Clone)]
 pub struct FairCpu(Arc<Mutex<State>>);
 
+/// What a user's code may take. A built-in program has no bounds.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Bounds {
+    /// Set aside for it from its start to its end.
+    pub memory_bytes: u64,
+    /// It is stopped once it has had a core for this long.
+    pub time: Option<Duration>,
+}
+
 struct State {
+    /// Has a token for each computation.
+    computations: TaskTracker,
     queue: RunQueue,
     /// For each computation that is still wanted, how to wake it if it is waiting. Dropping the sender cancels it.
     wakers: BTreeMap<ComputationId, Option<oneshot::Sender<()>>>,
@@ -43,15 +57,41 @@ struct State {
 struct Computation {
     cpu: FairCpu,
     id: ComputationId,
-    /// `None` while it has no core.
-    slice_end: Mutex<Option<Instant>>,
+    bounds: Bounds,
+    clock: Mutex<CoreClock>,
+    _token: TaskTrackerToken,
+}
+
+/// How long a computation has had a core.
+#[derive(Default)]
+struct CoreClock {
+    /// `None` while it has none.
+    slice_start: Option<Instant>,
+    earlier_slices: Duration,
 }
 
 impl FairCpu {
     /// A scheduler that lets this many computations run at once.
     pub fn new(cores: u32) -> Self {
         let queue = RunQueue::new(cores.max(1), Instant::now());
-        Self(Arc::new(Mutex::new(State { queue, wakers: BTreeMap::new() })))
+        Self(Arc::new(Mutex::new(State { computations: TaskTracker::new(), queue, wakers: BTreeMap::new() })))
+    }
+
+    /// Changes the cores, and the memory that one submitter's kernels may hold. A lower limit is reached as they end.
+    pub(crate) fn resize(&self, cores: u32, memory_bytes: u64) {
+        self.update(|state| state.queue.resize(cores.max(1), memory_bytes));
+    }
+
+    /// The memory that is set aside for users' kernels now.
+    pub(crate) fn held_bytes(&self) -> u64 {
+        self.0.lock().unwrap().queue.held_bytes()
+    }
+
+    /// Waits until no computation is left.
+    pub(crate) fn emptied(&self) -> impl Future<Output = ()> + use<> {
+        let computations = self.0.lock().unwrap().computations.clone();
+        computations.close();
+        async move { computations.wait().await }
     }
 
     /// Runs `work`, which must contain no user's code, on a blocking thread once `job` is due a core. Within a job, the
@@ -64,7 +104,7 @@ impl FairCpu {
         priority: Instant,
         work: impl FnOnce() -> R + Send + 'static,
     ) -> io::Result<R> {
-        self.computation().execute(job, priority, false, work).await
+        self.computation(Bounds::default()).execute(job, priority, false, work).await
     }
 
     /// Like [`run`](Self::run), for work that calls `program`. If that is a user's code, it is paused whenever another
@@ -76,15 +116,27 @@ impl FairCpu {
         program: Arc<dyn Program>,
         work: impl FnOnce(&dyn Program) -> R + Send + 'static,
     ) -> io::Result<R> {
-        let computation = self.computation();
+        self.run_within(Bounds::default(), job, priority, program, work).await
+    }
+
+    /// Like [`run_program`](Self::run_program), with bounds on a user's code.
+    pub(crate) async fn run_within<R: Send + 'static>(
+        &self,
+        bounds: Bounds,
+        job: JobId,
+        priority: Instant,
+        program: Arc<dyn Program>,
+        work: impl FnOnce(&dyn Program) -> R + Send + 'static,
+    ) -> io::Result<R> {
+        let computation = self.computation(bounds);
         let preemptible = program.preemptible(computation.clone());
         let can_pause = preemptible.is_some();
         computation.execute(job, priority, can_pause, move || work(&*preemptible.unwrap_or(program))).await
     }
 
-    fn computation(&self) -> Arc<Computation> {
-        let id = self.update(|state| state.queue.new_id());
-        Arc::new(Computation { cpu: self.clone(), id, slice_end: Mutex::default() })
+    fn computation(&self, bounds: Bounds) -> Arc<Computation> {
+        let (id, _token) = self.update(|state| (state.queue.new_id(), state.computations.token()));
+        Arc::new(Computation { cpu: self.clone(), id, bounds, clock: Mutex::default(), _token })
     }
 
     /// Makes a change, and then gives out any cores that are free.
@@ -113,12 +165,12 @@ impl Computation {
         let _cancel_when_dropped = CancelOnDrop(self.cpu.clone(), self.id);
         let (waker, woken) = oneshot::channel();
         self.cpu.update(|state| {
-            state.queue.insert(self.id, job, priority, can_pause);
+            state.queue.insert(self.id, job, priority, can_pause.then_some(self.bounds.memory_bytes));
             state.wakers.insert(self.id, Some(waker));
         });
         woken.await.map_err(|_| cancelled())?;
         let thread = tokio::task::spawn_blocking(move || {
-            *self.slice_end.lock().unwrap() = Some(Instant::now() + TIME_SLICE);
+            self.clock.lock().unwrap().slice_start = Some(Instant::now());
             work()
         });
         Ok(thread.await?)
@@ -127,9 +179,15 @@ impl Computation {
 
 impl Preemptor for Computation {
     fn yield_point(&self) -> io::Result<()> {
-        let mut slice_end = self.slice_end.lock().unwrap();
-        if slice_end.is_some_and(|end| Instant::now() < end) {
-            return Ok(());
+        let mut clock = self.clock.lock().unwrap();
+        if let Some(slice) = clock.slice_start.map(|start| start.elapsed()) {
+            if slice < TIME_SLICE {
+                return Ok(());
+            }
+            clock.earlier_slices += slice;
+        }
+        if let Some(limit) = self.bounds.time.filter(|&limit| clock.earlier_slices > limit) {
+            return Err(StepError::TimeLimit(limit).into());
         }
         let (waker, woken) = oneshot::channel();
         self.cpu.update(|state| {
@@ -141,13 +199,16 @@ impl Preemptor for Computation {
             }
         });
         woken.blocking_recv().map_err(|_| cancelled())?;
-        *slice_end = Some(Instant::now() + TIME_SLICE);
+        clock.slice_start = Some(Instant::now());
         Ok(())
     }
 
     fn release_core(&self) {
-        *self.slice_end.lock().unwrap() = None;
-        self.cpu.update(|state| state.queue.release_core(self.id));
+        // Where time is limited, all of it must count, and a volunteer's PC must use no more cores than it was lent.
+        if self.bounds.time.is_none() {
+            self.clock.lock().unwrap().slice_start = None;
+            self.cpu.update(|state| state.queue.release_core(self.id));
+        }
     }
 }
 
@@ -167,7 +228,7 @@ impl Drop for CancelOnDrop {
 }
 
 fn cancelled() -> io::Error {
-    crate::error::StepError::Cancelled.into()
+    StepError::Cancelled.into()
 }
 
 #[cfg(test)]
@@ -199,6 +260,18 @@ mod tests {
         fn preemptible(&self, preemptor: Arc<dyn Preemptor>) -> Option<Arc<dyn Program>> {
             Some(Arc::new(Self(Some(preemptor))))
         }
+    }
+
+    #[tokio::test]
+    async fn endless_code_is_stopped_at_its_time_limit_with_a_fault_that_is_never_signed() {
+        let (cpu, bounds) = (FairCpu::new(1), Bounds { memory_bytes: 0, time: Some(5 * TIME_SLICE) });
+        let workspace = Workspace { memory_bytes: 0, scratch: Scratch::unlimited("") };
+        let run = cpu.run_within(bounds, JobId(1), Instant::now(), Arc::new(Endless(None)), move |program| {
+            program.run(TaskId::new(0, 0), &[], &mut Vec::new(), &workspace)
+        });
+        let outcome = tokio::time::timeout(Duration::from_secs(60), run).await.expect("it was never stopped");
+        assert!(matches!(outcome, Ok(Err(Fault::Local(error))) if error.to_string().contains("limit")));
+        cpu.emptied().await;
     }
 
     #[tokio::test]

@@ -33,7 +33,6 @@ mod programs;
 mod progress;
 mod roster;
 mod runner;
-mod semaphore;
 mod session;
 mod session_state;
 mod setup;

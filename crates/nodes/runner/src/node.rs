@@ -18,7 +18,6 @@ use crate::{
     output_store::OutputStore,
     programs::ProgramCache,
     roster::SavedRoster,
-    semaphore::PrioritySemaphore,
     session_state::SessionState,
 };
 
@@ -37,10 +36,7 @@ pub(crate) struct RunnerNode {
     pub output_store: OutputStore,
     pub peers: PeerLinks,
     pub programs: ProgramCache,
-    /// A worker's cores. It keeps to one order for all jobs, since being overtaken could make it look late.
-    pub cores: PrioritySemaphore,
-    /// A notary's cores, in place of `cores`.
-    pub fair_cpu: Option<FairCpu>,
+    pub cpu: FairCpu,
     /// The origin of the times that plans and reports go by.
     pub started: Instant,
     #[cfg(feature = "lab")]

@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     FairCpu, JoinError, Limits, RunnerRole, RunnerSetup, RunningAttempt, attempt_table::AttemptTable,
     links::PeerLinks, node::RunnerNode, output_store::OutputStore, peer, programs::ProgramCache, progress,
-    roster::SavedRoster, semaphore::PrioritySemaphore, session, session_state::SessionState,
+    roster::SavedRoster, session, session_state::SessionState,
 };
 
 /// A running worker's or notary's data plane.
@@ -72,13 +72,14 @@ impl Runner {
             RunnerRole::Notary { .. } => setup.endpoint.listen(peer::ALPN, limits.connections),
         };
         let (pool, dialled) = assay_net::ConnectionPool::two_way(setup.endpoint.clone(), peer::ALPN);
-        let started = Instant::now();
+        let (started, cpu) = (Instant::now(), FairCpu::new(limits.cores));
+        cpu.resize(limits.cores, limits.kernels_bytes());
         let node = Arc::new(RunnerNode {
             key: setup.key,
             endpoint: setup.endpoint,
             roster: RwLock::new(Arc::new(roster)),
             saved_roster,
-            fair_cpu: matches!(setup.role, RunnerRole::Notary { .. }).then(|| FairCpu::new(limits.cores)),
+            cpu,
             role: setup.role,
             build: Build { release: release(), ..Build::current(setup.catalog.programs()) },
             session_state: watch::Sender::new(SessionState::default()),
@@ -86,7 +87,6 @@ impl Runner {
             output_store,
             peers: PeerLinks::new(pool, setup.up, setup.down),
             programs: ProgramCache::new(setup.catalog),
-            cores: PrioritySemaphore::new(limits.cores as usize),
             started,
             limits: RwLock::new(limits),
             #[cfg(feature = "lab")]
@@ -139,7 +139,7 @@ impl Runner {
     pub fn set_limits(&self, cores: u32, memory_bytes: u64, disk_bytes: u64) {
         let before = self.node.limits();
         let limits = Limits { cores, memory_bytes, disk_bytes, ..before };
-        self.node.cores.resize(cores as usize);
+        self.node.cpu.resize(cores, limits.kernels_bytes());
         self.node.output_store.set_limits(&limits);
         *self.node.limits.write().unwrap() = limits;
         if disk_bytes != before.disk_bytes {
@@ -150,7 +150,7 @@ impl Runner {
     /// Stops the runner, as dropping it would. The future ends once its last kernel has, and only then may another
     /// runner in this process take over the folder.
     pub fn stop(self) -> impl Future<Output = ()> + use<> {
-        self.node.cores.emptied()
+        self.node.cpu.emptied()
     }
 
     /// Tells the grid that it wants to leave, and waits until nothing depends on its outputs. That may be never, so set

@@ -3,6 +3,7 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, SecretKey};
+use assay_dataflow::Budget;
 use assay_limits::RateLimiter;
 use assay_net::Endpoint;
 use assay_program::Catalog;
@@ -117,6 +118,10 @@ pub struct Limits {
     pub cores: u32,
     /// Memory for each core. Half is the kernel's. The rest holds pieces, and what does not fit goes to disk.
     pub memory_bytes: u64,
+    /// Users' kernels may have this much together, even if half of the cores' memory is less.
+    pub kernels_bytes_min: u64,
+    /// A user's kernel is given up once it has had a core for this long. A notary has no limit, since it has the last word.
+    pub task_time: Option<Duration>,
     /// For outputs, fetched pieces and kernels' scratch files. An attempt that would need more is given up.
     pub disk_bytes: u64,
     /// How many peers may be connected to fetch from us.
@@ -133,6 +138,8 @@ impl Limits {
         Self {
             cores: 1,
             memory_bytes: 1_000_000_000,
+            kernels_bytes_min: 0,
+            task_time: Some(Budget::ORDINARY.kernel_time_max()),
             disk_bytes: 20_000_000_000,
             // All 2,000 reducers may come for a new mapper's pieces together. That is 320 MB for a while.
             connections: 2048,
@@ -146,6 +153,8 @@ impl Limits {
     pub fn notary(cores: u32) -> Self {
         Self {
             cores,
+            kernels_bytes_min: Budget::MAX.memory_bytes,
+            task_time: None,
             disk_bytes: u64::MAX,
             connections: 32_768,
             // Half of this bounds the bytes in flight, at what one core can send in a third of a second. With much
@@ -156,9 +165,16 @@ impl Limits {
         }
     }
 
-    /// The memory that one kernel may use.
-    pub(crate) fn kernel_bytes(&self) -> usize {
-        usize::try_from(self.memory_bytes / 2).unwrap_or(usize::MAX)
+    /// The memory that one submitter's kernels may hold together, running or paused. One kernel may take all of it.
+    pub(crate) fn kernels_bytes(&self) -> u64 {
+        (self.memory_bytes / 2).saturating_mul(self.cores.into()).max(self.kernels_bytes_min)
+    }
+
+    /// The memory for a built-in kernel, while users' kernels hold `held_bytes`. It spills what does not fit, so it makes
+    /// do with less and need not wait for them.
+    pub(crate) fn built_in_bytes(&self, held_bytes: u64) -> u64 {
+        let share = self.kernels_bytes().saturating_sub(held_bytes) / u64::from(self.cores.max(1));
+        share.clamp(self.memory_bytes / 8, self.memory_bytes / 2)
     }
 
     /// What a kernel may write before it spills. Growing buffers take up to twice this.

@@ -136,7 +136,11 @@ impl PipelineParser<'_> {
         let too_strict =
             "no number of audits reaches this --risk at this --hostile-share; raise one or lower the other";
         let auditors = risk.auditors(tasks).ok_or_else(|| self.refuse(too_strict))?;
-        let stages = entries.iter().map(|entry| entry.get_ref().stage(auditors)).collect();
+        let stages = entries
+            .iter()
+            .zip(&params.kernels)
+            .map(|(entry, kernel)| entry.get_ref().stage(kernel, auditors))
+            .collect();
         let draft = Pipeline { program, parts: 0, stages, risk };
         draft.validate().map_err(|invalid| {
             let is_named = |name: &str| invalid.place == format!("stage \"{name}\"");
@@ -283,7 +287,7 @@ fn read_module(path: &Path) -> Result<Vec<u8>, String> {
 }
 
 impl StageEntry {
-    fn stage(&self, auditors: u8) -> Stage {
+    fn stage(&self, kernel: &KernelParams, auditors: u8) -> Stage {
         Stage {
             name: self.name.clone(),
             tasks: self.tasks,
@@ -296,6 +300,7 @@ impl StageEntry {
                 .chain(self.witness.then_some(Extra::Witness))
                 .collect(),
             output_bytes_max: u64::from(self.output_mib.unwrap_or(DEFAULT_OUTPUT_MIB)) << 20,
+            budget: Some(kernel.budget()),
             proof_method: self.seal.map_or(ProofMethod::FullAudit(auditors), SealKind::proof_method),
         }
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use assay_commitment::{Hash, PieceRef};
-use assay_dataflow::{Pipeline, ProgramRef, ProofMethod};
+use assay_dataflow::{Budget, Pipeline, ProgramRef, ProofMethod};
 use serde::{Deserialize, Serialize};
 
 /// The program's name in every user's pipeline.
@@ -15,8 +15,9 @@ pub const VERSION: u32 = 4;
 pub const MEMORY_BYTES_MAX: u64 = 1 << 30;
 /// A notary runs a seal on each of its cores, and must not need a large machine for it.
 const SEAL_MEMORY_BYTES_MAX: u64 = 256 << 20;
-/// Ten minutes or so of a desktop core. It is also how long an endless loop can hold a volunteer's.
-pub const FUEL_MAX: u64 = 2_000_000_000_000;
+/// What a desktop core uses in a second, on code that often misses the cache. A tight loop uses several times as much.
+pub const FUEL_PER_SECOND: u64 = 4_000_000_000;
+pub const FUEL_MAX: u64 = Budget::ORDINARY.kernel_seconds as u64 * FUEL_PER_SECOND;
 const SIDES_MAX: usize = 16;
 pub const PART_BYTES_MAX: u64 = 32 << 20;
 
@@ -146,6 +147,14 @@ impl SandboxParams {
         if params.kernels.len() != pipeline.stages.len() || !params.kernels.iter().all(is_attached) {
             return Err("each stage needs its modules and side inputs".into());
         }
+        if !pipeline
+            .stages
+            .iter()
+            .map(|stage| stage.budget)
+            .eq(params.kernels.iter().map(|it| Some(it.budget())))
+        {
+            return Err("each stage must declare its kernel's fuel and memory".into());
+        }
         // Otherwise the ledger would not watch the seals, and the receipt would pass them off as built in.
         if *seals != params.seals(attachments) {
             return Err("the program does not name its seals".into());
@@ -194,6 +203,12 @@ impl InputSettings {
 }
 
 impl KernelParams {
+    /// What the stage must declare to the rest of the grid.
+    pub fn budget(&self) -> Budget {
+        let kernel_seconds = self.fuel.div_ceil(FUEL_PER_SECOND).try_into().unwrap_or(u32::MAX);
+        Budget { kernel_seconds, seal_seconds: 0, memory_bytes: self.memory_bytes }
+    }
+
     pub fn entry(&self) -> EntryPoint {
         EntryPoint { module: self.module, function: self.function.clone(), memory_bytes: self.memory_bytes }
     }

@@ -91,7 +91,7 @@ pub struct LoadedPipeline {
     params: Arc<SandboxParams>,
     pub pipeline: Arc<Pipeline>,
     attachments: Arc<[Piece]>,
-    /// Only notaries pause a module. A worker stops a kernel through its sink.
+    /// `None` where nothing else wants the core, as in a reference run.
     preemptor: Option<Arc<dyn Preemptor>>,
 }
 

@@ -237,6 +237,7 @@ fn assemble(program: ProgramRef, risk: Risk, widths: [u32; 3], part_sizes: &[u64
         edge,
         extras,
         output_bytes_max,
+        budget: None,
         proof_method,
     };
     let mut stages = vec![

@@ -376,6 +376,7 @@ pub fn pipeline(choice: u8) -> Pipeline {
         edge,
         extras,
         output_bytes_max: 1 << 40,
+        budget: None,
         proof_method,
     };
     let (attachments, seals) = Default::default();

@@ -145,6 +145,7 @@ impl JobModel {
             edge: of.edge,
             extras: of.extra.iter().map(|(extra, _)| extra.clone()).collect(),
             output_bytes_max: u64::MAX / 2,
+            budget: None,
             proof_method: of.proof_method,
         };
         Pipeline {

@@ -45,6 +45,7 @@ fn pipeline(first: ProofMethod, last: ProofMethod) -> Pipeline {
         edge,
         extras,
         output_bytes_max: 9,
+        budget: None,
         proof_method,
     };
     let program = ProgramRef {

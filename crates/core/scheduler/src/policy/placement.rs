@@ -13,9 +13,9 @@ use assay_protocol::{AttemptKind, DIAL_BYTES};
 use super::{estimate, reach, shuffle};
 use crate::{
     params::{
-        BATCH_FROM_TASKS, BATCH_FROM_TASKS_PER_ACCOUNT, CANDIDATES_MAX, NEGLIGIBLE_TRANSFER,
-        OVERCOMMIT_FOR_GROUP, OVERCOMMIT_FOR_LOCALITY, OVERCOMMIT_FOR_REPAIR, SCANNED_MAX,
-        SPECULATION_MARGIN,
+        BATCH_FROM_TASKS, BATCH_FROM_TASKS_PER_ACCOUNT, CANDIDATES_MAX, JOBS_WITH_OWN_SHARE_MAX,
+        NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_GROUP, OVERCOMMIT_FOR_LOCALITY, OVERCOMMIT_FOR_REPAIR,
+        SCANNED_MAX, SPECULATION_MARGIN,
     },
     state::{AttemptCost, Queued, RunnerState, SlotPool, State},
 };
@@ -41,7 +41,7 @@ struct PlacementSearch<'a> {
     kind: AttemptKind,
     pool: SlotPool,
     is_routine: bool,
-    /// Whether the task may go to a notary that has no slot for it.
+    /// Whether the task may go to a runner that has no slot for it.
     ignores_slots: bool,
     cost: AttemptCost,
 }
@@ -62,7 +62,7 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -
         kind,
         pool,
         is_routine,
-        ignores_slots: pool == SlotPool::Notary && is_crowded_out(state, job),
+        ignores_slots: is_crowded_out(state, job, pool),
         cost: estimate::cost(state, job, task, kind),
     };
     if let Some(runner) = search.nearest().or_else(|| search.soonest(search.suits_everybody())) {
@@ -78,19 +78,30 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -
     }
 }
 
-/// Whether other jobs have filled the notaries' slots, and left this one less than its share. Submitters have equal shares,
-/// which their jobs split evenly.
+/// Whether other jobs have filled a pool's slots, and left this one less than its share. Submitters have equal shares,
+/// which their jobs split evenly. What is shared is all of the notaries' slots, or one slot of each worker.
 ///
-/// Such a job does not wait for a slot, since a user's seal can keep one for hours. A notary shares its cores fairly among
-/// all the attempts that it is given. With `n` jobs this adds at most about `ln n` times the usual number, and one for each active job.
-fn is_crowded_out(state: &State, job: &Job) -> bool {
-    let notaries = state.fleet.ranked(job.id, SlotPool::Notary);
-    if notaries.clone().any(|notary| notary.has_slot(SlotPool::Notary, 1)) {
+/// Such a job does not wait for a slot, since a user's code can keep one for hours. A runner shares its cores fairly among
+/// all the attempts that it is given. With `n` jobs this adds at most about `ln n` times what is shared, and one for each active job.
+fn is_crowded_out(state: &State, job: &Job, pool: SlotPool) -> bool {
+    let runners = state.fleet.ranked(job.id, pool);
+    if runners.clone().take(CANDIDATES_MAX).any(|runner| runner.has_slot(pool, 1)) {
         return false;
     }
-    let slots: u32 = notaries.map(|notary| notary.slots(SlotPool::Notary)).sum();
     let (submitters, own_jobs) = (state.submitters.count(), state.submitters.active_jobs(job));
-    state.jobs[&job.id].running[SlotPool::Notary as usize] < slots.div_ceil((submitters * own_jobs) as u32)
+    let running = |job| state.jobs.get(&job).map_or(0, |soft| soft.running[pool as usize] as usize);
+    if pool == SlotPool::Notary {
+        let slots: u32 = runners.map(|notary| notary.slots(pool)).sum();
+        running(job.id) < (slots as usize).div_ceil(submitters * own_jobs)
+    } else if !state.jobs.values().any(|other| other.has_user_kernels && other.running[pool as usize] > 0) {
+        // Built-in kernels soon give their slots back.
+        false
+    } else if own_jobs <= JOBS_WITH_OWN_SHARE_MAX {
+        running(job.id) < runners.len().div_ceil(submitters * own_jobs)
+    } else {
+        // One attempt for each of hundreds of jobs would bury a small fleet.
+        state.submitters.active(job).map(running).sum::<usize>() < runners.len().div_ceil(submitters)
+    }
 }
 
 impl<'a> PlacementSearch<'a> {

@@ -72,6 +72,7 @@ fn pipeline(width: u32, proof_methods: [ProofMethod; 3]) -> Pipeline {
         edge,
         extras,
         output_bytes_max: u64::MAX / 2,
+        budget: None,
         proof_method,
     };
     let (name, params) = ("test".into(), String::new());

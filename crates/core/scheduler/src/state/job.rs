@@ -17,6 +17,8 @@ use crate::{Outage, forecast::Forecaster};
 /// One running job.
 pub(crate) struct JobState {
     pub stages: Vec<StageState>,
+    /// Whether its submitter wrote its kernels.
+    pub has_user_kernels: bool,
     /// Needs that wait for a runner, by pool. The least goes first.
     pub queues: [BTreeSet<Queued>; POOLS.len()],
     /// Attempts under way, by pool. The job with the fewest is served next.
@@ -214,6 +216,7 @@ impl JobState {
             stages: job.pipeline.stages.iter().map(|of| stage(of.tasks)).collect(),
             queues: Default::default(),
             running: Default::default(),
+            has_user_kernels: job.pipeline.stages.iter().any(|stage| stage.budget.is_some()),
             closing: None,
             shuffle_group: BTreeSet::new(),
             shuffle_workers_lost: 0,

@@ -50,6 +50,16 @@ impl Submitters {
         self.queues.len()
     }
 
+    /// The active jobs of this job's submitter.
+    pub fn active(&self, job: &Job) -> impl Iterator<Item = JobId> {
+        self.queues
+            .get(job.owner_name())
+            .into_iter()
+            .flat_map(BTreeMap::values)
+            .take(ACTIVE_JOBS_MAX)
+            .copied()
+    }
+
     /// How many active jobs this job's submitter has.
     pub fn active_jobs(&self, job: &Job) -> usize {
         self.queues.get(job.owner_name()).map_or(0, BTreeMap::len).min(ACTIVE_JOBS_MAX)

@@ -257,8 +257,8 @@ fn run_beside_endless_job(cluster: &Cluster, role: Role, kernel: &str) -> JobSta
     status
 }
 
-/// First a kernel's long output earns its seal minutes of fuel. Then the kernel itself spins. It and its rival fill both
-/// workers, so the other job may have to wait for their fuel to run out, but it must not starve.
+/// First a kernel's long output earns its seal minutes of fuel. Then the kernel itself spins, and it and its rival fill both
+/// workers.
 #[test]
 #[cfg(target_os = "linux")]
 fn other_jobs_go_on_beside_an_endless_seal_or_kernel_and_cancelling_its_job_stops_it() {
@@ -269,14 +269,36 @@ fn other_jobs_go_on_beside_an_endless_seal_or_kernel_and_cancelling_its_job_stop
     run_beside_endless_job(&cluster, Role::Worker, SPIN);
 }
 
-/// A worker does not pause a kernel, and a task that is late gets rivals on other workers. After five workers, the
-/// rival is a notary. So one endless task can hold five workers' cores, and must leave the sixth alone.
+/// A task that is late gets rivals on five workers, and then on a notary.
 #[test]
 #[cfg(target_os = "linux")]
 fn other_jobs_go_on_beside_an_endless_kernel_and_cancelling_its_job_stops_it() {
     let cluster = cluster("--notaries 1 --notary-cores 2 --workers 6 --audit-rate 0");
     let status = run_beside_endless_job(&cluster, Role::Worker, SPIN);
     assert_eq!(status.progress.runs, 0, "the other job had to wait for the kernel's fuel to run out");
+}
+
+/// The endless tasks take every worker's only core, and all of the attempts that a worker is given at once.
+#[test]
+#[cfg(target_os = "linux")]
+fn other_jobs_finish_while_endless_kernels_fill_every_worker() {
+    let cluster = cluster("--notaries 1 --workers 2 --audit-rate 0");
+    let stage = format!("KERNEL(hog) {{ {CHASE_POINTERS} }} CHECK(hog) {{}} KERNEL(copy) {{");
+    let (hostile, reads) = (Words::with(&[("KERNEL(copy) {", &stage)]), Reads::new("1M", 1));
+    let stage =
+        "name = 'hog', module = 'parts.wasm', tasks = 100, fuel = 2_000_000_000_000, memory_mib = 400";
+    let stages =
+        format!("input = {{ split = 'lines' }}\nstage = [{{ {stage}, files = ['{{}}'], seal = 'check' }}]");
+    fs::write(hostile.path("sealed.toml"), stages).unwrap();
+    let job = cluster.submit(hostile.args()).unwrap();
+    until("it to spin", Duration::from_secs(120), || Ok(is_spinning(&cluster, Role::Worker).then_some(())))
+        .unwrap();
+
+    reads.expect_result(&cluster, reads.submit(&cluster, ""));
+    let status = Words::new().expect_result(&cluster);
+
+    assert_eq!(status.progress.notary_runs, 0, "the workers had no time for it");
+    assert_eq!(cluster.status(job).unwrap().progress.runs, 0);
 }
 
 /// Follows pointers at random through 128 MiB for ever. Each step takes one unit of fuel, and misses the cache.

@@ -231,6 +231,7 @@ impl JobPlanner for Verbatim {
             edge: Edge::FanIn,
             extras: vec![Extra::File("out/{}.txt".into())],
             output_bytes_max: 1 << 20,
+            budget: None,
             proof_method: ProofMethod::FullAudit(3),
         };
         let program = ProgramRef {

@@ -180,7 +180,15 @@ mod tests {
 
     fn shuffle() -> Stage {
         let (edge, proof_method) = (Edge::AllToAll, ProofMethod::Seal);
-        Stage { name: "shuffle".into(), tasks: 10, edge, extras: vec![], output_bytes_max: 0, proof_method }
+        Stage {
+            name: "shuffle".into(),
+            tasks: 10,
+            edge,
+            extras: vec![],
+            output_bytes_max: 0,
+            budget: None,
+            proof_method,
+        }
     }
 
     #[test]

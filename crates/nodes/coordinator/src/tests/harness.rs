@@ -138,7 +138,15 @@ impl Grid {
     pub async fn submit(&self, tasks: u32) {
         let (edge, extras, proof_method) =
             (Edge::FanIn, vec![Extra::File("{}".into())], ProofMethod::FullAudit(0));
-        let stage = Stage { name: "only".into(), tasks, edge, extras, output_bytes_max: 1, proof_method };
+        let stage = Stage {
+            name: "only".into(),
+            tasks,
+            edge,
+            extras,
+            output_bytes_max: 1,
+            budget: None,
+            proof_method,
+        };
         let program = ProgramRef {
             name: "none".into(),
             version: 1,

@@ -44,6 +44,7 @@ fn pipeline() -> Pipeline {
         proof_method,
         extras,
         output_bytes_max: u64::MAX,
+        budget: None,
     };
     let params = r#"{"k":31,"min_count":2}"#.into();
     Pipeline {

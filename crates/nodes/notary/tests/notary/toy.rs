@@ -30,6 +30,7 @@ pub fn pipeline(parts: u32) -> Pipeline {
         edge,
         extras,
         output_bytes_max: 1 << 30,
+        budget: None,
         proof_method,
     };
     let stages = vec![

@@ -8,6 +8,8 @@
 //! a *slot* from its start to its end, and the number of slots is fixed. A job gets another only while it and its
 //! submitter hold fewer than are free, which is the dynamic threshold with which switches share their buffers (Choudhury
 //! and Hahne, 1998). So one job can use every core, and yet one submitter can never take more than half of the slots.
+//! A kernel may be far larger than a seal, so the bytes that it declares are set aside too. One submitter may hold as many
+//! as the limit, and a quarter as many again are kept for the others.
 //!
 //! Nothing can deadlock: a computation that holds a core or a slot never waits for a slot.
 
@@ -34,6 +36,7 @@ pub struct ComputationId(u64);
 /// The computations that are running, paused or waiting to start, and what each job has used.
 pub struct RunQueue {
     cores: u32,
+    memory_bytes: u64,
     now: Instant,
     last_id: u64,
     computations: BTreeMap<ComputationId, QueuedComputation>,
@@ -43,7 +46,8 @@ pub struct RunQueue {
 struct QueuedComputation {
     job: JobId,
     priority: Instant,
-    can_pause: bool,
+    /// `None` if it cannot be paused.
+    memory_bytes: Option<u64>,
     has_started: bool,
     has_core: bool,
 }
@@ -54,6 +58,7 @@ struct JobUsage {
     load: f64,
     cores: u32,
     slots: u32,
+    held_bytes: u64,
     /// Its computations that need only a core, the most urgent first.
     ready: BTreeSet<(Instant, ComputationId)>,
     /// Those that need a slot as well.
@@ -62,7 +67,22 @@ struct JobUsage {
 
 impl RunQueue {
     pub fn new(cores: u32, now: Instant) -> Self {
-        Self { cores, now, last_id: 0, computations: BTreeMap::new(), jobs: BTreeMap::new() }
+        Self {
+            cores,
+            memory_bytes: u64::MAX,
+            now,
+            last_id: 0,
+            computations: BTreeMap::new(),
+            jobs: BTreeMap::new(),
+        }
+    }
+
+    pub fn resize(&mut self, cores: u32, memory_bytes: u64) {
+        (self.cores, self.memory_bytes) = (cores, memory_bytes);
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.jobs.values().map(|job| job.held_bytes).sum()
     }
 
     pub fn new_id(&mut self) -> ComputationId {
@@ -81,12 +101,17 @@ impl RunQueue {
         });
     }
 
-    /// Adds a computation that waits to start.
-    pub fn insert(&mut self, id: ComputationId, job: JobId, priority: Instant, can_pause: bool) {
+    /// Adds a computation that waits to start. One that can be paused says how much memory it needs.
+    pub fn insert(&mut self, id: ComputationId, job: JobId, priority: Instant, memory_bytes: Option<u64>) {
+        // It is given no more than the limit, and may well need less than it says.
+        let memory_bytes = memory_bytes.map(|bytes| bytes.min(self.memory_bytes));
         let usage = self.jobs.entry(job).or_default();
-        if can_pause { &mut usage.needing_slot } else { &mut usage.ready }.insert((priority, id));
-        self.computations
-            .insert(id, QueuedComputation { job, priority, can_pause, has_started: false, has_core: false });
+        if memory_bytes.is_some() { &mut usage.needing_slot } else { &mut usage.ready }
+            .insert((priority, id));
+        self.computations.insert(
+            id,
+            QueuedComputation { job, priority, memory_bytes, has_started: false, has_core: false },
+        );
     }
 
     /// Takes a computation's core away, if it has one. It keeps its slot.
@@ -108,7 +133,10 @@ impl RunQueue {
     pub fn remove(&mut self, id: ComputationId) {
         self.release_core(id);
         if let Some((entry, job)) = self.get(id) {
-            job.slots -= u32::from(entry.can_pause && entry.has_started);
+            if let Some(bytes) = entry.memory_bytes.filter(|_| entry.has_started) {
+                job.slots -= 1;
+                job.held_bytes -= bytes;
+            }
             job.ready.remove(&(entry.priority, id));
             job.needing_slot.remove(&(entry.priority, id));
         }
@@ -120,29 +148,41 @@ impl RunQueue {
         let id = self.next()?;
         let (entry, job) = self.get(id)?;
         job.ready.remove(&(entry.priority, id));
-        job.slots += u32::from(job.needing_slot.remove(&(entry.priority, id)));
+        if job.needing_slot.remove(&(entry.priority, id)) {
+            job.slots += 1;
+            job.held_bytes += entry.memory_bytes.unwrap_or(0);
+        }
         job.cores += 1;
         (entry.has_started, entry.has_core) = (true, true);
         Some(id)
     }
 
     fn next(&self) -> Option<ComputationId> {
-        if self.jobs.values().map(|job| job.cores).sum::<u32>() == self.cores {
+        if self.jobs.values().map(|job| job.cores).sum::<u32>() >= self.cores {
             return None;
         }
         let mut free_slots = SLOTS_PER_CORE * self.cores + EXTRA_SLOTS;
-        let mut submitters: BTreeMap<u8, (f64, u32)> = BTreeMap::new();
+        let mut submitters: BTreeMap<u8, (f64, u32, u64)> = BTreeMap::new();
         for (id, job) in &self.jobs {
-            let (load, slots) = submitters.entry(id.submitter_tag()).or_default();
+            let (load, slots, bytes) = submitters.entry(id.submitter_tag()).or_default();
             *load += job.load;
             *slots += job.slots;
-            free_slots -= job.slots;
+            *bytes += job.held_bytes;
+            free_slots = free_slots.saturating_sub(job.slots);
         }
+        let free_bytes =
+            self.memory_bytes.saturating_add(self.memory_bytes / 4).saturating_sub(self.held_bytes());
         let candidates = self.jobs.iter().filter_map(|(id, job)| {
-            let (submitter_load, submitter_slots) = submitters[&id.submitter_tag()];
+            let (submitter_load, submitter_slots, submitter_bytes) = submitters[&id.submitter_tag()];
             let may_take_slot = job.slots < self.cores && job.slots + submitter_slots < free_slots;
+            let room = free_bytes.min(self.memory_bytes.saturating_sub(submitter_bytes));
+            // If the limit has been lowered, what was queued before may never fit.
+            let needs = |id| self.computations[id].memory_bytes.unwrap_or(0).min(self.memory_bytes);
             // What is paused goes before what has not started, so that no more memory is held than need be.
-            let first = job.ready.first().or(job.needing_slot.first().filter(|_| may_take_slot))?;
+            let first = job
+                .ready
+                .first()
+                .or(job.needing_slot.first().filter(|(_, id)| may_take_slot && needs(id) <= room))?;
             Some(((submitter_load, job.load), *first))
         });
         let least_used = candidates.min_by(|one, other| one.partial_cmp(other).expect("loads are numbers"));
@@ -176,8 +216,12 @@ mod tests {
         }
 
         fn add(&mut self, job: JobId, can_pause: bool) -> ComputationId {
+            self.add_holding(job, can_pause.then_some(0))
+        }
+
+        fn add_holding(&mut self, job: JobId, memory_bytes: Option<u64>) -> ComputationId {
             let id = self.queue.new_id();
-            self.queue.insert(id, job, self.queue.now, can_pause);
+            self.queue.insert(id, job, self.queue.now, memory_bytes);
             self.running.extend(std::iter::from_fn(|| self.queue.dispatch()));
             id
         }
@@ -192,9 +236,9 @@ mod tests {
             for _ in 0..slices as u32 {
                 self.queue.advance(self.queue.now + TIME_SLICE);
                 for id in std::mem::take(&mut self.running) {
-                    let QueuedComputation { job, can_pause, .. } = self.queue.computations[&id];
+                    let QueuedComputation { job, memory_bytes, .. } = self.queue.computations[&id];
                     *cores.entry(job).or_default() += 1.0 / slices;
-                    if can_pause {
+                    if memory_bytes.is_some() {
                         self.queue.requeue(id)
                     } else {
                         self.running.push(id)
@@ -262,6 +306,29 @@ mod tests {
             assert!(machine.slots() <= (SLOTS_PER_CORE * cores + EXTRA_SLOTS).div_ceil(2));
             machine.add_seals(job(2, 1), 50);
             assert!(machine.run(MINUTE)[&job(2, 1)] > 0.45 * f64::from(cores));
+        }
+    }
+
+    #[test]
+    fn paused_kernels_stay_within_the_memory_and_one_submitter_leaves_room_for_a_small_one() {
+        let mut machine = Machine::new(2);
+        machine.queue.resize(2, 1000);
+        (1..=20).for_each(|number| _ = machine.add_holding(job(1, number), Some(500)));
+        machine.add_holding(job(2, 1), Some(500));
+        machine.add_holding(job(3, 1), Some(250));
+        let cores = machine.run(MINUTE);
+        assert_eq!(machine.queue.held_bytes(), 1250);
+        assert!(cores[&job(3, 1)] > 0.9 && !cores.contains_key(&job(2, 1)), "{cores:?}");
+    }
+
+    #[test]
+    fn more_cores_are_used_at_once_and_fewer_after_a_time_slice() {
+        let mut machine = Machine::new(1);
+        machine.add_seals(job(1, 1), 20);
+        for cores in [4, 1] {
+            machine.queue.resize(cores, u64::MAX);
+            machine.run(TIME_SLICE);
+            assert_eq!(machine.running.len(), cores as usize);
         }
     }
 

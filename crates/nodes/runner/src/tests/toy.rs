@@ -30,6 +30,7 @@ pub fn pipeline() -> Arc<Pipeline> {
         edge,
         extras,
         output_bytes_max: OUTPUT_BYTES_MAX,
+        budget: None,
         proof_method: ProofMethod::FullAudit(1),
     };
     Arc::new(Pipeline {

@@ -55,6 +55,7 @@ pub(super) fn pipeline(tasks: u32) -> Pipeline {
         edge: Edge::FanIn,
         extras: if tasks == 1 { vec![Extra::File(RESULT_FILE.into())] } else { Vec::new() },
         output_bytes_max: 0,
+        budget: None,
         proof_method: ProofMethod::NotaryRun,
     };
     let widths = std::iter::successors(Some(tasks), |&width| (width > 1).then(|| width.div_ceil(FAN_IN)));
