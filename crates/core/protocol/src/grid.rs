@@ -10,7 +10,7 @@ use assay_commitment::{Hash, NodeId};
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
-use crate::{Reach, RosterChanges};
+use crate::{Handle, Reach, RosterChanges};
 
 /// The bytes that each end sends to open a connection between peers. It takes 1.5 ms of each one's CPU too.
 pub const DIAL_BYTES: u64 = 10 << 10;
@@ -25,12 +25,20 @@ pub struct Peer {
     /// Who can connect to it: see [`can_connect`](crate::can_connect).
     #[serde(default)]
     pub reach: Reach,
+    /// By which a worker can be called through its NAT: one for each introducer.
+    #[serde(default)]
+    pub handles: Vec<Handle>,
 }
 
 impl Peer {
     /// A node that anybody can dial at these addresses.
     pub fn open(id: NodeId, addresses: Vec<SocketAddr>) -> Self {
-        Self { id, addresses, reach: Reach::Open }
+        Self { id, addresses, reach: Reach::Open, handles: Vec::new() }
+    }
+
+    /// A worker that no other can connect to.
+    pub fn unreachable(id: NodeId) -> Self {
+        Self { reach: Reach::None, ..Self::open(id, Vec::new()) }
     }
 }
 

@@ -32,7 +32,7 @@ pub use grid::{BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, netw
 pub use prefetch::{Prefetch, PrefetchItem, is_shared_attachment};
 pub use progress::{Missing, Progress};
 pub use project::Project;
-pub use reach::{Reach, can_connect};
+pub use reach::{Handle, Reach, can_connect};
 pub use session::{
     Holding, Inventory, Join, Report, ToCoordinator, ToRunner, UPLINK_TIMING, UPLINK_TIMING_BYTES_MAX,
     Welcome,

@@ -4,6 +4,8 @@
 //! not on luck. So each worker learns its kind when it joins, and the scheduler places tasks around those that cannot
 //! reach each other.
 
+use std::net::SocketAddr;
+
 use serde::{Deserialize, Serialize};
 
 /// How well other workers can reach a worker, from best to worst.
@@ -38,6 +40,20 @@ pub fn can_connect(a: Reach, b: Reach) -> bool {
         (Reach::Open, _) => true,
         (_, worse) => worse == Reach::Punchable,
     }
+}
+
+/// An introducer's word that a worker has lately said hello from an address. Whoever has it can ask that introducer to
+/// call the worker, so that it opens its NAT for them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Handle {
+    /// The only one that can check it.
+    pub introducer: SocketAddr,
+    /// The worker's address, as that introducer sees it.
+    pub address: SocketAddr,
+    /// In minutes since 1970, by the introducer's clock.
+    pub expires: u32,
+    /// The introducer's keyed hash of the address and the expiry.
+    pub tag: [u8; 8],
 }
 
 #[cfg(test)]

@@ -50,6 +50,7 @@ pub const TARGETS: &[FuzzTarget] = &[
     messages::PIECE_STREAM,
     messages::MESSAGES,
     messages::PEER_REQUEST,
+    messages::SIGNAL,
     coordinator::SESSION,
     ledger::COMMANDS,
     pipelines::SUBMISSION,

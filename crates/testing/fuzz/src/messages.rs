@@ -20,6 +20,11 @@ use crate::{
     decode_each, encode, key,
 };
 
+/// A datagram from anybody, for an introducer or a worker. The introducer must never answer it with a longer one, or at a
+/// stranger's address.
+pub const SIGNAL: FuzzTarget =
+    FuzzTarget { name: "signal", seeds: assay_p2p::testing::signals, run: assay_p2p::testing::introduce };
+
 /// A piece in transit, with its Merkle proofs. The input is the size that the sender claims, the size of each network
 /// read, and edits to the honest stream. The decoder must return the true piece or none.
 pub const PIECE_STREAM: FuzzTarget = FuzzTarget {

@@ -1,0 +1,82 @@
+//! Accepting connections.
+//!
+//! A dial is ignored unless its connection id holds the token that this worker sent to the same address, in answer to a
+//! knock. So a forged dial costs no cryptography and draws no reply, and a port scan finds nothing. It is QUIC's address
+//! validation (RFC 9000, 8.1), in a round trip that punching a hole takes anyway.
+//!
+//! A worker that begins more handshakes than it can finish spends its CPU on callers who have already given up. So
+//! handshakes run in a [`ConnectionLimiter`], and a dial that finds no slot is ignored too. Its caller repeats it.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use assay_limits::ConnectionLimiter;
+use quinn::Incoming;
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time::timeout,
+};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{Connection, quic::HANDSHAKE_TIMEOUT, rendezvous::Rendezvous};
+
+/// All 2,000 reducers may dial a new mapper together. At 1,300 handshakes a CPU-second, that is under two seconds.
+pub(crate) const HANDSHAKES_MAX: usize = 2048;
+
+/// The connections that other workers dial.
+pub struct Listener {
+    connections: mpsc::Receiver<Connection>,
+    dials_ignored: Arc<AtomicU64>,
+    _accepting: AbortOnDropHandle<()>,
+}
+
+impl Listener {
+    /// Without `quic`, nothing ever arrives.
+    pub(crate) fn new(
+        quic: Option<(quinn::Endpoint, Arc<Rendezvous>)>,
+        handshakes_max: usize,
+        connections_max: usize,
+    ) -> Self {
+        let ((deliver, connections), dials_ignored) =
+            (mpsc::channel(connections_max), Arc::<AtomicU64>::default());
+        let (slots, ignored) = (Arc::new(Semaphore::new(connections_max)), dials_ignored.clone());
+        let accepting = tokio::spawn(async move {
+            let Some((quic, rendezvous)) = quic else { return std::future::pending().await };
+            let mut handshakes = ConnectionLimiter::new(handshakes_max);
+            while let Some(dial) = quic.accept().await {
+                let origin = dial.remote_address().ip().into();
+                if rendezvous.is_expected(dial.remote_address(), &dial.orig_dst_cid())
+                    && handshakes.has_room_for(origin)
+                {
+                    handshakes.spawn(origin, shake_hands(dial, slots.clone(), deliver.clone()));
+                } else {
+                    ignored.fetch_add(1, Relaxed);
+                    dial.ignore();
+                }
+            }
+        });
+        Self { connections, dials_ignored, _accepting: AbortOnDropHandle::new(accepting) }
+    }
+
+    /// Waits for the next connection, or returns `None` once the endpoint has closed. It is cancel-safe.
+    pub async fn accept(&mut self) -> Option<Connection> {
+        self.connections.recv().await
+    }
+
+    /// How many first packets of a dial had no token, or found no slot. It rises only under attack or overload.
+    pub fn dials_ignored(&self) -> u64 {
+        self.dials_ignored.load(Relaxed)
+    }
+}
+
+async fn shake_hands(dial: Incoming, slots: Arc<Semaphore>, deliver: mpsc::Sender<Connection>) {
+    let Ok(Ok(quic)) = timeout(HANDSHAKE_TIMEOUT, dial).await else { return };
+    let Ok(slot) = slots.try_acquire_owned() else {
+        return quic.close(0u32.into(), b"this worker has too many connections");
+    };
+    if let Some(connection) = Connection::new(quic, Some(slot)) {
+        let _ = deliver.try_send(connection);
+    }
+}

@@ -1,0 +1,36 @@
+//! QUIC between workers, through their NATs.
+//!
+//! A worker is dialled by its key, so both ends of a [`Connection`] know who the other is. A connection costs about 5 kB
+//! to open and close, and next to nothing while it waits. There is no pool: dial, fetch, and close.
+//!
+//! Nothing is relayed. Each notary runs an [`Introducer`], which tells a worker how the world sees it, and passes on one
+//! small datagram when another worker wants to connect. An [`Endpoint`] learns its [`Reach`](assay_protocol::Reach)
+//! from that, and the scheduler does not pair workers that cannot connect. No third party is ever contacted.
+//!
+//! Read `signal` first, which has the whole protocol. `journal/peer-to-peer.md` has the measurements.
+
+#![warn(missing_docs)]
+
+mod accept;
+mod congestion;
+mod connection;
+mod dial_pacer;
+mod endpoint;
+mod introducer;
+mod mac;
+mod quic;
+mod rendezvous;
+mod signal;
+mod socket;
+mod survey;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod unsolicited;
+
+pub use accept::Listener;
+pub use connection::Connection;
+pub use endpoint::{ADDRESSES_MAX, Config, Endpoint};
+pub use introducer::Introducer;
+pub use quinn::{RecvStream, SendStream};
+pub use survey::INTRODUCERS_MAX;
+pub use unsolicited::ExpectedReply;

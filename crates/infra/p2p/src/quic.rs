@@ -1,0 +1,112 @@
+//! How QUIC is tuned: for very many connections that each carry little, from peers who could be anybody.
+
+use std::{sync::Arc, time::Duration};
+
+use assay_commitment::{NodeId, SecretKey};
+use assay_https::tls::Identity;
+use quinn::{
+    ClientConfig, ConnectionId, EndpointConfig, ServerConfig, TransportConfig,
+    crypto::{
+        CryptoError, HmacKey,
+        rustls::{QuicClientConfig, QuicServerConfig},
+    },
+};
+use quinn_proto::HashedConnectionIdGenerator;
+
+use crate::{accept::HANDSHAKES_MAX, congestion::LossTolerantCubicFactory, mac::MacKey};
+
+const ALPN: &[u8] = b"assay/peer";
+
+/// How often a worker says hello, and a caller pings over a connection that is waiting. Many NATs forget a flow after
+/// 30 s of silence.
+pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(15);
+/// A handshake may take this long, and so may the answer to a ping.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// QUIC's default guess of 333 ms makes one lost handshake packet cost a second. With less than this, a busy line has
+/// 1,200 bytes sent twice.
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(200);
+
+/// The most streams that a caller may have open on one connection. Opening another waits.
+const STREAMS_MAX: u32 = 128;
+/// The flow-control window of one stream. 2 MiB in flight fills 100 Mbit/s at a round trip of 160 ms.
+pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
+/// The flow-control window of a connection that we dialled, and all that we buffer for a caller.
+const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+/// All that a caller can make us buffer. It has only requests to send.
+const CALLER_WINDOW_BYTES: u32 = 64 << 10;
+/// A peer may send a whole window as fast as it likes. So under a download limit, a stream's window holds only what the
+/// limit allows in this time.
+const LIMITED_WINDOW: Duration = Duration::from_millis(200);
+const STREAM_WINDOW_BYTES_MIN: u32 = 32 << 10;
+
+/// After a restart on the same port, the same keys let a worker tell its old peers at once that their connections are gone.
+pub(crate) fn endpoint_config(key: &SecretKey) -> EndpointConfig {
+    let reset_key = MacKey::derived("assay worker's stateless resets", key);
+    let id_key = u64::from_le_bytes(MacKey::derived("assay worker's connection ids", key).tag(()));
+    let mut config = EndpointConfig::new(Arc::new(reset_key));
+    config.cid_generator(move || Box::new(HashedConnectionIdGenerator::from_key(id_key)));
+    // That bit tells QUIC's packets from signals.
+    config.grease_quic_bit(false);
+    config
+}
+
+pub(crate) fn server_config(identity: &Identity) -> ServerConfig {
+    let tls = QuicServerConfig::try_from(identity.server_config(ALPN)).expect("ring has QUIC's first cipher");
+    let mut transport = transport();
+    transport.max_concurrent_bidi_streams(STREAMS_MAX.into()).receive_window(CALLER_WINDOW_BYTES.into());
+    let mut config = ServerConfig::with_crypto(Arc::new(tls));
+    // A caller whose address changes would have no hole to come through, and could aim a reply at a stranger.
+    config.transport_config(Arc::new(transport)).migration(false);
+    config.max_incoming(HANDSHAKES_MAX).incoming_buffer_size_total(CONNECTION_WINDOW_BYTES.into());
+    config.validation_token.sent(0);
+    config
+}
+
+/// For one dial of `callee`, by a worker that may download this many bytes a second.
+pub(crate) fn client_config(
+    identity: &Identity,
+    callee: NodeId,
+    id: ConnectionId,
+    download: Option<u64>,
+) -> ClientConfig {
+    let tls = QuicClientConfig::try_from(identity.client_config(callee, ALPN))
+        .expect("ring has QUIC's first cipher");
+    let limited = download.map_or(u32::MAX, |rate| (rate as f64 * LIMITED_WINDOW.as_secs_f64()) as u32);
+    let mut transport = transport();
+    transport
+        .max_concurrent_bidi_streams(0u32.into())
+        .stream_receive_window(limited.clamp(STREAM_WINDOW_BYTES_MIN, STREAM_WINDOW_BYTES).into())
+        .receive_window(CONNECTION_WINDOW_BYTES.into())
+        .keep_alive_interval(Some(KEEP_ALIVE));
+    let mut config = ClientConfig::new(Arc::new(tls));
+    config.transport_config(Arc::new(transport)).initial_dst_cid_provider(Arc::new(move || id));
+    config
+}
+
+fn transport() -> TransportConfig {
+    let mut transport = TransportConfig::default();
+    transport
+        .max_concurrent_uni_streams(0u32.into())
+        .datagram_receive_buffer_size(None)
+        .send_window(CONNECTION_WINDOW_BYTES.into())
+        .max_idle_timeout((KEEP_ALIVE + HANDSHAKE_TIMEOUT).try_into().ok())
+        .initial_rtt(INITIAL_ROUND_TRIP)
+        // Larger packets would save 1%, and the probes for them would add half to the bytes of a dial.
+        .mtu_discovery_config(None)
+        .congestion_controller_factory(Arc::new(LossTolerantCubicFactory));
+    transport
+}
+
+impl HmacKey for MacKey {
+    fn sign(&self, data: &[u8], signature: &mut [u8]) {
+        signature.copy_from_slice(self.hash(data).as_bytes());
+    }
+
+    fn signature_len(&self) -> usize {
+        blake3::OUT_LEN
+    }
+
+    fn verify(&self, data: &[u8], signature: &[u8]) -> Result<(), CryptoError> {
+        if self.hash(data) == *signature { Ok(()) } else { Err(CryptoError) }
+    }
+}

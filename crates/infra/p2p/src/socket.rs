@@ -1,0 +1,143 @@
+//! A worker's one UDP socket, which QUIC shares with the signals, and the count of all that crosses it.
+
+use std::{
+    io::{self, IoSliceMut},
+    net::{SocketAddr, UdpSocket},
+    pin::Pin,
+    sync::{Arc, RwLock},
+    task::{Context, Poll, ready},
+};
+
+use assay_limits::WireBytes;
+use quinn::{
+    AsyncUdpSocket, Runtime, TokioRuntime, UdpPoller,
+    udp::{RecvMeta, Transmit},
+};
+use socket2::SockRef;
+
+use crate::{rendezvous::Rendezvous, signal::Signal};
+
+/// Enough for the first packets of 2,000 dials. The system may allow less.
+const BUFFER_BYTES: usize = 4 << 20;
+/// Ethernet, IP and UDP.
+const IPV4_HEADER_BYTES: usize = 14 + 20 + 8;
+const IPV6_HEADER_BYTES: usize = 14 + 40 + 8;
+
+pub(crate) fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address).map_err(|why| {
+        io::Error::new(
+            why.kind(),
+            format!("cannot use the UDP address {address}: {why}. Is another node running there?"),
+        )
+    })?;
+    let _ = SockRef::from(&socket).set_recv_buffer_size(BUFFER_BYTES);
+    let _ = SockRef::from(&socket).set_send_buffer_size(BUFFER_BYTES);
+    Ok(socket)
+}
+
+/// The datagrams in one receive buffer. The system may have joined several from the same sender.
+pub(crate) fn datagrams<'a>(buffer: &'a [u8], meta: &RecvMeta) -> impl Iterator<Item = &'a [u8]> + use<'a> {
+    buffer[..meta.len.min(buffer.len())].chunks(meta.stride.max(1))
+}
+
+/// The socket's sending side.
+#[derive(Debug)]
+pub(crate) struct Socket {
+    quic: Arc<dyn AsyncUdpSocket>,
+    /// The same socket. A hop limit can portably be set only for a whole socket, so that takes this lock for writing.
+    plain: RwLock<UdpSocket>,
+    pub address: SocketAddr,
+    wire: Arc<WireBytes>,
+}
+
+impl Socket {
+    pub fn bind(address: SocketAddr, wire: Arc<WireBytes>) -> io::Result<Self> {
+        let plain = bind(address)?;
+        let (quic, address) = (TokioRuntime.wrap_udp_socket(plain.try_clone()?)?, plain.local_addr()?);
+        plain.set_nonblocking(true)?;
+        Ok(Self { quic, plain: plain.into(), address, wire })
+    }
+
+    /// A signal that cannot be sent is as one that was lost.
+    pub fn send(&self, to: SocketAddr, signal: Signal) {
+        self.send_on(&self.plain.read().unwrap(), to, signal);
+    }
+
+    /// Sends a signal that only `hops` routers will see.
+    pub fn send_nearby(&self, to: SocketAddr, signal: Signal, hops: u32) {
+        #[allow(clippy::readonly_write_lock, reason = "it keeps other packets from leaving with this limit")]
+        let plain = self.plain.write().unwrap();
+        let options = SockRef::from(&*plain);
+        let set =
+            |hops| if to.is_ipv4() { options.set_ttl_v4(hops) } else { options.set_unicast_hops_v6(hops) };
+        let Ok(usual) = (if to.is_ipv4() { options.ttl_v4() } else { options.unicast_hops_v6() }) else {
+            return;
+        };
+        let _ = set(hops);
+        self.send_on(&plain, to, signal);
+        let _ = set(usual);
+    }
+
+    fn send_on(&self, plain: &UdpSocket, to: SocketAddr, signal: Signal) {
+        if let Ok(bytes) = plain.send_to(&signal.encode(), to) {
+            self.wire.add(self.with_headers(bytes, bytes), 0);
+        }
+    }
+
+    /// What a router counts for these bytes, in datagrams of that length.
+    fn with_headers(&self, bytes: usize, datagram_bytes: usize) -> u64 {
+        let header_bytes = if self.address.is_ipv4() { IPV4_HEADER_BYTES } else { IPV6_HEADER_BYTES };
+        (bytes + bytes.div_ceil(datagram_bytes.max(1)).max(1) * header_bytes) as u64
+    }
+}
+
+/// The socket as QUIC sees it. QUIC gets the signals too, and drops them as malformed.
+#[derive(Debug)]
+pub(crate) struct QuicSocket(pub Arc<Rendezvous>);
+
+impl AsyncUdpSocket for QuicSocket {
+    fn poll_recv(
+        &self,
+        cx: &mut Context,
+        buffers: &mut [IoSliceMut],
+        metas: &mut [RecvMeta],
+    ) -> Poll<io::Result<usize>> {
+        let socket = &self.0.socket;
+        let filled = ready!(socket.quic.poll_recv(cx, buffers, metas))?;
+        for (buffer, meta) in buffers.iter().zip(metas).take(filled) {
+            socket.wire.add(0, socket.with_headers(meta.len, meta.stride));
+            datagrams(buffer, meta)
+                .filter_map(Signal::decode)
+                .for_each(|signal| self.0.receive(meta.addr, signal));
+        }
+        Poll::Ready(Ok(filled))
+    }
+
+    fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
+        let (socket, bytes) = (&self.0.socket, transmit.contents.len());
+        let _usual_hop_limit = socket.plain.read().unwrap();
+        socket.quic.try_send(transmit)?;
+        socket.wire.add(socket.with_headers(bytes, transmit.segment_size.unwrap_or(bytes)), 0);
+        Ok(())
+    }
+
+    fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
+        self.0.socket.quic.clone().create_io_poller()
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        Ok(self.0.socket.address)
+    }
+
+    fn max_transmit_segments(&self) -> usize {
+        self.0.socket.quic.max_transmit_segments()
+    }
+
+    fn max_receive_segments(&self) -> usize {
+        self.0.socket.quic.max_receive_segments()
+    }
+
+    fn may_fragment(&self) -> bool {
+        self.0.socket.quic.may_fragment()
+    }
+}

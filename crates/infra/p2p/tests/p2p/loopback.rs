@@ -1,0 +1,133 @@
+//! What needs no NAT: keys, limits, restarts and the cost of a pair.
+
+use std::time::Duration;
+
+use assay_p2p::{Config, Endpoint, testing::half_open_flood};
+use assay_protocol::{Peer, Reach};
+use tokio::time::{sleep, timeout};
+
+use crate::{PATIENCE, fetch, fetch_on, new_key, serve};
+
+fn bind(config: &Config) -> Endpoint {
+    Endpoint::bind(config, &new_key()).unwrap()
+}
+
+fn holder(config: &Config) -> Endpoint {
+    let holder = bind(config);
+    tokio::spawn(serve(holder.listen(100)));
+    holder
+}
+
+#[tokio::test]
+async fn each_end_knows_the_other_and_only_the_caller_opens_streams() {
+    let (caller, callee) = (bind(&Config::loopback()), bind(&Config::loopback()));
+    let mut listener = callee.listen(1);
+    let dialled = caller.connect(&callee.peer()).await.unwrap();
+    let accepted = listener.accept().await.unwrap();
+    assert_eq!((dialled.remote(), accepted.remote()), (callee.id(), caller.id()));
+    assert!(timeout(Duration::from_millis(200), accepted.open()).await.is_err());
+
+    let one_too_many = fetch(&caller, &callee.peer(), 1).await.unwrap_err();
+    assert!(format!("{one_too_many:?}").contains("too many connections"));
+    drop(accepted);
+    dialled.closed().await;
+    let _dialled = caller.connect(&callee.peer()).await.unwrap();
+    listener.accept().await.unwrap();
+}
+
+/// The impostor answers knocks for any key.
+#[tokio::test]
+async fn a_worker_cannot_pass_for_another() {
+    let (caller, impostor, wanted) = (bind(&Config::loopback()), holder(&Config::loopback()), new_key().id());
+    let front = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let forward = async {
+        let (caller, impostors, mut packet) =
+            (caller.peer().addresses[0], impostor.peer().addresses[0], [0; 2048]);
+        while let Ok((bytes, from)) = front.recv_from(&mut packet).await {
+            if let Some(key) = packet[..bytes].last_chunk_mut().filter(|key| *key == wanted.as_bytes()) {
+                *key = *impostor.id().as_bytes();
+            }
+            front.send_to(&packet[..bytes], if from == caller { impostors } else { caller }).await.unwrap();
+        }
+    };
+    let wanted = Peer::open(wanted, vec![front.local_addr().unwrap()]);
+    tokio::select! {
+        () = forward => unreachable!(),
+        dialled = caller.connect(&wanted) => assert!(dialled.unwrap_err().to_string().contains("UnknownIssuer")),
+    }
+}
+
+#[tokio::test]
+async fn a_pair_costs_under_8_kb_beyond_a_piece_of_30() {
+    let (config, mut overheads) = (Config::loopback(), Vec::new());
+    let (reader, holder) = (bind(&config), holder(&config));
+    for _ in 0..5 {
+        let before = config.wire.sent();
+        fetch(&reader, &holder.peer(), 30_000).await.unwrap();
+        sleep(Duration::from_millis(200)).await;
+        overheads.push(config.wire.sent() - before - 30_000);
+    }
+    // A busy machine can only add to it, by packets that are sent twice.
+    assert!((4000..8000).contains(overheads.iter().min().unwrap()), "{overheads:?}");
+}
+
+#[tokio::test]
+async fn a_connection_that_waits_stays_open_for_a_few_bytes_a_second() {
+    let config = Config::loopback();
+    let (reader, holder) = (bind(&config), holder(&config));
+    let connection = reader.connect(&holder.peer()).await.unwrap();
+    fetch_on(&connection, 1).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    let before = config.wire.sent();
+    sleep(Duration::from_secs(28)).await;
+    assert!(config.wire.sent() - before < 28 * 20);
+    fetch_on(&connection, 1).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_worker_that_restarts_resets_its_old_connections() {
+    let (reader, key) = (bind(&Config::loopback()), new_key());
+    let first_life =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (holder, peer) = {
+        let _context = first_life.enter();
+        let holder = Endpoint::bind(&Config::loopback(), &key).unwrap();
+        tokio::spawn(serve(holder.listen(1)));
+        (holder.clone(), holder.peer())
+    };
+    let connection = reader.connect(&peer).await.unwrap();
+    fetch_on(&connection, 1).await.unwrap();
+    // Its tasks end before they can send anything, as in a crash.
+    tokio::task::spawn_blocking(move || drop((first_life, holder))).await.unwrap();
+
+    let _holder = Endpoint::bind(&Config::at(peer.addresses[0]), &key).unwrap();
+    let why = fetch_on(&connection, 1).await.unwrap_err();
+    assert!(format!("{why:?}").contains("Reset"), "{why:?}");
+}
+
+#[tokio::test]
+async fn one_address_cannot_keep_others_out_with_half_open_handshakes() {
+    let (reader, victim) =
+        (bind(&Config::loopback()), bind(&Config { handshakes_max: 8, ..Config::loopback() }));
+    let (mut listener, peer) = (victim.listen(100), victim.peer());
+    let dial_through_it = async {
+        while listener.dials_ignored() == 0 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        for _ in 0..20 {
+            let _connection = reader.connect(&peer).await.unwrap();
+            assert_eq!(listener.accept().await.unwrap().remote(), reader.id());
+        }
+    };
+    tokio::select! {
+        () = half_open_flood(victim.peer(), 50) => unreachable!(),
+        done = timeout(PATIENCE, dial_through_it) => done.unwrap(),
+    }
+}
+
+#[tokio::test]
+async fn a_worker_without_udp_says_so_and_neither_dials_nor_is_dialled() {
+    let (hidden, other) = (holder(&Config::at(None)), holder(&Config::loopback()));
+    assert_eq!((hidden.peer().reach, hidden.peer().addresses), (Reach::None, vec![]));
+    assert!(hidden.connect(&other.peer()).await.is_err() && other.connect(&hidden.peer()).await.is_err());
+}
