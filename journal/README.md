@@ -53,6 +53,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [scheduler](scheduler.md) | One path for every event, and the stalls that the simulator found. |
 | [gateway](gateway.md) | Workers' sessions, their heartbeats, and not mistaking a live worker for a dead one. |
 | [client-failover](client-failover.md) | How a client finds a node that works. |
+| [long-uploads](long-uploads.md) | An upload that outlasts the hosts that it began with. |
 
 **Speed and scale**
 

@@ -54,7 +54,7 @@ of holders: a draining notary comes last, is never written to, and is still read
 
 The hard part is knowing that it has ended. "Every object has all its copies" is true, by its own lights, of a notary with old settings, which counts the draining one.
 So each node reports the revision of its settings, and `assay remove-drained` wants the newest everywhere. It asks twice, since the nodes answer at different instants.
-An upload may outlast the notary that signed its first slips, so those stay good.
+An upload may outlast the notary that signed for its first parts, and then [has those renewed](long-uploads.md).
 
 ## Finding the new hosts
 

@@ -197,6 +197,8 @@ pub enum Access {
     Upload,
     /// Reading the job's finalized result.
     Download,
+    /// Asking how large some objects in a bucket are. It is for no job.
+    Measure,
 }
 
 impl Statement for ClientCapability {

@@ -16,9 +16,6 @@ pub struct RosterChanges {
     pub revision: u64,
     /// The nodes that are on their way out. A coordinator gives up its vote, and a notary its share of the store.
     pub draining: Vec<NodeId>,
-    /// The notaries that were drained and removed. An upload that outlasts them may still present their storage
-    /// acknowledgements.
-    pub former_notaries: Vec<NodeId>,
     /// The number of the tally secret that new jobs get.
     pub tally_generation: u8,
     /// From the grid's first signing key to its newest. That is one beyond the key in use, while a rotation is under

@@ -2,14 +2,16 @@
 //!
 //! Every route under `/v1/jobs` takes a [`ClientCapability`] for that job, as `Authorization: Bearer` [`bearer`]. Any notary
 //! can answer any request, so after a 5xx or a broken connection a client just tries the next one. A 4xx is
-//! final, except that 401 asks for a fresh capability. Failures carry a [`Problem`](crate::Problem).
+//! final, except that 401 asks for a fresh capability. Failures carry a [`Problem`].
 //!
 //! | Request | Capability | Answer |
 //! |---|---|---|
 //! | `GET` [`part_path`] | upload | `Signed<StorageAck>`, or 404 if it has to be sent |
 //! | `PUT` [`part_path`], the bytes | upload | `Signed<StorageAck>` |
+//! | `POST` [`part_path`] | upload | a fresh `Signed<StorageAck>` for a part or attachment that was saved, or 410 if no copy is left |
 //! | `PUT` [`attachment_path`], the bytes | upload | `Signed<StorageAck>`. Send these before any part |
 //! | `POST` [`import_path`], an [`Import`] | upload | one [`Imported`] a line |
+//! | `POST` [`IMPORT_SIZE_PATH`], the URLs | measure | the objects' total size in bytes |
 //! | `GET` [`file_path`] | download | the bytes of the listing, or of a file that it names |
 //! | `POST` [`files_path`], `Vec<PieceRef>` | download | the bytes of those files, end to end |
 //! | `GET /v1/jobs/JOB/result/PATH` | download | one file of a finalized result, also to a browser |
@@ -24,7 +26,7 @@ use assay_protocol::{ClientCapability, StorageAck};
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
-use crate::StoreHealth;
+use crate::{Problem, StoreHealth};
 
 /// The largest part or attachment. 2.4 TB of packed reads in parts of half this are 36,000 parts.
 pub const PART_BYTES_MAX: u64 = 128 << 20;
@@ -32,6 +34,8 @@ pub const PART_BYTES_MAX: u64 = 128 << 20;
 pub const BATCH_FILES_MAX: usize = 4096;
 /// Where a notary reports its [`Health`]. The status is 200 even if it is unhealthy.
 pub const HEALTH_PATH: &str = "/v1/health";
+/// Where the size of objects in a bucket is asked for, which a client needs before it can open their upload.
+pub const IMPORT_SIZE_PATH: &str = "/v1/imports/size";
 /// Where a notary reports its [`Traffic`].
 pub const TRAFFIC_PATH: &str = "/v1/traffic";
 
@@ -78,8 +82,8 @@ pub struct Import {
     pub urls: Vec<String>,
     /// The size to aim for in each part.
     pub part_bytes: u64,
-    /// This notary's share of the work. Without one, it only says how large the input is.
-    pub share: Option<InputShare>,
+    /// This notary's share of the work.
+    pub share: InputShare,
 }
 
 /// One line of the reply to an [`Import`]. The import stops if the client disconnects or does not read, and a repeat
@@ -101,12 +105,7 @@ pub enum Imported {
     /// The last line of a success: every file, and how much of it the share held.
     Done(Vec<InputSummary>),
     /// The last line of a failure.
-    Failed {
-        /// What went wrong, for people.
-        error: String,
-        /// Whether another notary, or another try, might succeed.
-        retry: bool,
-    },
+    Failed(Problem),
 }
 
 /// What `/healthz` says, with the figures behind it.

@@ -30,6 +30,8 @@ pub enum Cause {
     Conflict,
     /// What was asked for was saved once, and no copy of it is left.
     Lost,
+    /// A storage acknowledgement is from a notary that is not in the grid now. A present one can renew it.
+    Outdated,
     /// The store has no room.
     Full,
     /// This node cannot answer now. Another may, and every request is safe to send again.
@@ -45,6 +47,7 @@ impl Cause {
             Self::NotFound => 404,
             Self::Conflict => 409,
             Self::Lost => 410,
+            Self::Outdated => 412,
             Self::Unavailable => 503,
             Self::Full => 507,
         }
@@ -58,6 +61,7 @@ impl Cause {
             404 => Self::NotFound,
             409 => Self::Conflict,
             410 => Self::Lost,
+            412 => Self::Outdated,
             507 => Self::Full,
             408 | 429 | 500.. => Self::Unavailable,
             _ => Self::Invalid,

@@ -180,6 +180,11 @@ impl Client {
         self.post("/v1/jobs", submission).await
     }
 
+    /// The notaries' addresses, and a fresh capability to ask them how large some objects in a bucket are.
+    pub async fn measure_capability(&self) -> Result<Admission, Error> {
+        self.get("/v1/imports/pass").await
+    }
+
     /// The notaries' addresses, and a fresh capability to send them this upload's parts.
     pub async fn upload_capability(&self, job: JobId) -> Result<Admission, Error> {
         self.get(&format!("/v1/uploads/{job}/pass")).await

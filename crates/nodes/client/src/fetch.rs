@@ -24,7 +24,7 @@ use self::staging::{Staging, is_empty_folder};
 use crate::{
     Client, Selection,
     error::{RequestFailure, send},
-    notaries::{NotaryEndpoint, NotaryPool, TransferDirection},
+    notaries::{NotaryEndpoint, NotaryPool, Purpose},
     verify::verify_files,
 };
 
@@ -63,7 +63,7 @@ impl Client {
             };
         }
 
-        let notaries = NotaryPool::new(self, job, TransferDirection::Download, admission);
+        let notaries = NotaryPool::new(self, Purpose::Download(job), admission);
         let listing = notaries.run(|notary| get_listing(notary, job, signed.receipt.listing)).await?;
         let selected = selection.apply(listing.files())?;
         progress.set_length(selected.iter().map(|file| file.piece.bytes).sum());

@@ -26,7 +26,7 @@ pub use indicatif::ProgressBar;
 pub use input::{InputSource, LocalFile};
 pub use plan::{InputSample, JobPlanner, TidewaterPlanner};
 pub use selection::{BadSelection, Selection};
-pub use submit::JobRequest;
+pub use submit::{JobRequest, UnfinishedUpload};
 pub use verify::{Rejection, Verified, verify, verify_selection};
 
 /// Checks at compile time that the client's futures are `Send`. Callers spawn them on a threaded runtime, and one

@@ -4,10 +4,13 @@
 //! sending a part to two notaries at once would halve a slow link. Instead the client probes the notary's `/healthz`
 //! while the transfer runs, and moves on when a probe fails. A notary that failed is tried last for a while, so a
 //! dead one delays the job once, and not once for each part.
+//!
+//! A large transfer takes hours, in which the operator may replace every host. So the list of notaries is asked for
+//! again and again. The replies keep the client's list of coordinators fresh too.
 
 use std::{
     sync::{
-        Mutex,
+        Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -20,6 +23,7 @@ use assay_protocol::placement::{INPUT_COPIES_MIN, score};
 use rand::seq::SliceRandom;
 use reqwest::{Method, RequestBuilder};
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Client,
@@ -36,25 +40,58 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const ROUNDS_MIN: u32 = 2;
 /// How long a notary that failed is tried last.
 const AVOID_FOR: Duration = Duration::from_secs(30);
+/// How long an outage is left alone before it is tried again, and how often the list of notaries is renewed.
+pub(crate) const RECHECK_EVERY: Duration = Duration::from_secs(5);
 
-/// Which kind of capability to ask for when the present one expires.
+/// What a pool's capability is for.
 #[derive(Clone, Copy)]
-pub(crate) enum TransferDirection {
-    Upload,
-    Download,
+pub(crate) enum Purpose {
+    Measure,
+    Upload(JobId),
+    Download(JobId),
 }
 
 /// The notaries of one upload or download, with the capability that they demand.
 pub(crate) struct NotaryPool {
+    list: Arc<NotaryList>,
+    _renewing: AbortOnDropHandle<()>,
+}
+
+/// The coordinators' latest [`Admission`].
+struct NotaryList {
     client: Client,
-    job: JobId,
-    direction: TransferDirection,
-    urls: Vec<String>,
-    ids: Vec<NodeId>,
-    /// How often each notary has been the first choice for a transfer.
-    transfers: Vec<AtomicUsize>,
+    purpose: Purpose,
+    notaries: Mutex<Vec<Arc<Notary>>>,
     capability: Mutex<String>,
-    avoided_until: Mutex<Vec<Instant>>,
+}
+
+struct Notary {
+    url: String,
+    id: NodeId,
+    /// How often it has been the first choice for a transfer, since the list last changed.
+    transfers: AtomicUsize,
+    avoided_until: Mutex<Instant>,
+}
+
+impl NotaryList {
+    async fn renew(&self) -> Result<(), Error> {
+        self.accept(match self.purpose {
+            Purpose::Measure => self.client.measure_capability().await?,
+            Purpose::Upload(job) => self.client.upload_capability(job).await?,
+            Purpose::Download(job) => self.client.download_capability(job).await?,
+        });
+        Ok(())
+    }
+
+    fn accept(&self, Admission { notaries: urls, notary_ids, capability }: Admission) {
+        *self.capability.lock().unwrap() = capability;
+        let mut notaries = self.notaries.lock().unwrap();
+        if !notaries.iter().map(|notary| (&notary.url, &notary.id)).eq(urls.iter().zip(&notary_ids)) {
+            let new =
+                |(url, id)| Notary { url, id, transfers: 0.into(), avoided_until: Instant::now().into() };
+            *notaries = urls.into_iter().zip(notary_ids).map(new).map(Arc::new).collect();
+        }
+    }
 }
 
 /// One notary's URL, and the capability to send with each request.
@@ -75,21 +112,29 @@ impl NotaryEndpoint {
 }
 
 impl NotaryPool {
-    pub fn new(client: &Client, job: JobId, direction: TransferDirection, admission: Admission) -> Self {
-        Self {
-            client: client.clone(),
-            job,
-            direction,
-            avoided_until: Mutex::new(vec![Instant::now(); admission.notaries.len()]),
-            transfers: admission.notaries.iter().map(|_| AtomicUsize::new(0)).collect(),
-            urls: admission.notaries,
-            ids: admission.notary_ids,
-            capability: Mutex::new(admission.capability),
-        }
+    pub fn new(client: &Client, purpose: Purpose, admission: Admission) -> Self {
+        let (notaries, capability) = Default::default();
+        let list = Arc::new(NotaryList { client: client.clone(), purpose, notaries, capability });
+        list.accept(admission);
+        let renewed = list.clone();
+        let renewing = tokio::spawn(async move {
+            loop {
+                sleep(RECHECK_EVERY).await;
+                // A failure matters only once the capability expires, and the transfer that finds that reports it.
+                _ = renewed.renew().await;
+            }
+        });
+        Self { list, _renewing: AbortOnDropHandle::new(renewing) }
     }
 
-    pub fn urls(&self) -> &[String] {
-        &self.urls
+    /// The notaries, as the coordinators last listed them.
+    pub fn ids(&self) -> Vec<NodeId> {
+        self.list.notaries.lock().unwrap().iter().map(|notary| notary.id).collect()
+    }
+
+    /// Asks for the list of notaries now.
+    pub async fn renew(&self) -> Result<(), Error> {
+        self.list.renew().await
     }
 
     /// Runs `transfer` against one notary after another, until it succeeds or is refused for good.
@@ -107,68 +152,70 @@ impl NotaryPool {
         part: Option<Hash>,
         transfer: impl Fn(NotaryEndpoint) -> F,
     ) -> Result<T, Error> {
-        let mut outage = NodeFailures::of("no notary can take or serve the job's data", &self.urls);
-        let mut failing_since = None;
-        for round in 0.. {
-            let mut full = Vec::new();
+        let (mut failing_since, mut round) = (None, 0);
+        loop {
+            let (mut full, mut failures) = (None, Vec::new());
             for notary in self.order(part) {
-                let failure = match self.attempt(notary, round, &transfer).await {
+                let failure = match self.attempt(&notary.url, round, &transfer).await {
                     Ok(done) => return Ok(done),
                     Err(failure) => failure,
                 };
-                outage.nodes[notary].1 = failure.to_string();
+                failures.push((notary.url.clone(), failure.to_string()));
                 match failure {
                     RequestFailure::Problem(problem) if problem.cause == Cause::Unauthorized => {
                         self.renew().await?
                     }
-                    RequestFailure::Problem(problem) if problem.cause == Cause::Full => full.push(problem),
+                    RequestFailure::Problem(problem) if problem.cause == Cause::Full => full = Some(problem),
                     RequestFailure::Problem(problem) if !is_local_to_one_notary(problem.cause) => {
                         Err(problem)?
                     }
-                    _ => self.avoided_until.lock().unwrap()[notary] = Instant::now() + AVOID_FOR,
+                    _ => *notary.avoided_until.lock().unwrap() = Instant::now() + AVOID_FOR,
                 }
             }
-            if let Some(problem) = full.pop() {
+            if let Some(problem) = full {
                 return Err(problem.into());
             }
-            if failing_since.get_or_insert_with(Instant::now).elapsed() > GIVE_UP_AFTER
-                && round + 1 >= ROUNDS_MIN
+            round += 1;
+            if failing_since.get_or_insert_with(Instant::now).elapsed() > GIVE_UP_AFTER && round >= ROUNDS_MIN
             {
-                break;
+                failures.sort();
+                let summary = "no notary can take or serve the job's data";
+                return Err(NodeFailures { summary, nodes: failures }.into());
             }
             sleep(RETRY_AFTER).await;
         }
-        Err(outage.into())
     }
 
     /// The order in which to try the notaries. First come the owners of `part`, then those that would only forward
     /// it, and last any that failed recently. Among equals, the one with the fewest transfers comes first, which
     /// spreads the load.
-    fn order(&self, part: Option<Hash>) -> Vec<usize> {
-        let mut owners: Vec<_> = (0..self.ids.len()).collect();
+    fn order(&self, part: Option<Hash>) -> Vec<Arc<Notary>> {
+        let notaries = self.list.notaries.lock().unwrap();
+        let mut owners: Vec<_> = notaries.iter().map(|notary| notary.id).collect();
         if let Some(part) = part {
-            owners.sort_by_cached_key(|&notary| score(self.ids[notary], part));
+            owners.sort_by_cached_key(|&notary| score(notary, part));
             owners.truncate(INPUT_COPIES_MIN);
         }
-        let (now, avoided_until) = (Instant::now(), self.avoided_until.lock().unwrap());
-        let mut order: Vec<_> = (0..self.urls.len()).collect();
+        let (now, mut order) = (Instant::now(), notaries.clone());
         order.shuffle(&mut rand::rng());
-        order.sort_by_cached_key(|&notary| {
-            (avoided_until[notary] > now, !owners.contains(&notary), self.transfers[notary].load(Relaxed))
+        order.sort_by_cached_key(|notary| {
+            let is_avoided = *notary.avoided_until.lock().unwrap() > now;
+            (is_avoided, !owners.contains(&notary.id), notary.transfers.load(Relaxed))
         });
-        order.first().inspect(|&&first| _ = self.transfers[first].fetch_add(1, Relaxed));
+        order.first().inspect(|first| _ = first.transfers.fetch_add(1, Relaxed));
         order
     }
 
     async fn attempt<T, F: Future<Output = Result<T, RequestFailure>>>(
         &self,
-        notary: usize,
+        url: &str,
         round: u32,
         transfer: &impl Fn(NotaryEndpoint) -> F,
     ) -> Result<T, RequestFailure> {
-        let (url, capability) = (&self.urls[notary], self.capability.lock().unwrap().clone());
+        let (http, capability) =
+            (self.list.client.http.clone(), self.list.capability.lock().unwrap().clone());
         tokio::select! {
-            outcome = transfer(NotaryEndpoint { http: self.client.http.clone(), url: url.clone(), capability }) => outcome,
+            outcome = transfer(NotaryEndpoint { http, url: url.into(), capability }) => outcome,
             () = self.until_unresponsive(url, PROBE_TIMEOUT * 2u32.pow(round.min(4))) => {
                 Err(RequestFailure::NoAnswer("it stopped answering".into()))
             }
@@ -177,22 +224,13 @@ impl NotaryPool {
 
     /// Completes once the notary fails to answer a probe. Any answer, even a refusal, is a sign of life.
     async fn until_unresponsive(&self, url: &str, timeout: Duration) {
-        let probe = || self.client.http.get(format!("{url}/healthz")).timeout(timeout).send();
+        let probe = || self.list.client.http.get(format!("{url}/healthz")).timeout(timeout).send();
         loop {
             sleep(PROBE_EVERY).await;
             if probe().await.is_err() {
                 return;
             }
         }
-    }
-
-    async fn renew(&self) -> Result<(), Error> {
-        let admission = match self.direction {
-            TransferDirection::Upload => self.client.upload_capability(self.job).await?,
-            TransferDirection::Download => self.client.download_capability(self.job).await?,
-        };
-        *self.capability.lock().unwrap() = admission.capability;
-        Ok(())
     }
 }
 

@@ -3,6 +3,9 @@
 //! Every step is idempotent under the request's key: opening finds the same upload, the files are cut into the same
 //! parts, saved parts are skipped, and submitting finds the same job. So a run that was killed at any point is
 //! finished by running it again, and never makes a second job.
+//!
+//! An upload may be a day's work. So its saved parts are discarded only when the input itself is malformed, and every
+//! retry would fail in the same place.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -10,12 +13,14 @@ use anyhow::{Context, ensure};
 use assay_api::{Cause, Fleet, NewUpload, Submission, Upload};
 use assay_commitment::{Hash, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
-use assay_program::{Catalog, Program};
+use assay_program::{Catalog, CutError, Program};
 use indicatif::ProgressBar;
+use tokio::time::sleep;
 
 use crate::{
     Client, Error, InputSource, JobPlanner,
     input::set_length,
+    notaries::RECHECK_EVERY,
     plan::{InputSample, pipes},
     upload::{Cutter, Uploader},
 };
@@ -41,9 +46,18 @@ impl JobRequest {
     }
 }
 
+/// A submission failed, and its upload stays open with every part that was saved. The same request resumes it.
+#[derive(Debug, thiserror::Error)]
+#[error("{error:#}")]
+pub struct UnfinishedUpload {
+    /// The upload's id, with which it can be given up.
+    pub id: JobId,
+    /// What stopped it.
+    pub error: anyhow::Error,
+}
+
 impl Client {
-    /// Returns once the job is acknowledged. After an [`Error::Unavailable`], the same request resumes.
-    /// Any other failure leaves no job, and nothing in the store.
+    /// Returns once the job is acknowledged. A failure that leaves the upload open is an [`UnfinishedUpload`].
     pub async fn submit(
         &self,
         request: &JobRequest,
@@ -54,7 +68,7 @@ impl Client {
         let fleet = self.fleet().await?;
         let samples = match input {
             InputSource::Files(files) => files.iter().map(|file| (file.bytes, file.head.clone())).collect(),
-            InputSource::Bucket(urls) => vec![self.measure(urls, plan.as_ref()).await?],
+            InputSource::Bucket(urls) => vec![(Some(self.measure(urls).await?), guess_head(&urls[0]))],
         };
         set_length(progress, samples.iter().map(|(bytes, _)| *bytes));
         let draft = valid(plan.draft(&samples, fleet))?;
@@ -73,11 +87,17 @@ impl Client {
             progress.reset();
             outcome = self.complete(request, &upload, &samples, fleet, program, progress).await;
         }
-        if upload.submitted_input.is_none() && outcome.as_ref().is_err_and(|error| !is_outage(error)) {
-            // If this fails too, the upload expires by itself. The first error is the one to report.
-            let _ = self.abandon_upload(upload.id).await;
+        match outcome {
+            Ok(()) => Ok(upload.id),
+            Err(error) if upload.submitted_input.is_some() => Err(error),
+            // A pipe that ends in the middle of a record is more likely a broken download than a malformed file.
+            Err(error) if is_malformed(input, &error) && pipes(&samples) == 0 => {
+                // If this fails too, the upload expires by itself. The first error is the one to report.
+                let _ = self.abandon_upload(upload.id).await;
+                Err(error)
+            }
+            Err(error) => Err(UnfinishedUpload { id: upload.id, error }.into()),
         }
-        outcome.map(|()| upload.id)
     }
 
     async fn complete(
@@ -112,30 +132,37 @@ impl Client {
         let pipeline = valid(plan.finish(&upload.draft, samples, fleet, &sizes))?;
         let submission =
             Submission { id: upload.id, pipeline, parts, attachments, inputs, name: name.clone() };
-        // Files can be read again, to resume. What came through a pipe may not come again.
-        let acknowledged = match pipes(samples) {
-            0 => self.submit_upload(&submission).await,
-            _ => uploader.retry_through_outages(|| self.submit_upload(&submission)).await,
-        };
-        match acknowledged {
-            Err(error @ Error::Unavailable(_)) => Err(error)
-                .context("the input is saved, but no acknowledgement came, so the job may or may not exist"),
-            acknowledged => Ok(acknowledged.map(drop)?),
-        }
+        self.acknowledgement(&uploader, submission, pipes(samples) > 0).await
     }
 
-    /// The size of the input in a bucket. Only notaries can read the bucket, and only for an upload, but an upload's
-    /// plan needs the size. So the size is asked for under a temporary upload, which is then abandoned.
-    async fn measure(&self, urls: &[String], plan: &dyn JobPlanner) -> anyhow::Result<InputSample> {
-        let draft = valid(plan.draft(&[], Fleet::default()))?;
-        let size_query =
-            NewUpload { key: JobRequest::fresh_key(), fingerprint: Hash::of(&[]), draft, expected_bytes: 0 };
-        let size_query = self.open_upload(&size_query).await?;
-        let uploader = Uploader::new(self, &size_query, &ProgressBar::hidden());
-        let bytes =
-            async { uploader.attach(plan.attachments()).await.and(uploader.measure(urls).await) }.await;
-        self.abandon_upload(size_query.id).await?;
-        Ok((Some(bytes?), guess_head(&urls[0])))
+    /// Submits a complete upload. Files can be read again, to resume, but what came `through_pipes` may not come again.
+    /// So only then is an outage of the coordinators waited out.
+    async fn acknowledgement(
+        &self,
+        uploader: &Uploader,
+        mut submission: Submission,
+        through_pipes: bool,
+    ) -> anyhow::Result<()> {
+        loop {
+            let acknowledged = match through_pipes {
+                true => uploader.retry_through_outages(|| self.submit_upload(&submission)).await,
+                false => self.submit_upload(&submission).await,
+            };
+            match acknowledged {
+                Err(Error::Refused(problem)) if problem.cause == Cause::Outdated => {
+                    // With none to renew, the coordinators differ: the operator is installing new settings.
+                    if !uploader.renew_acks(&mut submission).await? {
+                        sleep(RECHECK_EVERY).await;
+                    }
+                }
+                Err(error @ Error::Unavailable(_)) => {
+                    let unknown =
+                        "the input is saved, but no acknowledgement came, so the job may or may not exist";
+                    return Err(error).context(unknown);
+                }
+                acknowledged => return Ok(acknowledged.map(drop)?),
+            }
+        }
     }
 }
 
@@ -160,6 +187,16 @@ fn key_reused(key: &str, job: JobId) -> Error {
 
 fn is_refusal(outcome: &anyhow::Result<()>) -> bool {
     outcome.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::Refused(_))))
+}
+
+/// Whether the input is at fault: as the client read it, or as the notaries did from a bucket.
+fn is_malformed(input: &InputSource, error: &anyhow::Error) -> bool {
+    match input {
+        InputSource::Files(_) => matches!(error.downcast_ref(), Some(CutError::Malformed { .. })),
+        InputSource::Bucket(_) => {
+            matches!(error.downcast_ref(), Some(Error::Refused(problem)) if problem.cause == Cause::Invalid)
+        }
+    }
 }
 
 pub(crate) fn is_outage(error: &anyhow::Error) -> bool {

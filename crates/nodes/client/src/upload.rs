@@ -13,11 +13,10 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use assay_api::{
-    Cause, Upload,
+    Cause, Submission, Upload,
     notary::{attachment_path, part_path},
 };
 use assay_commitment::{Piece, PieceRef, Signed};
@@ -35,7 +34,7 @@ use self::window::UploadWindow;
 use crate::{
     Client, Error, LocalFile,
     error::{RequestFailure, send},
-    notaries::{NotaryEndpoint, NotaryPool, TransferDirection},
+    notaries::{NotaryEndpoint, NotaryPool, Purpose, RECHECK_EVERY},
 };
 
 /// A side input's pieces are 64 MiB each.
@@ -44,8 +43,8 @@ const ATTACHMENTS_AT_ONCE: usize = 4;
 const ASK_FIRST_BYTES: u64 = 16 << 10;
 // A pipe begins with many small parts, however long it is, and a resumed upload must not send those again.
 const _: () = assert!(2 * ASK_FIRST_BYTES <= assay_tidewater::plan::PIPE_PART_BYTES_MIN as u64);
-/// Each try sends every part in flight to every notary, so a long outage is not probed more often than this.
-const OUTAGE_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// Renewing an acknowledgement is a round trip with no bytes, and an upload has up to 262,144.
+const RENEWALS_AT_ONCE: usize = 64;
 
 type SignedAck = Signed<StorageAck>;
 
@@ -105,8 +104,7 @@ pub(crate) struct Uploader {
 
 impl Uploader {
     pub fn new(client: &Client, upload: &Upload, progress: &ProgressBar) -> Self {
-        let notaries =
-            NotaryPool::new(client, upload.id, TransferDirection::Upload, upload.admission.clone());
+        let notaries = NotaryPool::new(client, Purpose::Upload(upload.id), upload.admission.clone());
         let (has_begun, is_waiting) = Default::default();
         Self { job: upload.id, notaries, progress: progress.clone(), has_begun, is_waiting }
     }
@@ -124,7 +122,7 @@ impl Uploader {
     }
 
     pub async fn send(&self, mut cutter: Cutter) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
-        let window = UploadWindow::new(self.notaries.urls().len());
+        let window = UploadWindow::new(self.notaries.ids().len());
         // The next part is not taken from the cutter until this one has room.
         let admitted =
             cutter.parts().then(move |part| window.clone().admit(part.bytes.len()).map(|room| (part, room)));
@@ -151,13 +149,35 @@ impl Uploader {
         self.retry_through_outages(|| self.notaries.run_for(Some(name.hash), save)).await
     }
 
+    /// Replaces the acknowledgements of notaries that have left the grid, and says whether there were any. No part is
+    /// sent again, but this waits until each has its copies back.
+    pub async fn renew_acks(&self, submission: &mut Submission) -> Result<bool, Error> {
+        self.retry_through_outages(|| self.notaries.renew()).await?;
+        let (present, acks) =
+            (self.notaries.ids(), submission.parts.iter_mut().chain(&mut submission.attachments));
+        let outdated = acks.filter(|ack| !present.contains(&ack.signer));
+        let renewals: Vec<_> = outdated.map(|ack| self.renew_ack(ack)).collect();
+        let has_any = !renewals.is_empty();
+        stream::iter(renewals).buffer_unordered(RENEWALS_AT_ONCE).try_collect::<()>().await?;
+        Ok(has_any)
+    }
+
+    async fn renew_ack(&self, ack: &mut SignedAck) -> Result<(), Error> {
+        let (path, hash) = (&part_path(self.job, ack.body.piece), ack.body.piece.hash);
+        let renew = |notary: NotaryEndpoint| async move {
+            Ok(send(notary.request(Method::POST, path)).await?.json().await?)
+        };
+        *ack = self.retry_through_outages(|| self.notaries.run_for(Some(hash), renew)).await?;
+        Ok(())
+    }
+
     /// Repeats `transfer` for as long as the grid is down or full, unless nothing has been saved yet.
     pub async fn retry_through_outages<T, F: Future<Output = Result<T, Error>>>(
         &self,
         transfer: impl Fn() -> F,
     ) -> Result<T, Error> {
         let done = transfer
-            .retry(ConstantBuilder::new().with_delay(OUTAGE_RETRY_DELAY).without_max_times())
+            .retry(ConstantBuilder::new().with_delay(RECHECK_EVERY).without_max_times())
             .when(|error| error.is_transient() && self.has_begun.load(Relaxed))
             .notify(|error, _| {
                 if !self.is_waiting.swap(true, Relaxed) {

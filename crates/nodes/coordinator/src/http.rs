@@ -89,6 +89,7 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(intake::submit))
         .layer(DefaultBodyLimit::max(SUBMISSION_BYTES_MAX))
         .routes(routes!(intake::open))
+        .routes(routes!(intake::measure))
         .routes(routes!(intake::renew))
         .routes(routes!(intake::abandon))
         .routes(routes!(jobs::list))

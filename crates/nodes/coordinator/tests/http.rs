@@ -255,7 +255,7 @@ async fn no_job_is_acknowledged_without_a_notarys_word_for_every_byte() {
     let grid = Grid::start().await;
     let id = grid.open("key", pipeline()).await.unwrap().id;
     let forgeries: [fn(&mut Submission); 6] = [
-        |job| job.parts[0] = key(9).sign(job.parts[0].body.clone()),
+        |job| job.parts[0].signer = key(9).id(),
         |job| job.parts[0].body.piece = PieceRef::of(b"never uploaded"),
         |job| job.parts[0] = notary().sign(StorageAck { job: JobId(7), ..job.parts[0].body.clone() }),
         |job| job.parts.clear(),
@@ -267,6 +267,9 @@ async fn no_job_is_acknowledged_without_a_notarys_word_for_every_byte() {
         forge(&mut forged);
         assert_eq!(cause(grid.root.submit_upload(&forged).await), Some(Cause::Invalid), "forgery {number}");
     }
+    let mut by_stranger = submission(id, b"reads");
+    by_stranger.parts[0] = key(9).sign(by_stranger.parts[0].body.clone());
+    assert_eq!(cause(grid.root.submit_upload(&by_stranger).await), Some(Cause::Outdated));
     assert_eq!(grid.root.jobs().await.unwrap(), []);
 }
 

@@ -68,6 +68,21 @@ impl Grid {
         *self.member_ids_used.get_or_insert(self.coordinators.len())
     }
 
+    /// Puts a new node in the place of each coordinator and notary for which `successor`, given its role, returns one.
+    pub fn replace(&mut self, successor: impl Fn(&str, &Node) -> Option<Node>) {
+        for (role, nodes) in [("coordinator", &mut self.coordinators), ("notary", &mut self.notaries)] {
+            for place in nodes {
+                let Some(new) = successor(role, place) else { continue };
+                let old = std::mem::replace(place, Node { member_id: place.member_id, ..new }).key.id();
+                self.changes.draining.iter_mut().filter(|id| **id == old).for_each(|id| *id = place.key.id());
+                if role == "coordinator" {
+                    self.former_coordinators.push(old);
+                }
+            }
+        }
+        self.changes.revision += 1;
+    }
+
     /// Has these coordinators give up their votes, and these notaries their shares of the store.
     pub fn drain(&mut self, nodes: &[NodeId]) -> Result<()> {
         let stays = |node: &&Node| !nodes.contains(&node.key.id()) && !self.is_draining(node);
@@ -94,7 +109,6 @@ impl Grid {
         let draining = std::mem::take(&mut self.changes.draining);
         let is_drained = |node: &mut Node| draining.contains(&node.key.id());
         let mut removed: Vec<_> = self.notaries.extract_if(.., is_drained).collect();
-        self.changes.former_notaries.extend(removed.iter().map(|node| node.key.id()));
         for coordinator in self.coordinators.extract_if(.., is_drained) {
             self.former_coordinators.push(coordinator.key.id());
             removed.push(coordinator);

@@ -86,26 +86,12 @@ impl OperatorFolder {
         let mut grid = self.read_grid(false)?;
         let is_old = |node: &&mut Node| folder_of(node) == old;
         ensure!(grid.nodes().any(|node| folder_of(node) == old), "this grid has no host {old}");
-        let replaced = grid.coordinators.iter().filter(|node| folder_of(node) == old);
-        grid.former_coordinators.extend(replaced.map(|node| node.key.id()));
-        for (role, nodes) in [("coordinator", &mut grid.coordinators), ("notary", &mut grid.notaries)] {
-            for place in nodes.iter_mut().filter(is_old) {
-                let successor = Node {
-                    member_id: place.member_id,
-                    ..node(role, place.name.clone(), new, place.address.port())
-                };
-                grid.changes
-                    .draining
-                    .iter_mut()
-                    .filter(|id| **id == place.key.id())
-                    .for_each(|id| *id = successor.key.id());
-                *place = successor;
-            }
-        }
+        grid.replace(|role, place| {
+            (folder_of(place) == old).then(|| node(role, place.name.clone(), new, place.address.port()))
+        });
         for relay in grid.relay.iter_mut().filter(is_old) {
             (relay.host, relay.address) = (new.in_url(), SocketAddr::new(new.ip, relay.address.port()));
         }
-        grid.changes.revision += 1;
         ensure_distinct(&grid)?;
         if grid.coordinators.iter().chain(&grid.notaries).any(|node| folder_of(node) == new.name) {
             self.certify(&self.authority()?, new)?;

@@ -15,7 +15,7 @@ use std::{
 
 use assay_api::{
     Cause, Problem,
-    notary::{HEALTH_PATH, Health, TRAFFIC_PATH, Traffic, parse_bearer},
+    notary::{HEALTH_PATH, Health, IMPORT_SIZE_PATH, TRAFFIC_PATH, Traffic, parse_bearer},
 };
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
@@ -53,9 +53,13 @@ pub(crate) fn router(notary: Arc<Notary>, roster: Roster, buckets: ImportBuckets
     // never attaches a capability by itself, as it would a cookie.
     let from_any_page = CorsLayer::new().allow_origin(Any).allow_headers([header::AUTHORIZATION]);
     let saving = Router::new()
-        .route("/v1/jobs/{job}/parts/{hash}/{bytes}", get(upload::is_saved).put(upload::part))
+        .route(
+            "/v1/jobs/{job}/parts/{hash}/{bytes}",
+            get(upload::is_saved).put(upload::part).post(upload::renew_ack),
+        )
         .route("/v1/jobs/{job}/attachments/{hash}/{bytes}", put(upload::attachment))
         .route("/v1/jobs/{job}/import", post(import::start))
+        .route(IMPORT_SIZE_PATH, post(import::size))
         .route_layer(from_fn_with_state(notary.store.clone(), withdrawal::refuse_saves));
     let reading = Router::new()
         .route("/v1/jobs/{job}/files/{hash}/{bytes}", get(download::one))
@@ -99,6 +103,8 @@ struct Uploading {
 }
 /// Extracts the job in the path, if the request has a capability to download from it.
 struct Downloading(JobId);
+/// Extracts the submitter, if the request has a capability to measure objects in a bucket.
+struct Measuring(String);
 /// Extracts the hash and length in the path.
 struct PieceInPath(PieceRef);
 
@@ -117,6 +123,14 @@ impl FromRequestParts<Arc<NotaryApi>> for Downloading {
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<NotaryApi>) -> Result<Self, Problem> {
         api.admit(request, Access::Download).await.map(|capability| Self(capability.job))
+    }
+}
+
+impl FromRequestParts<Arc<NotaryApi>> for Measuring {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<NotaryApi>) -> Result<Self, Problem> {
+        api.capability(request, JobId(0), Access::Measure).map(|capability| Self(capability.submitter))
     }
 }
 
@@ -140,6 +154,10 @@ impl NotaryApi {
             job: JobId,
         }
         let JobInPath { job } = in_path(request).await?;
+        self.capability(request, job, access)
+    }
+
+    fn capability(&self, request: &Parts, job: JobId, access: Access) -> Result<ClientCapability, Problem> {
         let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let signed = header.and_then(|value| parse_bearer(value.strip_prefix("Bearer ")?));
         let Some(capability) =

@@ -21,14 +21,14 @@ const TIMEOUT: Duration = Duration::from_secs(300);
 const TASKS: &str = "--mappers 4 --reducers 4 --graph-tasks 4";
 
 /// Restarts every trusted node with its new configuration, the oldest first, and waits until the grid has settled.
-fn install(cluster: &mut Cluster) {
+pub fn install(cluster: &mut Cluster) {
     for role in [Role::Coordinator, Role::Notary, Role::Relay] {
         cluster.names(role).iter().for_each(|name| cluster.restart(name).unwrap());
     }
     cluster.await_trusted().unwrap();
 }
 
-fn change(cluster: &mut Cluster, change: GridChange) {
+pub fn change(cluster: &mut Cluster, change: GridChange) {
     cluster.change(&change).unwrap();
     install(cluster);
 }

@@ -33,6 +33,7 @@ mod skip;
 mod snakemake;
 mod storage;
 mod upgrade;
+mod uploads;
 mod user_seals;
 mod volunteer;
 #[cfg(target_os = "linux")]

@@ -189,6 +189,7 @@ fn a_quota_refuses_a_file_before_its_upload_and_a_pipe_as_soon_as_it_is_over() {
     cat.wait().unwrap();
     assert!(refusal.contains("your quota is 1.0 MB"), "{refusal}");
     assert!(uploaded_bytes(&cluster) <= 1e6);
+    as_ada(&cluster, &format!("job delete {}", usage(&cluster).uploads[0])).succeed().unwrap();
     assert_eq!((usage(&cluster).bytes, usage(&cluster).jobs), (0, 0));
 
     let job = as_ada(&cluster, "job submit --json").arg(&small.file).json::<Acknowledged>().unwrap().id;

@@ -21,7 +21,9 @@ use super::{
     pipeline::{self, PipelineFile, RiskArgs},
     show,
 };
-use crate::{Client, InputSource, JobPlanner, JobRequest, TidewaterPlanner, submit::is_outage};
+use crate::{
+    Client, InputSource, JobPlanner, JobRequest, TidewaterPlanner, UnfinishedUpload, submit::is_outage,
+};
 
 /// It is no doc comment, because rustdoc would take its table for code.
 const FILES_HELP: &str = "\
@@ -113,8 +115,13 @@ impl Submit {
             (JobRequest { plan, input, key, threads, name: self.name }, bytes_bar("uploading"));
         let submitted = interruptible(client.submit(&request, catalog, &bar), &resume).await;
         bar.finish_and_clear();
-        let id = submitted
-            .map_err(|error| if is_outage(&error) { anyhow!("{error:#}\n{resume}") } else { error })?;
+        let id = submitted.map_err(|error| match error.downcast_ref() {
+            Some(UnfinishedUpload { id, .. }) => anyhow!(
+                "{error}\nThe parts that were saved are kept. {resume}\nTo give them up: assay job delete {id}"
+            ),
+            None if is_outage(&error) => anyhow!("{error:#}\n{resume}"),
+            None => error,
+        })?;
         if self.wait {
             return wait_for(&client, id, output).await;
         }

@@ -3,13 +3,14 @@
 //! Any notary cuts a share into the same parts. So if one dies, another takes its share when it has done its own, and
 //! skips the parts that were saved.
 
-use std::{collections::BTreeMap, io, sync::atomic::Ordering::Relaxed};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use anyhow::ensure;
-use assay_api::{
-    Cause,
-    notary::{Import, Imported, import_path},
-};
+use assay_api::notary::{IMPORT_SIZE_PATH, Import, Imported, import_path};
 use assay_program::{InputShare, InputSummary};
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all};
 use reqwest::Method;
@@ -21,9 +22,10 @@ use tokio_util::{
 
 use super::{SignedAck, Uploader};
 use crate::{
+    Client,
     error::{Error, RequestFailure, send},
     input::warn,
-    notaries::NotaryEndpoint,
+    notaries::{NotaryEndpoint, NotaryPool, Purpose},
 };
 
 /// The last line of an import describes every file.
@@ -31,19 +33,20 @@ const EVENT_BYTES_MAX: usize = 64 << 20;
 
 type ImportedParts = (Vec<SignedAck>, Vec<InputSummary>);
 
-impl Uploader {
-    /// The size of objects in a bucket.
-    pub async fn measure(&self, urls: &[String]) -> anyhow::Result<u64> {
-        let import = Import { urls: urls.into(), part_bytes: 1, share: None };
-        let first_event = |notary| async {
-            match next_event(&mut self.start_import(notary, &import).await?).await? {
-                Imported::Progress { total_bytes, .. } => Ok(total_bytes),
-                _ => Err(RequestFailure::NoAnswer("it did not say how large the input is".into())),
-            }
+impl Client {
+    /// The size of objects in a bucket, which only notaries can read.
+    pub(crate) async fn measure(&self, urls: &[String]) -> Result<u64, Error> {
+        let ask = |notary: NotaryEndpoint| async move {
+            Ok(send(notary.request(Method::POST, IMPORT_SIZE_PATH).json(urls)).await?.json().await?)
         };
-        Ok(self.notaries.run(first_event).await?)
+        NotaryPool::new(self, Purpose::Measure, self.measure_capability().await?).run(ask).await
     }
+}
 
+/// A lock for each notary, by its URL, since a notary runs one import at a time for a submitter.
+type ImportLocks = std::sync::Mutex<BTreeMap<String, Arc<Mutex<()>>>>;
+
+impl Uploader {
     /// Imports objects that were `measured` to have this many bytes.
     pub async fn import(
         &self,
@@ -51,12 +54,9 @@ impl Uploader {
         part_bytes: usize,
         measured: Option<u64>,
     ) -> anyhow::Result<ImportedParts> {
-        // A notary runs one import at a time for a submitter.
-        let locks: BTreeMap<_, _> =
-            self.notaries.urls().iter().map(|url| (url.clone(), Mutex::new(()))).collect();
-        let count = locks.len().max(1) as u16;
+        let (locks, count) = (ImportLocks::default(), self.notaries.ids().len().max(1) as u16);
         let import_share = |index| {
-            let share = Some(InputShare { index, count });
+            let share = InputShare { index, count };
             self.import_share(Import { urls: urls.into(), part_bytes: part_bytes as u64, share }, &locks)
         };
         let mut shares = try_join_all((0..count).map(import_share)).await?.into_iter();
@@ -76,13 +76,10 @@ impl Uploader {
         Ok((acks, files))
     }
 
-    async fn import_share(
-        &self,
-        import: Import,
-        locks: &BTreeMap<String, Mutex<()>>,
-    ) -> Result<ImportedParts, Error> {
+    async fn import_share(&self, import: Import, locks: &ImportLocks) -> Result<ImportedParts, Error> {
         let follow = |notary: NotaryEndpoint| async {
-            let _lock = locks[notary.url()].lock().await;
+            let lock = locks.lock().unwrap().entry(notary.url().into()).or_default().clone();
+            let _turn = lock.lock().await;
             let mut shown_bytes = 0;
             let outcome = self.follow(notary, &import, &mut shown_bytes).await;
             outcome.inspect_err(|_| self.progress.dec(shown_bytes))
@@ -109,10 +106,7 @@ impl Uploader {
                     acks.insert(place, ack);
                 }
                 Imported::Done(inputs) => return Ok((acks.into_values().collect(), inputs)),
-                Imported::Failed { error, retry } => {
-                    let cause = if retry { Cause::Unavailable } else { Cause::Invalid };
-                    return Err(RequestFailure::Problem(cause.because(error)));
-                }
+                Imported::Failed(problem) => return Err(RequestFailure::Problem(problem)),
             }
         }
     }

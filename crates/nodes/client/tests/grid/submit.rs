@@ -83,14 +83,15 @@ async fn a_key_finds_its_job_again_but_only_for_the_same_bytes() {
 }
 
 #[tokio::test]
-async fn bad_input_or_a_full_store_leaves_no_job_and_no_upload() {
-    for (notary, letters, cause) in [(Good, "abc!d", "part 3: it shouts"), (Full, "abc", "the disk is full")]
+async fn bad_input_leaves_no_upload_and_a_full_store_keeps_it() {
+    for (notary, letters, cause, is_abandoned) in
+        [(Good, "abc!d", "part 3: it shouts", true), (Full, "abc", "the disk is full", false)]
     {
         let grid = Grid::with(&[notary, notary]).await;
         let error = submit(&grid, letters).await.unwrap_err().to_string();
         assert!(error.ends_with(cause), "{error}");
         let record = grid.record.lock().unwrap();
-        assert!(record.abandoned && record.submissions.is_empty());
+        assert_eq!((record.abandoned, record.submissions.len()), (is_abandoned, 0));
     }
 }
 

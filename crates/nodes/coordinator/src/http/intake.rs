@@ -73,7 +73,13 @@ fn tally_generation(roster: &Roster, ledger: &Ledger) -> u8 {
     ids.map(JobId::tally_generation).fold(roster.changes.tally_generation, u8::max)
 }
 
-/// Get a fresh capability for an upload that has outlasted its first.
+/// Get a capability to ask a notary how large some objects in a bucket are.
+#[utoipa::path(get, path = "/v1/imports/pass", tag = "submitting", responses((status = OK, body = Admission)))]
+pub async fn measure(State(shared): Api, submitter: Submitter) -> JsonReply<Admission> {
+    Ok(Json(admission(&shared, JobId(0), Access::Measure, submitter.name)))
+}
+
+/// Get a fresh capability for an upload, and the notaries that take its parts now.
 #[utoipa::path(get, path = "/v1/uploads/{id}/pass", tag = "submitting", params(("id" = String, Path)),
     responses((status = OK, body = Admission)))]
 pub async fn renew(State(shared): Api, submitter: Submitter, Path(id): Path<JobId>) -> JsonReply<Admission> {
@@ -153,10 +159,13 @@ fn check_submission(
 
 fn saved(job: JobId, acks: &[Signed<StorageAck>], roster: &Roster) -> Result<Vec<PieceRef>, Problem> {
     let piece = |ack: &Signed<StorageAck>| {
-        let by_notary = roster.is_notary(ack.signer) || roster.changes.former_notaries.contains(&ack.signer);
-        let is_genuine = by_notary && ack.verify(ack.signer).is_ok();
-        let unsaved = || invalid(format!("no notary has signed for its part {}", ack.body.piece.hash));
-        (is_genuine && ack.body.job == job).then_some(ack.body.piece).ok_or_else(unsaved)
+        let part = ack.body.piece.hash;
+        if ack.verify(ack.signer).is_err() || ack.body.job != job {
+            return Err(invalid(format!("no notary has signed for its part {part}")));
+        }
+        // A host that has left may have been broken into, or have taken the last copy with it.
+        let outdated = || Cause::Outdated.because(format!("no present notary has signed for part {part}"));
+        roster.is_notary(ack.signer).then_some(ack.body.piece).ok_or_else(outdated)
     };
     acks.iter().map(piece).collect()
 }

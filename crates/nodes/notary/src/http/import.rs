@@ -39,7 +39,7 @@ use tokio_util::io::{StreamReader, SyncIoBridge};
 
 pub use self::limits::ImportSlots;
 use self::limits::WaitBudget;
-use super::{ImportBuckets, NotaryApi, Uploading, invalid};
+use super::{ImportBuckets, Measuring, NotaryApi, Uploading, invalid};
 use crate::{
     error::Error,
     jobs::OpenUpload,
@@ -61,6 +61,17 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 
 type Updates = mpsc::Sender<Imported>;
 
+/// Listing a large folder is much of an import's cost, so it takes an import's slot.
+pub async fn size(
+    State(api): State<Arc<NotaryApi>>,
+    Measuring(submitter): Measuring,
+    urls: Result<Json<Vec<String>>, JsonRejection>,
+) -> Result<Json<u64>, Problem> {
+    let _slot = api.imports.take(submitter)?;
+    let (_, total_bytes) = find(&api.buckets, &urls.map_err(invalid)?, &Arc::default()).await?;
+    Ok(Json(total_bytes))
+}
+
 pub async fn start(
     State(api): State<Arc<NotaryApi>>,
     Uploading { job, submitter }: Uploading,
@@ -70,16 +81,13 @@ pub async fn start(
     if !(1..=PART_BYTES_MAX).contains(&part_bytes) {
         return Err(invalid(format!("part_bytes must be between 1 and {PART_BYTES_MAX}")));
     }
-    if share.is_some_and(|share| share.index >= share.count) {
+    if share.index >= share.count {
         return Err(invalid("a share's index must be below the count of shares"));
     }
     let slot = api.imports.take(submitter)?;
     let read_bytes = Arc::default();
     let (files, total_bytes) = find(&api.buckets, &urls, &read_bytes).await?;
     let importer = Importer { upload: api.notary.open_upload(job).await?, notary: api.notary.clone() };
-    let Some(share) = share else {
-        return Ok(respond(stream::iter([Imported::Progress { read_bytes: 0, total_bytes }])));
-    };
     let threads = SLICES_PER_CORE * api.notary.core_count;
     let cutting = CutOptions { share, threads, ..CutOptions::new(part_bytes as usize) };
     let (updates, mut lines) = mpsc::channel(UPDATES_QUEUED_MAX);
@@ -91,7 +99,7 @@ pub async fn start(
             outcome = importer.run(files, cutting, &updates) => outcome,
         };
         drop(slot);
-        updates.send(outcome.map_or_else(failure, Imported::Done)).await.ok();
+        updates.send(outcome.map_or_else(|error| Imported::Failed(error.into()), Imported::Done)).await.ok();
     });
     Ok(respond(stream::poll_fn(move |context| lines.poll_recv(context))))
 }
@@ -101,13 +109,6 @@ fn respond(updates: impl Stream<Item = Imported> + Send + 'static) -> Response {
         Ok::<_, Infallible>(serde_json::to_string(&update).expect("an update always serializes") + "\n")
     });
     ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
-}
-
-fn failure(error: Error) -> Imported {
-    Imported::Failed {
-        retry: matches!(Problem::from(error.clone()).cause, Cause::Unavailable | Cause::Full),
-        error: error.to_string(),
-    }
 }
 
 async fn send_progress(updates: &Updates, read_bytes: &AtomicU64, total_bytes: u64) {

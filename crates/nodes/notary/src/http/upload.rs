@@ -6,6 +6,7 @@ use assay_api::{Cause, Problem, notary::PART_BYTES_MAX};
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{JobId, Pipeline};
 use assay_protocol::StorageAck;
+use assay_store::Kind;
 use axum::{
     Json,
     body::{Body, BodyDataStream},
@@ -28,6 +29,26 @@ pub async fn is_saved(
 ) -> AckResponse {
     let ack = api.notary.already_saved(job, name).await;
     ack.map(Json).ok_or_else(|| Cause::NotFound.because("this part has yet to be sent"))
+}
+
+/// Signs for a piece that a notary which has since left the grid had signed for.
+pub async fn renew_ack(
+    State(api): State<Arc<NotaryApi>>,
+    Uploading { job, .. }: Uploading,
+    PieceInPath(name): PieceInPath,
+) -> AckResponse {
+    if let Some(ack) = api.notary.already_saved(job, name).await {
+        return Ok(Json(ack));
+    }
+    api.notary.open_upload(job).await?;
+    Err(match api.notary.store.read(Kind::Input.key(job, name.hash)).await {
+        Ok(_) => Cause::Unavailable.because("a part's copies are still being restored"),
+        // The store says either only when every notary has answered.
+        Err(assay_store::Error::Missing(_) | assay_store::Error::Corrupt(_)) => {
+            Cause::Lost.because(format!("part {} was lost with the hosts that held it", name.hash))
+        }
+        Err(other) => Error::from(other).into(),
+    })
 }
 
 pub async fn part(

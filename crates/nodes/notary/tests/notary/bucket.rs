@@ -95,7 +95,7 @@ fn find_or_build() -> PathBuf {
 }
 
 async fn import(grid: &Grid, url: &str) -> Response {
-    let import = Import { urls: vec![url.into()], part_bytes: 9 << 20, share: Some(InputShare::ALL) };
+    let import = Import { urls: vec![url.into()], part_bytes: 9 << 20, share: InputShare::ALL };
     grid.request(0, Method::POST, &import_path(grid.job), Access::Upload).json(&import).send().await.unwrap()
 }
 
@@ -134,7 +134,7 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
         assert_eq!(import(&grid, url).await.json::<Problem>().await.unwrap().cause, Cause::Invalid, "{url}");
     }
     let last = updates(import(&grid, "s3://commons/bad").await).await.pop();
-    assert!(matches!(last, Some(Imported::Failed { retry: false, .. })));
+    assert!(matches!(last, Some(Imported::Failed(Problem { cause: Cause::Invalid, .. }))));
 
     let mut lines = updates(import(&grid, "s3://commons/reads/").await).await;
     assert_eq!(lines[0], Imported::Progress { read_bytes: 0, total_bytes: (10 << 20) + 6 });
@@ -184,11 +184,7 @@ async fn one_submitter_cannot_take_every_import_slot() {
         let request =
             grid.bare_request(0, Method::POST, &import_path(grid.job)).bearer_auth(bearer(&capability));
         request
-            .json(&Import {
-                urls: vec!["s3://commons/reads".into()],
-                part_bytes,
-                share: Some(InputShare::ALL),
-            })
+            .json(&Import { urls: vec!["s3://commons/reads".into()], part_bytes, share: InputShare::ALL })
             .send()
             .await
             .unwrap()

@@ -41,6 +41,7 @@ async fn nothing_is_served_or_taken_without_the_right_capability() {
     for (method, path, access, other) in [
         (Method::GET, part_path(job, name), Access::Upload, Access::Download),
         (Method::PUT, part_path(job, name), Access::Upload, Access::Download),
+        (Method::POST, part_path(job, name), Access::Upload, Access::Measure),
         (Method::PUT, attachment_path(job, name), Access::Upload, Access::Download),
         (Method::POST, import_path(job), Access::Upload, Access::Download),
         (Method::GET, file_path(job, name), Access::Download, Access::Upload),

@@ -7,7 +7,7 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result};
 use assay_client::{Client, ClientSettings};
-use assay_deploy::{Grid, Secret};
+use assay_deploy::{Grid, Node, Secret};
 use serde::de::DeserializeOwned;
 
 use super::{
@@ -32,6 +32,12 @@ pub enum GridChange {
         /// How many notaries to add
         #[arg(long, default_value_t = 0)]
         notaries: u8,
+    },
+    /// Give these coordinators and notaries new keys, as their successors on a new host would have
+    Replace {
+        /// As in cluster.json, such as notary-0
+        #[arg(required = true)]
+        names: Vec<String>,
     },
     /// Begin to take these coordinators and notaries out
     Drain {
@@ -68,6 +74,9 @@ impl GridChange {
                 };
                 grid.add(nodes(Role::Coordinator, *coordinators)?, nodes(Role::Notary, *notaries)?)?;
             }
+            Self::Replace { names } => grid.replace(|_, old| {
+                names.contains(&old.name).then(|| Node::new(old.name.clone(), old.address, old.dir.clone()))
+            }),
             Self::Drain { names } => {
                 let id = |name: &String| {
                     let node = grid.nodes().find(|node| node.name == *name);
@@ -123,7 +132,7 @@ fn write(assay: &Assay, lab: &Path, grid: &Grid) -> Result<()> {
     }
     manifest.nodes.retain(|node| node.role == Role::Worker);
     manifest.nodes.splice(..0, trusted);
-    manifest.api = grid.coordinators.iter().map(assay_deploy::Node::url).collect();
+    manifest.api = grid.coordinators.iter().map(Node::url).collect();
     manifest.write(lab)
 }
 

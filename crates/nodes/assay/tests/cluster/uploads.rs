@@ -1,0 +1,163 @@
+//! An upload outlasts the hosts that it began with, and keeps its saved parts through every error that a retry can mend.
+
+use std::{
+    fs,
+    io::Write,
+    process::{Child, Command, Stdio},
+    time::Duration,
+};
+
+use assay_api::Acknowledged;
+use assay_dataflow::JobId;
+use assay_lab::{
+    BucketServer, Cluster, GridChange, Metrics, Role, RunToEnd,
+    waiting::{block_on, until},
+};
+
+use crate::{
+    Reads,
+    changes::{change, install},
+    cluster,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(300);
+
+/// What each notary has taken in since it started.
+fn saved_bytes(cluster: &Cluster) -> Vec<u64> {
+    let saved = |url| Metrics::scrape(url).unwrap().get("assay_notary_input_bytes_total").unwrap() as u64;
+    cluster.roster().notaries.iter().map(|notary| saved(&notary.url)).collect()
+}
+
+/// A client that reads a pipe, into which the test has written all but the end of the reads.
+struct PausedUpload {
+    client: Child,
+    rest: Vec<u8>,
+}
+
+impl PausedUpload {
+    /// Returns once some parts are saved. The client keeps what it learns in the lab's folder.
+    fn begin(cluster: &Cluster, reads: &Reads) -> Self {
+        let mut submit = cluster.command("job submit --json --key long -".split(' '));
+        submit.env("XDG_CACHE_HOME", cluster.dir().join("cache"));
+        let mut client = submit.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut text = fs::read(&reads.file).unwrap();
+        let rest = text.split_off(text.len() * 3 / 4);
+        client.stdin.as_mut().unwrap().write_all(&text).unwrap();
+        let has_saved = || saved_bytes(cluster).iter().sum::<u64>() > 500_000;
+        until("some parts", TIMEOUT, || Ok(has_saved().then_some(()))).unwrap();
+        Self { client, rest }
+    }
+
+    fn finish(mut self) -> Option<JobId> {
+        self.client.stdin.take().unwrap().write_all(&self.rest).unwrap();
+        until("the upload to end", TIMEOUT, || Ok(self.client.try_wait()?)).unwrap();
+        serde_json::from_reader(self.client.stdout.take().unwrap()).ok().map(|Acknowledged { id }| id)
+    }
+}
+
+/// A client waits for its grid for ever, even after a failed test has stopped that.
+impl Drop for PausedUpload {
+    fn drop(&mut self) {
+        _ = self.client.kill().and_then(|()| self.client.wait());
+    }
+}
+
+fn submit_from_pipe(mut submit: Command, text: &[u8]) -> Result<JobId, String> {
+    submit.args("--json --key long -".split(' ')).stdin(Stdio::piped());
+    let mut client = submit.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // A client that is refused stops reading.
+    _ = client.stdin.take().unwrap().write_all(text);
+    let output = client.wait_with_output().unwrap();
+    let reply = serde_json::from_slice::<Acknowledged>(&output.stdout);
+    reply.map(|reply| reply.id).map_err(|_| String::from_utf8(output.stderr).unwrap())
+}
+
+#[test]
+fn an_upload_outlasts_the_replacement_of_a_host_that_signed_for_its_parts() {
+    let (mut cluster, reads) = (cluster("--workers 2"), Reads::new("8M", 1));
+    let upload = PausedUpload::begin(&cluster, &reads);
+    let signer = saved_bytes(&cluster).iter().position(|&bytes| bytes > 0).unwrap();
+    let dead = vec![format!("coordinator-{signer}"), format!("notary-{signer}")];
+    dead.iter().for_each(|name| cluster.destroy(name).unwrap());
+    change(&mut cluster, GridChange::Replace { names: dead });
+    reads.expect_result(&cluster, upload.finish().expect("the upload failed"));
+}
+
+#[test]
+fn an_upload_outlasts_the_retirement_of_every_host_that_it_began_with() {
+    let (mut cluster, reads) = (cluster("--workers 2"), Reads::new("8M", 2));
+    let upload = PausedUpload::begin(&cluster, &reads);
+    let first_hosts = [Role::Coordinator, Role::Notary].map(|role| cluster.names(role)).concat();
+    change(&mut cluster, GridChange::Add { coordinators: 3, notaries: 3 });
+    // A real move takes longer than a client does to hear of it.
+    let knows_newest = |file| fs::read_to_string(file).unwrap().contains(&cluster.manifest().api[5]);
+    let has_heard = || crate::files_in(&cluster.dir().join("cache")).into_iter().any(knows_newest);
+    until("the idle client to hear of the new hosts", TIMEOUT, || Ok(has_heard().then_some(()))).unwrap();
+    change(&mut cluster, GridChange::Drain { names: first_hosts });
+    until("the drain to end", TIMEOUT, || Ok(cluster.change(&GridChange::Remove).ok())).unwrap();
+    install(&mut cluster);
+    reads.expect_result(&cluster, upload.finish().expect("the upload failed"));
+}
+
+#[test]
+fn an_upload_whose_parts_died_with_their_hosts_ends_and_can_be_resumed() {
+    let (mut cluster, reads) = (cluster("--workers 2 --coordinators 1"), Reads::new("8M", 3));
+    let upload = PausedUpload::begin(&cluster, &reads);
+    let dead = cluster.names(Role::Notary);
+    dead.iter().for_each(|name| cluster.destroy(name).unwrap());
+    change(&mut cluster, GridChange::Replace { names: dead });
+    assert_eq!(upload.finish(), None, "a job was acknowledged without its input");
+    let job = submit_from_pipe(cluster.command(["job", "submit"]), &fs::read(&reads.file).unwrap());
+    reads.expect_result(&cluster, job.unwrap());
+}
+
+#[test]
+fn saved_parts_outlast_a_broken_pipe_and_a_full_quota() {
+    let (cluster, reads) = (cluster("--workers 2 --coordinators 1 --notaries 1"), Reads::new("16M", 4));
+    let (text, ada) =
+        (fs::read(&reads.file).unwrap(), cluster.command(["token", "create", "ada"]).succeed().unwrap());
+    let submit = |text: &[u8]| {
+        let mut submit = cluster.command(["job", "submit"]);
+        submit.env("ASSAY_TOKEN", ada.trim());
+        submit_from_pipe(submit, text)
+    };
+    let set_quota = |bytes| cluster.command(["quota", "set", "ada", "--bytes", bytes]).succeed().unwrap();
+    let uploads = || block_on(cluster.client().quotas()).unwrap().into_iter().flat_map(|usage| usage.uploads);
+
+    set_quota("3MB");
+    let last_record = text[..text.len() / 2].windows(3).rposition(|bytes| bytes == b"\n+\n").unwrap();
+    let broken = submit(&text[..last_record]).unwrap_err();
+    let upload = uploads().next().expect("a broken pipe discarded the upload");
+    assert!(broken.contains("--key long") && broken.contains(&format!("job delete {upload}")), "{broken}");
+    let refused = submit(&text).unwrap_err();
+    assert!(refused.contains("your quota is 3.0 MB") && uploads().eq([upload]), "{refused}");
+
+    set_quota("1GB");
+    assert_eq!(submit(&text), Ok(upload));
+    assert!(saved_bytes(&cluster)[0] < 5_000_000, "4 MB of packed reads were saved more than once");
+    reads.expect_result(&cluster, upload);
+}
+
+#[test]
+fn an_import_is_resumed_and_repeated_under_a_quota_of_one_job() {
+    let reads = Reads::new("2M", 5);
+    let bucket = BucketServer::serve(reads.file.parent().unwrap()).unwrap();
+    let mut cluster =
+        cluster(&format!("--workers 0 --coordinators 1 --notaries 1 --bucket {}", bucket.endpoint()));
+    let ada = cluster.command(["token", "create", "ada"]).succeed().unwrap();
+    let import = |cluster: &Cluster| {
+        let mut submit = cluster.command("job submit --json --key once s3://lab/reads.fq".split(' '));
+        submit.env("ASSAY_TOKEN", ada.trim()).json::<Acknowledged>().map(|reply| reply.id)
+    };
+    let set_quota =
+        |limits: &str| cluster.command(["quota", "set", "ada"]).args(limits.split(' ')).succeed().unwrap();
+    // It is room for what the client expects to store at the least, and not for all the parts.
+    set_quota("--jobs 1 --bytes 450kB");
+    let refused = import(&cluster).unwrap_err().to_string();
+    assert!(refused.contains("your quota is 450") && refused.contains("--key once"), "{refused}");
+    set_quota("--bytes 1GB");
+    let job = import(&cluster).unwrap();
+    assert_eq!(import(&cluster).unwrap(), job);
+    cluster.add_workers(&[None]).unwrap();
+    reads.expect_result(&cluster, job);
+}
