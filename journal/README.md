@@ -47,6 +47,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [catching-up](catching-up.md) | When a notary is ready, and when a result is lost. |
 | [withdrawal](withdrawal.md) | A notary with a hung disk, or without its peers. |
 | [slowness](slowness.md) | One rule for slow PCs, stallers and slow senders, and the end of the regeneration storm. |
+| [backstop](backstop.md) | A deadline on every wait that no worker can move, and a search by machine for the next stall. |
 | [silent-workers](silent-workers.md) | How long to wait for a worker that has missed its heartbeats. |
 | [two-jobs](two-jobs.md) | Judging a holder that serves several jobs in turns. |
 | [many-jobs](many-jobs.md) | One submitter whose thousands of jobs stopped everybody else's. |

@@ -3,16 +3,16 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use assay_commitment::NodeId;
-use assay_dataflow::JobId;
+use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Job, Ledger};
-use assay_protocol::{Build, Reach};
+use assay_protocol::{AttemptKind, Build, Reach};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Forecast, Outage,
     forecast::ResourceNeeds,
     params::ACTIVE_JOBS_MAX,
-    state::{JobState, SlotPool, StageState, State},
+    state::{Awaited, JobState, SlotPool, StageState, State},
 };
 
 /// To show which tasks are running, a stage is divided into at most this many ranges of consecutive tasks.
@@ -69,6 +69,23 @@ pub struct JobActivity {
     pub outage: Option<Outage>,
     /// `None` until this leader has had a look at the job.
     pub forecast: Option<Forecast>,
+    /// The task that it has waited for longest.
+    pub longest_wait: Option<LongestWait>,
+}
+
+/// A task that a job is waiting for, and whose turn it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LongestWait {
+    /// The task.
+    pub task: TaskId,
+    /// What is awaited of it.
+    pub awaited: Awaited,
+    /// For how long this leader has waited for that.
+    pub seconds: u64,
+    /// The workers that owe it: those who run the task, or audit it, or hold its output.
+    pub workers: Vec<NodeId>,
+    /// Whether its deadline has passed, and others have been told to run it too.
+    pub is_rescued: bool,
 }
 
 /// What one stage is doing.
@@ -153,6 +170,27 @@ impl JobActivity {
             stages: job.stages.iter().map(stage).collect(),
             outage: job.outage.clone(),
             forecast: job.forecaster.latest(),
+            longest_wait: LongestWait::of(state, id, job),
         }
+    }
+}
+
+impl LongestWait {
+    fn of(state: &State, id: JobId, job: &JobState) -> Option<Self> {
+        let of_stages = (0..).zip(&job.stages).filter_map(|(at, stage)| Some((at, stage.waits.longest()?)));
+        let (stage, (index, wait)) = of_stages.min_by_key(|(_, (_, wait))| wait.since)?;
+        let task = TaskId::new(stage, index);
+        let runners =
+            |kind| state.attempts_at(id, task).filter(|it| it.kind == kind).map(|it| it.runner).collect();
+        let mut workers: Vec<NodeId> = match wait.awaited {
+            Awaited::Answer => runners(AttemptKind::Produce),
+            Awaited::Audits => runners(AttemptKind::Audit),
+            Awaited::Bytes => job.task(task).holders.iter().map(|&(holder, _)| holder).collect(),
+            Awaited::NotaryRun => Vec::new(),
+        };
+        workers.retain(|&worker| state.fleet.get(worker).is_some_and(|it| !it.is_notary()));
+        let (seconds, is_rescued) =
+            ((state.now - wait.since).as_secs(), job.stage(stage).waits.rescues.contains_key(&index));
+        Some(Self { task, awaited: wait.awaited, seconds, workers, is_rescued })
     }
 }

@@ -20,11 +20,15 @@
 //! - `state` holds the facts and the measurements, and keeps its own indexes true.
 //! - `params` holds every number that could be tuned.
 //!
+//! `backstop` guards against all of these being fooled. It gives every wait a deadline that no worker can move, and is
+//! all that has to be right for a job to end.
+//!
 //! `activity` and `forecast` stand apart: they only report to people, and no decision reads them.
 
 #![warn(missing_docs)]
 
 mod activity;
+mod backstop;
 mod events;
 mod forecast;
 mod interface;
@@ -35,12 +39,16 @@ mod step;
 
 use std::time::Duration;
 
-pub use activity::{FleetActivity, JobActivity, StageActivity, TASK_RANGES, jobs_to_wait_for, task_range};
+pub use activity::{
+    FleetActivity, JobActivity, LongestWait, StageActivity, TASK_RANGES, jobs_to_wait_for, task_range,
+};
 use assay_ledger::Ledger;
+pub use backstop::{GridSize, allowance};
 pub use forecast::Forecast;
 pub use interface::{Effect, Outage, ProposalId, SchedulerEvent, TermStart};
 pub use params::ACTIVE_JOBS_MAX;
 use rand::{SeedableRng, rngs::StdRng};
+pub use state::Awaited;
 use state::State;
 
 /// The scheduler of one leader's term.
@@ -81,6 +89,11 @@ impl Scheduler {
     /// Panics if its indexes and counts disagree with each other. It visits everything, and is meant for simulators.
     pub fn check_invariants(&self) {
         self.state.check_invariants();
+    }
+
+    /// How many attempts the backstop has added since the last call, because nothing else had ended a wait in time.
+    pub fn take_rescues(&mut self) -> u32 {
+        std::mem::take(&mut self.state.rescues)
     }
 
     /// Figures for people to watch. It visits every runner, so ask a few times a second rather than at each step.

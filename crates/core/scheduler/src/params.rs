@@ -1,7 +1,7 @@
 //! Every number of the scheduler that could be tuned, and the relations that must hold between them.
 //!
-//! No result depends on any of them. None is a rate below which a worker is too slow: workers are compared with each
-//! other, never with a constant.
+//! No result depends on any of them. Only the backstop has a rate below which work is too slow. Elsewhere, workers are
+//! compared with each other, never with a constant.
 
 use std::time::Duration;
 
@@ -35,6 +35,16 @@ pub const CONGESTED_SHARE: f64 = 0.75;
 pub const PROBATION_FACTOR: u32 = 20;
 pub const PROBATION_MIN: Duration = seconds(60);
 pub const PROBATION_MAX: Duration = seconds(24 * 3600);
+
+// The deadlines that hold whatever workers do (`backstop`).
+
+/// No wait is overdue sooner than this, however small its job.
+pub const ALLOWANCE_MIN: Duration = seconds(60);
+/// An account is taken to get through a job's input at this many bytes a second. A k-mer job sends 2.4 times its input,
+/// so this is an uplink of 0.15 Mbit/s that is never idle.
+pub const ALLOWANCE_INPUT_RATE: f64 = 8000.0;
+/// A stage has one rescue at a time for this many accounts. Jobs share them.
+pub const RESCUES_ONE_IN: u32 = 16;
 
 // Measuring (`state::meter`, `state::demand`).
 

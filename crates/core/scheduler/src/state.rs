@@ -13,6 +13,7 @@ mod runner;
 mod silences;
 mod submitters;
 mod takeover;
+mod waits;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,6 +27,7 @@ use assay_protocol::{AttemptId, Missing, ToRunner, Welcome};
 
 #[cfg(test)]
 pub(crate) use self::job::SendBacklog;
+pub use self::waits::Awaited;
 pub(crate) use self::{
     attempt::{AttemptCost, AttemptState},
     demand::{Credibility, Demand, ReadProgress},
@@ -38,6 +40,7 @@ pub(crate) use self::{
     silences::Silences,
     submitters::Submitters,
     takeover::Takeover,
+    waits::{RescueStep, Waits},
 };
 use crate::{
     Effect, ProposalId, TermStart,
@@ -73,6 +76,8 @@ pub(crate) struct State {
     pub lacking_sources: BTreeSet<AttemptId>,
     /// The size of all the outputs that notaries have forwarded in this term.
     pub forwarded_bytes: u64,
+    /// How many attempts the backstop has added since that was last asked.
+    pub rescues: u32,
     pub last_tick: Duration,
     pub next_tick: Duration,
     /// What the next step will return.
@@ -100,6 +105,7 @@ impl State {
             proposed: BTreeSet::new(),
             lacking_sources: BTreeSet::new(),
             forwarded_bytes: 0,
+            rescues: 0,
             last_tick: Duration::ZERO,
             next_tick: Duration::ZERO,
             effects: Vec::new(),

@@ -11,13 +11,15 @@ mod tick;
 use assay_ledger::Ledger;
 use rand::Rng;
 
-use crate::state::State;
+use crate::{backstop, state::State};
 
 pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
     if state.takeover.is_listening(state.now) {
         return;
     }
     if state.now >= state.next_tick {
+        let elapsed = state.now - state.last_tick;
+        state.active_jobs(ledger).into_iter().for_each(|job| backstop::tick(state, rng, job, elapsed));
         tick::run(state, ledger);
         prefetch::tick(state, ledger);
     }

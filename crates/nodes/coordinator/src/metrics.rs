@@ -16,6 +16,7 @@ pub(crate) struct Metrics {
     pub false_alarms: Counter,
     pub proposals: Counter,
     pub proposal_bytes: Counter,
+    pub rescues: Counter,
     pub scheduling_microseconds: Counter,
     pub rate_limited_requests: Counter,
     pub sessions: Gauge,
@@ -41,6 +42,7 @@ impl Metrics {
                 &self.rate_limited_requests,
             ),
             ("proposals", "Commands that the scheduler had committed", &self.proposals),
+            ("rescues", "Attempts added because a task was past its deadline", &self.rescues),
             ("proposal_bytes", "Their size in the log", &self.proposal_bytes),
             (
                 "scheduling_microseconds",

@@ -102,6 +102,9 @@ pub enum Behaviour {
     Blames(u32),
     /// Says that its disk is full, once it has done the work.
     GivesUp,
+
+    /// Follows the rules of a [`Strategy`](crate::strategy::Strategy).
+    Scripted,
 }
 
 /// How much of an output a lie spoils.
@@ -125,6 +128,7 @@ impl Behaviour {
             Self::Lies(..)
                 | Self::LiesOnce(..)
                 | Self::Colludes
+                | Self::Scripted
                 | Self::Pads
                 | Self::Respells
                 | Self::RevealsLieLate
@@ -190,7 +194,7 @@ impl Sim {
         };
         match reader.behaviour {
             Behaviour::ReadsSlowly(rate) => sends.min(rate),
-            _ => sends,
+            _ => sends.min(self.adversary.pace(transfer, reader.is_notary)),
         }
     }
 
@@ -245,6 +249,10 @@ impl Sim {
                 let respelled = index::sample(&mut self.rng, pieces as usize, count);
                 Some(respelled.into_iter().map(|piece| (piece as u32, RESPELLED)).collect())
             }
+            Behaviour::Scripted => match self.scripted_lie(who, of.task, pieces) {
+                Some(lie) => lie,
+                None => return truth,
+            },
             _ => return truth,
         };
         self.nodes[who].has_lied = true;

@@ -123,7 +123,7 @@ impl Sim {
                 let bytes = if matches!(node.behaviour, Behaviour::InflatesSlowly | Behaviour::Inflates) {
                     bytes * INFLATION
                 } else {
-                    bytes * data.padding(root)
+                    data.claimed_output_bytes(task, root)
                 };
                 TableLocation::Stored(node.sign(TableAck { job, root, pieces, bytes, changed }).into())
             }

@@ -24,6 +24,19 @@ const PADDING: u64 = 9;
 /// A flaw that spells the right items in another way. It changes the root, and neither a tally nor a reader's output.
 pub(crate) const RESPELLED: PieceFlaw = MALFORMED - 2;
 
+/// The least of the flaws that have a meaning.
+pub(crate) const NAMED_FLAWS: PieceFlaw = RESPELLED - 1 - u16::MAX as u64;
+
+/// The flaw of a piece that exists only in its table: a hash that no bytes have, and `times` the true length.
+pub(crate) const fn unknown(times: u16) -> PieceFlaw {
+    NAMED_FLAWS + times as u64
+}
+
+/// Whether nobody can ever deliver a piece.
+pub(crate) fn is_unknown(flaw: PieceFlaw) -> bool {
+    (NAMED_FLAWS..RESPELLED).contains(&flaw)
+}
+
 /// Whether a piece says something false.
 pub(crate) fn is_harmful(flaw: PieceFlaw) -> bool {
     flaw != 0 && flaw != RESPELLED
@@ -67,9 +80,9 @@ impl JobData {
     pub fn commit(&mut self, task: TaskId, flaws: Option<Flaws>) -> (Root, Option<PieceTable>) {
         let Some(flaws) = flaws else { return (Root::REJECTED, None) };
         let pieces = self.pipeline.pieces(task);
-        let piece = |piece| PieceRef {
-            hash: Hash::of_value("piece", &(self.id, task, piece, flaws.get(&piece))),
-            bytes: self.model.piece_bytes(&self.pipeline, task, piece) * padding(&flaws),
+        let piece = |piece| match (self.claimed_bytes(task, &flaws, piece), flaws.get(&piece)) {
+            (0, None) => PieceRef::of(&[]),
+            (bytes, flaw) => PieceRef { hash: Hash::of_value("piece", &(self.id, task, piece, flaw)), bytes },
         };
         let table = (pieces <= INLINE_PIECES_MAX).then(|| PieceTable((0..pieces).map(piece).collect()));
         let root = table
@@ -79,6 +92,30 @@ impl JobData {
             self.wrong.insert(root, flaws);
         }
         (root, table)
+    }
+
+    /// The length that its table gives a piece.
+    fn claimed_bytes(&self, task: TaskId, flaws: &Flaws, piece: u32) -> u64 {
+        let bytes = self.model.piece_bytes(&self.pipeline, task, piece) * padding(flaws);
+        match flaws.get(&piece) {
+            None => bytes,
+            Some(&flaw) if is_unknown(flaw) => bytes.max(1) * (flaw - NAMED_FLAWS),
+            Some(_) => bytes.max(1),
+        }
+    }
+
+    /// The size that its table gives an output.
+    pub fn claimed_output_bytes(&self, task: TaskId, root: Root) -> u64 {
+        let unknown = self.flaws(root).filter(|&(_, flaw)| is_unknown(flaw));
+        unknown.fold(self.model.output_bytes(task) * self.padding(root), |sum, (piece, _)| {
+            let true_bytes = self.model.piece_bytes(&self.pipeline, task, piece);
+            (sum + self.claimed_bytes(task, &self.wrong[&root], piece)).saturating_sub(true_bytes)
+        })
+    }
+
+    /// The wrong pieces of an output.
+    pub fn flaws(&self, root: Root) -> impl Iterator<Item = (u32, PieceFlaw)> {
+        self.wrong.get(&root).into_iter().flatten().map(|(&piece, &flaw)| (piece, flaw))
     }
 
     pub fn flaw(&self, root: Root, piece: u32) -> PieceFlaw {

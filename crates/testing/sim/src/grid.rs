@@ -22,6 +22,7 @@ use crate::{
     leader::SimLeader,
     network::SimNetwork,
     node::{FifoServer, SimNode},
+    strategy::Adversary,
 };
 
 /// A simulated grid: one leader, its runners, their links, and a queue of events in virtual time. Every step checks
@@ -36,6 +37,7 @@ pub struct Sim {
     pub(crate) jobs: BTreeMap<JobId, JobData>,
     /// What the liars share: for a task, the true output and what one of them said instead.
     pub(crate) shared_lies: BTreeMap<(JobId, TaskId), (Option<Flaws>, Option<Flaws>)>,
+    pub(crate) adversary: Adversary,
     pub(crate) stored: BTreeSet<Root>,
     pub(crate) network: SimNetwork,
     /// The seals that break under a job's first key although nobody lied, as if a notary's memory had failed.
@@ -100,6 +102,8 @@ pub struct Totals {
     pub messages_to_runners: u64,
     /// The encoded size of the commands that the scheduler proposed.
     pub log_bytes: u64,
+    /// Attempts that the backstop added.
+    pub rescues: u32,
     /// How many times each task's kernel was run to produce it, by stage.
     pub produced: BTreeMap<u8, u64>,
 }
@@ -117,6 +121,7 @@ impl Sim {
             notaries: Vec::new(),
             jobs: BTreeMap::new(),
             shared_lies: BTreeMap::new(),
+            adversary: Adversary::default(),
             stored: BTreeSet::new(),
             network: SimNetwork::default(),
             faulty_tallies: BTreeSet::new(),

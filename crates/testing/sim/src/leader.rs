@@ -117,6 +117,11 @@ impl Sim {
     }
 
     pub(crate) fn report(&mut self, who: NodeIndex, report: Report) {
+        self.scripted_report(who, report).into_iter().for_each(|report| self.send_report(who, report));
+    }
+
+    /// The runner sends any report that it likes.
+    pub fn send_report(&mut self, who: NodeIndex, report: Report) {
         if self.nodes[who].is_connected {
             match &report {
                 Report::Progress(_) => {}
@@ -150,6 +155,7 @@ impl Sim {
             leader.unchecked_steps = 0;
             leader.scheduler.check_invariants();
         }
+        self.totals.rescues += leader.scheduler.take_rescues();
         for effect in effects {
             match effect {
                 Effect::Propose { proposal, command } => self.leader.uncommitted.push((proposal, command)),
@@ -157,6 +163,7 @@ impl Sim {
                     let Assignment { job, task, attempt, kind, .. } = assignment;
                     self.assigned.push(Assigned { at: self.now, who: index_of(to), job, task, kind });
                     self.trace(index_of(to), format_args!("is given {attempt:?}: {kind:?} {task:?}"));
+                    self.adversary.note_assigned(index_of(to));
                     self.check_assignment(index_of(to), &assignment);
                     if self.nodes[index_of(to)].is_connected {
                         self.begin(index_of(to), assignment);

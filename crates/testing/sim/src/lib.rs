@@ -6,7 +6,8 @@
 //! are simulated.
 //!
 //! A test builds a [`Sim`], gives its workers a [`Behaviour`], and submits a [`JobModel`]. For whole benchmark scenarios,
-//! see [`profile::Profile`]. With `ASSAY_TRACE` set, a run prints every assignment and its outcome.
+//! see [`profile::Profile`], and for attacks that nobody has thought of, [`search`].
+//! With `ASSAY_TRACE` set, a run prints every assignment and its outcome.
 
 #![warn(missing_docs)]
 
@@ -28,6 +29,8 @@ pub mod profile;
 mod progress;
 mod reader;
 mod run;
+pub mod search;
+pub mod strategy;
 mod timeline;
 mod upload;
 

@@ -21,16 +21,13 @@ impl Sim {
         self.leader.tell(SchedulerEvent::Present { runner, notary: false, build, inventory });
     }
 
-    /// The worker sends any report that it likes.
-    pub fn send_report(&mut self, who: NodeIndex, report: Report) {
-        self.report(who, report);
-    }
-
     /// The worker reports that an attempt lacks just what these runners hold, or can serve, of its sources.
     pub fn blame(&mut self, who: NodeIndex, id: AttemptId, holders: &[NodeIndex]) {
         let Some(SimAttempt { assignment, fetch, .. }) = self.nodes[who].attempts.get(&id) else {
-            return self
-                .report(who, Report::Progress(vec![Progress { attempt: id, missing: Missing::all(1) }]));
+            return self.send_report(
+                who,
+                Report::Progress(vec![Progress { attempt: id, missing: Missing::all(1) }]),
+            );
         };
         let is_blamed = |source: u32| {
             let key = fetch.stage.map(|stage| (assignment.job, TaskId::new(stage, fetch.first + source)));

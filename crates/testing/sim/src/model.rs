@@ -1,8 +1,8 @@
 //! What a simulation is made of: machines, jobs and delays.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
-use assay_dataflow::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
+use assay_dataflow::{Budget, Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_ledger::AuditPolicy;
 use assay_protocol::Reach;
 
@@ -136,6 +136,22 @@ pub struct StageModel {
     pub seal_cpu_s: f64,
 }
 
+/// No built-in kernel computes for longer than this on a byte of its job's input.
+const BUILT_IN_SECONDS_PER_BYTE_MAX: f64 = 1e-6;
+
+impl StageModel {
+    /// A stage that is heavier than any built-in one is a user's, and so has to declare its fuel. It declares the least it can.
+    fn budget(&self, input_bytes: u64) -> Option<Budget> {
+        let each = |cpu_s: f64| (cpu_s / f64::from(self.tasks)).ceil() as u32;
+        let (kernel_seconds, seal_seconds) = (each(self.run_cpu_s), each(self.seal_cpu_s));
+        (self.run_cpu_s > BUILT_IN_SECONDS_PER_BYTE_MAX * input_bytes as f64).then_some(Budget {
+            kernel_seconds,
+            seal_seconds,
+            memory_bytes: 0,
+        })
+    }
+}
+
 impl JobModel {
     /// The pipeline that the ledger is given for this job.
     pub fn pipeline(&self) -> Pipeline {
@@ -145,7 +161,7 @@ impl JobModel {
             edge: of.edge,
             extras: of.extra.iter().map(|(extra, _)| extra.clone()).collect(),
             output_bytes_max: u64::MAX / 2,
-            budget: None,
+            budget: of.budget(self.input_bytes),
             proof_method: of.proof_method,
         };
         Pipeline {
@@ -165,6 +181,14 @@ impl JobModel {
     /// The same job with one proof method throughout, as under weakened assurance or with a kernel that has no tally.
     pub fn with_proof_method(mut self, proof_method: ProofMethod) -> Self {
         self.stages.iter_mut().for_each(|stage| stage.proof_method = proof_method);
+        self
+    }
+
+    /// The same job, in which each task of these stages computes for so long.
+    pub fn with_tasks_of(mut self, seconds: u32, stages: Range<usize>) -> Self {
+        for stage in &mut self.stages[stages] {
+            stage.run_cpu_s = f64::from(stage.tasks) * f64::from(seconds);
+        }
         self
     }
 

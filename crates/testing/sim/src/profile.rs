@@ -251,8 +251,7 @@ impl Profile {
 
     /// A job that is bound by CPU, on 100 honest workers with one core each. Its first two stages have 196 tasks of 280 s.
     pub fn computing() -> Self {
-        let mut job = tidewater_job(1e9, 196, 196, 196);
-        (job.stages[0].run_cpu_s, job.stages[1].run_cpu_s) = (196.0 * 280.0, 196.0 * 280.0);
+        let job = tidewater_job(1e9, 196, 196, 196).with_tasks_of(280, 0..2);
         Self { job: job.with_audit_rate(0.0), worker: Self::pilot().worker, ..Self::ten_minutes() }
     }
 

@@ -11,7 +11,7 @@ use assay_protocol::{
 
 use crate::{
     NodeIndex, Sim,
-    data::{JobData, PieceFlaw, mix},
+    data::{JobData, PieceFlaw, is_unknown, mix},
     event::SimEvent,
     network::TransferId,
     node::{SimAttempt, index_of},
@@ -91,8 +91,18 @@ impl Fetch {
             (_, kind) if !kind.runs_kernel() => model.output_bytes(of.task),
             (Some(stage), _) => model.piece_bytes(pipeline, TaskId::new(stage, self.first + input), 0),
         };
+        let bytes = bytes.max(unknown_piece(root, of, data).is_some().into());
         SimPiece { input, name: name_in(root, of, data), bytes: bytes * data.padding(root) }
     }
+}
+
+/// The flaw of a piece that the attempt needs of this output, and that exists only in the output's table.
+fn unknown_piece(root: Root, of: &Assignment, data: &JobData) -> Option<PieceFlaw> {
+    let is_read = |piece: u32| match of.kind {
+        AttemptKind::SpotCheck => piece < spot_check_pieces(of.pipeline.pieces(of.task)),
+        kind => !kind.runs_kernel() || piece == of.pipeline.reads(of.task).piece,
+    };
+    data.flaws(root).find(|&(piece, flaw)| is_unknown(flaw) && is_read(piece)).map(|(_, flaw)| flaw)
 }
 
 fn name_in(root: Root, of: &Assignment, data: &JobData) -> PieceName {
@@ -267,7 +277,10 @@ impl Sim {
         };
         let held =
             self.nodes[holder].disk.output((assignment.job, TaskId::new(stage, fetch.first + piece.input)));
-        held.is_some_and(|root| name_in(root, assignment, &self.jobs[&assignment.job]) == piece.name)
+        let data = &self.jobs[&assignment.job];
+        held.is_some_and(|root| {
+            name_in(root, assignment, data) == piece.name && unknown_piece(root, assignment, data).is_none()
+        })
     }
 }
 

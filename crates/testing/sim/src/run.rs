@@ -48,6 +48,8 @@ pub struct RunReport {
     pub progress: JobProgress,
     /// How many attempts were given to hostile workers.
     pub hostile_attempts: u64,
+    /// Attempts that the backstop added.
+    pub rescues: u32,
     /// False outputs that workers made up.
     pub lies: u64,
     /// Workers that the ledger convicted.
@@ -186,6 +188,7 @@ impl Profile {
             eta_errors: EtaErrors::default(),
             progress: job.progress,
             hostile_attempts: 0,
+            rescues: totals.rescues,
             lies: totals.lies,
             convictions: grid.ledger().convictions().len(),
             pieces_fetched: totals.pieces_fetched,

@@ -5,7 +5,7 @@ use assay_ledger::{Command, Job, Ledger, Outcome};
 use assay_protocol::{AttemptError, AttemptId, AttemptKind, FailureKind};
 
 use crate::{
-    Outage, ProposalId,
+    Outage, ProposalId, backstop,
     params::STALE_ANSWERS_FORGIVEN,
     policy::{retry, speculation},
     state::{AttemptState, SlotPool, State},
@@ -99,10 +99,15 @@ pub(super) fn gave_up(
     if !retry::is_waited_out(state, &state.attempts[&id], error.kind) {
         return attempts::end_late_or_given_up(state, ledger, id);
     }
+    let is_rescuer = backstop::is_rescuer(state, &state.attempts[&id]);
     state.fleet.penalize(runner, state.now, state.now - started);
     state.avoid(job, task, runner);
     state.end_attempt(id);
-    let Some(job) = ledger.running_job(job) else { return };
+    // The job may do very well without a rescue, so one that fails must neither fail it nor hold back other attempts.
+    let Some(job) = ledger.running_job(job).filter(|_| !is_rescuer) else { return };
+    if pool == SlotPool::Notary {
+        backstop::excuse(state, job, task, error.kind);
+    }
     let counts = !error.kind.is_transient() || retry::may_be_padded(state, job, task, kind, error.kind);
     let (now, failures_max, soft) = (state.now, state.notary_failures_max, state.task_mut(job.id, task));
     soft.retry_at = now + retry::delay(soft.retries);

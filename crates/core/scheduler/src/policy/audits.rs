@@ -151,7 +151,7 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
 }
 
 /// Whether a seal will prove the output without waiting for its audits.
-fn is_dispensable(job: &Job, id: TaskId) -> bool {
+pub(crate) fn is_dispensable(job: &Job, id: TaskId) -> bool {
     matches!(job.pipeline.stage(id.stage).proof_method, ProofMethod::NextSeal | ProofMethod::Seal)
         && !job.pipeline.has_user_seals()
         && !is_outsized(job, id)

@@ -200,7 +200,7 @@ fn awaits_repairs(job: &Job, id: TaskId, kind: AttemptKind) -> bool {
 }
 
 /// Whether a notary has to run the task: to settle a dispute, or because nothing else can prove its output.
-fn needs_adjudication(job: &Job, id: TaskId) -> bool {
+pub(crate) fn needs_adjudication(job: &Job, id: TaskId) -> bool {
     let task = job.task(id);
     task.disputed
         || match job.pipeline.stage(id.stage).proof_method {

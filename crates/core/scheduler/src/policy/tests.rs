@@ -4,6 +4,7 @@
 //! one of them broken. These tests pin down the rules on which trust and the bound on delay rest.
 
 mod audits;
+mod backstop;
 mod claims;
 mod disk;
 mod needs;

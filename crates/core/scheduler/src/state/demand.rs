@@ -183,6 +183,11 @@ impl ReadProgress {
         self.missing.share(0) == Missing::WHOLE || self.least_missing.is_some()
     }
 
+    /// The tasks whose outputs have not wholly arrived.
+    pub fn lacking(&self) -> impl Iterator<Item = u32> {
+        self.missing.sources().map(|source| self.first + source)
+    }
+
     pub fn add_to(&self, demand: &mut Demand) {
         demand.readers += u32::from(self.runs_kernel);
         self.missing.sources().for_each(|source| self.change(demand, source, 0, self.missing.share(source)));

@@ -8,7 +8,7 @@ use assay_ledger::{AccountId, Job};
 use assay_protocol::{AttemptId, AttemptKind, Source};
 
 use super::{
-    AttemptState, Demand, POOLS, Principal, SlotPool,
+    AttemptState, Demand, POOLS, Principal, SlotPool, Waits,
     meter::{RateMeter, RateSample, RecentMedian},
     read_order::{ReadOrder, is_ordered_read},
 };
@@ -31,6 +31,8 @@ pub(crate) struct JobState {
     /// The size of each account's outputs that notaries have been told to forward.
     pub forwarded_bytes: BTreeMap<AccountId, u64>,
     pub outage: Option<Outage>,
+    /// The accounts that ran a task, or held its output, when the backstop found it overdue.
+    pub overdue_accounts: BTreeSet<AccountId>,
     /// The last moment at which the notaries were out. No worker is blamed for the time before it.
     pub notaries_out_at: Duration,
     /// The last moment at which its outputs were flowing to readers that can be believed.
@@ -114,6 +116,7 @@ pub(crate) struct StageState {
     pub adjudicating: u32,
     /// How many of its attempts and outputs have been redone for slowness.
     pub speculated: u32,
+    pub waits: Waits,
     /// How long its workers' attempts have taken, once they had what they read from other workers.
     pub run_time: RecentMedian<Duration>,
     /// The quickest of them, which is about what the computing alone takes.
@@ -222,6 +225,7 @@ impl JobState {
             shuffle_workers_lost: 0,
             forwarded_bytes: BTreeMap::new(),
             outage: None,
+            overdue_accounts: BTreeSet::new(),
             notaries_out_at: Duration::ZERO,
             flowing_at: Duration::ZERO,
             newly_flowed: Duration::ZERO,

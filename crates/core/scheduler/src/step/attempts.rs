@@ -104,7 +104,7 @@ fn start(state: &State, job: &Job, Queued { task, kind, .. }: Queued) -> Readine
     if is_needed { needs::start(state, job, task, kind) } else { Readiness::No }
 }
 
-pub(super) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKind, to: NodeId) {
+pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKind, to: NodeId) -> AttemptId {
     debug_assert!(state.fleet.get(to).is_some_and(|runner| runner.build.runs(&job.pipeline.program)));
     state.last_attempt.0 += 1;
     let attempt = state.last_attempt;
@@ -130,6 +130,7 @@ pub(super) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
         || assignment.sources.iter().any(|source| !source.holders.is_empty());
     state.attempts.entry(attempt).and_modify(|attempt| attempt.reads_from_workers = reads_from_workers);
     state.effects.push(Effect::Assign { to, assignment });
+    attempt
 }
 
 /// Records an attempt of a runner that is here: a new one, or one that it brings from an earlier leader.

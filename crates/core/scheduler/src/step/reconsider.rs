@@ -9,7 +9,7 @@ use rand::Rng;
 
 use super::attempts;
 use crate::{
-    ProposalId,
+    ProposalId, backstop,
     params::{TAKEOVER_TASKS_PER_STEP, TYPICAL_UPLINK_MIN},
     policy::{
         audits::{self, AuditStep},
@@ -43,13 +43,16 @@ pub(super) fn dirty_tasks(state: &mut State, rng: &mut impl Rng, ledger: &Ledger
 
 fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job, id: TaskId) {
     refresh_availability(state, job, id);
-    let needs = TaskNeeds::of(state, job, id);
+    backstop::observe(state, job, id);
+    let (needs, mut is_rescued) = (TaskNeeds::of(state, job, id), false);
     for attempt in state.task(job.id, id).attempts.clone() {
-        if !needs.are_served_by(job, &state.attempts[&attempt]) {
+        if backstop::is_rescuer(state, &state.attempts[&attempt]) {
+            is_rescued = true;
+        } else if !needs.are_served_by(job, &state.attempts[&attempt]) {
             state.end_attempt(attempt);
         }
     }
-    set_wants_inputs(state, job, id, needs.run.is_some() || !job.task(id).auditors.is_empty());
+    set_wants_inputs(state, job, id, needs.run.is_some() || is_rescued || !job.task(id).auditors.is_empty());
     draw_auditors(state, rng, ledger, job, id);
     pursue_audits(state, job, id);
     for kind in needs.kinds() {
@@ -148,7 +151,7 @@ fn pursue_audits(state: &mut State, job: &Job, id: TaskId) {
                 state.parked.insert((job.id, id));
                 continue;
             }
-            AuditStep::Assign(worker) => attempts::assign(state, job, id, AttemptKind::Audit, worker),
+            AuditStep::Assign(worker) => _ = attempts::assign(state, job, id, AttemptKind::Audit, worker),
             AuditStep::End(why) => attempts::end_audit(state, job, id, auditor, why),
         }
         state.task_mut(job.id, id).auditor_due = None;

@@ -6,13 +6,17 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use assay_api::{Explanation, StageActivity, StageTaint, Taint};
+use assay_commitment::NodeId;
 use assay_dataflow::{ProofMethod, Stage};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
 use assay_protocol::FailureKind;
-use assay_scheduler::{ACTIVE_JOBS_MAX, Outage, jobs_to_wait_for};
+use assay_scheduler::{ACTIVE_JOBS_MAX, Awaited, LongestWait, Outage, jobs_to_wait_for};
 
 use super::report;
 use crate::shared::Shared;
+
+/// A task may have dozens of auditors.
+const WORKERS_NAMED_MAX: usize = 3;
 
 pub fn explain(ledger: &Ledger, job: &Job, shared: &Shared) -> Explanation {
     let id = job.id;
@@ -52,6 +56,16 @@ fn obstacles(ledger: &Ledger, job: &Job, shared: &Shared) -> Vec<String> {
             if runs == 1 { "run waits" } else { "runs wait" }
         ));
     }
+    if let Some(wait) = view.jobs.get(&job.id).and_then(|job| job.longest_wait.as_ref()) {
+        let name = |&worker: &NodeId| match ledger.members().account_of(worker) {
+            Some(account) => {
+                format!("worker {worker:.12}, of account {}", ledger.members().account(account).name)
+            }
+            None => format!("worker {worker:.12}"),
+        };
+        let workers: Vec<_> = wait.workers.iter().take(WORKERS_NAMED_MAX).map(name).collect();
+        reasons.push(name_wait(wait, &job.pipeline.stage(wait.task.stage).name, &workers));
+    }
     if let Some(outage) = view.jobs.get(&job.id).and_then(|job| job.outage.as_ref()) {
         reasons.insert(0, name_outage(outage));
     }
@@ -63,6 +77,20 @@ fn obstacles(ledger: &Ledger, job: &Job, shared: &Shared) -> Vec<String> {
         reasons.insert(0, "No worker is online. The job will wait for volunteers; it will not fail.".into());
     }
     reasons
+}
+
+fn name_wait(wait: &LongestWait, stage: &str, workers: &[String]) -> String {
+    let awaited = match (wait.awaited, workers.join(", and ")) {
+        (Awaited::NotaryRun, _) => "a notary to run it".into(),
+        (_, workers) if workers.is_empty() => "a worker to take it".into(),
+        (Awaited::Answer, workers) => format!("an answer from {workers}"),
+        (Awaited::Audits, workers) => format!("an audit by {workers}"),
+        (Awaited::Bytes, workers) => format!("a notary to get its output from {workers}"),
+    };
+    let waited = humantime::format_duration(Duration::from_secs(wait.seconds));
+    let rescue =
+        if wait.is_rescued { " That is past its deadline, so it is being run elsewhere too." } else { "" };
+    format!("The longest wait is that of {stage} task {}: {waited}, for {awaited}.{rescue}", wait.task.index)
 }
 
 fn name_turn(jobs_to_wait_for: usize) -> Option<String> {
@@ -189,6 +217,17 @@ mod tests {
             budget: None,
             proof_method,
         }
+    }
+
+    #[test]
+    fn the_longest_wait_names_its_task_and_its_worker() {
+        let (task, awaited) = (assay_dataflow::TaskId::new(1, 7), Awaited::Bytes);
+        let wait = LongestWait { task, awaited, seconds: 95, workers: Vec::new(), is_rescued: false };
+        assert_eq!(
+            name_wait(&wait, "shuffle", &["worker 0a1b, of account ada".into()]),
+            "The longest wait is that of shuffle task 7: 1m 35s, for a notary to get its output from worker 0a1b, of \
+             account ada."
+        );
     }
 
     #[test]

@@ -1,0 +1,255 @@
+//! The backstop: a deadline on every wait of a job, which no worker can move.
+//!
+//! The estimates in `policy` redo slow work within seconds, but they feed on what workers say and do, and every attack
+//! that has stopped a job did it by fooling them. This module does not use them. It reads the clock, the ledger, the
+//! job's declared sizes, how many accounts are here, and what notaries report. So it is slow, and cannot be fooled.
+//! `docs/threat-model.md` has the bound that follows.
+//!
+//! A task is [`awaited`] from the moment at which the ledger has its inputs, whether or not anybody was given it. Once it
+//! has waited for its stage's [`allowance`] it is *rescued*, in steps that are each an allowance apart:
+//!
+//! 1. A worker that is drawn at random, by account, runs it.
+//! 2. A notary runs it.
+//! 3. The inputs that this notary has not received are rescued in turn. That ends at the job's input, which notaries hold.
+//!
+//! A rescue only adds attempts. It cancels none, replaces no auditor and fails no job. A stage has few rescues at a time, so
+//! where honest work is slower than any allowance, they cost little and cannot feed the overload.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use assay_commitment::NodeId;
+use assay_dataflow::{Budget, Pipeline, ProofMethod, Stage, TaskId};
+use assay_ledger::{AccountId, Job, OutputStatus, SealState};
+use assay_protocol::{AttemptKind, FailureKind};
+use rand::{
+    Rng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+
+use crate::{
+    params::{ALLOWANCE_INPUT_RATE, ALLOWANCE_MIN, CANDIDATES_MAX, RESCUES_ONE_IN},
+    policy::{audits, needs, reach, retry},
+    state::{AttemptState, Awaited, RescueStep, RunnerState, SlotPool, State},
+    step::attempts,
+};
+
+/// The grid that a job shares with others, as far as an [`allowance`] depends on it.
+#[derive(Clone, Copy, Debug)]
+pub struct GridSize {
+    /// The accounts that have a worker for the job. Hostile ones can only add to them, which shortens the allowance.
+    pub accounts: u32,
+    /// The cores of the notaries.
+    pub notary_cores: u32,
+    /// The jobs that are active, this one included.
+    pub jobs: u32,
+}
+
+/// How long one step of a task may take before the backstop acts: the time that its whole stage would take, if each
+/// account had one slow PC on a very slow line, and every task used all its fuel. The other stages' fuel counts too,
+/// since their tasks may be ahead of it on a core.
+pub fn allowance(pipeline: &Pipeline, input_bytes: u64, stage: u8, grid: GridSize) -> Duration {
+    let runs_each = |stage: &Stage| {
+        let auditors = if let ProofMethod::FullAudit(auditors) = stage.proof_method { auditors } else { 0 };
+        (f64::from(stage.tasks) * (1.0 + f64::from(auditors)) / f64::from(grid.accounts.max(1))).ceil()
+    };
+    let fuel_s = |stage: &Stage| {
+        let (budget, seals_each) = (stage.budget?, stage.tasks.div_ceil(grid.notary_cores.max(1)));
+        Some(
+            runs_each(stage) * f64::from(budget.kernel_seconds)
+                + f64::from(seals_each) * f64::from(budget.seal_seconds),
+        )
+    };
+    let compute_s: f64 = pipeline.stages.iter().filter_map(fuel_s).sum();
+
+    let stage = pipeline.stage(stage);
+    let attached: f64 = pipeline.program.attachments.iter().map(|piece| piece.bytes as f64).sum();
+    let transfer_s =
+        (attached + runs_each(stage) * input_bytes as f64 / f64::from(stage.tasks)) / ALLOWANCE_INPUT_RATE;
+    let work_s = f64::from(grid.jobs) * (transfer_s + f64::from(Budget::SLOWDOWN) * compute_s);
+    ALLOWANCE_MIN.saturating_add(Duration::try_from_secs_f64(work_s).unwrap_or(Duration::MAX))
+}
+
+/// Brings a task's wait up to date with the ledger.
+pub(crate) fn observe(state: &mut State, job: &Job, id: TaskId) {
+    let (awaited, now) = (awaited(state, job, id), state.now);
+    state.stage_mut(job.id, id.stage).waits.set(id.index, awaited, now);
+}
+
+/// What the job waits for from this task, if a worker could hold that up. Only a conviction takes a task back to an
+/// earlier wait, so nobody can restart a deadline without losing an account.
+fn awaited(state: &State, job: &Job, id: TaskId) -> Option<Awaited> {
+    let task = job.task(id);
+    let is_audited = !task.auditors.is_empty() || job.auditors_owed(id).is_some();
+    let is_read = needs::need_to_read(job, id).is_some()
+        || state.stage(job.id, id.stage).waits.lacked.contains(&id.index);
+    let awaited = if task.status != OutputStatus::Current {
+        Awaited::Answer
+    } else if needs::needs_adjudication(job, id) {
+        Awaited::NotaryRun
+    } else if is_audited && !audits::is_dispensable(job, id) {
+        Awaited::Audits
+    } else if is_read && !(task.adjudicated && state.holders(job, id).any(RunnerState::is_notary)) {
+        Awaited::Bytes
+    } else {
+        return None;
+    };
+    has_inputs(job, id).then_some(awaited)
+}
+
+/// Whether the ledger has all that the task reads. If not, the job is waiting for an earlier task.
+fn has_inputs(job: &Job, id: TaskId) -> bool {
+    let Some(mappers) = job.pipeline.shuffled_from(id.stage) else {
+        return job.pipeline.producers(id).all(|from| job.task(from).is_readable() && job.is_cleared(from));
+    };
+    let counts = job.counts(mappers);
+    let awaits_verdicts = job.task(id).seal == SealState::Broken && counts.disputed > 0;
+    counts.current == job.pipeline.stage(mappers).tasks && !awaits_verdicts
+}
+
+/// Begins a task's wait afresh if a notary has failed at it by a fault of its own, which no other run would mend. An outsized
+/// output may itself be why a notary has no room.
+pub(crate) fn excuse(state: &mut State, job: &Job, id: TaskId, failure: FailureKind) {
+    let is_its_own =
+        matches!(failure, FailureKind::DiskFull | FailureKind::OutOfMemory | FailureKind::Machine);
+    if is_its_own && !audits::is_outsized(job, id) {
+        let now = state.now;
+        state.stage_mut(job.id, id.stage).waits.set(id.index, None, now);
+        observe(state, job, id);
+    }
+}
+
+/// Whether an attempt belongs to a rescue that is still needed, whatever the estimates make of it.
+pub(crate) fn is_rescuer(state: &State, attempt: &AttemptState) -> bool {
+    let rescues = &state.stage(attempt.job, attempt.task.stage).waits.rescues;
+    rescues.get(&attempt.task.index).is_some_and(|rescue| rescue.attempts.contains(&attempt.id))
+}
+
+/// Lets time pass for a job, and takes the steps that are due. No time passes while it has no worker or no notary.
+pub(crate) fn tick(state: &mut State, rng: &mut impl Rng, job: &Job, elapsed: Duration) {
+    let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len();
+    if workers == 0 || retry::are_notaries_out(state, job.id) {
+        return;
+    }
+    let grid = GridSize {
+        accounts: state.fleet.eligible_accounts().len().min(workers) as u32,
+        notary_cores: state.fleet.ranked(job.id, SlotPool::Notary).map(RunnerState::credible_cores).sum(),
+        jobs: state.jobs.len() as u32,
+    };
+    let rescues_max = grid.accounts.div_ceil(RESCUES_ONE_IN * grid.jobs) as usize;
+    // Readers go first, so that the inputs which they lack are rescued in the same tick.
+    for stage in (0..job.stages.len() as u8).rev() {
+        let allowance = allowance(&job.pipeline, job.input.bytes, stage, grid);
+        let waits = &mut state.stage_mut(job.id, stage).waits;
+        waits.advance(elapsed.div_duration_f64(allowance));
+        waits.begin_rescues(rescues_max);
+        let due = waits.rescues.iter().filter(|(_, rescue)| waits.has_passed(rescue.deadline));
+        for index in due.map(|(&index, _)| index).collect::<Vec<_>>() {
+            take_next_step(state, rng, job, TaskId::new(stage, index));
+        }
+        await_lacked_inputs(state, job, stage);
+    }
+}
+
+fn take_next_step(state: &mut State, rng: &mut impl Rng, job: &Job, id: TaskId) {
+    let waits = &state.stage(job.id, id.stage).waits;
+    let last_step = waits.rescues[&id.index].step;
+    // Only the ledger's draw may name an auditor, so an overdue audit goes straight to a notary.
+    let workers_part = match waits.awaited(id.index) {
+        Some(Awaited::Answer) if !job.task(id).disputed => Some(AttemptKind::Produce),
+        Some(Awaited::Bytes) => Some(AttemptKind::Restore),
+        _ => None,
+    };
+    let on_notaries = waits.rescues.values().filter(|rescue| rescue.step >= RescueStep::Notary).count();
+    let involved: BTreeSet<_> = involved_accounts(state, job, id).collect();
+    state.job_mut(job.id).overdue_accounts.extend(&involved);
+
+    let (step, attempt) = if last_step == RescueStep::Begun
+        && let Some(kind) = workers_part
+        && let Some(worker) = draw_worker(state, rng, job, SlotPool::of(job, id, kind), &involved)
+    {
+        (RescueStep::Worker, Some((kind, worker)))
+    } else if last_step >= RescueStep::Notary
+        && let Some(mut lacked) = lacked_by_notary(state, job, id)
+    {
+        (if lacked.next().is_some() { RescueStep::LackedInputs } else { RescueStep::AllInputs }, None)
+    } else if last_step >= RescueStep::Notary
+        || on_notaries < state.fleet.ranked(job.id, SlotPool::Notary).len()
+    {
+        let notary = state.fleet.ranked(job.id, SlotPool::Notary).choose(rng).map(RunnerState::id);
+        let notary = notary.filter(|_| notary_run(state, job, id).is_none());
+        (RescueStep::Notary, notary.map(|notary| (AttemptKind::Adjudicate, notary)))
+    } else {
+        return;
+    };
+
+    let attempt = attempt.map(|(kind, runner)| attempts::assign(state, job, id, kind, runner));
+    let waits = &mut state.stage_mut(job.id, id.stage).waits;
+    let deadline = waits.next_deadline();
+    let rescue = waits.rescues.get_mut(&id.index).expect("its step was due");
+    (rescue.step, rescue.deadline) = (step, deadline);
+    rescue.attempts.extend(attempt);
+    state.rescues += u32::from(attempt.is_some());
+    state.dirty.insert((job.id, id));
+}
+
+/// The accounts that run the task or hold its output, and so may be why it is overdue.
+fn involved_accounts<'a>(
+    state: &'a State,
+    job: &Job,
+    id: TaskId,
+) -> impl Iterator<Item = AccountId> + use<'a> {
+    let holders = state.holders(job, id).map(|holder| holder.account);
+    state.attempts_at(job.id, id).map(|attempt| attempt.account).chain(holders).flatten()
+}
+
+/// A worker of a random account. An account that has been overdue in this job is taken only for want of another.
+fn draw_worker(
+    state: &State,
+    rng: &mut impl Rng,
+    job: &Job,
+    pool: SlotPool,
+    involved: &BTreeSet<AccountId>,
+) -> Option<NodeId> {
+    let mut drawn: Vec<_> = state.fleet.eligible_accounts().sample(rng, CANDIDATES_MAX).copied().collect();
+    drawn.retain(|account| !involved.contains(account));
+    drawn.sort_by_key(|account| state.jobs[&job.id].overdue_accounts.contains(account));
+    let is_able = |worker: &&RunnerState| {
+        worker.serves(pool)
+            && worker.build.runs(&job.pipeline.program)
+            && !reach::is_barred(state, job, pool, worker)
+    };
+    let least_busy = |account| state.fleet.of_account(account).filter(is_able).min_by_key(|it| it.load(pool));
+    drawn.into_iter().find_map(least_busy).map(RunnerState::id)
+}
+
+fn notary_run<'a>(state: &'a State, job: &Job, id: TaskId) -> Option<&'a AttemptState> {
+    state.attempts_at(job.id, id).find(|attempt| attempt.kind == AttemptKind::Adjudicate)
+}
+
+/// The producers whose outputs a notary's run of the task has not received. `None` if no notary is running it.
+fn lacked_by_notary<'a>(
+    state: &'a State,
+    job: &Job,
+    id: TaskId,
+) -> Option<impl Iterator<Item = u32> + use<'a>> {
+    Some(notary_run(state, job, id)?.reading.iter().flat_map(|reading| reading.lacking()))
+}
+
+/// Has the stage before this one wait for just those outputs that this one's rescues have turned to.
+fn await_lacked_inputs(state: &mut State, job: &Job, stage: u8) {
+    let Some(producers) = job.pipeline.producer_stage(stage) else { return };
+    let mut lacked = BTreeSet::new();
+    for (&index, rescue) in &state.stage(job.id, stage).waits.rescues {
+        let id = TaskId::new(stage, index);
+        match rescue.step {
+            RescueStep::Begun | RescueStep::Worker | RescueStep::Notary => {}
+            RescueStep::LackedInputs => lacked.extend(lacked_by_notary(state, job, id).into_iter().flatten()),
+            RescueStep::AllInputs => lacked.extend(job.pipeline.reads(id).producers),
+        }
+    }
+    let before = std::mem::replace(&mut state.stage_mut(job.id, producers).waits.lacked, lacked.clone());
+    for id in before.symmetric_difference(&lacked).map(|&index| TaskId::new(producers, index)) {
+        observe(state, job, id);
+        state.dirty.insert((job.id, id));
+    }
+}

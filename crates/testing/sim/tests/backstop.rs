@@ -1,0 +1,63 @@
+//! The backstop in whole jobs: it leaves honest work alone, and ends what the estimates cannot.
+
+use std::time::Duration;
+
+use assay_dataflow::ProofMethod;
+use assay_sim::{
+    MachineModel, Timing,
+    profile::{Profile, tidewater_job},
+    search::{Scenario, search},
+};
+
+#[track_caller]
+fn is_left_alone(profile: Profile) {
+    let run = profile.run(1);
+    assert!(run.correct && run.seconds > 240.0, "{run:?}");
+    assert_eq!(run.rescues, 0);
+}
+
+#[test]
+fn a_shuffle_over_full_uplinks_is_left_alone() {
+    is_left_alone(Profile::saturated());
+}
+
+/// The median uplink has 0.25 Mbit/s.
+#[test]
+fn a_shuffle_over_very_slow_lines_is_left_alone() {
+    is_left_alone(Profile::ten_minutes());
+}
+
+/// Each of 20 workers has one core, and four such tasks to get through.
+fn tasks_of_an_hour() -> Profile {
+    let second = Duration::from_secs(1);
+    Profile {
+        job: tidewater_job(1e8, 40, 40, 40).with_tasks_of(3600, 0..2),
+        timing: Timing { tick: second, heartbeat: second, ..Timing::default() },
+        workers: 20,
+        worker: MachineModel { cores: 1, ..MachineModel::HOME },
+        ..Profile::saturated()
+    }
+}
+
+#[test]
+fn tasks_of_an_hour_are_left_alone() {
+    is_left_alone(tasks_of_an_hour());
+}
+
+#[test]
+fn tasks_of_an_hour_are_left_alone_when_all_are_audited() {
+    let profile = tasks_of_an_hour();
+    is_left_alone(Profile {
+        job: profile.job.clone().with_proof_method(ProofMethod::FullAudit(2)),
+        ..profile
+    });
+}
+
+/// The `stalls` example makes longer searches.
+#[test]
+fn a_short_search_finds_no_strategy_that_holds_a_job_past_its_bound() {
+    for (seed, scenario) in (0..).zip(Scenario::ALL) {
+        let (trial, outcome) = search(scenario, seed, 40);
+        assert!(outcome.is_kept, "{outcome:?} {trial:?}");
+    }
+}
