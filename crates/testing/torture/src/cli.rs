@@ -79,7 +79,9 @@ pub async fn run(args: Args) -> Result<()> {
 async fn torture(args: &Args) -> Result<()> {
     let network = Network::isolate();
     if network.is_none() {
-        eprintln!("No partitions, packet loss or full disks: they need Linux namespaces, `ip` and `nft`.");
+        eprintln!(
+            "No partitions, packet loss or full disks: they need root, Linux namespaces, `ip` and `nft`."
+        );
     }
     let mut folder = tempfile::Builder::new().prefix("assay-torture-").tempdir()?;
     let (lab, record) = (folder.path().join("lab"), folder.path().join("record.jsonl"));

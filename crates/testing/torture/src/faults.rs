@@ -25,7 +25,7 @@ use crate::{
     clients::{Clients, JobOrder},
     grid::GridClient,
     lab::Node,
-    network::{DropRule, Network, PacketFilter, udp_ports},
+    network::{DropRule, Network, PacketFilter, Tag},
     record::RecordedEvent,
 };
 
@@ -181,9 +181,7 @@ impl<'a> Faults<'a> {
             return Ok(ActiveFault::Paused);
         }
         if let Some(network) = self.network.as_ref().filter(|_| fault.needs_network()) {
-            let mut rules = rules(fault, &ports([&*node]));
-            rules
-                .extend((node.role == "notary").then(|| DropRule::Tunnels { percent: fault.percent_lost() }));
+            let rules = rules(fault, &tags([&*node]));
             return Ok(ActiveFault::Filtered(network.cut(&rules).await?));
         }
         node.kill().await?;
@@ -207,15 +205,15 @@ impl ActiveFault {
     }
 }
 
-fn ports<'n>(nodes: impl IntoIterator<Item = &'n Node>) -> Vec<u16> {
-    nodes.into_iter().filter_map(Node::pid).flat_map(udp_ports).collect()
+fn tags<'n>(nodes: impl IntoIterator<Item = &'n Node>) -> Vec<Tag> {
+    nodes.into_iter().filter_map(Node::tag).collect()
 }
 
-/// The rules that make the network fault `fault` between `ports` and all others.
-fn rules(fault: FaultKind, ports: &[u16]) -> Vec<DropRule> {
+/// The rules that make the network fault `fault` between `nodes` and all others.
+fn rules(fault: FaultKind, nodes: &[Tag]) -> Vec<DropRule> {
     let percent = fault.percent_lost();
-    let outward = DropRule::Datagrams { from: ports.to_vec(), to: Vec::new(), percent };
-    let inward = DropRule::Datagrams { from: Vec::new(), to: ports.to_vec(), percent };
+    let outward = DropRule { from: nodes.to_vec(), to: Vec::new(), percent };
+    let inward = DropRule { from: Vec::new(), to: nodes.to_vec(), percent };
     match fault {
         FaultKind::Mute => vec![outward],
         FaultKind::Deafen => vec![inward],

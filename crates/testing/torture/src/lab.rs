@@ -22,6 +22,7 @@ use walkdir::WalkDir;
 use crate::{
     disk::LoopDisk,
     grid::{assay, output},
+    network::{Member, Network, Tag},
 };
 
 /// The room on a small disk before it is filled, and the file that fills it.
@@ -47,17 +48,22 @@ pub struct Node {
     log: PathBuf,
     #[serde(skip)]
     child: Option<Child>,
+    /// Set if the network can be cut.
+    #[serde(skip)]
+    member: Option<Member>,
     /// A coordinator's or notary's folder is a file system of its own, where one can be mounted.
     #[serde(skip)]
     pub disk: Option<LoopDisk>,
 }
 
 impl LabManifest {
-    pub async fn start(dir: &Path, options: &str) -> Result<Self> {
+    pub async fn start(dir: &Path, options: &str, network: Option<&Network>) -> Result<Self> {
         output(assay(&format!("lab up {options}")).arg(dir)).await.context("lab up failed")?;
         output(assay("lab down").arg(dir)).await.context("lab down failed")?;
         let mut lab = Self::read(dir)?;
-        lab.nodes.iter_mut().try_for_each(|node| node.adopt(dir))?;
+        for node in &mut lab.nodes {
+            node.adopt(dir, network).await?;
+        }
         if lab.nodes.iter().all(|node| node.disk.is_none()) {
             eprintln!("No hung disks: they need root, loop devices and `mkfs.ext4`.");
         }
@@ -72,7 +78,10 @@ impl LabManifest {
 
 impl Node {
     /// Takes a first backup of a node of the lab in `lab`, and starts it as a child of ours.
-    pub fn adopt(&mut self, lab: &Path) -> Result<()> {
+    pub async fn adopt(&mut self, lab: &Path, network: Option<&Network>) -> Result<()> {
+        if let Some(network) = network {
+            self.member = Some(network.enrol().await?);
+        }
         self.log = lab.join("logs").join(format!("{}.log", self.name));
         self.back_up()?;
         if self.role != "worker" {
@@ -86,13 +95,18 @@ impl Node {
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = Command::new(&self.argv[0]);
         command.args(&self.argv[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        if let Some(tag) = self.tag() {
+            command.gid(tag);
+        }
         self.child =
             Some(command.kill_on_drop(true).spawn().with_context(|| format!("{} won't start", self.name))?);
+        self.tell_network();
         Ok(())
     }
 
     pub async fn kill(&mut self) -> Result<()> {
         if let Some(mut child) = self.child.take() {
+            self.tell_network();
             child.kill().await?;
         }
         Ok(())
@@ -102,11 +116,20 @@ impl Node {
     pub fn exited(&mut self) -> Option<ExitStatus> {
         let status = self.child.as_mut()?.try_wait().ok()??;
         self.child = None;
+        self.tell_network();
         Some(status)
     }
 
     pub fn pid(&self) -> Option<u32> {
         self.child.as_ref()?.id()
+    }
+
+    pub fn tag(&self) -> Option<Tag> {
+        Some(self.member.as_ref()?.tag)
+    }
+
+    fn tell_network(&self) {
+        self.member.iter().for_each(|member| member.pid.set(self.pid()));
     }
 
     pub fn signal(&self, signal: Signal) -> Result<()> {

@@ -1,121 +1,222 @@
 //! Partitions and packet loss between local processes, with nftables.
 //!
-//! Rules are only ever made inside a network namespace of our own, where they can touch nobody else's traffic. They
-//! name UDP ports, which is how nodes talk to each other. Clients use TCP, and so still reach a coordinator that is
-//! cut off: just what it takes to draw a stale answer from it. The exception is the notaries' tunnels, which share a
-//! TCP port with clients, and are told from them by their first byte.
+//! Rules are only ever made inside a network namespace of our own, where they can touch nobody else's traffic. A cut
+//! covers TCP and UDP, in connections that are open already too. Clients are not cut, and so still reach a coordinator
+//! that is cut off: just what it takes to draw a stale answer from it.
+//!
+//! A packet on loopback does not show who sent it. So each node runs under a group id of its own, its *tag*, and
+//! the kernel's entry for each connection is marked with the tags of its two ends.
+//!
+//! A cut that missed its packets would let every test pass. So each has a witness, which finds the nodes' packets in
+//! another way, by the ports that their processes hold, and counts those that got through.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     collections::BTreeSet,
     env, fs,
     os::unix::process::CommandExt,
     process::{self, Stdio},
+    rc::Rc,
 };
 
-use anyhow::Result;
-use assay_net::TUNNEL_MAGIC_BYTE;
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
 use tokio::process::Command;
 
-use crate::grid::output;
+use crate::{
+    grid::output,
+    sockets::{Port, Sockets},
+};
 
 /// Holds the name of the namespace that we came from, so that a stray setting cannot pass for isolation.
 const CAME_FROM: &str = "ASSAY_TORTURE_CAME_FROM";
 const UNSHARE: [&str; 4] = ["--net", "--mount", "sh", "-c"];
-/// 20 bytes of IP header, 32 of TCP header, and the magic byte, which is sent alone.
-const MAGIC_PACKET_BYTES: u32 = 53;
+/// The rule turns on the tracking of connections. The setting keeps that from giving up on one that lost many packets.
+const SET_UP: &str = "ip link set lo up \
+    && nft 'table inet torture { chain tag { type filter hook output priority 0; ct state new; }; }' \
+    && echo 1 >/proc/sys/net/netfilter/nf_conntrack_tcp_be_liberal";
+const FIRST_TAG: u32 = 50_000;
+/// The halves of a connection's mark that hold the tag of the end that dialled, and of the end that answered.
+const DIALLER: u32 = 0x0000_ffff;
+const ANSWERER: u32 = 0xffff_0000;
+/// If a third of the packets are to be lost, the chance that none of so many is, is one in 10^17.
+const PACKETS_TO_SHOW_LOSS: u64 = 100;
 
 /// Proof that this process has a network and mounts of its own.
 pub struct Network {
     cuts: Cell<u64>,
+    members: RefCell<Vec<Member>>,
 }
 
-/// Which packets to drop, and what `percent` of them.
-pub enum DropRule {
-    /// From some UDP ports to others. No ports means all that the other side does not name.
-    Datagrams { from: Vec<u16>, to: Vec<u16>, percent: u32 },
-    /// Of every tunnel, both ways, since a packet on loopback does not show which notary dialled.
-    Tunnels { percent: u32 },
+/// A node, as the network knows it.
+#[derive(Clone)]
+pub struct Member {
+    /// Its processes must run under this group id.
+    pub tag: Tag,
+    /// Its latest process.
+    pub pid: Rc<Cell<Option<u32>>>,
+}
+
+pub type Tag = u32;
+
+/// Drops `percent` of the packets from some nodes to others. No nodes means all that the other side does not name.
+#[derive(Clone)]
+pub struct DropRule {
+    pub from: Vec<Tag>,
+    pub to: Vec<Tag>,
+    pub percent: u32,
 }
 
 /// Rules that are in force.
 #[must_use]
-pub struct PacketFilter(String);
+pub struct PacketFilter {
+    table: String,
+    is_total: bool,
+}
 
 impl Network {
     /// Starts this program again in namespaces of its own, if the system lets it and it is not there yet.
     pub fn isolate() -> Option<Self> {
         let here = fs::read_link("/proc/self/ns/net").ok()?;
         if let Some(before) = env::var_os(CAME_FROM) {
-            return (before != here && before.to_string_lossy().starts_with("net:"))
-                .then(|| Self { cuts: Cell::new(0) });
+            return (before != here && before.to_string_lossy().starts_with("net:")).then(Self::here);
         }
-        let set_up = set_up();
-        let unshare = |user: &[&str]| {
+        let unshare = || {
             let mut unshare = process::Command::new("unshare");
-            unshare.args(user);
+            unshare.args(UNSHARE);
             unshare
         };
-        let works = |user: &&[&str]| {
-            let status = unshare(user).args(UNSHARE).arg(&set_up).stderr(Stdio::null()).status();
-            status.is_ok_and(|status| status.success())
-        };
-        // The real root stays what it is, since only it can mount disks that hang.
-        let mut again = unshare([&[][..], &["--map-root-user"]].into_iter().find(works)?);
-        again.args(UNSHARE).arg(format!(r#"{set_up} && exec "$0" "$@""#)).arg(env::current_exe().ok()?);
+        unshare().arg(SET_UP).gid(FIRST_TAG).stderr(Stdio::null()).status().ok()?.success().then_some(())?;
+        let mut again = unshare();
+        again.arg(format!(r#"{SET_UP} && exec "$0" "$@""#)).arg(env::current_exe().ok()?);
         let _only_on_failure = again.args(env::args_os().skip(1)).env(CAME_FROM, here).exec();
         None
     }
 
+    fn here() -> Self {
+        Self { cuts: Cell::new(0), members: RefCell::default() }
+    }
+
+    /// Gives a node its tag. Call it before the node first starts.
+    pub async fn enrol(&self) -> Result<Member> {
+        let tag = FIRST_TAG + self.members.borrow().len() as u32;
+        let member = Member { tag, pid: Rc::default() };
+        self.members.borrow_mut().push(member.clone());
+        let rule = format!("add rule inet torture tag meta skgid {tag} ct direction");
+        nft(&format!("{rule} original {}; {rule} reply {}", mark(DIALLER, tag), mark(ANSWERER, tag))).await?;
+        Ok(member)
+    }
+
+    /// The rules must all drop the same share.
     pub async fn cut(&self, rules: &[DropRule]) -> Result<PacketFilter> {
-        let chain = format!("inet torture cut{}", self.cuts.replace(self.cuts.get() + 1));
-        // On the way in, because a drop on the way out would tell the sender.
-        let mut script = format!("add chain {chain} {{ type filter hook input priority 0; }}");
-        for rule in rules {
-            let (packets, percent) = match rule {
-                DropRule::Datagrams { from, to, .. } if from.is_empty() && to.is_empty() => continue,
-                DropRule::Datagrams { from, to, percent } => {
-                    (format!("udp sport {} udp dport {}", ports(from, to), ports(to, from)), percent)
-                }
-                DropRule::Tunnels { percent } => (format!("ct mark {TUNNEL_MAGIC_BYTE}"), percent),
+        let table = format!("inet cut{}", self.cuts.replace(self.cuts.get() + 1));
+        let sockets = self.sockets()?;
+        let (mut dropping, mut witnessing) = (Vec::new(), Vec::new());
+        // The first packet of a connection comes before its answerer has sent anything to be known by.
+        for &tag in rules.iter().flat_map(|rule| rule.from.iter().chain(&rule.to)).collect::<BTreeSet<_>>() {
+            let marking = |Port { protocol, number }| {
+                format!("ct direction original {protocol} dport {number} {}", mark(ANSWERER, tag))
             };
-            script += &format!("; add rule {chain} {packets} numgen random mod 100 <= {} drop", percent - 1);
+            dropping.extend(sockets.listening(|owner| owner == tag).map(marking));
         }
-        output(Command::new("nft").arg(script)).await?;
-        Ok(PacketFilter(chain))
+        for rule in rules {
+            dropping.extend(rule.dropping());
+            witnessing.extend(rule.witnessing(&sockets));
+        }
+        // On the way in, because a drop on the way out would tell the sender.
+        let (dropping, witnessing) = (dropping.join("\n"), witnessing.join("\n"));
+        nft(&format!(
+            "table {table} {{
+                counter dropped {{}}
+                counter passed {{}}
+                chain dropping {{ type filter hook input priority 0; {dropping}\n}}
+                chain witnessing {{ type filter hook input priority 1; {witnessing}\n}}
+            }}"
+        ))
+        .await?;
+        Ok(PacketFilter { table, is_total: rules.iter().all(|rule| rule.percent == 100) })
+    }
+
+    fn sockets(&self) -> Result<Sockets> {
+        let members = self.members.borrow();
+        Sockets::of(members.iter().filter_map(|member| Some((member.tag, member.pid.get()?))))
+    }
+}
+
+impl DropRule {
+    fn dropping(&self) -> [String; 2] {
+        let Self { from, to, percent } = self;
+        let fate = format!("numgen random mod 100 <= {} counter name dropped drop", percent - 1);
+        [("original", DIALLER, ANSWERER), ("reply", ANSWERER, DIALLER)].map(
+            |(direction, sender, receiver)| {
+                let (sender, receiver) = (end_is(sender, from, to), end_is(receiver, to, from));
+                format!("ct direction {direction} {sender} {receiver} {fate}")
+            },
+        )
+    }
+
+    /// Counts the datagrams between the nodes' ports, and the data in the connections that they have open.
+    fn witnessing(&self, sockets: &Sockets) -> Vec<String> {
+        let is_in = |these: &[Tag], others: &[Tag], tag| {
+            if these.is_empty() { !others.contains(&tag) } else { these.contains(&tag) }
+        };
+        let (sends, receives) =
+            (|tag| is_in(&self.from, &self.to, tag), |tag| is_in(&self.to, &self.from, tag));
+        let udp = |port: Port| (port.protocol == "udp").then_some(port.number);
+        let from = set(sockets.listening(sends).filter_map(udp));
+        let to = set(sockets.listening(receives).filter_map(udp));
+        let open = set(sockets.connections(sends, receives).map(|(from, to)| format!("{from} . {to}")));
+        let datagrams = from.zip(to).map(|(from, to)| format!("udp sport {from} udp dport {to}"));
+        let data = open.map(|open| format!("tcp flags & psh == psh tcp sport . tcp dport {open}"));
+        datagrams.into_iter().chain(data).map(|packets| format!("{packets} counter name passed")).collect()
     }
 }
 
 impl PacketFilter {
+    /// Ends the cut. It fails if the witness saw that the cut did not hold.
     pub async fn heal(self) -> Result<()> {
-        output(Command::new("nft").arg(format!("flush chain {0}; delete chain {0}", self.0))).await.map(drop)
+        let listing = nft(&format!("list counters table {}", self.table)).await?;
+        nft(&format!("delete table {}", self.table)).await?;
+        let listing: Value = serde_json::from_slice(&listing)?;
+        let packets = |name: &str| {
+            let mut counters = listing["nftables"].as_array()?.iter().map(|item| &item["counter"]);
+            counters.find(|counter| counter["name"] == name)?["packets"].as_u64()
+        };
+        let (dropped, passed) = packets("dropped").zip(packets("passed")).context("a cut has no counters")?;
+        let has_held = if self.is_total { passed == 0 } else { dropped > 0 || passed < PACKETS_TO_SHOW_LOSS };
+        ensure!(
+            has_held,
+            "a cut of the network did not hold: it dropped {dropped} packets, and {passed} passed"
+        );
+        Ok(())
     }
 }
 
-/// Marks each tunnel by its magic byte, so that a cut also finds those that are open already.
-fn set_up() -> String {
-    let magic = format!("ip protocol tcp ip length {MAGIC_PACKET_BYTES} @th,256,8 {TUNNEL_MAGIC_BYTE}");
-    let chain = format!(
-        "chain tunnels {{ type filter hook input priority -1; {magic} ct mark set {TUNNEL_MAGIC_BYTE}; }}"
-    );
-    format!("ip link set lo up && echo 'table inet torture {{ {chain}; }}' | nft -f -")
+async fn nft(script: &str) -> Result<Vec<u8>> {
+    output(Command::new("nft").args(["--json", script])).await
 }
 
-fn ports(these: &[u16], others: &[u16]) -> String {
-    let set = |ports: &[u16]| ports.iter().map(u16::to_string).collect::<Vec<_>>().join(", ");
-    if these.is_empty() { format!("!= {{ {} }}", set(others)) } else { format!("{{ {} }}", set(these)) }
+/// The statement that writes `tag` into this half of a connection's mark.
+fn mark(half: u32, tag: Tag) -> String {
+    format!("ct mark set ct mark & {} | {}", !half, tag << half.trailing_zeros())
 }
 
-/// The UDP ports that a process has open.
-pub fn udp_ports(pid: u32) -> Vec<u16> {
-    let descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-    let open: BTreeSet<_> = descriptors.filter_map(|entry| fs::read_link(entry.path()).ok()).collect();
-    let tables =
-        ["udp", "udp6"].map(|name| fs::read_to_string(format!("/proc/self/net/{name}")).unwrap_or_default());
-    let port = |line: &str| {
-        let columns: Vec<_> = line.split_whitespace().collect();
-        open.get(std::path::Path::new(&format!("socket:[{}]", columns.get(9)?)))?;
-        u16::from_str_radix(columns[1].rsplit(':').next()?, 16).ok()
-    };
-    tables.iter().flat_map(|table| table.lines()).filter_map(port).collect()
+/// The condition that this end of a connection is one of `these`, or with none of those, a node that is not of `others`.
+fn end_is(half: u32, these: &[Tag], others: &[Tag]) -> String {
+    let marks = |tags: &[Tag]| tags.iter().map(|tag| tag << half.trailing_zeros()).collect::<Vec<_>>();
+    // A dialler with no tag is a client. An answerer with none is a node that has not answered yet.
+    let excepted = marks(others).into_iter().chain((half == DIALLER).then_some(0));
+    match set(marks(these)) {
+        Some(these) => format!("ct mark & {half} == {these}"),
+        None => set(excepted).map(|excepted| format!("ct mark & {half} != {excepted}")).unwrap_or_default(),
+    }
 }
+
+/// As nftables writes a set, which cannot be empty.
+fn set(items: impl IntoIterator<Item: ToString>) -> Option<String> {
+    let items: BTreeSet<_> = items.into_iter().map(|item| item.to_string()).collect();
+    (!items.is_empty()).then(|| format!("{{ {} }}", Vec::from_iter(items).join(", ")))
+}
+
+#[cfg(test)]
+mod tests;

@@ -33,7 +33,8 @@ pub async fn torture(
     network: Option<Network>,
 ) -> Result<()> {
     let rng = &mut StdRng::seed_from_u64(load.seed);
-    let LabManifest { api, token, nodes } = LabManifest::start(dir, &cluster.options(load.seed)).await?;
+    let LabManifest { api, token, nodes } =
+        LabManifest::start(dir, &cluster.options(load.seed), network.as_ref()).await?;
     let scratch = dir.join("clients");
     fs::create_dir(&scratch)?;
     let grid = &GridClient::new(

@@ -84,7 +84,7 @@ impl ScriptedOperator<'_> {
         self.install(None).await?;
         new.shuffle(self.rng);
         for mut node in new {
-            node.adopt(self.lab)?;
+            node.adopt(self.lab, self.faults.network.as_ref()).await?;
             self.nodes.push(node);
             self.perhaps_inject().await?;
         }

@@ -10,11 +10,11 @@ use futures::future::{join_all, select_all};
 use rand::{RngExt, rngs::StdRng, seq::SliceRandom};
 use tokio::time::{Instant, sleep};
 
-use super::{ActiveFault, FaultKind, Faults, ports, random_delay, rules};
+use super::{ActiveFault, FaultKind, Faults, random_delay, rules, tags};
 use crate::{
     grid::{COMMAND_WAIT_MAX, until},
     lab::Node,
-    network::DropRule,
+    network::{DropRule, Tag},
     record::{RecordedEvent, Recovery},
 };
 
@@ -72,12 +72,9 @@ impl Faults<'_> {
         let Some(network) = &self.network else { return Ok(()) };
         let (victims, survivors) = shuffled.split_at(shuffled.len() / 2);
         let side = || victims.iter().map(|&index| &nodes[index]);
-        let (near, far) = (ports(side()), ports([&nodes[survivors[0]]]));
-        let link = |from: &Vec<u16>, to: &Vec<u16>| DropRule::Datagrams {
-            from: from.clone(),
-            to: to.clone(),
-            percent: 100,
-        };
+        let (near, far) = (tags(side()), tags([&nodes[survivors[0]]]));
+        let link =
+            |from: &Vec<Tag>, to: &Vec<Tag>| DropRule { from: from.clone(), to: to.clone(), percent: 100 };
         let (kind, rules) = match rng.random_range(0..3) {
             0 => ("coordinators split", rules(FaultKind::Isolate, &near)),
             1 => ("coordinators' link cut", vec![link(&near, &far), link(&far, &near)]),

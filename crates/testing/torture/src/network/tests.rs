@@ -1,0 +1,158 @@
+//! Cuts between real sockets. Each pretended node is a process that only holds its sockets, so that `/proc` shows them.
+
+#[path = "../../../../nodes/assay/tests/support/skip.rs"]
+mod skip;
+
+use std::{
+    io::{Read, Write},
+    net::{TcpListener, TcpStream, UdpSocket},
+    os::fd::OwnedFd,
+    time::Duration,
+};
+
+use nix::{
+    sched::{CloneFlags, unshare},
+    unistd::{Gid, setfsgid},
+};
+use tokio::process::Child;
+
+use super::*;
+
+/// How long a packet that should be dropped is waited for. On loopback one arrives at once.
+const MOMENT: Duration = Duration::from_millis(100);
+const AGES: Duration = Duration::from_secs(60);
+
+struct Pretended {
+    tag: Tag,
+    listener: TcpListener,
+    udp: UdpSocket,
+    /// Its end of each connection, and whom that is with.
+    streams: Vec<(Tag, TcpStream)>,
+}
+
+/// Sockets that are opened meanwhile count as those of this group.
+fn as_group<T>(tag: Tag, open: impl FnOnce() -> T) -> T {
+    let before = setfsgid(Gid::from_raw(tag));
+    let opened = open();
+    setfsgid(before);
+    opened
+}
+
+struct Scene {
+    network: Network,
+    /// The last is a client.
+    nodes: Vec<Pretended>,
+    _holders: Vec<Child>,
+}
+
+impl Scene {
+    /// Three nodes and a client, with two open connections between any two nodes, and one from the client to each.
+    async fn new() -> Option<Self> {
+        if unshare(CloneFlags::CLONE_NEWNET).is_err()
+            || output(Command::new("sh").args(["-c", SET_UP])).await.is_err()
+        {
+            skip::skip("root, network namespaces and nftables");
+            return None;
+        }
+        let network = Network::here();
+        let members =
+            [network.enrol().await, network.enrol().await, network.enrol().await].map(Result::unwrap);
+        let pretend = |tag| {
+            let (listener, udp) =
+                as_group(tag, || (TcpListener::bind("127.0.0.1:0"), UdpSocket::bind("127.0.0.1:0")));
+            Pretended { tag, listener: listener.unwrap(), udp: udp.unwrap(), streams: Vec::new() }
+        };
+        let mut nodes: Vec<_> = members.iter().map(|member| member.tag).chain([0]).map(pretend).collect();
+        for (from, to) in (0..4).flat_map(|from| (0..3).map(move |to| (from, to))).filter(|(a, b)| a != b) {
+            let (near, far) = nodes[from].dial(&nodes[to], AGES).unwrap();
+            let tags = (nodes[from].tag, nodes[to].tag);
+            nodes[from].streams.push((tags.1, near));
+            nodes[to].streams.push((tags.0, far));
+        }
+        let hold = |(node, member): (&Pretended, &Member)| {
+            let streams = node.streams.iter().map(|(_, stream)| OwnedFd::from(stream.try_clone().unwrap()));
+            let listening = [node.listener.try_clone().unwrap().into(), node.udp.try_clone().unwrap().into()];
+            let inherited: Vec<OwnedFd> =
+                streams.chain(listening).map(|it| nix::unistd::dup(it).unwrap()).collect();
+            let holder = Command::new("sleep").arg("600").kill_on_drop(true).spawn().unwrap();
+            drop(inherited);
+            member.pid.set(holder.id());
+            holder
+        };
+        let _holders = nodes.iter().zip(&members).map(hold).collect();
+        Some(Self { network, nodes, _holders })
+    }
+
+    fn rule(&self, from: &[usize], to: &[usize]) -> DropRule {
+        let tags = |nodes: &[usize]| nodes.iter().map(|&node| self.nodes[node].tag).collect();
+        DropRule { from: tags(from), to: tags(to), percent: 100 }
+    }
+
+    /// Asserts what becomes of a datagram, and of a byte in each connection that is open.
+    fn assert_arrives(&self, from: usize, to: usize, arrives: bool) {
+        let (sender, receiver) = (&self.nodes[from], &self.nodes[to]);
+        let patience = Some(if arrives { AGES } else { MOMENT });
+        if sender.tag != 0 && receiver.tag != 0 {
+            sender.udp.send_to(b"!", receiver.udp.local_addr().unwrap()).unwrap();
+            receiver.udp.set_read_timeout(patience).unwrap();
+            assert_eq!(receiver.udp.recv(&mut [0]).is_ok(), arrives, "a datagram from {from} to {to}");
+        }
+        for (mut near, mut far) in sender.streams_with(receiver).zip(receiver.streams_with(sender)) {
+            near.write_all(b"!").unwrap();
+            far.set_read_timeout(patience).unwrap();
+            assert_eq!(far.read(&mut [0]).is_ok(), arrives, "a byte from {from} to {to}");
+        }
+    }
+}
+
+impl Pretended {
+    fn dial(&self, other: &Self, patience: Duration) -> Option<(TcpStream, TcpStream)> {
+        let address = other.listener.local_addr().unwrap();
+        let near = as_group(self.tag, || TcpStream::connect_timeout(&address, patience)).ok()?;
+        Some((near, as_group(other.tag, || other.listener.accept()).unwrap().0))
+    }
+
+    fn streams_with(&self, other: &Self) -> impl Iterator<Item = &TcpStream> {
+        self.streams.iter().filter(|(tag, _)| *tag == other.tag).map(|(_, stream)| stream)
+    }
+}
+
+/// One test, because a process that another test started would inherit these sockets too.
+#[tokio::test]
+async fn a_cut_stops_tcp_and_udp_between_its_nodes_and_nothing_else_and_one_that_leaks_is_noticed() {
+    const CLIENT: usize = 3;
+    let isolated: &[(&[usize], &[usize])] = &[(&[0], &[]), (&[], &[0])];
+    let cuts_and_what_they_stop = [
+        (isolated, vec![(0, 1), (0, 2), (1, 0), (2, 0)]),
+        (&[(&[0], &[])], vec![(0, 1), (0, 2)]),
+        (&[(&[], &[0])], vec![(1, 0), (2, 0)]),
+        (&[(&[0], &[1])], vec![(0, 1)]),
+        (&[(&[0, 1], &[]), (&[], &[0, 1])], vec![(0, 2), (1, 2), (2, 0), (2, 1)]),
+    ];
+    for (sides, stopped) in cuts_and_what_they_stop {
+        let Some(scene) = Scene::new().await else { return };
+        let rules: Vec<_> = sides.iter().map(|(from, to)| scene.rule(from, to)).collect();
+        let cut = scene.network.cut(&rules).await.unwrap();
+        for (from, to) in
+            (0..=CLIENT).flat_map(|from| (0..=CLIENT).map(move |to| (from, to))).filter(|(a, b)| a != b)
+        {
+            scene.assert_arrives(from, to, !stopped.contains(&(from, to)));
+            let can_dial = !stopped.contains(&(from, to)) && !stopped.contains(&(to, from));
+            if to != CLIENT {
+                let dialled = scene.nodes[from].dial(&scene.nodes[to], if can_dial { AGES } else { MOMENT });
+                assert_eq!(dialled.is_some(), can_dial, "a new connection from {from} to {to}");
+            }
+        }
+        cut.heal().await.unwrap();
+    }
+
+    for protocol in ["tcp", "udp"] {
+        let Some(scene) = Scene::new().await else { return };
+        let cut = scene.network.cut(&[scene.rule(&[0], &[1])]).await.unwrap();
+        nft(&format!("insert rule {} dropping meta l4proto {protocol} accept", cut.table)).await.unwrap();
+        let [sender, receiver, ..] = &scene.nodes[..] else { unreachable!() };
+        sender.udp.send_to(b"!", receiver.udp.local_addr().unwrap()).unwrap();
+        sender.streams_with(receiver).for_each(|mut stream| stream.write_all(b"!").unwrap());
+        assert!(cut.heal().await.is_err(), "a cut that lets {protocol} through went unnoticed");
+    }
+}
