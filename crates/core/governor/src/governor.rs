@@ -1,0 +1,115 @@
+//! The rate that keeps one direction of a line busy, and its queue nearly empty.
+//!
+//! While there is no queue, the rate rises: gently just after a cut, and then ever faster. When there is one, the rate is
+//! set a little below what the line has just *delivered* for us, so that the queue drains. If the queue is our own, that
+//! is the line's rate, and one cut is enough however far we overshot. If the owner keeps it full, the line delivers only
+//! what we send, so each cut builds on the last, and we soon send next to nothing.
+
+use std::{collections::VecDeque, time::Duration};
+
+/// How often a line that is in use should be probed. The rate moves once for each answer.
+pub const PROBE_PERIOD: Duration = Duration::from_millis(100);
+
+/// In bytes a second: 1 Mbit/s, which most lines can take.
+const FIRST_RATE: f64 = 125_000.0;
+/// 0.1 Mbit/s. A worker that sent nothing would look dead, and lose its work.
+const RATE_MIN: f64 = 12_500.0;
+/// A longer wait than this is a queue. Less may be one burst of our own, or Wi-Fi.
+const QUEUE_MAX: Duration = Duration::from_millis(15);
+/// A cut aims to drain the queue in this time, which must be longer than it takes to see the effect.
+const DRAIN_TIME: Duration = Duration::from_millis(500);
+/// The share by which the rate rises at each probe, just after a cut, and [`STEPS_TO_FULL_GROWTH`] probes later.
+const GROWTH_MIN: f64 = 0.005;
+const GROWTH_MAX: f64 = 0.4;
+const STEPS_TO_FULL_GROWTH: u32 = 30;
+/// The rate rises no higher than this many times what is really sent, since only that much has been tried.
+const UNTRIED_FACTOR: f64 = 2.0;
+/// Rates are taken over this many probes. The median of as many waits ignores a stray delay, or one busy server of three.
+const WINDOW: usize = 3;
+
+/// The line, as one probe found it.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    /// When the probe joined the queue.
+    pub at: Duration,
+    /// All that the worker had put into the queue until then.
+    pub bytes: u64,
+    /// How long it waited.
+    pub queue: Duration,
+}
+
+/// Sets the rate for one direction of a line.
+#[derive(Debug)]
+pub struct Governor {
+    rate: f64,
+    steps_since_cut: u32,
+    /// The latest samples, oldest first.
+    samples: VecDeque<Sample>,
+    /// The sample that had the median wait, as each of those arrived.
+    medians: VecDeque<Sample>,
+}
+
+impl Default for Governor {
+    fn default() -> Self {
+        Self {
+            rate: FIRST_RATE,
+            steps_since_cut: STEPS_TO_FULL_GROWTH,
+            samples: VecDeque::new(),
+            medians: VecDeque::new(),
+        }
+    }
+}
+
+impl Governor {
+    /// The rate to keep to, headers included. Without samples it stays as it is.
+    pub fn bytes_per_second(&self) -> u64 {
+        self.rate as u64
+    }
+
+    /// Moves the rate.
+    pub fn observe(&mut self, sample: Sample) {
+        let oldest = remember(&mut self.samples, sample);
+        let mut by_wait = Vec::from(self.samples.clone());
+        by_wait.sort_by_key(|sample| sample.queue);
+        let median = by_wait[by_wait.len() / 2];
+        let oldest_median = remember(&mut self.medians, median);
+
+        if median.queue > QUEUE_MAX {
+            let left_at = |sample: Sample| Sample { at: sample.at + sample.queue, ..sample };
+            if let Some(delivered) = rate_between(left_at(oldest_median), left_at(median)) {
+                self.cut(median.queue, delivered);
+            }
+        } else if let Some(sent) = rate_between(oldest, sample) {
+            self.raise(sent);
+        }
+    }
+
+    fn cut(&mut self, queue: Duration, delivered: f64) {
+        // A worker that has had little to send has not measured the line.
+        let share = delivered.clamp(self.rate / UNTRIED_FACTOR, self.rate * UNTRIED_FACTOR);
+        let left = 1.0 - queue.div_duration_f64(DRAIN_TIME);
+        (self.rate, self.steps_since_cut) = (RATE_MIN.max(share * left.max(0.5)), 0);
+    }
+
+    fn raise(&mut self, sent: f64) {
+        self.steps_since_cut = STEPS_TO_FULL_GROWTH.min(self.steps_since_cut + 1);
+        let confidence = f64::from(self.steps_since_cut) / f64::from(STEPS_TO_FULL_GROWTH);
+        let growth = GROWTH_MIN + (GROWTH_MAX - GROWTH_MIN) * confidence.powi(4);
+        self.rate = (self.rate * (1.0 + growth)).min(sent * UNTRIED_FACTOR).max(self.rate);
+    }
+}
+
+/// Adds a sample to a window, and returns the oldest that is still in it.
+fn remember(window: &mut VecDeque<Sample>, sample: Sample) -> Sample {
+    if window.len() == WINDOW {
+        window.pop_front();
+    }
+    window.push_back(sample);
+    window[0]
+}
+
+/// In bytes a second, unless the samples are too close together to tell, or out of order.
+fn rate_between(earlier: Sample, later: Sample) -> Option<f64> {
+    let time = later.at.checked_sub(earlier.at).filter(|&time| time >= PROBE_PERIOD / 2)?;
+    Some(later.bytes.checked_sub(earlier.bytes)? as f64 / time.as_secs_f64())
+}
