@@ -70,7 +70,8 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [copies](copies.md) | Two copies of the input, asking its holders, and what moving a byte costs a notary. |
 | [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |
 | [memory](memory.md) | A notary that seemed to leak, and what each role holds after 5,000 jobs. |
-| [tunnel-or-https](tunnel-or-https.md) | Why notaries keep their own TLS tunnel: HTTPS, built and measured against it. |
+| [store-over-https](store-over-https.md) | The store as five HTTPS routes, and what it does about a notary that stops answering. |
+| [tunnel-or-https](tunnel-or-https.md) | Replaced. Why notaries once kept a TLS tunnel of their own. |
 | [shuffle](shuffle.md) | Choices about the shuffle: keeping spare copies, pushing pieces, the number of mappers, and auditing every one. |
 | [shuffle-group](shuffle-group.md) | How many workers take part in a shuffle, and where the time of the `home` benchmark went. |
 | [tail](tail.md) | Where the bytes of the `home` benchmark go, and why its last ten seconds were idle. |

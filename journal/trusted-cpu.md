@@ -4,7 +4,7 @@
 - **Decision.** Copy large objects between notaries over TLS on TCP instead of QUIC. Start small Raft batches 25 ms apart, so that each holds more commands.
 - **Result.** These two took the share from 0.41 to 0.34. With spot checks it was 0.23 to 0.24 on one machine and 0.32 on another, so the target counts as
   missed.
-- **Status.** Both changes are current. [copies.md](copies.md) and [kernel-cpu.md](kernel-cpu.md) have later figures, and [memory.md](memory.md) limits the
+- **Status.** The batches are current, and [HTTPS](store-over-https.md) has replaced the tunnel. [copies.md](copies.md) and [kernel-cpu.md](kernel-cpu.md) have later figures, and [memory.md](memory.md) limits the
   allocator's arenas.
 
 In `lab bench local` the coordinators and notaries should together use a quarter of KMC's CPU. They used 0.44 to 0.50.
@@ -30,7 +30,7 @@ We had aimed at 2.8 for all but the first row, and got 3.4. Within those rows, n
 ## What we kept
 
 **Large objects go between notaries over TCP.** Their copies were over half of all the bytes that notaries handled.
-A [tunnel](../crates/infra/net/src/tunnel.rs) is TLS with the nodes' own keys, to the HTTP port that is open anyway, told from HTTP
+A tunnel is TLS with the nodes' own keys, to the HTTP port that is open anyway, told from HTTP
 by its first byte. Plain HTTP with signed requests would have saved the cipher too. But it would show the input to the
 network, or else need the clients' certificate authority. Where no tunnel can be made, as behind a proxy, QUIC is used.
 

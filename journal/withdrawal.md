@@ -5,7 +5,7 @@
 - **Decision.** A notary probes its own disk and its own reach. While either fails it stops its runner and refuses
   requests, so that everybody else sees the one failure that they already handle: a death.
 - **Result.** Either fault costs the job that meets it about what a dead notary costs, and later jobs less.
-- **Status.** Current.
+- **Status.** Current, but [store-over-https.md](store-over-https.md) has the present rule for a notary that stops answering.
 
 ## Measurements
 

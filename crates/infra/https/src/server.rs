@@ -104,11 +104,7 @@ struct Acceptor {
     tls: Option<Arc<ServerConfig>>,
     handshakes: Arc<RequestLimiter>,
     nodes: Option<Arc<NodeAcceptor>>,
-    /// Another protocol on the same port, and the byte that its connections begin with.
-    other_protocol: Option<(u8, ProtocolHandler)>,
 }
-
-type ProtocolHandler = Arc<dyn Fn(TcpStream) -> BoxFuture<'static, ()> + Send + Sync>;
 
 type Socket = BufReader<TcpStream>;
 
@@ -126,7 +122,7 @@ impl Server {
     pub async fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self, StartError> {
         let tls = tls.map(Tls::server_config).transpose()?;
         let listener = listen(address).map_err(|why| StartError::Bind(address, why))?;
-        let acceptor = Acceptor { tls, handshakes: Arc::default(), nodes: None, other_protocol: None };
+        let acceptor = Acceptor { tls, handshakes: Arc::default(), nodes: None };
         Ok(Self { listener, acceptor })
     }
 
@@ -142,17 +138,6 @@ impl Server {
     /// Serves nodes as well as clients.
     pub fn with_nodes(mut self, routes: NodeRoutes) -> Self {
         self.acceptor.nodes = Some(NodeAcceptor::new(routes).into());
-        self
-    }
-
-    /// Hands `serve` the connections that begin with `first_byte`. They take slots like any other, but are not closed
-    /// for being idle, so `serve` must soon drop a peer that does not authenticate.
-    pub fn share_port<F: Future<Output = ()> + Send + 'static>(
-        mut self,
-        first_byte: u8,
-        serve: impl Fn(TcpStream) -> F + Send + Sync + 'static,
-    ) -> Self {
-        self.acceptor.other_protocol = Some((first_byte, Arc::new(move |stream| Box::pin(serve(stream)))));
         self
     }
 
@@ -252,11 +237,6 @@ impl Acceptor {
         let _ = stream.set_nodelay(true);
         let (mut close_requested, mut first) = (pin!(close_requested(busy)), [0]);
         let Some(_) = in_time(stream.peek(&mut first), &mut close_requested).await else { return };
-        if let Some((first_byte, other_protocol)) = self.other_protocol
-            && first == [first_byte]
-        {
-            return other_protocol(stream).await;
-        }
         if first != [TLS_HANDSHAKE_BYTE] && self.tls.is_none() {
             return serve_http(stream, ConnectInfo(from), router, close_requested).await;
         }

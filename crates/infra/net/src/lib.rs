@@ -2,8 +2,7 @@
 //!
 //! A node is dialled by its key, so both ends of a [`Connection`] know who the other is. An [`Endpoint`] talks
 //! only to the addresses and the relay that it is given: no public relay, directory or router is ever
-//! contacted. On top of that sit [frames](read_frame), [requests](ConnectionPool) and [a count of all traffic](TrafficMeter). Trusted nodes
-//! also have [tunnels](Tunnels) over TCP, which move bulk for less CPU.
+//! contacted. On top of that sit [frames](read_frame), [requests](ConnectionPool) and [a count of all traffic](TrafficMeter).
 
 #![warn(missing_docs)]
 
@@ -23,7 +22,6 @@ mod request;
 mod stale_path;
 mod tls;
 mod traffic;
-mod tunnel;
 mod two_way;
 mod unsolicited;
 
@@ -42,6 +40,5 @@ pub use relay::{RelayAddress, relay_url};
 pub use request::{ConnectionPool, serve_requests};
 pub use tls::pkcs8_of;
 pub use traffic::TrafficMeter;
-pub use tunnel::{TUNNEL_MAGIC_BYTE, Tunnel, Tunnels};
 pub use two_way::TwoWay;
 pub use unsolicited::ExpectedReply;

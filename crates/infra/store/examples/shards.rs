@@ -2,30 +2,16 @@
 //!
 //!     cargo run --release -p assay-store --example shards -- 400000
 
-use std::{
-    io,
-    sync::{Arc, OnceLock},
-    time::Instant,
-};
+use std::{sync::Arc, time::Instant};
 
-use assay_commitment::{NodeId, Piece, PieceRef};
+use assay_commitment::{Piece, PieceRef, SecretKey};
 use assay_dataflow::{JobId, Listing, ResultFile};
-use assay_store::{Dial, Duplex, Error, Kind, LedgerQueries, Needed, Store};
+use assay_https::{NodeRoutes, Server};
+use assay_protocol::Peer;
+use assay_store::{Error, Kind, LedgerQueries, Needed, Store};
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 
 const JOB: JobId = JobId(1);
-
-#[derive(Default)]
-struct Pipes(OnceLock<Vec<Arc<Store>>>);
-
-impl Dial for Pipes {
-    fn dial(&self, notary: NodeId) -> BoxFuture<'_, io::Result<Box<dyn Duplex>>> {
-        let (ours, theirs) = tokio::io::duplex(1 << 16);
-        let store = self.0.wait()[usize::from(notary.as_bytes()[0])].clone();
-        tokio::spawn(async move { store.answer(theirs).await });
-        Box::pin(async { Ok(Box::new(ours) as _) })
-    }
-}
 
 struct Ledger(Needed);
 
@@ -51,11 +37,21 @@ async fn time(what: &str, work: impl Future<Output = Result<(), Error>>) -> Resu
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let count: u32 = std::env::args().nth(1).ok_or("say how many shards")?.parse()?;
-    let (dir, pipes) = (tempfile::tempdir()?, Arc::new(Pipes::default()));
-    let ids = [0, 1, 2].map(|at| NodeId::from_bytes([at; 32]));
-    let open = |id: &NodeId| Store::on_disks(&dir.path().join(id.to_string()), *id, &ids, pipes.clone());
-    let stores: Vec<_> = ids.iter().map(|id| open(id).map(Arc::new)).collect::<Result<_, _>>()?;
-    let stores = pipes.0.get_or_init(|| stores);
+    let (dir, keys) = (tempfile::tempdir()?, [0, 1, 2].map(|seed| SecretKey::from_bytes([seed; 32])));
+    let (mut servers, mut peers, mut stores) = (Vec::new(), Vec::new(), Vec::new());
+    for key in &keys {
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), None).await?;
+        peers.push(Peer::open(key.id(), vec![server.address()?]));
+        servers.push(server);
+    }
+    for (key, server) in keys.into_iter().zip(servers) {
+        let store = Arc::new(Store::on_disks(&dir.path().join(key.id().to_string()), &key, &peers)?);
+        let (router, is_trusted) = (store.routes(), Arc::new(|_| true));
+        let routes =
+            NodeRoutes { key, router, is_trusted, connections_max: 1024, read_buffer_bytes: 64 << 10 };
+        tokio::spawn(server.with_nodes(routes).serve(axum::Router::new()));
+        stores.push(store);
+    }
 
     let shards: Vec<_> = (0..count).map(|at| Piece::from_bytes(at.to_le_bytes().repeat(64))).collect();
     let files = (0..).zip(&shards).map(|(at, shard)| ResultFile::new("{}", at, shard.name()));

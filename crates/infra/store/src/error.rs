@@ -57,6 +57,12 @@ impl From<object_store::Error> for Error {
     }
 }
 
+impl From<assay_https::Error> for Error {
+    fn from(error: assay_https::Error) -> Self {
+        Self::Unavailable(format!("another notary: {error}"))
+    }
+}
+
 impl From<Error> for io::Error {
     fn from(error: Error) -> Self {
         Self::other(error)

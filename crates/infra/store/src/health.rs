@@ -88,7 +88,7 @@ impl Store {
         let repair_state = self.repair_state.lock().unwrap();
         let mut health = repair_state.health.clone();
         health.is_checked &= repair_state.reports_examined == self.volume.repair_trigger.reports();
-        health.is_confirmed &= self.peers.iter().all(|peer| !peer.is_silent() && !peer.is_behind());
+        health.is_confirmed &= self.peers.iter().all(|peer| !peer.is_silent() && !peer.presence.is_behind());
         health
     }
 }

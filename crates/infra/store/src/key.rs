@@ -41,17 +41,27 @@ impl Kind {
     }
 
     pub(crate) fn prefix(self, job: JobId) -> Path {
-        let folder = match self {
+        Path::from(format!("{job}/{}", self.folder()))
+    }
+
+    fn folder(self) -> &'static str {
+        match self {
             Self::Input => "input",
             Self::Table => "table",
             Self::Tally => "tally",
             Self::Result => "result",
-        };
-        Path::from(format!("{job}/{folder}"))
+        }
     }
 }
 
 impl Key {
+    /// The key whose [`path`](Self::path) this is.
+    pub(crate) fn from_path(path: &str) -> Option<Self> {
+        let [job, folder, name] = path.split('/').collect::<Vec<_>>().try_into().ok()?;
+        let kind = Kind::ALL.into_iter().find(|kind| kind.folder() == folder)?;
+        Some(kind.key(job.parse().ok()?, name.parse().ok()?))
+    }
+
     pub(crate) fn path(self) -> Path {
         self.kind.prefix(self.job).join(self.name.to_string())
     }

@@ -11,12 +11,11 @@
 //! On disks, the design is Dynamo's for immutable objects: rendezvous hashing, a sloppy write quorum, and
 //! anti-entropy repair. Read `store` for saving and reading, then `survey` and `repair`.
 //!
-//! The store opens no socket between notaries. The caller gives it a way to [`Dial`] the others, and passes their
-//! incoming streams to [`Store::answer`].
+//! Notaries reach each other over HTTPS, by their keys. The caller serves [`Store::routes`] to the others.
 
 #![warn(missing_docs)]
 
-mod answer;
+mod body;
 mod bucket;
 mod error;
 mod folders;
@@ -27,18 +26,19 @@ mod garbage;
 mod health;
 mod inventory;
 mod key;
-mod liveness;
 mod object;
 mod pack;
 mod packs;
 mod peer;
 mod placement;
+mod presence;
+mod quorum;
 mod repair;
+mod routes;
 mod self_check;
 mod store;
 mod survey;
 mod volume;
-mod wire;
 
 pub use bucket::Bucket;
 pub use error::Error;
@@ -48,7 +48,6 @@ pub use health::ShareHealth;
 pub use inventory::inventory;
 pub use key::{Key, Kind};
 pub use object::Object;
-pub use peer::{Dial, Duplex};
 pub use placement::default_input_copies;
 pub use self_check::Withdrawal;
 pub use store::Store;

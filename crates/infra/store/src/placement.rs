@@ -1,24 +1,17 @@
-//! Which notaries hold an object, and how to get answers from enough of them without waiting for the slowest.
+//! Which notaries hold an object.
 //!
 //! [Rendezvous hashing](assay_protocol::placement) ranks the notaries for each name. The first few are the object's
 //! *owners*. When an owner is down, the next in rank is a *stand-in*, and takes its copy (a sloppy quorum).
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use assay_commitment::{Hash, NodeId};
-use assay_limits::failover::Hedged;
 use assay_protocol::placement::{INPUT_COPIES_MIN, score};
-use futures::stream::FuturesUnordered;
 
 use crate::{Error, Key, Kind, Object, Store, peer::PeerStore, volume::Volume};
 
 /// How many notaries keep an object that is not input.
 const COPIES: usize = 3;
-/// When no notary has answered for this long, one more is asked beside those that are slow.
-const HEDGE_AFTER: Duration = Duration::from_secs(1);
-/// A write's hedge delay grows by a second for each of these. Large writes are slow when links or disks are full,
-/// and one more copy would only fill them further. A dead notary is detected by its missed pings instead.
-const HEDGE_BYTES_PER_SECOND: u64 = 256 << 10;
 
 /// How many notaries keep each part of the input, unless the operator chooses. Five hosts are meant to carry on with any
 /// two down, and with two copies each pair would hold the only ones of a tenth of the parts. Fewer hosts stop when two
@@ -48,7 +41,7 @@ impl Location {
 
     /// How often it has restarted, as far as we have heard. Each time, its disk may have been swapped.
     pub fn restarts(&self) -> u64 {
-        self.peer().map_or(0, PeerStore::restarts)
+        self.peer().map_or(0, |peer| peer.presence.restarts())
     }
 
     pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
@@ -65,32 +58,33 @@ impl Location {
         }
     }
 
+    /// Succeeds if a good copy of this size is there, and would outlast a power cut.
     pub async fn confirm(&self, key: Key, bytes: u64) -> Result<(), Error> {
-        match self {
-            Self::Local(volume) => volume.confirm(key, bytes).await,
-            Self::Remote(peer) => peer.confirm(key, bytes).await,
-        }
+        let found = match self {
+            Self::Local(volume) => volume.confirm(key).await?,
+            Self::Remote(peer) => peer.confirm(key).await?,
+        };
+        if found == bytes { Ok(()) } else { Err(Error::Missing(key)) }
     }
 
     /// Makes this notary survey its volume for objects that it lacks.
     pub fn missed_a_write(&self) {
         match self {
             Self::Local(volume) => volume.repair_trigger.report(),
-            Self::Remote(peer) => peer.missed_a_write(),
+            Self::Remote(peer) => peer.presence.missed_a_write(),
         }
     }
 }
 
 impl Store {
-    /// Every notary, owners first. Those that are draining, or have been silent for so long that they count as gone,
-    /// own nothing and come last.
+    /// Every notary, owners first. Those that are draining, or have been written off, own nothing and come last.
     pub(crate) fn ranked(&self, name: Hash) -> Vec<Location> {
         let peers = self.peers.iter().cloned().map(Location::Remote);
         let mut locations: Vec<_> = peers.chain([Location::Local(self.volume.clone())]).collect();
         locations.sort_by_cached_key(|location| {
             (
                 self.is_draining(location),
-                location.peer().is_some_and(PeerStore::is_gone),
+                location.peer().is_some_and(|peer| peer.presence.is_written_off()),
                 score(self.id_of(location), name),
             )
         });
@@ -107,7 +101,7 @@ impl Store {
     }
 
     fn id_of(&self, location: &Location) -> NodeId {
-        location.peer().map_or(self.me, |peer| peer.id)
+        location.peer().map_or(self.me, PeerStore::id)
     }
 
     fn is_draining(&self, location: &Location) -> bool {
@@ -130,43 +124,7 @@ impl Store {
 
     /// How many notaries are not draining.
     fn staying(&self) -> usize {
-        let all = self.peers.iter().map(|peer| peer.id).chain([self.me]);
+        let all = self.peers.iter().map(|peer| peer.id()).chain([self.me]);
         all.filter(|notary| !self.draining.contains(notary)).count()
-    }
-}
-
-/// One request to one location after another, until the caller has enough successes.
-pub(crate) struct QuorumRequest<I: Iterator> {
-    requests: Hedged<I>,
-    worst_failure: Option<Error>,
-}
-
-impl<T, F: Future<Output = Result<T, Error>>, I: Iterator<Item = F>> QuorumRequest<I> {
-    /// Starts the first `at_once` of `requests`. Each moves about `bytes` before it is answered.
-    pub fn start(requests: I, at_once: usize, bytes: u64) -> Self {
-        let delay = HEDGE_AFTER + Duration::from_secs(bytes / HEDGE_BYTES_PER_SECOND);
-        Self { requests: Hedged::start(requests, at_once, delay), worst_failure: None }
-    }
-
-    /// The next success, or the worst failure once nobody is left to ask.
-    pub async fn next(&mut self) -> Result<T, Error> {
-        while let Some(outcome) = self.requests.next().await {
-            match outcome {
-                Ok(success) => return Ok(success),
-                Err(error) => self.failed(error),
-            }
-        }
-        Err(self.worst_failure.take().unwrap_or(Error::Unavailable("too few notaries".into())))
-    }
-
-    /// Records a failure, and asks one more location in its place.
-    pub fn failed(&mut self, error: Error) {
-        self.worst_failure = self.worst_failure.take().into_iter().chain([error]).reduce(Error::worse);
-        self.requests.start_next();
-    }
-
-    /// The requests that are still running.
-    pub fn into_running(self) -> FuturesUnordered<F> {
-        self.requests.into_running()
     }
 }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use assay_dataflow::JobId;
+use assay_liveness::backoff;
 use futures::{StreamExt, future::ready, stream};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -16,36 +17,31 @@ use crate::{Error, Key, Kind, LedgerQueries, ShareHealth, Store, store::ReadScop
 const INTERVAL_MIN: Duration = Duration::from_secs(8);
 const INTERVAL_MAX: Duration = Duration::from_secs(3600);
 const INTERVAL_GROWTH: u32 = 8;
-/// A round that failed is tried again after a pause that doubles between these.
-const RETRY_MIN: Duration = Duration::from_millis(250);
-const RETRY_MAX: Duration = Duration::from_secs(16);
 /// A survey lists whole folders, so constant reports must not keep one running all the time. After each, the loop
 /// pauses for as long as the survey took, within these bounds.
 const REST_MIN: Duration = Duration::from_millis(100);
 const REST_MAX: Duration = Duration::from_secs(5);
-/// Small shards wait mostly for their syncs, which those that are copied at once can share. This leaves half of a
-/// connection's streams to running jobs.
+/// Small shards wait mostly for their syncs, which those that are copied at once can share.
 const COPIES_AT_ONCE: usize = 64;
 /// Every copy is read back at start-up, and then this often.
 const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
 
 impl Store {
     pub(crate) async fn keep_repairing(&self, ledger: &dyn LedgerQueries) {
-        let (mut interval, mut retry) = (INTERVAL_MIN, RETRY_MIN);
+        let (mut interval, mut failures) = (INTERVAL_MIN, 0);
         loop {
             let began = Instant::now();
             let survey = self.survey_and_record(ledger).await;
             let rest = began.elapsed().clamp(REST_MIN, REST_MAX);
             let pause = if let Err(error) = self.restore(survey, ledger).await {
                 tracing::info!(%error, "some copies are not restored yet");
-                // A failed round spent its time waiting for dead notaries and not on the disk, so it needs no long
-                // pause.
-                sleep(RETRY_MIN).await;
-                retry = RETRY_MAX.min(retry * 2);
-                retry
+                // A failed round spent its time waiting for dead notaries and not on the disk, so it needs no long rest.
+                sleep(REST_MIN).await;
+                failures += 1;
+                backoff(failures)
             } else {
                 sleep(rest).await;
-                retry = RETRY_MIN;
+                failures = 0;
                 interval
             };
             interval = match timeout(pause, self.volume.repair_trigger.wanted()).await {

@@ -29,9 +29,6 @@ const HUNG_ALONE: Duration = Duration::from_secs(3);
 const QUICK: Duration = Duration::from_secs(1);
 /// Beyond this it is hung, however the others fare.
 const HUNG: Duration = Duration::from_secs(15);
-/// How long too few notaries may answer before this one withdraws. A notary that restarts misses one ping, and this
-/// leaves time for the next.
-const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 
 /// Why a notary has withdrawn.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -116,14 +113,10 @@ impl Store {
     }
 
     async fn keep_checking(&self) {
-        let mut last_in_reach = Instant::now();
         loop {
             sleep(CHECK_EVERY).await;
-            // Pings are lost on a link that is merely full, so data that still arrives counts too.
-            if 1 + self.peers.iter().filter(|peer| peer.shows_life()).count() >= self.quorum() {
-                last_in_reach = Instant::now();
-            }
-            let cut_off = (last_in_reach.elapsed() > CUT_OFF_AFTER).then_some(Withdrawal::CutOff);
+            let in_reach = 1 + self.peers.iter().filter(|peer| !peer.presence.is_suspect()).count();
+            let cut_off = (in_reach < self.quorum()).then_some(Withdrawal::CutOff);
             let withdrawal = self.disk_fault().map(Withdrawal::Disk).or(cut_off);
             if withdrawal != self.withdrawal() {
                 if withdrawal.is_none() {
@@ -141,7 +134,7 @@ impl Store {
         }
         // Withdrawing helps only if others can do better. When every disk is slow, all should carry on slowly.
         let quick_peers =
-            self.peers.iter().filter(|peer| peer.disk_delay().is_some_and(|delay| delay < QUICK));
+            self.peers.iter().filter(|peer| peer.presence.disk_delay().is_some_and(|delay| delay < QUICK));
         let is_withdrawn = matches!(self.withdrawal(), Some(Withdrawal::Disk(_)));
         let limit = if is_withdrawn || quick_peers.count() >= self.quorum() { HUNG_ALONE } else { HUNG };
         (self.disk.waited() > limit).then(|| "does not answer".to_owned())

@@ -13,10 +13,12 @@ use std::{
     time::Duration,
 };
 
-use assay_commitment::{Hash, NodeId, Piece, PieceRef};
+use assay_commitment::{Hash, NodeId, Piece, PieceRef, SecretKey};
 use assay_dataflow::JobId;
+use assay_https::{Client, ClientOptions};
+use assay_protocol::Peer;
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future};
+use futures::{FutureExt, future};
 use object_store::ObjectStoreExt;
 use tokio::{
     sync::{Notify, Semaphore, watch},
@@ -24,11 +26,12 @@ use tokio::{
 };
 
 use crate::{
-    Bucket, Dial, Error, Key, Kind, LedgerQueries, Object, Withdrawal,
+    Bucket, Error, Key, Kind, LedgerQueries, Object, Withdrawal,
     health::RepairState,
     object::{CHECKSUM_BYTES, CHUNK_BYTES, with_checksum},
     peer::PeerStore,
-    placement::{Location, QuorumRequest},
+    placement::Location,
+    quorum::{Hedges, QuorumRequest},
     self_check::DiskProbe,
     volume::Volume,
 };
@@ -38,6 +41,8 @@ use crate::{
 const TRAILING_KIB_MAX: u32 = 256 << 10;
 /// What a trailing copy counts for at the least, so that there are at most 1,024.
 const TRAILING_KIB_MIN: u32 = 256;
+/// By itself, TLS would make a system call for every 16 KiB that it reads.
+const READ_BUFFER_BYTES: usize = 64 << 10;
 /// How long to look for something that the caller can do without.
 const FIND_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -59,14 +64,17 @@ pub struct Store {
     /// The format that the volume's stamp file names, or 0 until that has been read.
     pub(crate) format: AtomicU32,
     trailing_kib: Arc<Semaphore>,
+    hedges: Hedges,
 }
 
 impl Store {
-    /// A store spread over `notaries`, of which this is `me`, with its share in `dir`.
-    pub fn on_disks(dir: &Path, me: NodeId, notaries: &[NodeId], dial: Arc<dyn Dial>) -> Result<Self, Error> {
-        let peers =
-            notaries.iter().filter(|&&id| id != me).map(|&id| Arc::new(PeerStore::new(id, dial.clone())));
-        Ok(Self::new(me, Volume::on_disk(dir)?, peers.collect()))
+    /// A store spread over `notaries`, with the share of the one that has this `key` in `dir`.
+    pub fn on_disks(dir: &Path, key: &SecretKey, notaries: &[Peer]) -> Result<Self, Error> {
+        let client =
+            Client::new(key, ClientOptions { read_buffer_bytes: READ_BUFFER_BYTES, ..Default::default() });
+        let others = notaries.iter().filter(|notary| notary.id != key.id());
+        let peers = others.map(|notary| Arc::new(PeerStore::new(notary.clone(), client.clone())));
+        Ok(Self::new(key.id(), Volume::on_disk(dir)?, peers.collect()))
     }
 
     /// Drains these notaries: they own nothing and are sent nothing, but are still read from. So the others copy their
@@ -105,12 +113,13 @@ impl Store {
             format: AtomicU32::new(0),
             withdrawal: watch::Sender::new(None),
             trailing_kib,
+            hedges: Hedges::new(),
         }
     }
 
     /// Watches the other notaries, restores copies and collects garbage. It never returns.
     pub async fn maintain(&self, ledger: &dyn LedgerQueries) {
-        let watching = future::join_all(self.peers.iter().map(|peer| peer.watch(self.me, &self.volume)));
+        let watching = future::join_all(self.peers.iter().map(|peer| peer.watch(&self.volume)));
         tokio::join!(
             watching,
             self.keep_repairing(ledger),
@@ -160,7 +169,7 @@ impl Store {
         // A silent notary is tried last, but it is tried: it may be back already, and one that seemed alive may have
         // died.
         let (answering, quorum) = (locations.iter().filter(|it| !it.is_silent()).count(), self.quorum());
-        let writes = locations.into_iter().map(|location| {
+        let write = |location: Location| {
             let (copy, object) = (UnfinishedCopy::on(location.clone()), Object::from_piece(piece));
             let (restarts, missed) = (location.restarts(), Arc::downgrade(&missed));
             async move {
@@ -171,9 +180,9 @@ impl Store {
                 copy.finish();
                 Ok((location, restarts))
             }
-        });
+        };
         let at_once = answering.clamp(quorum, self.copies(key.kind));
-        let mut copies = QuorumRequest::start(writes, at_once, piece.name().bytes);
+        let mut copies = QuorumRequest::start(locations, at_once, piece.name().bytes, &self.hedges, write);
         let mut synced = Vec::new();
         while synced.len() < quorum {
             synced.push(copies.next().await?);
@@ -183,7 +192,7 @@ impl Store {
         }
         let kib = (piece.name().bytes >> 10).clamp(TRAILING_KIB_MIN.into(), (TRAILING_KIB_MAX / 4).into());
         if let Ok(room) = self.trailing_kib.clone().try_acquire_many_owned(kib as u32) {
-            tokio::spawn(copies.into_running().count().map(|_| drop(room)));
+            tokio::spawn(copies.finish_running().map(|()| drop(room)));
         }
         Ok(true)
     }
@@ -192,8 +201,8 @@ impl Store {
     pub async fn is_saved(&self, job: JobId, kind: Kind, name: PieceRef) -> bool {
         let key = kind.key(job, name.hash);
         let confirm = |location: Location| async move { location.confirm(key, name.bytes).await };
-        let locations = self.readable(key, ReadScope::SkipSilent).into_iter();
-        let mut copies = QuorumRequest::start(locations.map(confirm), self.quorum(), 0);
+        let locations = self.readable(key, ReadScope::SkipSilent);
+        let mut copies = QuorumRequest::start(locations, self.quorum(), 0, &self.hedges, confirm);
         let confirmed = async {
             for _ in 0..self.quorum() {
                 copies.next().await?;
@@ -254,7 +263,7 @@ impl Store {
         take: impl Fn(Object) -> F,
     ) -> Result<T, Error> {
         let get = |location: Location| async move { location.get(key).await };
-        let mut copies = QuorumRequest::start(self.readable(key, scope).into_iter().map(get), 1, 0);
+        let mut copies = QuorumRequest::start(self.readable(key, scope), 1, 0, &self.hedges, get);
         loop {
             match take(copies.next().await?).await {
                 Ok(taken) => return Ok(taken),

@@ -92,7 +92,7 @@ impl Store {
         }
         let jobs: Vec<_> = questions.iter().map(|question| question.job).collect();
         let (silent, answering): (Vec<_>, Vec<_>) = self.peers.iter().partition(|peer| peer.is_silent());
-        let theirs = match try_join_all(answering.iter().map(|peer| peer.holdings(jobs.clone()))).await {
+        let theirs = match try_join_all(answering.iter().map(|peer| peer.holdings(&jobs))).await {
             Ok(theirs) => theirs,
             Err(error) => {
                 survey.fail(error);
@@ -113,7 +113,7 @@ impl Store {
             };
             if needed == Needed::Everything {
                 required.extend(&elsewhere);
-                survey.may_have_missed_objects |= silent.iter().any(|peer| !peer.is_gone());
+                survey.may_have_missed_objects |= silent.iter().any(|peer| !peer.presence.is_written_off());
             }
             let mut lost_objects = 0;
             for (key, bytes) in required.into_iter().filter(|(key, _)| !ours.contains_key(key)) {

@@ -187,19 +187,18 @@ impl Volume {
         })
     }
 
-    /// Succeeds if a good copy of this size is here, and would outlast a power cut.
-    pub async fn confirm(self: &Arc<Self>, key: Key, bytes: u64) -> Result<(), Error> {
+    /// The size of our copy, if it is good and would outlast a power cut.
+    pub async fn confirm(self: &Arc<Self>, key: Key) -> Result<u64, Error> {
         let object = self.get(key).await?;
-        if object.bytes != bytes {
-            return Err(Error::Missing(key));
-        }
+        let bytes = object.bytes;
         match self.packs_for(bytes) {
-            Some(packs) => packs.add(key, object.gather().await?).await,
+            Some(packs) => packs.add(key, object.gather().await?).await?,
             None => {
                 object.drain().await?;
-                self.sync_folders(key).await
+                self.sync_folders(key).await?;
             }
         }
+        Ok(bytes)
     }
 
     pub fn mark_corrupt(&self, key: Key, cause: &dyn std::error::Error) {

@@ -24,9 +24,9 @@ pub struct Config {
     pub tally_fingerprint: Option<Hash>,
     /// The data directory. It is made if it is missing, and refilled from the other notaries if it is empty or old.
     pub dir: PathBuf,
-    /// The UDP address for workers, coordinators and other notaries.
+    /// The UDP address for workers.
     pub bind: SocketAddr,
-    /// The TCP address for clients.
+    /// The TCP address for clients and other notaries. The roster must lead to it.
     pub http: SocketAddr,
     /// Caps the traffic with workers, in Mbit/s each way. Clients and other trusted nodes are not held back.
     pub link_mbit: Option<f64>,

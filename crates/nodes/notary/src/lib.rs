@@ -20,7 +20,6 @@ mod inputs;
 mod intake;
 mod job;
 mod jobs;
-mod links;
 mod metrics;
 mod migration;
 mod node;

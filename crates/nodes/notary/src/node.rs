@@ -10,21 +10,21 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use assay_https::Server;
-use assay_net::{Asker, Endpoint, TUNNEL_MAGIC_BYTE};
+use assay_https::{NodeRoutes, Server};
+use assay_net::{Asker, Endpoint};
 use assay_program::Catalog;
 use assay_runner::{Limits, Runner, RunnerRole, RunnerSetup};
 use assay_store::Store;
 use tokio::task::JoinSet;
 
-use crate::{
-    Config, http,
-    links::{self, StoreLinks},
-    notary::Notary,
-};
+use crate::{Config, http, notary::Notary};
 
 /// How often the notary's health takes note of whether it has a session.
 const SESSION_CHECK_EVERY: Duration = Duration::from_millis(100);
+/// The most connections of nodes other than notaries.
+const NODE_CONNECTIONS_MAX: usize = 8192;
+/// By itself, TLS would make a system call for every 16 KiB that it reads.
+const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// A running notary.
 pub struct NotaryNode {
@@ -41,7 +41,7 @@ pub struct NotaryNode {
 /// When thousands of workers fetch at once, one socket's queue is seconds long, or overflows. Heartbeats that waited in
 /// it would make a busy notary look dead, and its work would then be done again by others, adding to the overload.
 struct Endpoints {
-    /// At the configured address, for workers and other notaries.
+    /// At the configured address, for workers.
     data: Endpoint,
     /// At any free port, only for dialling the coordinators. It does without the relay, which knows one socket for each key.
     control: Endpoint,
@@ -67,18 +67,12 @@ impl NotaryNode {
         let dir_lock = lock(&config.dir).with_context(unusable)?;
         let roster = &config.roster;
         let endpoints = Endpoints::bind(&config).await?;
-        let links = Arc::new(StoreLinks::new(&endpoints.data, &config.key, roster));
-        let store = Arc::new(open_store(&config, links.clone()).await?);
+        let store = Arc::new(open_store(&config).await?);
         store.check_format().await.context("cannot use the store")?;
         let mut services = JoinSet::new();
-        services.spawn(links::serve(&endpoints.data, roster, store.clone()));
         services.spawn(store.clone().run_self_checks(&config.dir).with_context(unusable)?);
         let buckets = open_imports(&config).await?;
         let server = Server::bind(config.http, config.tls.as_ref()).await?;
-        let answering = store.clone();
-        let server = server.share_port(TUNNEL_MAGIC_BYTE, move |socket| {
-            links.clone().answer_tunnel(socket, answering.clone())
-        });
 
         let asker = Asker::new(
             endpoints.control.clone(),
@@ -89,6 +83,7 @@ impl NotaryNode {
         fs::create_dir_all(&notary.scratch).with_context(unusable)?;
         let runner = start_runner(&notary, &config, &endpoints).await.with_context(unusable)?;
 
+        let server = server.with_nodes(node_routes(&notary, &config));
         services.spawn(server.serve(http::router(notary.clone(), roster.clone(), buckets)));
         let kept = notary.clone();
         services.spawn(async move {
@@ -132,6 +127,18 @@ impl NotaryNode {
     }
 }
 
+/// What other nodes may ask of this notary.
+fn node_routes(notary: &Arc<Notary>, config: &Config) -> NodeRoutes {
+    let roster = config.roster.clone();
+    NodeRoutes {
+        key: config.key.clone(),
+        router: notary.store.routes(),
+        is_trusted: Arc::new(move |node| roster.is_notary(node)),
+        connections_max: NODE_CONNECTIONS_MAX,
+        read_buffer_bytes: READ_BUFFER_BYTES,
+    }
+}
+
 async fn start_runner(notary: &Arc<Notary>, config: &Config, endpoints: &Endpoints) -> io::Result<Runner> {
     let role = RunnerRole::Notary { roster: config.roster.clone(), notary_service: notary.clone() };
     let mut setup = RunnerSetup::new(
@@ -170,13 +177,13 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
     Ok(file)
 }
 
-async fn open_store(config: &Config, links: Arc<StoreLinks>) -> anyhow::Result<Store> {
+async fn open_store(config: &Config) -> anyhow::Result<Store> {
     if let Some(bucket) = &config.store {
         return Ok(Store::in_bucket(bucket, config.key.id()).await?);
     }
-    let notaries: Vec<_> = config.roster.notaries.iter().map(|member| member.peer.id).collect();
+    let notaries: Vec<_> = config.roster.notaries.iter().map(|member| member.peer.clone()).collect();
     let dir = config.dir.join("store");
-    Store::on_disks(&dir, config.key.id(), &notaries, links)
+    Store::on_disks(&dir, &config.key, &notaries)
         .map(|store| store.without(&config.roster.changes.draining).with_input_copies(config.input_copies))
         .with_context(|| format!("cannot keep the store in {}", dir.display()))
 }

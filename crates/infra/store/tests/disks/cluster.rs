@@ -1,31 +1,39 @@
-//! Several stores in one process, joined by pipes that a test can cut or freeze.
+//! Several stores in one process. Each has a real server, in which a test can refuse or hold up requests.
 
 use std::{
-    collections::BTreeMap,
-    fs, io,
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    net::SocketAddr,
     path::PathBuf,
     sync::{
-        Arc, Mutex, Weak,
+        Arc, Mutex,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use assay_commitment::{Hash, NodeId, Piece, PieceRef};
+use assay_commitment::{Hash, NodeId, Piece, PieceRef, SecretKey};
 use assay_dataflow::JobId;
-use assay_store::{Dial, Duplex, Error, Key, Kind, LedgerQueries, Needed, Store};
+use assay_https::{Caller, NodeRoutes, Server};
+use assay_protocol::Peer;
+use assay_store::{Error, Key, Kind, LedgerQueries, Needed, Store};
+use axum::{
+    Router,
+    extract::Request,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
 use futures::{FutureExt, future::BoxFuture};
 use tempfile::TempDir;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, DuplexStream},
-    task::JoinHandle,
-};
+use tokio::{sync::oneshot, task::JoinHandle};
+use tower::ServiceExt;
 
 pub const JOB: JobId = JobId(7);
 
 pub struct Cluster {
     dir: TempDir,
     pub ids: Vec<NodeId>,
+    pub peers: Vec<Peer>,
     nodes: Vec<Option<Arc<Store>>>,
     maintenance: BTreeMap<usize, JoinHandle<()>>,
     input_copies: Option<usize>,
@@ -34,49 +42,75 @@ pub struct Cluster {
 
 #[derive(Default)]
 pub struct World {
-    links: Mutex<BTreeMap<NodeId, Link>>,
+    links: Mutex<BTreeMap<usize, Link>>,
     /// What the ledger says of `JOB`. `None` while it cannot be reached.
     pub needed: Mutex<Option<Needed>>,
     /// The parts of `JOB`, once it runs.
     pub input: Mutex<Vec<PieceRef>>,
     /// Uploads that the ledger knows beside `JOB`.
     pub uploads: Mutex<Vec<JobId>>,
-    /// How many streams have been opened in all.
-    pub dials: AtomicUsize,
-    /// The streams that have been opened to frozen nodes. They are held open, and not read.
-    pub frozen_streams: Mutex<Vec<(NodeId, DuplexStream)>>,
+    /// How many requests have been made in all, and over which connections.
+    pub requests: AtomicUsize,
+    pub connections: Mutex<BTreeSet<SocketAddr>>,
+    /// The requests that have reached frozen nodes. Their bodies are not read.
+    pub held_requests: Mutex<Vec<(usize, HeldRequest)>>,
 }
 
-/// A node's answer to a request that it has carried out, on its way back. Dropping it breaks the stream instead.
+pub struct HeldRequest {
+    request: Request,
+    reply: oneshot::Sender<Response>,
+}
+
+/// A node's answer to a request that it has carried out, on its way back. Dropping it fails the request instead.
 pub struct ReplyInFlight {
-    frame: Vec<u8>,
-    stream: DuplexStream,
+    response: Response,
+    reply: oneshot::Sender<Response>,
 }
 
 impl ReplyInFlight {
-    pub async fn deliver(mut self) {
-        self.stream.write_all(&self.frame).await.unwrap();
+    pub fn deliver(self) {
+        assert!(self.reply.send(self.response).is_ok(), "the request was given up");
     }
 }
 
+#[derive(Clone)]
 enum Link {
-    Up(Weak<Store>),
+    Up(Router),
     Frozen,
 }
 
-impl Dial for World {
-    fn dial(&self, notary: NodeId) -> BoxFuture<'_, io::Result<Box<dyn Duplex>>> {
-        self.dials.fetch_add(1, Relaxed);
-        let (ours, theirs) = tokio::io::duplex(1 << 16);
-        match self.links.lock().unwrap().get(&notary) {
-            Some(Link::Up(store)) => {
-                let store = store.upgrade().unwrap();
-                tokio::spawn(async move { store.answer(theirs).await });
+pub fn key(at: usize) -> SecretKey {
+    SecretKey::from_bytes([at as u8; 32])
+}
+
+impl World {
+    /// Starts the server of node `at`, which outlives its restarts.
+    fn serve(self: Arc<Self>, at: usize) -> Peer {
+        let router =
+            Router::new().fallback(move |caller: Caller, request| self.clone().route(at, caller, request));
+        let is_trusted = Arc::new(|_| true);
+        let routes =
+            NodeRoutes { key: key(at), router, is_trusted, connections_max: 1024, read_buffer_bytes: 0 };
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), None).now_or_never().unwrap().unwrap();
+        let peer = Peer::open(key(at).id(), vec![server.address().unwrap()]);
+        tokio::spawn(server.with_nodes(routes).serve(Router::new()));
+        peer
+    }
+
+    async fn route(self: Arc<Self>, at: usize, caller: Caller, request: Request) -> Response {
+        self.requests.fetch_add(1, Relaxed);
+        self.connections.lock().unwrap().insert(caller.address);
+        let link = self.links.lock().unwrap().get(&at).cloned();
+        let response = match link {
+            Some(Link::Up(routes)) => routes.oneshot(request).await.ok(),
+            Some(Link::Frozen) => {
+                let (reply, response) = oneshot::channel();
+                self.held_requests.lock().unwrap().push((at, HeldRequest { request, reply }));
+                response.await.ok()
             }
-            Some(Link::Frozen) => self.frozen_streams.lock().unwrap().push((notary, theirs)),
-            None => return async { Err(io::ErrorKind::ConnectionRefused.into()) }.boxed(),
-        }
-        async { Ok(Box::new(ours) as _) }.boxed()
+            None => None,
+        };
+        response.unwrap_or(StatusCode::BAD_GATEWAY.into_response())
     }
 }
 
@@ -104,19 +138,20 @@ impl Cluster {
     }
 
     pub fn with_input_copies(notaries: u8, input_copies: Option<usize>) -> Self {
-        let ids: Vec<_> = (0..notaries).map(|at| NodeId::from_bytes([at; 32])).collect();
-        let (dir, nodes) = (TempDir::new().unwrap(), vec![None; ids.len()]);
-        let mut cluster =
-            Self { dir, ids, nodes, maintenance: BTreeMap::new(), input_copies, world: Arc::default() };
+        let world = Arc::<World>::default();
+        let peers: Vec<_> = (0..notaries).map(|at| world.clone().serve(at.into())).collect();
+        let (dir, ids, nodes) =
+            (TempDir::new().unwrap(), peers.iter().map(|peer| peer.id).collect(), vec![None; peers.len()]);
+        let mut cluster = Self { dir, ids, peers, nodes, maintenance: BTreeMap::new(), input_copies, world };
         cluster.ledger_says(Some(Needed::Everything));
         (0..notaries).for_each(|at| cluster.start(at.into()));
         cluster
     }
 
     pub fn start(&mut self, at: usize) {
-        let store = Store::on_disks(&self.dir(at), self.ids[at], &self.ids, self.world.clone());
-        let store = self.nodes[at].insert(Arc::new(store.unwrap().with_input_copies(self.input_copies)));
-        self.world.links.lock().unwrap().insert(self.ids[at], Link::Up(Arc::downgrade(store)));
+        let store = Store::on_disks(&self.dir(at), &key(at), &self.peers).unwrap();
+        self.nodes[at] = Some(Arc::new(store.with_input_copies(self.input_copies)));
+        self.thaw(at);
     }
 
     pub fn maintain(&mut self, at: usize) {
@@ -125,7 +160,7 @@ impl Cluster {
     }
 
     pub fn stop(&mut self, at: usize) {
-        self.world.links.lock().unwrap().remove(&self.ids[at]);
+        self.world.links.lock().unwrap().remove(&at);
         self.maintenance.remove(&at).iter().for_each(JoinHandle::abort);
         self.nodes[at] = None;
     }
@@ -137,40 +172,27 @@ impl Cluster {
     }
 
     pub fn freeze(&self, at: usize) {
-        self.world.links.lock().unwrap().insert(self.ids[at], Link::Frozen);
+        self.world.links.lock().unwrap().insert(at, Link::Frozen);
     }
 
-    /// Waits until a request has reached the frozen node `at`, and takes its stream.
-    pub async fn stalled_request(&self, at: usize) -> DuplexStream {
-        let streams = &self.world.frozen_streams;
-        let position = || streams.lock().unwrap().iter().position(|(to, _)| *to == self.ids[at]);
+    /// Waits until a request has reached the frozen node `at`, and takes it.
+    pub async fn stalled_request(&self, at: usize) -> HeldRequest {
+        let held = &self.world.held_requests;
+        let position = || held.lock().unwrap().iter().position(|(to, _)| *to == at);
         until(|| position().is_some()).await;
         let position = position().unwrap();
-        streams.lock().unwrap().remove(position).1
+        held.lock().unwrap().remove(position).1
     }
 
-    /// Has node `at` answer whatever is asked on this stream.
-    pub fn answer(&self, at: usize, stream: DuplexStream) {
-        let store = self.node(at).clone();
-        tokio::spawn(async move { store.answer(stream).await });
+    /// Has node `at` answer this request.
+    pub fn answer(&self, at: usize, HeldRequest { request, reply }: HeldRequest) {
+        tokio::spawn(self.node(at).routes().oneshot(request).map(|Ok(response)| reply.send(response)));
     }
 
     /// Has node `at` carry out one request, and leaves it to the test whether the reply arrives.
-    pub async fn carry_out(&self, at: usize, mut stream: DuplexStream) -> ReplyInFlight {
-        let (ours, theirs) = tokio::io::duplex(1 << 16);
-        self.answer(at, theirs);
-        let (mut from_node, mut to_node) = tokio::io::split(ours);
-        let reply = async {
-            let length = from_node.read_u32().await.unwrap();
-            let mut frame = length.to_be_bytes().to_vec();
-            from_node.take(length.into()).read_to_end(&mut frame).await.unwrap();
-            frame
-        };
-        let frame = tokio::select! {
-            frame = reply => frame,
-            _ = tokio::io::copy(&mut stream, &mut to_node) => panic!("the request was given up"),
-        };
-        ReplyInFlight { frame, stream }
+    pub async fn carry_out(&self, at: usize, HeldRequest { request, reply }: HeldRequest) -> ReplyInFlight {
+        let Ok(response) = self.node(at).routes().oneshot(request).await;
+        ReplyInFlight { response, reply }
     }
 
     /// Whether each of these nodes says that it holds all of its share.
@@ -179,7 +201,7 @@ impl Cluster {
     }
 
     pub fn thaw(&self, at: usize) {
-        self.world.links.lock().unwrap().insert(self.ids[at], Link::Up(Arc::downgrade(self.node(at))));
+        self.world.links.lock().unwrap().insert(at, Link::Up(self.node(at).routes()));
     }
 
     pub fn ledger_says(&self, needed: Option<Needed>) {

@@ -106,7 +106,7 @@ async fn a_survey_asks_each_notary_about_many_jobs_at_once() {
     let cluster = Cluster::of(3);
     *cluster.world.uploads.lock().unwrap() = (100..700).map(JobId).collect();
     cluster.node(0).repair(&*cluster.world).await.unwrap();
-    let requests = cluster.world.dials.load(Relaxed);
+    let requests = cluster.world.requests.load(Relaxed);
     assert!(requests <= 30, "600 jobs took {requests} requests");
 }
 
@@ -151,7 +151,7 @@ async fn an_object_that_is_deleted_between_the_survey_and_its_copy_is_not_missin
         cluster.ledger_says(Some(Needed::Nothing));
         cluster.node(0).collect(&*cluster.world).await.unwrap();
         cluster.thaw(0);
-        listing.deliver().await;
+        listing.deliver();
     };
     tokio::join!(cluster.node(1).repair(&*cluster.world), end_the_job).0.unwrap();
     assert!(cluster.node(1).health().is_caught_up());

@@ -1,7 +1,5 @@
 //! A job's input has two copies, or three from five notaries. All else has three.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use assay_protocol::placement::score;
 use assay_store::{Key, Kind};
 
@@ -67,7 +65,7 @@ async fn swap_a_disk_amid_a_save(is_acknowledged: bool) -> (Cluster, Key, [usize
     let (to_quick, to_slow) = (cluster.stalled_request(quick).await, cluster.stalled_request(slow).await);
     let mut reply = Some(cluster.carry_out(quick, to_quick).await);
     if is_acknowledged {
-        reply.take().unwrap().deliver().await;
+        reply.take().unwrap().deliver();
     }
     assert_eq!(cluster.holders(key), [quick]);
 
@@ -127,18 +125,46 @@ async fn an_owner_that_returns_amid_a_save_that_it_missed_is_not_complete_withou
 }
 
 #[tokio::test]
-async fn one_stream_carries_part_after_part_but_none_after_a_failure() {
+async fn one_connection_carries_part_after_part_and_the_reason_why_one_was_refused() {
     let cluster = Cluster::of(2);
-    let save = async |seed| cluster.node(0).save(JOB, Kind::Input, &piece(seed, 3 << 20)).await;
+    let save = async |seed| cluster.node(0).save(JOB, Kind::Input, &piece(seed, 30 << 20)).await;
+    // A file where the job's folder should be makes the write fail at its first chunk.
+    let obstacle = cluster.dir(1).join(JOB.to_string());
+    std::fs::write(&obstacle, "").unwrap();
+    let refusal = save(0).await.unwrap_err().to_string();
+    assert!(refusal.contains("answered 503") && refusal.contains(&JOB.to_string()), "{refusal}");
+
+    std::fs::remove_file(obstacle).unwrap();
     for seed in 0..3 {
         save(seed).await.unwrap();
     }
-    assert_eq!(cluster.world.dials.load(Relaxed), 1);
+    assert_eq!(cluster.world.connections.lock().unwrap().len(), 1);
+}
 
-    std::fs::create_dir(cluster.path(1, Kind::Input.key(JOB, piece(3, 3 << 20).name().hash))).unwrap();
-    save(3).await.unwrap_err();
-    save(4).await.unwrap();
-    assert_eq!(cluster.world.dials.load(Relaxed), 2);
+/// The hedge for a write of this size would come after two minutes.
+#[tokio::test]
+async fn a_large_write_goes_to_a_stand_in_once_its_owner_is_silent_and_is_not_cancelled() {
+    let (mut cluster, part) = (Cluster::of(3), piece(1, 32 << 20));
+    let key = Kind::Input.key(JOB, part.name().hash);
+    let [writer, frozen] = expected_holders(&cluster, key)[..] else { unreachable!() };
+    let store = cluster.node(writer).clone();
+    cluster.freeze(frozen);
+    let saving = tokio::spawn(async move { store.save(JOB, Kind::Input, &part).await });
+    let request = cluster.stalled_request(frozen).await;
+    cluster.maintain(writer);
+    saving.await.unwrap().unwrap();
+    cluster.carry_out(frozen, request).await.deliver();
+    assert_eq!(cluster.holders(key), [0, 1, 2]);
+}
+
+#[tokio::test]
+async fn when_every_notary_is_slow_few_reads_ask_a_second() {
+    let cluster = Cluster::of(3);
+    (1..3).for_each(|at| cluster.freeze(at));
+    let reads = (0..50).map(|seed| cluster.node(0).find(Kind::Table.key(JOB, piece(seed, 100).name().hash)));
+    futures::future::join_all(reads).await;
+    let requests = cluster.world.held_requests.lock().unwrap().len();
+    assert!((51..70).contains(&requests), "50 reads made {requests} requests");
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 mod cluster;
 mod health;
 mod input;
+mod routes;
 
 use std::fs;
 
@@ -11,8 +12,6 @@ use assay_dataflow::{JobId, Listing, ResultFile};
 use assay_store::{Error, Key, Kind, Needed};
 use cluster::{Cluster, JOB, piece, until};
 use futures::{StreamExt, TryStreamExt, stream};
-use proptest::prelude::*;
-use tokio::io::AsyncWriteExt;
 
 /// The two ways in which objects are placed, each with its number of copies.
 const KINDS: [(Kind, usize); 2] = [(Kind::Input, 2), (Kind::Result, 3)];
@@ -101,7 +100,7 @@ async fn a_frozen_notary_is_passed_over_and_catches_up_when_it_thaws() {
             assert!(!cluster.node(0).is_saved(JOB, kind, piece.name()).await);
             cluster.node(0).save(JOB, kind, piece).await.unwrap();
         }
-        let tried = cluster.world.frozen_streams.lock().unwrap().len();
+        let tried = cluster.world.held_requests.lock().unwrap().len();
         assert!(tried < pieces.len(), "it was tried {tried} times, though only pings should reach it");
         cluster.thaw(1);
         until(|| {
@@ -287,19 +286,4 @@ async fn a_write_that_fails_or_is_cut_off_leaves_no_partial_file() {
     fs::write(folder.join(format!("{}#1", whole.name().hash)), "half").unwrap();
     cluster.start(0);
     assert_eq!(fs::read_dir(cluster.dir(0)).unwrap().count(), 0);
-}
-
-proptest! {
-    #![proptest_config(ProptestConfig::with_cases(64))]
-    #[test]
-    fn no_request_panics_or_stores_wrong_bytes(variant in 0..7u8, rest: Vec<u8>, length in 0..120u32) {
-        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-            let cluster = Cluster::of(1);
-            let (mut ours, theirs) = tokio::io::duplex(1 << 16);
-            ours.write_all(&[&length.to_be_bytes()[..], &[variant, 7, 0], &rest].concat()).await.unwrap();
-            ours.shutdown().await.unwrap();
-            cluster.node(0).answer(theirs).await.ok();
-            assert!(!cluster.dir(0).join(JOB.to_string()).exists());
-        });
-    }
 }

@@ -221,3 +221,29 @@ async fn a_part_that_is_corrupt_on_one_disk_is_read_from_another_and_repaired() 
     assert_eq!(adjudicate(holder).await, adjudicate((holder + 1) % 3).await);
     until(|| fs::read(&file).unwrap() == parts[0]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_workers_key_opens_none_of_the_stores_routes() {
+    let grid = Grid::start(2).await;
+    let object =
+        format!("/store/objects/{}", assay_store::Kind::Input.key(grid.job, assay_commitment::Hash([1; 32])));
+    let routes = [
+        ("GET", &*object),
+        ("HEAD", &object),
+        ("PUT", &object),
+        ("POST", "/store/holdings"),
+        ("POST", "/store/ping"),
+    ];
+    let worker = assay_commitment::SecretKey::from_bytes([7; 32]);
+    for (key, is_forbidden) in [(&worker, true), (&grid.configs[1].key, false)] {
+        let client = assay_https::Client::new(key, Default::default());
+        for (method, path) in routes {
+            let request = axum::http::Request::builder().method(method).uri(path).body("".into()).unwrap();
+            let Err(assay_https::Error::Refused { status, .. }) = client.send(&grid.notary(0), request).await
+            else {
+                panic!("{method} {path} was not refused")
+            };
+            assert_eq!(status == 403, is_forbidden, "{method} {path}: {status}");
+        }
+    }
+}

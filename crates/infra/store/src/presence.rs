@@ -1,0 +1,167 @@
+//! What this notary knows of another: whether it answers, and what it has missed.
+//!
+//! A notary is *silent* while it refuses pings, as a dead process or one with a hung disk does, and while the
+//! [`FailureDetector`] suspects it. Silence only sends new work to others. After ten minutes of it the notary is
+//! *written off*, and the others copy its share.
+
+use std::{
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use assay_liveness::{FailureDetector, HEARTBEATS_MISSED_MAX, Liveness};
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{peer::PeerStore, routes::Ping, volume::Volume};
+
+const PING_EVERY: Duration = Duration::from_millis(750);
+/// How long the detector takes to suspect a notary.
+pub(crate) const SUSPECT_AFTER: Duration = PING_EVERY.checked_mul(HEARTBEATS_MISSED_MAX).unwrap();
+/// It is longer than a reboot, since copying a notary's share takes hours.
+const WRITE_OFF_AFTER: Duration = Duration::from_secs(600);
+
+pub(crate) struct Presence {
+    started: Instant,
+    detector: Mutex<FailureDetector>,
+    refuses_pings: AtomicBool,
+    silent_since: watch::Sender<Option<Instant>>,
+    /// How long its disk takes to sync, if it answered the last ping.
+    disk_delay: Mutex<Option<Duration>>,
+    /// How many writes of ours it has missed, and not been told of yet.
+    missed_writes: AtomicU64,
+    restarts: AtomicU64,
+    /// Brings the next ping forward.
+    ping_now: Notify,
+}
+
+impl Presence {
+    pub fn new() -> Self {
+        Self {
+            started: Instant::now(),
+            detector: Mutex::new(FailureDetector::new(Duration::ZERO, PING_EVERY)),
+            refuses_pings: AtomicBool::new(false),
+            silent_since: watch::Sender::new(None),
+            disk_delay: Mutex::default(),
+            // This process may have crashed before it could report a missed write, so one is assumed.
+            missed_writes: AtomicU64::new(1),
+            restarts: AtomicU64::new(0),
+            ping_now: Notify::new(),
+        }
+    }
+
+    /// Notes a sign of life. Data counts as well as answers to pings, since a full link delays those.
+    pub fn heard(&self) {
+        self.detector.lock().unwrap().heard(self.started.elapsed());
+    }
+
+    /// Unlike [`is_silent`](Self::is_silent), this leaves a notary the time to restart.
+    pub fn is_suspect(&self) -> bool {
+        self.detector.lock().unwrap().liveness() != Liveness::Alive
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.silent_since.borrow().is_some()
+    }
+
+    pub async fn until_silent(&self) {
+        self.silent_since.subscribe().wait_for(Option::is_some).await.ok();
+    }
+
+    pub fn is_written_off(&self) -> bool {
+        self.silent_since.borrow().is_some_and(|since| since.elapsed() > WRITE_OFF_AFTER)
+    }
+
+    pub fn disk_delay(&self) -> Option<Duration> {
+        *self.disk_delay.lock().unwrap()
+    }
+
+    pub fn missed_a_write(&self) {
+        self.missed_writes.fetch_add(1, Relaxed);
+    }
+
+    /// Whether it may lack something, and does not know that yet.
+    pub fn is_behind(&self) -> bool {
+        self.missed_writes.load(Relaxed) > 0
+    }
+
+    pub fn restarts(&self) -> u64 {
+        self.restarts.load(Relaxed)
+    }
+
+    /// Records that the notary has restarted, possibly on an empty disk.
+    ///
+    /// A save that is under way no longer counts that notary's copy, and writes again. For saves that have returned,
+    /// the next ping makes it survey its volume. Until that ping is answered, we do not confirm that every object
+    /// has its copies.
+    pub fn has_restarted(&self) {
+        self.restarts.fetch_add(1, Relaxed);
+        self.missed_a_write();
+        self.ping_now.notify_one();
+    }
+}
+
+impl PeerStore {
+    /// Pings for ever, so that no reader or writer has to find out by waiting that this notary is down.
+    pub async fn watch(&self, volume: &Volume) {
+        tokio::join!(self.keep_pinging(volume), self.keep_checking(volume));
+    }
+
+    async fn keep_pinging(&self, volume: &Volume) {
+        let (presence, mut has_started) = (&self.presence, true);
+        loop {
+            let (missed, next) = (presence.missed_writes.load(Relaxed), sleep(PING_EVERY));
+            // A ping whose packets were lost may wait long for TCP to send them again, so a new one takes its place.
+            let answer = timeout(SUSPECT_AFTER, self.ping(Ping { is_behind: missed > 0, has_started })).await;
+            presence.refuses_pings.store(matches!(answer, Ok(Err(_))), Relaxed);
+            let disk_delay = answer.ok().and_then(Result::ok);
+            *presence.disk_delay.lock().unwrap() = disk_delay;
+            if disk_delay.is_some() {
+                has_started = false;
+                presence.heard();
+                presence.missed_writes.fetch_sub(missed, Relaxed);
+            }
+            self.reconsider(volume);
+            tokio::select! {
+                () = next => {}
+                () = presence.ping_now.notified() => {}
+            }
+        }
+    }
+
+    async fn keep_checking(&self, volume: &Volume) {
+        let (presence, mut was_written_off) = (&self.presence, false);
+        loop {
+            sleep(PING_EVERY).await;
+            presence.detector.lock().unwrap().check(presence.started.elapsed());
+            self.reconsider(volume);
+            let is_written_off = presence.is_written_off();
+            if is_written_off && !was_written_off {
+                volume.repair_trigger.report();
+            }
+            was_written_off = is_written_off;
+        }
+    }
+
+    fn reconsider(&self, volume: &Volume) {
+        let presence = &self.presence;
+        let is_silent = presence.refuses_pings.load(Relaxed) || presence.is_suspect();
+        if is_silent == presence.is_silent() {
+            return;
+        }
+        presence.silent_since.send_replace(is_silent.then(Instant::now));
+        if is_silent {
+            // Copies that were on their way to it may hang for long after it is back.
+            presence.missed_a_write();
+            tracing::warn!(notary = %self.id(), "a notary is silent");
+        } else {
+            tracing::info!(notary = %self.id(), "a notary is back");
+            volume.repair_trigger.look_again();
+        }
+    }
+}

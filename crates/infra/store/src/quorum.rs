@@ -1,0 +1,130 @@
+//! Getting answers from enough notaries, without waiting for the slowest.
+//!
+//! One more notary is asked for each that fails or falls silent. One more is also asked when all are slow, but only within
+//! the [`RetryBudget`], since an overloaded store is slow everywhere. No request is cancelled for being slow.
+
+use std::{sync::Mutex, time::Duration, vec};
+
+use assay_liveness::RetryBudget;
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tokio::time::{Instant, timeout};
+
+use crate::{Error, placement::Location};
+
+/// When no notary has answered for this long, one more is asked beside those that are slow.
+const HEDGE_AFTER: Duration = Duration::from_secs(1);
+/// A write's hedge delay grows by a second for each of these. Large writes are slow when links or disks are full,
+/// and one more copy would only fill them further.
+const HEDGE_BYTES_PER_SECOND: u64 = 256 << 10;
+
+/// The budget that all of one store's hedges share.
+pub(crate) struct Hedges {
+    started: Instant,
+    budget: Mutex<RetryBudget>,
+}
+
+impl Hedges {
+    pub fn new() -> Self {
+        Self { started: Instant::now(), budget: Mutex::default() }
+    }
+}
+
+/// One request to one location after another, until the caller has enough successes.
+pub(crate) struct QuorumRequest<'a, T, R> {
+    untried: vec::IntoIter<Location>,
+    request: R,
+    running: FuturesUnordered<BoxFuture<'static, Step<T>>>,
+    hedges: &'a Hedges,
+    hedge_after: Duration,
+    worst_failure: Option<Error>,
+}
+
+enum Step<T> {
+    Ended(Result<T, Error>),
+    /// The notary has fallen silent, and this is the rest of its request.
+    Silent(BoxFuture<'static, Result<T, Error>>),
+}
+
+impl<'a, T, R, F> QuorumRequest<'a, T, R>
+where
+    T: Send + 'static,
+    R: Fn(Location) -> F,
+    F: Future<Output = Result<T, Error>> + Send + 'static,
+{
+    /// Starts `request` at the first `at_once` of `locations`. It moves about `bytes` before it is answered.
+    pub fn start(
+        locations: Vec<Location>,
+        at_once: usize,
+        bytes: u64,
+        hedges: &'a Hedges,
+        request: R,
+    ) -> Self {
+        let hedge_after = HEDGE_AFTER + Duration::from_secs(bytes / HEDGE_BYTES_PER_SECOND);
+        let (untried, running) = (locations.into_iter(), FuturesUnordered::new());
+        let mut this = Self { untried, request, running, hedges, hedge_after, worst_failure: None };
+        (0..at_once).for_each(|_| this.ask_another());
+        this
+    }
+
+    /// The next success, or the worst failure once nobody is left to ask.
+    pub async fn next(&mut self) -> Result<T, Error> {
+        if self.running.is_empty() {
+            self.ask_another();
+        }
+        loop {
+            match timeout(self.hedge_after, self.running.next()).await {
+                Ok(Some(Step::Ended(Ok(success)))) => {
+                    self.hedges.budget.lock().unwrap().succeeded();
+                    return Ok(success);
+                }
+                Ok(Some(Step::Ended(Err(error)))) => self.failed(error),
+                Ok(Some(Step::Silent(rest))) => {
+                    self.running.push(rest.map(Step::Ended).boxed());
+                    self.ask_another();
+                }
+                Ok(None) => {
+                    return Err(self
+                        .worst_failure
+                        .take()
+                        .unwrap_or(Error::Unavailable("too few notaries".into())));
+                }
+                Err(_) => self.hedge(),
+            }
+        }
+    }
+
+    /// Records a failure, and asks one more location in its place.
+    pub fn failed(&mut self, error: Error) {
+        self.worst_failure = self.worst_failure.take().into_iter().chain([error]).reduce(Error::worse);
+        self.ask_another();
+    }
+
+    /// Lets the requests that are still running finish. No more are started.
+    pub fn finish_running(self) -> BoxFuture<'static, ()> {
+        let finish = async |step| {
+            if let Step::Silent(rest) = step {
+                rest.await.ok();
+            }
+        };
+        self.running.for_each_concurrent(None, finish).boxed()
+    }
+
+    fn hedge(&mut self) {
+        let Hedges { started, budget } = self.hedges;
+        if self.untried.len() > 0 && budget.lock().unwrap().try_spend(started.elapsed()) {
+            self.ask_another();
+        }
+    }
+
+    fn ask_another(&mut self) {
+        let Some(location) = self.untried.next() else { return };
+        let mut request = (self.request)(location.clone()).boxed();
+        self.running.push(Box::pin(async move {
+            let Some(peer) = location.peer() else { return Step::Ended(request.await) };
+            tokio::select! {
+                outcome = &mut request => Step::Ended(outcome),
+                () = peer.presence.until_silent() => Step::Silent(request),
+            }
+        }));
+    }
+}

@@ -1,0 +1,170 @@
+//! What a notary's store offers to the other notaries. [`PeerStore`](crate::peer::PeerStore) is the calling side.
+//!
+//! | Request | Answer |
+//! |---|---|
+//! | `PUT /store/objects/JOB/KIND/NAME` | Nothing, once the object is checked against its name, and synced. |
+//! | `GET` of the same | The object. A copy that fails its check breaks off before its last byte. |
+//! | `HEAD` of the same | Its length, once the copy has been read through and found good and durable. |
+//! | `POST /store/holdings` | The good copies of each of some jobs. |
+//! | `POST /store/ping` | How long the disk now takes to sync a block. |
+//!
+//! Every answer comes from this notary's own volume. Only the other notaries may ask: a stranger could not forge an
+//! object, but could read any job's data, or fill the disk.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use assay_dataflow::JobId;
+use assay_https::{Caller, Postcard, only_for};
+use axum::{
+    Router,
+    body::Body,
+    extract::{FromRequestParts, Path, Request, State},
+    http::{StatusCode, header::CONTENT_LENGTH, request::Parts},
+    middleware::{Next, from_fn_with_state},
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use futures::{StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error, Key, Store, Withdrawal,
+    body::{IncomingObject, length},
+    volume::Objects,
+};
+
+pub(crate) const OBJECTS: &str = "/store/objects";
+pub(crate) const HOLDINGS: &str = "/store/holdings";
+pub(crate) const PING: &str = "/store/ping";
+
+/// What one notary tells another with each ping.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ping {
+    /// The receiver missed a write, and should look for what it lacks.
+    pub is_behind: bool,
+    /// The receiver has not answered a ping since the sender started.
+    pub has_started: bool,
+}
+
+/// For each job that was asked about, in order, its good copies.
+pub(crate) type Holdings = Vec<Result<Objects, Error>>;
+
+impl Store {
+    /// The routes to serve to other nodes. They refuse every key but those of the other notaries.
+    pub fn routes(self: &Arc<Self>) -> Router {
+        let routes = Router::new()
+            .route(&format!("{OBJECTS}/{{*key}}"), get(read).put(write).head(confirm))
+            .route(HOLDINGS, post(holdings))
+            .route(PING, post(ping))
+            .route_layer(from_fn_with_state(self.clone(), unless_disk_is_hung))
+            .with_state(self.clone());
+        let store = self.clone();
+        only_for(move |caller| store.peers.iter().any(|peer| peer.id() == caller), routes)
+    }
+
+    async fn until_disk_is_hung(self: Arc<Self>) -> Withdrawal {
+        self.until_withdrawn(|why| matches!(why, Withdrawal::Disk(_))).await
+    }
+}
+
+/// A notary whose disk hangs refuses everything, also requests that are under way, so that it looks dead.
+async fn unless_disk_is_hung(State(store): State<Arc<Store>>, request: Request, next: Next) -> Response {
+    tokio::select! {
+        biased;
+        why = store.until_disk_is_hung() => Error::Unavailable(why.to_string()).into_response(),
+        response = next.run(request) => response,
+    }
+}
+
+async fn write(State(store): State<Arc<Store>>, key: Key, request: Request) -> Result<(), Error> {
+    let incoming = IncomingObject::new(length(request.headers())?, request.into_body());
+    let outcome = store.volume.put(key, incoming.object(key)).await;
+    // Answering in mid-body would reset the connection, and the writer would never learn that our disk is full.
+    incoming.skip_the_rest().await;
+    outcome
+}
+
+async fn read(State(store): State<Arc<Store>>, key: Key) -> Result<impl IntoResponse, Error> {
+    let object = store.volume.get(key).await?;
+    let chunks = object.chunks.take_until(store.clone().until_disk_is_hung());
+    let counted =
+        chunks.inspect_ok(move |chunk| _ = store.served_bytes.fetch_add(chunk.len() as u64, Relaxed));
+    Ok(([(CONTENT_LENGTH, object.bytes)], Body::from_stream(counted)))
+}
+
+async fn confirm(State(store): State<Arc<Store>>, key: Key) -> Result<impl IntoResponse, Error> {
+    Ok([(CONTENT_LENGTH, store.volume.confirm(key).await?)])
+}
+
+async fn holdings(
+    State(store): State<Arc<Store>>,
+    Postcard(jobs): Postcard<Vec<JobId>>,
+) -> Postcard<Holdings> {
+    Postcard(store.volume.holdings(jobs).await)
+}
+
+async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Duration> {
+    let Postcard(Ping { is_behind, has_started }) = ping;
+    if has_started && let Some(peer) = store.peers.iter().find(|peer| peer.id() == caller.id) {
+        peer.presence.has_restarted();
+    }
+    if is_behind {
+        store.volume.repair_trigger.report();
+    }
+    Postcard(store.disk.delay())
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for Key {
+    type Rejection = StatusCode;
+
+    async fn from_request_parts(request: &mut Parts, state: &S) -> Result<Self, StatusCode> {
+        let path = Path::<String>::from_request_parts(request, state).await;
+        path.ok().and_then(|Path(path)| Self::from_path(&path)).ok_or(StatusCode::BAD_REQUEST)
+    }
+}
+
+/// `Missing` and `Corrupt` have statuses that no router gives by itself. A plain 404 could also mean an unknown route, and
+/// must never add up to a report that data is lost.
+const MISSING: StatusCode = StatusCode::GONE;
+const CORRUPT: StatusCode = StatusCode::UNPROCESSABLE_ENTITY;
+const FULL: StatusCode = StatusCode::INSUFFICIENT_STORAGE;
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        match self {
+            Self::Missing(_) => MISSING.into_response(),
+            Self::Corrupt(_) => CORRUPT.into_response(),
+            Self::Full => FULL.into_response(),
+            Self::Unavailable(why) => (StatusCode::SERVICE_UNAVAILABLE, why).into_response(),
+        }
+    }
+}
+
+impl Error {
+    /// The error that another notary meant, when a request about `key` failed.
+    pub(crate) fn about(key: Key, failure: assay_https::Error) -> Self {
+        match failure {
+            assay_https::Error::Refused { status: MISSING, .. } => Self::Missing(key),
+            assay_https::Error::Refused { status: CORRUPT, .. } => Self::Corrupt(key),
+            assay_https::Error::Refused { status: FULL, .. } => Self::Full,
+            other => other.into(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_stores_requests_keep_their_released_format() {
+        use assay_schema::{Schema, VersionedBy};
+        Schema::default()
+            .with::<Ping>("ping")
+            .with::<Holdings>("holdings")
+            .check("store", VersionedBy::Format);
+    }
+}

@@ -1,0 +1,56 @@
+//! Who may ask a store, and what a wrong request does.
+
+use assay_https::{Client, ClientOptions, Error};
+use assay_store::Kind;
+use axum::http::{Request, StatusCode};
+use proptest::prelude::*;
+
+use crate::cluster::{Cluster, JOB, key, piece};
+
+/// Sends a request to node 0, with the key of node `from`, and returns the answer's status.
+async fn send(cluster: &Cluster, from: usize, method: &str, path: &str, body: &[u8]) -> StatusCode {
+    let request = Request::builder().method(method).uri(path).body(body.to_vec().into()).unwrap();
+    match Client::new(&key(from), ClientOptions::default()).send(&cluster.peers[0], request).await {
+        Ok(response) => response.status(),
+        Err(Error::Refused { status, .. }) => status,
+        Err(other) => panic!("{other}"),
+    }
+}
+
+#[tokio::test]
+async fn no_key_but_another_notarys_opens_any_route() {
+    let (cluster, piece) = (Cluster::of(2), piece(1, 100));
+    let (object, bytes) = (Kind::Input.key(JOB, piece.name().hash), piece.to_bytes().unwrap());
+    let path = format!("/store/objects/{object}");
+    let requests: [(_, &str, &[u8]); _] = [
+        ("PUT", &path, &bytes),
+        ("GET", &path, &[]),
+        ("HEAD", &path, &[]),
+        ("POST", "/store/holdings", &[1, 7]),
+        ("POST", "/store/ping", &[1, 1]),
+    ];
+    for (from, status, holders) in
+        [(9, StatusCode::FORBIDDEN, 0), (1, StatusCode::OK, 1), (9, StatusCode::FORBIDDEN, 1)]
+    {
+        for (method, path, body) in requests {
+            assert_eq!(send(&cluster, from, method, path, body).await, status, "{method} {path}");
+        }
+        assert_eq!(cluster.holders(object).len(), holders);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+    #[test]
+    fn no_request_panics_or_stores_wrong_bytes(
+        method in "PUT|PUT|GET|HEAD|POST",
+        path in "/store/(ping|holdings|objects/0{15}7/(input|tally|\\.\\.)/[0-9a-f]{63,64})",
+        body: Vec<u8>,
+    ) {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let cluster = Cluster::of(2);
+            send(&cluster, 1, &method, &path, &body).await;
+            assert!(!cluster.dir(0).join(JOB.to_string()).exists());
+        });
+    }
+}
