@@ -31,6 +31,7 @@ mod self_update;
 #[path = "../support/skip.rs"]
 mod skip;
 mod snakemake;
+mod stalls;
 mod storage;
 mod upgrade;
 mod uploads;

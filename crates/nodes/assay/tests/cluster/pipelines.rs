@@ -21,7 +21,7 @@ impl Words {
     }
 
     /// With `fault` at the start of the `merge` kernel, which is given little fuel and room.
-    fn with(fault: &str) -> Self {
+    pub fn with(fault: &str) -> Self {
         let words = Self(tempfile::tempdir().unwrap());
         let copy = |name: &str, after: &str, more: &str| {
             let original = fs::read_to_string(Path::new(EXAMPLE).join(name)).unwrap();

@@ -24,7 +24,7 @@ use assay_runner::{
 };
 use tokio::{sync::Notify, time::sleep};
 
-use super::{Collusion, Liar, LiarKind, LoggedLie, collusion::KernelRunId, forgery::Forgery};
+use super::{Collusion, Liar, LiarKind, LoggedLie, collusion::KernelRunId, forgery::Forgery, hoard::Hoard};
 
 /// How many tasks a sleeper runs honestly before it lies.
 const SLEEPER_RUNS: usize = 12;
@@ -44,6 +44,7 @@ pub struct LiarBehaviour {
     started: tokio::sync::Mutex<BTreeSet<(JobId, TaskId)>>,
     logged: Mutex<BTreeSet<(JobId, TaskId, Evidence)>>,
     done: Notify,
+    hoard: Hoard,
     /// When it last began a task or sent a byte slowly, if it has since it last reconnected.
     last_busy: Mutex<Option<Instant>>,
 }
@@ -77,6 +78,7 @@ impl FaultHooks for LiarBehaviour {
             (LiarKind::Silent | LiarKind::Sink, kind) if is_target && kind.runs_kernel() => {
                 self.hold_without_answering(attempt).await
             }
+            (LiarKind::Hoard, AttemptKind::Produce) => self.hoard(attempt, is_target).await,
             (LiarKind::Lazy, AttemptKind::Audit) if is_target => self.guess(attempt).await,
             (LiarKind::Three | LiarKind::Everywhere, AttemptKind::Produce)
                 if self.is_past_target(&assignment) =>
@@ -115,8 +117,8 @@ impl FaultHooks for LiarBehaviour {
 
 impl LiarBehaviour {
     pub fn new(liar: Liar, id: NodeId, seed: u64, collusion: Collusion) -> Self {
-        let (pipelines, runs, started, logged, done, last_busy) = Default::default();
-        Self { liar, id, seed, collusion, pipelines, runs, started, logged, done, last_busy }
+        let (pipelines, runs, started, logged, done, hoard, last_busy) = Default::default();
+        Self { liar, id, seed, collusion, pipelines, runs, started, logged, done, hoard, last_busy }
     }
 
     /// Returns when a liar that means to leave has told its lie.
@@ -145,6 +147,19 @@ impl LiarBehaviour {
             attempt.inputs().await?;
         }
         pending().await
+    }
+
+    /// Answers truly, but only when it is let to if the task reads one of its own outputs.
+    async fn hoard(&self, attempt: &mut Attempt, is_target: bool) -> io::Result<Answer> {
+        let (answer, Assignment { job, task, pipeline, .. }) =
+            (self.run(attempt).await?, attempt.assignment());
+        let is_its_own = |producer| self.hoard.produced.lock().unwrap().contains(&(*job, producer));
+        if is_target && pipeline.producers(*task).any(is_its_own) {
+            self.log_lie(*job, *task, Evidence::Unprovable, Vec::new())?;
+            self.hoard.hold().await;
+        }
+        self.hoard.produced.lock().unwrap().insert((*job, *task));
+        Ok(answer)
     }
 
     /// Waits until most of the job's reducers have committed, or all but one.
@@ -226,13 +241,17 @@ impl LiarBehaviour {
             | LiarKind::Respell
             | LiarKind::Pad
             | LiarKind::Leave => produces && is_first,
-            LiarKind::Malformed | LiarKind::Huge | LiarKind::Reject => produces && is_first,
+            LiarKind::Malformed | LiarKind::Huge | LiarKind::Phantom | LiarKind::Reject => {
+                produces && is_first
+            }
             LiarKind::Sleeper => produces && is_first && self.runs.load(Relaxed) > SLEEPER_RUNS,
             LiarKind::Accuser => kind == AttemptKind::Audit,
             LiarKind::Voucher | LiarKind::Lazy | LiarKind::Corrupt | LiarKind::Withhold | LiarKind::Stall => {
                 false
             }
-            LiarKind::Slow | LiarKind::Silent | LiarKind::Sink | LiarKind::Reconnect => false,
+            LiarKind::Slow | LiarKind::Silent | LiarKind::Sink | LiarKind::Hoard | LiarKind::Reconnect => {
+                false
+            }
         }
     }
 

@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::LiarKind;
 
+/// No output of a user's pipeline is padded beyond this.
+const PADDED_BYTES_MAX: u64 = 64 << 20;
+
 #[derive(Serialize, Deserialize)]
 pub enum Forgery {
     /// An output that it will hold and serve.
@@ -31,6 +34,10 @@ impl Forgery {
     ) -> Option<Self> {
         let well_formed = |lie| match pipeline.program.name.as_str() {
             assay_tidewater::NAME => forge(pipeline, task, honest, seed, lie).map(Self::Pieces),
+            _ if kind == LiarKind::Pad => Self::with_largest_piece(honest, |piece| {
+                let room = pipeline.stage(task.stage).output_bytes_max.min(PADDED_BYTES_MAX);
+                piece.resize(piece.len().max(room as usize * 3 / 4), 0);
+            }),
             // The lowest bit of a 32-bit number.
             _ if kind == LiarKind::Nudge => Self::with_largest_piece(honest, |piece| {
                 alter_a_byte(piece, seed.checked_rem(piece.len() as u64).unwrap_or(0) & !3);
@@ -41,6 +48,13 @@ impl Forgery {
             LiarKind::Reject => Some(Self::Rejection),
             LiarKind::Huge => {
                 Some(Self::Table(inflated(honest, pipeline.stage(task.stage).output_bytes_max, seed)))
+            }
+            LiarKind::Phantom => {
+                let mut table = PieceTable(honest.iter().map(Piece::name).collect());
+                // It is the last piece, so that a notary gets all the others, and then lacks no byte.
+                let first = if task.stage == 0 { 0 } else { honest.len() - 1 };
+                table.0[first..].fill(PieceRef { bytes: 0, ..PieceRef::of(b"not empty") });
+                Some(Self::Table(table))
             }
             LiarKind::Malformed => Self::with_largest_piece(honest, |piece| {
                 piece.push(0);

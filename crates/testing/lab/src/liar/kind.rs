@@ -30,6 +30,8 @@ pub enum LiarKind {
     Respell,
     /// Forges one output that is well-formed and many times too long.
     Pad,
+    /// Forges one table, which calls a piece empty under the hash of other bytes. A mapper does so with every piece.
+    Phantom,
     /// Behaves for its first dozen tasks, then forges one output.
     Sleeper,
     /// Produces honestly, and only repeats its accomplices' lies when it audits them.
@@ -50,6 +52,8 @@ pub enum LiarKind {
     Silent,
     /// Takes tasks and fetches all their inputs, but never answers.
     Sink,
+    /// Holds back the true answers of the tasks that read its own outputs, and sends 32 whenever a rival wins one.
+    Hoard,
     /// Works honestly, and then reconnects, in the hope of being first in line as a newcomer.
     Reconnect,
     /// Respells a mapper's output, and gets itself convicted only when most reducers have read it.
@@ -69,8 +73,8 @@ pub enum LiarKind {
 impl LiarKind {
     /// Whether it signs a false root. The others can only delay a job, and nothing can be proven against them.
     pub fn is_provable(self) -> bool {
-        use LiarKind::{Corrupt, Reconnect, Silent, Sink, Slow, Stall, Withhold};
-        !matches!(self, Corrupt | Withhold | Stall | Slow | Silent | Sink | Reconnect)
+        use LiarKind::{Corrupt, Hoard, Reconnect, Silent, Sink, Slow, Stall, Withhold};
+        !matches!(self, Corrupt | Withhold | Stall | Slow | Silent | Sink | Hoard | Reconnect)
     }
 
     pub(crate) fn help() -> String {

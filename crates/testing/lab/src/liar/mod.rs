@@ -3,6 +3,7 @@
 mod behaviour;
 mod collusion;
 mod forgery;
+mod hoard;
 mod kind;
 
 pub(crate) use behaviour::LiarBehaviour;
