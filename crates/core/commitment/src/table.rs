@@ -50,6 +50,12 @@ impl PieceTable {
         self.0.iter().fold(0, |sum, piece| sum.saturating_add(piece.bytes))
     }
 
+    /// Whether no piece is named as empty with the hash of other bytes. Nobody could deliver such a piece, and yet its
+    /// reader would lack no byte of it.
+    pub fn has_possible_names(&self) -> bool {
+        self.0.iter().all(|piece| piece.bytes > 0 || *piece == PieceRef::of(&[]))
+    }
+
     /// The pieces that differ from those of `earlier`. Only their consumers have to run again.
     pub fn changed_since(&self, earlier: &Self) -> Vec<u32> {
         (0..self.0.len()).filter(|&i| earlier.0.get(i) != Some(&self.0[i])).map(|i| i as u32).collect()

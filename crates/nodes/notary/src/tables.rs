@@ -70,6 +70,9 @@ fn admit(
     if !pipeline.contains(task) || table.0.len() != pipeline.pieces(task) as usize {
         return Err(Error::Invalid(format!("task {task:?} does not write {} pieces", table.0.len())));
     }
+    if !table.has_possible_names() {
+        return Err(Error::Invalid("an empty piece has the hash of other bytes".into()));
+    }
     if table.bytes() > pipeline.stage(task.stage).output_bytes_max {
         return Err(Error::Invalid(format!("task {task:?} may not write {} bytes", table.bytes())));
     }
@@ -136,16 +139,21 @@ mod tests {
     fn a_table_must_fit_its_task() {
         assert!(is_admitted(&job(), 0, 0, &[20; 5]));
         assert!(!is_admitted(&job(), 0, 1, &[20; 5]));
-        for sizes in [&[1; 4][..], &[1; 6], &[21, 20, 20, 20, 20], &[u64::MAX, 1, 0, 0, 0]] {
+        for sizes in [&[1; 4][..], &[1; 6], &[21, 20, 20, 20, 20], &[u64::MAX, 1, 1, 1, 1]] {
             assert!(!is_admitted(&job(), 0, 0, sizes), "{sizes:?}");
         }
     }
 
     #[test]
+    fn a_table_may_not_name_an_empty_piece_by_the_hash_of_other_bytes() {
+        assert!(!is_admitted(&job(), 0, 0, &[20, 20, 0, 20, 20]));
+    }
+
+    #[test]
     fn one_capability_cannot_fill_the_store_but_may_repeat_itself() {
         let job = job();
-        let admitted = (0..20).filter(|&bytes| is_admitted(&job, 0, 0, &[bytes; 5]));
+        let admitted = (1..20).filter(|&bytes| is_admitted(&job, 0, 0, &[bytes; 5]));
         assert_eq!(admitted.count(), TABLES_PER_ATTEMPT_MAX);
-        assert!(is_admitted(&job, 0, 0, &[0; 5]) && is_admitted(&job, 1, 0, &[19; 5]));
+        assert!(is_admitted(&job, 0, 0, &[1; 5]) && is_admitted(&job, 1, 0, &[19; 5]));
     }
 }

@@ -10,7 +10,11 @@ use assay_protocol::{
 use rand::seq::index;
 
 use crate::{
-    Behaviour, NodeIndex, Sim, behaviour::INFLATION, data::is_harmful, event::SimEvent, node::SimAttempt,
+    Behaviour, NodeIndex, Sim,
+    behaviour::INFLATION,
+    data::{self, is_harmful},
+    event::SimEvent,
+    node::SimAttempt,
 };
 
 impl Sim {
@@ -116,6 +120,8 @@ impl Sim {
             {
                 TableLocation::Omitted
             }
+            // A notary refuses to store it.
+            None if data.flaws(root).any(|(_, flaw)| flaw == data::unknown(0)) => TableLocation::Omitted,
             None => {
                 let earlier = replaces.filter(|&earlier| earlier != Root::REJECTED);
                 let changed = earlier.map(|earlier| (earlier, data.changed(task, earlier, root)));

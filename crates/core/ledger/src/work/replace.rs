@@ -23,8 +23,8 @@ pub(super) enum ReplacementError {
     /// The answer comes without its root's table, or that was compared with an output that has since been replaced.
     /// The answer is ignored, and nobody is blamed.
     Outdated,
-    /// The table is the root's own, and no honest run gives such a table: it has the wrong number of pieces, or more
-    /// bytes than the stage allows. A worker's answer then opens a dispute. A notary's is ignored.
+    /// The table is the root's own, and no honest run gives such a table: it has the wrong number of pieces, a piece
+    /// that cannot exist, or more bytes than the stage allows. A worker's answer then opens a dispute. A notary's is ignored.
     Malformed,
 }
 
@@ -40,7 +40,8 @@ impl Work<'_> {
             (TableLocation::Omitted, _) => return Err(ReplacementError::Outdated),
             (TableLocation::Inline(table), _) => {
                 let is_inline = table.0.len() <= INLINE_PIECES_MAX as usize;
-                check_table(is_inline && table.root() == root, table.0.len() == pieces as usize)?;
+                let is_well_formed = table.0.len() == pieces as usize && table.has_possible_names();
+                check_table(is_inline && table.root() == root, is_well_formed)?;
                 let changed =
                     earlier.and_then(|earlier| earlier.table.as_ref()).map(|t| table.changed_since(t));
                 (
@@ -113,11 +114,11 @@ impl Work<'_> {
     }
 }
 
-/// A table of the wrong length opens a dispute only if it is the table of the signed root, since only then does it show
+/// A malformed table opens a dispute only if it is the table of the signed root, since only then does it show
 /// that the root is false. Otherwise a worker could sign the true root and attach a bad table. Each of its tasks would
 /// cost a notary a run, and it would never be convicted.
-fn check_table(matches_root: bool, has_right_length: bool) -> Result<(), ReplacementError> {
-    match (matches_root, has_right_length) {
+fn check_table(matches_root: bool, is_well_formed: bool) -> Result<(), ReplacementError> {
+    match (matches_root, is_well_formed) {
         (false, _) => Err(ReplacementError::Outdated),
         (true, false) => Err(ReplacementError::Malformed),
         (true, true) => Ok(()),

@@ -93,6 +93,18 @@ fn an_output_needs_one_piece_for_each_reader_and_may_just_reach_its_stages_limit
 }
 
 #[test]
+fn an_empty_piece_with_the_hash_of_other_bytes_opens_a_dispute_and_convicts() {
+    let mut grid = Grid::sealed();
+    let answer =
+        grid.signed_table(0, FIRST, PieceTable(vec![PieceRef { bytes: 0, ..PieceRef::of(b"other") }]));
+    grid.deliver(answer);
+    assert!(grid.task(FIRST).disputed && !grid.task(FIRST).is_readable());
+    let answer = grid.signed_table(NOTARY, FIRST, PieceTable(vec![PieceRef::of(&[])]));
+    grid.deliver(answer);
+    assert_eq!((grid.task(FIRST).is_readable(), grid.convicted()), (true, vec![node(0)]));
+}
+
+#[test]
 fn a_long_table_counts_only_with_a_notarys_acknowledgement_of_that_very_table() {
     let mut grid = wide();
     assert_eq!(grid.write(0, FIRST, &[0; 5]), Outcome::Stale, "it is too long to be inline");
