@@ -112,7 +112,7 @@ impl Ledger {
             Some(job) => Arc::make_mut(job),
         };
         job.is_deleted = true;
-        self.keys.remove(&job.key);
+        self.keys.remove(&(job.owner.clone(), job.key.clone()));
         if matches!(job.ending, Some(Ending::Finalized { .. })) {
             let bytes = job.drop_data();
             self.quotas.free_result(&job.owner, bytes);
@@ -130,7 +130,7 @@ impl Ledger {
         {
             // A deleted job's key may belong to a newer job by now.
             if !oldest.is_deleted {
-                self.keys.remove(&oldest.key);
+                self.keys.remove(&(oldest.owner.clone(), oldest.key.clone()));
             }
             self.tombstones.add_id(oldest.id);
         }

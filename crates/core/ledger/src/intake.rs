@@ -100,9 +100,10 @@ impl Ledger {
     }
 
     pub(crate) fn open(&mut self, upload: Upload) -> Outcome {
-        if let Some(&id) = self.keys.get(&upload.key) {
+        let key = (upload.owner.clone(), upload.key.clone());
+        if let Some(&id) = self.keys.get(&key) {
             let earlier = self.job(id).map_or_else(|| self.uploads[&id].fingerprint, |job| job.fingerprint);
-            let same = earlier == upload.fingerprint && self.owner(id) == Some(&upload.owner);
+            let same = earlier == upload.fingerprint;
             return if same { Outcome::Opened(id) } else { Outcome::Refused(Refusal::KeyReused) };
         }
         if let Err(invalid) = upload.draft.validate() {
@@ -115,14 +116,14 @@ impl Ledger {
         if let Err(refusal) = self.check_room_for_job(&upload.owner, upload.expected_bytes) {
             return Outcome::Refused(refusal);
         }
-        self.keys.insert(upload.key.clone(), id);
+        self.keys.insert(key, id);
         self.uploads.insert(id, upload);
         Outcome::Opened(id)
     }
 
     pub(crate) fn abandon(&mut self, id: JobId, changes: &mut Vec<Change>) -> Outcome {
         let Some(upload) = self.uploads.remove(&id) else { return Outcome::Stale };
-        self.keys.remove(&upload.key);
+        self.keys.remove(&(upload.owner, upload.key));
         self.quotas.close_upload(id);
         self.tombstones.add_id(id);
         changes.push(Change::Job(id));

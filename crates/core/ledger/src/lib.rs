@@ -50,7 +50,8 @@ pub struct Ledger {
     members: Members,
     uploads: OrdMap<JobId, Upload>,
     tombstones: deletion::Tombstones,
-    keys: OrdMap<String, JobId>,
+    /// By owner and idempotency key. One submitter's keys mean nothing to another.
+    keys: OrdMap<(String, String), JobId>,
     jobs: OrdMap<JobId, Arc<Job>>,
     running: OrdSet<JobId>,
     convictions: Vector<Conviction>,

@@ -34,3 +34,16 @@ fn a_first_stage_answer_must_be_for_the_submitted_parts() {
     assert_eq!(manifest(1), Some(assay_protocol::manifest([table(1).root()])));
     assert_ne!(manifest(1), manifest(2));
 }
+
+#[test]
+fn two_submitters_may_use_the_same_idempotency_key() {
+    let mut grid = Grid { ledger: Ledger::default(), attempts: 0 };
+    let open_as = |grid: &mut Grid, owner: &str, job| {
+        let Command::Open(upload) = open(JobId(job), 0) else { unreachable!() };
+        grid.apply(Command::Open(Upload { owner: owner.into(), ..*upload }.into()))
+    };
+    assert_eq!(open_as(&mut grid, "ada", 1), Outcome::Opened(JobId(1)));
+    assert_eq!(open_as(&mut grid, "bob", 2), Outcome::Opened(JobId(2)));
+    grid.apply(Command::Abandon(JobId(1)));
+    assert_eq!(open_as(&mut grid, "bob", 3), Outcome::Opened(JobId(2)), "a retry must find its own upload");
+}
