@@ -6,6 +6,8 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use assay_commitment::PieceTable;
+
 use crate::{Edge, Extra, Pipeline, ProofMethod, TaskId};
 
 /// A task's input: the same piece of each of a range of producers. In the first stage they are input parts.
@@ -113,6 +115,14 @@ impl Pipeline {
     /// Whether this piece of `task`'s output is a witness.
     pub fn is_witness(&self, task: TaskId, piece: u32) -> bool {
         self.extras(task).any(|(at, extra)| at == piece && *extra == Extra::Witness)
+    }
+
+    /// The size of the witnesses in a table of `task`'s output.
+    pub fn witness_bytes(&self, task: TaskId, table: &PieceTable) -> u64 {
+        let witnesses = self.extras(task).filter(|(_, extra)| **extra == Extra::Witness);
+        witnesses
+            .filter_map(|(at, _)| table.0.get(at as usize))
+            .fold(0, |sum, it| sum.saturating_add(it.bytes))
     }
 
     /// The pieces of `task` that no stage reads, each with its place in the piece table.

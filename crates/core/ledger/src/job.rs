@@ -172,7 +172,8 @@ pub struct StageCounts {
     pub recomputed: u32,
     /// Convictions for lies in this stage.
     pub convictions: u32,
-    /// The size of the outputs that notaries have sealed or stored.
+    /// The size of the proven outputs that notaries have sealed or stored. Witnesses are left out, because a seal need not
+    /// read all of one, so a worker could choose its size.
     pub held_bytes: u64,
 }
 
@@ -189,7 +190,11 @@ impl StageCounts {
         add(&mut self.broken, task.seal == SealState::Broken);
         let bytes = task.root().and(task.output.as_ref()).map_or(0, |output| output.bytes);
         self.bytes = if sign > 0 { self.bytes.wrapping_add(bytes) } else { self.bytes.wrapping_sub(bytes) };
-        if task.stored || task.seal == SealState::Holds {
+        if let Some(output) = &task.output
+            && task.proven
+            && (task.stored || task.seal == SealState::Holds)
+        {
+            let bytes = output.bytes.saturating_sub(output.witness_bytes);
             self.held_bytes = self.held_bytes.wrapping_add(bytes.wrapping_mul(i64::from(sign) as u64));
         }
     }

@@ -62,6 +62,8 @@ pub struct Output {
     pub table: Option<PieceTable>,
     /// The total size of its pieces.
     pub bytes: u64,
+    /// The part of that which is witnesses.
+    pub witness_bytes: u64,
 }
 
 /// Whether a task has an output that still counts. Only a `Current` one can be proven.

@@ -70,6 +70,8 @@ pub struct TableAck {
     pub pieces: u32,
     /// Their total size.
     pub bytes: u64,
+    /// The part of it that is witnesses, which are never stored.
+    pub witness_bytes: u64,
     /// The root of an earlier table of the same task, and which pieces differ from it. From this the ledger knows which
     /// readers to run again, without ever seeing a table. `None` if the earlier root was `Root::REJECTED`, or there was
     /// none.

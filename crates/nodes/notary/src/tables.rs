@@ -39,6 +39,7 @@ impl Notary {
             root,
             pieces: table.0.len() as u32,
             bytes: table.bytes(),
+            witness_bytes: job.pipeline.witness_bytes(capability.task, &table),
             changed: self.changes(job.id, &table, replaces).await,
         };
         self.caches.tables.insert(job.id, root, Arc::new(table)).await;

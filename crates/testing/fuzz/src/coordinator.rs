@@ -341,6 +341,7 @@ impl FuzzedLeader {
                 root,
                 pieces,
                 bytes,
+                witness_bytes: 0,
                 changed,
             }))),
         };

@@ -131,7 +131,9 @@ impl Sim {
                 } else {
                     data.claimed_output_bytes(task, root)
                 };
-                TableLocation::Stored(node.sign(TableAck { job, root, pieces, bytes, changed }).into())
+                TableLocation::Stored(
+                    node.sign(TableAck { job, root, pieces, bytes, witness_bytes: 0, changed }).into(),
+                )
             }
         };
         let commitment =

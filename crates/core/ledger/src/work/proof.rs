@@ -17,13 +17,18 @@ impl Job {
             && match self.pipeline.stage(id.stage).proof_method {
                 ProofMethod::NextSeal => false,
                 ProofMethod::Seal => task.seal == SealState::Holds && self.is_anchored(id),
-                ProofMethod::NotaryRun => task.adjudicated && self.inputs_proven(id),
-                ProofMethod::FullAudit(_) => {
-                    let is_unanimous = task.promised.is_some() && task.auditors.is_empty() && !task.disputed;
-                    let is_vouched_for = is_unanimous && task.vouchers() >= self.vouchers_needed(id);
-                    (task.adjudicated || is_vouched_for) && self.inputs_proven(id)
+                ProofMethod::NotaryRun | ProofMethod::FullAudit(_) => {
+                    self.is_confirmed(id) && self.inputs_proven(id)
                 }
             }
+    }
+
+    /// Whether the task's output follows from its inputs, going by a notary's run or by all the auditors of a full audit.
+    pub fn is_confirmed(&self, id: TaskId) -> bool {
+        let task = self.task(id);
+        let is_audited = matches!(self.pipeline.stage(id.stage).proof_method, ProofMethod::FullAudit(_));
+        let is_unanimous = task.promised.is_some() && task.auditors.is_empty() && !task.disputed;
+        task.adjudicated || is_audited && is_unanimous && task.vouchers() >= self.vouchers_needed(id)
     }
 
     /// Whether seals have proven the output, so that its signers no longer matter: its own seal, or those of all its

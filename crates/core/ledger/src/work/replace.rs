@@ -36,7 +36,9 @@ impl Work<'_> {
         let earlier = self.job.task(id).output.as_ref().filter(|earlier| earlier.root != Root::REJECTED);
         let (output, changed_pieces) = match (&answer.table, earlier) {
             (_, Some(earlier)) if earlier.root == root => (earlier.clone(), Vec::new()),
-            _ if root == Root::REJECTED => (Output { root, table: None, bytes: 0 }, (0..pieces).collect()),
+            _ if root == Root::REJECTED => {
+                (Output { root, table: None, bytes: 0, witness_bytes: 0 }, (0..pieces).collect())
+            }
             (TableLocation::Omitted, _) => return Err(ReplacementError::Outdated),
             (TableLocation::Inline(table), _) => {
                 let is_inline = table.0.len() <= INLINE_PIECES_MAX as usize;
@@ -44,8 +46,9 @@ impl Work<'_> {
                 check_table(is_inline && table.root() == root, is_well_formed)?;
                 let changed =
                     earlier.and_then(|earlier| earlier.table.as_ref()).map(|t| table.changed_since(t));
+                let witness_bytes = self.job.pipeline.witness_bytes(id, table);
                 (
-                    Output { root, table: Some(table.clone()), bytes: table.bytes() },
+                    Output { root, table: Some(table.clone()), bytes: table.bytes(), witness_bytes },
                     changed.unwrap_or_default(),
                 )
             }
@@ -60,7 +63,7 @@ impl Work<'_> {
                     }
                     (Some(_), _) => return Err(ReplacementError::Outdated),
                 };
-                (Output { root, table: None, bytes: ack.bytes }, changed)
+                (Output { root, table: None, bytes: ack.bytes, witness_bytes: ack.witness_bytes }, changed)
             }
         };
         if output.bytes > self.job.pipeline.stage(id.stage).output_bytes_max {

@@ -15,7 +15,14 @@ fn wide() -> Grid {
 /// An answer for [`FIRST`] whose table is in the store. `edit` changes the notary's acknowledgement.
 fn stored(grid: &mut Grid, who: u8, variant: u8, edit: impl FnOnce(&mut TableAck)) -> Outcome {
     let mut answer = grid.signed(who, FIRST, variant);
-    let mut body = TableAck { job: JOB, root: table(variant).root(), pieces: 5, bytes: 9, changed: None };
+    let mut body = TableAck {
+        job: JOB,
+        root: table(variant).root(),
+        pieces: 5,
+        bytes: 9,
+        witness_bytes: 0,
+        changed: None,
+    };
     edit(&mut body);
     let ack = Signed { body, signer: node(NOTARY), signature: [Hash([0; 32]); 2] };
     answer.table = TableLocation::Stored(ack.into());

@@ -5,6 +5,7 @@ mod audits;
 mod intake;
 mod lineage;
 mod proofs;
+mod quotas;
 mod verdicts;
 
 use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Root, Signed};

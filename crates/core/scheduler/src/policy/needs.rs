@@ -166,7 +166,10 @@ pub(crate) fn needs_handing_over(state: &State, job: &Job, id: TaskId) -> bool {
     let awaits_seal = job.pipeline.stage(id.stage).proof_method == ProofMethod::Seal && !job.is_sealed(id);
     state.task(job.id, id).is_held
         && state.holders(job, id).all(|holder| holder.leaving)
-        && (awaits_seal || need_to_read(job, id).is_some() || is_wanted(state, job, id))
+        && (awaits_seal
+            || awaits_storing(job, id)
+            || need_to_read(job, id).is_some()
+            || is_wanted(state, job, id))
 }
 
 /// Whether an attempt should wait because many of the stage's seals have broken. One lying mapper is the likely cause
@@ -220,6 +223,11 @@ pub(crate) fn need_to_read(job: &Job, id: TaskId) -> Option<AttemptKind> {
         ProofMethod::Seal => {
             (task.seal == SealState::Unchecked && job.is_anchored(id)).then_some(AttemptKind::Seal)
         }
-        _ => (job.pipeline.must_store(id.stage) && !task.stored).then_some(AttemptKind::Persist),
+        // Until it is confirmed, an output may be a lie of any size, which must not take up the store.
+        _ => (awaits_storing(job, id) && job.is_confirmed(id)).then_some(AttemptKind::Persist),
     }
+}
+
+fn awaits_storing(job: &Job, id: TaskId) -> bool {
+    job.pipeline.must_store(id.stage) && !job.task(id).stored
 }

@@ -161,7 +161,8 @@ impl Fixture {
             TableLocation::Inline(table)
         } else {
             TableLocation::Stored(
-                sign(TableAck { job: JOB, root, pieces, bytes, changed: None }, NOTARY).into(),
+                sign(TableAck { job: JOB, root, pieces, bytes, witness_bytes: 0, changed: None }, NOTARY)
+                    .into(),
             )
         };
         let (attempt, manifest) = (AttemptId(worker.into()), self.job.manifest(task).unwrap());

@@ -144,7 +144,14 @@ mod tests {
     fn answer(signer: u8, ack_signer: u8) -> Box<Answer> {
         let commitment =
             Commitment { job: JOB, task: TASK, attempt: ATTEMPT, program: HASH, manifest: HASH, root: ROOT };
-        let ack = key(ack_signer).sign(TableAck { job: JOB, root: ROOT, pieces: 9, bytes: 9, changed: None });
+        let ack = key(ack_signer).sign(TableAck {
+            job: JOB,
+            root: ROOT,
+            pieces: 9,
+            bytes: 9,
+            witness_bytes: 0,
+            changed: None,
+        });
         Box::new(Answer {
             commitment: key(signer).sign(commitment),
             table: TableLocation::Stored(ack.into()),

@@ -122,7 +122,9 @@ impl Grid {
         let table = match pieces {
             ..=INLINE_PIECES_MAX => TableLocation::Inline(first),
             _ => TableLocation::Stored(
-                worker.sign(TableAck { job: JOB, root, pieces, bytes: 3 << 30, changed }).into(),
+                worker
+                    .sign(TableAck { job: JOB, root, pieces, bytes: 3 << 30, witness_bytes: 0, changed })
+                    .into(),
             ),
         };
         let (program, manifest) = (job.pipeline.program.digest(), job.manifest(task).unwrap());

@@ -144,7 +144,14 @@ impl NotaryService for MemoryNotary {
     ) -> io::Result<Signed<TableAck>> {
         let (root, pieces, bytes) = (table.root(), table.0.len() as u32, table.bytes());
         self.tables.lock().unwrap().insert(root, Arc::new(table));
-        Ok(self.key.sign(TableAck { job: capability.job, root, pieces, bytes, changed: None }))
+        Ok(self.key.sign(TableAck {
+            job: capability.job,
+            root,
+            pieces,
+            bytes,
+            witness_bytes: 0,
+            changed: None,
+        }))
     }
 
     fn forget(&self, _: JobId) {}
