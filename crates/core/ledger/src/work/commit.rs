@@ -1,11 +1,12 @@
 //! Workers' answers. Whatever an attempt was for, its answer has one of three effects: it becomes the output of a task
 //! that has no current one, it agrees with the current one, or it dissents and opens a dispute.
 
+use assay_commitment::Root;
 use assay_dataflow::TaskId;
 use assay_protocol::{Answer, AttemptKind, Commitment};
 
 use super::{Work, replace::ReplacementError};
-use crate::{AccountId, Outcome, Signer, Task};
+use crate::{AccountId, Outcome, OutputStatus, Signer, Task};
 
 /// Speculative attempts and restorations add signers who were not drawn, and so prove nothing. Only this many are kept.
 const UNDRAWN_SIGNERS_MAX: usize = 8;
@@ -18,7 +19,7 @@ impl Work<'_> {
             return Outcome::Done;
         }
         if !self.is_current(id, &answer.commitment.body) {
-            return Outcome::Stale;
+            return self.overtaken_answer(id, &answer);
         }
         let is_auditor = task.auditors.contains(&account);
         let signer = Signer { account, vouches: is_auditor, commitment: answer.commitment.clone() };
@@ -39,6 +40,26 @@ impl Work<'_> {
         progress.audits += u64::from(is_auditor);
         progress.regenerated += u64::from(kind == AttemptKind::Restore);
         Outcome::Done
+    }
+
+    /// An answer for inputs that have been replaced is no evidence, but where the task's seal can prove it all the same, it
+    /// becomes an output that nobody has signed. Only a task's first answer may, since a false one convicts nobody.
+    fn overtaken_answer(&mut self, id: TaskId, answer: &Answer) -> Outcome {
+        let Commitment { job, program, root, .. } = answer.commitment.body;
+        let is_overtaken = |mappers| self.job.counts(mappers).recomputed > 0;
+        let may_stand = self.job.is_left_to_its_seal(id)
+            && self.job.task(id).status == OutputStatus::Uncommitted
+            && self.job.pipeline.producer_stage(id.stage).is_some_and(is_overtaken)
+            && (job, program) == (self.job.id, self.job.program)
+            && root != Root::REJECTED;
+        match self.replacement(id, answer) {
+            Ok(replacement) if may_stand => {
+                self.install(id, replacement);
+                self.job.progress.runs += 1;
+                Outcome::Done
+            }
+            _ => Outcome::Stale,
+        }
     }
 
     /// Whether a commitment is about this task, this program, and the inputs as they are now.

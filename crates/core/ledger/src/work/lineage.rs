@@ -15,6 +15,15 @@ impl Job {
     pub fn feeds_a_shuffle(&self, stage: u8) -> bool {
         self.pipeline.shuffled_to(stage).is_some()
     }
+
+    /// Whether the task's seal, and not a change of its inputs, decides if its output is redone.
+    ///
+    /// A user's tally may not tell a mapper's pieces from another encoding of the same items. Such a lie passes every check
+    /// and changes no reducer's output, but its mapper could have all reducers begin again by letting it be found. Their
+    /// seals are held against the job's input, so they need no mapper to be right.
+    pub(super) fn is_left_to_its_seal(&self, id: TaskId) -> bool {
+        self.pipeline.has_user_seals() && self.pipeline.is_sealed_against_input(id.stage)
+    }
 }
 
 impl Work<'_> {
@@ -31,10 +40,13 @@ impl Work<'_> {
             let is_spared =
                 task.seal == SealState::Holds && !self.job.pipeline.descends_from_audits(reader.stage);
             let is_tainted = task.status == OutputStatus::Current && !is_spared;
+            let is_in_doubt = task.seal == SealState::Unchecked && self.job.is_left_to_its_seal(reader);
             if task.output.is_some() || task.disputed {
                 self.update(reader, |task| task.clear_answers());
             }
-            if is_tainted {
+            if is_tainted && is_in_doubt {
+                self.update(reader, |task| task.taint = taint);
+            } else if is_tainted {
                 self.invalidate(reader, OutputStatus::Stale, taint);
             }
         }
@@ -63,6 +75,17 @@ impl Work<'_> {
                     self.job.taints[taint as usize].spared += 1;
                 }
             }
+        }
+    }
+
+    /// Records that a seal is broken. If the output was made from inputs that have been replaced since, then nobody answers
+    /// for it, and a worker simply runs the task again.
+    pub(super) fn break_seal(&mut self, id: TaskId, is_oversized: bool) {
+        let task = self.job.task(id);
+        if self.job.is_left_to_its_seal(id) && task.signers.is_empty() && !task.adjudicated {
+            self.invalidate(id, OutputStatus::Stale, task.taint);
+        } else {
+            self.update(id, |task| (task.seal, task.is_oversized) = (SealState::Broken, is_oversized));
         }
     }
 

@@ -94,13 +94,17 @@ impl Work<'_> {
         if !is_current || task.seal != SealState::Unchecked || !self.job.is_anchored(id) {
             return Outcome::Stale;
         }
-        if holds && task.has_displaced_sealed {
+        if !holds {
+            self.break_seal(id, false);
+            return Outcome::Done;
+        }
+        if task.has_displaced_sealed {
             let cause = format!("it accepts two different outputs of {}", self.job.describe(id));
             return self.fail_as_unsound(&cause, at);
         }
-        let stored = holds && self.job.pipeline.stage(id.stage).writes_result();
+        let stored = self.job.pipeline.stage(id.stage).writes_result();
         self.update(id, |task| {
-            task.seal = if holds { SealState::Holds } else { SealState::Broken };
+            task.seal = SealState::Holds;
             task.is_oversized = false;
             task.stored |= stored;
         });
@@ -114,7 +118,7 @@ impl Work<'_> {
         if task.root() != Some(root) || !is_due || task.adjudicated {
             return Outcome::Stale;
         }
-        self.update(id, |task| (task.seal, task.is_oversized) = (SealState::Broken, true));
+        self.break_seal(id, true);
         Outcome::Done
     }
 

@@ -116,3 +116,54 @@ fn a_notarys_run_no_longer_counts_once_its_input_has_changed() {
     grid.answer(1, REDUCERS[1], LIE);
     assert!(!grid.task(REDUCERS[1]).proven);
 }
+
+/// A user's job, whose mapper is found out while its reducer runs on the false piece. The reducer has `answered` by then, or
+/// does so afterwards.
+fn mapper_is_replaced_under_its_reducer(answered: bool) -> Grid {
+    let mut grid = Grid::users(ProofMethod::NextSeal);
+    grid.answer(0, FIRST, LIE);
+    let answer = grid.signed(1, LAST, TRUTH);
+    if answered {
+        grid.deliver(answer.clone());
+    }
+    grid.adjudicate(FIRST, TRUTH);
+    if !answered {
+        assert_eq!(grid.deliver(answer), Outcome::Done);
+    }
+    assert!(grid.task(LAST).is_readable() && grid.task(LAST).signers.is_empty() && !grid.task(LAST).proven);
+    grid
+}
+
+#[test]
+fn a_reducer_that_read_a_replaced_piece_is_not_redone_if_its_seal_holds() {
+    for answered in [false, true] {
+        let mut grid = mapper_is_replaced_under_its_reducer(answered);
+        grid.seal_task(LAST, true);
+        assert_eq!((grid.task(LAST).proven, grid.job().counts(1).recomputed), (true, 0));
+    }
+}
+
+#[test]
+fn a_reducer_that_read_a_replaced_piece_is_redone_by_a_worker_and_not_blamed_if_its_seal_breaks() {
+    for answered in [false, true] {
+        let mut grid = mapper_is_replaced_under_its_reducer(answered);
+        grid.seal_task(LAST, false);
+        assert_eq!(
+            (grid.task(LAST).status, grid.task(LAST).seal),
+            (OutputStatus::Stale, SealState::Unchecked)
+        );
+        let mut again = grid.signed(2, LAST, LIE);
+        again.commitment.body.manifest = Hash([1; 32]);
+        assert_eq!(grid.deliver(again), Outcome::Stale, "a liar could try for ever, and never be convicted");
+        assert_eq!(grid.convicted(), [node(0)]);
+    }
+}
+
+#[test]
+fn an_answer_for_other_inputs_is_not_left_to_its_seal_unless_a_mapper_was_replaced() {
+    let mut grid = Grid::users(ProofMethod::NextSeal);
+    grid.answer(0, FIRST, TRUTH);
+    let mut answer = grid.signed(1, LAST, LIE);
+    answer.commitment.body.manifest = Hash([1; 32]);
+    assert_eq!(grid.deliver(answer), Outcome::Stale);
+}
