@@ -61,7 +61,7 @@ pub const RATE_SMOOTHING: f64 = 0.3;
 /// A worker that was measured as slow gets no large transfers, and so would never be measured again. After this long
 /// its record expires, and it gets another chance.
 pub const MEASUREMENT_LIFETIME: Duration = seconds(600);
-/// A stage's typical time and output size are the medians of this many of the latest.
+/// A stage's typical time and output size are medians over this many accounts, the latest to have finished a task.
 pub const SAMPLES: usize = 31;
 /// A stage's typical time is trusted once one account in `ACCOUNTS_PER_SAMPLE` has given a sample of it, or
 /// `SAMPLES_TRUSTED` accounts have.

@@ -111,13 +111,13 @@ fn attempt_s(state: &State, job: &Job, stage: u8, run_time: Option<Duration>) ->
         Some(_) if job.pipeline.shuffled_from(stage).is_none() => fresh_uplink(state),
         _ => fresh_uplink(state) * DOWNLINK_WIDTH as f64,
     };
-    // Until more accounts have finished a task than could be colluding, the stage's time is only a guess. Each rival
-    // that is started doubles the guess, so a stage of long tasks gets only a logarithmic number of needless rivals.
+    // Until more accounts have finished a task than could be colluding, the stage's time is only a guess. It is doubled
+    // for each race with a rival that is still open, so a stage of long tasks gets only a logarithmic number of needless
+    // rivals. A race that ends shows that the guess was long enough, so a staller cannot run the doublings up.
     let soft = state.stage(job.id, stage);
     let is_guess = soft.run_time.accounts()
         < (state.fleet.eligible_accounts().len() / ACCOUNTS_PER_SAMPLE).clamp(1, SAMPLES_TRUSTED);
-    let least_s =
-        FRESH_ATTEMPT_MIN.as_secs_f64() * if is_guess { f64::from(soft.speculated).exp2() } else { 1.0 };
+    let least_s = FRESH_ATTEMPT_MIN.as_secs_f64() * if is_guess { f64::from(soft.late).exp2() } else { 1.0 };
     let run_s = run_time.unwrap_or_default().as_secs_f64().max(least_s);
     input_bytes(state, job, stage) as f64 / rate + run_s
 }

@@ -194,7 +194,7 @@ impl<'a> PlacementSearch<'a> {
             return None;
         }
         let before = TaskId::new(task.stage, task.index.checked_sub(1)?);
-        let attempt = state.attempts_at(job.id, before).find(|attempt| attempt.kind == kind)?;
+        let attempt = state.attempts_at(job.id, before).find(|it| it.kind == kind && !it.is_late)?;
         let holder = |task| self.holders_of_only_source(task).next().map(RunnerState::id);
         let has_same_holder = holder(task)? == holder(before)?;
         state.fleet.get(attempt.runner).filter(|_| has_same_holder)

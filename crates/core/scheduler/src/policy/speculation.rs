@@ -39,7 +39,7 @@ fn is_worth_redoing(state: &State, job: &Job, stage: u8, expected_s: f64, make_s
 /// reluctantly.
 fn waste_factor(state: &State, job: &Job, stage: u8) -> f64 {
     let budget = SPECULATION_BUDGET_MIN.max(job.pipeline.stage(stage).tasks / SPECULATION_BUDGET_ONE_IN);
-    1.0 + f64::from(state.stage(job.id, stage).speculated) / f64::from(budget)
+    1.0 + f64::from(state.stage(job.id, stage).budget_spent) / f64::from(budget)
 }
 
 /// If the attempt should get a rival, how long it has been waited for.

@@ -12,7 +12,7 @@ use super::{
     meter::{RateMeter, RateSample, RecentMedian},
     read_order::{ReadOrder, is_ordered_read},
 };
-use crate::{Outage, forecast::Forecaster};
+use crate::{Outage, forecast::Forecaster, params::SPECULATION_BUDGET_MIN};
 
 /// One running job.
 pub(crate) struct JobState {
@@ -116,6 +116,11 @@ pub(crate) struct StageState {
     pub adjudicating: u32,
     /// How many of its attempts and outputs have been redone for slowness.
     pub speculated: u32,
+    /// How many of those each account has caused, and their sum with each account's share capped.
+    speculated_for: BTreeMap<AccountId, u32>,
+    pub budget_spent: u32,
+    /// Its attempts that have run late, and are still open.
+    pub late: u32,
     pub waits: Waits,
     /// How long its workers' attempts have taken, once they had what they read from other workers.
     pub run_time: RecentMedian<Duration>,
@@ -208,6 +213,20 @@ pub(crate) struct TaskState {
     pub wants_inputs: bool,
 }
 
+impl StageState {
+    /// Counts work that is redone because of this account. One account spends no more of the budget for speculation than its
+    /// share of the tasks, or a worker could take many tasks and make each one's rival wait longer than the last.
+    pub fn count_speculation(&mut self, account: Option<AccountId>, accounts: usize) {
+        let share = SPECULATION_BUDGET_MIN.max((self.tasks.len() / accounts.max(1)) as u32);
+        let own = account.map(|account| self.speculated_for.entry(account).or_default());
+        if own.as_ref().is_none_or(|own| **own < share) {
+            self.budget_spent += 1;
+        }
+        own.into_iter().for_each(|own| *own += 1);
+        self.speculated += 1;
+    }
+}
+
 impl JobState {
     pub fn new(job: &Job) -> Self {
         let stage = |tasks: u32| StageState {
@@ -289,6 +308,7 @@ impl JobState {
         add(&mut self.running[attempt.pool as usize], true);
         let stage = self.stage_mut(attempt.task.stage);
         add(&mut stage.running, true);
+        add(&mut stage.late, attempt.is_late);
         add(&mut stage.making, attempt.is_making());
         add(&mut stage.adjudicating, attempt.kind == AttemptKind::Adjudicate);
     }

@@ -1,9 +1,6 @@
 //! Turning single observations into a rate, or into a typical value.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use assay_ledger::AccountId;
 
@@ -62,22 +59,22 @@ impl RateMeter {
     }
 }
 
-/// The median of the latest values. A hostile minority cannot move it far, once they come from enough accounts.
+/// The median of the latest value from each account. However many values an account gives, it has one vote, so a hostile
+/// minority cannot move the median far or push out the values of others.
 #[derive(Default)]
 pub(crate) struct RecentMedian<T> {
     values: VecDeque<(Option<AccountId>, T)>,
     median: Option<T>,
-    accounts: usize,
 }
 
 impl<T: Copy + Ord> RecentMedian<T> {
     /// A notary's value has no account.
     pub fn push(&mut self, account: Option<AccountId>, value: T) {
+        self.values.retain(|&(from, _)| from != account);
         if self.values.len() == SAMPLES {
             self.values.pop_front();
         }
         self.values.push_back((account, value));
-        self.accounts = self.values.iter().map(|&(from, _)| from).collect::<BTreeSet<_>>().len();
         let mut values: Vec<_> = self.values.iter().map(|&(_, value)| value).collect();
         // Of two middle values the lesser is taken, since it is easier for a worker to be slow, or an output long.
         self.median = Some(*values.select_nth_unstable((self.values.len() - 1) / 2).1);
@@ -87,9 +84,9 @@ impl<T: Copy + Ord> RecentMedian<T> {
         self.median
     }
 
-    /// How many accounts the values come from.
+    /// How many accounts the values come from. It never falls.
     pub fn accounts(&self) -> usize {
-        self.accounts
+        self.values.len()
     }
 }
 
@@ -103,6 +100,14 @@ mod tests {
             meter.observe(Duration::from_secs(second), Duration::from_secs(2), delivered, owed)
         });
         samples.next().map(|sample| (sample.bytes_per_second, sample.is_backlogged)).unwrap()
+    }
+
+    #[test]
+    fn one_account_has_one_vote_however_many_values_it_gives() {
+        let mut median = RecentMedian::default();
+        (1..5).for_each(|account| median.push(Some(AccountId(account)), 10));
+        (0..100).for_each(|_| median.push(Some(AccountId(0)), 1000));
+        assert_eq!((median.get(), median.accounts()), (Some(10), 5));
     }
 
     #[test]

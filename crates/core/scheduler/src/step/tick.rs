@@ -127,7 +127,9 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
         state.end_attempt(attempt);
     }
     state.fleet.uplinks.idle -= 1;
-    state.stage_mut(job.id, id.stage).speculated += 1;
+    let (holder, accounts) =
+        (state.holders(job, id).find_map(|it| it.account), state.fleet.eligible_accounts().len());
+    state.stage_mut(job.id, id.stage).count_speculation(holder, accounts);
     state.task_mut(job.id, id).wants_copy = true;
     state.dirty.insert((job.id, id));
 }
@@ -152,7 +154,8 @@ fn review_attempt(state: &mut State, ledger: &Ledger, id: AttemptId) {
         state.effects.push(Effect::Renew(capability));
     }
     let Some(waited) = speculation::lateness(state, job, &state.attempts[&id]) else { return };
-    state.stage_mut(job.id, task.stage).speculated += 1;
+    let (account, accounts) = (state.attempts[&id].account, state.fleet.eligible_accounts().len());
+    state.stage_mut(job.id, task.stage).count_speculation(account, accounts);
     if kind == AttemptKind::Audit {
         // An auditor can have no rival, because only the ledger's draw may name one.
         return attempts::end_late_or_given_up(state, ledger, id);

@@ -4,6 +4,7 @@ mod draws;
 mod sessions;
 mod slow_senders;
 mod stallers;
+mod strategies;
 mod two_accounts;
 
 use std::{collections::BTreeSet, time::Duration};

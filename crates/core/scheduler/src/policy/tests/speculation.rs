@@ -44,9 +44,18 @@ fn a_staller_is_waited_for_three_times_as_long_as_its_task_takes() {
 #[test]
 fn each_budget_that_is_spent_makes_the_next_rival_wait_longer() {
     assert_eq!(
-        [10, 20].map(|redone| stalled_mapper_is_late_at(|it| it.stage(MAPPER).speculated = redone)),
+        [10, 20].map(|redone| stalled_mapper_is_late_at(|it| it.stage(MAPPER).budget_spent = redone)),
         [501, 701]
     );
+}
+
+#[test]
+fn one_account_spends_no_more_of_the_budget_than_its_share_of_the_tasks() {
+    let mut fixture = Fixture::sealed(WIDTH);
+    let stage = fixture.stage(MAPPER);
+    (0..100).for_each(|_| stage.count_speculation(Some(AccountId(0)), 16));
+    stage.count_speculation(Some(AccountId(1)), 16);
+    assert_eq!((stage.speculated, stage.budget_spent), (101, 10 + 1));
 }
 
 #[test]
@@ -77,9 +86,9 @@ fn a_fresh_attempt_is_expected_to_fetch_its_input_and_then_to_compute() {
 }
 
 #[test]
-fn each_rival_doubles_the_guess_at_a_time_that_nobody_has_measured() {
+fn each_open_race_doubles_the_guess_at_a_time_that_nobody_has_measured() {
     let mut fixture = Fixture::sealed(WIDTH);
-    fixture.stage(MAPPER).speculated = 3;
+    fixture.stage(MAPPER).late = 3;
     assert_eq!(estimate::typical_attempt_s(&fixture.state, &fixture.job, 0), 1.0 + 8.0 * 1.5);
 }
 
@@ -156,7 +165,7 @@ fn leave_transfers(fixture: &mut Fixture) {
 #[test]
 fn a_holder_is_slow_when_it_needs_twice_as_long_as_a_copy_would() {
     assert_eq!(holder_is_slow_from(|_| {}), Some(2 * (10 + 8)));
-    assert_eq!(holder_is_slow_from(|it| it.stage(MAPPER).speculated = 20), Some(2 * (3 * 10 + 8)));
+    assert_eq!(holder_is_slow_from(|it| it.stage(MAPPER).budget_spent = 20), Some(2 * (3 * 10 + 8)));
     assert_eq!(holder_is_slow_from(share_uplinks_among_three_jobs), Some(2 * 3 * (10 + 8)));
     assert_eq!(holder_is_slow_from(leave_transfers), Some(2 * 100 + 2 * (10 + 8)));
 }
@@ -207,7 +216,7 @@ fn a_slow_holder_is_given_as_long_as_a_copy_would_take_and_a_tenth_of_the_transf
     assert_eq!(given_s(&[]), 10);
     assert_eq!(given_s(&[leave_transfers]), 10 + 10);
     assert_eq!(given_s(&[leave_transfers, share_uplinks_among_three_jobs]), 3 * (10 + 10));
-    assert_eq!(given_s(&[|it| it.stage(MAPPER).speculated = 20]), 3 * 10);
+    assert_eq!(given_s(&[|it| it.stage(MAPPER).budget_spent = 20]), 3 * 10);
     // Of what the whole fleet has yet to send, a quarter goes before this job is done.
     let fleet_is_busy = |it: &mut Fixture| {
         (it.state.fleet.uplinks.unsent_s, it.state.job_mut(JOB).sharing.share_of_backlog) = (400.0, 0.25);
