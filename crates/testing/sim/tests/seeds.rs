@@ -29,30 +29,6 @@ fn every_promise_holds_behind_any_mix_of_nats() {
     common::for_each_seed(SEEDS / 3, |seed| run_with(seed, false, true));
 }
 
-/// Three stallers took turns at one task, and each failure doubled the next one's timeout.
-#[test]
-fn stallers_cannot_pass_a_task_among_themselves() {
-    run(31308);
-}
-
-/// Readers kept leaving a slow holder for one that had already failed them, and so neither was ever replaced.
-#[test]
-fn a_slow_holder_beside_a_withholder_is_replaced() {
-    run(6499);
-}
-
-/// A notary that held an outdated output of the task was taken to need nothing, so its withholder was never measured.
-#[test]
-fn a_notary_with_an_outdated_copy_still_reports_what_it_lacks() {
-    run(2805);
-}
-
-/// Every honest worker was restoring a table, and waiting for a withheld mapper. None counted as idle, so that was never copied.
-#[test]
-fn workers_that_wait_for_a_withheld_output_are_free_to_make_it_again() {
-    run(1465);
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     let (once, again) = (run(7), run(7));

@@ -2,6 +2,7 @@
 
 mod audits;
 mod disks;
+mod found_by_seeds;
 mod placement;
 mod reach;
 mod repairs;
