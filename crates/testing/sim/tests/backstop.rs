@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use assay_dataflow::ProofMethod;
 use assay_sim::{
-    MachineModel, Timing,
+    Behaviour, MachineModel, Sim, Timing,
     profile::{Profile, tidewater_job},
     search::{Scenario, search},
 };
@@ -51,6 +51,29 @@ fn tasks_of_an_hour_are_left_alone_when_all_are_audited() {
         job: profile.job.clone().with_proof_method(ProofMethod::FullAudit(2)),
         ..profile
     });
+}
+
+/// The notaries say that they lack nothing, as a bug once made them. So no estimate can see the holder that withholds.
+#[test]
+fn the_backstop_ends_a_job_whose_estimates_are_blind() {
+    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    let notaries = [(); 3].map(|()| grid.add_notary(MachineModel::NOTARY));
+    let withholder = grid.add_worker(MachineModel::HOME, Behaviour::Withholds);
+    (0..3).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
+    grid.step();
+    let job = grid.submit(tidewater_job(1e6, 4, 4, 4));
+    let mut has_named_it = false;
+    while grid.job(job).ending.is_none() && grid.now() < Duration::from_secs(3600) {
+        for notary in notaries {
+            grid.inventory(notary).running.iter().for_each(|open| grid.blame(notary, open.body.attempt, &[]));
+        }
+        grid.step();
+        let wait = grid.activity().jobs.remove(&job).and_then(|job| job.longest_wait);
+        has_named_it |=
+            wait.is_some_and(|wait| wait.seconds > 30 && wait.workers == [grid.id_of(withholder)]);
+    }
+    assert!(grid.is_right(job) && grid.totals().rescues > 0, "{:?}", grid.totals());
+    assert!(has_named_it, "`job explain` would not have named the withholder");
 }
 
 /// The `stalls` example makes longer searches.
