@@ -86,7 +86,7 @@ fn main() {
         Process::start(
             &keys[id],
             id,
-            Config { dir: dir(id), members: assay_raft::RaftMember::founders(members.clone()) },
+            Config { dir: dir(id), revision: 0, members: assay_raft::RaftMember::founders(members.clone()) },
         )
     };
 

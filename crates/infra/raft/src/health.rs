@@ -69,13 +69,20 @@ impl fmt::Display for MemberHealth {
                     "is new, restarted or was out of touch, and is asking the other members to let it in"
                 )
             }
+            Self::CatchingUp { applied: 0, .. } => {
+                write!(
+                    f,
+                    "catching up from an empty disk. A new host begins once all the others are installed"
+                )
+            }
             Self::CatchingUp { applied, needed } => write!(f, "catching up: at entry {applied} of {needed}"),
             Self::Waiting { absent, can_force } => {
                 write!(
                     f,
                     "waiting: a restarted member may have an old disk, and members {absent:?} (counted \
-                     from 0) do not answer, so they may hold the only copy of something acknowledged. Start them, on \
-                     empty disks if need be"
+                     from 0) do not answer, so they may hold the only copy of something acknowledged. If you are \
+                     adding, replacing or removing hosts, install the next one now. Otherwise start them, on empty disks \
+                     if need be"
                 )?;
                 if *can_force {
                     write!(

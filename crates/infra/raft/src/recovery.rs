@@ -26,7 +26,8 @@
 //!
 //! The voters change as a cluster grows, and an old disk names old voters: a backup from when there was one member says
 //! that this one is a majority. So a recovery quorum also counts the members that the *configuration files* list. Those
-//! files are not on the disks that are backed up, and they list a member before the log does.
+//! files are not on the disks that are backed up, and they list a member before the log does. Only the newest
+//! revision counts, since a member is taken off the list only after the log has taken its vote.
 //!
 //! This module does no I/O, so the model checker in `tests/model.rs` runs this very code. `rejoin` drives it.
 
@@ -241,7 +242,7 @@ impl RecoveryState {
     pub fn report(
         &self,
         member_id: MemberId,
-        listed: MemberSet,
+        (revision, listed): (u64, MemberSet),
         term: u64,
         last: Option<LogPosition>,
         voters: Voters,
@@ -249,6 +250,7 @@ impl RecoveryState {
         let (fenced, active) = (self.token(), self.is_active());
         MemberReport {
             member_id,
+            revision,
             listed,
             fenced,
             active,
@@ -266,6 +268,8 @@ impl RecoveryState {
 pub struct MemberReport {
     /// The member that reports.
     pub member_id: MemberId,
+    /// The revision of its configuration.
+    pub revision: u64,
     /// The members in its configuration.
     pub listed: MemberSet,
     /// Its present token, if it is fenced.
@@ -296,7 +300,9 @@ fn members(reports: &[MemberReport], counts: impl Fn(&MemberReport) -> bool) -> 
 
 /// Every member that may be a voter by now, however old the logs in these reports are.
 fn everybody(reports: &[MemberReport]) -> MemberSet {
-    reports.iter().fold(Voters::newest(reports).any(), |all, report| all | report.listed)
+    let newest = reports.iter().map(|report| report.revision).max();
+    let current = reports.iter().filter(|report| Some(report.revision) == newest);
+    current.fold(Voters::newest(reports).any(), |all, report| all | report.listed)
 }
 
 /// Whether most voters' disks are plainly empty: the cluster is new, or has lost more than it can survive.

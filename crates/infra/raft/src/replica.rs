@@ -34,6 +34,8 @@ pub struct Config {
     pub dir: PathBuf,
     /// Everybody, this member included.
     pub members: Vec<RaftMember>,
+    /// It must rise whenever `members` changes.
+    pub revision: u64,
 }
 
 /// One entry in the list of members.
@@ -58,7 +60,7 @@ impl RaftMember {
     }
 }
 
-fn plan_of(members: &[RaftMember]) -> Result<MembershipPlan, StartError> {
+fn plan_of(members: &[RaftMember], revision: u64) -> Result<MembershipPlan, StartError> {
     for (at, member) in members.iter().enumerate() {
         if members[..at].iter().any(|other| other.peer.id == member.peer.id) {
             return Err(StartError::Duplicate(member.peer.id));
@@ -70,6 +72,7 @@ fn plan_of(members: &[RaftMember]) -> Result<MembershipPlan, StartError> {
         }
     }
     Ok(MembershipPlan {
+        revision,
         listed: members.iter().map(|member| member.member_id).collect(),
         leaving: members.iter().filter(|member| member.is_leaving).map(|member| member.member_id).collect(),
     })
@@ -89,8 +92,8 @@ pub struct Replica<M: StateMachine> {
 impl<M: StateMachine> Replica<M> {
     /// Loads the disk and starts listening on `endpoint`. The member then rejoins by itself: see [`Self::health`].
     pub async fn start(config: Config, endpoint: &Endpoint) -> Result<Self, StartError> {
-        let Config { dir, members } = config;
-        let plan = plan_of(&members)?;
+        let Config { dir, revision, members } = config;
+        let plan = plan_of(&members, revision)?;
         let own = members.iter().find(|member| member.peer.id == endpoint.id());
         let member_id = own.ok_or(StartError::NotAMember(endpoint.id()))?.member_id;
         let storage = Storage::open(&dir, members.len()).await?;

@@ -169,7 +169,7 @@ impl<M: StateMachine> RaftNode<M> {
         let (term, last, voters) = state.await.ok()?;
         Some(Reply::Report(recovery.report(
             self.member_id,
-            self.plan.listed,
+            (self.plan.revision, self.plan.listed),
             term,
             last.map(position),
             voters,

@@ -34,6 +34,8 @@ const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// The members, as one member's configuration has them.
 #[derive(Clone, Copy, Debug)]
 pub struct MembershipPlan {
+    /// Counts the operator's changes, so that the newer of two configurations is known.
+    pub revision: u64,
     /// Every member that it talks to, itself included.
     pub listed: MemberSet,
     /// Those of them that are to give up their votes.
@@ -97,15 +99,21 @@ impl<M: StateMachine> RaftNode<M> {
         if nodes != listed | voters.new && self.all(staying | voters.new, |it| it.listed == listed).await {
             return Some((voters, listed | voters.new));
         }
-        let new = self.next_voters(voters.new, leading_since).await?;
+        let new = self.next_voters(voters.new, nodes, leading_since).await?;
         Some((Voters { old: voters.new, new }, nodes))
     }
 
-    async fn next_voters(&self, voters: MemberSet, leading_since: Instant) -> Option<MemberSet> {
+    async fn next_voters(
+        &self,
+        voters: MemberSet,
+        nodes: MemberSet,
+        leading_since: Instant,
+    ) -> Option<MemberSet> {
         let heard = self.metrics(|metrics| metrics.heartbeat.clone()).unwrap_or_default();
         let silence =
             |member_id: MemberId| Some(heard.get(&(member_id as u64))?.as_ref()?.into_inner().elapsed());
-        let staying = self.plan.staying();
+        // A member that is listed, but has yet to be added, holds nobody up.
+        let staying = self.plan.staying() & nodes;
         let silent: MemberSet = (staying - MemberSet::only(self.member_id))
             .iter()
             .filter(|&member_id| silence(member_id).is_none_or(|silence| silence > LEADER_SILENCE_MAX))

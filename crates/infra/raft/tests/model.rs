@@ -428,7 +428,13 @@ impl<const MEMBERS: usize> State<MEMBERS> {
     fn reports(&self, members: &[MemberId]) -> Vec<MemberReport> {
         let report = |&id: &MemberId| {
             let Member { recovery, disk, .. } = &self.members[id];
-            recovery.report(id, (0..MEMBERS).collect(), disk.term.into(), disk.log.last(), self.voters(id))
+            recovery.report(
+                id,
+                (0, (0..MEMBERS).collect()),
+                disk.term.into(),
+                disk.log.last(),
+                self.voters(id),
+            )
         };
         members.iter().map(report).collect()
     }

@@ -43,6 +43,11 @@ fn a_grid_of_one_host_grows_retires_that_host_and_rotates_its_secrets() {
 }
 
 #[test]
+fn the_printed_steps_take_three_hosts_to_five_and_back_through_crashes() {
+    play("resize.sh");
+}
+
+#[test]
 fn replacing_every_disk_in_turn_over_slow_links_loses_nothing_and_a_real_loss_is_reported() {
     play("replace-disks.sh");
 }

@@ -89,8 +89,11 @@ impl Coordinator {
         let public = PublicEndpoint::open(net, config.key.clone()).await?;
         let raft_endpoint = Endpoint::bind(&assay_net::Config::at(config.raft_bind()), &config.key).await?;
         let members = config.raft_members().collect();
-        let replica =
-            Replica::start(assay_raft::Config { dir: config.dir.clone(), members }, &raft_endpoint).await?;
+        let replica = Replica::start(
+            assay_raft::Config { dir: config.dir.clone(), revision: config.roster.changes.revision, members },
+            &raft_endpoint,
+        )
+        .await?;
         let (view, metrics, clock) = (watch::Sender::default(), Default::default(), Default::default());
         let build = Build::current(catalog.programs());
         let shared = Arc::new(Shared {

@@ -1,9 +1,9 @@
 //! `assay init`, and the commands that change a grid afterwards.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::path::PathBuf;
 
 use crate::{
-    Grid, Secret,
+    Grid, Node, Secret,
     folder::{OperatorFolder, folder_of},
     host::Host,
 };
@@ -106,20 +106,19 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Init(init) => init.run()?,
         Command::Reconfigure { forget_store, dir } => {
-            warn_about_copies(&dir.folder().reconfigure(forget_store)?);
-            advise!(
-                "Copy each host's folder to it, and there run as root, one host at a time: sh install.sh"
-            );
+            let grid = dir.folder().reconfigure(forget_store)?;
+            dir.say_how_to_install(&grid, &[]);
+            warn_about_copies(&grid);
         }
         Command::ReplaceHost(replace) => replace.run()?,
         Command::AddHost { hosts, notary_only, dir } => add(&dir, &hosts, notary_only)?,
         Command::DrainHost { hosts, dir } => {
-            dir.say_how_to_install(&dir.folder().drain(&hosts)?);
+            dir.say_how_to_install(&dir.folder().drain(&hosts)?, &[]);
             advise!("Then run `assay remove-drained`. It refuses until the other hosts have every copy.");
         }
         Command::RemoveDrained(dir) => remove_drained(&dir).await?,
         Command::Rotate { secret, dir } => {
-            dir.say_how_to_install(&dir.folder().change(|grid| grid.begin_rotation(secret))?);
+            dir.say_how_to_install(&dir.folder().change(|grid| grid.begin_rotation(secret))?, &[]);
             advise!(
                 "Then run `assay finish-rotation`. Until that is installed too, the old secret is in use."
             );
@@ -127,7 +126,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::FinishRotation(dir) => {
             let status = dir.folder().status().await?;
             let grid = dir.folder().change(|grid| grid.finish_rotation(&status))?;
-            dir.say_how_to_install(&grid);
+            dir.say_how_to_install(&grid, &[]);
             advise!(
                 "Receipts are then signed with {}. Pinned keys and invitations stay good.",
                 grid.grid_key.id()
@@ -148,17 +147,28 @@ impl Dir {
         OperatorFolder(self.dir.clone())
     }
 
-    /// Prints the hosts' folders in the order in which to install them. A new host must come after those that are to
-    /// know it, and the list of notaries is in the order in which they were added.
-    fn say_how_to_install(&self, grid: &Grid) {
+    /// Prints the hosts' folders in the order in which to install them, and what to wait for in between. The `new` hosts
+    /// come last, since they are refused until the others know them, and none of them is ready until all are up.
+    fn say_how_to_install(&self, grid: &Grid, new: &[Host]) {
         advise!("Copy each of these folders to its host, and there run as root: sh install.sh");
-        advise!("Go in this order, one host at a time.");
+        advise!(
+            "Go in this order. Where a coordinator is named, wait until `assay cluster status` shows it ready,"
+        );
+        advise!("or tells you to install the next host. Force no recovery in between.");
+        let is_new = |host: &str| new.iter().any(|new| new.name == host);
         let mut hosts = Vec::new();
-        for host in grid.notaries.iter().chain(grid.nodes()).map(folder_of) {
+        for host in grid.nodes().map(folder_of) {
             if !hosts.contains(&host) {
-                advise!("     {}/{host}", self.dir.display());
                 hosts.push(host);
             }
+        }
+        hosts.sort_by_key(|host| is_new(host));
+        for host in hosts {
+            let is_awaited =
+                |node: &&Node| folder_of(node) == host && !is_new(host) && !grid.is_draining(node);
+            let awaited = grid.coordinators.iter().find(is_awaited);
+            let wait = awaited.map_or(String::new(), |node| format!("    then wait for {}", node.name));
+            advise!("     {}/{host}{wait}", self.dir.display());
         }
     }
 }
@@ -166,16 +176,8 @@ impl Dir {
 fn add(dir: &Dir, hosts: &[Host], notary_only: bool) -> anyhow::Result<()> {
     let grid = dir.folder().add(hosts, notary_only)?;
     advise!("Open the same ports on the new hosts as on the old, and put assay in /usr/local/bin.");
-    dir.say_how_to_install(&grid);
-    if grid.notaries.len() == hosts.len() + 1 {
-        advise!("The grid pauses from the first of these steps until the last, so have the new hosts ready.");
-        advise!("Do not wait between the steps, and do not force recovery: no node is ready until the last.");
-    } else {
-        advise!(
-            "After each, wait only for its coordinator. Running jobs may wait until the last step, since"
-        );
-        advise!("a restarted notary is not ready until the new ones answer. So have the new hosts ready.");
-    }
+    dir.say_how_to_install(&grid, hosts);
+    advise!("Jobs may wait from the first of these steps until the last, so have the new hosts ready.");
     warn_about_copies(&grid);
     advise!("It has grown once `assay cluster status` shows every node ready, and all copies.");
     if !notary_only && grid.coordinators.len() % 2 == 0 {
@@ -195,10 +197,8 @@ async fn remove_drained(dir: &Dir) -> anyhow::Result<()> {
         advise!("     systemctl disable --now assay-coordinator     # if it has one");
         advise!("     systemctl disable --now assay-notary && rm -r /etc/assay /var/lib/assay");
     }
-    dir.say_how_to_install(&grid);
-    advise!(
-        "After each, wait only for its coordinator: copies are confirmed once the last host is installed."
-    );
+    dir.say_how_to_install(&grid, &[]);
+    advise!("Copies are confirmed once the last host is installed.");
     if let Some(relay) = grid.relay.as_ref().map(folder_of).filter(|relay| hosts.contains(*relay)) {
         advise!("{relay} still runs the relay, which invitations name. To move it and keep the name:");
         advise!("     assay replace-host {relay} {relay}=NEW-IP");
@@ -238,11 +238,8 @@ impl Init {
 impl ReplaceHost {
     fn run(self) -> anyhow::Result<()> {
         let grid = OperatorFolder(self.dir.clone()).replace(&self.old, &self.new)?;
-        let (dir, new) = (self.dir.display(), &self.new.name);
-        advise!("Copy each of these folders to its host, and there run as root: sh install.sh");
-        advise!("Go in this order, since the new host is refused until the others know it.");
-        let others: BTreeSet<_> = grid.nodes().map(folder_of).filter(|host| host != new).collect();
-        others.into_iter().chain([new.as_str()]).for_each(|host| advise!("     {dir}/{host}"));
+        Dir { dir: self.dir }.say_how_to_install(&grid, std::slice::from_ref(&self.new));
+        let new = &self.new.name;
         if grid.relay.as_ref().is_some_and(|relay| folder_of(relay) == new) && *new != self.old {
             advise!(
                 "The relay has moved too, so volunteers need new invitations. Reusing the old name avoids that."

@@ -93,7 +93,8 @@ impl<M: StateMachine> Cluster<M> {
             snapshots_sent: 0,
             rng: StdRng::seed_from_u64(seed),
         };
-        let plan = MembershipPlan { listed: (0..members).collect(), leaving: MemberSet::default() };
+        let plan =
+            MembershipPlan { revision: 0, listed: (0..members).collect(), leaving: MemberSet::default() };
         let cluster = Self {
             members,
             plan,

@@ -16,6 +16,12 @@ fn members<const N: usize>(members: [MemberId; N]) -> MemberSet {
     members.into_iter().collect()
 }
 
+impl MembershipPlan {
+    fn next(self, listed: MemberSet, leaving: MemberSet) -> Self {
+        Self { revision: self.revision + 1, listed, leaving }
+    }
+}
+
 /// Restarts these members with the cluster's plan, one at a time and a second apart.
 async fn install(cluster: &Cluster, members: MemberSet) {
     for id in members.iter() {
@@ -28,7 +34,7 @@ async fn install(cluster: &Cluster, members: MemberSet) {
 /// Installs a plan everywhere, and waits until the members that stay are the voters.
 async fn change(cluster: &mut Cluster, listed: MemberSet, leaving: MemberSet) {
     cluster.stop((cluster.plan.listed - listed).iter()).await;
-    cluster.plan = MembershipPlan { listed, leaving };
+    cluster.plan = cluster.plan.next(listed, leaving);
     install(cluster, listed).await;
     let staying = listed - leaving;
     eventually("the voters change", || staying.iter().all(|id| cluster.at(id).voters() == staying)).await;
@@ -94,7 +100,7 @@ async fn three_that_all_remember_a_cluster_of_three_wait_for_the_other_two() {
 #[tokio::test(start_paused = true)]
 async fn nobody_is_added_until_every_configuration_lists_it() {
     let mut cluster: Cluster = Cluster::ready(3).await;
-    cluster.plan.listed = (0..5).collect();
+    cluster.plan = cluster.plan.next((0..5).collect(), members([]));
     for id in [0, 1, 3, 4] {
         install(&cluster, members([id])).await;
         cluster.settle(0..3).await;
@@ -107,6 +113,70 @@ async fn nobody_is_added_until_every_configuration_lists_it() {
     assert_eq!(cluster.at(0).voters(), members([0, 1, 2]));
     install(&cluster, members([2])).await;
     cluster.settle(0..5).await;
+}
+
+/// Installs a plan as the operator is told to: on the old members in turn, waiting after each until it is ready or
+/// says to go on, and then on the new ones. `crash` restarts some members just as the install of that number does.
+async fn follow_the_steps(cluster: &mut Cluster, new: MembershipPlan, crash: (usize, MemberSet)) {
+    let old = std::mem::replace(&mut cluster.plan, new);
+    cluster.stop((old.listed - new.listed).iter()).await;
+    let mut installed = MemberSet::default();
+    for (step, id) in (old.listed & new.listed).iter().chain((new.listed - old.listed).iter()).enumerate() {
+        installed = installed | MemberSet::only(id);
+        let crashed =
+            if step == crash.0 { crash.1 & new.listed & (old.listed | installed) } else { members([]) };
+        let restarted = crashed | MemberSet::only(id);
+        cluster.stop(restarted.iter()).await;
+        for id in restarted.iter() {
+            cluster.plan = if installed.contains(id) { new } else { old };
+            cluster.start([id]).await;
+        }
+        cluster.plan = new;
+        let may_go_on = || match cluster.at(id).health() {
+            health if old.listed.contains(id) => health.is_ready() || health.to_string().contains("install"),
+            _ => true,
+        };
+        eventually(&format!("member {id} is ready or says to go on, with the crash {crash:?}"), may_go_on)
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn growing_and_shrinking_end_through_a_crash_at_any_step() {
+    let crashes = [members([]), members([0]), members([1]), members([2]), members([0, 1, 2, 3, 4])];
+    for crash in (0..5).flat_map(|step| crashes.map(|crashed| (step, crashed))) {
+        let mut cluster: Cluster = Cluster::ready(3).await;
+        cluster.at(0).propose(7).await.unwrap();
+        let grown = cluster.plan.next(members([0, 1, 2, 3, 4]), members([]));
+        follow_the_steps(&mut cluster, grown, crash).await;
+        assert_all_have(&cluster, grown.listed, &[7]).await;
+        change(&mut cluster, grown.listed, members([3, 4])).await;
+        let shrunk = cluster.plan.next(members([0, 1, 2]), members([]));
+        follow_the_steps(&mut cluster, shrunk, crash).await;
+        assert_all_have(&cluster, shrunk.listed, &[7]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_demoted_member_gets_its_vote_back_without_the_members_that_are_yet_to_come() {
+    let mut cluster: Cluster = Cluster::ready(5).await;
+    cluster.stop([4]).await;
+    eventually("it is demoted", || !cluster.at(0).voters().contains(4)).await;
+    let grown = cluster.plan.next((0..7).collect(), members([]));
+    follow_the_steps(&mut cluster, grown, (0, members([]))).await;
+    cluster.settle(0..7).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_waits_for_members_that_the_newest_configuration_has_removed() {
+    let mut cluster: Cluster = Cluster::ready(5).await;
+    cluster.at(0).propose(7).await.unwrap();
+    change(&mut cluster, members([0, 1, 2, 3, 4]), members([3, 4])).await;
+    cluster.stop([0, 1, 3, 4]).await;
+    cluster.start([1]).await;
+    cluster.plan = cluster.plan.next(members([0, 1, 2]), members([]));
+    cluster.start([0]).await;
+    assert_all_have(&cluster, members([0, 1, 2]), &[7]).await;
 }
 
 /// One fault at a time, at any moment of a change. Disks are restored from any earlier size of the cluster, but only
@@ -149,7 +219,7 @@ async fn change_under_faults(seed: u64) -> usize {
     ];
     for (listed, leaving) in plans {
         cluster.stop((cluster.plan.listed - listed).iter()).await;
-        cluster.plan = MembershipPlan { listed, leaving };
+        cluster.plan = cluster.plan.next(listed, leaving);
         let (cluster, staying) = (&cluster, listed - leaving);
         let writes = async {
             loop {

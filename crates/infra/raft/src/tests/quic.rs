@@ -22,7 +22,11 @@ impl Host {
 
     async fn start(&self, members: &[Peer]) -> Result<Replica<ValueList>, StartError> {
         Replica::start(
-            Config { dir: self.dir.path().into(), members: crate::RaftMember::founders(members.to_vec()) },
+            Config {
+                dir: self.dir.path().into(),
+                revision: 0,
+                members: crate::RaftMember::founders(members.to_vec()),
+            },
             &self.endpoint,
         )
         .await
