@@ -31,9 +31,7 @@ None of these can change a k-mer result. A cost was not staged unless its row sa
 | Announce long piece tables to a notary, and send nothing. | A job with over 3,000 reducers can be held up. | Room is [taken when a frame is announced](buffers.md#what-is-left). The planner stops at 2,000 reducers. |
 | Submit a module that is expensive to compile. | An estimated 20 s, on the cores that its own tasks were given. | Admission bounds only [the attacks that we thought of](sandbox.md). |
 | Submit seals that run for as long as their bytes pay for. | Other jobs' checks [take about twice as long](fair-cpu.md). With three tokens, other WebAssembly jobs can be made to wait. | Each submitter gets an equal share of the notaries' cores. Before users' seals could be paused, other jobs' seals [waited for them](user-seals.md#a-seals-fuel-is-bounded-for-the-job). |
-| Take over a coordinator for a while, and stay in after the host is replaced and the secrets are rotated. | The thief's tokens and invitations still work, and workers that it has sent elsewhere [stay there](#updates-membership-and-silent-workers). | The ledger cannot tell who issued a token, and a worker must believe a coordinator about the others. The guide now says to revoke them all. |
-| Have an administrator start or install the worker in one's own folder. | Files are overwritten through links, or one's own program runs at the administrator's next login. | Refusing every command in another user's folder would also refuse a container's volume. |
-| No attacker: retire every notary during one upload. | On real processes, the client was still waiting for the old notaries 90 s later. No job had been acknowledged. | A client keeps the list of notaries with which its upload began. |
+| Take over a coordinator for a while, and stay in after the host is replaced and the secrets are rotated. | The thief's invitations still work ([tokens no longer do](rotation.md#tokens)), and workers that it has sent elsewhere [stay there](#updates-membership-and-silent-workers). | The ledger cannot tell who issued an invitation, and a worker must believe a coordinator about the others. The guide now says to revoke them all. |
 | No attacker: give a notary the wrong tally secret. | It cannot pass a lie or convict anybody, since its tallies have other names. But it cannot seal shards of tables that the others sealed, nor they of its. | It refuses to start only if the fingerprint beside the secret in its configuration differs. |
 
 ## Closed
@@ -225,6 +223,8 @@ administrator who runs `sudo assay worker status --dir` on the attacker's folder
 | Make the flag that asks for the status a link to one of root's files. | **That file was emptied.** | Flags and locks follow no link. | `a_link_in_the_folder_cannot_have_another_file_made_or_emptied` |
 
 Both tests fail without their mends. The first mend has a price: a worker whose folder lies below another user's, as on some containers' volumes, no longer updates itself, and says why.
+Starting or installing a worker there could still overwrite root's files. Root now refuses every worker command in such a folder, so a container must run as its volume's owner.
+Becoming that user would have spared the refusal, but would hand the administrator's terminal to that user's program.
 
 **Recovering from a break-in takes more than the guide said.** On real processes, an operator's token that was made before both secrets were rotated still worked afterwards. By reading, so do invitations,
 and a worker saves whatever list of coordinators it is welcomed with, and asks nobody else while one of those answers. [That stays open](#still-open), and [the guide](../docs/growing.md#if-a-secret-was-stolen) now has the missing steps.
@@ -235,7 +235,7 @@ These were run on real processes, from scripts that are not kept.
 |---|---|
 | During an upload, damage all eight parts that the workers had prefetched: flip a bit, cut them short, swap them, or delete them. | Each of the four jobs gave the reference's root, and nobody was convicted. |
 | Keep pausing four of ten workers for 2 to 4 s, with a staller, a withholder and one that corrupts what it serves among the ten. | Each of three jobs gave the reference's root, and no honest worker was convicted. |
-| Add three hosts, drain all three old ones and begin to rotate both secrets, all in one install, with an upload open. | An earlier result was whole on each new notary, and verified. The upload [did not finish](#still-open). |
+| Add three hosts, drain all three old ones and begin to rotate both secrets, all in one install, with an upload open. | An earlier result was whole on each new notary, and verified. The upload did not finish, which [has since been mended](long-uploads.md). |
 | Sign up as a foreign page could, with a form's content type, or after a preflight request. | Refused. |
 | Send 60 requests for accounts at once, each with another `X-Forwarded-For`. | The queue stopped at the address's limit of 20. |
 | Ask for an existing account's name. Use a request's id as its secret, or its secret as a token. Send the request again after its invitation was revoked. | The first got a new account, and the others nothing. |

@@ -67,6 +67,16 @@ new host the retired one's key, would have left that key on a disk that is being
 The first test with real processes waited five minutes for a grid that was well. It was asking a retired coordinator, which has no link to the leader and reported nobody
 online. An operator would have seen the same, so a retired coordinator now sends the question on to the others.
 
+An independent check then followed the printed steps to the letter, and twice waited for ever. In a grid that was shrinking, one crash during the installs left all three voters up
+and none leading: "everybody" joined all the members' lists, so one host with the earlier settings brought back the two that had been wiped. Only the newest revision's list counts now.
+That is safe, since a member leaves the list only after the log has taken its vote.
+
+Growing has the same wait, and there it cannot be removed. Three members whose logs name three voters and whose settings name five look exactly like three old backups. So that one is mended in the
+steps: a coordinator that waits tells the operator to install the next host. The steps also said to wait for each new host, which cannot be ready before the last is up. Giving the first its vote alone
+would have ended that wait, but takes a grid of one through two voters. The steps now name the coordinator to wait for, and name none for a new or a draining host.
+
+Reading found a third wait. One of five members that had been demoted did not get its vote back until the new hosts, which are installed after it, had caught up.
+
 ## Breaking it on purpose
 
 | Change | Caught by |

@@ -51,6 +51,22 @@ counts only for what expires within a day of the second step. The rule looks at 
 An invitation names the grid's *first* key, whenever it was made. Otherwise a new invitation that met a coordinator with old settings would be told that this is
 another grid, and the worker would stop for good.
 
+**A host that missed the rotation** went on signing with the old key. A client took its first answer for final, so a fetch failed if that host answered first: at once for a user who pinned
+the new key, and for everybody once the day was over. A client whose receipt or capability is refused now asks another coordinator.
+
+## Tokens
+
+A thief on a coordinator can issue tokens and see everybody else's, and those outlived both rotations. The guide said to revoke them one by one, while the thief's own token could make more.
+
+| Option | Why not |
+|---|---|
+| Void tokens when the signing key changes | A routine rotation would lock every user out. |
+| Give tokens a generation, which a rotation raises | The thief writes to the ledger, and can issue a token of a later generation. |
+| Revoke all in one ledger command | It must come after the last host is installed, and nothing would check that it did. |
+| **Hash each token together with the root token** | Chosen. It needs no new secret, and a reason to replace the root token is a reason to doubt all that it could have issued. |
+
+Invitations are left alone: voiding them would send every volunteer away, and a thief's invitation gives only a worker, which is not trusted anyway.
+
 ## What is left
 
 The chain has no way to choose between two successors of one key, so a thief can fork it. A root key that stays off the hosts, as in The Update Framework,

@@ -84,6 +84,8 @@ pub struct Token {
     pub scope: Scope,
     /// Whether the operator has revoked it. That cannot be undone.
     pub revoked: bool,
+    /// The hash of the root token under which it was issued. It is void under any other.
+    pub root: Hash,
 }
 
 /// What an operator can do. Invitations and tokens are named by `Hash::of` their secret.
@@ -117,6 +119,8 @@ pub enum Admin {
         name: String,
         /// What it allows.
         scope: Scope,
+        /// As in [`Token::root`].
+        root: Hash,
     },
     /// Refuses a token from now on.
     RevokeToken(Hash),
@@ -248,8 +252,8 @@ impl Members {
                 Some(id) => self.accounts[id.0 as usize].suspended = false,
                 None => return Outcome::Refused(Refusal::UnknownAccount),
             },
-            Admin::IssueToken { token, name, scope } => {
-                self.tokens.entry(token).or_insert(Token { name, scope, revoked: false });
+            Admin::IssueToken { token, name, scope, root } => {
+                self.tokens.entry(token).or_insert(Token { name, scope, revoked: false, root });
             }
             Admin::RevokeToken(token) => match self.tokens.get_mut(&token) {
                 Some(found) => found.revoked = true,

@@ -47,6 +47,7 @@ impl Grid {
             token: Hash([1; 32]),
             name: OWNER.into(),
             scope: Scope::Submit,
+            root: Hash([2; 32]),
         }));
         grid
     }

@@ -51,7 +51,7 @@ pub struct ClientSettings {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) http: reqwest::Client,
-    coordinators: Arc<Failover>,
+    pub(crate) coordinators: Arc<Failover>,
     token: Arc<str>,
 }
 

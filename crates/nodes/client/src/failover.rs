@@ -35,6 +35,12 @@ impl Failover {
         Self { known, preferred: AtomicUsize::new(0) }
     }
 
+    /// Has the next request go first to another coordinator than the one that answered last. It is for an answer that
+    /// turned out to be useless, as from a host that missed a change of the grid's key.
+    pub fn prefer_another(&self) {
+        self.preferred.fetch_add(1, Relaxed);
+    }
+
     /// Sends `request` to one coordinator after another, until one gives a final answer or `timeout` runs out.
     /// `expected` is extra time that even a healthy one needs, as for a large body.
     pub async fn ask<T, F: Future<Output = Result<T, RequestFailure>>>(

@@ -53,8 +53,8 @@ impl Client {
         pinned: Option<NodeId>,
         progress: &ProgressBar,
     ) -> anyhow::Result<SignedReceipt> {
-        let (mut signed, admission) = tokio::try_join!(self.receipt(job), self.download_capability(job))?;
-        signed.verify(pinned).context("the coordinator's receipt cannot be trusted")?;
+        let capability = async { Ok(self.download_capability(job).await?) };
+        let (mut signed, admission) = tokio::try_join!(self.genuine_receipt(job, pinned), capability)?;
         ensure!(signed.receipt.job == job, "the coordinator sent the receipt of job {}", signed.receipt.job);
         if !is_empty_folder(out).with_context(|| format!("cannot write to {}", out.display()))? {
             return match verify_files(out, selection, pinned) {
@@ -78,6 +78,20 @@ impl Client {
 
         signed.files = listing.files().to_vec();
         staging.publish(&signed).with_context(cannot_write)?;
+        Ok(signed)
+    }
+
+    /// A host that missed a rotation signs with the old key, so a receipt that fails is asked for from the others.
+    async fn genuine_receipt(&self, job: JobId, pinned: Option<NodeId>) -> anyhow::Result<SignedReceipt> {
+        let mut signed = self.receipt(job).await?;
+        for _ in 1..self.coordinators.known.urls().len() {
+            if signed.verify(pinned).is_ok() {
+                break;
+            }
+            self.coordinators.prefer_another();
+            signed = self.receipt(job).await?;
+        }
+        signed.verify(pinned).context("the coordinator's receipt cannot be trusted")?;
         Ok(signed)
     }
 }

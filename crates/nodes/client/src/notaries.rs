@@ -163,6 +163,7 @@ impl NotaryPool {
                 failures.push((notary.url.clone(), failure.to_string()));
                 match failure {
                     RequestFailure::Problem(problem) if problem.cause == Cause::Unauthorized => {
+                        self.list.client.coordinators.prefer_another();
                         self.renew().await?
                     }
                     RequestFailure::Problem(problem) if problem.cause == Cause::Full => full = Some(problem),

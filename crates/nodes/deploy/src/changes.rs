@@ -31,6 +31,8 @@ pub enum Secret {
     SigningKey,
     /// Keeps workers from forging seals
     TallySecret,
+    /// The operator's own token. A new one voids every other token too
+    RootToken,
 }
 
 impl Grid {
@@ -135,7 +137,7 @@ impl Grid {
         Ok(())
     }
 
-    /// Draws a new secret, which the hosts are to learn but not yet use.
+    /// Draws a new secret, which the hosts are to learn but not yet use. Only a root token is used at once.
     pub fn begin_rotation(&mut self, secret: Secret) -> Result<()> {
         match secret {
             Secret::SigningKey => {
@@ -151,6 +153,7 @@ impl Grid {
                 );
                 self.new_tally_secrets.push(Hash(rand::random()));
             }
+            Secret::RootToken => self.root_token = Hash(rand::random()).to_string(),
         }
         self.changes.revision += 1;
         Ok(())

@@ -119,9 +119,17 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::RemoveDrained(dir) => remove_drained(&dir).await?,
         Command::Rotate { secret, dir } => {
             dir.say_how_to_install(&dir.folder().change(|grid| grid.begin_rotation(secret))?, &[]);
-            advise!(
-                "Then run `assay finish-rotation`. Until that is installed too, the old secret is in use."
-            );
+            if secret == Secret::RootToken {
+                advise!("client.toml has the new token. Every other token is then void, so give each user a");
+                advise!("new one from `assay token create`. Under its old name, it has the old one's jobs.");
+            } else {
+                advise!(
+                    "Then run `assay finish-rotation`. Until that is installed too, the old secret is in use."
+                );
+                advise!(
+                    "After a break-in, also run `assay rotate root-token`, which voids the thief's tokens."
+                );
+            }
         }
         Command::FinishRotation(dir) => {
             let status = dir.folder().status().await?;

@@ -216,7 +216,9 @@ impl InvitationFlag {
 impl FolderArgs {
     fn folder(&self) -> anyhow::Result<WorkerFolder> {
         let dir = self.dir.clone().or_else(|| Some(dirs::data_local_dir()?.join("assay").join("worker")));
-        Ok(WorkerFolder::new(&dir.context("you have no data folder, so give one with --dir")?))
+        let folder = WorkerFolder::new(&dir.context("you have no data folder, so give one with --dir")?);
+        folder.check_owner()?;
+        Ok(folder)
     }
 
     fn running(&self) -> anyhow::Result<WorkerFolder> {

@@ -17,6 +17,9 @@ use tempfile::NamedTempFile;
 use crate::settings::{Changes, InvalidSetting, Settings};
 
 const SETTINGS_HEADER: &str = "# Change these on the worker's page, or with `assay worker set`.\n";
+/// How many links within links a path may have, as on Linux.
+#[cfg(unix)]
+const LINKS_MAX: u8 = 40;
 
 /// The path of a worker's folder, with access to each file in it.
 #[derive(Clone)]
@@ -72,7 +75,18 @@ impl WorkerFolder {
         let mut builder = fs::DirBuilder::new();
         #[cfg(unix)]
         std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
-        builder.recursive(true).create(&self.0)
+        // Another user may make it first, after any earlier check.
+        builder.recursive(true).create(&self.0).and_then(|()| self.check_owner())
+    }
+
+    /// Keeps root out of a folder that another user controls. That user could plant links, through which root would
+    /// overwrite any file, or a program that root's next login would run.
+    pub fn check_owner(&self) -> io::Result<()> {
+        #[cfg(unix)]
+        if nix::unistd::geteuid().is_root() {
+            return check_is_roots(&std::path::absolute(&self.0)?, LINKS_MAX);
+        }
+        Ok(())
     }
 
     /// Holds the folder until the file is dropped or the process dies. `None` if a daemon holds it already.
@@ -211,6 +225,30 @@ impl WorkerFolder {
             FlagFile::StatusWanted => "status-wanted",
         })
     }
+}
+
+/// Whoever owns a folder can swap what is in it at any moment. So every step of the path must be root's, and they are
+/// checked from the top down, each inside one that is known to be safe.
+#[cfg(unix)]
+fn check_is_roots(path: &Path, links_left: u8) -> io::Result<()> {
+    use std::os::unix::fs::MetadataExt;
+    for step in path.ancestors().collect::<Vec<_>>().into_iter().rev() {
+        let found = match fs::symlink_metadata(step) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            found => found?,
+        };
+        if found.uid() != 0 {
+            let (step, owner) = (step.display(), found.uid());
+            let why =
+                format!("{step} belongs to another user. Give this command as that user: sudo -u '#{owner}'");
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
+        }
+        if found.is_symlink() {
+            let links_left = links_left.checked_sub(1).ok_or(nix::errno::Errno::ELOOP)?;
+            check_is_roots(&step.with_file_name("").join(fs::read_link(step)?), links_left)?;
+        }
+    }
+    Ok(())
 }
 
 /// The key in this file, in hexadecimal. It is made if there is none.

@@ -227,3 +227,53 @@ fn a_pinned_key_accepts_its_successors_and_no_predecessor() {
     }
     reads.expect_result(&cluster, reads.submit(&cluster, TASKS));
 }
+
+#[test]
+fn a_host_that_missed_a_rotation_fails_no_fetch() {
+    let (mut cluster, reads) = (cluster("--workers 2"), Reads::new("100K", 6));
+    let job = reads.expect_result(&cluster, reads.submit(&cluster, TASKS)).id;
+    let config = |cluster: &Cluster, name: &str| cluster.dir().join(format!("config/{name}.toml"));
+    let old_settings = fs::read(config(&cluster, "coordinator-0")).unwrap();
+    rotate(&mut cluster, Secret::SigningKey);
+    fs::write(config(&cluster, "coordinator-0"), old_settings).unwrap();
+    // The day for which notaries still honour the old key is over.
+    let grace = format!("until = {}", cluster.roster().changes.retired_keys[0].until);
+    for file in cluster.names(Role::Notary).iter().map(|name| config(&cluster, name)) {
+        let settings = fs::read_to_string(&file).unwrap();
+        assert!(settings.contains(&grace));
+        fs::write(&file, settings.replace(&grace, "until = 0")).unwrap();
+    }
+    install(&mut cluster);
+
+    let (first_key, new_key) = (cluster.roster().first_key(), cluster.roster().grid_key);
+    for pinned in [new_key, first_key].map(|key| key.to_string()) {
+        let mut fetch = cluster.command(["job", "fetch", &job.to_string(), "--grid-key", &pinned, "--out"]);
+        fetch.arg(cluster.dir().join(&pinned)).succeed().unwrap();
+    }
+}
+
+#[test]
+fn a_new_root_token_voids_every_token_and_a_successor_inherits_its_jobs() {
+    let (mut cluster, reads) = (cluster("--workers 0 --notaries 1"), Reads::new("100K", 7));
+    let run = |cluster: &Cluster, token: &str, words: &str| {
+        cluster
+            .command(words.split(' '))
+            .env("ASSAY_TOKEN", token)
+            .succeed()
+            .map(|said| said.trim().to_owned())
+    };
+    let old_root = cluster.manifest().token.clone();
+    let thiefs = run(&cluster, &old_root, "token create backups --scope admin").unwrap();
+    let adas = run(&cluster, &old_root, "token create ada").unwrap();
+    let job = run(&cluster, &adas, &format!("job submit {}", reads.file.display())).unwrap();
+
+    change(&mut cluster, GridChange::Rotate { secret: Secret::RootToken });
+    for token in [old_root, thiefs, adas] {
+        let refusal = run(&cluster, &token, "job list").unwrap_err().to_string();
+        assert!(refusal.contains("does not know the token"), "{refusal}");
+    }
+    let tokens = assay_lab::waiting::block_on(cluster.client().tokens()).unwrap();
+    assert!(tokens.len() == 2 && tokens.iter().all(|token| token.revoked));
+    let adas = run(&cluster, &cluster.manifest().token, "token create ada").unwrap();
+    run(&cluster, &adas, &format!("job cancel {job}")).unwrap();
+}

@@ -71,13 +71,19 @@ fn a_pipeline_gets_whole_fastq_records_from_gzip_and_its_user_hears_of_mistakes(
 fn reads_that_yield_no_kmer_or_are_not_dna_draw_a_warning() {
     let (cluster, dir) = (cluster("--workers 1"), tempfile::tempdir().unwrap());
     let dna = "GATTACAGGCCATGACGTTCATTGACCGTAAGCTT";
-    for (name, sequence) in [("short", &dna[..30]), ("protein", "MKVLAAGIVALLLAWSSHEQ"), ("good", dna)] {
+    // Under a quarter of its letters are U, and its start leaves 7 k-mers of 320. A rare N is no cause for a warning.
+    let rna = dna.repeat(10).replace("TT", "UU").replacen('U', "T", 8);
+    let good = [dna.repeat(5), dna.repeat(5)].join("N");
+    for (name, sequence) in
+        [("short", &dna[..30]), ("protein", "MKVLAAGIVALLLAWSSHEQ"), ("good", &good), ("rna", &rna)]
+    {
         fs::write(dir.path().join(name), format!(">a\n{sequence}\n")).unwrap();
     }
-    let mut reference = assay().command("reference --out result short protein good".split(' '));
+    let mut reference = assay().command("reference --out result short protein good rna".split(' '));
     let alone = String::from_utf8(reference.current_dir(&dir).output().unwrap().stderr).unwrap();
-    for said in [submit(&cluster, dir.path(), "short protein good").0, alone] {
+    for said in [submit(&cluster, dir.path(), "short protein good rna").0, alone] {
         assert!(said.contains("warning: short: it yields no k-mer"), "{said}");
+        assert!(said.contains("warning: rna: 97% of its k-mers are skipped"), "{said}");
         assert!(
             said.contains("warning: protein: only 25% of its letters") && !said.contains("good:"),
             "{said}"

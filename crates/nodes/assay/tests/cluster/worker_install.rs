@@ -163,3 +163,31 @@ fn a_double_click_opens_the_page_and_puts_its_token_on_no_command_line() {
     assert!(fs::read_to_string(&opened).unwrap().contains(&link) && link.contains("#token="));
     assert_eq!(fs::metadata(opened).unwrap().permissions().mode() & 0o077, 0);
 }
+
+#[test]
+fn root_starts_and_installs_nothing_in_another_users_folder() {
+    use std::os::unix::fs::{lchown, symlink};
+    let top = tempfile::tempdir().unwrap();
+    let path = |name: &str| top.path().join(name);
+    ["theirs", "roots", "home"].iter().for_each(|name| std::fs::create_dir(path(name)).unwrap());
+    std::fs::write(path("precious"), "kept").unwrap();
+    symlink(path("precious"), path("theirs/worker.log")).unwrap();
+    symlink(path("roots"), path("their-link")).unwrap();
+    symlink("their-link", path("roots-link")).unwrap();
+    if ["theirs", "their-link"].iter().any(|name| lchown(path(name), Some(54321), None).is_err()) {
+        return crate::skip("root, to give a folder to another user");
+    }
+    for dir in ["theirs", "theirs/new", "their-link", "roots-link/new"].map(path) {
+        let run = |verb| {
+            let mut command = crate::assay().command(["worker", verb, "--dir"]);
+            command.arg(&dir).env("HOME", path("home")).env_remove("XDG_CONFIG_HOME").succeed()
+        };
+        let started = run("start");
+        _ = run("stop");
+        assert_eq!(std::fs::read_to_string(path("precious")).unwrap(), "kept");
+        for refusal in [started, run("install"), run("set"), run("leave")] {
+            assert!(refusal.unwrap_err().to_string().contains("sudo -u '#54321'"), "{}", dir.display());
+        }
+    }
+    assert_eq!([path("roots"), path("home")].map(|dir| crate::files_in(&dir).len()), [0, 0]);
+}

@@ -78,19 +78,24 @@ pub async fn issue_token(
     let NewToken { name, scope, secret } = request;
     check_name("a token's name", &name, NAME_BYTES_MAX)?;
     let token = format!("{TOKEN_PREFIX}{}", secret.unwrap_or_else(|| Hash(rand::random())));
-    let (id, scope) = (auth::token_id(&token), auth::scope_stored(scope));
-    propose(&shared, Command::Admin(Admin::IssueToken { token: id, name, scope })).await?;
+    let (id, scope) = (auth::token_id(&shared, &token), auth::scope_stored(scope));
+    propose(
+        &shared,
+        Command::Admin(Admin::IssueToken { token: id, name, scope, root: auth::root_id(&shared) }),
+    )
+    .await?;
     Ok(Json(IssuedToken { id, token }))
 }
 
 /// List tokens, by name.
 #[utoipa::path(get, path = "/v1/tokens", tag = "admin", responses((status = OK, body = Vec<TokenInfo>)))]
-pub async fn tokens(Operator(ledger): Operator) -> Json<Vec<TokenInfo>> {
+pub async fn tokens(State(shared): Api, Operator(ledger): Operator) -> Json<Vec<TokenInfo>> {
+    let root = auth::root_id(&shared);
     let tokens = ledger.members().tokens().iter().map(|(&id, token)| TokenInfo {
         id,
         name: token.name.clone(),
         scope: auth::scope_shown(token.scope),
-        revoked: token.revoked,
+        revoked: token.revoked || token.root != root,
     });
     let mut tokens: Vec<_> = tokens.collect();
     tokens.sort_by(|a, b| a.name.cmp(&b.name));

@@ -53,7 +53,7 @@ impl FromRequestParts<Arc<Shared>> for Submitter {
 
     async fn from_request_parts(request: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
         let ledger = authorize(shared, &request.headers, Scope::Submit).await?;
-        let token = ledger.members().tokens().get(&presented(&request.headers)?);
+        let token = ledger.members().tokens().get(&presented(shared, &request.headers)?);
         let name = token.map(|token| token.name.clone()).unwrap_or_default();
         Ok(Self { name, is_operator: token.is_none_or(|token| token.scope == Scope::Admin), ledger })
     }
@@ -73,16 +73,16 @@ pub async fn read(shared: &Shared) -> Result<Ledger, Problem> {
 }
 
 async fn authorize(shared: &Shared, headers: &HeaderMap, needed: Scope) -> Result<Ledger, Problem> {
-    let token = presented(headers)?;
+    let token = presented(shared, headers)?;
     let ledger = read(shared).await?;
-    check(&ledger, &shared.config.root_token, token, needed)?;
+    check(&ledger, shared, token, needed)?;
     Ok(ledger)
 }
 
 /// Lets a reader see how the nodes are, even with no majority. Only then may a revoked token be accepted.
 pub async fn authorize_diagnosis(shared: &Shared, headers: &HeaderMap) -> Result<(), Problem> {
-    let token = presented(headers)?;
-    let check = |ledger: &Ledger| check(ledger, &shared.config.root_token, token, Scope::Read);
+    let token = presented(shared, headers)?;
+    let check = |ledger: &Ledger| check(ledger, shared, token, Scope::Read);
     match tokio::time::timeout(DIAGNOSIS_TIMEOUT, read(shared)).await {
         Ok(Ok(ledger)) => check(&ledger),
         _ => shared.replica.peek(|ledger| check(ledger)).map_err(|_| {
@@ -93,32 +93,39 @@ pub async fn authorize_diagnosis(shared: &Shared, headers: &HeaderMap) -> Result
 
 /// Reads no ledger, since it is for the time when there is none to trust.
 pub fn authorize_root(shared: &Shared, headers: &HeaderMap) -> Result<(), Problem> {
-    let is_root = presented(headers)? == token_id(&shared.config.root_token);
+    let is_root = presented(shared, headers)? == root_id(shared);
     is_root.then_some(()).ok_or_else(|| Cause::Forbidden.because("this takes the root token itself"))
 }
 
 /// Whether this node's own copy of the ledger knows the token. That exempts a request from the rate limit, and no more.
 pub fn has_known_token(shared: &Shared, headers: &HeaderMap) -> bool {
-    let is_known =
-        |token| shared.replica.peek(|ledger| check(ledger, &shared.config.root_token, token, Scope::Read));
-    presented(headers).and_then(is_known).is_ok()
+    let is_known = |token| shared.replica.peek(|ledger| check(ledger, shared, token, Scope::Read));
+    presented(shared, headers).and_then(is_known).is_ok()
 }
 
 /// Tokens are stored and compared only as hashes, so neither a stolen disk nor timing gives one away.
-pub fn token_id(token: &str) -> Hash {
-    Hash::of(token.as_bytes())
+///
+/// The hash covers the root token too, so a new root token voids every other. Whoever had the old one, or a
+/// coordinator, could make tokens and see those of others. But nothing that they wrote to the ledger can be the hash of
+/// a secret that was drawn later.
+pub fn token_id(shared: &Shared, token: &str) -> Hash {
+    Hash::of_value("assay token", &(&shared.config.root_token, token))
 }
 
-fn presented(headers: &HeaderMap) -> Result<Hash, Problem> {
+pub fn root_id(shared: &Shared) -> Hash {
+    token_id(shared, &shared.config.root_token)
+}
+
+fn presented(shared: &Shared, headers: &HeaderMap) -> Result<Hash, Problem> {
     let words = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     match words {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token_id(token.trim())),
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token_id(shared, token.trim())),
         _ => Err(Cause::Unauthorized.because("no token was sent; add `Authorization: Bearer TOKEN`")),
     }
 }
 
-fn check(ledger: &Ledger, root_token: &str, presented: Hash, needed: Scope) -> Result<(), Problem> {
-    if presented == token_id(root_token) {
+fn check(ledger: &Ledger, shared: &Shared, presented: Hash, needed: Scope) -> Result<(), Problem> {
+    if presented == root_id(shared) {
         return Ok(());
     }
     match ledger.members().tokens().get(&presented) {

@@ -53,12 +53,16 @@ pub struct LetterCounts {
     /// The letters that are `ACGT`.
     pub bases: u64,
     pub kmers: u64,
+    /// How many k-mers there would be if every letter were a base.
+    pub kmers_max: u64,
 }
 
 /// Turns the text of sequences into chunks, which are the units of parts. How the text is split between calls makes no
 /// difference.
 pub struct Packer<'a, 'p> {
     pub seen: LetterCounts,
+    /// How many letters came before this record.
+    record_start: u64,
     k: usize,
     chunk_bases: usize,
     /// The chunk so far: whole sequences, and from `open` on, the one being read.
@@ -72,7 +76,7 @@ impl<'a, 'p> Packer<'a, 'p> {
     pub fn new(k: u32, part_bytes: usize, parts: &'a mut PartWriter<'p>) -> Self {
         let chunk_bases = part_bytes.saturating_mul(4).clamp(CHUNK_BASES_MIN, CHUNK_BASES);
         let (seen, letters, lengths) = Default::default();
-        Self { seen, k: k as usize, chunk_bases, letters, lengths, open: 0, parts }
+        Self { seen, record_start: 0, k: k as usize, chunk_bases, letters, lengths, open: 0, parts }
     }
 
     /// Continues the sequence. Anything but `ACGT`, in either case, breaks it.
@@ -88,6 +92,12 @@ impl<'a, 'p> Packer<'a, 'p> {
             self.append(letters)?;
         }
         Ok(())
+    }
+
+    pub fn end_read(&mut self) {
+        let letters = self.seen.letters - std::mem::replace(&mut self.record_start, self.seen.letters);
+        self.seen.kmers_max += letters.saturating_sub(self.k as u64 - 1);
+        self.end_sequence();
     }
 
     pub fn end_sequence(&mut self) {

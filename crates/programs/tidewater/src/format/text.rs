@@ -19,12 +19,20 @@ pub fn read(contents: InputContents, mut packer: Packer) -> Result<InputSummary,
     Ok(summary)
 }
 
-fn warn_if_not_dna(file: &InputFile, LetterCounts { letters, bases, kmers }: LetterCounts, is_whole: bool) {
+fn warn_if_not_dna(file: &InputFile, seen: LetterCounts, is_whole: bool) {
+    let LetterCounts { letters, bases, kmers, kmers_max } = seen;
     let scope = if is_whole { "" } else { "to judge by its start, " };
     if bases < letters / 2 {
         let percent = 100 * bases / letters;
         file.warn(&format!(
             "{scope}only {percent}% of its letters are A, C, G or T; the rest are skipped. Is it DNA?"
+        ));
+    } else if kmers < kmers_max / 2 {
+        // A few foreign letters are enough: one in ten spoils 96% of the 31-mers.
+        let percent = 100 * (kmers_max - kmers) / kmers_max;
+        file.warn(&format!(
+            "{scope}{percent}% of its k-mers are skipped, for a letter that is not A, C, G or T. \
+             If it is RNA, turn U into T first, as `seqkit seq --rna2dna` does"
         ));
     } else if kmers == 0 {
         file.warn(&format!(
@@ -40,7 +48,7 @@ impl Records for Packer<'_, '_> {
     }
 
     fn end_record(&mut self) -> Result<(), StopReading> {
-        self.end_sequence();
+        self.end_read();
         Ok(())
     }
 }

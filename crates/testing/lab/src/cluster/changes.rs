@@ -133,6 +133,7 @@ fn write(assay: &Assay, lab: &Path, grid: &Grid) -> Result<()> {
     manifest.nodes.retain(|node| node.role == Role::Worker);
     manifest.nodes.splice(..0, trusted);
     manifest.api = grid.coordinators.iter().map(Node::url).collect();
+    manifest.token = grid.root_token.clone();
     manifest.write(lab)
 }
 
