@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{JobId, Pipeline, ProofMethod};
-use assay_program::InputSummary;
+use assay_program::{InputSummary, ProgramFile};
 use assay_protocol::StorageState;
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,8 @@ pub struct Submission {
     pub parts: Vec<PieceRef>,
     /// The names and sizes of the input files, as the client reports them.
     pub inputs: Vec<InputSummary>,
+    /// Likewise, the files that the attachments were read from.
+    pub program_files: Vec<ProgramFile>,
     /// How the job's commitments are to be sampled for audit.
     pub audits: AuditPolicy,
     /// Recorded as the time of submission.

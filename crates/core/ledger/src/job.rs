@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use assay_commitment::{Hash, PieceRef, PieceTable, Root};
 use assay_dataflow::{JobId, Pipeline, ProofMethod, TaskId};
-use assay_program::InputSummary;
+use assay_program::{InputSummary, ProgramFile};
 use assay_protocol::{PersistedOutput, manifest};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,8 @@ pub struct Job {
     pub pipeline: Arc<Pipeline>,
     /// The names and sizes of its input files.
     pub inputs: Arc<Vec<InputSummary>>,
+    /// The names of its modules and side inputs.
+    pub program_files: Arc<Vec<ProgramFile>>,
     /// The parts of its input, in order. Empty once the job has ended.
     pub parts: Arc<Vec<PieceRef>>,
     /// The hash of the list of parts, and their size in all.
@@ -202,7 +204,7 @@ impl StageCounts {
 
 impl Job {
     pub(crate) fn new(number: u64, upload: &Upload, submission: Submission, stored_bytes: u64) -> Self {
-        let Submission { job: id, pipeline, parts, inputs, audits, at, name } = submission;
+        let Submission { job: id, pipeline, parts, inputs, program_files, audits, at, name } = submission;
         let blank = Arc::new(Task::default());
         let parts = PieceTable(parts);
         Self {
@@ -219,6 +221,7 @@ impl Job {
             stored_bytes,
             is_deleted: false,
             inputs: Arc::new(inputs),
+            program_files: Arc::new(program_files),
             input: PieceRef { hash: parts.root().0, bytes: parts.bytes() },
             parts: Arc::new(parts.0),
             audits,
@@ -344,10 +347,11 @@ impl Job {
         }
     }
 
-    /// The list of input files can take 8 MB, and only a receipt needs more than the first. Returns what the job
+    /// The list of input files can take 12 MB, and only a receipt needs more than the first. Returns what the job
     /// stored.
     pub(crate) fn drop_data(&mut self) -> u64 {
         self.inputs = Arc::new(self.inputs.iter().take(1).cloned().collect());
+        self.program_files = Arc::default();
         std::mem::take(&mut self.stored_bytes)
     }
 }

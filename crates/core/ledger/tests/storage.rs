@@ -81,7 +81,17 @@ impl Grid {
         let pipeline = Pipeline { parts: parts.len() as u32, ..self.pipeline.clone() };
         let (job, parts, audits) = (JobId(job), parts.to_vec(), AuditPolicy::Weighted);
         self.apply(Command::Submit(
-            Submission { job, pipeline, parts, inputs: vec![], audits, at: 0, name: None }.into(),
+            Submission {
+                program_files: Vec::new(),
+                job,
+                pipeline,
+                parts,
+                inputs: vec![],
+                audits,
+                at: 0,
+                name: None,
+            }
+            .into(),
         ))
     }
 

@@ -4,6 +4,9 @@
 //! yields fills whole parts, and what is left over is joined with other slices' leftovers in a fixed order (`parts`).
 //! Nothing in that depends on the number of threads or on their timing, so the same files always give the same parts,
 //! and an upload can resume. The parts do not keep the order of the records.
+//!
+//! SHA-256 cannot be split. So while a file that is read whole is hashed as it passes, one that is split is read a
+//! second time, by a thread that runs beside the others.
 
 mod parts;
 mod slices;
@@ -27,7 +30,7 @@ use self::{
     parts::Leftovers,
     slices::{FileSlice, Slices},
 };
-use crate::{CutError, InputFile, InputSummary, text::InputContents};
+use crate::{CutError, InputFile, InputSummary, Sha256, text::InputContents};
 
 /// Finding a slice's start costs as much as reading 100 kB.
 const SLICE_BYTES_MIN: u64 = 4 << 20;
@@ -145,7 +148,15 @@ pub fn cut_in_parallel(
         emit,
         encode,
     };
+    let (unhashed, next_unhashed) = (Vec::from_iter(cut.slices.split_files_to_hash()), AtomicUsize::new(0));
     thread::scope(|scope| {
+        for _ in 0..threads.min(unhashed.len()) {
+            scope.spawn(|| {
+                while let Some(first_slice) = unhashed.get(next_unhashed.fetch_add(1, Relaxed)) {
+                    cut.hash(first_slice);
+                }
+            });
+        }
         // One program may be writing to all the pipes, and would stop at the first that nobody reads.
         for pipe in &cut.slices.pipes {
             scope.spawn(|| cut.read(pipe));
@@ -183,7 +194,20 @@ impl<E: Fn(InputContents, &mut PartWriter) -> Result<InputSummary, CutError> + S
     }
 
     fn read(&self, slice: &FileSlice) {
-        let Err(error) = self.try_read(slice) else { return };
+        if let Err(error) = self.try_read(slice) {
+            self.fail(slice, error);
+        }
+    }
+
+    fn hash(&self, first_slice: &FileSlice) {
+        match Sha256::of_file(&self.slices.files[first_slice.file], &self.stop) {
+            Ok(sha256) => self.summaries.lock().unwrap()[first_slice.file].sha256 = Some(sha256),
+            Err(_) if self.stop.load(Relaxed) => {}
+            Err(error) => self.fail(first_slice, error),
+        }
+    }
+
+    fn fail(&self, slice: &FileSlice, error: CutError) {
         let mut failure = self.failure.lock().unwrap();
         // The first failure stands, unless the same file has an earlier one.
         if failure.as_ref().is_none_or(|(first, _)| slice.file == first.file && slice.index < first.index) {

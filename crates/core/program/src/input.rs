@@ -10,6 +10,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
+use crate::Sha256;
+
 type Open = dyn Fn(Range<u64>) -> io::Result<Box<dyn Read + Send>> + Send + Sync;
 
 /// An input file: on a client's disk, in a bucket, or a pipe. It is not opened until it is read, since there may be
@@ -22,6 +24,7 @@ pub struct InputFile {
     open: Arc<Open>,
     on_warning: Arc<dyn Fn(String) + Send + Sync>,
     pub(crate) on_progress: Arc<dyn Fn(u64) + Send + Sync>,
+    pub(crate) wants_checksum: bool,
 }
 
 impl InputFile {
@@ -40,7 +43,14 @@ impl InputFile {
         open: impl Fn(Range<u64>) -> io::Result<Box<dyn Read + Send>> + Send + Sync + 'static,
     ) -> Self {
         let (on_warning, on_progress) = (Arc::new(drop), Arc::new(drop));
-        Self { name: name.into(), bytes: Some(bytes), open: Arc::new(open), on_warning, on_progress }
+        Self {
+            name: name.into(),
+            bytes: Some(bytes),
+            open: Arc::new(open),
+            on_warning,
+            on_progress,
+            wants_checksum: false,
+        }
     }
 
     /// A file or a named pipe on this machine.
@@ -66,6 +76,11 @@ impl InputFile {
     /// Sets the function that is called with the length of each read. The lengths add up to the file's size.
     pub fn on_progress(self, advance: impl Fn(u64) + Send + Sync + 'static) -> Self {
         Self { on_progress: Arc::new(advance), ..self }
+    }
+
+    /// Sets whether the file's [summary](InputSummary) is to have its SHA-256.
+    pub fn with_checksum(self, wants_checksum: bool) -> Self {
+        Self { wants_checksum, ..self }
     }
 
     /// Its size, unless it is a pipe.
@@ -115,18 +130,32 @@ pub struct InputSummary {
     pub bytes: u64,
     /// How many records those held.
     pub records: u64,
+    /// The checksum of the whole file, before decompression, if that was [asked for](InputFile::with_checksum).
+    pub sha256: Option<Sha256>,
+}
+
+/// A module or a side input of a user's pipeline.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramFile {
+    /// Its path, as the pipeline file gives it.
+    pub name: String,
+    /// The checksum of the file, before decompression.
+    pub sha256: Sha256,
+    /// The places of its pieces among the program's attachments.
+    pub attachments: Range<usize>,
 }
 
 impl InputSummary {
     /// For a file of which nothing was read.
     pub fn unread(file: &InputFile) -> Self {
-        Self { name: file.name.clone(), bytes: 0, records: 0 }
+        Self { name: file.name.clone(), bytes: 0, records: 0, sha256: None }
     }
 
     /// Adds what was read in another slice or share of the same file.
     pub fn add(&mut self, other: &Self) {
         self.bytes += other.bytes;
         self.records += other.records;
+        self.sha256 = self.sha256.or(other.sha256);
     }
 }
 

@@ -9,6 +9,7 @@
 
 #![warn(missing_docs)]
 
+mod checksum;
 mod cut;
 mod input;
 mod parallel;
@@ -19,10 +20,11 @@ mod seal;
 mod tally;
 pub mod text;
 
+pub use checksum::Sha256;
 pub use cut::{
     CutOptions, Emit, Growth, InputShare, PartPlace, PartWriter, collect_parts, cut_in_parallel, in_order,
 };
-pub use input::{CutError, InputFile, InputSummary};
+pub use input::{CutError, InputFile, InputSummary, ProgramFile};
 pub use parallel::in_parallel;
 pub use preemption::Preemptor;
 pub use program::{Catalog, Fault, Program, Sink, Workspace};

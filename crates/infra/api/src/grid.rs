@@ -1,8 +1,7 @@
 //! The grid as a whole: its own machines, its volunteers, and its convictions.
 
-use assay_commitment::{NodeId, Signed};
-use assay_dataflow::JobId;
-use assay_protocol::{Build, Commitment};
+use assay_commitment::NodeId;
+use assay_protocol::Build;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -190,42 +189,12 @@ pub struct OnlineWorker {
     pub connected_at: u64,
 }
 
-/// Two signed answers for the same program and inputs: the worker's, and a notary's that differs.
+/// A conviction, as those who hold a token see it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Conviction {
-    /// The worker that signed the wrong answer.
-    #[schema(value_type = String)]
-    pub worker: NodeId,
-    /// The name of that worker's account.
+    /// The name of the worker's account.
     pub account: String,
-    /// The job that the task belongs to.
-    #[schema(value_type = String)]
-    pub job: JobId,
-    /// The name of the task's stage.
-    pub stage: String,
-    /// The task's index in that stage.
-    pub task: u32,
-    /// What brought the task before a notary: `audit`, `spot-check`, `seal` or `notary-run`.
-    pub caught_by: String,
-    /// When the ledger recorded the conviction, in Unix time.
-    pub at: u64,
-    /// The worker's signed commitment.
-    #[schema(value_type = Object)]
-    pub lie: Signed<Commitment>,
-    /// The notary's signed commitment.
-    #[schema(value_type = Object)]
-    pub truth: Signed<Commitment>,
-}
-
-impl Conviction {
-    /// Whether the two signatures are genuine, and contradict each other about one task. Their manifests
-    /// may differ, if a producer was redone in between and changed only pieces that this task does not read.
-    pub fn is_evident(&self) -> bool {
-        let (Ok(lie), Ok(truth)) = (self.lie.verify(self.worker), self.truth.verify(self.truth.signer))
-        else {
-            return false;
-        };
-        let subject = |signed: &Commitment| (signed.job, signed.task, signed.program);
-        subject(lie) == subject(truth) && lie.root != truth.root
-    }
+    /// What a receipt says of it.
+    #[serde(flatten)]
+    pub evidence: crate::Evidence,
 }

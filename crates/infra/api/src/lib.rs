@@ -35,7 +35,9 @@ pub use public::{
     ApprovedRequest, Download, NewAccountRequest, PendingRequest, PublicProgress, PublicSummary,
     RankedAccount, RankedTeam, RequestSecret, RequestStatus,
 };
-pub use receipt::{BadReceipt, RECEIPT_FILE, Receipt, RemainingRisk, SignedReceipt, StageProof};
+pub use receipt::{
+    BadReceipt, Evidence, RECEIPT_FILE, Receipt, Receipt1, RemainingRisk, SignedReceipt, StageProof,
+};
 pub use status::{
     Activity, JobInput, JobProgress, JobStatus, MissingProgram, Phase, StageActivity, StageStatus,
     StatusQuery, numeric_params,

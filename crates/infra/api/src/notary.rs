@@ -84,6 +84,8 @@ pub struct Import {
     pub part_bytes: u64,
     /// This notary's share of the work.
     pub share: InputShare,
+    /// Whether to work out each object's SHA-256.
+    pub checksums: bool,
 }
 
 /// One line of the reply to an [`Import`]. The import stops if the client disconnects or does not read, and a repeat

@@ -6,14 +6,16 @@
 //!
 //! The sentences in this file are part of what is signed. They must never change: see `docs/compatibility.md`.
 
+mod format_1;
+
 use assay_commitment::{Hash, NodeId, PieceRef, SecretKey, Signed, Statement};
 use assay_dataflow::{JobId, Listing, Pipeline, ProgramRef, ProofMethod, ResultFile};
-use assay_program::InputSummary;
-use assay_protocol::KeyChain;
-use serde::{Deserialize, Serialize};
+use assay_program::{InputSummary, ProgramFile};
+use assay_protocol::{Commitment, KeyChain};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use utoipa::ToSchema;
 
-use crate::Conviction;
+pub use self::format_1::Receipt1;
 
 /// The name of the receipt in a folder of fetched results.
 pub const RECEIPT_FILE: &str = "receipt.json";
@@ -21,6 +23,8 @@ pub const RECEIPT_FILE: &str = "receipt.json";
 /// What the grid signs about a finalized job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
+    /// [`Receipt::FORMAT`], unless this was read from the file of an earlier release.
+    pub format: u64,
     /// The job's id.
     #[schema(value_type = String)]
     pub job: JobId,
@@ -33,6 +37,9 @@ pub struct Receipt {
     /// The program that was run, with its version and parameters.
     #[schema(value_type = Object)]
     pub program: ProgramRef,
+    /// Its modules and side inputs, as the submitter described them.
+    #[schema(value_type = Vec<Object>)]
+    pub program_files: Vec<ProgramFile>,
     /// The input files, as the submitter described them.
     #[schema(value_type = Vec<Object>)]
     pub inputs: Vec<InputSummary>,
@@ -43,12 +50,58 @@ pub struct Receipt {
     pub stages: Vec<StageProof>,
     /// The chance that the result is wrong all the same, and the assumptions behind that figure.
     pub risk: RemainingRisk,
-    /// The convictions that affected this job, with their evidence.
-    pub convictions: Vec<Conviction>,
+    /// The evidence for each conviction that affected this job.
+    pub convictions: Vec<Evidence>,
+}
+
+impl Receipt {
+    /// The format of the receipts that this release signs.
+    pub const FORMAT: u64 = 2;
 }
 
 impl Statement for Receipt {
-    const DOMAIN: &'static str = "assay receipt";
+    const DOMAIN: &'static str = "assay receipt 2";
+}
+
+/// Two signed answers for the same program and inputs: a worker's, and a notary's that differs.
+///
+/// It names the worker's key and not its account. A receipt is published, and cannot be edited or withdrawn, while a
+/// wrong answer may come of a volunteer's bad memory.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Evidence {
+    /// The worker that signed the wrong answer.
+    #[schema(value_type = String)]
+    pub worker: NodeId,
+    /// The job that the task belongs to.
+    #[schema(value_type = String)]
+    pub job: JobId,
+    /// The name of the task's stage.
+    pub stage: String,
+    /// The task's index in that stage.
+    pub task: u32,
+    /// What brought the task before a notary: `audit`, `spot-check`, `seal` or `notary-run`.
+    pub caught_by: String,
+    /// When the ledger recorded the conviction, in Unix time.
+    pub at: u64,
+    /// The worker's signed commitment.
+    #[schema(value_type = Object)]
+    pub lie: Signed<Commitment>,
+    /// The notary's signed commitment.
+    #[schema(value_type = Object)]
+    pub truth: Signed<Commitment>,
+}
+
+impl Evidence {
+    /// Whether the two signatures are genuine, and contradict each other about one task. Their manifests
+    /// may differ, if a producer was redone in between and changed only pieces that this task does not read.
+    pub fn is_evident(&self) -> bool {
+        let (Ok(lie), Ok(truth)) = (self.lie.verify(self.worker), self.truth.verify(self.truth.signer))
+        else {
+            return false;
+        };
+        let subject = |signed: &Commitment| (signed.job, signed.task, signed.program);
+        subject(lie) == subject(truth) && lie.root != truth.root
+    }
 }
 
 /// How one stage of a job was proven.
@@ -175,7 +228,7 @@ pub enum BadReceipt {
     /// It declares this format number, which only a later release can check.
     #[error("it is in receipt format {0}, which this release of assay lacks; check it with a later one")]
     LaterFormat(u64),
-    /// The signature is good, but the encoding is not canonical or `files` does not match the listing.
+    /// The encoding is not canonical, or `files` does not match the listing.
     #[error("it was edited after it was fetched")]
     Rewritten,
     /// The signature, or the chain of key changes, does not verify.
@@ -210,41 +263,60 @@ impl SignedReceipt {
     /// own receipts and those of its successors, but not those of the keys before it.
     pub fn verify(&self, pinned: Option<NodeId>) -> Result<(), BadReceipt> {
         let signed = Signed { body: self.receipt.clone(), signer: self.grid_key, signature: self.signature };
-        signed.verify(self.grid_key).map_err(|_| BadReceipt::Forged)?;
-        let first = self.key_changes.0.first().map_or(self.grid_key, |change| change.signer);
-        let is_whole = self.key_changes.up_to(self.grid_key) == self.key_changes
-            && self.key_changes.leads(first, self.grid_key);
-        match pinned {
-            _ if !is_whole => Err(BadReceipt::Forged),
-            Some(pinned) if !self.key_changes.leads(pinned, self.grid_key) => {
-                Err(BadReceipt::OtherGrid { signer: self.grid_key, pinned })
-            }
-            _ => Ok(()),
-        }
+        check_signature(&signed, &self.key_changes, pinned)
     }
 
     /// The contents of `receipt.json`.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = serde_json::to_vec_pretty(self).expect("a receipt always serializes");
-        bytes.push(b'\n');
-        bytes
+        canonical(self)
     }
 
-    /// Accepts exactly what [`Self::encode`] writes, genuinely signed.
+    /// Accepts exactly what [`Self::encode`] writes, or wrote in an earlier release, genuinely signed.
+    ///
+    /// A receipt of an earlier format is converted, so what is returned cannot be verified or encoded again.
     pub fn decode(bytes: &[u8], pinned: Option<NodeId>) -> Result<Self, BadReceipt> {
-        /// The first format has no such field. Any later one must, so that it is not taken for a forgery here.
         #[derive(Deserialize)]
         struct Versioned {
-            format: u64,
+            format: Option<u64>,
         }
-        if let Ok(Versioned { format }) = serde_json::from_slice(bytes) {
-            return Err(BadReceipt::LaterFormat(format));
-        }
-        let signed: Self = serde_json::from_slice(bytes)?;
-        signed.verify(pinned)?;
+        let signed = match serde_json::from_slice::<Versioned>(bytes)?.format {
+            None => format_1::decode(bytes, pinned)?,
+            Some(Receipt::FORMAT) => {
+                let signed: Self = decode_canonical(bytes)?;
+                signed.verify(pinned).map(|()| signed)?
+            }
+            Some(other) => return Err(BadReceipt::LaterFormat(other)),
+        };
         let listing = Listing::new(signed.files.clone());
         let is_listed =
             listing.files() == signed.files && PieceRef::of(&listing.encode()) == signed.receipt.listing;
-        if is_listed && signed.encode() == bytes { Ok(signed) } else { Err(BadReceipt::Rewritten) }
+        if is_listed { Ok(signed) } else { Err(BadReceipt::Rewritten) }
     }
+}
+
+fn check_signature<S: Statement>(
+    signed: &Signed<S>,
+    key_changes: &KeyChain,
+    pinned: Option<NodeId>,
+) -> Result<(), BadReceipt> {
+    let signer = signed.signer;
+    signed.verify(signer).map_err(|_| BadReceipt::Forged)?;
+    let first = key_changes.0.first().map_or(signer, |change| change.signer);
+    let is_whole = key_changes.up_to(signer) == *key_changes && key_changes.leads(first, signer);
+    match pinned {
+        _ if !is_whole => Err(BadReceipt::Forged),
+        Some(pinned) if !key_changes.leads(pinned, signer) => Err(BadReceipt::OtherGrid { signer, pinned }),
+        _ => Ok(()),
+    }
+}
+
+fn canonical(receipt: &impl Serialize) -> Vec<u8> {
+    let mut bytes = serde_json::to_vec_pretty(receipt).expect("a receipt always serializes");
+    bytes.push(b'\n');
+    bytes
+}
+
+fn decode_canonical<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, BadReceipt> {
+    let receipt = serde_json::from_slice(bytes)?;
+    if canonical(&receipt) == bytes { Ok(receipt) } else { Err(BadReceipt::Rewritten) }
 }

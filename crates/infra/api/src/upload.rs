@@ -2,7 +2,7 @@
 
 use assay_commitment::{Hash, NodeId, Signed};
 use assay_dataflow::{JobId, Pipeline};
-use assay_program::InputSummary;
+use assay_program::{InputSummary, ProgramFile};
 use assay_protocol::StorageAck;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -71,6 +71,10 @@ pub struct Submission {
     /// The files that the parts were cut from, for the receipt.
     #[schema(value_type = Vec<Object>)]
     pub inputs: Vec<InputSummary>,
+    /// The files that the attachments were read from, for the receipt.
+    #[serde(default)]
+    #[schema(value_type = Vec<Object>)]
+    pub program_files: Vec<ProgramFile>,
     /// What to call the job. Everybody with a token sees it, and so do the volunteers who work on the job.
     #[serde(default)]
     pub name: Option<String>,

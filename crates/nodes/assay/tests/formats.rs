@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::Result;
-use assay_api::{JobStatus, Receipt};
+use assay_api::{JobStatus, Receipt, Receipt1};
 use assay_commitment::Signed;
 use assay_dataflow::Listing;
 use assay_deploy::Node;
@@ -58,9 +58,10 @@ fn sessions_keep_their_released_format() {
 
 #[test]
 fn what_users_hold_keeps_its_released_format() {
-    let published = Schema::default().with::<Receipt>("receipt").with::<Listing>("listing");
+    let published = Schema::default().with::<Receipt1>("receipt").with::<Listing>("listing");
     published.check("results", VersionedBy::Format);
     Schema::default()
+        .with::<Receipt>("receipt-2")
         .with::<Invitation>("invitation")
         .with::<Signed<ClientCapability>>("client-capability")
         .with::<Signed<StorageAck>>("storage-ack")

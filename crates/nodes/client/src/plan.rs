@@ -4,7 +4,7 @@
 use assay_api::Fleet;
 use assay_commitment::{Piece, PieceRef};
 use assay_dataflow::Pipeline;
-use assay_program::CutOptions;
+use assay_program::{CutOptions, ProgramFile};
 use assay_sandbox::UserPipeline;
 use assay_tidewater::{Params, plan};
 
@@ -43,6 +43,11 @@ pub trait JobPlanner: Send + Sync {
 
     /// The bytes of the program's attachments, in order.
     fn attachments(&self) -> &[Piece] {
+        &[]
+    }
+
+    /// The files that the attachments were read from.
+    fn program_files(&self) -> &[ProgramFile] {
         &[]
     }
 }
@@ -131,5 +136,9 @@ impl JobPlanner for UserPipeline {
 
     fn attachments(&self) -> &[Piece] {
         &self.attachments
+    }
+
+    fn program_files(&self) -> &[ProgramFile] {
+        &self.program_files
     }
 }

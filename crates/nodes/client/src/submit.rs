@@ -35,6 +35,8 @@ pub struct JobRequest {
     pub key: String,
     /// How many threads read local files. The parts do not depend on it.
     pub threads: usize,
+    /// Whether the receipt is to have each input file's SHA-256.
+    pub checksums: bool,
     /// What to call the job. A retry under the same key keeps the name that was acknowledged first.
     pub name: Option<String>,
 }
@@ -102,7 +104,7 @@ impl Client {
 
     async fn complete(
         &self,
-        JobRequest { plan, input, key, threads, name }: &JobRequest,
+        JobRequest { plan, input, key, threads, checksums, name }: &JobRequest,
         upload: &Upload,
         samples: &[InputSample],
         fleet: Fleet,
@@ -110,7 +112,7 @@ impl Client {
         progress: &ProgressBar,
     ) -> anyhow::Result<()> {
         let cutting = plan.cutting(&upload.draft, samples).threads(*threads);
-        let cutter = |files| Cutter::start(program, files, cutting, progress);
+        let cutter = |files| Cutter::start(program, files, cutting, *checksums, progress);
         if let Some(submitted) = upload.submitted_input {
             // Files of the same sizes may still differ. Objects in a bucket are taken by their URLs and size.
             let InputSource::Files(files) = input else { return Ok(()) };
@@ -123,15 +125,25 @@ impl Client {
         let attachments = uploader.attach(plan.attachments()).await?;
         let (parts, inputs) = match input {
             InputSource::Files(files) => uploader.send(cutter(files)).await?,
-            InputSource::Bucket(urls) => uploader.import(urls, cutting.part_bytes, samples[0].0).await?,
+            InputSource::Bucket(urls) => {
+                uploader.import(urls, cutting.part_bytes, *checksums, samples[0].0).await?
+            }
         };
         let acks: BTreeMap<_, _> = parts.iter().map(|ack| (ack.body.piece, ack)).collect();
         let names = plan.arrange(parts.iter().map(|ack| ack.body.piece).collect());
         let parts = names.iter().map(|name| acks[name].clone()).collect();
         let sizes: Vec<u64> = names.iter().map(|name| name.bytes).collect();
         let pipeline = valid(plan.finish(&upload.draft, samples, fleet, &sizes))?;
-        let submission =
-            Submission { id: upload.id, pipeline, parts, attachments, inputs, name: name.clone() };
+        let program_files = plan.program_files().into();
+        let submission = Submission {
+            id: upload.id,
+            pipeline,
+            parts,
+            attachments,
+            inputs,
+            program_files,
+            name: name.clone(),
+        };
         self.acknowledgement(&uploader, submission, pipes(samples) > 0).await
     }
 

@@ -65,9 +65,10 @@ impl Cutter {
         program: Arc<dyn Program>,
         files: &[LocalFile],
         cutting: CutOptions,
+        checksums: bool,
         read: &ProgressBar,
     ) -> Self {
-        let files: Vec<_> = files.iter().map(|file| file.counted(read)).collect();
+        let files: Vec<_> = files.iter().map(|file| file.counted(read).with_checksum(checksums)).collect();
         let (sender, parts) = mpsc::channel(1);
         let thread = tokio::task::spawn_blocking(move || {
             program.cut(&files, &cutting, &|place, bytes| {

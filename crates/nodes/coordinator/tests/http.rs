@@ -117,6 +117,7 @@ fn pipeline() -> Pipeline {
 fn submission(id: JobId, part: &[u8]) -> Submission {
     let ack = |bytes| vec![notary().sign(StorageAck { job: id, piece: PieceRef::of(bytes) })];
     Submission {
+        program_files: Vec::new(),
         id,
         pipeline: pipeline(),
         parts: ack(part),

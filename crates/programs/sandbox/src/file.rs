@@ -10,6 +10,7 @@ use std::{
 
 use assay_commitment::{Hash, Piece};
 use assay_dataflow::{Edge, Extra, Pipeline, ProofMethod, Risk, Stage};
+use assay_program::{ProgramFile, Sha256};
 use serde::Deserialize;
 use toml::Spanned;
 
@@ -32,6 +33,8 @@ pub struct UserPipeline {
     pub draft: Pipeline,
     /// The draft's attachments: its modules, and the pieces of its side inputs.
     pub attachments: Vec<Piece>,
+    /// The files that those were read from, for the receipt.
+    pub program_files: Vec<ProgramFile>,
     /// The size of the parts that the input is to be cut into.
     pub part_bytes: usize,
     /// How many accounts must repeat each task that has no seal, to bring the job under its risk.
@@ -93,6 +96,7 @@ struct StageEntry {
 struct Attachments {
     pieces: Vec<Piece>,
     sides: BTreeMap<PathBuf, Range<usize>>,
+    files: Vec<ProgramFile>,
 }
 
 impl UserPipeline {
@@ -128,7 +132,7 @@ impl PipelineParser<'_> {
             input: input.clone(),
             kernels: entries.iter().map(&mut kernel).collect::<Result<_, _>>()?,
         };
-        let attachments = attachments.pieces;
+        let Attachments { pieces: attachments, files: program_files, .. } = attachments;
         let program = params.program(attachments.iter().map(Piece::name).collect());
 
         let unsealed = entries.iter().map(|entry| entry.get_ref()).filter(|entry| entry.seal.is_none());
@@ -152,7 +156,13 @@ impl PipelineParser<'_> {
         for (at, entry) in (0..).zip(entries) {
             params.check_proof_method(&draft, at).map_err(|cause| self.refuse_stage(entry, cause))?;
         }
-        Ok(UserPipeline { draft, attachments, part_bytes: input.part_bytes as usize, auditors })
+        Ok(UserPipeline {
+            draft,
+            attachments,
+            program_files,
+            part_bytes: input.part_bytes as usize,
+            auditors,
+        })
     }
 
     /// Puts the stages in the order that data flows through them.
@@ -228,17 +238,19 @@ impl PipelineParser<'_> {
         &self,
         path: &Path,
         pinned: Option<Hash>,
-        Attachments { pieces, .. }: &mut Attachments,
+        Attachments { pieces, files, .. }: &mut Attachments,
     ) -> Result<(usize, Exports), String> {
         let in_module = |cause| format!("{}: {cause}", path.display());
         let wasm = read_module(&self.path.with_file_name(path)).map_err(in_module)?;
         let exports = admit::admit(&wasm).map_err(in_module)?.exports;
-        let module = Piece::from_bytes(wasm);
+        let (sha256, module) = (Sha256::of(&wasm), Piece::from_bytes(wasm));
         let hash = module.name().hash;
         if pinned.is_some_and(|pinned| pinned != hash) {
             return Err(in_module(format!("has hash {hash}, which is not the one pinned by `blake3`")));
         }
         let place = pieces.iter().position(|known| known.name().hash == hash).unwrap_or_else(|| {
+            let (name, attachments) = (path.display().to_string(), pieces.len()..pieces.len() + 1);
+            files.push(ProgramFile { name, sha256, attachments });
             pieces.push(module);
             pieces.len() - 1
         });
@@ -252,13 +264,14 @@ impl PipelineParser<'_> {
         input: &InputSettings,
         attachments: &mut Attachments,
     ) -> Result<Range<usize>, String> {
-        let Attachments { pieces, sides } = attachments;
+        let Attachments { pieces, sides, files } = attachments;
         if !sides.contains_key(path) {
-            let first = pieces.len();
-            pieces.extend(
-                side::cut(self.path.with_file_name(path), input.inflate).map_err(|why| why.to_string())?,
-            );
-            sides.insert(path.into(), first..pieces.len());
+            let (cut, sha256) =
+                side::cut(self.path.with_file_name(path), input.inflate).map_err(|why| why.to_string())?;
+            let places = pieces.len()..pieces.len() + cut.len();
+            pieces.extend(cut);
+            files.push(ProgramFile { name: path.display().to_string(), sha256, attachments: places.clone() });
+            sides.insert(path.into(), places);
         }
         Ok(sides[path].clone())
     }

@@ -10,22 +10,23 @@ use std::{
 };
 
 use assay_commitment::{Extent, Piece};
-use assay_program::{CutError, InputFile, text::InputContents};
+use assay_program::{CutError, InputFile, Sha256, text::InputContents};
 use tempfile::NamedTempFile;
 
 /// Half of the most that a notary takes in one request.
 const CHUNK_BYTES: u64 = 64 << 20;
 
 /// The pieces lie in temporary files, so a side input may be larger than memory, and may change once it is read.
-pub fn cut(path: PathBuf, inflate: bool) -> Result<Vec<Piece>, CutError> {
+pub fn cut(path: PathBuf, inflate: bool) -> Result<(Vec<Piece>, Sha256), CutError> {
     let file = InputFile::new(path.display().to_string(), move || Ok(Box::new(File::open(&path)?)));
+    let file = file.with_checksum(true);
     let mut contents =
         if inflate { InputContents::open(&file) } else { InputContents::open_verbatim(&file) }?;
     let mut pieces = Vec::new();
     loop {
         match next_piece(contents.reader()) {
             Ok(Some(piece)) => pieces.push(piece),
-            Ok(None) => return Ok(pieces),
+            Ok(None) => return Ok((pieces, contents.summary(0).sha256.expect("it was read to its end"))),
             Err(cause) => {
                 return Err(
                     contents.explain(format!("after byte {}", pieces.len() as u64 * CHUNK_BYTES), cause)

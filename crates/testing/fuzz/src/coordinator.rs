@@ -427,6 +427,7 @@ fn opening_commands(choice: u8) -> Vec<Command> {
         expected_bytes: 0,
     };
     let submission = Submission {
+        program_files: Vec::new(),
         job: JOB,
         pipeline,
         parts,

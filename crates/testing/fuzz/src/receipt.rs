@@ -31,10 +31,12 @@ static GENUINE: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
     [(0, KeyChain::default()), (1, rotated)].map(|(number, key_changes)| {
         let (pipeline, files) = (pipeline(number), vec![ResultFile::new("{}", 0, PieceRef::of(b"file"))]);
         let receipt = Receipt {
+            format: Receipt::FORMAT,
+            program_files: Vec::new(),
             job: JOB,
             root: Hash([1; 32]),
             listing: PieceRef::of(&Listing::new(files.clone()).encode()),
-            inputs: vec![InputSummary { name: "reads.fq".into(), bytes: 1000, records: 3 }],
+            inputs: vec![InputSummary { name: "reads.fq".into(), bytes: 1000, records: 3, sha256: None }],
             input_root: Hash([2; 32]),
             stages: StageProof::of(&pipeline),
             risk: RemainingRisk::of(&pipeline),

@@ -65,6 +65,7 @@ impl Sim {
         let JobData { model, pipeline, .. } = &self.jobs[&job];
         let parts = (0..model.parts).map(|part| self.part_name(job, part)).collect();
         let submission = Submission {
+            program_files: Vec::new(),
             job,
             pipeline: pipeline.clone(),
             parts,

@@ -13,7 +13,17 @@ fn submit(pipeline: Pipeline, parts: Vec<PieceRef>) -> Grid {
     grid.apply(Command::Open(Upload { draft: with_reducers(4).into(), ..*upload }.into()));
     let audits = AuditPolicy::Weighted;
     grid.apply(Command::Submit(
-        Submission { job: JOB, pipeline, parts, inputs: vec![], audits, at: 0, name: None }.into(),
+        Submission {
+            program_files: Vec::new(),
+            job: JOB,
+            pipeline,
+            parts,
+            inputs: vec![],
+            audits,
+            at: 0,
+            name: None,
+        }
+        .into(),
     ));
     grid
 }

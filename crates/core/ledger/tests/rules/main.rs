@@ -128,8 +128,17 @@ impl Grid {
         ));
         let audits = AuditPolicy::Weighted;
         grid.apply(Command::Submit(
-            Submission { job: JOB, pipeline, parts: vec![], inputs: vec![], audits, at: 0, name: None }
-                .into(),
+            Submission {
+                program_files: Vec::new(),
+                job: JOB,
+                pipeline,
+                parts: vec![],
+                inputs: vec![],
+                audits,
+                at: 0,
+                name: None,
+            }
+            .into(),
         ));
         grid
     }

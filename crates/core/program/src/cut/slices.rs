@@ -85,6 +85,12 @@ impl<'a> Slices<'a> {
         Ok(Self { files, seekable, pipes, splits })
     }
 
+    /// The first slice of each file that is split, and whose checksum is this share's to work out.
+    pub fn split_files_to_hash(&self) -> impl Iterator<Item = &FileSlice> {
+        let is_wanted = |file: usize| self.splits[file].is_some() && self.files[file].wants_checksum;
+        self.seekable.iter().filter(move |slice| slice.index == 0 && is_wanted(slice.file))
+    }
+
     /// Opens a slice, or returns `None` if no record starts in it. If the slice is a whole file, `reads_ahead` has
     /// another thread decompress it, and setting `stop` interrupts it.
     pub fn open(

@@ -3,17 +3,19 @@
 use std::{
     io::{self, BufRead, ErrorKind, Read},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
+
+use sha2::Digest;
 
 use super::{
     decode::{Damaged, Text, decode, decode_file, verbatim},
     read_ahead::ReadAhead,
     split::{Position, Windows},
 };
-use crate::{CutError, InputFile, InputSummary};
+use crate::{CutError, InputFile, InputSummary, Sha256};
 
 /// An open input file, whose contents are read after decompression.
 pub struct InputContents<'a> {
@@ -23,7 +25,7 @@ pub struct InputContents<'a> {
     pub(super) is_cut_off: bool,
     /// Set when another file has failed, and this one is no longer wanted.
     stop: Option<&'a AtomicBool>,
-    raw_bytes: Arc<AtomicU64>,
+    raw: Arc<RawTotals>,
     is_whole: bool,
     is_first: bool,
     lines: Option<&'a AtomicU64>,
@@ -50,8 +52,11 @@ impl<'a> InputContents<'a> {
         reads_ahead: bool,
     ) -> Result<Self, CutError> {
         let mut contents = Self::empty(file);
-        let (source, total) = (file.clone(), contents.raw_bytes.clone());
-        let open = move || decode(CountingReader::new(&source, 0, None, total)?);
+        let (source, total) = (file.clone(), contents.raw.clone());
+        let open = move || {
+            let hasher = source.wants_checksum.then(sha2::Sha256::new);
+            decode(CountingReader { hasher, ..CountingReader::new(&source, 0, None, total)? })
+        };
         let text =
             if reads_ahead { ReadAhead::start(open).map(|text| Box::new(text) as Text) } else { open() };
         contents.text = text.map_err(|cause| contents.explain("line 1".into(), cause))?;
@@ -69,12 +74,8 @@ impl<'a> InputContents<'a> {
         let mut contents =
             Self { is_first, is_cut_off, is_whole: is_first && !is_cut_off, ..Self::empty(file) };
         let open = || {
-            let raw = CountingReader::new(
-                file,
-                start.offset,
-                end.map(|end| end.offset),
-                contents.raw_bytes.clone(),
-            )?;
+            let raw =
+                CountingReader::new(file, start.offset, end.map(|end| end.offset), contents.raw.clone())?;
             if !is_bgzf {
                 return Ok(verbatim(raw));
             }
@@ -94,17 +95,8 @@ impl<'a> InputContents<'a> {
     }
 
     fn empty(file: &'a InputFile) -> Self {
-        let (text, raw_bytes) = (Box::new(io::empty()), Arc::default());
-        Self {
-            file,
-            text,
-            is_cut_off: false,
-            stop: None,
-            raw_bytes,
-            is_whole: true,
-            is_first: true,
-            lines: None,
-        }
+        let (text, raw) = (Box::new(io::empty()), Arc::default());
+        Self { file, text, is_cut_off: false, stop: None, raw, is_whole: true, is_first: true, lines: None }
     }
 
     /// Makes parsing fail once `stop` is set.
@@ -169,24 +161,33 @@ impl<'a> InputContents<'a> {
 
     /// Describes what was read. Call it at the end. The size is that before decompression.
     pub fn summary(&self, records: u64) -> InputSummary {
-        InputSummary { name: self.file.name.clone(), bytes: self.raw_bytes.load(Relaxed), records }
+        let (bytes, sha256) = (self.raw.bytes.load(Relaxed), self.raw.sha256.get().copied());
+        InputSummary { name: self.file.name.clone(), bytes, records, sha256 }
     }
 }
 
-/// A range of a file's bytes, which are counted as they pass.
+/// What has been read of a file, before decompression.
+#[derive(Default)]
+struct RawTotals {
+    bytes: AtomicU64,
+    sha256: OnceLock<Sha256>,
+}
+
+/// A range of a file's bytes, which are counted as they pass. Those of a whole file may be hashed too.
 struct CountingReader {
     raw: Box<dyn Read + Send>,
     /// How many must still come. A file that ends sooner was changed under us, and reads would be lost in silence.
     due: u64,
-    total: Arc<AtomicU64>,
+    total: Arc<RawTotals>,
+    hasher: Option<sha2::Sha256>,
     on_progress: Arc<dyn Fn(u64) + Send + Sync>,
 }
 
 impl CountingReader {
-    fn new(file: &InputFile, start: u64, end: Option<u64>, total: Arc<AtomicU64>) -> io::Result<Self> {
+    fn new(file: &InputFile, start: u64, end: Option<u64>, total: Arc<RawTotals>) -> io::Result<Self> {
         let raw = file.open_range(start..end.unwrap_or(u64::MAX))?;
         let due = end.or(file.bytes()).map_or(0, |end| end.saturating_sub(start));
-        Ok(Self { raw, due, total, on_progress: file.on_progress.clone() })
+        Ok(Self { raw, due, total, hasher: None, on_progress: file.on_progress.clone() })
     }
 }
 
@@ -197,7 +198,13 @@ impl Read for CountingReader {
             return Err(io::Error::other("it became shorter while it was read"));
         }
         self.due = self.due.saturating_sub(bytes as u64);
-        self.total.fetch_add(bytes as u64, Relaxed);
+        self.total.bytes.fetch_add(bytes as u64, Relaxed);
+        if let Some(hasher) = &mut self.hasher {
+            hasher.update(&into[..bytes]);
+        }
+        if let Some(hasher) = self.hasher.take_if(|_| bytes == 0 && !into.is_empty()) {
+            _ = self.total.sha256.set(Sha256::finish(hasher));
+        }
         (self.on_progress)(bytes as u64);
         Ok(bytes)
     }

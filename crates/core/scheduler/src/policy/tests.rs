@@ -104,8 +104,16 @@ impl Fixture {
         let upload = upload(&pipeline);
         let parts = vec![PieceRef { hash: Hash([0; 32]), bytes: PART_BYTES }; pipeline.parts as usize];
         let audits = AuditPolicy::Fixed(0.0);
-        let submission =
-            Submission { job: JOB, pipeline, parts, inputs: Vec::new(), audits, at: 0, name: None };
+        let submission = Submission {
+            program_files: Vec::new(),
+            job: JOB,
+            pipeline,
+            parts,
+            inputs: Vec::new(),
+            audits,
+            at: 0,
+            name: None,
+        };
         for command in [Command::Open(upload.into()), Command::Submit(submission.into())] {
             ledger.apply(command, &mut Vec::new());
         }

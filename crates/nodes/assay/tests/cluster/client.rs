@@ -51,8 +51,10 @@ fn a_lie_is_explained_and_its_evidence_is_in_a_receipt_that_never_changes() {
         assert!(cluster.roster().is_notary(conviction.truth.signer));
     }
 
+    let account = assay_lab::waiting::block_on(cluster.client().convictions()).unwrap().remove(0).account;
+    assert!(!String::from_utf8_lossy(&receipt).contains(&account), "the receipt names {account}");
     assert!(says(&cluster, "account list").contains("suspended"));
-    says(&cluster, &format!("account pardon {}", convictions[0].account));
+    says(&cluster, &format!("account pardon {account}"));
     assert!(!says(&cluster, "account list").contains("suspended"));
     assert!(says(&cluster, "conviction list").contains(&format!("{liar:.12}")));
     for (index, url) in cluster.manifest().api.iter().enumerate() {

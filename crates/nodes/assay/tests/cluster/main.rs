@@ -8,6 +8,7 @@
 mod acme;
 mod alerts;
 mod changes;
+mod checksums;
 mod client;
 mod coordinators;
 mod dashboard;

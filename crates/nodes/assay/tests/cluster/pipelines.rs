@@ -165,8 +165,14 @@ fn the_grid_itself_refuses_an_unfit_module_before_there_is_a_job() {
         spoil(&mut user);
         user.draft.program.attachments = user.attachments.iter().map(Piece::name).collect();
         let input = InputSource::inspect(&[words.path("text")]).unwrap();
-        let request =
-            JobRequest { name: None, threads: 1, plan: Box::new(user), input, key: JobRequest::fresh_key() };
+        let request = JobRequest {
+            name: None,
+            threads: 1,
+            checksums: true,
+            plan: Box::new(user),
+            input,
+            key: JobRequest::fresh_key(),
+        };
         let submitted =
             block_on(cluster.client().submit(&request, &Sandbox::default(), &ProgressBar::hidden()));
         let refusal = format!("{:#}", submitted.unwrap_err());

@@ -6,7 +6,7 @@ use std::{
 };
 
 use assay_api::{
-    Account, Activity, ApprovedRequest, ClusterStatus, Conviction, Explanation, Fleet, FleetReach,
+    Account, Activity, ApprovedRequest, ClusterStatus, Conviction, Evidence, Explanation, Fleet, FleetReach,
     InvitationInfo, IssuedInvitation, JobInput, JobStatus, NodeHealth, NodeState, OnlineWorker,
     PendingRequest, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
 };
@@ -177,11 +177,13 @@ pub fn explanation(explanation: &Explanation) -> String {
 pub fn receipt(verified: &Verified) -> String {
     let SignedReceipt { receipt, grid_key, .. } = &verified.receipt;
     let stages = receipt.stages.iter().map(|stage| format!("  {}\t{}\n", stage.name, stage.proven_by));
+    let program_files =
+        receipt.program_files.iter().map(|file| format!("  \t{}: SHA-256 {}\n", file.name, file.sha256));
     let risk = &receipt.risk;
     let assumptions = risk.assumptions.iter().map(|assumption| format!("  {assumption}\n"));
     format!(
         "Verified: {}, exactly as job {} was finalized.\n\
-         root (result checksum)\t{}\nprogram\t{} version {}: {}\ninput\t{}grid key\t{grid_key}\nconvictions\t{}\nchecked by\t\n{}\
+         root (result checksum)\t{}\nprogram\t{} version {}: {}\n{}input\t{}grid key\t{grid_key}\nconvictions\t{}\nchecked by\t\n{}\
          risk of collusion\t{}\nassuming that\n{}",
         share_of_files(verified.files, &verified.receipt),
         receipt.job,
@@ -189,6 +191,7 @@ pub fn receipt(verified: &Verified) -> String {
         receipt.program.name,
         receipt.program.version,
         program(&receipt.program.name, &numeric_params(&receipt.program)),
+        program_files.collect::<String>(),
         input_files(&receipt.inputs),
         receipt.convictions.len(),
         stages.collect::<String>(),
@@ -200,7 +203,13 @@ pub fn receipt(verified: &Verified) -> String {
 /// A line for each file. A path has no tab after it, so that a long one does not widen the table.
 fn input_files(inputs: &[InputSummary]) -> String {
     let line = |file: &InputSummary| {
-        format!("  \t{}: {}, {}\n", file.name, count(file.bytes, "byte"), count(file.records, "record"))
+        let sha256 = file.sha256.map_or(String::new(), |sha256| format!(", SHA-256 {sha256}"));
+        format!(
+            "  \t{}: {}, {}{sha256}\n",
+            file.name,
+            count(file.bytes, "byte"),
+            count(file.records, "record")
+        )
     };
     let mut lines: String = inputs.iter().take(INPUTS_SHOWN_MAX).map(line).collect();
     if inputs.len() > INPUTS_SHOWN_MAX {
@@ -348,8 +357,8 @@ pub fn approved_requests(approved: &[ApprovedRequest]) -> String {
 
 pub fn convictions(convictions: &[Conviction]) -> String {
     table("WHEN\tWORKER\tACCOUNT\tJOB\tTASK\tCAUGHT BY", convictions, "Nobody has been convicted.", |one| {
-        let Conviction { worker, account, job, stage, task, caught_by, .. } = one;
-        format!("{}\t{worker:.12}\t{account}\t{job}\t{stage} {task}\t{caught_by}", time(one.at))
+        let Conviction { account, evidence: Evidence { worker, job, stage, task, caught_by, at, .. } } = one;
+        format!("{}\t{worker:.12}\t{account}\t{job}\t{stage} {task}\t{caught_by}", time(*at))
     })
 }
 

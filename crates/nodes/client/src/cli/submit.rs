@@ -59,6 +59,9 @@ pub struct Submit {
     /// How many threads read the files [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
+    /// Leave the files' SHA-256 out of the receipt. That is faster for one huge file, which only one core can hash
+    #[arg(long)]
+    no_checksums: bool,
     /// Tasks that cut reads into k-mers
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = WIDTHS)]
     mappers: Option<u32>,
@@ -111,8 +114,10 @@ impl Submit {
         let resume =
             format!("To resume, with no risk of a second job, run the same command with --key {key}");
         let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
-        let (request, bar) =
-            (JobRequest { plan, input, key, threads, name: self.name }, bytes_bar("uploading"));
+        let (request, bar) = (
+            JobRequest { plan, input, key, threads, checksums: !self.no_checksums, name: self.name },
+            bytes_bar("uploading"),
+        );
         let submitted = interruptible(client.submit(&request, catalog, &bar), &resume).await;
         bar.finish_and_clear();
         let id = submitted.map_err(|error| match error.downcast_ref() {

@@ -52,12 +52,16 @@ impl Uploader {
         &self,
         urls: &[String],
         part_bytes: usize,
+        checksums: bool,
         measured: Option<u64>,
     ) -> anyhow::Result<ImportedParts> {
         let (locks, count) = (ImportLocks::default(), self.notaries.ids().len().max(1) as u16);
         let import_share = |index| {
             let share = InputShare { index, count };
-            self.import_share(Import { urls: urls.into(), part_bytes: part_bytes as u64, share }, &locks)
+            self.import_share(
+                Import { urls: urls.into(), part_bytes: part_bytes as u64, share, checksums },
+                &locks,
+            )
         };
         let mut shares = try_join_all((0..count).map(import_share)).await?.into_iter();
 

@@ -199,10 +199,12 @@ fn listing() -> Listing {
 pub fn receipt(key: &SecretKey) -> SignedReceipt {
     let (pipeline, listing) = (Verbatim.draft(&[], Fleet::default()), PieceRef::of(&listing().encode()));
     let receipt = Receipt {
+        format: Receipt::FORMAT,
+        program_files: Vec::new(),
         job: JOB,
         root: listing.hash,
         listing,
-        inputs: vec![InputSummary { name: "in.txt".into(), bytes: 9, records: 2 }],
+        inputs: vec![InputSummary { name: "in.txt".into(), bytes: 9, records: 2, sha256: None }],
         input_root: Hash::of(b"input"),
         stages: StageProof::of(&pipeline),
         risk: RemainingRisk::of(&pipeline),
@@ -284,7 +286,12 @@ impl Program for Verbatim {
             }
             emit(part.into()).map_err(CutError::Emit)?;
         }
-        Ok(vec![InputSummary { name: file.name.clone(), bytes: bytes.len() as u64, records: 0 }])
+        Ok(vec![InputSummary {
+            name: file.name.clone(),
+            bytes: bytes.len() as u64,
+            records: 0,
+            sha256: None,
+        }])
     }
 
     fn run(&self, _: TaskId, _: &[Piece], _: &mut dyn Sink, _: &Workspace) -> Result<(), Fault> {

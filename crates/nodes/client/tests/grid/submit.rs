@@ -20,6 +20,7 @@ async fn submit(grid: &Grid, letters: &str) -> anyhow::Result<JobId> {
         input: InputSource::inspect(&[path])?,
         key: "key".into(),
         threads: 1,
+        checksums: true,
         name: None,
     };
     grid.client.submit(&request, &Verbatim, &ProgressBar::hidden()).await

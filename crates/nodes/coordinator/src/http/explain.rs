@@ -171,8 +171,8 @@ fn stage_taint(taint: &ledger::Taint, at: u8, stage: &Stage) -> StageTaint {
 
 fn the_lie(ledger: &Ledger, job: &Job, taint: &ledger::Taint) -> String {
     let record = &ledger.convictions()[taint.conviction];
-    let assay_api::Conviction { worker, account, stage, task, job: lied_in, .. } =
-        report::conviction(ledger, record);
+    let assay_api::Conviction { account, evidence } = report::conviction(ledger, record);
+    let assay_api::Evidence { worker, stage, task, job: lied_in, .. } = evidence;
     let elsewhere = if lied_in == job.id { String::new() } else { format!(" of another job, {lied_in}") };
     let how = match record.caught_by {
         CaughtBy::Audit => "Two workers disagreed about it, so a notary ran the task",

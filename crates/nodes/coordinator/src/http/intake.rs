@@ -25,7 +25,9 @@ use crate::shared::unix_time;
 
 const KEY_BYTES_MAX: usize = 256;
 /// A job's list of files stays in the ledger as long as its result: this is room for 100,000 ordinary paths.
-const INPUT_LIST_BYTES_MAX: usize = 8 << 20;
+const INPUT_LIST_BYTES_MAX: usize = 12 << 20;
+/// What a file takes there besides its name: two numbers and a checksum.
+const FILE_BYTES: usize = 48;
 
 /// Open an upload, or find the upload or job that has this key.
 #[utoipa::path(post, path = "/v1/uploads", tag = "submitting", responses((status = OK, body = Upload)))]
@@ -113,10 +115,18 @@ pub async fn submit(
             .map(|parts| (request, parts))
     });
     let (request, parts) = checking.await.map_err(|error| Cause::Unavailable.because(error))??;
-    let Submission { mut pipeline, inputs, name, .. } = request;
+    let Submission { mut pipeline, inputs, program_files, name, .. } = request;
     let (audits, input) = (shared.config.apply_assurance(&mut pipeline), parts.root().0);
-    let submission =
-        assay_ledger::Submission { job: id, pipeline, parts: parts.0, inputs, audits, at: unix_time(), name };
+    let submission = assay_ledger::Submission {
+        job: id,
+        pipeline,
+        parts: parts.0,
+        inputs,
+        program_files,
+        audits,
+        at: unix_time(),
+        name,
+    };
     match propose(&shared, Command::Submit(Box::new(submission))).await {
         Err(problem) if problem.cause == Cause::NotFound => return Err(no_upload(id)),
         outcome => outcome?,
@@ -144,11 +154,11 @@ fn check_submission(
     roster: &Roster,
     catalog: &dyn Catalog,
 ) -> Result<PieceTable, Problem> {
-    let Submission { id, pipeline, parts, attachments, inputs, name } = request;
+    let Submission { id, pipeline, parts, attachments, inputs, program_files, name } = request;
     name.iter().try_for_each(|name| check_name("a job's name", name, Submission::NAME_BYTES_MAX))?;
     check_pipeline(pipeline, catalog)?;
-    if inputs.iter().map(|file| file.name.len() + size_of::<[u64; 2]>()).sum::<usize>() > INPUT_LIST_BYTES_MAX
-    {
+    let names = inputs.iter().map(|file| &file.name).chain(program_files.iter().map(|file| &file.name));
+    if names.map(|name| name.len() + FILE_BYTES).sum::<usize>() > INPUT_LIST_BYTES_MAX {
         return Err(invalid("it names too many files; join some of them"));
     }
     if saved(*id, attachments, roster)? != pipeline.program.attachments {

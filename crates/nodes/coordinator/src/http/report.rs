@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use assay_api::{
-    Activity, Conviction, JobInput, JobProgress, JobStatus, MissingProgram, Phase, Receipt, RemainingRisk,
-    StageActivity, StageProof, StageStatus, numeric_params,
+    Activity, Conviction, Evidence, JobInput, JobProgress, JobStatus, MissingProgram, Phase, Receipt,
+    RemainingRisk, StageActivity, StageProof, StageStatus, numeric_params,
 };
 use assay_commitment::{Hash, PieceRef};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
@@ -133,13 +133,14 @@ fn stage_activity(job: &Job, stage: u8, running: u32) -> StageActivity {
 
 /// Made only of facts that no later command can change: not, for one, of whether an account is still suspended.
 pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> Receipt {
-    let convictions =
-        job.taints.iter().map(|taint| conviction(ledger, &ledger.convictions()[taint.conviction]));
+    let convictions = job.taints.iter().map(|taint| evidence(&ledger.convictions()[taint.conviction]));
     Receipt {
+        format: Receipt::FORMAT,
         job: job.id,
         root,
         listing,
         program: job.pipeline.program.clone(),
+        program_files: job.program_files.to_vec(),
         inputs: job.inputs.to_vec(),
         input_root: job.input.hash,
         stages: StageProof::of(&job.pipeline),
@@ -149,6 +150,11 @@ pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> Rec
 }
 
 pub fn conviction(ledger: &Ledger, conviction: &ledger::Conviction) -> Conviction {
+    let account = ledger.members().account(conviction.account).name.clone();
+    Conviction { account, evidence: evidence(conviction) }
+}
+
+fn evidence(conviction: &ledger::Conviction) -> Evidence {
     let (job, task) = (conviction.lie.body.job, conviction.lie.body.task);
     let caught_by = match conviction.caught_by {
         CaughtBy::Audit => "audit",
@@ -156,9 +162,8 @@ pub fn conviction(ledger: &Ledger, conviction: &ledger::Conviction) -> Convictio
         CaughtBy::Seal => "seal",
         CaughtBy::NotaryRun => "notary-run",
     };
-    Conviction {
+    Evidence {
         worker: conviction.worker(),
-        account: ledger.members().account(conviction.account).name.clone(),
         job,
         stage: conviction.stage.clone(),
         task: task.index,

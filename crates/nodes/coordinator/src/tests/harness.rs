@@ -171,7 +171,17 @@ impl Grid {
         .await;
         let (parts, audits) = (vec![PieceRef::of(b""); tasks as usize], AuditPolicy::Fixed(0.0));
         self.commit(Command::Submit(
-            Submission { job: JOB, pipeline, parts, inputs: vec![], audits, at: 0, name: None }.into(),
+            Submission {
+                program_files: Vec::new(),
+                job: JOB,
+                pipeline,
+                parts,
+                inputs: vec![],
+                audits,
+                at: 0,
+                name: None,
+            }
+            .into(),
         ))
         .await;
     }

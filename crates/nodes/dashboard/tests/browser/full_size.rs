@@ -102,6 +102,7 @@ impl Grid {
             opened: NOW,
         })));
         self.apply(Command::Submit(Box::new(Submission {
+            program_files: Vec::new(),
             job: JOB,
             pipeline: pipeline(),
             parts: vec![PieceRef::of(b"reads"); 2000],

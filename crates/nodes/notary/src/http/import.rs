@@ -77,7 +77,7 @@ pub async fn start(
     Uploading { job, submitter }: Uploading,
     request: Result<Json<Import>, JsonRejection>,
 ) -> Result<Response, Problem> {
-    let Json(Import { urls, part_bytes, share }) = request.map_err(invalid)?;
+    let Json(Import { urls, part_bytes, share, checksums }) = request.map_err(invalid)?;
     if !(1..=PART_BYTES_MAX).contains(&part_bytes) {
         return Err(invalid(format!("part_bytes must be between 1 and {PART_BYTES_MAX}")));
     }
@@ -87,6 +87,7 @@ pub async fn start(
     let slot = api.imports.take(submitter)?;
     let read_bytes = Arc::default();
     let (files, total_bytes) = find(&api.buckets, &urls, &read_bytes).await?;
+    let files = files.into_iter().map(|file| file.with_checksum(checksums)).collect();
     let importer = Importer { upload: api.notary.open_upload(job).await?, notary: api.notary.clone() };
     let threads = SLICES_PER_CORE * api.notary.core_count;
     let cutting = CutOptions { share, threads, ..CutOptions::new(part_bytes as usize) };

@@ -95,7 +95,8 @@ fn find_or_build() -> PathBuf {
 }
 
 async fn import(grid: &Grid, url: &str) -> Response {
-    let import = Import { urls: vec![url.into()], part_bytes: 9 << 20, share: InputShare::ALL };
+    let import =
+        Import { urls: vec![url.into()], part_bytes: 9 << 20, share: InputShare::ALL, checksums: false };
     grid.request(0, Method::POST, &import_path(grid.job), Access::Upload).json(&import).send().await.unwrap()
 }
 
@@ -184,7 +185,12 @@ async fn one_submitter_cannot_take_every_import_slot() {
         let request =
             grid.bare_request(0, Method::POST, &import_path(grid.job)).bearer_auth(bearer(&capability));
         request
-            .json(&Import { urls: vec!["s3://commons/reads".into()], part_bytes, share: InputShare::ALL })
+            .json(&Import {
+                urls: vec!["s3://commons/reads".into()],
+                part_bytes,
+                share: InputShare::ALL,
+                checksums: false,
+            })
             .send()
             .await
             .unwrap()

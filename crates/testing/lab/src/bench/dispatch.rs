@@ -42,7 +42,15 @@ pub fn run(assay: &Assay, seed: u64, &Options { tasks, workers, slots }: &Option
     };
     let id = block_on(client.open_upload(&upload))?.id;
     let (parts, attachments, inputs) = Default::default();
-    block_on(client.submit_upload(&Submission { id, pipeline, parts, attachments, inputs, name: None }))?;
+    block_on(client.submit_upload(&Submission {
+        program_files: Vec::new(),
+        id,
+        pipeline,
+        parts,
+        attachments,
+        inputs,
+        name: None,
+    }))?;
     let status = cluster.wait(id)?;
     let (seconds, cpu_after) = (began.elapsed().as_secs_f64(), cpu());
 

@@ -55,7 +55,8 @@ impl Cluster {
 
     /// The convicted workers, in any job, who never signed a lie. There must be none.
     pub fn wrongly_convicted(&self) -> Result<BTreeSet<NodeId>> {
-        let convicted = block_on(self.client.convictions())?.into_iter().map(|conviction| conviction.worker);
+        let convicted =
+            block_on(self.client.convictions())?.into_iter().map(|conviction| conviction.evidence.worker);
         let liars: BTreeSet<_> =
             self.lies()?.into_iter().filter(|lie| lie.signed).map(|lie| lie.worker).collect();
         Ok(convicted.filter(|worker| !liars.contains(worker)).collect())

@@ -222,7 +222,7 @@ impl Grid {
         let lies = Collusion::of(self.dir()).lies()?;
         let has_lied = |worker| lies.iter().any(|lie| lie.signed && lie.worker == worker);
         let convictions = block_on(self.client.convictions())?;
-        Ok(self.nodes.iter().any(has_panicked) || convictions.iter().any(|it| !has_lied(it.worker)))
+        Ok(self.nodes.iter().any(has_panicked) || convictions.iter().any(|it| !has_lied(it.evidence.worker)))
     }
 
     /// Kills an honest worker, disk and all, and starts another in a new home.
