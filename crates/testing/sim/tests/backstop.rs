@@ -53,12 +53,12 @@ fn tasks_of_an_hour_are_left_alone_when_all_are_audited() {
     });
 }
 
-/// The notaries say that they lack nothing, as a bug once made them. So no estimate can see the holder that withholds.
+/// The notaries say that they lack nothing, as a bug once made them. So no estimate can see a holder that withholds from them.
 #[test]
 fn the_backstop_ends_a_job_whose_estimates_are_blind() {
     let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
     let notaries = [(); 3].map(|()| grid.add_notary(MachineModel::NOTARY));
-    let withholder = grid.add_worker(MachineModel::HOME, Behaviour::Withholds);
+    let withholder = grid.add_worker(MachineModel::HOME, Behaviour::HangsUpBeforeEnd(f64::INFINITY));
     (0..3).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
     grid.step();
     let job = grid.submit(tidewater_job(1e6, 4, 4, 4));
