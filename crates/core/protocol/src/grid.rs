@@ -15,6 +15,9 @@ use crate::{Handle, Reach, RosterChanges};
 /// The bytes that each end sends to open a connection between peers. It takes 1.5 ms of each one's CPU too.
 pub const DIAL_BYTES: u64 = 10 << 10;
 
+/// The most addresses that a node advertises, or is dialled at.
+pub const ADDRESSES_MAX: usize = 4;
+
 /// A node, and where it may be reached. The grid's relay, if there is one, reaches everybody.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Peer {

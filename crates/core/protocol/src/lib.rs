@@ -28,7 +28,7 @@ pub use ask::{
 pub use assignment::{Assignment, AttemptId, AttemptKind, FetchCapability, Grant, Source, spot_check_pieces};
 pub use changes::{KeyChain, KeyChange, RetiredKey, RosterChanges};
 pub use failure::{AttemptError, FailureKind};
-pub use grid::{BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};
+pub use grid::{ADDRESSES_MAX, BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};
 pub use prefetch::{Prefetch, PrefetchItem, is_shared_attachment};
 pub use progress::{Missing, Progress};
 pub use project::Project;
@@ -41,12 +41,16 @@ pub use version::{
     Build, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, PROTOCOLS, ProgramVersion, RELEASE, Versions,
 };
 
-/// Names of the protocols that a coordinator accepts.
+/// Names of protocols.
 pub mod alpn {
-    /// One long-lived stream: [`ToCoordinator`](crate::ToCoordinator) up, [`ToRunner`](crate::ToRunner) down.
-    pub const SESSION: &[u8] = b"assay/session";
-    /// One stream for each [`Ask`](crate::Ask) and its [`Reply`](crate::Reply).
-    pub const ASK: &[u8] = b"assay/ask";
-    /// Accepted by the relay, not by a coordinator: an empty request, answered with a signed [`Roster`](crate::Roster).
+    /// Accepted by the relay: an empty request, answered with a signed [`Roster`](crate::Roster).
     pub const ROSTER: &[u8] = b"assay/roster";
+}
+
+/// The paths at which a coordinator answers nodes.
+pub mod coordinator_path {
+    /// One long-lived stream: [`ToCoordinator`](crate::ToCoordinator) up, [`ToRunner`](crate::ToRunner) down.
+    pub const SESSION: &str = "/session";
+    /// Takes an [`Ask`](crate::Ask), and returns its [`Reply`](crate::Reply).
+    pub const ASK: &str = "/ask";
 }

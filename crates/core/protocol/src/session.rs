@@ -135,7 +135,8 @@ pub enum ToRunner {
     Incompatible(Incompatible),
     /// The runner is admitted.
     Welcome(Welcome),
-    /// Sent when nothing else has been for one heartbeat interval. It carries the interval, which grows with the fleet.
+    /// Sent when nothing else has been for one heartbeat interval. It carries the interval, and is sent too when
+    /// that changes. The interval grows with the fleet, and is longest while there is no work.
     Heartbeat(Duration),
     /// Asks for an [`Inventory`], as each new leader must.
     TakeInventory,
@@ -201,9 +202,4 @@ pub struct Welcome {
     pub heartbeat: Duration,
     /// In seconds since 1970. Capabilities expire by this, since a volunteer's own clock may say anything.
     pub time: u64,
-}
-
-impl Welcome {
-    /// After this many silent heartbeat intervals, either side takes the other for gone.
-    pub const HEARTBEATS_MISSED_MAX: u32 = 4;
 }

@@ -111,7 +111,7 @@ impl FleetActivity {
             ..Self::default()
         };
         for runner in state.fleet.iter() {
-            if runner.is_notary() && runner.away_until.is_none() {
+            if runner.is_notary() && runner.suspect_since.is_none() {
                 activity.notary_builds.insert(runner.id(), runner.build.clone());
             }
             match (runner.account, runner.takes_work()) {

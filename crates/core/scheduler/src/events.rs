@@ -20,11 +20,9 @@ pub(crate) fn handle(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, eve
             inventory::take(state, rng, ledger, runner, notary, build, inventory)
         }
         SchedulerEvent::Report { runner, report } => reports::take(state, ledger, runner, report),
-        SchedulerEvent::Away(runner) => {
-            let until = state.now + state.reconnect_time();
-            state.fleet.update(runner, |runner| _ = runner.away_until.get_or_insert(until));
-        }
-        SchedulerEvent::Gone(runner) => presence::lose_session(state, ledger, runner),
+        SchedulerEvent::Suspect(runner) => presence::suspect(state, runner),
+        SchedulerEvent::Alive(runner) => presence::clear_suspicion(state, runner),
+        SchedulerEvent::Gone(runner) => presence::remove(state, ledger, runner),
         SchedulerEvent::Changed(Change::Job(id)) => match ledger.running_job(id) {
             Some(job) if !state.submitters.contains(id) => {
                 prefetch::note_acknowledged(state, job);

@@ -31,9 +31,11 @@ pub enum SchedulerEvent {
         /// What it said.
         report: Report,
     },
-    /// The runner's coordinator was lost. It will probably be back through another.
-    Away(NodeId),
-    /// The runner's session ended, or fell silent.
+    /// The runner has fallen silent, or its coordinator was lost. It may well be back.
+    Suspect(NodeId),
+    /// A suspect runner has spoken again, on the same session. No message was lost either way.
+    Alive(NodeId),
+    /// The runner's session is closed for good.
     Gone(NodeId),
     /// The ledger changed.
     Changed(Change),

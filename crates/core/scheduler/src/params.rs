@@ -171,14 +171,6 @@ pub const WORKERS_PER_MAPPER_TO_SPARE: usize = 4;
 
 // Failures (`policy::needs`, `policy::retry`).
 
-/// A worker that has lost its session keeps its attempts for this share of the oldest one's age, up to a limit
-/// (`step::presence`). If it has really left, that is how much later they are begun again.
-pub const SILENCE_TOLERATED_SHARE: f64 = 0.5;
-pub const SILENCE_TOLERATED_MAX: Duration = seconds(60);
-/// The longest that its outputs are waited for, when other silent workers have come back (`state::silences`).
-pub const PATIENCE_MAX: Duration = seconds(15);
-/// Once no silent worker has come back for this long, silence means again that a worker has left.
-pub const PATIENCE_LIFETIME: Duration = seconds(60);
 /// After workers have failed at a task this often, by leaving, stalling or losing it, a notary runs it.
 pub const WORKER_FAILURES_MAX: u8 = 5;
 /// Even a notary's failure that looks permanent is retried for about ten minutes, in case it was taken for the wrong kind.

@@ -10,7 +10,6 @@ mod prefetch;
 mod ranking;
 mod read_order;
 mod runner;
-mod silences;
 mod submitters;
 mod takeover;
 mod waits;
@@ -23,7 +22,8 @@ use std::{
 use assay_commitment::{NodeId, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Command, Job, Ledger, UnixTime};
-use assay_protocol::{AttemptId, Missing, ToRunner, Welcome};
+use assay_liveness::HEARTBEATS_MISSED_MAX;
+use assay_protocol::{AttemptId, Missing, ToRunner};
 
 #[cfg(test)]
 pub(crate) use self::job::SendBacklog;
@@ -37,7 +37,6 @@ pub(crate) use self::{
     prefetch::{PrefetchLease, Prefetches},
     read_order::is_ordered_read,
     runner::{POOLS, Principal, RunnerState, SlotPool, UplinkEstimate},
-    silences::Silences,
     submitters::Submitters,
     takeover::Takeover,
     waits::{RescueStep, Waits},
@@ -58,7 +57,6 @@ pub(crate) struct State {
     pub notary_failures_max: u8,
     pub takeover: Takeover,
     pub fleet: FleetState,
-    pub silences: Silences,
     pub submitters: Submitters,
     /// The active jobs. Those that wait for their turn are only in `submitters`.
     pub jobs: BTreeMap<JobId, JobState>,
@@ -94,7 +92,6 @@ impl State {
             notary_failures_max: NOTARY_FAILURES_MAX,
             takeover: Takeover::new(ledger, first_attempt),
             fleet: FleetState::default(),
-            silences: Silences::default(),
             submitters: Submitters::default(),
             jobs: BTreeMap::new(),
             attempts: BTreeMap::new(),
@@ -118,7 +115,7 @@ impl State {
 
     /// How long a runner may take to notice that its coordinator is dead, and to join another.
     pub fn reconnect_time(&self) -> Duration {
-        self.heartbeat * (Welcome::HEARTBEATS_MISSED_MAX + 2)
+        self.heartbeat * (HEARTBEATS_MISSED_MAX + 2)
     }
 
     /// The time over which a holder's rate is measured.

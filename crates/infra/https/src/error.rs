@@ -47,6 +47,9 @@ pub enum Error {
     /// A message is not what was expected.
     #[error("a message is malformed: {0}")]
     Malformed(#[from] postcard::Error),
+    /// Every coordinator was tried. This is the last one's reason for not answering.
+    #[error("no coordinator could answer: {0}")]
+    Unavailable(String),
 }
 
 /// An error with its causes. hyper's outermost messages alone say little.

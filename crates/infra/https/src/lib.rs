@@ -9,6 +9,7 @@
 
 #![warn(missing_docs)]
 
+mod ask;
 mod client;
 mod error;
 mod frame;
@@ -17,7 +18,9 @@ mod server;
 mod socket;
 mod stream;
 pub mod tls;
+mod watched;
 
+pub use ask::Asker;
 pub use client::{Client, ClientOptions, body_reader};
 pub use error::Error;
 pub use frame::{
@@ -26,6 +29,7 @@ pub use frame::{
 pub use message::{Later, Postcard};
 pub use server::{Caller, NodeRoutes, RequestLimiter, Server, StartError, Tls, only_for};
 pub use stream::{Stream, StreamListener};
+pub use watched::{PeerWatch, Watched};
 
 /// The protocol name under which a node asks for the routes for nodes. What follows the handshake is HTTP/1.1.
 pub const ALPN: &[u8] = b"assay/1";

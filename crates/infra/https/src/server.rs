@@ -135,6 +135,11 @@ impl Server {
         Ok(self)
     }
 
+    /// Whether clients must speak TLS to it.
+    pub fn has_certificate(&self) -> bool {
+        self.acceptor.tls.is_some()
+    }
+
     /// Serves nodes as well as clients.
     pub fn with_nodes(mut self, routes: NodeRoutes) -> Self {
         self.acceptor.nodes = Some(NodeAcceptor::new(routes).into());

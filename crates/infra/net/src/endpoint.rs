@@ -8,7 +8,7 @@ use std::{
 };
 
 use assay_commitment::{Hash, NodeId, SecretKey};
-use assay_protocol::{Peer, Reach};
+use assay_protocol::{ADDRESSES_MAX, Peer, Reach};
 use iroh::{
     EndpointAddr, NetReportConfig, RelayMode,
     dns::DnsResolver,
@@ -27,9 +27,6 @@ use crate::{
     stale_path::OpenConnections,
     tls::cryptography,
 };
-
-/// The most addresses that a node advertises, or is dialled at.
-pub const ADDRESSES_MAX: usize = 4;
 
 /// The most streams that a peer may have open on one connection. Opening another waits.
 const STREAMS_MAX: u32 = 128;
@@ -155,9 +152,9 @@ impl Endpoint {
     }
 
     /// Begins to count the endpoint's traffic, against the rates that it was configured with.
-    pub fn meter_traffic(&self) -> TrafficMeter {
+    pub fn meter_traffic(&self, others: Arc<assay_limits::WireBytes>) -> TrafficMeter {
         let (up, down) = self.0.rates;
-        TrafficMeter::new(self.0.iroh.metrics().socket.clone(), self.0.open.clone(), up, down)
+        TrafficMeter::new(self.0.iroh.metrics().socket.clone(), self.0.open.clone(), others, up, down)
     }
 
     /// How others may reach this node, as far as it knows now.

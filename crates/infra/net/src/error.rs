@@ -46,9 +46,6 @@ pub enum Error {
     /// A frame's content is not the message that was expected.
     #[error("a frame is malformed: {0}")]
     Malformed(#[from] postcard::Error),
-    /// Every coordinator was tried. This is the last one's reason for not answering.
-    #[error("no coordinator could answer: {0}")]
-    Unavailable(String),
 }
 
 /// An error with its causes. iroh's outermost messages alone say little.

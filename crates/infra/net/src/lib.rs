@@ -6,7 +6,6 @@
 
 #![warn(missing_docs)]
 
-mod ask;
 mod congestion;
 mod connection;
 mod endpoint;
@@ -25,9 +24,8 @@ mod traffic;
 mod two_way;
 mod unsolicited;
 
-pub use ask::Asker;
 pub use connection::Connection;
-pub use endpoint::{ADDRESSES_MAX, Config, Endpoint};
+pub use endpoint::{Config, Endpoint};
 pub use error::Error;
 pub use frame::{
     decode, encode_frame, frames, read_content, read_frame, read_frame_bytes, read_length, write_frame,

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use assay_limits::{LinkDirection, RateLimiter, WireCounter};
+use assay_limits::{LinkDirection, RateLimiter, WireBytes, WireCounter};
 use iroh::metrics::SocketMetrics;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -38,6 +38,8 @@ pub struct TrafficMeter {
 
 struct TrafficCounters {
     socket: Arc<SocketMetrics>,
+    /// What the node's other sockets have counted.
+    others: Arc<WireBytes>,
     headers_sent: AtomicU64,
     headers_received: AtomicU64,
 }
@@ -54,11 +56,12 @@ impl TrafficMeter {
     pub(crate) fn new(
         socket: Arc<SocketMetrics>,
         open: Arc<OpenConnections>,
+        others: Arc<WireBytes>,
         up: Option<u64>,
         down: Option<u64>,
     ) -> Self {
         let counters =
-            Arc::new(TrafficCounters { socket, headers_sent: 0.into(), headers_received: 0.into() });
+            Arc::new(TrafficCounters { socket, others, headers_sent: 0.into(), headers_received: 0.into() });
         let limiter = |rate, direction| {
             let counters = counters.clone();
             RateLimiter::metered(
@@ -93,9 +96,11 @@ impl TrafficCounters {
     }
 
     fn total(&self, direction: LinkDirection) -> u64 {
-        let headers =
-            if direction == LinkDirection::Up { &self.headers_sent } else { &self.headers_received };
-        self.bytes(direction).iter().sum::<u64>() + headers.load(Relaxed)
+        let rest = match direction {
+            LinkDirection::Up => self.headers_sent.load(Relaxed) + self.others.sent(),
+            LinkDirection::Down => self.headers_received.load(Relaxed) + self.others.received(),
+        };
+        self.bytes(direction).iter().sum::<u64>() + rest
     }
 
     async fn count_headers(self: Arc<Self>, open: Arc<OpenConnections>, up: RateLimiter, down: RateLimiter) {

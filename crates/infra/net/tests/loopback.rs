@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use assay_commitment::SecretKey;
-use assay_net::{Asker, Config, ConnectionPool, Endpoint, TwoWay, half_open_flood, serve_requests};
-use assay_protocol::{Ask, Credit, Reply, alpn};
+use assay_net::{Config, ConnectionPool, Endpoint, TwoWay, half_open_flood, serve_requests};
 use futures::FutureExt;
 use tokio::sync::oneshot;
 
@@ -93,21 +92,6 @@ async fn a_timeout_makes_the_next_request_dial_again() {
 
     assert!(pool.request::<u32, u32>(&server.peer(), &7, 16, Duration::from_millis(50)).await.is_err());
     assert!(is_answered(&pool, &server).await);
-}
-
-#[tokio::test]
-async fn an_ask_finds_the_one_coordinator_that_can_answer() {
-    let (busy, able) = (endpoint(1).await, endpoint(2).await);
-    let credit = Reply::Credit(Credit::default());
-    for (coordinator, reply) in [(&busy, Reply::Unavailable("catching up".into())), (&able, credit.clone())] {
-        tokio::spawn(coordinator.listen(alpn::ASK, 8).serve(move |connection| {
-            let reply = reply.clone();
-            serve_requests(connection, 16, async move |_: Ask| reply)
-        }));
-    }
-    for order in [[busy.peer(), able.peer()], [able.peer(), busy.peer()]] {
-        assert_eq!(Asker::new(endpoint(3).await, order).ask(&Ask::Credit).await.unwrap(), credit);
-    }
 }
 
 #[tokio::test]

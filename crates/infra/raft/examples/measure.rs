@@ -1,10 +1,10 @@
-//! Measures three members in one process, over loopback QUIC and real disks: throughput, latency, failover and
+//! Measures three members in one process, over loopback and real disks: throughput, latency, failover and
 //! rejoin. `cargo run --release -p assay-raft --example measure [MEGABYTES_OF_BALLAST]`
 
 use std::time::{Duration, Instant};
 
 use assay_commitment::SecretKey;
-use assay_net::Endpoint;
+use assay_https::{NodeRoutes, Server};
 use assay_protocol::Peer;
 use assay_raft::{Config, Replica, StateMachine, format};
 use bytes::Bytes;
@@ -41,8 +41,10 @@ impl Process {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
         let replica = runtime.block_on(async {
-            let net = assay_net::Config::at(config.members[id].peer.addresses[0]);
-            Replica::start(config, &Endpoint::bind(&net, key).await.unwrap()).await.unwrap()
+            let server = Server::bind(config.members[id].peer.addresses[0], None).await.unwrap();
+            let (replica, router) = Replica::start(config, key).await.unwrap();
+            tokio::spawn(server.with_nodes(NodeRoutes::new(key.clone(), router)).serve(axum::Router::new()));
+            replica
         });
         Self { runtime, replica }
     }
@@ -78,7 +80,7 @@ fn command() -> (u32, Bytes) {
 fn main() {
     let ballast: u32 = std::env::args().nth(1).map_or(0, |megabytes| megabytes.parse().unwrap());
     let keys = [0; 3].map(|_| SecretKey::from_bytes(rand::random()));
-    let free_port = || std::net::UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let free_port = || std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let members: Vec<_> = keys.iter().map(|key| Peer::open(key.id(), vec![free_port()])).collect();
     let root = TempDir::new().unwrap();
     let dir = |id: usize| root.path().join(id.to_string());

@@ -24,12 +24,12 @@
 mod error;
 mod feed;
 mod health;
+mod https;
 mod incoming;
 mod link;
 mod maintenance;
 mod member_set;
 mod node;
-mod quic;
 pub mod recovery;
 mod rejoin;
 mod replica;

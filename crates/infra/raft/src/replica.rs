@@ -2,8 +2,9 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use assay_net::Endpoint;
+use assay_commitment::SecretKey;
 use assay_protocol::Peer;
+use axum::Router;
 use tokio::{
     sync::{mpsc, oneshot, watch},
     time::{Instant, timeout, timeout_at},
@@ -15,9 +16,9 @@ use tokio_util::{
 
 use crate::{
     Feed, Leader, MEMBER_IDS_MAX, MemberHealth, ProposeError, StartError, StateMachine, Unavailable,
+    https::Https,
     maintenance::LOG_BYTES_MIN,
     node::RaftNode,
-    quic::Quic,
     recovery::{MemberId, MemberSet, RecoveryState},
     requests::{QUEUED_MAX, QueuedProposal, QueuedRead, REQUEST_TIMEOUT},
     storage::Storage,
@@ -90,20 +91,21 @@ pub struct Replica<M: StateMachine> {
 }
 
 impl<M: StateMachine> Replica<M> {
-    /// Loads the disk and starts listening on `endpoint`. The member then rejoins by itself: see [`Self::health`].
-    pub async fn start(config: Config, endpoint: &Endpoint) -> Result<Self, StartError> {
+    /// Loads the disk. The member then rejoins by itself: see [`Self::health`]. The caller must serve the returned routes
+    /// to nodes, under `key`, at this member's address.
+    pub async fn start(config: Config, key: &SecretKey) -> Result<(Self, Router), StartError> {
         let Config { dir, revision, members } = config;
         let plan = plan_of(&members, revision)?;
-        let own = members.iter().find(|member| member.peer.id == endpoint.id());
-        let member_id = own.ok_or(StartError::NotAMember(endpoint.id()))?.member_id;
+        let own = members.iter().find(|member| member.peer.id == key.id());
+        let member_id = own.ok_or(StartError::NotAMember(key.id()))?.member_id;
         let storage = Storage::open(&dir, members.len()).await?;
         let recovery = RecoveryState::boot(rand::random(), storage.trust);
-        let quic = Arc::new(Quic::new(endpoint, member_id, members));
+        let https = Arc::new(Https::new(key, member_id, members));
         let node =
-            RaftNode::start(member_id, plan, storage, recovery, quic.clone() as Arc<dyn Transport>).await;
+            RaftNode::start(member_id, plan, storage, recovery, https.clone() as Arc<dyn Transport>).await;
         let replica = Self::run(node.map_err(|source| StartError::Storage { dir, source })?, LOG_BYTES_MIN);
-        replica.spawn(quic.serve(endpoint, replica.node.clone()));
-        Ok(replica)
+        let routes = https.routes(replica.node.clone(), replica.tasks.clone(), replica.stop.clone());
+        Ok((replica, routes))
     }
 
     pub(crate) fn run(node: RaftNode<M>, log_bytes_min: u64) -> Self {

@@ -1,4 +1,4 @@
-//! How requests reach other members: over QUIC, or in tests over a network that misbehaves on demand.
+//! How requests reach other members: over HTTPS, or in tests over a network that misbehaves on demand.
 
 use std::time::Duration;
 

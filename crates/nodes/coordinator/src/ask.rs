@@ -1,14 +1,21 @@
 //! Answers the queries of notaries, workers and the relay. Each kind of node may send only its own kinds of [`Ask`].
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use assay_commitment::{Hash, NodeId};
 use assay_dataflow::JobId;
+use assay_https::{Caller, Postcard, only_for};
 use assay_ledger::{Command, Ledger, Outcome};
-use assay_net::{Endpoint, RelayAddress, serve_requests};
-use assay_protocol::{Ask, Credit, Reply, alpn};
+use assay_protocol::{Ask, Credit, Reply, coordinator_path};
 use assay_raft::Unavailable;
 use assay_website::Ranking;
+use axum::{
+    Router,
+    extract::DefaultBodyLimit,
+    http::{HeaderValue, StatusCode, header::CONNECTION},
+    response::IntoResponse,
+    routing::post,
+};
 
 use crate::{
     gateway::would_admit,
@@ -16,36 +23,24 @@ use crate::{
 };
 
 const ASK_BYTES_MAX: usize = 256;
-/// A worker asks for its credit now and then, and hangs up. At 100 kB each, this is 400 MB.
-const CONNECTIONS_MAX: usize = 4096;
-/// A worker's connection is closed after this, so that they cannot keep notaries out for long.
-const WORKER_CONNECTION_TIME_MAX: Duration = Duration::from_secs(2);
 /// About 2 MB. A full-sized result has 25 pages.
 const PAGE_OUTPUTS_MAX: usize = 16_384;
 
-pub(crate) async fn serve(shared: Arc<Shared>, endpoint: Endpoint) {
-    // Weak, because the endpoint keeps this filter and the replica keeps the endpoint.
-    let weak = Arc::downgrade(&shared);
-    let may_ask = move |node| weak.upgrade().is_some_and(|shared| requester(&shared, node).is_some());
-    let listener = endpoint.listen_to(alpn::ASK, CONNECTIONS_MAX, may_ask);
-    let connections = listener.serve(|connection| {
-        let (shared, node) = (shared.clone(), connection.remote());
-        async move {
-            let Some(requester) = requester(&shared, node) else { return };
-            let answer = async move |ask| {
-                let reply = answer(&shared, requester, ask).await;
-                reply.unwrap_or_else(|why| Reply::Unavailable(why.to_string()))
-            };
-            let requests = serve_requests(connection, ASK_BYTES_MAX, answer);
-            match requester {
-                Requester::Worker(_) => {
-                    drop(tokio::time::timeout(WORKER_CONNECTION_TIME_MAX, requests).await)
-                }
-                Requester::Notary | Requester::Relay => requests.await,
-            }
+pub(crate) fn routes(shared: Arc<Shared>) -> Router {
+    let members = shared.clone();
+    let respond = async move |caller: Caller, Postcard(ask)| {
+        let requester = requester(&shared, caller.id).ok_or(StatusCode::FORBIDDEN)?;
+        let reply = answer(&shared, requester, ask).await;
+        let mut response =
+            Postcard(reply.unwrap_or_else(|why| Reply::Unavailable(why.to_string()))).into_response();
+        // A worker asks now and then, and its connection would take the slot of another's handshake meanwhile.
+        if matches!(requester, Requester::Worker(_)) {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-    });
-    connections.await;
+        Ok::<_, StatusCode>(response)
+    };
+    let route = post(respond).layer(DefaultBodyLimit::max(ASK_BYTES_MAX));
+    only_for(move |key| requester(&members, key).is_some(), Router::new().route(coordinator_path::ASK, route))
 }
 
 #[derive(Clone, Copy)]
@@ -62,7 +57,7 @@ fn requester(shared: &Shared, node: NodeId) -> Option<Requester> {
     } else if shared.replica.peek(|ledger| ledger.members().account_of(node)).is_some() {
         Some(Requester::Worker(node))
     } else {
-        (roster.relay.as_ref()?.parse::<RelayAddress>().ok()?.id == node).then_some(Requester::Relay)
+        roster.relay.as_ref()?.contains(&node.to_string()).then_some(Requester::Relay)
     }
 }
 

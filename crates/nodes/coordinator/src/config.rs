@@ -30,16 +30,16 @@ pub struct Config {
     pub root_token: String,
     /// The data folder, which holds the ledger's log and snapshot.
     pub dir: PathBuf,
-    /// The UDP address on which runners connect.
+    /// The address at which runners connect. It may be that of the API, or of the website.
     pub bind: SocketAddr,
-    /// The UDP address at which each coordinator, in the roster's order, hears the others. Nobody else need reach
+    /// The address at which each coordinator, in the roster's order, hears the others. Nobody else need reach
     /// these.
     pub raft_peers: Vec<SocketAddr>,
     /// Each coordinator's id in Raft, in the roster's order. Until a grid gains or loses a coordinator this is empty,
     /// and they are numbered from 0.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub member_ids: Vec<usize>,
-    /// The TCP address of the clients' API.
+    /// The address of the clients' API.
     pub http: SocketAddr,
     /// The certificate and key for that API. Without them it is plain HTTP.
     pub tls: Option<Tls>,
@@ -54,7 +54,7 @@ pub struct Config {
 }
 
 impl Config {
-    /// A configuration with no TLS, and one port for both UDP and TCP.
+    /// A configuration with no TLS, and one port for both runners and clients.
     pub fn new(
         key: SecretKey,
         grid_key: SecretKey,
@@ -123,6 +123,10 @@ impl Config {
             "member_ids must have one number for each coordinator, or be left out"
         );
         ensure!(!roster.notaries.is_empty(), "the roster lists no notary, and no job can run without one");
+        ensure!(
+            self.website.as_ref().is_none_or(|website| website.https_port() != self.http.port()),
+            "the website and the API cannot share a port, since their certificates differ"
+        );
         self.website.iter().try_for_each(WebsiteConfig::check)
     }
 

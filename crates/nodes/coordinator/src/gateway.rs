@@ -3,15 +3,15 @@
 //! The gateway is the trust boundary. Every message that it forwards to the leader comes from an admitted runner, is
 //! within that runner's rate limit, and has had its signatures checked. It decides nothing about work.
 //!
+//! - `capacity`: how many sessions there is room for.
 //! - `admission`: who may have a session.
 //! - `session`: one runner's connection, from its `Join` to its end.
 //! - `validation`: which messages a runner may send.
 //! - `rate_limit`: how many it may send.
-//! - `overload`: longer heartbeat intervals, while there are more handshakes than the gateway can serve.
 //! - `uplink`: keeping a link to whoever leads.
 
 mod admission;
-mod overload;
+mod capacity;
 mod rate_limit;
 mod session;
 mod uplink;
@@ -25,27 +25,29 @@ use std::{
 
 use assay_api::OnlineWorker;
 use assay_commitment::NodeId;
+use assay_https::{Caller, Client, Stream, StreamListener};
 use assay_ledger::{Members, Refusal};
-use assay_limits::RateLimiter;
-use assay_net::Endpoint;
-use assay_protocol::alpn;
-use tokio::sync::{Semaphore, mpsc, watch};
+use assay_limits::{ConnectionLimiter, RateLimiter};
+use assay_protocol::coordinator_path;
+use axum::{Router, middleware::from_fn_with_state};
+use tokio::{
+    sync::{Semaphore, mpsc, watch},
+    task::JoinSet,
+};
 
 pub(crate) use self::admission::would_admit;
 use self::{
-    overload::OverloadBackoff,
+    capacity::{Capacity, JOINS_MAX},
     rate_limit::MessageRateLimiters,
     session::{CloseReason, Session},
 };
 use crate::{
-    heartbeat::{HEARTBEAT_MAX, heartbeat_for},
+    heartbeat::heartbeat_for,
     leader::LeaderInbox,
     link::{SessionId, Up},
     shared::Shared,
 };
 
-/// Room for a whole fleet of four times the target size, should the other gateways be down.
-const SESSIONS_MAX: usize = 120_000;
 /// What a new leader is sent by all gateways together, so that it hears of 25,000 workers in two seconds.
 const INVENTORIES_PER_SECOND: u64 = 12_500;
 /// All the memory that workers' long frames may take while they arrive.
@@ -58,7 +60,7 @@ pub(crate) struct Gateway {
     shared: Arc<Shared>,
     sessions: Mutex<Sessions>,
     rate_limiters: MessageRateLimiters,
-    overload: OverloadBackoff,
+    capacity: Capacity,
     uplink: watch::Sender<Option<mpsc::Sender<Up>>>,
     inventory_pace: RateLimiter,
     long_frames: Semaphore,
@@ -76,29 +78,60 @@ impl Gateway {
     pub fn new(shared: Arc<Shared>) -> Arc<Self> {
         let gateways = shared.config.roster.coordinators.len() as u64;
         Arc::new(Self {
+            capacity: Capacity::new(&shared),
             shared,
             sessions: Mutex::default(),
             rate_limiters: MessageRateLimiters::default(),
-            overload: OverloadBackoff::default(),
             uplink: watch::Sender::new(None),
             inventory_pace: RateLimiter::new(Some(INVENTORIES_PER_SECOND / gateways)),
             long_frames: Semaphore::new(LONG_FRAME_BYTES_MAX),
         })
     }
 
-    /// Accepts runners' sessions, for as long as the coordinator runs.
-    pub async fn serve(self: Arc<Self>, public: Endpoint) {
-        let listener = public.listen(alpn::SESSION, SESSIONS_MAX);
-        tokio::select! {
-            () = listener.serve(|connection| session::serve(self.clone(), connection)) => {}
-            () = self.review_admissions() => {}
-            () = self.watch_ignored_dials(&public) => {}
+    /// The route at which runners open sessions, and the future that serves them for as long as the coordinator runs.
+    pub fn listen(self: Arc<Self>) -> (Router, impl Future<Output = ()>) {
+        let (listener, route) = StreamListener::new(JOINS_MAX);
+        let route = route.layer(from_fn_with_state(self.clone(), capacity::put_off_if_full));
+        let serving = async move {
+            tokio::select! {
+                () = self.accept(listener) => {}
+                () = self.review_admissions() => {}
+            }
+        };
+        (Router::new().route(coordinator_path::SESSION, route), serving)
+    }
+
+    /// Anybody can make a key. So until a caller is admitted it has only a share of a few slots, by its address.
+    async fn accept(self: &Arc<Self>, mut listener: StreamListener) {
+        let (mut joins, mut tasks) = (ConnectionLimiter::new(JOINS_MAX), JoinSet::new());
+        let (admit, mut admitted) = mpsc::unbounded_channel();
+        let greet = |caller: Caller, stream: Stream| {
+            let (gateway, admit) = (self.clone(), admit.clone());
+            async move {
+                if let Some(greeted) = session::greet(&gateway, caller.id, stream).await {
+                    let _ = admit.send(greeted);
+                }
+            }
+        };
+        loop {
+            tokio::select! {
+                biased;
+                Some(greeted) = admitted.recv() => drop(tasks.spawn(session::serve(self.clone(), greeted))),
+                Some(_) = tasks.join_next() => {}
+                accepted = listener.accept() => match accepted {
+                    Some((caller, stream)) if self.shared.config.roster.is_notary(caller.id) => {
+                        tasks.spawn(greet(caller, stream));
+                    }
+                    Some((caller, stream)) => joins.spawn(caller.address.ip().into(), greet(caller, stream)),
+                    None => return,
+                },
+            }
         }
     }
 
     /// Keeps a link to the leader, for as long as the coordinator runs.
-    pub async fn follow(self: Arc<Self>, raft_endpoint: Endpoint, inbox: LeaderInbox) {
-        uplink::maintain(&self, &raft_endpoint, &inbox).await;
+    pub async fn follow(self: Arc<Self>, inbox: LeaderInbox) {
+        uplink::maintain(&self, &Client::new(&self.shared.config.key, Default::default()), &inbox).await;
     }
 
     /// The admitted workers that have a session here, and have not fallen silent.
@@ -146,23 +179,10 @@ impl Gateway {
         self.shared.metrics.sessions.set(sessions.by_id.len() as i64);
     }
 
-    /// The heartbeat interval for a fleet that has as many sessions at every gateway as it has here. It is longer under
-    /// overload.
+    /// The heartbeat interval for a fleet that has as many sessions at every gateway as it has here.
     fn heartbeat(&self) -> Duration {
         let gateways = self.shared.config.roster.coordinators.len() as u64;
-        HEARTBEAT_MAX.min(
-            heartbeat_for(self.shared.metrics.sessions.get() as u64 * gateways) * self.overload.multiplier(),
-        )
-    }
-
-    async fn watch_ignored_dials(&self, public: &Endpoint) {
-        let counted = &self.shared.metrics.dials_ignored;
-        loop {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            let ignored = public.dials_ignored() - counted.get();
-            counted.inc_by(ignored);
-            self.overload.note_second(ignored > 0);
-        }
+        heartbeat_for(self.shared.metrics.sessions.get() as u64 * gateways)
     }
 
     /// Ends the sessions of workers that the ledger no longer admits.

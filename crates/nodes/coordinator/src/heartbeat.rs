@@ -1,11 +1,14 @@
 //! The heartbeat interval: how often a runner must send something to show that it is alive. It grows with the fleet.
+//!
+//! That is while there is work. A worker that can get none is given [`HEARTBEAT_MAX`], to spare its data cap.
 
 use std::time::Duration;
+
+use assay_liveness::HEARTBEAT_MAX;
 
 /// The interval grows so that the whole grid sends at most this many heartbeats. It is 2.5 s for 25,000 workers.
 const HEARTBEATS_PER_SECOND: u32 = 10_000;
 const HEARTBEAT_MIN: Duration = Duration::from_millis(400);
-pub(crate) const HEARTBEAT_MAX: Duration = Duration::from_secs(10);
 
 pub(crate) fn heartbeat_for(runners: u64) -> Duration {
     // Rounded up to thousands, so that the interval does not change whenever one worker joins or leaves.

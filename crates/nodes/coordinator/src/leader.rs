@@ -16,9 +16,9 @@ use std::{
     time::{Duration, Instant},
 };
 
+use assay_https::{Caller, Stream, StreamListener};
 use assay_ledger::Command;
-use assay_net::{Connection, Endpoint};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{sync::mpsc, task::JoinSet, time::timeout};
 
 use crate::{
     link::{self, LeaderEnd},
@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// A few for each coordinator: a restarted one leaves a connection behind for some seconds.
-const LINKS_MAX: usize = 64;
+pub(crate) const LINKS_MAX: usize = 64;
 const DEPOSAL_WAIT: Duration = Duration::from_secs(5);
 /// The ledger knows when an upload began, not when it was last active. 20 TB of reads pack into 2.4 TB, which take
 /// two days at 100 Mbit/s.
@@ -59,22 +59,26 @@ impl LeaderInbox {
     }
 }
 
-pub(crate) async fn run(shared: Arc<Shared>, endpoint: Endpoint, inbox: LeaderInbox) {
-    let roster = shared.config.roster.clone();
-    let links = endpoint.listen_to(link::ALPN, LINKS_MAX, move |node| roster.is_coordinator(node));
+pub(crate) async fn run(shared: Arc<Shared>, mut links: StreamListener, inbox: LeaderInbox) {
+    let accept_links = async {
+        let mut carried = JoinSet::new();
+        while let Some((caller, stream)) = links.accept().await {
+            while carried.try_join_next().is_some() {}
+            carried.spawn(accept_link(shared.clone(), inbox.clone(), caller, stream));
+        }
+    };
     tokio::select! {
-        () = links.serve(|connection| accept_link(shared.clone(), inbox.clone(), connection)) => {}
+        () = accept_links => {}
         () = lead_when_elected(&shared, &inbox) => {}
     }
 }
 
-async fn accept_link(shared: Arc<Shared>, inbox: LeaderInbox, connection: Connection) {
-    let member_id =
-        shared.config.raft_members().find(|it| it.peer.id == connection.remote()).map(|it| it.member_id);
-    let (Some(member_id), Ok(streams)) = (member_id, connection.accept().await) else { return };
+async fn accept_link(shared: Arc<Shared>, inbox: LeaderInbox, caller: Caller, stream: Stream) {
+    let gateway = shared.config.raft_members().find(|member| member.peer.id == caller.id);
+    let Some(member_id) = gateway.map(|member| member.member_id) else { return };
     let (gateways, ours) = link::pair();
     inbox.offer(member_id, ours);
-    let ended = gateways.carry(streams, &shared.clock).await;
+    let ended = gateways.carry(stream).await;
     tracing::debug!(member_id, ?ended, "a gateway's link has ended");
 }
 

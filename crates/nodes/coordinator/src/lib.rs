@@ -9,13 +9,12 @@
 //!
 //! Every coordinator runs a gateway, which holds runners' sessions, and answers queries from clients and notaries. The
 //! one that Raft has elected also runs the leader's loop. No job data passes through any of them. Raft and the links
-//! have a socket of their own, and everybody else comes to the `public_endpoint`.
+//! have a port of their own, which a flood of workers cannot reach (`ports`).
 
 #![warn(missing_docs)]
 
 mod ask;
 pub mod cli;
-mod clock;
 mod config;
 mod folder_format;
 #[cfg(feature = "fuzzing")]
@@ -27,8 +26,8 @@ mod leader;
 mod link;
 mod metrics;
 mod notary_alerts;
+mod ports;
 mod public_cache;
-mod public_endpoint;
 mod scrape;
 mod shared;
 #[cfg(test)]
@@ -41,20 +40,22 @@ mod website;
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{anyhow, bail, ensure};
-use assay_https::Server;
-use assay_net::Endpoint;
+use assay_https::{StreamListener, only_for};
 use assay_program::Catalog;
 use assay_protocol::Build;
 pub use assay_raft::MEMBER_IDS_MAX;
 use assay_raft::Replica;
+use axum::Router;
 use tokio::{sync::watch, task::JoinSet};
 
 #[cfg(feature = "lab")]
 pub use crate::weakening::{Assurance, BadAssurance, Weakening};
 pub use crate::{config::Config, website::WebsiteConfig};
 use crate::{
-    gateway::Gateway, leader::LeaderInbox, public_endpoint::PublicEndpoint, shared::Shared,
-    threads::DedicatedRuntime,
+    gateway::Gateway,
+    leader::LeaderInbox,
+    ports::{PortThreads, Ports, Routers},
+    shared::Shared,
 };
 
 /// Prepares this coordinator's folder for a brand-new grid. Done once on each, and never again.
@@ -71,10 +72,8 @@ pub fn format(config: &Config) -> anyhow::Result<()> {
 /// A running coordinator. Dropping it is like a crash.
 pub struct Coordinator {
     shared: Arc<Shared>,
-    raft_endpoint: Endpoint,
     parts: JoinSet<()>,
-    public: PublicEndpoint,
-    _website: Option<DedicatedRuntime>,
+    _threads: PortThreads,
 }
 
 impl Coordinator {
@@ -82,19 +81,14 @@ impl Coordinator {
     pub async fn start(config: Config, catalog: Arc<dyn Catalog>) -> anyhow::Result<Self> {
         config.check()?;
         let stamped = folder_format::check(&config.dir)?;
-        let server = Server::bind(config.http, config.tls.as_ref()).await?;
-        // Through the relay, a coordinator can be reached even from a network that blocks UDP.
-        let net =
-            assay_net::Config { relay: config.roster.relay.clone(), ..assay_net::Config::at(config.bind) };
-        let public = PublicEndpoint::open(net, config.key.clone()).await?;
-        let raft_endpoint = Endpoint::bind(&assay_net::Config::at(config.raft_bind()), &config.key).await?;
+        let ports = Ports::bind(&config).await?;
         let members = config.raft_members().collect();
-        let replica = Replica::start(
+        let (replica, raft_routes) = Replica::start(
             assay_raft::Config { dir: config.dir.clone(), revision: config.roster.changes.revision, members },
-            &raft_endpoint,
+            &config.key,
         )
         .await?;
-        let (view, metrics, clock) = (watch::Sender::default(), Default::default(), Default::default());
+        let (view, metrics) = (watch::Sender::default(), Default::default());
         let build = Build::current(catalog.programs());
         let shared = Arc::new(Shared {
             config,
@@ -103,7 +97,6 @@ impl Coordinator {
             replica,
             view,
             metrics,
-            clock,
             notary_alerts: Default::default(),
             public_cache: Default::default(),
             rate_limits: Default::default(),
@@ -112,18 +105,24 @@ impl Coordinator {
 
         let (mut parts, inbox) = (JoinSet::new(), LeaderInbox::default());
         let gateway = Gateway::new(shared.clone());
-        parts.spawn_on(keep_time(shared.clone()), public.threads());
-        parts.spawn_on(gateway.clone().serve(public.endpoint.clone()), public.threads());
-        parts.spawn_on(ask::serve(shared.clone(), public.endpoint.clone()), public.threads());
+        let (links, link_route) = StreamListener::new(leader::LINKS_MAX);
+        let (session_routes, sessions) = gateway.clone().listen();
+        let roster = shared.config.roster.clone();
+        let link_routes =
+            only_for(move |key| roster.is_coordinator(key), Router::new().route(link::PATH, link_route));
+        let routers = Routers {
+            coordinators: raft_routes.merge(link_routes),
+            runners: session_routes.merge(ask::routes(shared.clone())),
+            clients: http::router(shared.clone(), gateway.clone()),
+        };
+        let threads = ports.serve(&shared, routers, &mut parts)?;
+        parts.spawn_on(sessions, threads.runners());
         parts.spawn(folder_format::follow_ledger(shared.clone(), stamped));
         parts.spawn(log_health(shared.clone()));
         parts.spawn(record_timelines(shared.clone()));
-        parts.spawn(leader::run(shared.clone(), raft_endpoint.clone(), inbox.clone()));
-        let api = http::router(shared.clone(), gateway.clone());
-        parts.spawn(gateway.follow(raft_endpoint.clone(), inbox));
-        let _website = website::start(&shared, api.clone(), &mut parts).await?;
-        parts.spawn(server.serve(api));
-        Ok(Self { shared, raft_endpoint, parts, public, _website })
+        parts.spawn(leader::run(shared.clone(), links, inbox.clone()));
+        parts.spawn(gateway.follow(inbox));
+        Ok(Self { shared, parts, _threads: threads })
     }
 
     /// Returns only with the reason why this coordinator cannot go on. The caller should then exit, so that a node
@@ -138,16 +137,8 @@ impl Coordinator {
     /// Tells runners to reconnect elsewhere at once, and releases the folder and the ports.
     pub async fn shutdown(mut self) {
         self.parts.shutdown().await;
-        tokio::join!(
-            self.shared.replica.shutdown(),
-            self.raft_endpoint.close(),
-            self.public.endpoint.close()
-        );
+        self.shared.replica.shutdown().await;
     }
-}
-
-async fn keep_time(shared: Arc<Shared>) {
-    shared.clock.run().await;
 }
 
 /// Notes each running job's throughput once a second, for the dashboard's charts.

@@ -3,23 +3,27 @@
 //! Each end is a pair of queues. The leader's own gateway shares them; any other has them carried over one
 //! stream. Whatever has piled up is sent together, and nothing waits for more, so batches are large exactly
 //! when the grid is busy. A link loses nothing until it breaks, and a broken link is never resumed.
+//!
+//! A link is broken as soon as its far end is suspect, since Raft is by then electing or doing without that node. That
+//! costs no work: the gateway's runners are only suspect in turn, until their next inventories.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use assay_commitment::NodeId;
-use assay_net::{Error, RecvStream, SendStream, encode_frame, read_frame, write_frame};
+use assay_https::{Error, PeerWatch, Stream, encode_frame, read_frame};
+use assay_liveness::Liveness;
 use assay_protocol::{Assignment, Build, FetchCapability, Inventory, Prefetch, Report};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
-    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader},
     sync::mpsc,
 };
 
-use crate::{clock::PauseAwareClock, shared::View};
+use crate::shared::View;
 
-/// It carries the version, so a gateway never talks to a leader that it would misunderstand.
-pub(crate) const ALPN: &[u8] = b"assay/link/3";
+/// Where a coordinator accepts links, on the port that it has for Raft.
+pub(crate) const PATH: &str = "/link";
 
 /// A full queue toward the leader makes sessions wait, and that slows their runners.
 const UP_QUEUE_MAX: usize = 4096;
@@ -29,8 +33,7 @@ const DOWN_QUEUE_MAX: usize = 250_000;
 /// A notary's inventory of 400,000 outputs is 18 MB.
 const FRAME_BYTES_MAX: usize = 128 << 20;
 const BATCH_BYTES: usize = 64 << 10;
-const HEARTBEAT: Duration = Duration::from_millis(250);
-const SILENCE_MAX: Duration = Duration::from_secs(2);
+pub(crate) const HEARTBEAT: Duration = Duration::from_millis(500);
 
 /// Names a session within its gateway. Never used twice by one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,10 +45,14 @@ pub(crate) enum Up {
     /// The first message of a session on any link.
     Inventory(SessionId, Box<Inventory>, Arc<Build>),
     Report(SessionId, Report),
-    /// The runner fell silent, or hung up.
-    Gone(SessionId),
-    /// The session ended, but the runner is probably alive and will be back.
+    /// We have ended the session, and the runner will probably open another.
     Away(SessionId),
+    /// The runner has fallen silent.
+    Suspect(SessionId),
+    /// A silent runner has spoken again.
+    Alive(SessionId),
+    /// The runner has hung up, broken the rules, or been silent for a whole lease.
+    Gone(SessionId),
     /// The first message on a link: the gateway's own key and build.
     Hello(NodeId, Arc<Build>),
 }
@@ -82,23 +89,22 @@ pub(crate) fn pair() -> (GatewayEnd, LeaderEnd) {
 }
 
 impl<Out: DeserializeOwned, In: Serialize> LinkEnd<Out, In> {
-    /// Connects these queues to a QUIC stream, until the link breaks.
-    pub async fn carry(
-        self,
-        (to, from): (SendStream, RecvStream),
-        clock: &PauseAwareClock,
-    ) -> Result<(), Error> {
+    /// Connects these queues to a stream, until the link breaks.
+    pub async fn carry(self, stream: Stream) -> Result<(), Error> {
+        let ((from, to), far_end) = (tokio::io::split(stream), PeerWatch::new(HEARTBEAT));
         tokio::select! {
             ended = write(self.receive, to) => ended,
-            ended = read(from, self.send, clock) => ended,
+            ended = read(far_end.watch(from), self.send) => ended,
+            _ = far_end.until(|verdict| verdict != Liveness::Alive) => Err(io::Error::from(io::ErrorKind::TimedOut).into()),
         }
     }
 }
 
 /// Each frame is an `Option`, and `None` is a heartbeat.
-async fn write<T: Serialize>(mut queue: mpsc::Receiver<T>, mut to: SendStream) -> Result<(), Error> {
-    // The far end learns of a stream only with its first bytes.
-    write_frame(&mut to, &None::<()>).await?;
+async fn write<T: Serialize>(
+    mut queue: mpsc::Receiver<T>,
+    mut to: impl AsyncWrite + Unpin,
+) -> Result<(), Error> {
     loop {
         let first = match tokio::time::timeout(HEARTBEAT, queue.recv()).await {
             Ok(None) => return Ok(()),
@@ -110,20 +116,17 @@ async fn write<T: Serialize>(mut queue: mpsc::Receiver<T>, mut to: SendStream) -
         {
             batch.extend_from_slice(&encode_frame(&Some(next)));
         }
-        AsyncWriteExt::write_all(&mut to, &batch).await?;
+        to.write_all(&batch).await?;
+        to.flush().await?;
     }
 }
 
 async fn read<T: DeserializeOwned>(
-    from: RecvStream,
+    from: impl AsyncRead + Unpin,
     queue: mpsc::Sender<T>,
-    clock: &PauseAwareClock,
 ) -> Result<(), Error> {
     let mut from = BufReader::with_capacity(BATCH_BYTES, from);
     loop {
-        // Only the wait for a frame's first byte is short: a long frame takes its time.
-        let heard = clock.within(|| SILENCE_MAX, from.fill_buf()).await;
-        heard.ok_or(Error::Timeout(SILENCE_MAX))??;
         if let Some(message) = read_frame(&mut from, FRAME_BYTES_MAX).await?
             && queue.send(message).await.is_err()
         {

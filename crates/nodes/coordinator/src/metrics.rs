@@ -12,7 +12,7 @@ pub(crate) struct Metrics {
     pub assignments: Counter,
     pub asks: Counter,
     pub refusals: Counter,
-    pub dials_ignored: Counter,
+    pub dials_put_off: Counter,
     pub false_alarms: Counter,
     pub proposals: Counter,
     pub proposal_bytes: Counter,
@@ -20,6 +20,7 @@ pub(crate) struct Metrics {
     pub scheduling_microseconds: Counter,
     pub rate_limited_requests: Counter,
     pub sessions: Gauge,
+    pub sessions_max: Gauge,
 }
 
 impl Metrics {
@@ -34,8 +35,12 @@ impl Metrics {
             ("assignments", "Assignments passed on to runners", &self.assignments),
             ("asks", "Questions from notaries, workers and the relay", &self.asks),
             ("refusals", "Runners turned away", &self.refusals),
-            ("dials_put_off", "Dials that found no room for their handshake", &self.dials_ignored),
-            ("false_alarms", "Runners that spoke again after being given up for gone", &self.false_alarms),
+            (
+                "dials_put_off",
+                "Workers that were told to come back later, for want of room",
+                &self.dials_put_off,
+            ),
+            ("false_alarms", "Runners that spoke again after being suspected", &self.false_alarms),
             (
                 "rate_limited_requests",
                 "HTTP requests with no valid token that were over the limit",
@@ -53,5 +58,10 @@ impl Metrics {
             registry.register(name, help, counter.clone());
         }
         registry.register("sessions", "Runners connected to this coordinator", self.sessions.clone());
+        registry.register(
+            "sessions_max",
+            "How many its limit on open files allows",
+            self.sessions_max.clone(),
+        );
     }
 }

@@ -20,8 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::{
-    Config, clock::PauseAwareClock, http::RateLimits, metrics::Metrics, notary_alerts::NotaryAlerts,
-    public_cache::PublicCache,
+    Config, http::RateLimits, metrics::Metrics, notary_alerts::NotaryAlerts, public_cache::PublicCache,
 };
 
 /// By this time after a change, nobody still looks at the ledger from before it.
@@ -37,7 +36,6 @@ pub(crate) struct Shared {
     /// The leader's latest summary of the grid, or the default while this node has no link to a leader.
     pub view: watch::Sender<Arc<View>>,
     pub metrics: Metrics,
-    pub clock: PauseAwareClock,
     pub notary_alerts: NotaryAlerts,
     pub public_cache: PublicCache,
     pub rate_limits: RateLimits,

@@ -3,15 +3,16 @@
 mod harness;
 
 use assay_commitment::Hash;
+use assay_https::{Asker, Client, Error};
 use assay_ledger::{Admin, Command};
-use assay_net::{Asker, half_open_flood};
+use assay_liveness::HEARTBEAT_MAX;
 use assay_protocol::{
-    Ask, Build, FetchCapability, Incompatible, Inventory, Join, PROTOCOLS, Reply, StorageState,
-    ToCoordinator, ToRunner, Versions, alpn,
+    Ask, Build, FetchCapability, Incompatible, Inventory, Join, PROTOCOLS, Peer, Reply, StorageState,
+    ToCoordinator, ToRunner, Versions, coordinator_path,
 };
-use harness::{Grid, JOB, TEST_TIMEOUT, answer, build, fresh_key, until};
+use harness::{Grid, JOB, answer, build, fresh_key, until};
 
-use crate::{heartbeat::heartbeat_for, shared::unix_time};
+use crate::{heartbeat::heartbeat_for, link, shared::unix_time};
 
 async fn refusal(grid: &Grid, invitation: Option<Hash>) -> String {
     match grid.dial(grid.follower(), fresh_key(), Join { build: build(), invitation }).await.hear().await {
@@ -112,22 +113,45 @@ async fn a_leader_is_elected_and_linked_while_no_packet_from_a_runner_can_be_rea
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_flood_of_handshakes_stretches_the_heartbeat_and_keeps_no_other_address_out() {
+#[cfg(target_os = "linux")]
+async fn a_flood_of_handshakes_or_of_joins_that_never_finish_keeps_no_other_address_out() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
     let grid = Grid::start().await;
     let (member_id, invitation) = (grid.follower(), Some(grid.invite(None).await));
-    tokio::spawn(half_open_flood(grid.roster.coordinators[member_id].peer.clone(), alpn::SESSION, 300));
-    until(|| grid.node(member_id).metrics.dials_ignored.get() > 0).await;
-    let welcomed_with_a_long_heartbeat = async {
-        loop {
-            let mut worker = grid.dial(member_id, fresh_key(), Join { build: build(), invitation }).await;
-            let Some(ToRunner::Welcome(welcome)) = worker.hear().await else { panic!("no welcome") };
-            if welcome.heartbeat > heartbeat_for(1) {
-                return;
-            }
-            tokio::time::sleep(welcome.heartbeat).await;
-        }
+    let victim = grid.roster.coordinators[member_id].peer.clone();
+    let from_elsewhere = async move |to| {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        socket.connect(to).await.unwrap()
     };
-    tokio::time::timeout(TEST_TIMEOUT, welcomed_with_a_long_heartbeat).await.unwrap();
+    // The flood comes through a proxy on another address. First it never joins, and then it stops after one message.
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (target, by_proxy) = (victim.addresses[0], Peer::open(victim.id, vec![proxy.local_addr().unwrap()]));
+    let (stranger, mut held) = (Client::new(&fresh_key(), Default::default()), Vec::new());
+    let mut flood = tokio::task::JoinSet::new();
+    for is_half_open in [false, true].into_iter().flat_map(|it| [it; 600]) {
+        let (stranger, by_proxy) = (stranger.clone(), by_proxy.clone());
+        let dial =
+            tokio::spawn(async move { stranger.open_stream(&by_proxy, coordinator_path::SESSION).await });
+        let (mut near, mut far) = (proxy.accept().await.unwrap().0, from_elsewhere(target).await);
+        if is_half_open {
+            let mut hello = Vec::with_capacity(4096);
+            near.read_buf(&mut hello).await.unwrap();
+            far.write_all(&hello).await.unwrap();
+            // Once the server has answered or refused, the connection has its slot if it is to get one.
+            let _ = far.read_u8().await;
+            held.push(far);
+        } else {
+            flood.spawn(async move { drop(tokio::io::copy_bidirectional(&mut near, &mut far).await) });
+            let stream = dial.await;
+            flood.spawn(async move {
+                let _kept_open = stream;
+                std::future::pending().await
+            });
+        }
+    }
+    grid.join(member_id, fresh_key(), invitation).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -142,21 +166,59 @@ async fn an_answer_in_anothers_name_ends_the_session_and_reaches_no_ledger() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_silent_worker_leaves_the_fleet_and_may_return_on_the_same_connection() {
+async fn a_silent_worker_keeps_its_task_and_its_connection_until_its_lease_ends() {
     let grid = Grid::start().await;
     let mut worker = grid.join(grid.follower(), fresh_key(), Some(grid.invite(None).await)).await;
+    grid.submit(1).await;
+    let Some(ToRunner::Assign { assignment, .. }) = worker.hear().await else { panic!("no assignment") };
     until(|| grid.node(0).view().fleet.workers == 1).await;
     worker.speaks.send_replace(false);
     until(|| grid.node(0).view().fleet.workers == 0).await;
 
+    worker.say(answer(&worker.key, &assignment));
     worker.speaks.send_replace(true);
-    assert_eq!(worker.hear().await, Some(ToRunner::TakeInventory));
-    worker.say(ToCoordinator::Inventory(worker.inventory()));
-    until(|| grid.node(0).view().fleet.workers == 1).await;
+    assert_eq!(worker.hear().await, Some(ToRunner::End(assignment.attempt)));
+    until(|| grid.node(0).view().fleet.workers == 1 && committed(&grid, 0) == 1).await;
 
     worker.speaks.send_replace(false);
     assert_eq!(worker.hear().await, None);
     until(|| grid.node(0).view().fleet.workers == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn heartbeats_are_rare_until_there_is_work() {
+    let grid = Grid::start().await;
+    let mut worker = grid.join(grid.follower(), fresh_key(), Some(grid.invite(None).await)).await;
+    worker.await_heartbeat(|interval| interval == HEARTBEAT_MAX).await;
+    grid.submit(1).await;
+    worker.await_heartbeat(|interval| interval == heartbeat_for(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_coordinators_key_opens_the_routes_for_coordinators_whatever_headers_say() {
+    let grid = Grid::start().await;
+    let worker = grid.join(0, fresh_key(), Some(grid.invite(None).await)).await;
+    let (node, other) = (&grid.node(0).config, &grid.node(1).config.key);
+    let raft_port = Peer::open(node.key.id(), vec![node.raft_bind()]);
+    let status = async |key, to, method, path| {
+        let request = axum::http::Request::builder().method(method).uri(path);
+        let request = ["caller", "from", "authorization", "x-forwarded-for"]
+            .into_iter()
+            .fold(request, |request, name| request.header(name, other.id().to_string()));
+        match Client::new(key, Default::default()).send(to, request.body(Default::default()).unwrap()).await {
+            Err(Error::Refused { status, .. }) => status.as_u16(),
+            answer => answer.unwrap().status().as_u16(),
+        }
+    };
+    for (method, path, for_a_coordinator) in [("POST", "/raft", 400), ("GET", link::PATH, 101)] {
+        for key in [&worker.key, &grid.notary] {
+            assert_eq!(status(key, &raft_port, method, path).await, 403);
+            assert_eq!(status(key, &node.member().peer, method, path).await, 404);
+        }
+        assert_eq!(status(other, &raft_port, method, path).await, for_a_coordinator);
+    }
+    let stranger = fresh_key();
+    assert_eq!(status(&stranger, &node.member().peer, "POST", coordinator_path::ASK).await, 403);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -175,8 +237,8 @@ async fn only_a_notary_may_ask_about_a_job() {
     let grid = Grid::start().await;
     let notary = grid.join(0, grid.notary.clone(), None).await;
     let worker = grid.join(0, fresh_key(), Some(grid.invite(None).await)).await;
-    let [notary, worker] = [notary, worker]
-        .map(|runner| Asker::new(runner.endpoint, [grid.roster.coordinators[0].peer.clone()]));
+    let [notary, worker] =
+        [notary, worker].map(|runner| Asker::new(runner.client, [grid.roster.coordinators[0].peer.clone()]));
     assert_eq!(notary.ask(&Ask::Job(JOB)).await.unwrap(), Reply::Job(StorageState::Unknown));
     assert!(matches!(worker.ask(&Ask::Credit).await, Ok(Reply::Credit(_))));
     assert!(worker.ask(&Ask::Job(JOB)).await.is_err());

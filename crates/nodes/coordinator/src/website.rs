@@ -1,8 +1,8 @@
 //! Serving the public page on ports 443 and 80, under a certificate that browsers trust.
 //!
 //! The coordinator's own port keeps its certificate from the grid's private authority, so nodes and clients that pin
-//! that authority notice nothing. These ports have their own thread and their own connections: a flood on the address
-//! that the public knows costs one core at most, and takes no connection from a client.
+//! that authority notice nothing. These ports have their own connections, so a flood on the address that the public
+//! knows takes no connection from a client or a worker.
 //!
 //! - `acme`: the leader orders and renews the certificate, and stores it in the ledger.
 //! - `certificate`: every coordinator presents the ledger's certificate.
@@ -10,10 +10,9 @@
 pub(crate) mod acme;
 mod certificate;
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::ensure;
-use assay_https::Server;
 use axum::{
     Router,
     extract::{Path, State},
@@ -21,11 +20,11 @@ use axum::{
     response::Redirect,
     routing::get,
 };
+use rustls::server::ResolvesServerCert;
 use serde::{Deserialize, Serialize};
-use tokio::{runtime::Builder, task::JoinSet};
 
 use self::certificate::LedgerCertificate;
-use crate::{http, shared::Shared, threads::DedicatedRuntime};
+use crate::{http, shared::Shared};
 
 const HTTPS_PORT: u16 = 443;
 const HTTP_PORT: u16 = 80;
@@ -71,6 +70,14 @@ impl WebsiteConfig {
         Ok(())
     }
 
+    pub(crate) fn https_port(&self) -> u16 {
+        self.https_port.unwrap_or(HTTPS_PORT)
+    }
+
+    pub(crate) fn http_port(&self) -> u16 {
+        self.http_port.unwrap_or(HTTP_PORT)
+    }
+
     fn directory(&self) -> &str {
         self.acme_directory.as_deref().unwrap_or(instant_acme::LetsEncrypt::Production.url())
     }
@@ -81,28 +88,14 @@ impl WebsiteConfig {
     }
 }
 
-/// Serves `api` over HTTPS, if there is a `[website]`. The servers join `parts`, and run until the threads are dropped.
-pub(crate) async fn start(
-    shared: &Arc<Shared>,
-    api: Router,
-    parts: &mut JoinSet<()>,
-) -> anyhow::Result<Option<DedicatedRuntime>> {
-    let Some(config) = &shared.config.website else { return Ok(None) };
-    let threads =
-        DedicatedRuntime::start(Builder::new_multi_thread().worker_threads(1).thread_name("website"))?;
-    // A socket is served by the runtime that bound it.
-    let bind =
-        |port| threads.handle().spawn(Server::bind(SocketAddr::new(shared.config.http.ip(), port), None));
-    let secure = bind(config.https_port.unwrap_or(HTTPS_PORT)).await??;
-    let secure = secure.with_certificates(Arc::new(LedgerCertificate::new(shared.clone())))?;
-    let plain = bind(config.http_port.unwrap_or(HTTP_PORT)).await??;
-    parts.spawn_on(secure.serve(api), threads.handle());
-    parts.spawn_on(plain.serve(plain_router(shared, config.origin())), threads.handle());
-    Ok(Some(threads))
+/// Presents whichever certificate the ledger has.
+pub(crate) fn certificate(shared: &Arc<Shared>) -> Arc<dyn ResolvesServerCert> {
+    Arc::new(LedgerCertificate::new(shared.clone()))
 }
 
 /// Challenges are outside the rate limit, so that a flood cannot use it to keep the certificate from being renewed.
-fn plain_router(shared: &Arc<Shared>, origin: String) -> Router {
+pub(crate) fn plain_router(shared: &Arc<Shared>) -> Router {
+    let origin = shared.config.website.as_ref().map(WebsiteConfig::origin).unwrap_or_default();
     let redirect = async move |uri: Uri| {
         Redirect::permanent(&format!("{origin}{}", uri.path_and_query().map_or("/", PathAndQuery::as_str)))
     };

@@ -50,8 +50,8 @@ impl From<io::Error> for Error {
     }
 }
 
-impl From<assay_net::Error> for Error {
-    fn from(cause: assay_net::Error) -> Self {
+impl From<assay_https::Error> for Error {
+    fn from(cause: assay_https::Error) -> Self {
         Self::Local(cause.to_string())
     }
 }

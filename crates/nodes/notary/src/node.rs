@@ -10,8 +10,8 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use assay_https::{NodeRoutes, Server};
-use assay_net::{Asker, Endpoint};
+use assay_https::{Asker, Client, NodeRoutes, Server};
+use assay_net::Endpoint;
 use assay_program::Catalog;
 use assay_runner::{Limits, Runner, RunnerRole, RunnerSetup};
 use assay_store::Store;
@@ -30,33 +30,10 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 pub struct NotaryNode {
     notary: Arc<Notary>,
     config: Config,
-    endpoints: Endpoints,
+    endpoint: Endpoint,
     runner: Runner,
     services: JoinSet<()>,
     dir_lock: File,
-}
-
-/// A notary's two UDP sockets, which share its key.
-///
-/// When thousands of workers fetch at once, one socket's queue is seconds long, or overflows. Heartbeats that waited in
-/// it would make a busy notary look dead, and its work would then be done again by others, adding to the overload.
-struct Endpoints {
-    /// At the configured address, for workers.
-    data: Endpoint,
-    /// At any free port, only for dialling the coordinators. It does without the relay, which knows one socket for each key.
-    control: Endpoint,
-}
-
-impl Endpoints {
-    async fn bind(config: &Config) -> Result<Self, assay_net::Error> {
-        let data =
-            assay_net::Config { relay: config.roster.relay.clone(), ..assay_net::Config::at(config.bind) };
-        let control = assay_net::Config::at((config.bind.ip(), 0).into());
-        Ok(Self {
-            data: Endpoint::bind(&data, &config.key).await?,
-            control: Endpoint::bind(&control, &config.key).await?,
-        })
-    }
 }
 
 impl NotaryNode {
@@ -66,7 +43,8 @@ impl NotaryNode {
         let unusable = || format!("cannot use {} as the data directory", config.dir.display());
         let dir_lock = lock(&config.dir).with_context(unusable)?;
         let roster = &config.roster;
-        let endpoints = Endpoints::bind(&config).await?;
+        let net = assay_net::Config { relay: roster.relay.clone(), ..assay_net::Config::at(config.bind) };
+        let endpoint = Endpoint::bind(&net, &config.key).await?;
         let store = Arc::new(open_store(&config).await?);
         store.check_format().await.context("cannot use the store")?;
         let mut services = JoinSet::new();
@@ -75,13 +53,13 @@ impl NotaryNode {
         let server = Server::bind(config.http, config.tls.as_ref()).await?;
 
         let asker = Asker::new(
-            endpoints.control.clone(),
+            Client::new(&config.key, Default::default()),
             roster.coordinators.iter().map(|member| member.peer.clone()),
         );
         let notary = Arc::new(Notary::new(&config, store, asker, catalog));
         fs::remove_dir_all(&notary.scratch).ok();
         fs::create_dir_all(&notary.scratch).with_context(unusable)?;
-        let runner = start_runner(&notary, &config, &endpoints).await.with_context(unusable)?;
+        let runner = start_runner(&notary, &config, &endpoint).await.with_context(unusable)?;
 
         let server = server.with_nodes(node_routes(&notary, &config));
         services.spawn(server.serve(http::router(notary.clone(), roster.clone(), buckets)));
@@ -95,7 +73,7 @@ impl NotaryNode {
             );
         });
         tracing::info!(id = %config.key.id(), bind = %config.bind, http = %config.http, "the notary is up");
-        Ok(Self { notary, config, endpoints, runner, services, dir_lock })
+        Ok(Self { notary, config, endpoint, runner, services, dir_lock })
     }
 
     /// Returns only if the notary cannot go on.
@@ -103,7 +81,7 @@ impl NotaryNode {
     /// While the notary has withdrawn it has no runner. To the coordinators and the workers that is a crash: its session
     /// and connections close, its attempts go to other notaries, and none is left to complain of a worker.
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { notary, config, endpoints, mut runner, mut services, dir_lock: _dir_lock } = self;
+        let Self { notary, config, endpoint, mut runner, mut services, dir_lock: _dir_lock } = self;
         let serving = async {
             loop {
                 let why = tokio::select! {
@@ -117,7 +95,7 @@ impl NotaryNode {
                 tracing::error!("this notary is {why}");
                 notary.until_may_rejoin().await;
                 tracing::info!("this notary rejoins");
-                runner = start_runner(&notary, &config, &endpoints).await.context("cannot rejoin")?;
+                runner = start_runner(&notary, &config, &endpoint).await.context("cannot rejoin")?;
             }
         };
         tokio::select! {
@@ -139,16 +117,15 @@ fn node_routes(notary: &Arc<Notary>, config: &Config) -> NodeRoutes {
     }
 }
 
-async fn start_runner(notary: &Arc<Notary>, config: &Config, endpoints: &Endpoints) -> io::Result<Runner> {
+async fn start_runner(notary: &Arc<Notary>, config: &Config, endpoint: &Endpoint) -> io::Result<Runner> {
     let role = RunnerRole::Notary { roster: config.roster.clone(), notary_service: notary.clone() };
     let mut setup = RunnerSetup::new(
         config.key.clone(),
-        endpoints.data.clone(),
+        endpoint.clone(),
         config.dir.clone(),
         notary.catalog.clone(),
         role,
     );
-    setup.control_endpoint = endpoints.control.clone();
     setup.limits = Limits::notary(config.cores());
     (setup.up, setup.down) = (notary.metrics.to_workers.clone(), notary.metrics.from_workers.clone());
     Runner::start(setup).await

@@ -9,7 +9,7 @@ use std::{
 
 use assay_commitment::SecretKey;
 use assay_dataflow::JobId;
-use assay_net::Asker;
+use assay_https::Asker;
 use assay_program::Catalog;
 use assay_protocol::StorageAck;
 use assay_runner::FairCpu;

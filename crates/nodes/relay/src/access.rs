@@ -7,7 +7,7 @@
 use std::{collections::HashMap, fmt, sync::Mutex};
 
 use assay_commitment::{Hash, NodeId};
-use assay_net::{Asker, Endpoint};
+use assay_https::{Asker, Client};
 use assay_protocol::{Ask, Reply, Roster};
 use iroh::EndpointId;
 use iroh_relay::server::{Access, AccessControl, ClientRequest, ConnectionId, clients::Clients};
@@ -48,9 +48,12 @@ enum AccessError {
 }
 
 impl MemberAccess {
-    pub fn new(endpoint: Endpoint, roster: Roster, former_coordinators: Vec<NodeId>) -> Self {
-        let own_id = endpoint.id();
-        let coordinators = Asker::new(endpoint, roster.coordinators.iter().map(|member| member.peer.clone()));
+    pub fn new(key: &assay_commitment::SecretKey, roster: Roster, former_coordinators: Vec<NodeId>) -> Self {
+        let own_id = key.id();
+        let coordinators = Asker::new(
+            Client::new(key, Default::default()),
+            roster.coordinators.iter().map(|member| member.peer.clone()),
+        );
         Self {
             own_id,
             roster,

@@ -14,7 +14,6 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use assay_commitment::{NodeId, SecretKey, Signed};
-use assay_net::Endpoint;
 use assay_protocol::Roster;
 use iroh_relay::server::{QuicConfig, RelayConfig, RelayService, Server, ServerConfig};
 use serde::{Deserialize, Serialize};
@@ -62,9 +61,7 @@ impl Relay {
         let expected = named.parse::<assay_net::RelayAddress>()?.id;
         ensure!(key.id() == expected, "the roster's relay has the key {expected}, but this is {}", key.id());
 
-        let client = assay_net::Config::at(SocketAddr::new(bind.ip(), 0));
-        let endpoint = Endpoint::bind(&client, &key).await?;
-        let (access, tls) = (Arc::new(MemberAccess::new(endpoint, roster, former_coordinators)), tls(&key)?);
+        let (access, tls) = (Arc::new(MemberAccess::new(&key, roster, former_coordinators)), tls(&key)?);
         // The library insists on a TCP listener of its own. It gets an unused one on loopback: see the module `accept`.
         let mut relay = RelayConfig::new(assay_net::Config::loopback().bind);
         relay.key_cache_capacity = Some(KEYS_CACHED_MAX);

@@ -10,9 +10,11 @@ use std::{
 };
 
 use assay_commitment::{Hash, SecretKey};
+use assay_https::{NodeRoutes, Postcard, Server};
 use assay_net::{ConnectionPool, Endpoint, relay_url, serve_requests};
-use assay_protocol::{Ask, Member, Peer, Reply, Roster, alpn};
+use assay_protocol::{Ask, Member, Peer, Reply, Roster, coordinator_path};
 use assay_relay::{Config, Relay};
+use axum::{Router, routing::post};
 use iroh::{RelayUrl, dns::DnsResolver};
 use iroh_relay::{client::ClientBuilder, tls::make_dangerous_client_config};
 use rustls::{ClientConfig, RootCertStore};
@@ -38,7 +40,7 @@ struct Grid {
     /// A member that can be reached only through the relay.
     holder: Peer,
     revoked: Arc<AtomicBool>,
-    _endpoints: [Endpoint; 2],
+    _endpoint: Endpoint,
 }
 
 impl Grid {
@@ -47,7 +49,7 @@ impl Grid {
         let coordinator = coordinator(revoked.clone()).await;
         let bind = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         let url = relay_url(&bind.to_string(), key(2).id());
-        let member = Member { name: "coordinator".into(), peer: coordinator.peer(), url: String::new() };
+        let member = Member { name: "coordinator".into(), peer: coordinator, url: String::new() };
         let roster = Roster {
             changes: Default::default(),
             grid_key: key(0).id(),
@@ -63,23 +65,25 @@ impl Grid {
         tokio::spawn(
             holder.listen(ECHO, 8).serve(|connection| serve_requests(connection, 16, async |n: u8| n)),
         );
-        Self { relay, bind, url, holder: holder.peer(), revoked, _endpoints: [coordinator, holder] }
+        Self { relay, bind, url, holder: holder.peer(), revoked, _endpoint: holder }
     }
 }
 
-async fn coordinator(revoked: Arc<AtomicBool>) -> Endpoint {
-    let endpoint = Endpoint::bind(&assay_net::Config::loopback(), &key(1)).await.unwrap();
-    tokio::spawn(endpoint.listen(alpn::ASK, 8).serve(move |connection| {
-        let revoked = revoked.clone();
-        serve_requests(connection, 1024, async move |ask| match ask {
+async fn coordinator(revoked: Arc<AtomicBool>) -> Peer {
+    let answer = async move |Postcard(ask)| {
+        Postcard(match ask {
             Ask::Admits { invitation: Some(INVITATION), .. } => Reply::Admits(Ok(())),
             Ask::Admits { invitation: Some(REVOCABLE), .. } if !revoked.load(Relaxed) => {
                 Reply::Admits(Ok(()))
             }
             _ => Reply::Admits(Err("not invited".into())),
         })
-    }));
-    endpoint
+    };
+    let server = Server::bind(([127, 0, 0, 1], 0).into(), None).await.unwrap();
+    let peer = Peer::open(key(1).id(), vec![server.address().unwrap()]);
+    let routes = NodeRoutes::new(key(1), Router::new().route(coordinator_path::ASK, post(answer)));
+    tokio::spawn(server.with_nodes(routes).serve(Router::new()));
+    peer
 }
 
 async fn relayed(seed: u8, relay: &str, invitation: Hash) -> Endpoint {

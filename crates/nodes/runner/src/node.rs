@@ -26,6 +26,8 @@ pub(crate) struct RunnerNode {
     pub key: SecretKey,
     /// Where peers reach this runner.
     pub endpoint: Endpoint,
+    /// Calls the operator's servers.
+    pub https: assay_https::Client,
     pub role: RunnerRole,
     pub build: Build,
     pub limits: RwLock<Limits>,

@@ -1,7 +1,7 @@
 //! The programs of the jobs under way. Loading one may mean compiling it.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     io,
     sync::{Arc, Mutex},
 };
@@ -60,9 +60,9 @@ impl ProgramCache {
         self.loaded.lock().unwrap().remove(&job);
     }
 
-    /// Forgets every program. A new session calls it, since the end of some job may have gone unheard.
-    pub fn clear(&self) {
-        self.loaded.lock().unwrap().clear();
+    /// Forgets the programs of all other jobs. Each inventory calls it, since the end of some job may have gone unheard.
+    pub fn keep_only(&self, jobs: &BTreeSet<JobId>) {
+        self.loaded.lock().unwrap().retain(|job, _| jobs.contains(job));
     }
 }
 

@@ -77,6 +77,7 @@ impl Runner {
         let node = Arc::new(RunnerNode {
             key: setup.key,
             endpoint: setup.endpoint,
+            https: setup.https,
             roster: RwLock::new(Arc::new(roster)),
             saved_roster,
             cpu,
@@ -96,7 +97,7 @@ impl Runner {
         let tasks = [
             tokio::spawn(async move { uplink_owner.peers.metered.up.dispatch().await }),
             tokio::spawn(progress::report(node.clone())),
-            tokio::spawn(session::maintain(node.clone(), setup.control_endpoint)),
+            tokio::spawn(session::maintain(node.clone())),
             tokio::spawn(peer::serve(node.clone(), listener, dialled)),
         ];
         Ok(Self { node, _tasks: tasks.map(AbortOnDropHandle::new) })

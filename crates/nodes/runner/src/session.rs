@@ -2,37 +2,28 @@
 //!
 //! Any coordinator will do. Losing one changes nothing but the session: attempts run on, the output store is served,
 //! and the next coordinator learns all of it from one inventory.
+//!
+//! A runner never hangs up on a silent coordinator. That may be only slow, and would take the closed connection for our
+//! death. So the runner looks for another meanwhile, and goes on with whichever speaks first.
 
-use std::{
-    convert::Infallible,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+mod dial;
 
-use assay_commitment::NodeId;
-use assay_net::{Endpoint, Error, RecvStream, SendStream, encode_frame, read_frame, write_frame};
-use assay_protocol::{Incompatible, Join, Member, Report, ToCoordinator, ToRunner, Welcome, alpn};
-use rand::seq::SliceRandom;
+use std::{convert::Infallible, sync::Arc};
+
+use assay_https::{Error, PeerWatch, Stream, encode_frame, read_frame};
+use assay_protocol::{Incompatible, Report, ToCoordinator, ToRunner};
 use tokio::{
-    io::{AsyncWriteExt, BufReader},
+    io::{AsyncWrite, AsyncWriteExt},
     sync::mpsc,
-    time::{sleep, timeout},
+    time::timeout,
 };
 
-use crate::{Attempt, JoinError, node::RunnerNode, prefetch, roster};
+use self::dial::{Dialler, Joined};
+use crate::{Attempt, JoinError, node::RunnerNode, prefetch};
 
 /// The longest message assigns a task with 65,536 sources, of about 200 bytes each.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
 const BATCH_BYTES: usize = 64 << 10;
-/// The time allowed for a dial is short at first, to get past a dead coordinator, and doubles every round.
-const FIRST_DIAL: Duration = Duration::from_secs(1);
-/// A new worker's enrolment has to be logged first, which may take an election.
-const WELCOME_TIMEOUT: Duration = Duration::from_secs(15);
-/// The pause between rounds doubles too. 25,000 workers that find nobody dial once in 4 s on average.
-const FIRST_PAUSE: Duration = Duration::from_millis(500);
-const DOUBLINGS_MAX: u32 = 4;
-/// A runner of the wrong release may wait for months, so its pause grows this many times longer, to about a minute.
-const INCOMPATIBLE_PAUSE_FACTOR: u32 = 16;
 
 /// Why a session ended, or did not begin.
 #[derive(Debug, thiserror::Error)]
@@ -46,142 +37,60 @@ enum SessionError {
 }
 
 /// Keeps a session with some coordinator, until the grid refuses this runner for good.
-pub async fn maintain(node: Arc<RunnerNode>, endpoint: Endpoint) {
-    let mut lost = None;
-    let refusal = loop {
-        let (coordinator, streams) = match find(&node, &endpoint, lost).await {
-            Ok(found) => found,
-            Err(refusal) => break refusal,
-        };
-        tracing::info!(coordinator = coordinator.name, "joined the grid");
-        let Err(why) = run_session(&node, streams).await;
-        node.attempt_table.disconnect();
-        if let SessionError::Refused(refusal) = why {
-            break refusal;
-        }
-        tracing::info!(coordinator = coordinator.name, %why, "lost the session; work goes on");
-        node.session_state.send_modify(|session_state| session_state.offline = Some(why.to_string()));
-        lost = Some(coordinator.peer.id);
-        // The heartbeat grows with the fleet, so this spreads the handshakes of a dead coordinator's runners.
-        sleep(jitter(node.heartbeat())).await;
-    };
+pub async fn maintain(node: Arc<RunnerNode>) {
+    let Err(refusal) = keep_session(&node).await;
+    node.attempt_table.disconnect();
     node.attempt_table.close();
     node.session_state.send_modify(|session_state| session_state.refusal = Some(refusal));
 }
 
-fn jitter(most: Duration) -> Duration {
-    most.mul_f64(rand::random())
-}
-
-type Streams = (SendStream, BufReader<RecvStream>);
-
-/// Tries the coordinators in a random order, the one just lost last, until one gives an answer.
-async fn find(
-    node: &RunnerNode,
-    endpoint: &Endpoint,
-    lost: Option<NodeId>,
-) -> Result<(Member, Streams), JoinError> {
-    // When a coordinator of a large fleet dies, the others are slow for a while. Hanging up on them makes it worse.
-    let first_dial = if lost.is_some() { FIRST_DIAL.max(node.heartbeat() * 2) } else { FIRST_DIAL };
-    let mut round = 0;
+async fn keep_session(node: &Arc<RunnerNode>) -> Result<Infallible, JoinError> {
+    let mut dialler = Dialler::new(node);
+    let mut joined = dialler.find(None).await?;
+    // It stays open until the leader has heard of its successor, which is long before it is replaced in turn.
+    let mut _abandoned;
     loop {
-        let mut coordinators = node.roster().coordinators.clone();
-        coordinators.shuffle(&mut rand::rng());
-        coordinators.sort_by_key(|member| Some(member.peer.id) == lost);
-        let mut incompatible = None;
-        for coordinator in coordinators {
-            match Box::pin(join(node, endpoint, &coordinator, first_dial * (1 << round))).await {
-                Ok(streams) => return Ok((coordinator, streams)),
-                Err(SessionError::Refused(refusal)) => return Err(refusal),
-                // While the hosts are being upgraded, another coordinator may have another answer.
-                Err(SessionError::Incompatible(why)) => incompatible = Some(why),
-                Err(SessionError::Lost(why)) => {
-                    tracing::debug!(coordinator = coordinator.name, %why, "no session");
-                    let why = format!("coordinator {}: {why}", coordinator.name);
-                    node.session_state.send_modify(|session_state| session_state.offline = Some(why));
-                }
+        let Joined { coordinator, mut stream } = joined;
+        tracing::info!(coordinator = coordinator.name, "joined the grid");
+        let peer = PeerWatch::new(node.heartbeat());
+        let successor = tokio::select! {
+            biased;
+            Err(why) = converse(node, &mut stream, &peer) => Err(why),
+            successor = dialler.find_while_silent(&coordinator, &peer) => Ok(successor?),
+        };
+        node.attempt_table.disconnect();
+        joined = match successor {
+            Ok(successor) => {
+                _abandoned = stream;
+                successor
             }
-        }
-        if node.notary_service().is_none()
-            && let Some(newer) = Box::pin(roster::newer_from_relay(endpoint, &node.roster())).await
-        {
-            tracing::info!("the relay names other coordinators");
-            node.set_roster(newer);
-            continue;
-        }
-        let mut pause = FIRST_PAUSE * (1 << round);
-        if let Some(why) = incompatible {
-            note_incompatible(node, why);
-            pause *= if round == DOUBLINGS_MAX { INCOMPATIBLE_PAUSE_FACTOR } else { 1 };
-        } else if round == 0 {
-            tracing::warn!("no coordinator answers; still trying");
-        }
-        sleep(jitter(pause)).await;
-        round = DOUBLINGS_MAX.min(round + 1);
+            Err(SessionError::Refused(refusal)) => return Err(refusal),
+            Err(why) => {
+                drop(stream);
+                tracing::info!(coordinator = coordinator.name, %why, "lost the session; work goes on");
+                node.session_state.send_modify(|session_state| session_state.offline = Some(why.to_string()));
+                dialler.find(Some(&coordinator)).await?
+            }
+        };
     }
 }
 
-fn note_incompatible(node: &RunnerNode, why: Incompatible) {
-    if node.session_state.borrow().incompatible.as_ref() != Some(&why) {
-        tracing::warn!("{why}. Waiting, and trying again from time to time");
-    }
-    node.session_state.send_modify(|session_state| {
-        (session_state.offline, session_state.incompatible) = (Some(why.to_string()), Some(why))
-    });
-}
-
-async fn within<T>(limit: Duration, step: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-    timeout(limit, step).await.unwrap_or(Err(Error::Timeout(limit)))
-}
-
-async fn join(
-    node: &RunnerNode,
-    endpoint: &Endpoint,
-    coordinator: &Member,
-    dial: Duration,
-) -> Result<Streams, SessionError> {
-    let connection = within(dial, endpoint.connect(&coordinator.peer, alpn::SESSION)).await?;
-    let (mut send, receive) = connection.open().await?;
-    let mut receive = BufReader::new(receive);
-    let join = Join { build: node.build.clone(), invitation: node.role.invitation() };
-    write_frame(&mut send, &ToCoordinator::Join(join)).await?;
-    loop {
-        match within(WELCOME_TIMEOUT, read_frame(&mut receive, MESSAGE_BYTES_MAX)).await? {
-            ToRunner::Refused(why) => return Err(JoinError::TurnedAway(why).into()),
-            ToRunner::Incompatible(why) => return Err(why.into()),
-            ToRunner::Welcome(welcome) => return accept(node, welcome).map(|()| (send, receive)),
-            _ => {}
-        }
-    }
-}
-
-fn accept(
-    node: &RunnerNode,
-    Welcome { protocol, build, roster, heartbeat, time }: Welcome,
-) -> Result<(), SessionError> {
-    let (expected, found) = (node.roster().first_key(), roster.first_key());
-    if !roster.descends_from(expected) {
-        return Err(JoinError::WrongGrid { expected, found }.into());
-    }
-    tracing::debug!(protocol, release = build.release, "welcomed");
-    node.set_roster(*roster);
-    node.session_state.send_modify(|session_state| {
-        (session_state.offline, session_state.heartbeat, session_state.clock) =
-            (None, heartbeat, Some((time, Instant::now())));
-        (session_state.incompatible, session_state.coordinator) = (None, Some(build));
-    });
-    Ok(())
-}
-
-async fn run_session(node: &Arc<RunnerNode>, streams: Streams) -> Result<Infallible, SessionError> {
-    let (send, mut receive) = streams;
-    // Unbounded, but it holds a few messages for each attempt at most, and the session ends if it stalls.
+async fn converse(
+    node: &Arc<RunnerNode>,
+    stream: &mut Stream,
+    peer: &Arc<PeerWatch>,
+) -> Result<Infallible, SessionError> {
+    let (receive, send) = tokio::io::split(stream);
+    // Unbounded, but it holds a few messages for each attempt at most, and the session is replaced if it stalls.
     let (outbox, queued) = mpsc::unbounded_channel();
     let listen = async {
+        let mut receive = peer.watch(receive);
         loop {
-            let silence_max = node.heartbeat() * Welcome::HEARTBEATS_MISSED_MAX;
-            let message = within(silence_max, read_frame(&mut receive, MESSAGE_BYTES_MAX)).await?;
-            handle_message(node, &outbox, message)?;
+            handle_message(node, &outbox, read_frame(&mut receive, MESSAGE_BYTES_MAX).await?)?;
+            if peer.set_heartbeat(node.heartbeat()) {
+                // The sender may be asleep for the old interval.
+                let _ = outbox.send(ToCoordinator::Heartbeat);
+            }
         }
     };
     tokio::select! {
@@ -199,12 +108,14 @@ fn handle_message(
     match message {
         ToRunner::Refused(why) => return Err(JoinError::TurnedAway(why).into()),
         ToRunner::Incompatible(why) => return Err(why.into()),
-        ToRunner::Welcome(welcome) => accept(node, welcome)?,
+        ToRunner::Welcome(welcome) => dial::accept(node, welcome)?,
         ToRunner::Heartbeat(heartbeat) => {
             node.session_state.send_modify(|session_state| session_state.heartbeat = heartbeat)
         }
         ToRunner::TakeInventory => {
-            node.programs.clear();
+            let running = node.attempt_table.activity().0.into_iter().map(|attempt| attempt.job);
+            let held = node.output_store.holdings().into_iter().map(|holding| holding.job);
+            node.programs.keep_only(&running.chain(held).collect());
             node.attempt_table.take_inventory(node.endpoint.peer(), &node.output_store, outbox.clone());
             if let Some(limit) = node.peers.metered.down.load().bytes_per_second
                 && node.notary_service().is_some()
@@ -253,7 +164,7 @@ fn handle_message(
 
 async fn send_reports(
     node: &RunnerNode,
-    mut send: SendStream,
+    mut send: impl AsyncWrite + Unpin,
     mut queued: mpsc::UnboundedReceiver<ToCoordinator>,
 ) -> Result<Infallible, SessionError> {
     loop {
@@ -264,6 +175,7 @@ async fn send_reports(
         {
             batch.extend_from_slice(&encode_frame(&message));
         }
-        AsyncWriteExt::write_all(&mut send, &batch).await.map_err(Error::from)?;
+        send.write_all(&batch).await.map_err(Error::from)?;
+        send.flush().await.map_err(Error::from)?;
     }
 }

@@ -17,8 +17,8 @@ pub struct RunnerSetup {
     pub key: SecretKey,
     /// The socket for the session and for peers.
     pub endpoint: Endpoint,
-    /// Carries the session with a coordinator. By default it is `endpoint` itself.
-    pub control_endpoint: Endpoint,
+    /// Calls the operator's servers, under the same key.
+    pub https: assay_https::Client,
     /// The runner owns two folders in here: `shelf`, which is its output store, and `scratch`, which it empties when it
     /// starts.
     pub dir: PathBuf,
@@ -53,8 +53,8 @@ impl RunnerSetup {
             }
         };
         Self {
+            https: assay_https::Client::new(&key, Default::default()),
             key,
-            control_endpoint: endpoint.clone(),
             endpoint,
             dir,
             catalog,

@@ -10,7 +10,7 @@ use std::{
 };
 
 use assay_dataflow::JobId;
-use assay_net::Asker;
+use assay_https::Asker;
 use assay_protocol::{Ask, Credit, Reply};
 use tokio::time::timeout;
 

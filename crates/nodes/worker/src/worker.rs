@@ -10,7 +10,8 @@ use std::{
 };
 
 use assay_commitment::{NodeId, SecretKey};
-use assay_net::{Asker, Endpoint, TrafficMeter};
+use assay_https::{Asker, Client, ClientOptions};
+use assay_net::{Endpoint, TrafficMeter};
 use assay_program::Catalog;
 use assay_protocol::Invitation;
 use assay_runner::{Limits, Runner, RunnerRole, RunnerSetup, RunnerStatus};
@@ -101,6 +102,7 @@ pub enum Error {
 pub struct Worker {
     runner: Runner,
     endpoint: Endpoint,
+    https: Client,
     traffic: TrafficMeter,
 }
 
@@ -116,15 +118,18 @@ impl Worker {
         }
         let endpoint = Endpoint::bind(&network, &key).await?;
 
+        let options = ClientOptions::default();
+        let traffic = endpoint.meter_traffic(options.wire.clone());
+        let https = Client::new(&key, options);
+
         let role = RunnerRole::Worker(config.invitation);
         let mut setup = RunnerSetup::new(key, endpoint.clone(), config.dir.clone(), catalog, role);
-        setup.limits = config.limits;
-        let traffic = endpoint.meter_traffic();
+        (setup.limits, setup.https) = (config.limits, https.clone());
         (setup.up, setup.down) = (traffic.up.clone(), traffic.down.clone());
         #[cfg(feature = "lab")]
         (setup.fault_hooks =
             config.fault_hooks.inspect(|fault_hooks| fault_hooks.started(&traffic.up, &traffic.down)));
-        Ok(Self { runner: Runner::start(setup).await.map_err(unusable)?, endpoint, traffic })
+        Ok(Self { runner: Runner::start(setup).await.map_err(unusable)?, endpoint, https, traffic })
     }
 
     /// Its public key, by which the grid knows it.
@@ -145,7 +150,7 @@ impl Worker {
 
     /// For putting questions to the coordinators.
     pub(crate) fn asker(&self) -> Asker {
-        Asker::following(self.endpoint.clone(), self.runner.coordinators())
+        Asker::following(self.https.clone(), self.runner.coordinators())
     }
 
     /// Takes on new limits without leaving the grid.

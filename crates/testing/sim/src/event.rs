@@ -27,8 +27,8 @@ pub(crate) enum SimEvent {
     Resume(NodeIndex),
     /// A runner opens a session.
     Connect(NodeIndex),
-    /// The coordinator would by now have missed a runner's heartbeats.
-    Missed(NodeIndex),
+    /// The coordinator's failure detector for a silent runner is due.
+    CheckSilence(NodeIndex),
 }
 
 impl SimEvent {

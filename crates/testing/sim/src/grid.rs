@@ -9,7 +9,8 @@ use std::{
 use assay_commitment::{Hash, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Admin, Command, Job, Ledger};
-use assay_protocol::{Assignment, AttemptId, AttemptKind, Build, FailureKind, Report, Welcome};
+use assay_liveness::LEASE;
+use assay_protocol::{Assignment, AttemptId, AttemptKind, Build, FailureKind, Report};
 use assay_scheduler::SchedulerEvent;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -164,8 +165,18 @@ impl Sim {
         index
     }
 
-    /// The runner stops without a word. Unless it loses its disk, a restart finds its outputs there.
+    /// The runner's process is killed, and its system closes its connections. Unless it loses its disk, a restart finds
+    /// its outputs there.
     pub fn kill(&mut self, who: NodeIndex, loses_disk: bool) {
+        let was_heard = self.nodes[who].is_connected;
+        self.power_off(who, loses_disk);
+        if was_heard {
+            self.close_session(who);
+        }
+    }
+
+    /// As [`kill`](Self::kill), but nothing tells the coordinator.
+    pub fn power_off(&mut self, who: NodeIndex, loses_disk: bool) {
         self.attempt_ids(who).into_iter().for_each(|attempt| self.end(who, attempt));
         self.break_transfers_from(who);
         let node = &mut self.nodes[who];
@@ -176,7 +187,7 @@ impl Sim {
         if loses_disk {
             node.disk = SimDisk::default();
         }
-        self.at(self.now + self.timing.heartbeat * Welcome::HEARTBEATS_MISSED_MAX, SimEvent::Missed(who));
+        self.fall_silent(who);
     }
 
     /// Starts a runner that was killed.
@@ -185,12 +196,17 @@ impl Sim {
         self.at(self.now, SimEvent::Connect(who));
     }
 
-    /// The PC goes to sleep, and its connections break. When it wakes, its attempts go on where they were.
+    /// The PC goes to sleep, and its transfers break. When it wakes, its attempts go on where they were. So does its
+    /// session, if the sleep was shorter than a lease.
     pub fn suspend(&mut self, who: NodeIndex, span: Duration) {
         self.attempt_ids(who).into_iter().for_each(|attempt| self.close_transfers(who, attempt));
         self.break_transfers_from(who);
         self.nodes[who].suspended_until = self.now + span;
-        self.cut_off(who, span);
+        if span < LEASE && self.nodes[who].is_connected {
+            self.fall_silent(who);
+        } else {
+            self.cut_off(who, span);
+        }
         self.at(self.now + span, SimEvent::Resume(who));
     }
 
@@ -206,14 +222,14 @@ impl Sim {
     /// The runner loses its session for a while, and works on.
     pub fn cut_off(&mut self, who: NodeIndex, span: Duration) {
         self.nodes[who].is_connected = false;
-        self.at(self.now + self.timing.heartbeat * Welcome::HEARTBEATS_MISSED_MAX, SimEvent::Missed(who));
+        self.fall_silent(who);
         self.at(self.now + span, SimEvent::Connect(who));
     }
 
     /// The runner's coordinator dies, and is not the leader. The runner joins another after `span`.
     pub fn lose_coordinator(&mut self, who: NodeIndex, span: Duration) {
         self.nodes[who].is_connected = false;
-        self.leader.tell(SchedulerEvent::Away(self.nodes[who].id));
+        self.leader.tell(SchedulerEvent::Suspect(self.nodes[who].id));
         self.at(self.now + span, SimEvent::Connect(who));
     }
 
@@ -272,11 +288,11 @@ impl Sim {
             SimEvent::Report { who, attempt } => self.on_report_due(who, attempt),
             SimEvent::Computed { who, attempt } => self.on_computed(who, attempt),
             SimEvent::Resume(who) => {
+                self.resume_session(who);
                 self.attempt_ids(who).into_iter().for_each(|attempt| self.advance(who, attempt))
             }
             SimEvent::Connect(who) => self.connect(who),
-            SimEvent::Missed(who) if self.nodes[who].is_connected => {}
-            SimEvent::Missed(who) => self.leader.tell(SchedulerEvent::Gone(self.nodes[who].id)),
+            SimEvent::CheckSilence(who) => self.check_silence(who),
         }
     }
 

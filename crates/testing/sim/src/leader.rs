@@ -8,7 +8,8 @@ use std::{
 };
 
 use assay_ledger::{Command, Ledger, Outcome};
-use assay_protocol::{Assignment, FetchCapability, Report, ToRunner, Welcome};
+use assay_liveness::HEARTBEATS_MISSED_MAX;
+use assay_protocol::{Assignment, FetchCapability, Report, ToRunner};
 use assay_scheduler::{Effect, FleetActivity, ProposalId, Scheduler, SchedulerEvent, TermStart};
 use rand::{RngExt, rngs::StdRng};
 
@@ -82,7 +83,7 @@ impl Sim {
         leader.inbox = vec![SchedulerEvent::Heartbeat(self.timing.heartbeat)];
         for who in 0..self.nodes.len() {
             if std::mem::take(&mut self.nodes[who].is_connected) {
-                let heartbeats = if self.rng.random_ratio(1, 3) { Welcome::HEARTBEATS_MISSED_MAX } else { 1 };
+                let heartbeats = if self.rng.random_ratio(1, 3) { HEARTBEATS_MISSED_MAX } else { 1 };
                 let delay = (self.timing.heartbeat * heartbeats).mul_f64(self.rng.random());
                 self.at(self.now + delay, SimEvent::Connect(who));
             }
@@ -97,7 +98,7 @@ impl Sim {
     pub(crate) fn connect(&mut self, who: NodeIndex) {
         let node = &mut self.nodes[who];
         if node.is_up {
-            node.is_connected = true;
+            (node.is_connected, node.silence, node.unread) = (true, None, Vec::new());
             self.leader.tell(SchedulerEvent::Present {
                 runner: node.id,
                 notary: node.is_notary,
@@ -157,27 +158,33 @@ impl Sim {
         }
         self.totals.rescues += leader.scheduler.take_rescues();
         for effect in effects {
-            match effect {
-                Effect::Propose { proposal, command } => self.leader.uncommitted.push((proposal, command)),
-                Effect::Assign { to, assignment } => {
-                    let Assignment { job, task, attempt, kind, .. } = assignment;
-                    self.assigned.push(Assigned { at: self.now, who: index_of(to), job, task, kind });
-                    self.trace(index_of(to), format_args!("is given {attempt:?}: {kind:?} {task:?}"));
-                    self.adversary.note_assigned(index_of(to));
-                    self.check_assignment(index_of(to), &assignment);
-                    if self.nodes[index_of(to)].is_connected {
-                        self.begin(index_of(to), assignment);
-                    }
+            if let Effect::Assign { to, assignment } = &effect {
+                let Assignment { job, task, attempt, kind, .. } = *assignment;
+                self.assigned.push(Assigned { at: self.now, who: index_of(*to), job, task, kind });
+                self.trace(index_of(*to), format_args!("is given {attempt:?}: {kind:?} {task:?}"));
+                self.adversary.note_assigned(index_of(*to));
+                self.check_assignment(index_of(*to), assignment);
+            }
+            self.hold_for_sleepers(effect).into_iter().for_each(|effect| self.perform(effect));
+        }
+    }
+
+    pub(crate) fn perform(&mut self, effect: Effect) {
+        match effect {
+            Effect::Propose { proposal, command } => self.leader.uncommitted.push((proposal, command)),
+            Effect::Assign { to, assignment } => {
+                if self.nodes[index_of(to)].is_connected {
+                    self.begin(index_of(to), assignment);
                 }
-                Effect::Prefetch { to, prefetch } => {
-                    if self.nodes[index_of(to)].is_connected {
-                        self.begin_prefetch(index_of(to), prefetch);
-                    }
+            }
+            Effect::Prefetch { to, prefetch } => {
+                if self.nodes[index_of(to)].is_connected {
+                    self.begin_prefetch(index_of(to), prefetch);
                 }
-                Effect::Renew(capability) => self.renew(&capability),
-                Effect::Send { to, message } => {
-                    to.into_iter().for_each(|to| self.deliver(index_of(to), &message))
-                }
+            }
+            Effect::Renew(capability) => self.renew(&capability),
+            Effect::Send { to, message } => {
+                to.into_iter().for_each(|to| self.deliver(index_of(to), &message))
             }
         }
     }
@@ -210,6 +217,7 @@ impl Sim {
                 self.end_prefetch(who, *attempt);
             }
             ToRunner::Discard { job, task } => node.disk.discard((*job, *task)),
+            ToRunner::TakeInventory => self.connect(who),
             ToRunner::Forget(job) => self.forget(who, *job),
             ToRunner::Refused(_) | ToRunner::Incompatible(_) | ToRunner::Released => self.kill(who, true),
             other => unreachable!("the scheduler does not send {other:?}"),

@@ -30,6 +30,7 @@ mod progress;
 mod reader;
 mod run;
 pub mod search;
+mod session;
 pub mod strategy;
 mod timeline;
 mod upload;

@@ -47,7 +47,7 @@ impl Sim {
 
     /// The worker displaces its own session with a silent one, so that it seems to be between coordinators.
     pub fn step_away(&mut self, who: NodeIndex) {
-        self.leader.tell(SchedulerEvent::Away(self.nodes[who].id));
+        self.leader.tell(SchedulerEvent::Suspect(self.nodes[who].id));
     }
 
     /// From now on a notary that seals a false output gives up, as if its bytes had found a bug or filled a disk.

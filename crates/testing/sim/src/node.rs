@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, NodeId, Signed};
+use assay_liveness::FailureDetector;
 use assay_protocol::{Assignment, AttemptId, Build, Inventory, Peer, Reach, Report};
+use assay_scheduler::Effect;
 
 use crate::{
     Behaviour, MachineModel,
@@ -31,6 +33,10 @@ pub(crate) struct SimNode {
     pub suspended_until: Duration,
     /// Whether the present leader has its inventory.
     pub is_connected: bool,
+    /// The coordinator's detector, while the runner is silent.
+    pub silence: Option<FailureDetector>,
+    /// What was sent to it in its sleep, on a session that is still open.
+    pub unread: Vec<Effect>,
     pub uplink: SimUplink,
     pub downlink: SimDownlink,
     pub cpu: FifoServer,
@@ -90,6 +96,8 @@ impl SimNode {
             has_lied: false,
             is_up: true,
             is_connected: false,
+            silence: None,
+            unread: Vec::new(),
             uplink: SimUplink::default(),
             suspended_until: Duration::ZERO,
             downlink: SimDownlink::default(),

@@ -31,7 +31,6 @@ pub(super) fn take(
         Err(refusal) => return state.send(vec![id], ToRunner::Refused(refusal.to_string())),
     };
     state.takeover.hear_inventory(state.now);
-    state.silences.end(id, state.now);
     if state.fleet.get(id).is_none() {
         state.fleet.insert(inventory.peer.clone(), build.clone(), account, rng.random(), state.now);
         if is_notary {
@@ -42,7 +41,7 @@ pub(super) fn take(
     state.fleet.update(id, |runner| {
         (runner.peer, runner.cores, runner.disk_bytes) =
             (inventory.peer, inventory.cores, inventory.disk_bytes);
-        (runner.away_until, runner.leaving) = (None, false);
+        (runner.suspect_since, runner.leaving) = (None, false);
     });
     take_holdings(state, ledger, id, inventory.holding);
     let capabilities = inventory.running.into_iter().map(|capability| capability.body);

@@ -100,7 +100,14 @@ pub(super) fn gave_up(
         return attempts::end_late_or_given_up(state, ledger, id);
     }
     let is_rescuer = backstop::is_rescuer(state, &state.attempts[&id]);
-    state.fleet.penalize(runner, state.now, state.now - started);
+    let is_outage = error.kind == FailureKind::Unavailable;
+    if let Some(account) = state.attempts[&id].account.filter(|_| is_outage) {
+        let now = state.now;
+        state.job_mut(job).outage_claims.insert(account, now);
+    }
+    if !(is_outage && retry::is_outage_believed(state, job)) {
+        state.fleet.penalize(runner, state.now, state.now - started);
+    }
     state.avoid(job, task, runner);
     state.end_attempt(id);
     // The job may do very well without a rescue, so one that fails must neither fail it nor hold back other attempts.

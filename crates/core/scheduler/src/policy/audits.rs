@@ -129,7 +129,7 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
         .filter(|runner| runner.serves(pool) && runner.build.runs(&job.pipeline.program));
     // An auditor that is between coordinators is waited for only once, since an account could go from one to the next
     // for ever.
-    let is_away = || state.fleet.of_account(auditor).any(|runner| runner.away_until.is_some());
+    let is_away = || state.fleet.of_account(auditor).any(|runner| runner.suspect_since.is_some());
     let is_overdue = state.task(job.id, id).auditor_due.is_some_and(|due| state.now >= due);
     let lacks_room = |worker: &RunnerState| {
         worker.free_disk_bytes() < estimate::cost(state, job, id, AttemptKind::Audit).disk

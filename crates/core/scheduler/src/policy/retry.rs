@@ -12,7 +12,7 @@ use assay_protocol::{AttemptKind, FailureKind};
 use super::estimate;
 use crate::{
     Outage,
-    params::{OUTSIZED_BYTES_MIN, RETRY_DELAY_MAX, RETRY_DELAY_MIN},
+    params::{OUTSIZED_BYTES_MIN, RETRY_DELAY_MAX, RETRY_DELAY_MIN, UNBELIEVED_ONE_IN},
     state::{AttemptState, SlotPool, State},
 };
 
@@ -73,4 +73,13 @@ pub(crate) fn are_notaries_out(state: &State, job: JobId) -> bool {
     let outage = state.jobs[&job].outage.as_ref().filter(|outage| outage.is_from_notary);
     outage.is_some_and(|outage| outage.error.kind == FailureKind::Unavailable && is_fresh(outage))
         || state.fleet.ranked(job, SlotPool::Notary).len() == 0
+}
+
+/// Whether a worker that cannot get an answer from the notaries is to be believed, and not put on probation. Overloaded
+/// notaries may not know that they are, so it is enough that more accounts have lately said so than could be lying.
+pub(crate) fn is_outage_believed(state: &State, job: JobId) -> bool {
+    let claims = state.jobs[&job].outage_claims.values();
+    let recent = claims.filter(|&&at| state.now <= at + 2 * RETRY_DELAY_MAX).count();
+    are_notaries_out(state, job)
+        || recent > (state.fleet.eligible_accounts().len() / UNBELIEVED_ONE_IN as usize).max(1)
 }

@@ -19,7 +19,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{audits, estimate, reach};
+use super::{audits, estimate, reach, silence};
 use crate::{
     params::{
         EVIDENCE_SHARE, FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, SPECULATION_BUDGET_MIN,
@@ -37,7 +37,7 @@ fn is_worth_redoing(state: &State, job: &Job, stage: u8, expected_s: f64, make_s
 /// How many times its true cost the making of an output is counted as. It starts at 1, and rises by 1 each time that
 /// the stage's budget for speculation is spent, so a stage that has been redone a lot is redone ever more
 /// reluctantly.
-fn waste_factor(state: &State, job: &Job, stage: u8) -> f64 {
+pub(super) fn waste_factor(state: &State, job: &Job, stage: u8) -> f64 {
     let budget = SPECULATION_BUDGET_MIN.max(job.pipeline.stage(stage).tasks / SPECULATION_BUDGET_ONE_IN);
     1.0 + f64::from(state.stage(job.id, stage).budget_spent) / f64::from(budget)
 }
@@ -47,8 +47,12 @@ pub(crate) fn lateness(state: &State, job: &Job, attempt: &AttemptState) -> Opti
     let is_awaited = !attempt.kind.is_background(&job.pipeline, attempt.task)
         || attempt.kind == AttemptKind::Copy
         || audits::is_outsized(job, attempt.task);
-    if attempt.is_late || attempt.is_reported || attempt.pool == SlotPool::Notary || !is_awaited {
+    if attempt.is_late || attempt.is_reported || !is_awaited {
         return None;
+    }
+    let silence = silence::lateness(state, job, attempt);
+    if silence.is_some() || attempt.pool == SlotPool::Notary {
+        return silence;
     }
     let waited = state.now.saturating_sub(unhindered_since(state, job, attempt)?);
     let (stage, soft) = (attempt.task.stage, state.stage(job.id, attempt.task.stage));

@@ -33,6 +33,8 @@ pub(crate) struct JobState {
     pub outage: Option<Outage>,
     /// The accounts that ran a task, or held its output, when the backstop found it overdue.
     pub overdue_accounts: BTreeSet<AccountId>,
+    /// When each account last said that the notaries were unavailable.
+    pub outage_claims: BTreeMap<AccountId, Duration>,
     /// The last moment at which the notaries were out. No worker is blamed for the time before it.
     pub notaries_out_at: Duration,
     /// The last moment at which its outputs were flowing to readers that can be believed.
@@ -245,6 +247,7 @@ impl JobState {
             forwarded_bytes: BTreeMap::new(),
             outage: None,
             overdue_accounts: BTreeSet::new(),
+            outage_claims: BTreeMap::new(),
             notaries_out_at: Duration::ZERO,
             flowing_at: Duration::ZERO,
             newly_flowed: Duration::ZERO,

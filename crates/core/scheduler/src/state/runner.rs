@@ -69,8 +69,8 @@ pub(crate) struct RunnerState {
     pub link_rate: f64,
     /// It has asked to leave, and is handing over its outputs.
     pub leaving: bool,
-    /// It has no session, and counts as gone at this time.
-    pub away_until: Option<Duration>,
+    /// Since when it has been silent, or between coordinators. It gets no new work meanwhile (`step::presence`).
+    pub suspect_since: Option<Duration>,
     /// Its account has lately caused a delay, and gets work only if others have no room.
     pub is_on_probation: bool,
     /// It gets no work, because its account has as many other workers at work as it may (`policy::sybils`).
@@ -125,7 +125,7 @@ impl RunnerState {
             disk_bytes: 0,
             link_rate: NOTARY_LINK_ASSUMED,
             leaving: false,
-            away_until: None,
+            suspect_since: None,
             is_on_probation: false,
             is_over_limit: false,
             arrival: 0,
@@ -168,7 +168,7 @@ impl RunnerState {
     }
 
     pub fn takes_work(&self) -> bool {
-        self.is_willing() && self.away_until.is_none()
+        self.is_willing() && self.suspect_since.is_none()
     }
 
     /// Whether it may be given work from this pool now.

@@ -1,55 +1,51 @@
-//! A runner that has lost its session, and one that is gone for good.
+//! A runner that may be gone, and one that is.
+//!
+//! An overloaded runner misses heartbeats too. If that cost it its work, the work would be done again elsewhere and add
+//! to the overload. So suspicion only stops new work. What the runner has is taken from it when its connection is closed,
+//! or when its lease ends. Meanwhile the rule for slowness applies (`policy::silence`), so it gains nothing by silence that it could
+//! not by stalling. No runner's silence changes how long another is waited for.
 
 use std::time::Duration;
 
 use assay_commitment::NodeId;
 use assay_ledger::Ledger;
-use assay_protocol::{AttemptId, AttemptKind};
+use assay_liveness::LEASE;
+use assay_protocol::{AttemptId, ToRunner};
 
 use super::{attempts, prefetch};
 use crate::{
-    params::{SILENCE_TOLERATED_MAX, SILENCE_TOLERATED_SHARE},
-    state::{AttemptState, State},
+    policy::silence,
+    state::{RunnerState, State},
 };
 
-/// Takes note that a runner's session has ended. A notary is given up at once, since another can stand in for it.
-pub(crate) fn lose_session(state: &mut State, ledger: &Ledger, id: NodeId) {
-    if state.fleet.get(id).is_some_and(|runner| !runner.is_notary()) {
-        state.silences.begin(id, state.now);
-    }
-    give_up_what_is_due(state, ledger, id);
+pub(crate) fn suspect(state: &mut State, id: NodeId) {
+    let now = state.now;
+    state.fleet.update(id, |runner| _ = runner.suspect_since.get_or_insert(now));
 }
 
-/// Gives up as much of an absent runner's work as has been waited for long enough, and notes when to look again.
-///
-/// An overloaded worker misses heartbeats too. If that cost it its work, the work would be done again elsewhere and add
-/// to the overload. So it loses its work in two steps:
-///
-/// 1. Its outputs and audits, which others are waiting for, after the fleet's [patience](crate::state::Silences).
-/// 2. Its other attempts, after a time in proportion to the work that they have done.
-///
-/// Meanwhile the rule for slowness applies as usual, so a worker gains nothing by silence that it could not by stalling.
-pub(crate) fn give_up_what_is_due(state: &mut State, ledger: &Ledger, id: NodeId) {
-    let Some(silent_since) = state.silences.began(id) else { return remove(state, ledger, id) };
-    let outputs_due = silent_since + state.silences.patience(state.now);
-    if state.now < outputs_due {
-        return state.fleet.update(id, |runner| runner.away_until = Some(outputs_due));
+pub(crate) fn clear_suspicion(state: &mut State, id: NodeId) {
+    match state.fleet.get(id) {
+        Some(_) => state.fleet.update(id, |runner| runner.suspect_since = None),
+        // Its lease has ended here, and not yet at its gateway, which may have been frozen.
+        None => state.send(vec![id], ToRunner::TakeInventory),
     }
+}
 
-    let is_worth_keeping =
-        |attempt: &AttemptState| attempt.kind == AttemptKind::Produce && !attempt.is_reported;
-    let (kept, lost): (Vec<_>, Vec<_>) =
-        state.attempts_of(id).into_iter().partition(|attempt| is_worth_keeping(&state.attempts[attempt]));
-    let ages = kept.iter().map(|attempt| silent_since.saturating_sub(state.attempts[attempt].started));
-    let tolerated = ages.max().unwrap_or_default().mul_f64(SILENCE_TOLERATED_SHARE);
-    let attempts_due = silent_since + tolerated.min(SILENCE_TOLERATED_MAX);
-    if state.now >= attempts_due {
-        return remove(state, ledger, id);
+/// A gateway closes a session whose lease has ended. This is for runners whose gateway has itself been lost.
+pub(crate) fn has_lease_ended(runner: &RunnerState, now: Duration) -> bool {
+    runner.suspect_since.is_some_and(|since| now >= since + LEASE)
+}
+
+/// Has those of a suspect runner's outputs made again that have been waited for long enough.
+pub(crate) fn copy_overdue_outputs(state: &mut State, ledger: &Ledger, id: NodeId) {
+    for (job, task) in state.holdings_of(id) {
+        if state.running_job(ledger, job).is_some_and(|job| silence::is_copy_due(state, job, task)) {
+            state.fleet.penalize(id, state.now, Duration::ZERO);
+            state.stage_mut(job, task.stage).speculated += 1;
+            state.task_mut(job, task).wants_copy = true;
+            state.dirty.insert((job, task));
+        }
     }
-    // Without cores it is not drawn as an auditor. Its next inventory gives them back.
-    state.fleet.update(id, |runner| (runner.cores, runner.away_until) = (0, Some(attempts_due)));
-    lost.into_iter().for_each(|attempt| fail_even_if_reported(state, ledger, attempt));
-    forget_outputs(state, id);
 }
 
 /// Forgets a runner, with all that it runs and holds.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use assay_dataflow::TaskId;
 use assay_ledger::{Command, Job, Ledger, SealState};
+use assay_liveness::LEASE;
 use assay_protocol::AttemptKind;
 use rand::Rng;
 
@@ -139,7 +140,7 @@ fn draw_auditors(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &J
 
 fn pursue_audits(state: &mut State, job: &Job, id: TaskId) {
     for &auditor in &job.task(id).auditors {
-        let due = state.now + state.reconnect_time();
+        let due = state.now + LEASE;
         match audits::next_step(state, job, id, auditor) {
             AuditStep::Nothing => continue,
             AuditStep::AwaitReturn => {

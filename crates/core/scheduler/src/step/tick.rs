@@ -41,10 +41,12 @@ fn review_runners(state: &mut State, ledger: &Ledger) {
     let those = |state: &State, test: &dyn Fn(&RunnerState) -> bool| -> Vec<NodeId> {
         state.fleet.iter().filter(|runner| test(runner)).map(RunnerState::id).collect()
     };
-    for id in those(state, &|runner| runner.away_until.is_some_and(|until| until <= state.now)) {
-        presence::give_up_what_is_due(state, ledger, id);
+    for id in those(state, &|runner| presence::has_lease_ended(runner, state.now)) {
+        presence::remove(state, ledger, id);
     }
-    state.silences.forget_old(state.now);
+    for id in those(state, &|runner| runner.suspect_since.is_some()) {
+        presence::copy_overdue_outputs(state, ledger, id);
+    }
     let is_needed =
         |(job, task)| ledger.running_job(job).is_some_and(|job| needs::needs_handing_over(state, job, task));
     let released = those(state, &|runner| runner.leaving && !runner.holdings().any(is_needed));

@@ -34,6 +34,13 @@ pub struct NodeRoutes {
     pub read_buffer_bytes: usize,
 }
 
+impl NodeRoutes {
+    /// For a few hundred connections that have little to say, with no key above the others.
+    pub fn new(key: SecretKey, router: Router) -> Self {
+        Self { key, router, is_trusted: Arc::new(|_| false), connections_max: 512, read_buffer_bytes: 0 }
+    }
+}
+
 /// The node that made a request, by the key that it proved in the handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Caller {

@@ -1,27 +1,24 @@
-//! One runner's session, from its `Join` until it disconnects or falls silent.
+//! One runner's session, from its `Join` until it disconnects or its lease ends.
 //!
 //! A session's reports go to the link that carried its latest inventory, and to no other. So a new leader always hears
 //! a runner's inventory first, and what was sent to an old leader is dropped with the old link.
 
 use std::{
-    pin::pin,
-    sync::{
-        Arc, Mutex, OnceLock,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
 use assay_commitment::NodeId;
-use assay_net::{
-    Connection, Error, RecvStream, SendStream, decode, encode_frame, read_content, read_frame_bytes,
-    read_length, write_frame,
+use assay_https::{
+    Error, PeerWatch, Stream, decode, encode_frame, read_content, read_frame_bytes, read_length, write_frame,
 };
+use assay_liveness::{HEARTBEAT_MAX, LEASE, Liveness};
 use assay_protocol::{
     Assignment, Build, FetchCapability, Incompatible, Join, Report, ToCoordinator, ToRunner, Welcome,
 };
 use bytes::Bytes;
 use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     sync::{Notify, mpsc},
     time::timeout,
 };
@@ -41,20 +38,12 @@ use crate::{
 const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Leaves room for the `Join` of a later version.
 const JOIN_BYTES_MAX: usize = 1024;
-/// Frames up to this size must arrive within the heartbeat timeout.
-const SHORT_FRAME_BYTES_MAX: usize = 16 << 10;
 /// Workers' frames beyond this size wait for a shared pool of memory, which hostile workers can exhaust. So it is above
-/// any ordinary inventory: 5,000 outputs. QUIC buffers this much for a session anyway, and 500 hostile workers make it
-/// 130 MB.
+/// any ordinary inventory: 5,000 outputs. 500 hostile workers make it 130 MB.
 const UNRATIONED_FRAME_BYTES_MAX: usize = 256 << 10;
 /// An inventory of 200,000 outputs for a worker, and of two million for a notary.
 const WORKER_FRAME_BYTES_MAX: usize = 8 << 20;
 const NOTARY_FRAME_BYTES_MAX: usize = 96 << 20;
-/// For one long frame in, or one batch out.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a runner that was given up for gone may still speak.
-const LINGER: Duration = Duration::from_secs(15);
-const HEARTBEAT_MULTIPLIER_MAX: u32 = 8;
 /// Most entries point to a frame that many sessions share. A runner this far behind starts afresh.
 const OUTBOX_MAX: usize = 65_536;
 const BATCH_MESSAGES_MAX: usize = 64;
@@ -66,13 +55,13 @@ pub(super) struct Session {
     pub terms: SessionTerms,
     /// In Unix time.
     pub connected_at: u64,
-    /// What the runner last said that it has. It is unknown before its inventory, and while it is silent.
+    /// What the runner last said that it has. It is unknown before its inventory.
     cores: Mutex<Option<u32>>,
     outbox: mpsc::Sender<Outgoing>,
-    /// The heartbeat interval that the runner was last told.
-    heartbeat: Mutex<Duration>,
-    /// What this runner's interval is multiplied by. It doubles each time that the runner is wrongly declared gone.
-    heartbeat_multiplier: AtomicU32,
+    /// The link that carried its latest inventory.
+    uplink: Mutex<Option<mpsc::Sender<Up>>>,
+    /// Its heartbeat interval is the one that the runner was last told.
+    peer: Arc<PeerWatch>,
     rate_limiter: Arc<Mutex<MessageRateLimiter>>,
     ending: OnceLock<CloseReason>,
     ended: Notify,
@@ -97,6 +86,8 @@ pub(super) enum Outgoing {
 pub(super) enum CloseReason {
     #[error(transparent)]
     Lost(#[from] Error),
+    #[error("it has been silent for {LEASE:?}")]
+    LeaseEnded,
     #[error("it broke the rules: {0}")]
     ProtocolViolation(#[from] ProtocolViolation),
     #[error("it does not read what it is sent")]
@@ -110,46 +101,41 @@ pub(super) enum CloseReason {
     MembershipInDoubt,
 }
 
-pub(super) async fn serve(gateway: Arc<Gateway>, connection: Connection) {
-    let Ok(Some((terms, to, from))) = timeout(JOIN_TIMEOUT, Box::pin(greet(&gateway, &connection))).await
-    else {
-        return connection.close("no session was opened");
-    };
-    let (session, outbox) = Session::new(&gateway, connection.remote(), terms);
+/// A runner that has been admitted, and waits for its welcome.
+pub(super) struct Greeted {
+    runner: NodeId,
+    terms: SessionTerms,
+    stream: Stream,
+}
+
+pub(super) async fn serve(gateway: Arc<Gateway>, Greeted { runner, terms, stream }: Greeted) {
+    let (session, outbox) = Session::new(&gateway, runner, terms);
     let id = gateway.register(session.clone());
-    let mut uplink = None;
+    let (from, to) = tokio::io::split(stream);
     tokio::select! {
-        Err(ending) = session.listen(&gateway, id, from, &mut uplink) => session.end(ending),
+        Err(ending) = session.listen(&gateway, id, session.peer.watch(from)) => session.end(ending),
         Err(ending) = session.speak(&gateway, to, outbox) => session.end(ending),
+        () = session.report_silences(&gateway, id) => session.end(CloseReason::LeaseEnded),
         () = session.request_inventory_for_each_leader(&gateway) => {}
         () = session.ended.notified() => {}
     }
     let ending = session.ending.get_or_init(|| CloseReason::Leaderless);
-    tracing::debug!(runner = %session.runner, %ending, "session ended");
+    tracing::debug!(%runner, %ending, "session ended");
     gateway.unregister(id);
-    connection.close(&ending.to_string());
-    let will_be_back = match ending {
-        CloseReason::Displaced | CloseReason::Leaderless | CloseReason::MembershipInDoubt => true,
-        CloseReason::Lost(_) => gateway.shared.clock.stalled_lately(),
-        CloseReason::ProtocolViolation(_) | CloseReason::Backlog => false,
-    };
-    report_departure(id, &mut uplink, will_be_back).await;
+    let will_be_back =
+        matches!(ending, CloseReason::Displaced | CloseReason::Leaderless | CloseReason::MembershipInDoubt);
+    session.tell_leader(if will_be_back { Up::Away(id) } else { Up::Gone(id) }).await;
 }
 
-/// Tells the leader that the runner is no longer here, if it ever heard that it was.
-async fn report_departure(id: SessionId, uplink: &mut Option<mpsc::Sender<Up>>, will_be_back: bool) {
-    if let Some(link) = uplink {
-        let _ = link.send(if will_be_back { Up::Away(id) } else { Up::Gone(id) }).await;
-    }
-    *uplink = None;
+/// Reads the `Join`, and admits the runner or tells it why not.
+pub(super) async fn greet(gateway: &Gateway, runner: NodeId, mut stream: Stream) -> Option<Greeted> {
+    let terms = timeout(JOIN_TIMEOUT, answer_join(gateway, runner, &mut stream)).await.ok()??;
+    Some(Greeted { runner, terms, stream })
 }
 
-/// Reads the `Join`, and returns the terms and the streams of a runner that is admitted.
-async fn greet(gateway: &Gateway, connection: &Connection) -> Option<(SessionTerms, SendStream, RecvStream)> {
-    let (mut to, mut from) = connection.accept().await.ok()?;
-    let frame = read_frame_bytes(&mut from, JOIN_BYTES_MAX).await.ok()?;
+async fn answer_join(gateway: &Gateway, runner: NodeId, stream: &mut Stream) -> Option<SessionTerms> {
+    let frame = read_frame_bytes(stream, JOIN_BYTES_MAX).await.ok()?;
     gateway.shared.metrics.runner_messages.inc();
-    let runner = connection.remote();
     let verdict = async {
         let join = parse_join(&frame)?;
         let protocol = Incompatible::negotiate(join.build.protocols).map_err(AdmissionError::Incompatible)?;
@@ -160,16 +146,16 @@ async fn greet(gateway: &Gateway, connection: &Connection) -> Option<(SessionTer
         Ok(SessionTerms { protocol, build: Arc::new(join.build) })
     };
     let refusal = match verdict.await {
-        Ok(terms) => return Some((terms, to, from)),
+        Ok(terms) => return Some(terms),
         Err(AdmissionError::Undecided) => return None,
         Err(AdmissionError::Refused(why)) => ToRunner::Refused(why),
         Err(AdmissionError::Incompatible(why)) => ToRunner::Incompatible(why),
     };
     tracing::debug!(%runner, ?refusal, "refused a runner");
     gateway.shared.metrics.refusals.inc();
-    write_frame(&mut to, &refusal).await.ok()?;
+    write_frame(stream, &refusal).await.ok()?;
     // Closing first could discard the refusal unread.
-    connection.closed().await;
+    let _ = stream.read_u8().await;
     None
 }
 
@@ -190,8 +176,8 @@ impl Session {
             connected_at: unix_time(),
             cores: Mutex::default(),
             outbox,
-            heartbeat: Mutex::new(gateway.heartbeat()),
-            heartbeat_multiplier: AtomicU32::new(1),
+            uplink: Mutex::default(),
+            peer: PeerWatch::new(gateway.heartbeat()),
             rate_limiter: gateway.rate_limiters.of(runner),
             ending: OnceLock::new(),
             ended: Notify::new(),
@@ -212,25 +198,34 @@ impl Session {
         self.ended.notify_one();
     }
 
+    /// `None` before the runner's inventory, and while it is silent.
     pub fn cores(&self) -> Option<u32> {
-        *self.cores.lock().unwrap()
+        if self.peer.liveness() == Liveness::Alive { *self.cores.lock().unwrap() } else { None }
     }
 
-    fn set_cores(&self, cores: Option<u32>) {
-        *self.cores.lock().unwrap() = cores;
+    fn set_cores(&self, cores: u32) {
+        *self.cores.lock().unwrap() = Some(cores);
     }
 
-    fn heartbeat(&self) -> Duration {
-        *self.heartbeat.lock().unwrap()
+    /// If the link has broken, the message is dropped, and the next link asks for everything again.
+    async fn tell_leader(&self, message: Up) {
+        let uplink = self.uplink.lock().unwrap().clone();
+        if let Some(uplink) = uplink {
+            let _ = uplink.send(message).await;
+        }
     }
 
-    fn wanted_heartbeat(&self, gateway: &Gateway) -> Duration {
-        gateway.heartbeat() * self.heartbeat_multiplier.load(Relaxed)
-    }
-
-    /// How long the runner may stay silent before it is declared gone.
-    fn time_limit(&self) -> Duration {
-        self.heartbeat() * Welcome::HEARTBEATS_MISSED_MAX
+    /// Tells the leader when the runner falls silent, and when it speaks again. Returns when its lease ends.
+    async fn report_silences(&self, gateway: &Gateway, id: SessionId) {
+        loop {
+            self.peer.until(|verdict| verdict != Liveness::Alive).await;
+            self.tell_leader(Up::Suspect(id)).await;
+            if self.peer.until(|verdict| verdict != Liveness::Suspect).await == Liveness::Gone {
+                return;
+            }
+            gateway.shared.metrics.false_alarms.inc();
+            self.tell_leader(Up::Alive(id)).await;
+        }
     }
 
     async fn request_inventory_for_each_leader(&self, gateway: &Gateway) {
@@ -250,125 +245,91 @@ impl Session {
         &self,
         gateway: &Gateway,
         id: SessionId,
-        mut from: RecvStream,
-        uplink: &mut Option<mpsc::Sender<Up>>,
+        mut from: impl AsyncRead + Unpin,
     ) -> Result<(), CloseReason> {
         let roster = &gateway.shared.config.roster;
+        let bytes_max = if self.is_notary { NOTARY_FRAME_BYTES_MAX } else { WORKER_FRAME_BYTES_MAX };
         loop {
             let delay = self.rate_limiter.lock().unwrap().delay();
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
             }
-            let bytes = self.next_frame(gateway, id, &mut from, uplink).await?;
+            let bytes = read_length(&mut from, bytes_max).await?;
             // It pays first, since it can end the session before the frame has been dealt with.
             if !self.is_notary {
                 self.rate_limiter.lock().unwrap().spend(bytes);
             }
             let message = self.read(gateway, &mut from, bytes).await?;
             gateway.shared.metrics.runner_messages.inc();
-            let for_leader = match message {
+            match message {
                 ToCoordinator::Inventory(mut inventory) => {
                     validate_inventory(roster, self.runner, &mut inventory).await?;
-                    self.set_cores(Some(inventory.cores));
-                    uplink.clone_from(&gateway.uplink.borrow());
-                    Some(Up::Inventory(id, Box::new(inventory), self.terms.build.clone()))
+                    self.set_cores(inventory.cores);
+                    self.uplink.lock().unwrap().clone_from(&gateway.uplink.borrow());
+                    self.tell_leader(Up::Inventory(id, Box::new(inventory), self.terms.build.clone())).await;
                 }
                 ToCoordinator::Report(mut report) => {
                     validate_report(roster, self.runner, &mut report)?;
                     if let Report::Cores(cores) = report {
-                        self.set_cores(Some(cores));
+                        self.set_cores(cores);
                     }
-                    Some(Up::Report(id, report))
+                    self.tell_leader(Up::Report(id, report)).await;
                 }
                 ToCoordinator::Heartbeat | ToCoordinator::Join(_) => {
                     gateway.shared.metrics.runner_heartbeats.inc();
-                    None
                 }
-            };
-            if let (Some(message), Some(uplink)) = (for_leader, &uplink) {
-                // If the link has broken, the next one asks for everything again.
-                let _ = uplink.send(message).await;
             }
         }
-    }
-
-    /// The length of the next frame.
-    ///
-    /// A silent runner is given up for gone quickly, since work waits on it. But it may only be starved, and a new
-    /// handshake would starve it further. So its connection is kept for a while, and if it speaks again it starts
-    /// over with an inventory and a longer heartbeat interval.
-    async fn next_frame(
-        &self,
-        gateway: &Gateway,
-        id: SessionId,
-        from: &mut RecvStream,
-        uplink: &mut Option<mpsc::Sender<Up>>,
-    ) -> Result<usize, Error> {
-        let clock = &gateway.shared.clock;
-        let bytes_max = if self.is_notary { NOTARY_FRAME_BYTES_MAX } else { WORKER_FRAME_BYTES_MAX };
-        let mut length = pin!(read_length(from, bytes_max));
-        if let Some(in_time) = clock.within(|| self.time_limit(), &mut length).await {
-            return in_time;
-        }
-        self.set_cores(None);
-        report_departure(id, uplink, clock.stalled_lately()).await;
-        let late = clock.within(|| LINGER, length).await.ok_or(Error::Timeout(LINGER))??;
-        gateway.shared.metrics.false_alarms.inc();
-        clock.note_false_alarm();
-        self.heartbeat_multiplier
-            .store(HEARTBEAT_MULTIPLIER_MAX.min(2 * self.heartbeat_multiplier.load(Relaxed)), Relaxed);
-        self.adjust_heartbeat(gateway);
-        self.send(Outgoing::Frame(encode_frame(&ToRunner::Heartbeat(self.heartbeat()))));
-        self.send(Outgoing::Frame(encode_frame(&ToRunner::TakeInventory)));
-        Ok(late)
     }
 
     async fn read(
         &self,
         gateway: &Gateway,
-        from: &mut RecvStream,
+        from: &mut (impl AsyncRead + Unpin),
         bytes: usize,
     ) -> Result<ToCoordinator, Error> {
         let is_rationed = !self.is_notary && bytes > UNRATIONED_FRAME_BYTES_MAX;
         let _room = gateway.long_frames.acquire_many(if is_rationed { bytes as u32 } else { 0 }).await;
-        let limit = if bytes <= SHORT_FRAME_BYTES_MAX { self.time_limit() } else { TRANSFER_TIMEOUT };
-        let content = gateway.shared.clock.within(|| limit, read_content(from, bytes)).await;
-        decode(&content.ok_or(Error::Timeout(limit))??)
+        // Or else a frame that drips in would hold its room for ever.
+        decode(&timeout(LEASE, read_content(from, bytes)).await.map_err(|_| Error::Timeout(LEASE))??)
     }
 
     async fn speak(
         &self,
         gateway: &Gateway,
-        mut to: SendStream,
+        mut to: impl AsyncWrite + Unpin,
         mut outbox: mpsc::Receiver<Outgoing>,
     ) -> Result<(), CloseReason> {
         let welcome = Welcome {
             protocol: self.terms.protocol,
             build: gateway.shared.build.clone(),
             roster: gateway.shared.config.roster.clone().into(),
-            heartbeat: self.heartbeat(),
+            heartbeat: self.peer.heartbeat(),
             time: unix_time(),
         };
         write_frame(&mut to, &ToRunner::Welcome(welcome)).await?;
         loop {
             let mut batch = Vec::new();
-            let is_idle =
-                timeout(self.heartbeat(), outbox.recv_many(&mut batch, BATCH_MESSAGES_MAX)).await.is_err();
-            let mut frames: Vec<_> = batch.into_iter().map(|message| self.encode(gateway, message)).collect();
-            if is_idle || self.wanted_heartbeat(gateway) > self.heartbeat() {
-                frames.push(encode_frame(&ToRunner::Heartbeat(self.adjust_heartbeat(gateway))));
+            let _ = timeout(self.peer.heartbeat(), outbox.recv_many(&mut batch, BATCH_MESSAGES_MAX)).await;
+            let is_idle = batch.is_empty() && self.can_get_no_work(gateway);
+            let heartbeat = if is_idle { HEARTBEAT_MAX } else { gateway.heartbeat() };
+            let mut frames = Vec::new();
+            if self.peer.set_heartbeat(heartbeat) || batch.is_empty() {
+                frames.extend_from_slice(&encode_frame(&ToRunner::Heartbeat(heartbeat)));
             }
-            let written = timeout(TRANSFER_TIMEOUT, to.write_all_chunks(&mut frames)).await;
-            written.map_err(|_| CloseReason::Backlog)?.map_err(|why| Error::Broken(why.into()))?;
+            batch.into_iter().for_each(|message| frames.extend_from_slice(&self.encode(gateway, message)));
+            let write = async {
+                to.write_all(&frames).await?;
+                to.flush().await
+            };
+            timeout(LEASE, write).await.map_err(|_| CloseReason::Backlog)?.map_err(Error::from)?;
         }
     }
 
-    /// Moves the interval toward the wanted one. It shortens only gradually, because the runner may still be using the
-    /// last one.
-    fn adjust_heartbeat(&self, gateway: &Gateway) -> Duration {
-        let mut heartbeat = self.heartbeat.lock().unwrap();
-        *heartbeat = self.wanted_heartbeat(gateway).max(*heartbeat * 3 / 4);
-        *heartbeat
+    /// Whether nothing would be gained by noticing quickly that this worker, or its coordinator, has died.
+    fn can_get_no_work(&self, gateway: &Gateway) -> bool {
+        let has_jobs = || gateway.shared.replica.peek(|ledger| ledger.running_jobs().next().is_some());
+        !self.is_notary && (self.cores() == Some(0) || !has_jobs())
     }
 
     fn encode(&self, gateway: &Gateway, message: Outgoing) -> Bytes {

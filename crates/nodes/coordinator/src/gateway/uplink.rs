@@ -1,8 +1,9 @@
 //! Keeping a link to whoever leads, and passing on what comes down it.
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
-use assay_net::{Endpoint, Error};
+use assay_https::{Client, Error};
+use assay_liveness::HEARTBEATS_MISSED_MAX;
 use tokio::time::{Instant, timeout};
 
 use super::{
@@ -14,16 +15,16 @@ use crate::{
     link::{self, Down, GatewayEnd, Up},
 };
 
-const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+const DIAL_TIMEOUT: Duration = link::HEARTBEAT.saturating_mul(HEARTBEATS_MISSED_MAX);
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 /// Longer than an election. After it we are probably cut off, and our runners are better served elsewhere.
 const LEADERLESS_MAX: Duration = Duration::from_secs(5);
 
-pub(super) async fn maintain(gateway: &Gateway, endpoint: &Endpoint, inbox: &LeaderInbox) {
-    tokio::join!(follow_leaders(gateway, endpoint, inbox), shed_sessions_while_leaderless(gateway));
+pub(super) async fn maintain(gateway: &Gateway, client: &Client, inbox: &LeaderInbox) {
+    tokio::join!(follow_leaders(gateway, client, inbox), shed_sessions_while_leaderless(gateway));
 }
 
-async fn follow_leaders(gateway: &Gateway, endpoint: &Endpoint, inbox: &LeaderInbox) {
+async fn follow_leaders(gateway: &Gateway, client: &Client, inbox: &LeaderInbox) {
     let shared = &gateway.shared;
     let mut leaders = shared.replica.leader();
     loop {
@@ -34,7 +35,7 @@ async fn follow_leaders(gateway: &Gateway, endpoint: &Endpoint, inbox: &LeaderIn
                 async { leaders.wait_for(|now| now.is_some_and(|now| now != leader)).await.is_ok() };
             let began = Instant::now();
             tokio::select! {
-                ended = link_to(gateway, endpoint, inbox, leader.member_id) => {
+                ended = link_to(gateway, client, inbox, leader.member_id) => {
                     tracing::debug!(member_id = leader.member_id, ?ended, lasted = ?began.elapsed(), "no link to the leader");
                 }
                 _ = succeeded => {}
@@ -48,7 +49,7 @@ async fn follow_leaders(gateway: &Gateway, endpoint: &Endpoint, inbox: &LeaderIn
 
 async fn link_to(
     gateway: &Gateway,
-    endpoint: &Endpoint,
+    client: &Client,
     inbox: &LeaderInbox,
     member_id: usize,
 ) -> Result<(), Error> {
@@ -61,10 +62,10 @@ async fn link_to(
     }
     let leader = config.raft_members().find(|member| member.member_id == member_id);
     let leader =
-        leader.ok_or_else(|| Error::Config(format!("no coordinator has the member id {member_id}")))?;
-    let dial = async { endpoint.connect(&leader.peer, link::ALPN).await?.open().await };
-    let streams = timeout(DIAL_TIMEOUT, dial).await.map_err(|_| Error::Timeout(DIAL_TIMEOUT))??;
-    tokio::join!(leaders.carry(streams, &gateway.shared.clock), relay(gateway, ours)).0
+        leader.ok_or_else(|| io::Error::other(format!("no coordinator has the member id {member_id}")))?;
+    let dial = timeout(DIAL_TIMEOUT, client.open_stream(&leader.peer, link::PATH));
+    let stream = dial.await.map_err(|_| Error::Timeout(DIAL_TIMEOUT))??;
+    tokio::join!(leaders.carry(stream), relay(gateway, ours)).0
 }
 
 async fn relay(gateway: &Gateway, GatewayEnd { send, mut receive }: GatewayEnd) {
@@ -113,7 +114,7 @@ async fn shed_sessions_while_leaderless(gateway: &Gateway) {
     let mut uplinks = gateway.uplink.subscribe();
     while uplinks.wait_for(Option::is_none).await.is_ok() {
         let relinked = async { uplinks.wait_for(Option::is_some).await.is_ok() };
-        if gateway.shared.clock.within(|| LEADERLESS_MAX, relinked).await.is_none() {
+        if timeout(LEADERLESS_MAX, relinked).await.is_err() {
             gateway.sessions().by_id.values().for_each(|session| session.end(CloseReason::Leaderless));
         }
     }

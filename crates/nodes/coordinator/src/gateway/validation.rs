@@ -5,9 +5,8 @@
 
 use assay_commitment::{BadSignature, NodeId};
 use assay_dataflow::PIECES_PER_TASK_MAX;
-use assay_net::ADDRESSES_MAX;
 use assay_protocol::{
-    Answer, Finding, INLINE_PIECES_MAX, Inventory, Progress, Report, Roster, TableLocation,
+    ADDRESSES_MAX, Answer, Finding, INLINE_PIECES_MAX, Inventory, Progress, Report, Roster, TableLocation,
 };
 
 /// More than any one machine has. It bounds the work that a worker can attract by overstating its cores.

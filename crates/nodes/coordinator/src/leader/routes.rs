@@ -13,7 +13,7 @@ use std::{
 };
 
 use assay_commitment::NodeId;
-use assay_net::encode_frame;
+use assay_https::encode_frame;
 use assay_protocol::{Assignment, Build, FetchCapability, Inventory, Prefetch, Report, ToRunner};
 
 use crate::{
@@ -31,7 +31,8 @@ pub(super) enum RunnerEvent {
     Inventory(Box<Inventory>, Arc<Build>),
     Report(NodeId, Report),
     Gone(NodeId),
-    Away(NodeId),
+    Suspect(NodeId),
+    Alive(NodeId),
 }
 
 /// The leader's links to gateways, and the route to each runner.
@@ -58,9 +59,9 @@ struct Route {
 impl Routes {
     /// Takes a gateway's new link in place of any that it had.
     pub fn link(&mut self, member_id: usize, end: LeaderEnd) -> Vec<RunnerEvent> {
-        let away = self.unlink(member_id);
+        let suspects = self.unlink(member_id);
         self.links.insert(member_id, GatewayLink { end, runners: HashMap::new(), gateway: None });
-        away
+        suspects
     }
 
     pub fn gateways(&self) -> impl Iterator<Item = usize> {
@@ -143,14 +144,14 @@ impl Routes {
         self.links.get_mut(&member_id).expect("a route goes with its link").send(message);
     }
 
-    /// Forgets a gateway's link. Its runners are reported as away and not as gone, since they are probably alive.
+    /// Forgets a gateway's link. Its runners are only suspect, and not gone, since they are probably alive.
     fn unlink(&mut self, member_id: usize) -> Vec<RunnerEvent> {
         let runners = self.links.remove(&member_id).into_iter().flat_map(|link| link.runners.into_values());
-        let away = |runner| {
+        let suspect = |runner| {
             self.routes.remove(&runner);
-            RunnerEvent::Away(runner)
+            RunnerEvent::Suspect(runner)
         };
-        runners.map(away).collect()
+        runners.map(suspect).collect()
     }
 
     fn interpret(&mut self, member_id: usize, message: Up) -> Option<RunnerEvent> {
@@ -162,7 +163,9 @@ impl Routes {
                 None
             }
             Up::Gone(session) => end(session).map(RunnerEvent::Gone),
-            Up::Away(session) => end(session).map(RunnerEvent::Away),
+            Up::Suspect(session) => runners.get(&session).copied().map(RunnerEvent::Suspect),
+            Up::Alive(session) => runners.get(&session).copied().map(RunnerEvent::Alive),
+            Up::Away(session) => end(session).map(RunnerEvent::Suspect),
             Up::Report(session, report) => Some(RunnerEvent::Report(*runners.get(&session)?, report)),
             Up::Inventory(session, inventory, build) => {
                 runners.insert(session, inventory.peer.id);
@@ -238,12 +241,12 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn the_runners_of_a_lost_gateway_are_away_and_not_gone() {
+    async fn the_runners_of_a_lost_gateway_are_suspect_and_not_gone() {
         let mut routes = Routes::default();
         let lost = gateway(&mut routes, 0);
         hear(&mut routes, &lost, inventory()).await;
         drop(lost);
-        assert_eq!(routes.receive().await, [RunnerEvent::Away(RUNNER)]);
+        assert_eq!(routes.receive().await, [RunnerEvent::Suspect(RUNNER)]);
         assert!(!routes.reaches(RUNNER));
     }
 }

@@ -74,9 +74,9 @@ impl Term {
         loop {
             let events = tokio::select! {
                 Some(NewLink { member_id, link }) = new_links.recv() => {
-                    let away = self.routes.link(member_id, link);
+                    let suspects = self.routes.link(member_id, link);
                     self.publish_view();
-                    self.events_of(away)
+                    self.events_of(suspects)
                 }
                 received = self.routes.receive() => self.events_of(received),
                 Some(decided) = decisions.recv() => {
@@ -140,7 +140,8 @@ impl Term {
             }
             RunnerEvent::Report(runner, report) => SchedulerEvent::Report { runner, report },
             RunnerEvent::Gone(runner) => SchedulerEvent::Gone(runner),
-            RunnerEvent::Away(runner) => SchedulerEvent::Away(runner),
+            RunnerEvent::Suspect(runner) => SchedulerEvent::Suspect(runner),
+            RunnerEvent::Alive(runner) => SchedulerEvent::Alive(runner),
         };
         received.into_iter().map(event).collect()
     }

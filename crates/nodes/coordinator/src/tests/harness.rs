@@ -1,7 +1,7 @@
 //! Three real coordinators in one process, and runners that say only what a test tells them to.
 
 use std::{
-    net::{SocketAddr, TcpListener, UdpSocket},
+    net::{SocketAddr, TcpListener},
     sync::{
         Arc, LazyLock,
         atomic::{AtomicU16, Ordering::Relaxed},
@@ -11,14 +11,15 @@ use std::{
 
 use assay_commitment::{Hash, Piece, PieceRef, PieceTable, SecretKey};
 use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage};
+use assay_https::{Client, Stream, read_frame, write_frame};
 use assay_ledger::{Admin, AuditPolicy, Command, Outcome, Submission, UnixTime, Upload};
-use assay_net::{Endpoint, RecvStream, read_frame, write_frame};
 use assay_program::{Catalog, Fault, Program};
 use assay_protocol::{
     Answer, Assignment, Build, Commitment, Inventory, Join, Member, Peer, Report, Roster, TableLocation,
-    ToCoordinator, ToRunner, alpn, manifest,
+    ToCoordinator, ToRunner, coordinator_path, manifest,
 };
 use tokio::{
+    io::ReadHalf,
     sync::{mpsc, watch},
     time::timeout,
 };
@@ -109,7 +110,7 @@ impl Grid {
         let mut releases = Vec::new();
         let swamped =
             self.coordinators.iter().flatten().filter(|node| node.shared.config.member_id() != spared);
-        for threads in swamped.map(|node| node.public.threads()) {
+        for threads in swamped.map(|node| node._threads.runners()) {
             for _ in 0..threads.metrics().num_workers() {
                 let ((release, released), (begin, begun)) =
                     (std::sync::mpsc::channel::<()>(), tokio::sync::oneshot::channel());
@@ -187,10 +188,10 @@ impl Grid {
     }
 
     pub async fn dial(&self, member_id: usize, key: SecretKey, join: Join) -> Runner {
-        let endpoint = Endpoint::bind(&assay_net::Config::loopback(), &key).await.unwrap();
-        let connection =
-            endpoint.connect(&self.roster.coordinators[member_id].peer, alpn::SESSION).await.unwrap();
-        let (mut to, from) = connection.open().await.unwrap();
+        let client = Client::new(&key, Default::default());
+        let stream =
+            client.open_stream(&self.roster.coordinators[member_id].peer, coordinator_path::SESSION).await;
+        let (from, mut to) = tokio::io::split(stream.unwrap());
         let (outbox, mut queue) = mpsc::unbounded_channel();
         outbox.send(ToCoordinator::Join(join)).unwrap();
         let (speaks, mut may_speak) = watch::channel(true);
@@ -202,7 +203,7 @@ impl Grid {
                 let _ = write_frame(&mut to, &message).await;
             }
         }));
-        Runner { key, endpoint, speaks, outbox, from, _voice: voice }
+        Runner { key, client, speaks, outbox, from, _voice: voice }
     }
 
     /// A runner that has been welcomed, and has given an empty inventory.
@@ -230,18 +231,15 @@ fn free_address() -> SocketAddr {
     static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(2000..10_000).into());
     let candidates =
         std::iter::repeat_with(|| SocketAddr::from(([127, 0, 0, 1], NEXT.fetch_add(1, Relaxed))));
-    candidates
-        .take(1000)
-        .find(|address| UdpSocket::bind(address).is_ok() && TcpListener::bind(address).is_ok())
-        .unwrap()
+    candidates.take(1000).find(|address| TcpListener::bind(address).is_ok()).unwrap()
 }
 
 pub struct Runner {
     pub key: SecretKey,
-    pub endpoint: Endpoint,
+    pub client: Client,
     pub speaks: watch::Sender<bool>,
     outbox: mpsc::UnboundedSender<ToCoordinator>,
-    from: RecvStream,
+    from: ReadHalf<Stream>,
     _voice: AbortOnDropHandle<()>,
 }
 
@@ -263,9 +261,19 @@ impl Runner {
         timeout(TEST_TIMEOUT, next).await.expect("nothing was heard")
     }
 
+    /// Waits until it is told a heartbeat interval that `is_awaited`.
+    pub async fn await_heartbeat(&mut self, is_awaited: impl Fn(Duration) -> bool) {
+        let told = async {
+            while !matches!(read_frame(&mut self.from, 1 << 20).await.unwrap(), ToRunner::Heartbeat(it) if is_awaited(it))
+            {
+            }
+        };
+        timeout(TEST_TIMEOUT, told).await.expect("it was never told")
+    }
+
     pub fn inventory(&self) -> Inventory {
         Inventory {
-            peer: self.endpoint.peer(),
+            peer: Peer::open(self.key.id(), Vec::new()),
             cores: 1,
             disk_bytes: u64::MAX,
             running: vec![],

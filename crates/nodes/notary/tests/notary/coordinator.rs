@@ -6,16 +6,18 @@ use std::{
     time::Duration,
 };
 
-use assay_commitment::NodeId;
+use assay_commitment::{NodeId, SecretKey};
 use assay_dataflow::JobId;
-use assay_net::{Connection, Endpoint, Error, read_frame, serve_requests, write_frame};
+use assay_https::{Error, NodeRoutes, Postcard, Server, Stream, StreamListener, read_frame, write_frame};
 use assay_protocol::{
     Ask, AttemptId, PersistedOutput, Reply, Report, Roster, StorageState, ToCoordinator, ToRunner, Welcome,
-    alpn,
+    coordinator_path,
 };
+use axum::{Router, routing::post};
 use tokio::sync::{mpsc, oneshot};
 
 const FRAME_BYTES_MAX: usize = 1 << 20;
+const HEARTBEAT: Duration = Duration::from_secs(5);
 const KEPT_PAGE: usize = 5;
 
 #[derive(Default)]
@@ -28,16 +30,16 @@ pub struct Coordinator {
     pub heard: Vec<Report>,
 }
 
-pub async fn serve(state: Arc<Mutex<Coordinator>>, endpoint: Endpoint, roster: Roster) {
-    let asks = endpoint.listen(alpn::ASK, 64).serve(|connection| {
-        let state = state.clone();
-        serve_requests(connection, FRAME_BYTES_MAX, async move |ask| state.lock().unwrap().answer(ask))
-    });
-    let sessions = endpoint.listen(alpn::SESSION, 64).serve(|connection| {
-        let (state, roster) = (state.clone(), roster.clone());
-        async move { drop(converse(state, connection, roster).await) }
-    });
-    tokio::join!(asks, sessions);
+pub async fn serve(state: Arc<Mutex<Coordinator>>, server: Server, key: SecretKey, roster: Roster) {
+    let (asked, (mut sessions, session_route)) = (state.clone(), StreamListener::new(64));
+    let answer = async move |Postcard(ask)| Postcard(asked.lock().unwrap().answer(ask));
+    let router = Router::new()
+        .route(coordinator_path::ASK, post(answer))
+        .route(coordinator_path::SESSION, session_route);
+    tokio::spawn(server.with_nodes(NodeRoutes::new(key, router)).serve(Router::new()));
+    while let Some((caller, stream)) = sessions.accept().await {
+        tokio::spawn(converse(state.clone(), caller.id, stream, roster.clone()));
+    }
 }
 
 impl Coordinator {
@@ -73,10 +75,11 @@ impl Coordinator {
 
 async fn converse(
     state: Arc<Mutex<Coordinator>>,
-    connection: Connection,
+    runner: NodeId,
+    stream: Stream,
     roster: Roster,
 ) -> Result<(), Error> {
-    let (mut send, mut receive) = connection.accept().await?;
+    let (mut receive, mut send) = tokio::io::split(stream);
     let (outbox, mut outgoing) = mpsc::unbounded_channel();
     write_frame(
         &mut send,
@@ -84,14 +87,17 @@ async fn converse(
             protocol: assay_protocol::PROTOCOLS.newest,
             build: assay_protocol::Build::current([]),
             roster: Box::new(roster),
-            heartbeat: Duration::from_secs(600),
+            heartbeat: HEARTBEAT,
             time: 0,
         }),
     )
     .await?;
     write_frame(&mut send, &ToRunner::TakeInventory).await?;
     tokio::spawn(async move {
-        while let Some(message) = outgoing.recv().await {
+        while let Some(message) = tokio::time::timeout(HEARTBEAT, outgoing.recv())
+            .await
+            .unwrap_or(Some(ToRunner::Heartbeat(HEARTBEAT)))
+        {
             write_frame(&mut send, &message).await.ok();
         }
     });
@@ -99,7 +105,7 @@ async fn converse(
         let message = read_frame(&mut receive, FRAME_BYTES_MAX).await?;
         let mut state = state.lock().unwrap();
         match message {
-            ToCoordinator::Inventory(_) => drop(state.sessions.insert(connection.remote(), outbox.clone())),
+            ToCoordinator::Inventory(_) => drop(state.sessions.insert(runner, outbox.clone())),
             ToCoordinator::Report(report) => state.hear(report),
             _ => {}
         }

@@ -86,14 +86,15 @@ impl Grid {
         #[allow(deprecated, reason = "the provider that the binary uses")]
         rustls::crypto::ring::default_provider().install_default().ok();
         let (key, dir, job) = (new_key(), TempDir::new().unwrap(), JobId::new(rand::random(), 0, 0));
-        let endpoint = Endpoint::bind(&assay_net::Config::loopback(), &new_key()).await.unwrap();
+        let (server, coordinator_key) =
+            (assay_https::Server::bind(([127, 0, 0, 1], 0).into(), None).await.unwrap(), new_key());
         let member = |peer| Member { name: String::new(), peer, url: String::new() };
         let identities: Vec<_> = (0..notaries).map(|_| (new_key(), free_address())).collect();
         let roster = Roster {
             changes: Default::default(),
             grid_key: key.id(),
             relay: None,
-            coordinators: vec![member(endpoint.peer())],
+            coordinators: vec![member(Peer::open(coordinator_key.id(), vec![server.address().unwrap()]))],
             notaries: identities.iter().map(|(key, at)| member(Peer::open(key.id(), vec![*at]))).collect(),
         };
         let configure = |(key, at): (SecretKey, SocketAddr)| {
@@ -101,7 +102,7 @@ impl Grid {
             Config { cores: Some(2), ..Config::new(key, Hash([9; 32]), dir, at, at, roster.clone()) }
         };
         let (coordinator, pipeline) = (Arc::<Mutex<Coordinator>>::default(), Arc::new(toy::pipeline(0)));
-        tokio::spawn(coordinator::serve(coordinator.clone(), endpoint, roster.clone()));
+        tokio::spawn(coordinator::serve(coordinator.clone(), server, coordinator_key, roster.clone()));
         let grid = Self {
             job,
             key,

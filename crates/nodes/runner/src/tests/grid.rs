@@ -12,12 +12,14 @@ use std::{
 
 use assay_commitment::{Hash, Piece, PieceTable, SecretKey, Signed};
 use assay_dataflow::{JobId, TaskId};
+use assay_https::{NodeRoutes, Server, Stream, StreamListener, read_frame, write_frame};
 use assay_limits::RateLimiter;
-use assay_net::{Config, Connection, Endpoint, Listener, read_frame, write_frame};
+use assay_net::{Config, Endpoint};
 use assay_protocol::{
     Answer, Assignment, AttemptId, AttemptKind, FailureKind, FetchCapability, Inventory, Member, Missing,
-    Peer, Report, Roster, Source, TableLocation, ToCoordinator, ToRunner, Welcome, alpn,
+    Peer, Report, Roster, Source, TableLocation, ToCoordinator, ToRunner, Welcome, coordinator_path,
 };
+use axum::Router;
 use tempfile::TempDir;
 use tokio::{sync::mpsc, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -36,7 +38,7 @@ pub struct Grid {
     pub key: SecretKey,
     pub roster: Roster,
     pub notary_service: Arc<MemoryNotary>,
-    coordinators: [(Endpoint, Listener); 2],
+    coordinators: [(Peer, StreamListener); 2],
     attempts: AtomicU64,
     /// The upload limit of the next runner.
     upload: Option<u64>,
@@ -54,10 +56,9 @@ pub struct Node {
 }
 
 pub struct Session {
-    connection: Connection,
     down: mpsc::UnboundedSender<ToRunner>,
     up: mpsc::UnboundedReceiver<ToCoordinator>,
-    _pump: AbortOnDropHandle<()>,
+    pump: AbortOnDropHandle<()>,
 }
 
 pub fn new_key() -> SecretKey {
@@ -66,6 +67,15 @@ pub fn new_key() -> SecretKey {
 
 pub async fn bind(key: &SecretKey) -> Endpoint {
     Endpoint::bind(&Config::loopback(), key).await.unwrap()
+}
+
+async fn coordinator() -> (Peer, StreamListener) {
+    let (key, (listener, route)) = (new_key(), StreamListener::new(64));
+    let server = Server::bind(([127, 0, 0, 1], 0).into(), None).await.unwrap();
+    let peer = Peer::open(key.id(), vec![server.address().unwrap()]);
+    let routes = NodeRoutes::new(key, Router::new().route(coordinator_path::SESSION, route));
+    tokio::spawn(server.with_nodes(routes).serve(Router::new()));
+    (peer, listener)
 }
 
 pub fn noise(seed: u32, bytes: usize) -> Vec<u8> {
@@ -82,20 +92,16 @@ pub fn low_memory() -> Limits {
 impl Grid {
     /// The grid, and its one notary.
     pub async fn start() -> (Self, Node) {
-        let coordinators = [bind(&new_key()).await, bind(&new_key()).await].map(|endpoint| {
-            let listener = endpoint.listen(alpn::SESSION, 64);
-            (endpoint, listener)
-        });
+        let coordinators = [coordinator().await, coordinator().await];
         let (key, notary_key) = (new_key(), new_key());
         let notary = bind(&notary_key).await;
-        let member =
-            |endpoint: &Endpoint| Member { name: "node".into(), peer: endpoint.peer(), url: String::new() };
+        let member = |peer| Member { name: "node".into(), peer, url: String::new() };
         let roster = Roster {
             changes: Default::default(),
             grid_key: key.id(),
             relay: None,
-            coordinators: coordinators.iter().map(|(endpoint, _)| member(endpoint)).collect(),
-            notaries: vec![member(&notary)],
+            coordinators: coordinators.iter().map(|(peer, _)| member(peer.clone())).collect(),
+            notaries: vec![member(notary.peer())],
         };
         let notary_service = Arc::new(MemoryNotary {
             key: notary_key.clone(),
@@ -152,7 +158,7 @@ impl Grid {
 
     /// Ends a runner's session, and lets it find another.
     pub async fn fail_over(&mut self, node: &mut Node) {
-        node.session.connection.close("this coordinator has crashed");
+        node.session.pump.abort();
         (node.coordinator, node.session, node.inventory) = self.admit().await;
     }
 
@@ -160,11 +166,11 @@ impl Grid {
     pub async fn admit(&mut self) -> (usize, Session, Inventory) {
         loop {
             let [(_, first), (_, second)] = &mut self.coordinators;
-            let (coordinator, connection) = tokio::select! {
-                connection = first.accept() => (0, connection.unwrap()),
-                connection = second.accept() => (1, connection.unwrap()),
+            let (coordinator, (_, stream)) = tokio::select! {
+                opened = first.accept() => (0, opened.unwrap()),
+                opened = second.accept() => (1, opened.unwrap()),
             };
-            let mut session = Session::over(connection);
+            let mut session = Session::over(stream);
             let _ = session.down.send(ToRunner::Welcome(Welcome {
                 protocol: assay_protocol::PROTOCOLS.newest,
                 build: assay_protocol::Build::current([]),
@@ -226,12 +232,11 @@ impl Grid {
 }
 
 impl Session {
-    fn over(connection: Connection) -> Self {
+    fn over(stream: Stream) -> Self {
         let ((down, mut to_runner), (from_runner, up)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        let accepting = connection.clone();
         let pump = tokio::spawn(async move {
-            let Ok((mut send, mut receive)) = accepting.accept().await else { return };
+            let (mut receive, mut send) = tokio::io::split(stream);
             let listen = async {
                 while let Ok(message) = read_frame(&mut receive, 1 << 20).await {
                     if !matches!(message, ToCoordinator::Heartbeat | ToCoordinator::Join(_)) {
@@ -247,7 +252,7 @@ impl Session {
             };
             tokio::select! { () = listen => {}, () = speak => {} }
         });
-        Self { connection, down, up, _pump: AbortOnDropHandle::new(pump) }
+        Self { down, up, pump: AbortOnDropHandle::new(pump) }
     }
 }
 

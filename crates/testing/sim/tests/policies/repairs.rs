@@ -124,7 +124,7 @@ fn a_worker_that_is_silent_for_a_few_seconds_keeps_its_long_attempts_but_one_tha
     assert_eq!(tries(&grid), 10);
 
     grid.kill(left, true);
-    grid.run_for(Duration::from_secs(30));
+    grid.run_for(Duration::from_secs(1));
     assert_eq!(tries(&grid), 11);
     finish(&mut grid, job);
 }
@@ -137,36 +137,104 @@ fn shuffling_grid() -> (Sim, JobId) {
     (grid, job)
 }
 
+fn restorations(grid: &Sim, job: JobId) -> usize {
+    attempts(grid, job, 0, AttemptKind::Restore).len()
+}
+
 #[test]
-fn once_a_silent_worker_has_come_back_the_outputs_of_the_next_are_waited_for() {
+fn short_silences_cost_no_output() {
     let (mut grid, job) = shuffling_grid();
-    let restorations = |grid: &Sim| attempts(grid, job, 0, AttemptKind::Restore).len();
-    let mut counts = Vec::new();
     for who in grid.workers() {
         grid.suspend(who, Duration::from_secs(5));
         grid.run_for(Duration::from_secs(7));
-        counts.push(restorations(&grid));
     }
-    assert!(counts[0] > 0 && counts[0] == counts[19], "{counts:?}");
+    assert_eq!(restorations(&grid, job), 0);
     finish(&mut grid, job);
 }
 
 #[test]
-fn a_worker_that_has_left_is_waited_for_briefly_after_false_alarms_and_not_at_all_a_minute_later() {
-    for (calm, wait_s) in [(Duration::ZERO, 10..=18), (2 * MINUTE, 0..=3)] {
+fn a_killed_worker_is_missed_at_once_and_one_without_power_within_a_lease_whatever_others_do() {
+    let departures = [(Sim::kill as fn(&mut Sim, NodeIndex, bool), 0..=1), (Sim::power_off, 5..=31)];
+    for (leave, wait_s) in departures {
         let (mut grid, job) = shuffling_grid();
         let workers = grid.workers();
         grid.cut_off(workers[0], Duration::from_secs(14));
-        grid.run_for(Duration::from_secs(15) + calm);
+        grid.run_for(Duration::from_secs(15));
 
-        let restorations = |grid: &Sim| attempts(grid, job, 0, AttemptKind::Restore).len();
-        let before = restorations(&grid);
-        grid.kill(workers[1], true);
+        let before = restorations(&grid, job);
+        leave(&mut grid, workers[1], true);
         let waited_s = (1..60).find(|_| {
             grid.run_for(Duration::from_secs(1));
-            restorations(&grid) > before
+            restorations(&grid, job) > before
         });
         assert!(waited_s.is_some_and(|it| wait_s.contains(&it)), "{waited_s:?}");
+        finish(&mut grid, job);
+    }
+}
+
+#[test]
+fn a_silent_worker_gets_no_new_work_until_it_speaks_again() {
+    let mut grid = grid(10);
+    let sleeper = grid.workers()[0];
+    grid.suspend(sleeper, Duration::from_secs(20));
+    grid.run_for(Duration::from_secs(2));
+    let first = grid.submit(job(1e8, 20, 10));
+    grid.run_for(Duration::from_secs(17));
+    assert_eq!(mappers_given_to(&grid, first, &[sleeper]), 0);
+
+    finish(&mut grid, first);
+    grid.run_for(Duration::from_secs(2));
+    let second = run(&mut grid, job(1e8, 20, 10));
+    assert!(mappers_given_to(&grid, second, &[sleeper]) > 0);
+}
+
+/// A short job on 24 workers, of which one is replaced every two seconds. Returns the seconds that it took.
+fn job_under_churn(seed: u64, naps: Option<(u64, u64)>) -> f64 {
+    let mut grid = Sim::new(seed, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    (0..3).for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));
+    let napper = add(&mut grid, 24, MachineModel::HOME)[0];
+    let (job, began) = (grid.submit(job(3e8, 48, 32)), grid.now());
+    for second in (0..3600).map(|second| second + seed) {
+        if let Some((nap_s, _)) = naps.filter(|&(_, period_s)| second % period_s == 0) {
+            grid.suspend(napper, Duration::from_secs(nap_s));
+        }
+        if second % 2 == 0 {
+            let workers = grid.workers();
+            grid.kill(workers[1 + (second * 7) as usize % (workers.len() - 1)], true);
+            grid.add_worker(MachineModel::HOME, Behaviour::Honest);
+        }
+        if grid.run_until(Duration::from_secs(1), |grid| grid.job(job).ending.is_some()) {
+            break;
+        }
+    }
+    assert!(grid.is_right(job));
+    (grid.now() - began).as_secs_f64()
+}
+
+/// Its returns once made the whole fleet wait for the outputs of every worker that left.
+#[test]
+fn one_napping_worker_does_not_make_churn_costly() {
+    let total = |naps| (0..20).map(|seed| job_under_churn(seed, naps)).sum::<f64>();
+    let churn_alone = total(None);
+    for naps in [(8, 20), (8, 9)] {
+        let ratio = total(Some(naps)) / churn_alone;
+        println!("naps of {naps:?}: {ratio:.2} times {:.1} s", churn_alone / 20.0);
+        assert!(ratio <= 1.5, "{ratio}");
+    }
+}
+
+#[test]
+fn a_notary_keeps_its_attempts_through_a_short_silence_and_gets_rivals_in_a_long_one() {
+    for (silence_s, is_repeated) in [(3, false), (29, true)] {
+        let mut grid = grid(20);
+        let job = grid.submit(job(1e8, 20, 40));
+        wait(&mut grid, |grid| attempts(grid, job, 1, AttemptKind::Seal).len() >= 10);
+        let notary = attempts(&grid, job, 1, AttemptKind::Seal)[9].who;
+        grid.suspend(notary, Duration::from_secs(silence_s));
+        grid.run_for(Duration::from_secs(25));
+        let seals = attempts(&grid, job, 1, AttemptKind::Seal);
+        let tasks: BTreeSet<_> = seals.iter().map(|it| it.task).collect();
+        assert_eq!(seals.len() > tasks.len(), is_repeated);
         finish(&mut grid, job);
     }
 }

@@ -161,7 +161,7 @@ fn an_audit_goes_to_the_drawn_account_once_and_only_to_a_worker_with_the_program
 #[test]
 fn an_absent_auditor_is_waited_for_once() {
     let mut fixture = with_drawn_audit(Fixture::fully_audited(1), MB);
-    fixture.change(AUDITOR, |worker| worker.away_until = Some(Duration::MAX));
+    fixture.change(AUDITOR, |worker| worker.suspect_since = Some(Duration::ZERO));
     fixture.state.task_mut(JOB, REDUCER).auditor_due = Some(seconds(1));
     assert_eq!(next_step(&fixture), AuditStep::AwaitReturn);
     fixture.state.now = seconds(1);

@@ -1,9 +1,10 @@
 //! What a failure counts for.
 
-use assay_protocol::FailureKind;
+use assay_protocol::{FailureKind, Report};
+use rand::{SeedableRng, rngs::StdRng};
 
 use super::*;
-use crate::{Outage, policy::retry};
+use crate::{Outage, SchedulerEvent, events, policy::retry};
 
 /// An auditor that was waited for could hold up a full audit for ever, by always claiming an outage.
 #[test]
@@ -40,6 +41,20 @@ fn only_a_notarys_recent_word_shows_that_the_notaries_are_out() {
     };
     assert!(are_out(true, FailureKind::Unavailable, 60) && !are_out(true, FailureKind::Unavailable, 61));
     assert!(!are_out(false, FailureKind::Unavailable, 0) && !are_out(true, FailureKind::DiskFull, 0));
+}
+
+/// Probation would take honest workers out of use just when the notaries' overload has already slowed the job.
+#[test]
+fn one_account_alone_is_on_probation_for_claiming_an_outage_and_those_who_confirm_it_are_not() {
+    let mut fixture = Fixture::sealed(4);
+    let is_on_probation = [1, 1, 2, 3].map(|worker| {
+        let attempt = fixture.begin(worker, MAPPER, AttemptKind::Produce);
+        let report = Report::GaveUp { attempt, error: FailureKind::Unavailable.because("no notary answers") };
+        let event = SchedulerEvent::Report { runner: node(worker), report };
+        events::handle(&mut fixture.state, &mut StdRng::seed_from_u64(0), &fixture.ledger, event);
+        fixture.runner(worker).is_on_probation
+    });
+    assert_eq!(is_on_probation, [true, true, false, false]);
 }
 
 /// A lie must not be able to fail a job, but a task that is sealed against the job's input cannot wait for its mappers' proof.

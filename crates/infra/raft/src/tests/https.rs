@@ -1,40 +1,55 @@
 //! The real transport, on loopback.
 
 use assay_commitment::SecretKey;
-use assay_net::Endpoint;
+use assay_https::{NodeRoutes, Server};
 use assay_protocol::Peer;
+use axum::Router;
 use tempfile::TempDir;
+use tokio::sync::Mutex;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::harness::{ValueList, eventually, values};
-use crate::{Config, MemberHealth, Replica, StartError, format};
+use crate::{Config, MemberHealth, RaftMember, Replica, StartError, format};
 
+/// A key, a disk and a port, which serves the routes of whichever replica was last started here.
 struct Host {
-    endpoint: Endpoint,
+    key: SecretKey,
+    peer: Peer,
     dir: TempDir,
+    serving: Mutex<Option<AbortOnDropHandle<()>>>,
 }
 
 impl Host {
     async fn new() -> Self {
         let key = SecretKey::from_bytes(rand::random());
-        let endpoint = Endpoint::bind(&assay_net::Config::loopback(), &key).await.unwrap();
-        Self { endpoint, dir: TempDir::new().unwrap() }
+        // On an address of its own, nobody takes the port between two starts.
+        let ip = if cfg!(target_os = "linux") { [127, 78, rand::random(), 1] } else { [127, 0, 0, 1] };
+        let address = Server::bind((ip, 0).into(), None).await.unwrap().address().unwrap();
+        let (peer, dir) = (Peer::open(key.id(), vec![address]), TempDir::new().unwrap());
+        Self { key, peer, dir, serving: Mutex::default() }
     }
 
     async fn start(&self, members: &[Peer]) -> Result<Replica<ValueList>, StartError> {
-        Replica::start(
-            Config {
-                dir: self.dir.path().into(),
-                revision: 0,
-                members: crate::RaftMember::founders(members.to_vec()),
-            },
-            &self.endpoint,
-        )
-        .await
+        let mut serving = self.serving.lock().await;
+        if let Some(earlier) = serving.take() {
+            earlier.abort();
+            let _ = earlier.await;
+        }
+        let config = Config {
+            dir: self.dir.path().into(),
+            revision: 0,
+            members: RaftMember::founders(members.to_vec()),
+        };
+        let (replica, router) = Replica::start(config, &self.key).await?;
+        let server = Server::bind(self.peer.addresses[0], None).await.unwrap();
+        let server = server.with_nodes(NodeRoutes::new(self.key.clone(), router));
+        *serving = Some(AbortOnDropHandle::new(tokio::spawn(server.serve(Router::new()))));
+        Ok(replica)
     }
 }
 
 async fn start_all(hosts: &[Host]) -> Vec<Replica<ValueList>> {
-    let members: Vec<_> = hosts.iter().map(|host| host.endpoint.peer()).collect();
+    let members: Vec<_> = hosts.iter().map(|host| host.peer.clone()).collect();
     let replicas =
         futures::future::try_join_all(hosts.iter().map(|host| host.start(&members))).await.unwrap();
     eventually("all are ready", || replicas.iter().all(|replica| replica.health().is_ready())).await;
@@ -54,7 +69,7 @@ async fn read(replica: &Replica<ValueList>) -> Vec<u64> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_new_host_takes_over_a_member_id_and_the_old_key_is_locked_out() {
     let mut hosts = vec![Host::new().await, Host::new().await, Host::new().await];
-    let old_members: Vec<_> = hosts.iter().map(|host| host.endpoint.peer()).collect();
+    let old_members: Vec<_> = hosts.iter().map(|host| host.peer.clone()).collect();
     hosts.iter().for_each(|host| format(host.dir.path(), 3).unwrap());
     let replicas = start_all(&hosts).await;
     while read(&replicas[2]).await.is_empty() {

@@ -1,0 +1,153 @@
+//! Finding a coordinator that will give this runner a session.
+
+use std::time::{Duration, Instant};
+
+use assay_https::{Error, PeerWatch, Stream, read_frame, write_frame};
+use assay_liveness::{BACKOFF_MAX, LEASE, Liveness, RetryBudget, backoff};
+use assay_protocol::{Incompatible, Join, Member, ToCoordinator, ToRunner, Welcome, coordinator_path};
+use rand::seq::SliceRandom;
+use tokio::time::{sleep, timeout};
+
+use super::{MESSAGE_BYTES_MAX, SessionError};
+use crate::{JoinError, node::RunnerNode, roster};
+
+/// A runner of the wrong release may wait for months, so it waits this many times the usual pause: a minute on average.
+const INCOMPATIBLE_PAUSE_FACTOR: u32 = 16;
+
+/// A session that has just been welcomed.
+pub(super) struct Joined {
+    pub coordinator: Member,
+    pub stream: Stream,
+}
+
+/// Dials coordinators in rounds. Each round is paid for from a retry budget, so however sessions fail, 25,000 workers
+/// soon make only one round in four seconds each.
+pub(super) struct Dialler<'a> {
+    node: &'a RunnerNode,
+    budget: RetryBudget,
+}
+
+impl<'a> Dialler<'a> {
+    pub fn new(node: &'a RunnerNode) -> Self {
+        Self { node, budget: RetryBudget::default() }
+    }
+
+    /// Looks for another session whenever the present one's coordinator is suspect, and stops whenever it speaks.
+    pub async fn find_while_silent(
+        &mut self,
+        coordinator: &Member,
+        peer: &PeerWatch,
+    ) -> Result<Joined, JoinError> {
+        loop {
+            peer.until(|verdict| verdict != Liveness::Alive).await;
+            tracing::info!(coordinator = coordinator.name, "the coordinator is silent; looking for another");
+            self.set_offline(Some(format!("coordinator {} is silent", coordinator.name)));
+            tokio::select! {
+                biased;
+                _ = peer.until(|verdict| verdict == Liveness::Alive) => {}
+                found = self.find(Some(coordinator)) => return found,
+            }
+            self.set_offline(None);
+        }
+    }
+
+    /// Tries the coordinators in a random order, the one just lost last, until one gives an answer.
+    pub async fn find(&mut self, lost: Option<&Member>) -> Result<Joined, JoinError> {
+        let node = self.node;
+        // All the runners of a lost coordinator are here at once.
+        let mut pause = if lost.is_some() { backoff(0) } else { Duration::ZERO };
+        let mut round = 0;
+        loop {
+            sleep(pause.mul_f64(rand::random())).await;
+            while !self.budget.try_spend(node.started.elapsed()) {
+                sleep(self.budget.next_retry().saturating_sub(node.started.elapsed())).await;
+            }
+            let mut coordinators = node.roster().coordinators.clone();
+            coordinators.shuffle(&mut rand::rng());
+            coordinators.sort_by_key(|member| lost.is_some_and(|lost| lost.peer.id == member.peer.id));
+            let mut incompatible = None;
+            pause = backoff(round + 1);
+            for coordinator in coordinators {
+                // A second at first, to get past a dead coordinator.
+                match Box::pin(join(node, &coordinator, backoff(round + 2))).await {
+                    Ok(stream) => return Ok(Joined { coordinator, stream }),
+                    Err(SessionError::Refused(refusal)) => return Err(refusal),
+                    // While the hosts are being upgraded, another coordinator may have another answer.
+                    Err(SessionError::Incompatible(why)) => incompatible = Some(why),
+                    Err(SessionError::Lost(Error::Later(_))) => {
+                        self.set_offline(Some(format!("coordinator {} is full", coordinator.name)));
+                        pause = BACKOFF_MAX;
+                    }
+                    Err(SessionError::Lost(why)) => {
+                        tracing::debug!(coordinator = coordinator.name, %why, "no session");
+                        self.set_offline(Some(format!("coordinator {}: {why}", coordinator.name)));
+                    }
+                }
+            }
+            if node.notary_service().is_none()
+                && let Some(newer) = Box::pin(roster::newer_from_relay(&node.endpoint, &node.roster())).await
+            {
+                tracing::info!("the grid has other coordinators now");
+                node.set_roster(newer);
+                pause = Duration::ZERO;
+            } else if let Some(why) = incompatible {
+                note_incompatible(node, why);
+                pause *= if pause == BACKOFF_MAX { INCOMPATIBLE_PAUSE_FACTOR } else { 1 };
+            } else if round == 0 {
+                tracing::warn!("no coordinator answers; still trying");
+            }
+            round += 1;
+        }
+    }
+
+    fn set_offline(&self, why: Option<String>) {
+        self.node.session_state.send_modify(|session_state| session_state.offline = why);
+    }
+}
+
+fn note_incompatible(node: &RunnerNode, why: Incompatible) {
+    if node.session_state.borrow().incompatible.as_ref() != Some(&why) {
+        tracing::warn!("{why}. Waiting, and trying again from time to time");
+    }
+    node.session_state.send_modify(|session_state| {
+        (session_state.offline, session_state.incompatible) = (Some(why.to_string()), Some(why))
+    });
+}
+
+async fn within<T>(limit: Duration, step: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    timeout(limit, step).await.unwrap_or(Err(Error::Timeout(limit)))
+}
+
+async fn join(node: &RunnerNode, coordinator: &Member, dial: Duration) -> Result<Stream, SessionError> {
+    let mut stream =
+        within(dial, node.https.open_stream(&coordinator.peer, coordinator_path::SESSION)).await?;
+    let join = Join { build: node.build.clone(), invitation: node.role.invitation() };
+    write_frame(&mut stream, &ToCoordinator::Join(join)).await?;
+    loop {
+        // A new worker's enrolment has to be logged first, which may take an election.
+        match within(LEASE / 2, read_frame(&mut stream, MESSAGE_BYTES_MAX)).await? {
+            ToRunner::Refused(why) => return Err(JoinError::TurnedAway(why).into()),
+            ToRunner::Incompatible(why) => return Err(why.into()),
+            ToRunner::Welcome(welcome) => return accept(node, welcome).map(|()| stream),
+            _ => {}
+        }
+    }
+}
+
+pub(super) fn accept(
+    node: &RunnerNode,
+    Welcome { protocol, build, roster, heartbeat, time }: Welcome,
+) -> Result<(), SessionError> {
+    let (expected, found) = (node.roster().first_key(), roster.first_key());
+    if !roster.descends_from(expected) {
+        return Err(JoinError::WrongGrid { expected, found }.into());
+    }
+    tracing::debug!(protocol, release = build.release, "welcomed");
+    node.set_roster(*roster);
+    node.session_state.send_modify(|session_state| {
+        (session_state.offline, session_state.heartbeat, session_state.clock) =
+            (None, heartbeat, Some((time, Instant::now())));
+        (session_state.incompatible, session_state.coordinator) = (None, Some(build));
+    });
+    Ok(())
+}
