@@ -42,7 +42,7 @@ second=$(submit second.fa)
 expect_result "$second" second.fa
 assay job status --json "$second" | grep -q '"regenerated":0' || fail "a worker's output was made again"
 ! heard_from_peers | grep -vxF "$heard" || fail "the cut let bytes through"
-on h1 nft list counter ip cut dropped | grep -q 'packets [1-9]' || fail "the cut dropped nothing"
+on h1 nft list counter ip cut dropped | grep 'packets [1-9]' || fail "the cut dropped nothing"
 
 say "as the only notary left, it still hands out what it holds"
 for n in 2 3; do on "h$n" systemctl kill assay-notary; done
