@@ -1,4 +1,4 @@
-//! The bytes that workers really moved, by stage and by link, and the least time that they can have taken.
+//! The pieces that a swarm's workers really fetched, and the connections that they made.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,12 +10,10 @@ use std::{
 
 use anyhow::Result;
 use assay_commitment::NodeId;
-use assay_protocol::FetchCapability;
-use assay_runner::TransferDirection;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    cluster::{LinkRates, Manifest, Role, bytes_per_second},
+    cluster::{Manifest, Role},
     waiting::pause,
 };
 
@@ -24,8 +22,8 @@ const SAVE_EVERY: Duration = Duration::from_millis(500);
 /// What some workers have moved. Each process keeps its own in a file of the lab's `traffic` folder.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct WorkerTraffic {
-    /// Payload bytes, by the stage of the task that they were fetched for.
-    pub stages: BTreeMap<u8, StagePayload>,
+    /// By the stage of the task that they were fetched for.
+    pieces_fetched: BTreeMap<u8, u64>,
     pub dials: Dials,
 }
 
@@ -36,42 +34,19 @@ pub struct Dials {
     pub with_notaries: u64,
 }
 
-/// The payload bytes that were moved for one stage's tasks, by who sent and who received them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct StagePayload {
-    pub from_notaries: u64,
-    pub between_workers: u64,
-    pub to_notaries: u64,
-    pub pieces_fetched: u64,
-}
-
-impl StagePayload {
-    /// The seconds that these bytes need on the fleet's links or on the notaries', whichever is longer.
-    pub fn floor_seconds(self, workers: usize, link: LinkRates, notary_mbit: f64) -> f64 {
-        let seconds = |bytes: u64, mbit| bytes as f64 / bytes_per_second(mbit);
-        let up = seconds(self.between_workers + self.to_notaries, link.up_mbit * workers as f64);
-        let down = seconds(self.between_workers + self.from_notaries, link.down_mbit * workers as f64);
-        up.max(down).max(seconds(self.from_notaries.max(self.to_notaries), notary_mbit))
-    }
-}
-
 impl WorkerTraffic {
-    /// The sum of what the workers have moved. Call it once they are idle, in a cluster whose workers have hooks.
+    /// The sum of what the workers have moved. Call it once they are idle.
     pub fn read(lab: &Path) -> Result<Self> {
         pause(3 * SAVE_EVERY)?;
         let mut sum = Self::default();
         for entry in fs::read_dir(lab.join("traffic"))? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == "json") {
-                let Self { stages, dials } = serde_json::from_slice(&fs::read(path)?)?;
+                let Self { pieces_fetched, dials } = serde_json::from_slice(&fs::read(path)?)?;
                 sum.dials.between_workers += dials.between_workers;
                 sum.dials.with_notaries += dials.with_notaries;
-                for (stage, moved) in stages {
-                    let total = sum.stages.entry(stage).or_default();
-                    total.from_notaries += moved.from_notaries;
-                    total.between_workers += moved.between_workers;
-                    total.to_notaries += moved.to_notaries;
-                    total.pieces_fetched += moved.pieces_fetched;
+                for (stage, pieces) in pieces_fetched {
+                    *sum.pieces_fetched.entry(stage).or_default() += pieces;
                 }
             }
         }
@@ -80,7 +55,7 @@ impl WorkerTraffic {
 
     /// For the tasks of this stage. An empty piece, or one that its reader holds, crosses no connection.
     pub fn pieces_fetched(&self, stage: u8) -> u64 {
-        self.stages.get(&stage).map_or(0, |moved| moved.pieces_fetched)
+        self.pieces_fetched.get(&stage).copied().unwrap_or_default()
     }
 }
 
@@ -103,23 +78,8 @@ impl TrafficCounter {
         Ok(meter)
     }
 
-    pub fn count(
-        &self,
-        capability: &FetchCapability,
-        peer: NodeId,
-        direction: TransferDirection,
-        bytes: u64,
-    ) {
-        let mut moved = self.moved.lock().unwrap();
-        let stage = moved.stages.entry(capability.task.stage).or_default();
-        stage.pieces_fetched += u64::from(direction == TransferDirection::Fetched);
-        match (direction, self.notaries.contains(&peer)) {
-            (TransferDirection::Fetched, true) => stage.from_notaries += bytes,
-            (TransferDirection::Fetched, false) => stage.between_workers += bytes,
-            (TransferDirection::Served, true) => stage.to_notaries += bytes,
-            // The other worker counts these.
-            (TransferDirection::Served, false) => {}
-        }
+    pub fn count_piece(&self, stage: u8) {
+        *self.moved.lock().unwrap().pieces_fetched.entry(stage).or_default() += 1;
     }
 
     pub fn count_dial(&self, peer: NodeId, was_dialled: bool) {
@@ -142,25 +102,5 @@ impl TrafficCounter {
                 saved = moved;
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_floor_is_set_by_the_fullest_link() {
-        // The fleet takes in 250 MB/s and sends 50; the notaries move 25 each way.
-        let floor = |from_notaries: u64, between_workers: u64, to_notaries: u64| {
-            let [from_notaries, between_workers, to_notaries] =
-                [from_notaries, between_workers, to_notaries].map(|mb| mb * 1_000_000);
-            let link = LinkRates { down_mbit: 10.0, up_mbit: 2.0 };
-            StagePayload { from_notaries, between_workers, to_notaries, pieces_fetched: 0 }
-                .floor_seconds(200, link, 200.0)
-        };
-        assert_eq!(floor(250, 0, 0), 10.0);
-        assert_eq!(floor(0, 900, 100), 20.0);
-        assert_eq!(floor(100, 100, 500), 20.0);
     }
 }

@@ -1,4 +1,4 @@
-//! `lab worker`: the real worker, with fault hooks. They can make it lie, count its traffic, hold its audits back,
+//! `lab worker`: the real worker, with fault hooks. They can make it lie, hold its audits back,
 //! halve its link's rate, or exceed its memory limit.
 
 use std::{
@@ -11,12 +11,12 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use assay_commitment::{NodeId, SecretKey};
+use assay_commitment::SecretKey;
 use assay_dataflow::{JobId, TaskId};
 use assay_limits::RateLimiter;
 use assay_program::Catalog;
-use assay_protocol::{Assignment, AttemptKind, FetchCapability, Report};
-use assay_runner::{Attempt, FaultHooks, ServingBehaviour, TransferDirection, async_trait};
+use assay_protocol::{Assignment, AttemptKind, Report};
+use assay_runner::{Attempt, FaultHooks, ServingBehaviour, async_trait};
 use assay_worker::{Config, Worker, cli::RunArgs};
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -24,7 +24,6 @@ use tokio::time::sleep;
 use crate::{
     Liar, LiarKind,
     liar::{Collusion, LiarBehaviour},
-    traffic::TrafficCounter,
     waiting::POLL,
 };
 
@@ -46,9 +45,6 @@ pub struct Args {
     liar: Option<Liar>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Count the bytes that it moves, in the lab's folder
-    #[arg(long)]
-    metered: bool,
     /// Take 2 GB of memory in the first task of this stage, whatever the limit
     #[arg(long, value_name = "STAGE")]
     exhaust_memory: Option<String>,
@@ -56,11 +52,10 @@ pub struct Args {
     pub run: RunArgs,
 }
 
-/// All the faults and instruments of one lab worker.
+/// All the faults of one lab worker.
 #[derive(Clone)]
 pub struct Hooks {
     pub behaviour: Option<Arc<LiarBehaviour>>,
-    pub meter: Option<Arc<TrafficCounter>>,
     /// Audits wait for as long as this file exists.
     pub audit_hold: Option<PathBuf>,
     pub exhaust_memory: Option<String>,
@@ -69,13 +64,12 @@ pub struct Hooks {
 }
 
 pub async fn run(args: &Args, catalog: Arc<dyn Catalog>) -> Result<()> {
-    let meter = args.metered.then(|| TrafficCounter::start(&args.lab)).transpose()?;
-    let (config, behaviour) = args.with_lab_hooks(args.run.config()?, meter.clone())?;
+    let (config, behaviour) = args.with_lab_hooks(args.run.config()?)?;
     if let Some(behaviour) = behaviour.as_ref().filter(|_| args.liar.as_ref().is_some_and(Liar::reconnects)) {
         return args.keep_reconnecting(config, behaviour, &catalog).await;
     }
     let extra = 1..args.liar.as_ref().map_or(1, |liar| liar.kind.identities());
-    let sybils = try_join_all(extra.map(|slot| args.keep_rejoining(slot, &catalog, &meter)));
+    let sybils = try_join_all(extra.map(|slot| args.keep_rejoining(slot, &catalog)));
     let leaves = async {
         let Some(behaviour) = behaviour else { return pending().await };
         behaviour.wants_to_leave().await;
@@ -102,17 +96,12 @@ fn exhaust_memory() {
 }
 
 impl Args {
-    fn with_lab_hooks(
-        &self,
-        config: Config,
-        meter: Option<Arc<TrafficCounter>>,
-    ) -> Result<(Config, Option<Arc<LiarBehaviour>>)> {
+    fn with_lab_hooks(&self, config: Config) -> Result<(Config, Option<Arc<LiarBehaviour>>)> {
         let id = config.key.as_ref().context("a lab's worker needs --key-file")?.id();
         let behaviour = |liar| Arc::new(LiarBehaviour::new(liar, id, self.seed, Collusion::of(&self.lab)));
         let behaviour = self.liar.clone().map(behaviour);
         let hooks = Hooks {
             behaviour: behaviour.clone(),
-            meter,
             audit_hold: Some(audit_hold(&self.lab)),
             exhaust_memory: self.exhaust_memory.clone(),
             congestion_file: Some(congestion_file(&config.dir)),
@@ -146,17 +135,12 @@ impl Args {
     }
 
     /// Runs one more worker under the same account. Whenever the grid refuses it, it joins again with a new key.
-    async fn keep_rejoining(
-        &self,
-        slot: usize,
-        catalog: &Arc<dyn Catalog>,
-        meter: &Option<Arc<TrafficCounter>>,
-    ) -> Result<()> {
+    async fn keep_rejoining(&self, slot: usize, catalog: &Arc<dyn Catalog>) -> Result<()> {
         for life in 0..SYBIL_REJOINS {
             let config = self.run.config()?;
             let (dir, key) =
                 (config.dir.join(format!("sybil-{slot}-{life}")), SecretKey::from_bytes(rand::random()));
-            let (config, _) = self.with_lab_hooks(Config { dir, key: Some(key), ..config }, meter.clone())?;
+            let (config, _) = self.with_lab_hooks(Config { dir, key: Some(key), ..config })?;
             Worker::start(config, catalog.clone()).await?.runner().stopped().await;
             sleep(SYBIL_REJOIN_DELAY).await;
         }
@@ -188,6 +172,14 @@ impl FaultHooks for Hooks {
         self.behaviour.as_ref()?.bytes_per_second(job, task)
     }
 
+    fn serve_input(&self) -> ServingBehaviour {
+        self.behaviour.as_ref().map_or(ServingBehaviour::Honest, |behaviour| behaviour.serve_input())
+    }
+
+    fn input_bytes_per_second(&self) -> Option<u32> {
+        self.behaviour.as_ref()?.input_bytes_per_second()
+    }
+
     fn started(&self, up: &RateLimiter, down: &RateLimiter) {
         let Some(file) = self.congestion_file.clone() else { return };
         let limiters = [up.clone(), down.clone()];
@@ -199,13 +191,5 @@ impl FaultHooks for Hooks {
                 limiter.set_bytes_per_second(limiter.bytes_per_second().map(|rate| rate / 2));
             }
         });
-    }
-
-    fn moved(&self, capability: &FetchCapability, peer: NodeId, direction: TransferDirection, bytes: u64) {
-        self.meter.iter().for_each(|meter| meter.count(capability, peer, direction, bytes));
-    }
-
-    fn connected(&self, peer: NodeId, was_dialled: bool) {
-        self.meter.iter().for_each(|meter| meter.count_dial(peer, was_dialled));
     }
 }

@@ -88,6 +88,9 @@ fn holders_that_withhold_corrupt_stall_or_slowly_send_parts_cost_only_time() {
     let upload = OpenUpload::begin(&cluster, &["--mappers", "2", "--reducers", "2"], &reads.file);
     await_prefetch(&cluster, 24_000_000);
     reads.expect_result(&cluster, upload.finish());
+    let hostile = cluster.hostile_input_holders();
+    println!("asked for a part: {hostile:?}");
+    assert!(!hostile.is_empty(), "no liar was asked for a part, so nothing was tested");
 }
 
 #[test]

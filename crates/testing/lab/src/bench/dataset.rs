@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::Result;
@@ -10,6 +11,7 @@ use assay_api::{JobStatus, Phase};
 use assay_commitment::Hash;
 use assay_tidewater::lab::{Encoding, Shape};
 
+use super::workload::reference;
 use crate::{
     Assay, ScratchDir,
     reads::{BaseCount, Recipe, WorkShare},
@@ -21,6 +23,8 @@ const FILES: usize = 8;
 /// Reads in several gzip files of FASTQ, and the root that they must give.
 pub struct Dataset {
     pub files: Vec<PathBuf>,
+    /// What the reference cost, unless its root came from a cache.
+    pub reference_cpu: Option<Duration>,
     /// The build whose `assay reference` gives the expected root.
     assay: Assay,
     dir: PathBuf,
@@ -37,13 +41,13 @@ impl Dataset {
         };
         fs::create_dir_all(&dir)?;
         let files: Vec<_> = (0..FILES).map(|number| dir.join(format!("reads-{number}.fq.gz"))).collect();
-        let dataset = Self { files, assay: assay.clone(), dir, _scratch: scratch };
+        let mut dataset = Self { files, reference_cpu: None, assay: assay.clone(), dir, _scratch: scratch };
         let _lock = dataset.lock()?;
         // A root is written last, so it also says that the files are whole.
         if dataset.known_roots().is_empty() {
             eprintln!("making {bases} bases of natural reads, and their root");
             recipe.write(WorkShare::WHOLE, &dataset.files, false)?;
-            dataset.run_reference()?;
+            dataset.reference_cpu = Some(dataset.run_reference()?.1);
         }
         Ok(dataset)
     }
@@ -53,7 +57,7 @@ impl Dataset {
     pub fn is_answered_by(&self, status: &JobStatus) -> Result<bool> {
         let (Phase::Finalized, Some(root)) = (status.phase, status.root) else { return Ok(false) };
         let _lock = self.lock()?;
-        Ok(self.known_roots().contains(&root) || self.run_reference()? == root)
+        Ok(self.known_roots().contains(&root) || self.run_reference()?.0 == root)
     }
 
     fn known_roots(&self) -> Vec<Hash> {
@@ -61,11 +65,11 @@ impl Dataset {
         roots.lines().filter_map(|line| line.parse().ok()).collect()
     }
 
-    fn run_reference(&self) -> Result<Hash> {
-        let root = self.assay.reference(&self.files)?;
+    fn run_reference(&self) -> Result<(Hash, Duration)> {
+        let (root, cost) = reference(&self.assay, &self.files, &self.dir)?;
         let roots = self.known_roots().into_iter().chain([root]).map(|root| format!("{root}\n"));
         fs::write(self.dir.join("roots"), roots.collect::<String>())?;
-        Ok(root)
+        Ok((root, cost.cpu))
     }
 
     fn lock(&self) -> Result<File> {

@@ -32,12 +32,12 @@ use crate::{
     cluster::pid_registry::PidRegistry,
     liar::{Collusion, LiarBehaviour},
     traffic::TrafficCounter,
-    waiting::block_on,
+    waiting::{POLL, block_on},
     worker::Hooks,
 };
 
 /// A worker keeps two descriptors, and opens files besides. These stay far under a limit of 20,000.
-const WORKERS_PER_HOST: usize = 250;
+pub(super) const WORKERS_PER_HOST: usize = 250;
 /// The hosts are one process among many on this machine, and each of their threads costs wake-ups.
 const THREADS_PER_HOST: &str = "4";
 /// All at once they get in too, but so many dials time out that it takes longer.
@@ -118,6 +118,11 @@ impl Swarm {
     }
 }
 
+/// While this file exists, the workers of hosts begin no attempt.
+pub(super) fn attempt_hold(lab: &Path) -> PathBuf {
+    lab.join("hold-attempts")
+}
+
 /// The main function of a `lab host` process. It returns when its standard input closes.
 pub async fn run(lab: &Path, attempts_at_once: usize, catalog: Arc<dyn Catalog>) -> Result<()> {
     block_netlink()?;
@@ -133,15 +138,14 @@ pub async fn run(lab: &Path, attempts_at_once: usize, catalog: Arc<dyn Catalog>)
                     Arc::new(LiarBehaviour::new(liar, key.id(), number as u64, Collusion::of(lab)))
                 });
                 let mut config = Config::new(invitation.parse()?, disk(number));
-                let hooks = Hooks {
-                    behaviour,
-                    meter: Some(meter.clone()),
-                    audit_hold: None,
-                    exhaust_memory: None,
-                    congestion_file: None,
-                };
-                config.fault_hooks =
-                    Some(Arc::new(HostedWorkerHooks { hooks, attempts_at_once: attempts_at_once.clone() }));
+                let hooks =
+                    Hooks { behaviour, audit_hold: None, exhaust_memory: None, congestion_file: None };
+                config.fault_hooks = Some(Arc::new(HostedWorkerHooks {
+                    hooks,
+                    attempts_at_once: attempts_at_once.clone(),
+                    hold: attempt_hold(lab),
+                    meter: meter.clone(),
+                }));
                 config.key = Some(key);
                 workers.insert(number, Worker::start(config, catalog.clone()).await?);
             }
@@ -175,12 +179,17 @@ fn block_netlink() -> Result<()> {
 struct HostedWorkerHooks {
     hooks: Hooks,
     attempts_at_once: Arc<[Semaphore]>,
+    hold: PathBuf,
+    meter: Arc<TrafficCounter>,
 }
 
 #[async_trait]
 impl FaultHooks for HostedWorkerHooks {
     async fn perform(&self, attempt: &mut Attempt) -> Option<io::Result<Report>> {
         let Assignment { task, kind, .. } = *attempt.assignment();
+        while self.hold.exists() {
+            tokio::time::sleep(POLL).await;
+        }
         let _permit = self.attempts_at_once[usize::from(task.stage)].acquire().await;
         match self.hooks.perform(attempt).await {
             None if kind.runs_kernel() => Some(attempt.run_and_answer().await),
@@ -192,11 +201,25 @@ impl FaultHooks for HostedWorkerHooks {
         self.hooks.serve(job, task, piece)
     }
 
-    fn moved(&self, capability: &FetchCapability, peer: NodeId, direction: TransferDirection, bytes: u64) {
-        self.hooks.moved(capability, peer, direction, bytes);
+    fn bytes_per_second(&self, job: JobId, task: TaskId) -> Option<u32> {
+        self.hooks.bytes_per_second(job, task)
+    }
+
+    fn serve_input(&self) -> ServingBehaviour {
+        self.hooks.serve_input()
+    }
+
+    fn input_bytes_per_second(&self) -> Option<u32> {
+        self.hooks.input_bytes_per_second()
+    }
+
+    fn moved(&self, capability: &FetchCapability, _: NodeId, direction: TransferDirection, _: u64) {
+        if direction == TransferDirection::Fetched {
+            self.meter.count_piece(capability.task.stage);
+        }
     }
 
     fn connected(&self, peer: NodeId, was_dialled: bool) {
-        self.hooks.connected(peer, was_dialled);
+        self.meter.count_dial(peer, was_dialled);
     }
 }

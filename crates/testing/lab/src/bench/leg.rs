@@ -65,8 +65,8 @@ pub struct LegOutcome {
 }
 
 #[derive(Clone, Copy, Default)]
-struct GivenUp {
-    attempts: usize,
+pub struct GivenUp {
+    pub attempts: usize,
     for_disk: usize,
 }
 
@@ -193,7 +193,7 @@ pub fn copy_files(from: &Path, to: &Path) -> Result<()> {
 
 impl GivenUp {
     /// Counts them in the logs, because a worker's own counter is lost when churn kills it.
-    fn in_logs(logs: &Path) -> Result<Self> {
+    pub fn in_logs(logs: &Path) -> Result<Self> {
         let mut count = Self::default();
         for entry in fs::read_dir(logs)? {
             let log = String::from_utf8_lossy(&fs::read(entry?.path())?).into_owned();

@@ -4,18 +4,17 @@
 //! every process, the killed ones and the client too, from the start of `job submit` until the job is final.
 
 mod attacks;
+mod crowd;
 mod dataset;
 mod dispatch;
 pub mod empty;
 mod footprint;
 mod gauges;
-mod home;
 mod homes;
 pub(crate) mod host;
 mod intake;
 mod leg;
 mod local;
-mod pieces;
 mod simulated;
 mod swarm;
 mod timed;
@@ -43,7 +42,7 @@ pub struct Args {
     /// Print the figures on one line
     #[arg(long, global = true)]
     json: bool,
-    /// Measure another build: its nodes, client and reference. It must read this build's configuration files
+    /// Measure another build: its nodes, client and reference. Except in `homes`, it must read this build's configuration files
     #[arg(long, global = true, value_name = "FILE")]
     binary: Option<PathBuf>,
 }
@@ -60,18 +59,14 @@ enum BenchProfile {
     Pilot(volume::Options),
     /// The full-size job's proportions, short of the notaries' link: 4 Gbases on 125 uneven lines, in the same legs
     Miniature(volume::Options),
-    /// 3 Gbases on 40 equal, honest workers, whose uplinks stay full for minutes. Nothing should be regenerated
-    Saturated(volume::Options),
     /// The longest that 2% of the workers can make a job of a second take, and one of ten minutes
     Attacks(attacks::Options),
-    /// The price of trust: 200 workers on slow links, with liars and churn, against no checks at all
-    Home(home::Options),
+    /// 1,000 workers ask one notary, on one core, for a part at the same moment
+    Crowd(crowd::Options),
     /// How many empty tasks a second are assigned, signed and replicated, on 8 cores
     Dispatch(dispatch::Options),
     /// 25,000 real workers, 400,000 tasks and 4 million pieces
     Swarm(swarm::Options),
-    /// What a hundred times the pieces cost the coordinators, with as many tasks
-    Pieces(pieces::Options),
     /// The most memory that any process takes during one large job, on 8 cores
     Memory(footprint::Memory),
     /// Every node's memory and disk, results apart, before and after 100 jobs
@@ -81,8 +76,6 @@ enum BenchProfile {
     /// Simulated: four times that
     #[command(name = "tidewater-4x")]
     Tidewater4x(simulated::Options),
-    /// Simulated: the set-up of `home`, to measure the simulation's error
-    HomeSimulated,
 }
 
 pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<()> {
@@ -94,15 +87,12 @@ pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<
         BenchProfile::Homes(options) => homes::run(assay, seed, &options),
         BenchProfile::Pilot(options) => volume::run(assay, seed, volume::PILOT, &options),
         BenchProfile::Miniature(options) => volume::run(assay, seed, volume::MINIATURE, &options),
-        BenchProfile::Saturated(options) => volume::run(assay, seed, volume::SATURATED, &options),
         BenchProfile::Attacks(options) => attacks::run(assay, seed, &options),
-        BenchProfile::Home(options) => home::run(assay, seed, &options),
+        BenchProfile::Crowd(options) => crowd::run(assay, seed, &options),
         BenchProfile::Dispatch(options) => dispatch::run(assay, seed, &options),
         BenchProfile::Swarm(options) => swarm::run(assay, seed, &options),
-        BenchProfile::Pieces(options) => pieces::run(assay, seed, &options),
         BenchProfile::Tidewater(options) => Ok(simulated::tidewater(1, seed, &options)),
         BenchProfile::Tidewater4x(options) => Ok(simulated::tidewater(4, seed, &options)),
-        BenchProfile::HomeSimulated => Ok(simulated::home(seed)),
         BenchProfile::Memory(options) => footprint::memory(assay, seed, &options),
         BenchProfile::Life(options) => footprint::life(assay, seed, &options),
     }?;

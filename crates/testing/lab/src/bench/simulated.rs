@@ -2,7 +2,7 @@
 
 use std::{thread, time::Instant};
 
-use assay_sim::profile::{Liars, Profile, RunReport};
+use assay_sim::profile::{Liars, Profile};
 use serde_json::{Value, json};
 
 #[derive(clap::Args)]
@@ -30,23 +30,6 @@ pub fn tidewater(scale: u32, seed: u64, options: &Options) -> Value {
         (unchecked.join().expect("a promise was broken in the simulation"), sealed)
     });
     let name = if scale == 1 { "tidewater".into() } else { format!("tidewater-{scale}x") };
-    figures(&name, &profile, &unchecked, &sealed, began)
-}
-
-pub fn home(seed: u64) -> Value {
-    let began = Instant::now();
-    let unchecked = Profile::home(600, 600, f64::INFINITY).unchecked().run(seed);
-    let profile = Profile::home(600, 600, unchecked.seconds);
-    figures("home-simulated", &profile, &unchecked, &profile.run(seed), began)
-}
-
-fn figures(
-    name: &str,
-    profile: &Profile,
-    unchecked: &RunReport,
-    sealed: &RunReport,
-    began: Instant,
-) -> Value {
     json!({
         "profile": name,
         "correct": unchecked.correct && sealed.correct,
@@ -55,6 +38,7 @@ fn figures(
         "tasks": sealed.progress.tasks,
         "pieces": profile.pieces(),
         "price_of_trust": sealed.seconds / unchecked.seconds,
+        "time_vs_floor": sealed.time_vs_floor(),
         "t_vs_floor": unchecked.time_vs_floor(),
         "hours": sealed.seconds / 3600.0,
         "upload_hours": sealed.upload_seconds / 3600.0,

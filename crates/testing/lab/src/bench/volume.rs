@@ -1,4 +1,4 @@
-//! `pilot`, `miniature` and `saturated`: jobs that keep their links full for minutes.
+//! `pilot` and `miniature`: jobs that keep their links full for minutes.
 //!
 //! Each leg is the same job on a fresh fleet with the same lines. Links bound them all, so legs and whole runs can
 //! share a machine, as long as `cores_used` stays well under 1.
@@ -38,17 +38,6 @@ pub const MINIATURE: Setup = Setup {
     notary_mbit: Some(50.0),
     bases: BaseCount(4_000_000_000),
     ..PILOT
-};
-
-/// Equal, honest workers that all stay. Whatever is regenerated here was regenerated in vain.
-pub const SATURATED: Setup = Setup {
-    name: "saturated",
-    workers: 40,
-    link: LinkRates { down_mbit: 10.0, up_mbit: 1.0 },
-    link_spread: 0.0,
-    notary_mbit: None,
-    bases: BaseCount(3_000_000_000),
-    legs: &[LegKind::Calm],
 };
 
 /// Where the unchecked leg's time is not known, churn is paced as if it were this many times the estimated floor.

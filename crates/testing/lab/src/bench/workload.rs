@@ -33,16 +33,20 @@ impl Workload {
 
     /// Runs the reference on reads that are in `scratch` already.
     pub fn of(assay: &Assay, reads: PathBuf, scratch: ScratchDir) -> Result<Self> {
-        let result = scratch.path().join("reference");
         // Otherwise the kernel writes the file back in the middle of somebody's timing.
         File::open(&reads)?.sync_all()?;
-        let mut reference = assay.command(["reference", "--json", "--out"]);
-        let (reference, printed) = Cost::of(reference.arg(&result).arg(&reads), scratch.path())?;
-        let root = serde_json::from_value(serde_json::from_str::<Value>(&printed)?["root"].take())?;
-        fs::remove_dir_all(result)?;
+        let (root, reference) = reference(assay, std::slice::from_ref(&reads), scratch.path())?;
         eprintln!("the reference took {:.1} s", reference.wall.as_secs_f64());
         Ok(Self { reads, root, reference, scratch })
     }
+}
+
+/// The root that `assay reference` gives for these files, and what that cost.
+pub fn reference(assay: &Assay, files: &[PathBuf], scratch: &Path) -> Result<(Hash, Cost)> {
+    let out = tempfile::tempdir_in(scratch)?;
+    let mut command = assay.command(["reference", "--json", "--out"]);
+    let (cost, printed) = Cost::of(command.arg(out.path().join("result")).args(files), out.path())?;
+    Ok((serde_json::from_value(serde_json::from_str::<Value>(&printed)?["root"].take())?, cost))
 }
 
 #[derive(Clone, Copy, Debug)]

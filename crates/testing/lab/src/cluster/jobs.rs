@@ -9,7 +9,7 @@ use assay_dataflow::JobId;
 
 use super::Cluster;
 use crate::{
-    LoggedLie, RunToEnd,
+    Liar, LoggedLie, RunToEnd,
     liar::Collusion,
     waiting::{block_on, until},
 };
@@ -51,6 +51,13 @@ impl Cluster {
     /// Every lie told so far.
     pub fn lies(&self) -> Result<Vec<LoggedLie>> {
         Collusion::of(&self.dir).lies()
+    }
+
+    /// The liars who have been asked for a part of the input, and have withheld, corrupted or delayed it.
+    pub fn hostile_input_holders(&self) -> Vec<&Liar> {
+        let asked =
+            self.manifest.nodes.iter().filter(|node| Collusion::of(&self.dir).was_asked_for_input(node.id));
+        asked.filter_map(|node| node.liar.as_ref()).collect()
     }
 
     /// The convicted workers, in any job, who never signed a lie. There must be none.

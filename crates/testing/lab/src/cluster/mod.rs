@@ -280,14 +280,11 @@ impl Cluster {
         until("the coordinators and notaries to be ready", START_TIMEOUT, || {
             self.check_running(|node| node.role != Role::Worker)?;
             let Ok(grid) = block_on(self.client.cluster()) else { return Ok(None) };
-            // The notaries of an older build, which a benchmark may be compared with, cannot say how they are.
-            let is_older =
-                grid.notaries.iter().all(|node| node.detail.iter().any(|why| why.contains("no such route")));
-            let mut nodes = grid.coordinators.iter().chain(grid.notaries.iter().filter(|_| !is_older));
+            let mut nodes = grid.coordinators.iter().chain(&grid.notaries);
             let is_retired = |node: &NodeHealth| node.draining && node.votes == Some(false);
             let all_ready = nodes
                 .all(|node| is_retired(node) || matches!(node.state, NodeState::Leader | NodeState::Ready));
-            let all_copies = is_older || grid.store.is_some_and(|store| store.all_copies);
+            let all_copies = grid.store.is_some_and(|store| store.all_copies);
             Ok((all_ready && all_copies && grid.fleet.notaries == grid.notaries.len() as u64).then_some(()))
         })
     }

@@ -83,7 +83,7 @@ pub struct Spec {
     /// Only about this share of the workers do so
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=100))]
     pub relayed: u8,
-    /// Honest workers carry the lab's hooks too: they write down their traffic, and their audits can be held.
+    /// Honest workers carry the lab's hooks too, so that their audits can be held.
     #[arg(skip)]
     pub has_hooks: bool,
     /// Coordinators, notaries and workers do not compete for cores.

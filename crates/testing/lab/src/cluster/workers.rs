@@ -74,7 +74,6 @@ impl Cluster {
             liar.map(|liar| format!("--liar {liar}")),
             spec.disk.map(|disk| format!("--disk {}", disk.0)),
             if spec.is_relayed(number) { Some("--relay-only".into()) } else { self.bind_flag(number) },
-            spec.has_hooks.then(|| "--metered".into()),
         ];
         flags.into_iter().flatten().collect::<Vec<_>>().join(" ")
     }

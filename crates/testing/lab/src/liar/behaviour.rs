@@ -107,7 +107,10 @@ impl FaultHooks for LiarBehaviour {
 
     /// The input belongs to no stage, so a liar that aims at one stage serves it honestly.
     fn serve_input(&self) -> ServingBehaviour {
-        if self.liar.stage.is_none() { self.serving() } else { ServingBehaviour::Honest }
+        let is_hostile = self.serving() != ServingBehaviour::Honest || self.liar.bytes_per_second().is_some();
+        let is_told =
+            is_hostile && self.liar.stage.is_none() && self.collusion.log_input_request(self.id).is_ok();
+        if is_told { self.serving() } else { ServingBehaviour::Honest }
     }
 
     fn input_bytes_per_second(&self) -> Option<u32> {

@@ -79,6 +79,19 @@ impl Collusion {
         Ok(Client::new(ClientSettings { api, token, ca: None })?.status(job).await?)
     }
 
+    /// Notes that this liar was asked for a part of the input, and will not serve it as it should.
+    pub fn log_input_request(&self, worker: NodeId) -> io::Result<()> {
+        fs::write(self.input_request_log(worker), "")
+    }
+
+    pub fn was_asked_for_input(&self, worker: NodeId) -> bool {
+        self.input_request_log(worker).exists()
+    }
+
+    fn input_request_log(&self, worker: NodeId) -> PathBuf {
+        self.0.join(format!("asked-for-input-{worker}"))
+    }
+
     /// Adds a line to `lies.jsonl`. It is one write in append mode, so that the lines of many liars never mix.
     pub fn log_lie(&self, lie: &LoggedLie) -> io::Result<()> {
         let line = serde_json::to_string(lie)? + "\n";

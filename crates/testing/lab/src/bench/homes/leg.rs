@@ -77,6 +77,8 @@ impl Leg<'_> {
             upload.zip(status).context("the job was stopped before it was acknowledged")?;
         let starvation = trial.map(|trial| trial.figures(&timeline, status.progress.tasks));
         cpu.insert("client".into(), upload.cpu.as_secs_f64());
+        let trusted_cpu: f64 =
+            cpu.iter().filter(|(role, _)| *role != "worker").map(|(_, seconds)| seconds).sum();
 
         let is_stopped = !status.phase.is_final();
         if is_stopped {
@@ -125,6 +127,7 @@ impl Leg<'_> {
             "payload_bytes": payload,
             "widths": status.stages.iter().map(|stage| stage.tasks).collect::<Vec<_>>(),
             "progress": status.progress,
+            "trusted_share": self.dataset.reference_cpu.map(|reference| trusted_cpu / reference.as_secs_f64()),
             "cpu_seconds": cpu,
             "lies": Collusion::of(grid.dir()).lies()?.len(),
             "convicted": status.convicted.len(),

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use assay_client::cli::UsageError;
+use assay_protocol::Reach;
 use assay_sim::lines;
 use serde_json::{Map, Value, json};
 
@@ -55,7 +56,7 @@ pub struct Options {
     common: Common,
 }
 
-/// Each home's line and NAT, which depend only on the seed and the home's number.
+/// Each home's line and NAT, which depend only on the seed and the home's number, as in the simulator.
 #[derive(Clone, Copy)]
 struct Fleet {
     seed: u64,
@@ -118,6 +119,7 @@ fn figures(legs: Map<String, Value>, t: Option<f64>, workers: usize, bases: Base
         "lost_at_lines": of_hardest("lost_at_lines"),
         "added_delay_ms": of_hardest("added_delay_ms"),
         "operator_sent_times": of_hardest("operator_sent_times"),
+        "trusted_share": of_hardest("trusted_share"),
         "seconds": seconds,
         "seconds_calm": of(LegKind::Calm, "seconds"),
         "seconds_unchecked": t,
@@ -132,15 +134,12 @@ impl Fleet {
         self.link.scaled(lines::factor(self.seed, home as u64, self.link_spread, 0))
     }
 
-    /// Steps of the golden ratio spread the kinds evenly, so that a small fleet has its share of each.
     fn nat(self, home: usize) -> Nat {
-        let percentile = 100.0 * ((home + 1) as f64 * std::f64::consts::GOLDEN_RATIO).fract();
-        if percentile < f64::from(self.no_udp_percent) {
-            Nat::NoUdp
-        } else if percentile < f64::from(self.no_udp_percent + self.symmetric_percent) {
-            Nat::Symmetric
-        } else {
-            Nat::PortRestricted
+        match lines::reach(self.seed, home as u64, self.symmetric_percent.into(), self.no_udp_percent.into())
+        {
+            Reach::None => Nat::NoUdp,
+            Reach::Hard => Nat::Symmetric,
+            Reach::Punchable | Reach::Open => Nat::PortRestricted,
         }
     }
 }
