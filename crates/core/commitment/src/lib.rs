@@ -20,6 +20,6 @@ pub use hash::{BadHex, Hash};
 pub use piece::{Mismatch, Piece, PieceReader};
 pub use sign::{BadSignature, NodeId, SecretKey, Signed, Statement};
 pub use table::{PieceRef, PieceTable, Root};
-pub use transfer::{Decoder, Encoder};
+pub use transfer::{Decoder, Encoder, Position};
 pub use tree::CHUNK_BYTES;
 pub use writer::PieceWriter;

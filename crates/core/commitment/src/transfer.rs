@@ -5,6 +5,8 @@
 
 use std::io;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{
     CHUNK_BYTES, Extent, Mismatch, Piece, PieceRef,
     piece::PieceStorage,
@@ -15,6 +17,10 @@ use crate::{
 const FLUSH_BYTES: usize = 8 * CHUNK_BYTES;
 
 type Walk = Box<dyn Iterator<Item = TreeItem> + Send + Sync>;
+
+/// A place in a piece's encoding, from which a broken transfer can resume. It counts chunks and pairs of hashes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position(pub u32);
 
 /// Turns a piece into bytes to send. It buffers nothing between calls, so a slow reader costs no memory.
 pub struct Encoder {
@@ -28,6 +34,18 @@ impl Encoder {
     /// An encoder at the start of `piece`.
     pub fn new(piece: Piece) -> Self {
         Self { offset: 0, walk: Box::new(walk(piece.name().bytes)), parents_sent: 0, piece }
+    }
+
+    /// An encoder for a receiver whose [`Decoder`] is at `position`.
+    pub fn resuming(piece: Piece, position: Position) -> Self {
+        let mut encoder = Self::new(piece);
+        for item in encoder.walk.by_ref().take(position.0 as usize) {
+            match item {
+                TreeItem::Parent => encoder.parents_sent += 1,
+                TreeItem::Chunk { bytes } => encoder.offset += bytes as u64,
+            }
+        }
+        encoder
     }
 
     /// Appends to `out` until it holds at least `bytes`. Returns whether the piece has ended.
@@ -104,6 +122,21 @@ impl Decoder {
             }
         }
         Ok(None)
+    }
+
+    /// Where its verified bytes end.
+    pub fn position(&self) -> Position {
+        Position((self.verifier.tree.parents.len() + self.verifier.tree.chunks.len()) as u32)
+    }
+
+    /// About how many of the piece's bytes it has been fed.
+    pub fn bytes(&self) -> u64 {
+        self.name.bytes.min(self.flushed + self.buffer.len() as u64)
+    }
+
+    /// Goes back to its [`position`](Self::position), so that another sender can take over from there.
+    pub fn discard_unverified(&mut self) {
+        self.buffer.truncate(self.start);
     }
 
     fn check(&mut self, node: TreeItem) -> Result<(), Mismatch> {

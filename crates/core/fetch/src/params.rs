@@ -5,7 +5,7 @@ use std::time::Duration;
 /// No more pieces are added to a request once it has this many bytes, so that a failure or a hedge wastes little.
 pub const BATCH_BYTES: u64 = 2 << 20;
 /// The most pieces in one request.
-pub const BATCH_PIECES_MAX: usize = 1024;
+pub const BATCH_PIECES_MAX: usize = 256;
 
 /// How many of an attempt's requests may be *active*: just sent, or delivering at a good rate. This paces dials, and
 /// bounds the bytes in flight. Requests that are queued, silent or slow do not count, so they cannot use up the slots.

@@ -124,6 +124,13 @@ pub enum Report {
     },
     /// Notaries only, after each inventory: its operator has limited what it takes in to this many bytes a second.
     LinkLimit(u64),
+    /// Notaries only: it wants this worker to call it. The leader passes that on as [`ToRunner::Summoned`].
+    Summon {
+        /// The worker that has something to upload.
+        worker: NodeId,
+        /// The same for each repetition, so that the worker calls only once.
+        id: u64,
+    },
 }
 
 /// A message from a coordinator on a session.
@@ -182,6 +189,13 @@ pub enum ToRunner {
     /// Notaries only: have this worker upload junk for [`UPLINK_TIMING`] or [`UPLINK_TIMING_BYTES_MAX`], whichever ends
     /// first, and answer with [`Report::UplinkTimed`].
     TimeUplink(Peer),
+    /// Open a stream to this notary, and upload what it asks for. No server dials a worker.
+    Summoned {
+        /// The notary to call.
+        notary: NodeId,
+        /// As in [`Report::Summon`].
+        id: u64,
+    },
 }
 
 /// How long an uplink is timed for, from its first byte. It is 25 round trips across a continent.

@@ -21,6 +21,7 @@ pub mod tls;
 mod watched;
 
 pub use ask::Asker;
+pub use axum::{body::Body, http::Request};
 pub use client::{Client, ClientOptions, body_reader};
 pub use error::Error;
 pub use frame::{

@@ -12,7 +12,7 @@ use assay_protocol::{ADDRESSES_MAX, Peer, Reach};
 use iroh::{
     EndpointAddr, NetReportConfig, RelayMode,
     dns::DnsResolver,
-    endpoint::{MtuDiscoveryConfig, PortmapperConfig, QuicTransportConfig, presets},
+    endpoint::{ConnectOptions, MtuDiscoveryConfig, PortmapperConfig, QuicTransportConfig, presets},
 };
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
@@ -36,6 +36,8 @@ const LIMITED_WINDOW: Duration = Duration::from_millis(200);
 const STREAM_WINDOW_BYTES_MIN: u32 = 32 << 10;
 /// All that a peer who could be anybody can make us buffer on one connection.
 const STRANGER_WINDOW_BYTES: u32 = 256 << 10;
+/// All that a reader who never reads can make QUIC keep for it. It fills 25 Mbit/s at a round trip of 80 ms.
+const SEND_WINDOW_BYTES: u64 = 256 << 10;
 /// A window that has been granted cannot be taken back, so every connection begins with this one.
 const FIRST_WINDOW_BYTES: u32 = 64 << 10;
 /// Three of iroh's keep-alive intervals. Protocols that must notice a death sooner have heartbeats or deadlines.
@@ -93,7 +95,8 @@ impl Config {
         Self::at((Ipv4Addr::LOCALHOST, 0).into())
     }
 
-    fn stream_window_bytes(&self) -> u32 {
+    /// How far a sender may run ahead of our reading.
+    pub fn stream_window_bytes(&self) -> u32 {
         let limited =
             self.download.map_or(u32::MAX, |rate| (rate as f64 * LIMITED_WINDOW.as_secs_f64()) as u32);
         limited.clamp(STREAM_WINDOW_BYTES_MIN, STREAM_WINDOW_BYTES)
@@ -118,6 +121,8 @@ struct Inner {
     listeners: Arc<Listeners>,
     open: Arc<OpenConnections>,
     rates: (Option<u64>, Option<u64>),
+    /// Whoever is dialled can open no stream, and so can send nothing that was not asked for.
+    dialling: QuicTransportConfig,
     _accepting: AbortOnDropHandle<()>,
 }
 
@@ -143,7 +148,15 @@ impl Endpoint {
         let accepting =
             tokio::spawn(listen::accept(iroh.clone(), handshakes, listeners.clone(), open.clone()));
         let (rates, _accepting) = ((config.upload, config.download), AbortOnDropHandle::new(accepting));
-        Ok(Self(Arc::new(Inner { iroh, relay, listeners, open, rates, _accepting })))
+        Ok(Self(Arc::new(Inner {
+            iroh,
+            relay,
+            listeners,
+            open,
+            rates,
+            dialling: transport(config, 0),
+            _accepting,
+        })))
     }
 
     /// This node's public key.
@@ -178,7 +191,12 @@ impl Endpoint {
         {
             address = address.with_relay_url(relay.url.clone());
         }
-        let mut dial = pin!(tokio::time::timeout(DIAL_TIMEOUT, self.0.iroh.connect(address, alpn)));
+        let options = ConnectOptions::new().with_transport_config(self.0.dialling.clone());
+        let connecting = async {
+            let connecting = self.0.iroh.connect_with_opts(address, alpn, options).await;
+            connecting.map_err(|why| with_causes(&why))?.await.map_err(|why| with_causes(&why))
+        };
+        let mut dial = pin!(tokio::time::timeout(DIAL_TIMEOUT, connecting));
         let dialled = tokio::select! {
             biased;
             dialled = &mut dial => dialled,
@@ -191,7 +209,7 @@ impl Endpoint {
                 tokio::spawn(self.0.open.clone().track(&connection));
                 Ok(connection)
             }
-            Ok(Err(why)) => Err(unreachable(with_causes(&why))),
+            Ok(Err(why)) => Err(unreachable(why)),
             Err(_) => Err(unreachable(format!("no answer within {DIAL_TIMEOUT:?}"))),
         }
     }
@@ -240,7 +258,7 @@ impl Endpoint {
 fn private_builder(config: &Config) -> iroh::endpoint::Builder {
     iroh::Endpoint::builder(presets::Minimal)
         .crypto_provider(Arc::new(cryptography()))
-        .transport_config(transport(config))
+        .transport_config(transport(config, STREAMS_MAX))
         .relay_mode(RelayMode::Disabled)
         .clear_address_lookup()
         .portmapper_config(PortmapperConfig::Disabled)
@@ -249,17 +267,17 @@ fn private_builder(config: &Config) -> iroh::endpoint::Builder {
         .clear_ip_transports()
 }
 
-fn transport(config: &Config) -> QuicTransportConfig {
+fn transport(config: &Config, streams: u32) -> QuicTransportConfig {
     let mut one_probe = MtuDiscoveryConfig::default();
     one_probe.upper_bound(PACKET_BYTES_MAX).minimum_change(PACKET_BYTES_MAX - PACKET_BYTES_MIN);
     // Do not ask peers to acknowledge less often (`ack_frequency_config`): noq 1.6 panics if that frame meets a full packet.
     QuicTransportConfig::builder()
-        .max_concurrent_bidi_streams(STREAMS_MAX.into())
+        .max_concurrent_bidi_streams(streams.into())
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
         .stream_receive_window(config.stream_window_bytes().into())
         .receive_window(FIRST_WINDOW_BYTES.into())
-        .send_window(CONNECTION_WINDOW_BYTES.into())
+        .send_window(SEND_WINDOW_BYTES)
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .initial_rtt(INITIAL_ROUND_TRIP)
         .mtu_discovery_config(

@@ -24,6 +24,7 @@ mod metrics;
 mod migration;
 mod node;
 mod notary;
+mod role;
 mod service;
 mod tables;
 mod tallies;
@@ -31,3 +32,4 @@ mod tally_keys;
 
 pub use config::{Config, TallySecret};
 pub use node::NotaryNode;
+pub use role::{NotaryRole, NotaryService};

@@ -11,13 +11,14 @@ use std::{
 
 use anyhow::{Context, bail};
 use assay_https::{Asker, Client, NodeRoutes, Server};
-use assay_net::Endpoint;
 use assay_program::Catalog;
-use assay_runner::{Limits, Runner, RunnerRole, RunnerSetup};
+use assay_protocol::Report;
+use assay_runner::{Limits, Membership, Runner, RunnerSetup};
 use assay_store::Store;
+use axum::Router;
 use tokio::task::JoinSet;
 
-use crate::{Config, http, notary::Notary};
+use crate::{Config, NotaryRole, http, notary::Notary};
 
 /// How often the notary's health takes note of whether it has a session.
 const SESSION_CHECK_EVERY: Duration = Duration::from_millis(100);
@@ -30,7 +31,7 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 pub struct NotaryNode {
     notary: Arc<Notary>,
     config: Config,
-    endpoint: Endpoint,
+    role: Arc<NotaryRole>,
     runner: Runner,
     services: JoinSet<()>,
     dir_lock: File,
@@ -43,8 +44,6 @@ impl NotaryNode {
         let unusable = || format!("cannot use {} as the data directory", config.dir.display());
         let dir_lock = lock(&config.dir).with_context(unusable)?;
         let roster = &config.roster;
-        let net = assay_net::Config { relay: roster.relay.clone(), ..assay_net::Config::at(config.bind) };
-        let endpoint = Endpoint::bind(&net, &config.key).await?;
         let store = Arc::new(open_store(&config).await?);
         store.check_format().await.context("cannot use the store")?;
         let mut services = JoinSet::new();
@@ -59,9 +58,12 @@ impl NotaryNode {
         let notary = Arc::new(Notary::new(&config, store, asker, catalog));
         fs::remove_dir_all(&notary.scratch).ok();
         fs::create_dir_all(&notary.scratch).with_context(unusable)?;
-        let runner = start_runner(&notary, &config, &endpoint).await.with_context(unusable)?;
+        let own = roster.notaries.iter().find(|member| member.peer.id == config.key.id());
+        let own = own.expect("a checked configuration lists its own node").peer.clone();
+        let (role, runner_routes) = NotaryRole::new(own, notary.clone(), config.cores());
+        let runner = start_runner(&notary, &role, &config).await.with_context(unusable)?;
 
-        let server = server.with_nodes(node_routes(&notary, &config));
+        let server = server.with_nodes(node_routes(notary.store.routes().merge(runner_routes), &config));
         services.spawn(server.serve(http::router(notary.clone(), roster.clone(), buckets)));
         let kept = notary.clone();
         services.spawn(async move {
@@ -73,7 +75,7 @@ impl NotaryNode {
             );
         });
         tracing::info!(id = %config.key.id(), bind = %config.bind, http = %config.http, "the notary is up");
-        Ok(Self { notary, config, endpoint, runner, services, dir_lock })
+        Ok(Self { notary, config, role, runner, services, dir_lock })
     }
 
     /// Returns only if the notary cannot go on.
@@ -81,7 +83,7 @@ impl NotaryNode {
     /// While the notary has withdrawn it has no runner. To the coordinators and the workers that is a crash: its session
     /// and connections close, its attempts go to other notaries, and none is left to complain of a worker.
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { notary, config, endpoint, mut runner, mut services, dir_lock: _dir_lock } = self;
+        let Self { notary, config, role, mut runner, mut services, dir_lock: _dir_lock } = self;
         let serving = async {
             loop {
                 let why = tokio::select! {
@@ -95,7 +97,7 @@ impl NotaryNode {
                 tracing::error!("this notary is {why}");
                 notary.until_may_rejoin().await;
                 tracing::info!("this notary rejoins");
-                runner = start_runner(&notary, &config, &endpoint).await.context("cannot rejoin")?;
+                runner = start_runner(&notary, &role, &config).await.context("cannot rejoin")?;
             }
         };
         tokio::select! {
@@ -106,27 +108,32 @@ impl NotaryNode {
 }
 
 /// What other nodes may ask of this notary.
-fn node_routes(notary: &Arc<Notary>, config: &Config) -> NodeRoutes {
+fn node_routes(router: Router, config: &Config) -> NodeRoutes {
     let roster = config.roster.clone();
     NodeRoutes {
         key: config.key.clone(),
-        router: notary.store.routes(),
+        router,
         is_trusted: Arc::new(move |node| roster.is_notary(node)),
         connections_max: NODE_CONNECTIONS_MAX,
         read_buffer_bytes: READ_BUFFER_BYTES,
     }
 }
 
-async fn start_runner(notary: &Arc<Notary>, config: &Config, endpoint: &Endpoint) -> io::Result<Runner> {
-    let role = RunnerRole::Notary { roster: config.roster.clone(), notary_service: notary.clone() };
+async fn start_runner(notary: &Notary, role: &Arc<NotaryRole>, config: &Config) -> io::Result<Runner> {
     let mut setup = RunnerSetup::new(
         config.key.clone(),
-        endpoint.clone(),
         config.dir.clone(),
         notary.catalog.clone(),
-        role,
+        Membership::Listed(config.roster.clone()),
+        role.clone(),
     );
-    setup.limits = Limits::notary(config.cores());
+    let (cores, worker) = (config.cores(), Limits::worker());
+    setup.limits = Limits {
+        cores,
+        disk_bytes: u64::MAX,
+        buffer_bytes: u64::from(cores) * worker.buffer_bytes,
+        ..worker
+    };
     (setup.up, setup.down) = (notary.metrics.to_workers.clone(), notary.metrics.from_workers.clone());
     Runner::start(setup).await
 }
@@ -142,7 +149,7 @@ async fn announce_parts(notary: &Notary, runner: &Runner) -> Infallible {
     let mut parts = notary.saved_parts.subscribe();
     loop {
         if let Ok(part) = parts.recv().await {
-            runner.announce(part);
+            runner.report(Report::Saved(part));
         }
     }
 }

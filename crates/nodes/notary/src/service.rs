@@ -13,9 +13,9 @@ use std::{io, sync::Arc};
 use assay_commitment::{Piece, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::JobId;
 use assay_protocol::{AttemptKind, FetchCapability, Finding, TableAck};
-use assay_runner::{Attempt, NotaryService, UploadKind, async_trait};
+use assay_runner::{Attempt, LocalStore, async_trait, transfer::UploadKind};
 
-use crate::{error::Error, notary::Notary};
+use crate::{NotaryService, error::Error, notary::Notary};
 
 #[async_trait]
 impl NotaryService for Notary {
@@ -31,6 +31,15 @@ impl NotaryService for Notary {
         Ok(finding?)
     }
 
+    /// This is only a hint to the store, which asks the ledger before it deletes anything.
+    fn forget(&self, job: JobId) {
+        self.caches.evict(job);
+        self.store.collect_garbage_soon();
+    }
+}
+
+#[async_trait]
+impl LocalStore for Notary {
     async fn input(&self, job: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
         let job = self.job(job).await?;
         let is_listed = match kind {
@@ -59,6 +68,11 @@ impl NotaryService for Notary {
         Ok(self.load_table(job, root).await?)
     }
 
+    async fn pieces_of(&self, capability: &FetchCapability) -> io::Result<u32> {
+        let pipeline = &self.job(capability.job).await?.pipeline;
+        Ok(if pipeline.contains(capability.task) { pipeline.pieces(capability.task) } else { 0 })
+    }
+
     async fn store_table(
         &self,
         capability: &FetchCapability,
@@ -66,11 +80,5 @@ impl NotaryService for Notary {
         replaces: Option<Root>,
     ) -> io::Result<Signed<TableAck>> {
         Ok(self.save_table(capability, table, replaces).await?)
-    }
-
-    /// This is only a hint to the store, which asks the ledger before it deletes anything.
-    fn forget(&self, job: JobId) {
-        self.caches.evict(job);
-        self.store.collect_garbage_soon();
     }
 }

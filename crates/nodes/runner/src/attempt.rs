@@ -27,7 +27,7 @@ use crate::{
     kernel::KernelRun,
     node::RunnerNode,
     output_store::{InputCache, JobOutputs},
-    peer::PeerClient,
+    transfer::PeerClient,
 };
 
 /// How long newer work may overtake an attempt that no consumer waits for. It is finite so that audits are answered even
@@ -132,16 +132,7 @@ impl Attempt {
                 self.store_output(pieces).await?;
                 Ok(Report::Copied { attempt, root })
             }
-            AttemptKind::Prefetch => Err(StepError::UnsupportedKind(self.assignment.kind).into()),
-            AttemptKind::Adjudicate
-            | AttemptKind::SpotCheck
-            | AttemptKind::Seal
-            | AttemptKind::Persist
-            | AttemptKind::Publish => {
-                let notary_service =
-                    node.notary_service().ok_or(StepError::UnsupportedKind(self.assignment.kind))?;
-                Ok(Report::Finding { attempt, finding: notary_service.perform(self).await? })
-            }
+            _ => node.role.perform(self).await,
         }
     }
 

@@ -7,22 +7,20 @@ use assay_dataflow::{JobId, TaskId};
 
 use crate::{
     output_store::record::{self, RecordHeader},
-    peer::{PeerQuery, PieceLocation, WantedPiece},
+    transfer::{ColumnQuery, PieceLocation, WantedPiece},
 };
 
 /// Some queries that one runner may send another, encoded.
 pub fn queries() -> [Vec<u8>; 2] {
-    let want = WantedPiece {
-        location: PieceLocation::Output { task: TaskId::new(0, 1), piece: 0 },
-        name: PieceRef::of(b"piece"),
-    };
-    let column = PeerQuery::Column { piece: 0, roots: vec![PieceTable::default().root()] };
-    [PeerQuery::Pieces(vec![want; 2]), column].map(|query| postcard::to_stdvec(&query).unwrap())
+    let want =
+        WantedPiece::new(PieceLocation::Output { task: TaskId::new(0, 1), piece: 0 }, PieceRef::of(b"piece"));
+    let column = ColumnQuery { piece: 0, roots: vec![PieceTable::default().root()] };
+    [postcard::to_stdvec(&vec![want; 2]).unwrap(), postcard::to_stdvec(&column).unwrap()]
 }
 
 /// Whether a holder would take these bytes for a query.
 pub fn is_query(bytes: &[u8]) -> bool {
-    assay_net::decode::<PeerQuery>(bytes).is_ok()
+    assay_https::decode::<Vec<WantedPiece>>(bytes).is_ok() | assay_https::decode::<ColumnQuery>(bytes).is_ok()
 }
 
 /// An output of one piece, as it lies on a runner's disk.

@@ -1,15 +1,15 @@
-//! The data plane: what workers and notaries have in common.
+//! Running attempts: what workers and notaries have in common.
 //!
 //! A [`Runner`] keeps a session with some coordinator, which assigns it attempts. An [`Attempt`] fetches its inputs
 //! from their holders, runs a kernel, keeps the output on disk and signs its root. Meanwhile the runner serves its
-//! outputs to peers that show a fetch capability. A notary is a runner with a [`NotaryService`].
+//! outputs to readers that show a fetch capability. Its [`Role`] says how it is reached, and what else it can do.
 //!
 //! A runner decides nothing, and trusts only coordinators and notaries. It has no threads or globals of its own, so
 //! thousands can share one process.
 //!
 //! To read the crate, follow an attempt: `session` receives it, `attempt_table` starts it, `attempt` has its steps,
-//! `fetch` gets the inputs, `kernel` runs the task, and `output_store` keeps the result. `peer` is the protocol between
-//! runners, and `links` shares this node's bandwidth among them.
+//! `fetch` gets the inputs, `kernel` runs the task, and `output_store` keeps the result. [`transfer`] is how a piece
+//! travels, `peers` carries it between workers, and `links` shares this node's bandwidth.
 
 #![warn(missing_docs)]
 
@@ -25,19 +25,18 @@ pub mod fuzzing;
 mod kernel;
 mod links;
 mod node;
-mod notary_service;
 mod output_store;
-mod peer;
+mod peers;
 mod prefetch;
 mod programs;
 mod progress;
+mod role;
 mod roster;
 mod runner;
 mod session;
 mod session_state;
 mod setup;
-#[cfg(test)]
-mod tests;
+pub mod transfer;
 
 pub use async_trait::async_trait;
 pub use attempt::{Attempt, FetchedOutput, TaskInputs};
@@ -46,8 +45,10 @@ pub use fair_cpu::FairCpu;
 #[cfg(feature = "lab")]
 pub use fault_hooks::{FaultHooks, ServingBehaviour, TransferDirection};
 pub use kernel::KernelOutcome;
-pub use notary_service::{NotaryService, UploadKind};
+pub use node::RunnerNode;
 pub use output_store::HeldOutput;
+pub use peers::{PEER_ALPN, Peers};
+pub use role::{LocalStore, Role};
 pub use runner::{Runner, RunnerStatus, release};
 pub use session_state::JoinError;
-pub use setup::{Limits, RunnerRole, RunnerSetup};
+pub use setup::{Limits, Membership, RunnerSetup};

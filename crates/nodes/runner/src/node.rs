@@ -7,54 +7,95 @@ use std::{
 };
 
 use assay_commitment::{NodeId, SecretKey};
-use assay_net::Endpoint;
+use assay_https::Client;
 use assay_protocol::{Build, Report, Roster};
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
 use crate::{
-    FairCpu, HeldOutput, Limits, NotaryService, RunnerRole,
+    FairCpu, HeldOutput, Limits, Membership, Role,
     attempt_table::AttemptTable,
     links::{PeerLink, PeerLinks},
     output_store::OutputStore,
     programs::ProgramCache,
     roster::SavedRoster,
     session_state::SessionState,
+    transfer::{MemoryPool, Quota},
 };
 
-/// The state of one runner, which its background tasks and attempts share.
-pub(crate) struct RunnerNode {
-    pub key: SecretKey,
-    /// Where peers reach this runner.
-    pub endpoint: Endpoint,
-    /// Calls the operator's servers.
-    pub https: assay_https::Client,
-    pub role: RunnerRole,
-    pub build: Build,
-    pub limits: RwLock<Limits>,
-    pub roster: RwLock<Arc<Roster>>,
-    pub saved_roster: Option<SavedRoster>,
-    pub session_state: watch::Sender<SessionState>,
-    pub attempt_table: AttemptTable,
-    pub output_store: OutputStore,
-    pub peers: PeerLinks,
-    pub programs: ProgramCache,
-    pub cpu: FairCpu,
+/// The state of one runner, which its background tasks, its attempts and its [`Role`] share.
+pub struct RunnerNode {
+    pub(crate) key: SecretKey,
+    pub(crate) https: Client,
+    pub(crate) membership: Membership,
+    pub(crate) role: Arc<dyn Role>,
+    pub(crate) build: Build,
+    pub(crate) limits: RwLock<Limits>,
+    pub(crate) roster: RwLock<Arc<Roster>>,
+    pub(crate) saved_roster: Option<SavedRoster>,
+    pub(crate) session_state: watch::Sender<SessionState>,
+    pub(crate) attempt_table: AttemptTable,
+    pub(crate) output_store: OutputStore,
+    pub(crate) peers: PeerLinks,
+    pub(crate) programs: ProgramCache,
+    pub(crate) cpu: FairCpu,
+    pub(crate) memory: MemoryPool,
+    /// Cancelled when the runner is dropped.
+    pub(crate) stopped: CancellationToken,
     /// The origin of the times that plans and reports go by.
-    pub started: Instant,
+    pub(crate) started: Instant,
     #[cfg(feature = "lab")]
-    pub fault_hooks: Option<Arc<dyn crate::FaultHooks>>,
+    pub(crate) fault_hooks: Option<Arc<dyn crate::FaultHooks>>,
+}
+
+/// What a role may do with its runner.
+impl RunnerNode {
+    /// Tells the leader something, if there is a session.
+    pub fn report(&self, report: Report) {
+        self.attempt_table.send(report);
+    }
+
+    /// The memory that a new connection's requests may use.
+    pub fn quota(&self) -> Quota {
+        self.memory.quota()
+    }
+
+    /// The limit on what it takes in, in bytes a second.
+    pub fn download_limit(&self) -> Option<u64> {
+        self.peers.metered.down.limiter.bytes_per_second()
+    }
+
+    /// Waits until that limit allows for bytes that were read outside any attempt.
+    pub async fn pay_for_reading(&self, bytes: usize) {
+        self.peers.metered.down.limiter.take(bytes).await;
+    }
+
+    /// Runs `work` in a task that ends with the runner.
+    pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stopped.clone().run_until_cancelled_owned(work));
+    }
+
+    /// Runs `work` until it is done, or the runner is dropped.
+    pub async fn until_stopped(&self, work: impl Future) {
+        self.stopped.run_until_cancelled(work).await;
+    }
+
+    /// Whether the runner has been dropped.
+    pub fn is_stopped(&self) -> bool {
+        self.stopped.is_cancelled()
+    }
 }
 
 impl RunnerNode {
-    pub fn roster(&self) -> Arc<Roster> {
+    pub(crate) fn roster(&self) -> Arc<Roster> {
         self.roster.read().unwrap().clone()
     }
 
-    pub fn limits(&self) -> Limits {
+    pub(crate) fn limits(&self) -> Limits {
         self.limits.read().unwrap().clone()
     }
 
-    pub fn set_roster(&self, roster: Roster) {
+    pub(crate) fn set_roster(&self, roster: Roster) {
         if *self.roster() != roster {
             self.saved_roster.iter().for_each(|saved| saved.save(&roster));
             *self.roster.write().unwrap() = Arc::new(roster);
@@ -62,21 +103,20 @@ impl RunnerNode {
     }
 
     /// The session's heartbeat interval, which the coordinator sets.
-    pub fn heartbeat(&self) -> Duration {
+    pub(crate) fn heartbeat(&self) -> Duration {
         self.session_state.borrow().heartbeat
     }
 
-    /// `None` on a worker.
-    pub fn notary_service(&self) -> Option<&dyn NotaryService> {
-        match &self.role {
-            RunnerRole::Worker(_) => None,
-            RunnerRole::Notary { notary_service, .. } => Some(&**notary_service),
-        }
+    /// The grid's time in seconds since 1970, once a coordinator has told it.
+    pub(crate) async fn grid_time(&self) -> u64 {
+        let mut session_state = self.session_state.subscribe();
+        let known = session_state.wait_for(|it| it.time().is_some()).await;
+        known.ok().and_then(|it| it.time()).expect("the node holds the sender")
     }
 
     /// Gives up an output whose file turned out to be damaged. Other errors, such as a shortage of
     /// descriptors, say nothing about the file.
-    pub fn note_unreadable(&self, output: &Arc<HeldOutput>, error: &io::Error) {
+    pub(crate) fn note_unreadable(&self, output: &Arc<HeldOutput>, error: &io::Error) {
         let is_damage = matches!(
             error.kind(),
             io::ErrorKind::InvalidData | io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
@@ -89,11 +129,12 @@ impl RunnerNode {
 
     /// Whether traffic with this peer counts against our rate limits. Only that between two notaries does not.
     fn is_metered(&self, peer: NodeId) -> bool {
-        self.notary_service().is_none() || !self.roster().is_notary(peer)
+        let roster = self.roster();
+        !(roster.is_notary(peer) && roster.is_notary(self.key.id()))
     }
 
     /// The rate limiters through which traffic with this peer must pass.
-    pub fn link_with(&self, peer: NodeId) -> &PeerLink {
+    pub(crate) fn link_with(&self, peer: NodeId) -> &PeerLink {
         if self.is_metered(peer) { &self.peers.metered } else { &self.peers.unmetered }
     }
 }

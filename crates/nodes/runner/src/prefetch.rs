@@ -5,7 +5,12 @@ use std::sync::Arc;
 use assay_commitment::Signed;
 use assay_protocol::{FetchCapability, Prefetch, PrefetchItem, Report};
 
-use crate::{UploadKind, fetch::Fetcher, node::RunnerNode, output_store::InputCache, peer::PeerClient};
+use crate::{
+    fetch::Fetcher,
+    node::RunnerNode,
+    output_store::InputCache,
+    transfer::{PeerClient, UploadKind},
+};
 
 /// Fetches into `input_cache`, and reports how that ended. The output store keeps the input cache until the prefetch is ended.
 pub(crate) async fn run(

@@ -14,7 +14,7 @@ use assay_commitment::{Hash, Signed};
 use assay_net::{ConnectionPool, Endpoint, RelayAddress};
 use assay_protocol::{Peer, Roster, alpn};
 
-use crate::RunnerRole;
+use crate::Membership;
 
 const FILE: &str = "roster";
 const ROSTER_BYTES_MAX: usize = 1 << 20;
@@ -29,8 +29,8 @@ pub(crate) struct SavedRoster {
 
 impl SavedRoster {
     /// `None` for a notary, which has its roster from the operator.
-    pub fn of(role: &RunnerRole, dir: &Path) -> Option<Self> {
-        Some(Self { path: dir.join(FILE), invitation: Hash::of(&role.invitation()?.0) })
+    pub fn of(membership: &Membership, dir: &Path) -> Option<Self> {
+        Some(Self { path: dir.join(FILE), invitation: Hash::of(&membership.invitation()?.0) })
     }
 
     pub fn load(&self) -> Option<Roster> {

@@ -6,15 +6,15 @@ use std::{
     time::Instant,
 };
 
-use assay_protocol::{Build, Incompatible, ProgramVersion, Report, StorageAck};
+use assay_protocol::{Build, Incompatible, ProgramVersion, Report};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    FairCpu, JoinError, Limits, RunnerRole, RunnerSetup, RunningAttempt, attempt_table::AttemptTable,
-    links::PeerLinks, node::RunnerNode, output_store::OutputStore, peer, programs::ProgramCache, progress,
-    roster::SavedRoster, session, session_state::SessionState,
+    FairCpu, JoinError, Limits, RunnerSetup, RunningAttempt, attempt_table::AttemptTable, links::PeerLinks,
+    node::RunnerNode, output_store::OutputStore, programs::ProgramCache, progress, roster::SavedRoster,
+    session, session_state::SessionState, transfer::MemoryPool,
 };
 
 /// A running worker's or notary's data plane.
@@ -59,46 +59,43 @@ pub fn release() -> String {
 impl Runner {
     /// Returns once the output store is read. The session is made, and remade, in the background.
     pub async fn start(setup: RunnerSetup) -> io::Result<Self> {
-        let saved_roster = SavedRoster::of(&setup.role, &setup.dir);
-        let roster =
-            saved_roster.as_ref().and_then(SavedRoster::load).unwrap_or_else(|| setup.role.first_roster());
+        let saved_roster = SavedRoster::of(&setup.membership, &setup.dir);
+        let roster = saved_roster
+            .as_ref()
+            .and_then(SavedRoster::load)
+            .unwrap_or_else(|| setup.membership.first_roster());
         let (dir, limits) = (setup.dir, setup.limits.clone());
         let output_store = tokio::task::spawn_blocking(move || OutputStore::open(&dir, &limits)).await??;
         let limits = setup.limits;
-        // Anybody can fill a worker's 2,048 connections with junk, and QUIC frees it only a while after we close them. So
-        // their windows alone must fit in its memory. Only a notary is sent anything long: the tables that it stores.
-        let listener = match setup.role {
-            RunnerRole::Worker(_) => setup.endpoint.listen_for_short_requests(peer::ALPN, limits.connections),
-            RunnerRole::Notary { .. } => setup.endpoint.listen(peer::ALPN, limits.connections),
-        };
-        let (pool, dialled) = assay_net::ConnectionPool::two_way(setup.endpoint.clone(), peer::ALPN);
         let (started, cpu) = (Instant::now(), FairCpu::new(limits.cores));
         cpu.resize(limits.cores, limits.kernels_bytes());
         let node = Arc::new(RunnerNode {
             key: setup.key,
-            endpoint: setup.endpoint,
             https: setup.https,
+            membership: setup.membership,
             roster: RwLock::new(Arc::new(roster)),
             saved_roster,
             cpu,
+            memory: MemoryPool::new(limits.buffer_bytes),
+            stopped: Default::default(),
             role: setup.role,
             build: Build { release: release(), ..Build::current(setup.catalog.programs()) },
             session_state: watch::Sender::new(SessionState::default()),
             attempt_table: AttemptTable::new(limits.cores, started),
             output_store,
-            peers: PeerLinks::new(pool, setup.up, setup.down),
+            peers: PeerLinks::new(setup.up, setup.down),
             programs: ProgramCache::new(setup.catalog),
             started,
             limits: RwLock::new(limits),
             #[cfg(feature = "lab")]
             fault_hooks: setup.fault_hooks,
         });
-        let uplink_owner = node.clone();
+        let (uplink_owner, served) = (node.clone(), node.clone());
         let tasks = [
             tokio::spawn(async move { uplink_owner.peers.metered.up.dispatch().await }),
             tokio::spawn(progress::report(node.clone())),
             tokio::spawn(session::maintain(node.clone())),
-            tokio::spawn(peer::serve(node.clone(), listener, dialled)),
+            tokio::spawn(async move { served.role.serve(served.clone()).await }),
         ];
         Ok(Self { node, _tasks: tasks.map(AbortOnDropHandle::new) })
     }
@@ -164,9 +161,9 @@ impl Runner {
         .await;
     }
 
-    /// For a notary: tells the leader that a part of an upload can be prefetched.
-    pub fn announce(&self, saved: StorageAck) {
-        self.node.attempt_table.send(Report::Saved(saved));
+    /// Tells the leader something, if there is a session.
+    pub fn report(&self, report: Report) {
+        self.node.report(report);
     }
 
     /// A snapshot of what it is doing.
@@ -205,5 +202,6 @@ impl Runner {
 impl Drop for Runner {
     fn drop(&mut self) {
         self.node.attempt_table.close();
+        self.node.stopped.cancel();
     }
 }

@@ -11,7 +11,7 @@ mod dial;
 use std::{convert::Infallible, sync::Arc};
 
 use assay_https::{Error, PeerWatch, Stream, encode_frame, read_frame};
-use assay_protocol::{Incompatible, Report, ToCoordinator, ToRunner};
+use assay_protocol::{Incompatible, ToCoordinator, ToRunner};
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
     sync::mpsc,
@@ -105,7 +105,7 @@ fn handle_message(
     outbox: &mpsc::UnboundedSender<ToCoordinator>,
     message: ToRunner,
 ) -> Result<(), SessionError> {
-    match message {
+    match message.clone() {
         ToRunner::Refused(why) => return Err(JoinError::TurnedAway(why).into()),
         ToRunner::Incompatible(why) => return Err(why.into()),
         ToRunner::Welcome(welcome) => dial::accept(node, welcome)?,
@@ -116,16 +116,9 @@ fn handle_message(
             let running = node.attempt_table.activity().0.into_iter().map(|attempt| attempt.job);
             let held = node.output_store.holdings().into_iter().map(|holding| holding.job);
             node.programs.keep_only(&running.chain(held).collect());
-            node.attempt_table.take_inventory(node.endpoint.peer(), &node.output_store, outbox.clone());
-            if let Some(limit) = node.peers.metered.down.load().bytes_per_second
-                && node.notary_service().is_some()
-            {
-                node.attempt_table.send(Report::LinkLimit(limit));
-            }
+            node.attempt_table.take_inventory(node.role.peer(), &node.output_store, outbox.clone());
         }
-        ToRunner::TimeUplink(worker) => {
-            node.attempt_table.send(Report::UplinkTimed { worker: worker.id, bytes_per_second: None })
-        }
+        ToRunner::TimeUplink(_) | ToRunner::Summoned { .. } => {}
         ToRunner::Assign { assignment, capability } => {
             let run = |assignment, capability, updates| {
                 Attempt::new(node.clone(), assignment, capability, updates).run_to_end()
@@ -148,7 +141,6 @@ fn handle_message(
             node.attempt_table.forget(job);
             node.programs.forget(job);
             node.output_store.forget(job);
-            node.notary_service().inspect(|notary_service| notary_service.forget(job));
         }
         ToRunner::Discard { job, task } => {
             if let Some(output) = node.output_store.get(job, task) {
@@ -159,6 +151,7 @@ fn handle_message(
         }
         ToRunner::Released => node.session_state.send_modify(|session_state| session_state.released = true),
     }
+    node.role.hear(node, &message);
     Ok(())
 }
 

@@ -4,28 +4,31 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, SecretKey};
 use assay_dataflow::Budget;
+use assay_https::{Client, ClientOptions};
 use assay_limits::RateLimiter;
-use assay_net::Endpoint;
 use assay_program::Catalog;
 use assay_protocol::{Invitation, Member, Peer, Roster};
 
-use crate::NotaryService;
+use crate::Role;
+
+/// QUIC's own state and first windows, and the connection's [`Quota`](crate::transfer::Quota).
+const CONNECTION_BYTES_MAX: u64 = 200_000;
 
 /// All that [`Runner::start`](crate::Runner::start) needs.
 pub struct RunnerSetup {
-    /// The endpoint's own key.
+    /// The runner's own key.
     pub key: SecretKey,
-    /// The socket for the session and for peers.
-    pub endpoint: Endpoint,
     /// Calls the operator's servers, under the same key.
-    pub https: assay_https::Client,
+    pub https: Client,
     /// The runner owns two folders in here: `shelf`, which is its output store, and `scratch`, which it empties when it
     /// starts.
     pub dir: PathBuf,
     /// The programs that it can run.
     pub catalog: Arc<dyn Catalog>,
-    /// Whether it is a worker or a notary.
-    pub role: RunnerRole,
+    /// What admits it to the grid.
+    pub membership: Membership,
+    /// How it is reached, and what else it can do.
+    pub role: Arc<dyn Role>,
     /// How much of the machine it may use.
     pub limits: Limits,
     /// Limits what is sent to peers. Traffic between two notaries is exempt.
@@ -38,28 +41,22 @@ pub struct RunnerSetup {
 }
 
 impl RunnerSetup {
-    /// With the role's default limits, and no cap on the link.
+    /// With a worker's default limits, and no cap on the link.
     pub fn new(
         key: SecretKey,
-        endpoint: Endpoint,
         dir: PathBuf,
         catalog: Arc<dyn Catalog>,
-        role: RunnerRole,
+        membership: Membership,
+        role: Arc<dyn Role>,
     ) -> Self {
-        let limits = match role {
-            RunnerRole::Worker(_) => Limits::worker(),
-            RunnerRole::Notary { .. } => {
-                Limits::notary(std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32))
-            }
-        };
         Self {
-            https: assay_https::Client::new(&key, Default::default()),
+            https: Client::new(&key, ClientOptions::default()),
             key,
-            endpoint,
             dir,
             catalog,
+            membership,
             role,
-            limits,
+            limits: Limits::worker(),
             up: RateLimiter::default(),
             down: RateLimiter::default(),
             #[cfg(feature = "lab")]
@@ -68,25 +65,20 @@ impl RunnerSetup {
     }
 }
 
-/// Which kind of runner it is, with what that kind needs to join the grid.
-pub enum RunnerRole {
-    /// A volunteer's machine, which joins by an invitation.
-    Worker(Invitation),
-    /// One of the operator's trusted servers.
-    Notary {
-        /// The grid's members, from the notary's configuration.
-        roster: Roster,
-        /// Does what only a notary can.
-        notary_service: Arc<dyn NotaryService>,
-    },
+/// Why the grid admits a runner.
+pub enum Membership {
+    /// It has a volunteer's invitation.
+    Invited(Invitation),
+    /// This roster, from its own configuration, lists it.
+    Listed(Roster),
 }
 
-impl RunnerRole {
+impl Membership {
     /// As much of the roster as is known before the first welcome.
     pub(crate) fn first_roster(&self) -> Roster {
         match self {
-            Self::Notary { roster, .. } => roster.clone(),
-            Self::Worker(invitation) => {
+            Self::Listed(roster) => roster.clone(),
+            Self::Invited(invitation) => {
                 let member = |peer: &Peer| Member {
                     name: format!("{:.10}", peer.id),
                     peer: peer.clone(),
@@ -105,8 +97,8 @@ impl RunnerRole {
 
     pub(crate) fn invitation(&self) -> Option<Hash> {
         match self {
-            Self::Worker(invitation) => Some(invitation.secret),
-            Self::Notary { .. } => None,
+            Self::Invited(invitation) => Some(invitation.secret),
+            Self::Listed(_) => None,
         }
     }
 }
@@ -124,12 +116,10 @@ pub struct Limits {
     pub task_time: Option<Duration>,
     /// For outputs, fetched pieces and kernels' scratch files. An attempt that would need more is given up.
     pub disk_bytes: u64,
-    /// How many peers may be connected to fetch from us.
+    /// How many workers may be connected to fetch from us.
     pub connections: usize,
-    /// What all peers together can make us buffer, beyond a little for each connection.
+    /// What all readers together can make us buffer, beyond a little for each connection.
     pub buffer_bytes: u64,
-    /// How long an unused connection is kept, in case another task wants the same holder.
-    pub linger: Duration,
 }
 
 impl Limits {
@@ -143,26 +133,13 @@ impl Limits {
             disk_bytes: 20_000_000_000,
             // All 2,000 reducers may come for a new mapper's pieces together. That is 320 MB for a while.
             connections: 2048,
-            buffer_bytes: 64 << 20,
-            // Keeping a connection for this long costs a fifth as much as making it again.
-            linger: Duration::from_secs(25),
+            buffer_bytes: 32 << 20,
         }
     }
 
-    /// The limits of a notary that uses this many cores.
-    pub fn notary(cores: u32) -> Self {
-        Self {
-            cores,
-            kernels_bytes_min: Budget::MAX.memory_bytes,
-            task_time: None,
-            disk_bytes: u64::MAX,
-            connections: 32_768,
-            // Half of this bounds the bytes in flight, at what one core can send in a third of a second. With much
-            // more, a notary that is short of CPU falls seconds behind with its readers' acknowledgements. Its
-            // heartbeats wait in the same queue, and it is taken for dead (journal/terabytes.md).
-            buffer_bytes: u64::from(cores) * (64 << 20),
-            ..Self::worker()
-        }
+    /// The most memory that other workers can take up, beyond the pieces that we ask them for.
+    pub fn peers_bytes_max(&self) -> u64 {
+        self.buffer_bytes + self.connections as u64 * CONNECTION_BYTES_MAX
     }
 
     /// The memory that one submitter's kernels may hold together, running or paused. One kernel may take all of it.

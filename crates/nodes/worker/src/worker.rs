@@ -14,7 +14,7 @@ use assay_https::{Asker, Client, ClientOptions};
 use assay_net::{Endpoint, TrafficMeter};
 use assay_program::Catalog;
 use assay_protocol::Invitation;
-use assay_runner::{Limits, Runner, RunnerRole, RunnerSetup, RunnerStatus};
+use assay_runner::{Limits, Membership, Peers, Runner, RunnerSetup, RunnerStatus};
 
 use crate::{KnownAnswer, Rate, SelfTestError, folder::WorkerFolder, settings::Settings};
 
@@ -118,12 +118,14 @@ impl Worker {
         }
         let endpoint = Endpoint::bind(&network, &key).await?;
 
-        let options = ClientOptions::default();
+        let receive_window_bytes = network.download.map(|_| network.stream_window_bytes());
+        let options = ClientOptions { receive_window_bytes, ..ClientOptions::default() };
         let traffic = endpoint.meter_traffic(options.wire.clone());
         let https = Client::new(&key, options);
 
-        let role = RunnerRole::Worker(config.invitation);
-        let mut setup = RunnerSetup::new(key, endpoint.clone(), config.dir.clone(), catalog, role);
+        let (membership, role) =
+            (Membership::Invited(config.invitation), Arc::new(Peers::new(endpoint.clone())));
+        let mut setup = RunnerSetup::new(key, config.dir.clone(), catalog, membership, role);
         (setup.limits, setup.https) = (config.limits, https.clone());
         (setup.up, setup.down) = (traffic.up.clone(), traffic.down.clone());
         #[cfg(feature = "lab")]

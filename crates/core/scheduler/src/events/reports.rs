@@ -5,7 +5,7 @@ use std::time::Duration;
 use assay_commitment::{NodeId, Root};
 use assay_ledger::{Command, Ledger};
 use assay_protocol::{
-    Answer, AttemptId, AttemptKind, Finding, Missing, Progress, Report, StorageAck, TableLocation,
+    Answer, AttemptId, AttemptKind, Finding, Missing, Progress, Report, StorageAck, TableLocation, ToRunner,
 };
 
 use super::outcomes;
@@ -57,6 +57,9 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
                 state.fleet.penalize(runner, state.now, Duration::ZERO);
             }
         }
+        Report::Summon { worker, id } => state
+            .effects
+            .push(Effect::Send { to: vec![worker], message: ToRunner::Summoned { notary: runner, id } }),
         Report::UplinkTimed { .. } => {}
         Report::LinkLimit(rate) => state.fleet.update(runner, |notary| notary.link_rate = rate as f64),
         Report::Cores(cores) => {

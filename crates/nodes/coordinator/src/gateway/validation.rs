@@ -75,7 +75,9 @@ pub(crate) fn validate_report(
         }
         Report::Cores(cores) => *cores = CORES_MAX.min(*cores),
         Report::Draining | Report::DiskLimit(_) => {}
-        Report::Saved(_) | Report::UplinkTimed { .. } | Report::LinkLimit(_) => _ = notary(roster, runner)?,
+        Report::Saved(_) | Report::UplinkTimed { .. } | Report::LinkLimit(_) | Report::Summon { .. } => {
+            _ = notary(roster, runner)?
+        }
         Report::Copied { .. } | Report::Dropped { .. } | Report::Prefetched(_) | Report::Leaving => {}
     }
     Ok(())

@@ -106,6 +106,10 @@ async fn converse(
         let mut state = state.lock().unwrap();
         match message {
             ToCoordinator::Inventory(_) => drop(state.sessions.insert(runner, outbox.clone())),
+            ToCoordinator::Report(Report::Summon { worker, id }) => {
+                let summons = ToRunner::Summoned { notary: runner, id };
+                state.sessions.get(&worker).inspect(|session| drop(session.send(summons)));
+            }
             ToCoordinator::Report(report) => state.hear(report),
             _ => {}
         }

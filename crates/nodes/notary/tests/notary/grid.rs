@@ -21,7 +21,7 @@ use assay_protocol::{
     Access, Answer, Assignment, AttemptId, AttemptKind, ClientCapability, Finding, Member, Peer, Report,
     Roster, Source, StorageAck, StorageState, TableLocation, ToRunner,
 };
-use assay_runner::{Runner, RunnerRole, RunnerSetup};
+use assay_runner::{Membership, Peers, Runner, RunnerSetup};
 use assay_store::Kind;
 use reqwest::{Method, RequestBuilder};
 use tempfile::TempDir;
@@ -149,9 +149,10 @@ impl Grid {
         let key = new_key();
         let endpoint = Endpoint::bind(&assay_net::Config::loopback(), &key).await.unwrap();
         let (peer, dir) = (endpoint.peer(), self.dir.path().join(key.id().to_string()));
-        let role = RunnerRole::Worker(self.configs[0].roster.invitation(Hash([0; 32])));
+        let membership = Membership::Invited(self.configs[0].roster.invitation(Hash([0; 32])));
+        let role = Arc::new(Peers::new(endpoint.clone()));
         self.workers.push(
-            Runner::start(RunnerSetup::new(key, endpoint, dir, Arc::new(Toy(lie)), role)).await.unwrap(),
+            Runner::start(RunnerSetup::new(key, dir, Arc::new(Toy(lie)), membership, role)).await.unwrap(),
         );
         peer
     }

@@ -4,7 +4,6 @@ use std::{collections::HashMap, io, pin::Pin, time::Duration};
 
 use assay_commitment::{NodeId, Piece, PieceRef};
 use assay_fetch::{FetchAction, FetchPlan, ListedHolder, params::HEDGE_DELAY};
-use assay_net::Connection;
 use assay_protocol::{DIAL_BYTES, Missing, Peer, placement::INPUT_COPIES_MIN};
 use futures::{
     FutureExt, StreamExt,
@@ -16,7 +15,7 @@ use tokio::{sync::mpsc, time::Sleep};
 use super::Fetcher;
 use crate::{
     links::AwaitedReply,
-    peer::{PieceLocation, PullError, PullEvent, WantedPiece},
+    transfer::{PieceLocation, PullError, PullEvent, WantedPiece},
 };
 
 /// What a fetch's progress reports describe.
@@ -78,7 +77,6 @@ struct OpenPull {
     _awaited: Option<AwaitedReply>,
     /// The slot whose piece is partly here.
     arriving: Option<u32>,
-    connection: Option<Connection>,
     pull: AbortHandle,
 }
 
@@ -158,10 +156,11 @@ impl<'a> FetchDriver<'a> {
             let Some(action) = action else { break held_until };
             match action {
                 FetchAction::Request { holder, pieces } => self.open(holder, pieces),
-                FetchAction::Close(holder) => drop(self.close(holder)),
+                FetchAction::Close(holder) => self.close(holder),
                 // A holder that has restarted ignores its old connections.
                 FetchAction::TimedOut(holder) => {
-                    self.close(holder).inspect(|connection| node.peers.pool.forget(connection));
+                    self.close(holder);
+                    node.role.start_afresh(&self.peers[&holder]);
                 }
             }
         };
@@ -191,7 +190,7 @@ impl<'a> FetchDriver<'a> {
     }
 
     /// The piece, if it needs no request: it is empty, cached, prefetched or part of one of our own outputs.
-    fn already_here(&self, WantedPiece { location, name }: WantedPiece) -> Option<Piece> {
+    fn already_here(&self, WantedPiece { location, name, .. }: WantedPiece) -> Option<Piece> {
         let Fetcher { client, input_cache } = self.fetcher;
         if name.bytes == 0 && name == PieceRef::of(&[]) {
             return Some(Piece::from_bytes(Vec::new()));
@@ -239,7 +238,10 @@ impl<'a> FetchDriver<'a> {
                 if is_ordered { position.min(usize::from(POSITIONS_IN_RANK - 1)) as u8 } else { 0 };
             ListedHolder { id, rank: rank as u8 * POSITIONS_IN_RANK + position, is_notary, is_proxy }
         };
-        holders.iter().enumerate().map(rank).collect()
+        let is_reachable = |holder: &Peer| {
+            holder.id == node.key.id() || roster.is_notary(holder.id) || node.role.reaches(holder)
+        };
+        holders.iter().enumerate().filter(|(_, holder)| is_reachable(holder)).map(rank).collect()
     }
 
     /// A holder at new addresses has restarted, and will never answer what it was asked at the old ones.
@@ -272,29 +274,20 @@ impl<'a> FetchDriver<'a> {
         });
         self.pulls.push(pull.map(drop).boxed());
         let sent = self.now();
-        let request = OpenPull {
-            id,
-            slots,
-            sent,
-            is_answered: false,
-            _awaited: awaited,
-            arriving: None,
-            connection: None,
-            pull: handle,
-        };
+        let request =
+            OpenPull { id, slots, sent, is_answered: false, _awaited: awaited, arriving: None, pull: handle };
         self.requests.insert(holder, request);
     }
 
-    /// Stops a request, and returns the connection that it used.
-    fn close(&mut self, holder: NodeId) -> Option<Connection> {
-        let request = self.requests.remove(&holder)?;
+    /// Stops a request.
+    fn close(&mut self, holder: NodeId) {
+        let Some(request) = self.requests.remove(&holder) else { return };
         request.pull.abort();
         self.unpaid.take_if(|unpaid| *unpaid == holder);
         if !request.is_answered && self.now() >= request.sent + HEDGE_DELAY {
             self.deprioritise(holder);
         }
         request.arriving.inspect(|&slot| self.report(slot));
-        request.connection
     }
 
     fn fail(&mut self, holder: NodeId) {
@@ -305,11 +298,9 @@ impl<'a> FetchDriver<'a> {
     fn handle(&mut self, holder: NodeId, event: RequestEvent) -> io::Result<()> {
         let now = self.now();
         let request = self.requests.get_mut(&holder).expect("the event is of an open request");
-        request.is_answered |=
-            !matches!(event, RequestEvent::Pull(PullEvent::Paid | PullEvent::Connected(_)));
+        request.is_answered |= !matches!(event, RequestEvent::Pull(PullEvent::Paid));
         match event {
             RequestEvent::Pull(PullEvent::Paid) => _ = self.unpaid.take_if(|unpaid| *unpaid == holder),
-            RequestEvent::Pull(PullEvent::Connected(connection)) => request.connection = Some(connection),
             RequestEvent::Pull(PullEvent::Queued) => self.plan.queued(now, holder),
             RequestEvent::Pull(PullEvent::Receiving { at, bytes }) => {
                 let slot = *request.arriving.insert(request.slots[at].0);
@@ -331,6 +322,7 @@ impl<'a> FetchDriver<'a> {
                     tracing::debug!(?holder, %why, "a request failed");
                     if matches!(why, PullError::Lost(_)) {
                         self.deprioritise(holder);
+                        self.fetcher.client.node.role.start_afresh(&self.peers[&holder]);
                     }
                 }
                 // If all that was wanted has arrived, the plan has closed the request already, and this is no failure.
@@ -367,6 +359,12 @@ impl<'a> FetchDriver<'a> {
                 (0, bytes.saturating_sub(self.arrived_bytes + partial), bytes)
             }
         };
+        // Sizes are a producer's claim, so a fetch lacks something for as long as any piece is not here.
+        let is_here = match self.reporting {
+            Reporting::Together { .. } => self.plan.is_complete(),
+            _ => self.plan.is_here(slot),
+        };
+        let missing_bytes = if is_here { 0 } else { missing_bytes.max(1) };
         let update = |missing: &mut Missing| missing.set_bytes(source, missing_bytes, bytes);
         self.fetcher
             .client

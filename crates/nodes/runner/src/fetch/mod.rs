@@ -11,7 +11,7 @@ use std::{io, sync::Arc};
 
 use assay_commitment::{Piece, PieceRef, PieceTable, Root};
 use assay_dataflow::{ReadSet, TaskId};
-use assay_protocol::{Peer, Source, is_shared_attachment};
+use assay_protocol::{Missing, Peer, Source, is_shared_attachment};
 use futures::{StreamExt, TryStreamExt, stream};
 
 pub use self::sources::Sources;
@@ -21,13 +21,13 @@ use self::{
     sources::SourceRef,
 };
 use crate::{
-    FetchedOutput, TaskInputs, UploadKind,
+    FetchedOutput, TaskInputs,
     error::StepError,
     output_store::InputCache,
-    peer::{PeerClient, PieceLocation, WantedPiece},
+    transfer::{PeerClient, PieceLocation, UploadKind, WantedPiece},
 };
 
-/// How many input parts a notary reads from the store at once, for a run of its own.
+/// How many input parts are read at once from a store that is at hand.
 const STORE_READS_MAX: usize = 4;
 
 /// Fetches pieces for one attempt, into its input cache.
@@ -78,7 +78,7 @@ impl Fetcher<'_> {
                 match names.look_up(slot, source)? {
                     Some(name) => driver.want(
                         slot,
-                        WantedPiece { location: PieceLocation::Output { task, piece }, name },
+                        WantedPiece::new(PieceLocation::Output { task, piece }, name),
                         &source.holders,
                     ),
                     None => driver.forget(slot),
@@ -107,9 +107,8 @@ impl Fetcher<'_> {
             let source = sources.known()[0].clone().expect("the source was waited for");
             let table = self.table(task, &source).await?;
             let slots = choose(&table);
-            let want = |&piece: &u32| WantedPiece {
-                location: PieceLocation::Output { task, piece },
-                name: table.0[piece as usize],
+            let want = |&piece: &u32| {
+                WantedPiece::new(PieceLocation::Output { task, piece }, table.0[piece as usize])
             };
             let wants: Vec<_> = slots.iter().map(want).collect();
             if let Some(pieces) = self.under_root(source.root, &wants, sources).await? {
@@ -136,10 +135,8 @@ impl Fetcher<'_> {
     ) -> io::Result<Option<Vec<Piece>>> {
         let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
         let mut driver = FetchDriver::new(self, wants.len(), Reporting::Together { bytes });
-        self.client
-            .node
-            .attempt_table
-            .note_progress(self.client.capability.body.attempt, |missing| missing.set_bytes(0, bytes, bytes));
+        let (attempt_table, attempt) = (&self.client.node.attempt_table, self.client.capability.body.attempt);
+        attempt_table.note_progress(attempt, |missing| missing.set(0, Missing::WHOLE));
         sources.catch_up();
         while let Some(source) = sources.known()[0].clone().filter(|source| source.root == root) {
             for (slot, &want) in wants.iter().enumerate() {
@@ -147,6 +144,7 @@ impl Fetcher<'_> {
             }
             loop {
                 if driver.is_complete() {
+                    attempt_table.note_progress(attempt, |missing| missing.set(0, 0));
                     return Ok(Some(driver.into_pieces()));
                 }
                 tokio::select! {
@@ -165,15 +163,15 @@ impl Fetcher<'_> {
         inputs: Vec<(PieceRef, Vec<Peer>)>,
     ) -> io::Result<Vec<Piece>> {
         let (node, job) = (self.client.node, self.client.capability.body.job);
-        if let Some(notary_service) = node.notary_service() {
-            let reads = stream::iter(inputs).map(|(name, _)| notary_service.input(job, kind, name));
+        if let Some(store) = node.role.store() {
+            let reads = stream::iter(inputs).map(|(name, _)| store.input(job, kind, name));
             return reads.buffered(STORE_READS_MAX).try_collect().await;
         }
         let mut driver = FetchDriver::new(self, inputs.len(), Reporting::Silent);
         for (slot, (name, mut holders)) in inputs.into_iter().enumerate() {
             holders.retain(|holder| holder.id != node.key.id());
             holders.extend(node.roster().notaries_for(name.hash).iter().map(|notary| notary.peer.clone()));
-            driver.want(slot, WantedPiece { location: PieceLocation::Input(kind), name }, &holders);
+            driver.want(slot, WantedPiece::new(PieceLocation::Input(kind), name), &holders);
         }
         while !driver.is_complete() {
             driver.advance().await?;

@@ -20,7 +20,7 @@ use futures::{FutureExt, future::BoxFuture};
 
 use crate::{
     error::StepError,
-    peer::{BATCH_MAX, PeerClient},
+    transfer::{BATCH_MAX, PeerClient},
 };
 
 /// While mappers are still finishing one by one, a reducer asks about them at most this often. For 2,000

@@ -1,6 +1,6 @@
 //! A runner's downlink, shared evenly among the transfers that are delivering.
 //!
-//! A download limit is kept by reading slowly, so that QUIC's flow control holds the sender back. But the first window
+//! A download limit is kept by reading slowly, so that flow control holds the sender back. But the first window
 //! of each reply arrives as fast as its holder likes, and most replies are no longer than that. So requests are paced
 //! too, at the rate at which the limit would pass their first windows.
 //!

@@ -1,29 +1,21 @@
-//! A runner's connections to other runners, and how it shares its bandwidth among them.
+//! How a runner shares its bandwidth among other runners.
 
 mod downlink;
 mod uplink;
 
-use std::{
-    collections::HashMap,
-    sync::Mutex,
-    time::{Duration, Instant},
-};
+use std::{collections::HashMap, sync::Mutex, time::Instant};
 
 use assay_commitment::NodeId;
 use assay_limits::RateLimiter;
-use assay_net::ConnectionPool;
+use assay_liveness::LEASE;
 
 pub use self::{
     downlink::{AwaitedReply, Downlink, DownlinkShare},
-    uplink::{COPIED_BYTES_MAX, Uplink, UplinkReply},
+    uplink::{Uplink, UplinkReply},
 };
 
-/// How long a notary that failed us is asked last. Nobody tells a runner that a notary has died.
-const DEPRIORITISED_FOR: Duration = Duration::from_secs(30);
-
-/// The connections and rate limiters that all of a runner's attempts share.
+/// The rate limiters that all of a runner's attempts share.
 pub struct PeerLinks {
-    pub pool: ConnectionPool,
     /// For traffic that counts against the runner's limits.
     pub metered: PeerLink,
     /// For traffic between two notaries.
@@ -38,9 +30,8 @@ pub struct PeerLink {
 }
 
 impl PeerLinks {
-    pub fn new(pool: ConnectionPool, up: RateLimiter, down: RateLimiter) -> Self {
+    pub fn new(up: RateLimiter, down: RateLimiter) -> Self {
         Self {
-            pool,
             metered: PeerLink { up: up.into(), down: down.into() },
             unmetered: PeerLink { up: RateLimiter::default().into(), down: RateLimiter::default().into() },
             deprioritised_at: Mutex::default(),
@@ -52,16 +43,13 @@ impl PeerLinks {
         (self.metered.up.limiter.bytes(), self.metered.down.limiter.bytes())
     }
 
-    /// Notes that a notary has failed to answer, so that it is asked last for a while.
+    /// Notes that a notary has failed to answer, so that it is asked last for one lease. Nobody tells a runner that a
+    /// notary has died.
     pub fn deprioritise(&self, notary: NodeId) {
         self.deprioritised_at.lock().unwrap().insert(notary, Instant::now());
     }
 
     pub fn is_deprioritised(&self, notary: NodeId) -> bool {
-        self.deprioritised_at
-            .lock()
-            .unwrap()
-            .get(&notary)
-            .is_some_and(|since| since.elapsed() < DEPRIORITISED_FOR)
+        self.deprioritised_at.lock().unwrap().get(&notary).is_some_and(|since| since.elapsed() < LEASE)
     }
 }

@@ -6,7 +6,7 @@
 //! keeps up. Otherwise the next in the queue gets the quantum, so the link is never idle for a slow reader or disk.
 //!
 //! The runner's own requests and table uploads go to the limiter directly. There they alternate with the dispatcher,
-//! and so overtake all queued pieces. Without a limit nothing queues, and all is sent as QUIC allows.
+//! and so overtake all queued pieces. Without a limit nothing queues, and all is sent as fast as the connection takes it.
 
 use std::{collections::HashMap, io, sync::Mutex, time::Duration};
 
@@ -18,10 +18,6 @@ use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
     sync::{Notify, oneshot},
 };
-
-/// QUIC copies a write up to this length, where it would keep a reference to a longer one. We then cannot tell when it
-/// has been acknowledged (see `peer/send_buffer.rs`).
-pub const COPIED_BYTES_MAX: usize = 1452;
 
 /// The sending side of a runner's link. The default has no limit.
 #[derive(Default)]
@@ -135,22 +131,21 @@ impl UplinkReply<'_> {
         self.run_bytes = self.run_bytes.saturating_add(piece.bytes);
     }
 
-    /// Writes these bytes, a quantum at a time.
+    /// Writes these bytes, a quantum at a time, and flushes them.
     pub async fn write(&mut self, to: &mut (impl AsyncWrite + Unpin), mut bytes: &[u8]) -> io::Result<()> {
         if !self.link.is_limited() {
-            return self.link.limiter.write_all(to, bytes).await;
+            self.link.limiter.write_all(to, bytes).await?;
+            return to.flush().await;
         }
         while !bytes.is_empty() {
-            // The last quantum takes in a short remainder, so that the write ends with a slice that QUIC does not copy.
-            let quantum = self.link.limiter.quantum();
-            let length = if bytes.len() > quantum + COPIED_BYTES_MAX { quantum } else { bytes.len() };
+            let length = bytes.len().min(self.link.limiter.quantum());
             if length > self.granted_bytes {
                 self.wait_for_grant(length - self.granted_bytes).await;
             }
             self.granted_bytes -= length;
             to.write_all(bytes.split_off(..length).expect("it is within the slice")).await?;
         }
-        Ok(())
+        to.flush().await
     }
 
     async fn wait_for_grant(&mut self, bytes: usize) {

@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use assay_commitment::{Decoder, Extent, Piece, PieceRef};
+use assay_commitment::{Decoder, Extent, Piece, PieceRef, Position};
 use tempfile::NamedTempFile;
 
 use super::{HeldOutput, OutputStore, budget::Allocation, check};
@@ -18,6 +18,8 @@ const SHARED_BYTES_MAX: u64 = 128 << 10;
 #[derive(Default)]
 pub struct InputCache {
     pieces: Mutex<HashMap<PieceRef, (Piece, Backing)>>,
+    /// The verified beginnings of pieces whose transfer broke.
+    unfinished: Mutex<HashMap<PieceRef, (Decoder, Backing)>>,
     /// The free end of the shared file.
     shared: Mutex<Option<Extent>>,
     /// Its pieces may wait for hours, so they take no memory.
@@ -44,6 +46,7 @@ impl InputCache {
     }
 
     pub fn insert(&self, piece: Piece, backing: Backing) {
+        self.unfinished.lock().unwrap().remove(&piece.name());
         self.pieces.lock().unwrap().entry(piece.name()).or_insert((piece, backing));
     }
 
@@ -55,8 +58,12 @@ impl InputCache {
         lender.get(name).inspect(|piece| self.insert(piece.clone(), Backing::Prefetched(lender)))
     }
 
-    /// Makes room for a piece that is about to arrive.
-    pub fn expect(&self, output_store: &OutputStore, name: PieceRef) -> io::Result<(Decoder, Backing)> {
+    /// Prepares for a piece that is about to be asked for. It takes over whatever a broken transfer has left.
+    pub fn expect(&self, name: PieceRef) -> Arrival<'_> {
+        Arrival { cache: self, name, begun: self.unfinished.lock().unwrap().remove(&name) }
+    }
+
+    fn make_room(&self, output_store: &OutputStore, name: PieceRef) -> io::Result<(Decoder, Backing)> {
         if !self.is_on_disk
             && let Some(allocation) = output_store.allocate(&output_store.input_memory, name.bytes)
         {
@@ -91,6 +98,48 @@ impl InputCache {
                 }
                 _ => {}
             }
+        }
+    }
+}
+
+/// A piece on its way into an [`InputCache`]. If this is dropped half way, the cache keeps what has been verified.
+pub struct Arrival<'a> {
+    cache: &'a InputCache,
+    name: PieceRef,
+    begun: Option<(Decoder, Backing)>,
+}
+
+impl Arrival<'_> {
+    /// Where the sender must begin.
+    pub fn position(&self) -> Position {
+        self.begun.as_ref().map_or_else(Position::default, |(decoder, _)| decoder.position())
+    }
+
+    /// How many of the piece's bytes are here.
+    pub fn bytes(&self) -> u64 {
+        self.begun.as_ref().map_or(0, |(decoder, _)| decoder.bytes())
+    }
+
+    /// Takes from the front of `input` as much as belongs to the piece. Returns whether it is now in the cache.
+    pub fn feed(&mut self, output_store: &OutputStore, input: &mut &[u8]) -> io::Result<bool> {
+        let (mut decoder, backing) =
+            self.begun.take().map_or_else(|| self.cache.make_room(output_store, self.name), Ok)?;
+        match decoder.feed(input)? {
+            Some(piece) => self.cache.insert(piece, backing),
+            None => self.begun = Some((decoder, backing)),
+        }
+        Ok(self.begun.is_none())
+    }
+}
+
+impl Drop for Arrival<'_> {
+    fn drop(&mut self) {
+        let Some((mut decoder, backing)) = self.begun.take() else { return };
+        decoder.discard_unverified();
+        let mut unfinished = self.cache.unfinished.lock().unwrap();
+        let is_furthest = unfinished.get(&self.name).is_none_or(|(other, _)| other.bytes() < decoder.bytes());
+        if is_furthest && self.cache.get(self.name).is_none() {
+            unfinished.insert(self.name, (decoder, backing));
         }
     }
 }

@@ -32,7 +32,7 @@ use self::{
     record::{RecordFile, RecordHeader},
 };
 pub use self::{
-    input_cache::InputCache,
+    input_cache::{Arrival, InputCache},
     output::{HeldOutput, JobOutputs},
     writer::OutputWriter,
 };

@@ -7,7 +7,7 @@ use assay_dataflow::JobId;
 use assay_protocol::{AttemptId, Prefetch};
 
 use super::{InputCache, OutputStore};
-use crate::UploadKind;
+use crate::transfer::UploadKind;
 
 /// The pieces of one prefetch.
 pub(super) struct Prefetched {

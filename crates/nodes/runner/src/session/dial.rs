@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
 use super::{MESSAGE_BYTES_MAX, SessionError};
-use crate::{JoinError, node::RunnerNode, roster};
+use crate::{JoinError, node::RunnerNode};
 
 /// A runner of the wrong release may wait for months, so it waits this many times the usual pause: a minute on average.
 const INCOMPATIBLE_PAUSE_FACTOR: u32 = 16;
@@ -84,9 +84,7 @@ impl<'a> Dialler<'a> {
                     }
                 }
             }
-            if node.notary_service().is_none()
-                && let Some(newer) = Box::pin(roster::newer_from_relay(&node.endpoint, &node.roster())).await
-            {
+            if let Some(newer) = node.role.newer_roster(&node.roster()).await {
                 tracing::info!("the grid has other coordinators now");
                 node.set_roster(newer);
                 pause = Duration::ZERO;
@@ -121,7 +119,7 @@ async fn within<T>(limit: Duration, step: impl Future<Output = Result<T, Error>>
 async fn join(node: &RunnerNode, coordinator: &Member, dial: Duration) -> Result<Stream, SessionError> {
     let mut stream =
         within(dial, node.https.open_stream(&coordinator.peer, coordinator_path::SESSION)).await?;
-    let join = Join { build: node.build.clone(), invitation: node.role.invitation() };
+    let join = Join { build: node.build.clone(), invitation: node.membership.invitation() };
     write_frame(&mut stream, &ToCoordinator::Join(join)).await?;
     loop {
         // A new worker's enrolment has to be logged first, which may take an election.

@@ -11,12 +11,12 @@ use std::{
 
 use assay_commitment::{Piece, PieceRef, PieceTable, Root, SecretKey, Signed};
 use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
+use assay_notary::NotaryService;
 use assay_program::{
     Catalog, CutError, CutOptions, Emit, Fault, InputFile, InputSummary, Program, Sink, Workspace,
 };
 use assay_protocol::{FetchCapability, Finding, TableAck};
-
-use crate::{Attempt, NotaryService, UploadKind, async_trait};
+use assay_runner::{Attempt, LocalStore, async_trait, transfer::UploadKind};
 
 pub const MAPPERS: u32 = 3;
 pub const REDUCERS: u32 = 8;
@@ -123,6 +123,11 @@ impl NotaryService for MemoryNotary {
         Ok(Finding::Persisted { root: attempt.output().await?.root })
     }
 
+    fn forget(&self, _: JobId) {}
+}
+
+#[async_trait]
+impl LocalStore for MemoryNotary {
     async fn input(&self, _: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
         let part = self.parts.lock().unwrap().get(&name).filter(|_| kind == UploadKind::Part).cloned();
         part.ok_or(io::ErrorKind::NotFound.into())
@@ -134,6 +139,10 @@ impl NotaryService for MemoryNotary {
 
     async fn table(&self, _: JobId, root: Root) -> io::Result<Arc<PieceTable>> {
         self.tables.lock().unwrap().get(&root).cloned().ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    async fn pieces_of(&self, _: &FetchCapability) -> io::Result<u32> {
+        Ok(REDUCERS)
     }
 
     async fn store_table(
@@ -153,6 +162,4 @@ impl NotaryService for MemoryNotary {
             changed: None,
         }))
     }
-
-    fn forget(&self, _: JobId) {}
 }

@@ -1,4 +1,4 @@
-//! Real runners on loopback. They are inside the crate so that a test can speak the peer protocol as an attacker.
+//! Real runners on loopback. Some tests speak the protocol between them, as an attacker would.
 
 mod churn;
 mod commit_rules;

@@ -9,19 +9,24 @@ use std::{
 };
 
 use assay_commitment::{Encoder, Hash, Piece, PieceRef, PieceTable, SecretKey, Signed};
+use assay_https::{Client, Request, body_reader};
 use assay_net::{Error, encode_frame, read_frame};
 use assay_protocol::{
     AttemptKind, Commitment, FailureKind, FetchCapability, Peer, Report, TableLocation, manifest,
 };
+use tokio::io::AsyncReadExt;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    grid::{JOB, bind, low_memory, new_key},
+    grid::{JOB, bind, low_memory, new_key, worker_setup},
     *,
 };
-use crate::{
-    Runner, RunnerRole, RunnerSetup, UploadKind,
-    peer::{ALPN, PIECE_FOLLOWS, PIECE_MISSING, PeerQuery, PieceLocation, WantedPiece},
+use assay_runner::{
+    PEER_ALPN, Runner,
+    transfer::{
+        COLUMN_PATH, ColumnQuery, PIECE_FOLLOWS, PIECE_MISSING, PIECES_PATH, PieceLocation, STORE_TABLE_PATH,
+        TABLE_PATH, UploadKind, WantedPiece,
+    },
 };
 
 fn table_of(part: &[u8]) -> PieceTable {
@@ -60,13 +65,13 @@ async fn a_long_table_is_with_a_notary_before_its_root_is_reported() {
 /// A holder that sends well-formed pieces of the right size, with other bytes in them.
 async fn forger(forgeries: Arc<AtomicUsize>) -> (Peer, AbortOnDropHandle<()>) {
     let endpoint = bind(&new_key()).await;
-    let (peer, listener) = (endpoint.peer(), endpoint.listen(ALPN, 8));
+    let (peer, listener) = (endpoint.peer(), endpoint.listen(PEER_ALPN, 8));
     let serve = listener.serve(move |connection| {
         let forgeries = forgeries.clone();
         async move {
             while let Ok((mut send, mut receive)) = connection.accept().await {
                 let _: Signed<FetchCapability> = read_frame(&mut receive, 1000).await.unwrap();
-                let Ok(PeerQuery::Pieces(wants)) = read_frame(&mut receive, 1000).await else { return };
+                let Ok(wants) = read_frame::<Vec<WantedPiece>>(&mut receive, 1000).await else { return };
                 for want in wants {
                     let (mut wire, forged) =
                         (vec![PIECE_FOLLOWS], Piece::from_bytes(vec![0; want.name.bytes as usize]));
@@ -132,19 +137,33 @@ async fn a_corrupt_output_is_dropped_and_not_served() {
     assert_eq!(mapper.runner.status().outputs, 0);
 }
 
-/// Everything that a holder sends back for one query.
+/// Everything that a worker sends back for one request.
 pub async fn query(
     from: &SecretKey,
     holder: &Peer,
     capability: &Signed<FetchCapability>,
-    query: &PeerQuery,
+    wants: &[WantedPiece],
 ) -> Result<Vec<u8>, Error> {
     let endpoint = bind(from).await;
-    let (mut send, mut receive) = endpoint.connect(holder, ALPN).await?.open().await?;
-    let request =
-        [encode_frame(capability), encode_frame(query), encode_frame(&PieceTable::default())].concat();
-    send.write_all(&request).await.map_err(std::io::Error::from)?;
+    let (mut send, mut receive) = endpoint.connect(holder, PEER_ALPN).await?.open().await?;
+    send.write_all(&[encode_frame(capability), encode_frame(wants)].concat())
+        .await
+        .map_err(std::io::Error::from)?;
     Ok(receive.read_to_end(usize::MAX).await.map_err(std::io::Error::other)?)
+}
+
+/// Everything that a notary sends back for one request, or `None` if it refuses.
+pub async fn query_notary(
+    from: &SecretKey,
+    (notary, path): (&Peer, &str),
+    capability: &Signed<FetchCapability>,
+    frames: &[u8],
+) -> Option<Vec<u8>> {
+    let request = Request::post(path).body([&encode_frame(capability), frames].concat().into()).unwrap();
+    let response = Client::new(from, Default::default()).send(notary, request).await.ok()?;
+    let mut reply = Vec::new();
+    body_reader(response.into_body()).read_to_end(&mut reply).await.unwrap();
+    Some(reply)
 }
 
 #[tokio::test]
@@ -153,10 +172,7 @@ async fn a_holder_serves_only_what_the_bearers_own_capability_allows() {
     let (mut mapper, me) = (grid.worker().await, new_key());
     grid.map(&mut mapper, 0, &part(0)).await;
     let name = table_of(&part(0)).0[REDUCER.index as usize];
-    let piece = PeerQuery::Pieces(vec![WantedPiece {
-        location: PieceLocation::Output { task: MAPPER, piece: REDUCER.index },
-        name,
-    }]);
+    let piece = vec![WantedPiece::new(PieceLocation::Output { task: MAPPER, piece: REDUCER.index }, name)];
     let ask =
         async |capability: Signed<FetchCapability>| query(&me, &mapper.peer(), &capability, &piece).await;
 
@@ -184,14 +200,14 @@ async fn a_holder_serves_only_what_the_bearers_own_capability_allows() {
 async fn a_holder_that_has_just_started_judges_no_capability_until_it_has_heard_the_time() {
     let (mut grid, _notary) = Grid::start().await;
     let (key, me, dir) = (new_key(), new_key(), tempfile::TempDir::new().unwrap());
-    let (endpoint, role) = (bind(&key).await, RunnerRole::Worker(grid.roster.invitation(Hash([0; 32]))));
-    let (holder, toy) = (endpoint.peer(), Arc::new(toy::Toy::default()));
-    let _runner = Runner::start(RunnerSetup::new(key, endpoint, dir.path().into(), toy, role)).await.unwrap();
+    let setup = worker_setup(key, dir.path().into(), grid.roster.invitation(Hash([0; 32]))).await;
+    let holder = setup.role.peer();
+    let _runner = Runner::start(setup).await.unwrap();
 
     let genuine = grid.capability(&me, REDUCER, AttemptKind::Produce);
     let expired = grid.key.sign(FetchCapability { expires: TIME - 1, ..genuine.body.clone() });
     let is_served =
-        async |capability| query(&me, &holder, capability, &PeerQuery::Pieces(vec![])).await.is_ok();
+        async |capability| query(&me, &holder, capability, &Vec::<WantedPiece>::new()).await.is_ok();
     let late_welcome = async {
         tokio::time::sleep(Duration::from_secs(2)).await;
         grid.admit().await
@@ -218,10 +234,10 @@ async fn a_good_capability_does_not_vouch_for_the_next_on_its_connection() {
     let (mut grid, _notary) = Grid::start().await;
     let (holder, me) = (grid.worker().await, new_key());
     let endpoint = bind(&me).await;
-    let connection = endpoint.connect(&holder.peer(), ALPN).await.unwrap();
+    let connection = endpoint.connect(&holder.peer(), PEER_ALPN).await.unwrap();
     let is_served = async |capability: &Signed<FetchCapability>| {
         let (mut send, mut receive) = connection.open().await.unwrap();
-        send.write_all(&[encode_frame(capability), encode_frame(&PeerQuery::Pieces(vec![]))].concat())
+        send.write_all(&[encode_frame(capability), encode_frame(&Vec::<WantedPiece>::new())].concat())
             .await
             .unwrap();
         receive.read_to_end(0).await.is_ok()
@@ -237,28 +253,36 @@ async fn a_notary_answers_only_what_the_capability_allows() {
     let (mut grid, notary) = Grid::start().await;
     let (mut mapper, me) = (grid.worker().await, new_key());
     let root = grid.map(&mut mapper, 0, &part(0)).await.root;
-    let ask = async |task, kind, asked: &PeerQuery| {
-        query(&me, &notary.peer(), &grid.capability(&me, task, kind), asked).await.unwrap()
+    let ask = async |task, kind, (path, frames): &(&str, Vec<u8>)| {
+        query_notary(&me, (&notary.peer(), path), &grid.capability(&me, task, kind), frames).await
     };
-    let is_granted =
-        |reply: Vec<u8>| postcard::from_bytes::<Result<(), String>>(&reply[4..]).unwrap().is_ok();
 
-    let input = PeerQuery::Pieces(vec![WantedPiece {
-        location: PieceLocation::Input(UploadKind::Part),
-        name: PieceRef::of(&part(0)),
-    }]);
-    assert!(ask(MAPPER, AttemptKind::Audit, &input).await.len() > PART_BYTES);
-    assert_eq!(ask(REDUCER, AttemptKind::Produce, &input).await, [PIECE_MISSING]);
+    let want = WantedPiece::new(PieceLocation::Input(UploadKind::Part), PieceRef::of(&part(0)));
+    let input = (PIECES_PATH, encode_frame(&vec![want]).to_vec());
+    assert!(ask(MAPPER, AttemptKind::Audit, &input).await.unwrap().len() > PART_BYTES);
+    assert_eq!(ask(REDUCER, AttemptKind::Produce, &input).await.unwrap(), [PIECE_MISSING]);
 
-    let column = PeerQuery::Column { piece: REDUCER.index, roots: vec![root] };
-    assert!(is_granted(ask(REDUCER, AttemptKind::Audit, &column).await));
-    assert!(!is_granted(ask(TaskId::new(1, 4), AttemptKind::Audit, &column).await));
+    let column =
+        (COLUMN_PATH, encode_frame(&ColumnQuery { piece: REDUCER.index, roots: vec![root] }).to_vec());
+    assert!(ask(REDUCER, AttemptKind::Audit, &column).await.is_some());
+    assert!(ask(TaskId::new(1, 4), AttemptKind::Audit, &column).await.is_none());
 
-    assert!(is_granted(ask(MAPPER, AttemptKind::Copy, &PeerQuery::Table(root)).await));
-    assert!(!is_granted(ask(MAPPER, AttemptKind::Audit, &PeerQuery::Table(root)).await));
+    let table = (TABLE_PATH, encode_frame(&root).to_vec());
+    assert!(ask(MAPPER, AttemptKind::Copy, &table).await.is_some());
+    assert!(ask(MAPPER, AttemptKind::Audit, &table).await.is_none());
 
-    assert!(is_granted(ask(MAPPER, AttemptKind::Produce, &PeerQuery::StoreTable { replaces: None }).await));
-    assert!(!is_granted(ask(MAPPER, AttemptKind::Audit, &PeerQuery::StoreTable { replaces: None }).await));
+    let store =
+        |table: PieceTable| (STORE_TABLE_PATH, [encode_frame(&None::<Hash>), encode_frame(&table)].concat());
+    assert!(ask(MAPPER, AttemptKind::Produce, &store(table_of(&part(1)))).await.is_some());
+    assert!(ask(MAPPER, AttemptKind::Audit, &store(table_of(&part(1)))).await.is_none());
+    assert!(ask(MAPPER, AttemptKind::Produce, &store(PieceTable(vec![want.name; 1000]))).await.is_none());
+
+    let genuine = grid.capability(&me, MAPPER, AttemptKind::Audit);
+    let stolen = grid.capability(&new_key(), MAPPER, AttemptKind::Audit);
+    let expired = grid.key.sign(FetchCapability { expires: TIME - 1, ..genuine.body.clone() });
+    for capability in [me.sign(genuine.body), stolen, expired] {
+        assert_eq!(query_notary(&me, (&notary.peer(), input.0), &capability, &input.1).await, None);
+    }
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use assay_commitment::Root;
 use assay_protocol::{AttemptKind, FailureKind, Report};
 
 use super::{grid::low_memory, *};
-use crate::Limits;
+use assay_runner::Limits;
 
 #[tokio::test]
 async fn little_memory_changes_no_root() {

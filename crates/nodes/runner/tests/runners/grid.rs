@@ -1,31 +1,33 @@
 //! The harness: real runners on loopback, with the test playing both coordinators.
 
 use std::{
+    collections::HashMap,
     fs,
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use assay_commitment::{Hash, Piece, PieceTable, SecretKey, Signed};
+use assay_commitment::{Hash, NodeId, Piece, PieceTable, SecretKey, Signed};
 use assay_dataflow::{JobId, TaskId};
 use assay_https::{NodeRoutes, Server, Stream, StreamListener, read_frame, write_frame};
 use assay_limits::RateLimiter;
 use assay_net::{Config, Endpoint};
+use assay_notary::NotaryRole;
 use assay_protocol::{
     Answer, Assignment, AttemptId, AttemptKind, FailureKind, FetchCapability, Inventory, Member, Missing,
     Peer, Report, Roster, Source, TableLocation, ToCoordinator, ToRunner, Welcome, coordinator_path,
 };
+use assay_runner::{Limits, Membership, Peers, Role, Runner, RunnerSetup};
 use axum::Router;
 use tempfile::TempDir;
 use tokio::{sync::mpsc, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::toy::{self, MemoryNotary, Toy};
-use crate::{Limits, Runner, RunnerRole, RunnerSetup};
 
 pub const JOB: JobId = JobId(7);
 /// The grid's clock, which is decades from that of the machine.
@@ -40,8 +42,16 @@ pub struct Grid {
     pub notary_service: Arc<MemoryNotary>,
     coordinators: [(Peer, StreamListener); 2],
     attempts: AtomicU64,
+    pub sessions: Sessions,
     /// The upload limit of the next runner.
     upload: Option<u64>,
+}
+
+/// Where to pass a summons on to each runner, and who has been summoned without having a session.
+#[derive(Clone, Default)]
+pub struct Sessions {
+    down: Arc<Mutex<HashMap<NodeId, mpsc::UnboundedSender<ToRunner>>>>,
+    pub summoned_in_vain: Arc<Mutex<Vec<NodeId>>>,
 }
 
 /// A runner, and the coordinator's end of its session.
@@ -78,6 +88,16 @@ async fn coordinator() -> (Peer, StreamListener) {
     (peer, listener)
 }
 
+/// The setup of a worker that the harness does not start.
+pub async fn worker_setup(
+    key: SecretKey,
+    dir: PathBuf,
+    invitation: assay_protocol::Invitation,
+) -> RunnerSetup {
+    let role = Arc::new(Peers::new(bind(&key).await));
+    RunnerSetup::new(key, dir, Arc::new(Toy::default()), Membership::Invited(invitation), role)
+}
+
 pub fn noise(seed: u32, bytes: usize) -> Vec<u8> {
     let mut noise = vec![0; bytes];
     blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(&mut noise);
@@ -94,24 +114,29 @@ impl Grid {
     pub async fn start() -> (Self, Node) {
         let coordinators = [coordinator().await, coordinator().await];
         let (key, notary_key) = (new_key(), new_key());
-        let notary = bind(&notary_key).await;
+        let server = Server::bind(([127, 0, 0, 1], 0).into(), None).await.unwrap();
+        let notary = Peer::open(notary_key.id(), vec![server.address().unwrap()]);
         let member = |peer| Member { name: "node".into(), peer, url: String::new() };
         let roster = Roster {
             changes: Default::default(),
             grid_key: key.id(),
             relay: None,
             coordinators: coordinators.iter().map(|(peer, _)| member(peer.clone())).collect(),
-            notaries: vec![member(notary.peer())],
+            notaries: vec![member(notary.clone())],
         };
         let notary_service = Arc::new(MemoryNotary {
             key: notary_key.clone(),
             parts: Default::default(),
             tables: Default::default(),
         });
-        let role = RunnerRole::Notary { roster: roster.clone(), notary_service: notary_service.clone() };
-        let mut grid =
-            Self { key, roster, notary_service, coordinators, attempts: AtomicU64::new(0), upload: None };
-        let notary = grid.launch(notary_key, notary, TempDir::new().unwrap(), role, Limits::notary(4)).await;
+        let (role, router) = NotaryRole::new(notary, notary_service.clone(), 1);
+        let routes = NodeRoutes::new(notary_key.clone(), router);
+        tokio::spawn(server.with_nodes(routes).serve(Default::default()));
+        let (membership, limits) =
+            (Membership::Listed(roster.clone()), Limits { cores: 4, ..Limits::worker() });
+        let (attempts, sessions) = Default::default();
+        let mut grid = Self { key, roster, notary_service, coordinators, attempts, sessions, upload: None };
+        let notary = grid.launch(notary_key, TempDir::new().unwrap(), (membership, role), limits).await;
         (grid, notary)
     }
 
@@ -135,20 +160,21 @@ impl Grid {
     }
 
     async fn worker_from(&mut self, key: SecretKey, dir: TempDir, limits: Limits) -> Node {
-        let (endpoint, role) = (bind(&key).await, RunnerRole::Worker(self.roster.invitation(Hash([0; 32]))));
-        self.launch(key, endpoint, dir, role, limits).await
+        let (endpoint, invited) =
+            (bind(&key).await, Membership::Invited(self.roster.invitation(Hash([0; 32]))));
+        let role = Arc::new(Peers::new(endpoint.clone()));
+        self.launch(key, dir, (invited, role), limits).await
     }
 
     async fn launch(
         &mut self,
         key: SecretKey,
-        endpoint: Endpoint,
         dir: TempDir,
-        role: RunnerRole,
+        (membership, role): (Membership, Arc<dyn Role>),
         limits: Limits,
     ) -> Node {
         let toy = Toy::default();
-        let setup = RunnerSetup::new(key.clone(), endpoint, dir.path().into(), Arc::new(toy.clone()), role);
+        let setup = RunnerSetup::new(key.clone(), dir.path().into(), Arc::new(toy.clone()), membership, role);
         let runner = Runner::start(RunnerSetup { limits, up: RateLimiter::new(self.upload.take()), ..setup })
             .await
             .unwrap();
@@ -166,11 +192,11 @@ impl Grid {
     pub async fn admit(&mut self) -> (usize, Session, Inventory) {
         loop {
             let [(_, first), (_, second)] = &mut self.coordinators;
-            let (coordinator, (_, stream)) = tokio::select! {
+            let (coordinator, (caller, stream)) = tokio::select! {
                 opened = first.accept() => (0, opened.unwrap()),
                 opened = second.accept() => (1, opened.unwrap()),
             };
-            let mut session = Session::over(stream);
+            let mut session = Session::over(caller.id, stream, self.sessions.clone());
             let _ = session.down.send(ToRunner::Welcome(Welcome {
                 protocol: assay_protocol::PROTOCOLS.newest,
                 build: assay_protocol::Build::current([]),
@@ -231,16 +257,30 @@ impl Grid {
     }
 }
 
+impl Sessions {
+    fn summon(&self, notary: NodeId, worker: NodeId, id: u64) {
+        match self.down.lock().unwrap().get(&worker) {
+            Some(down) => drop(down.send(ToRunner::Summoned { notary, id })),
+            None => self.summoned_in_vain.lock().unwrap().push(worker),
+        }
+    }
+}
+
 impl Session {
-    fn over(stream: Stream) -> Self {
+    fn over(runner: NodeId, stream: Stream, sessions: Sessions) -> Self {
         let ((down, mut to_runner), (from_runner, up)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+        sessions.down.lock().unwrap().insert(runner, down.clone());
         let pump = tokio::spawn(async move {
             let (mut receive, mut send) = tokio::io::split(stream);
             let listen = async {
                 while let Ok(message) = read_frame(&mut receive, 1 << 20).await {
-                    if !matches!(message, ToCoordinator::Heartbeat | ToCoordinator::Join(_)) {
-                        let _ = from_runner.send(message);
+                    match message {
+                        ToCoordinator::Heartbeat | ToCoordinator::Join(_) => {}
+                        ToCoordinator::Report(Report::Summon { worker, id }) => {
+                            sessions.summon(runner, worker, id)
+                        }
+                        message => drop(from_runner.send(message)),
                     }
                 }
             };

@@ -9,10 +9,7 @@ use super::{
     grid::{JOB, eventually, new_key},
     *,
 };
-use crate::{
-    UploadKind,
-    peer::{PIECE_MISSING, PeerQuery, PieceLocation, WantedPiece},
-};
+use assay_runner::transfer::{PIECE_MISSING, PieceLocation, UploadKind, WantedPiece};
 
 #[tokio::test]
 async fn a_reader_waits_in_a_busy_holders_queue_for_longer_than_any_timeout_and_nothing_is_sent_twice() {
@@ -80,8 +77,7 @@ async fn a_tasks_parts_come_from_a_volunteer_that_ran_it_and_otherwise_from_a_no
     }
 
     let (me, name) = (new_key(), PieceRef::of(&part(0)));
-    let wants =
-        PeerQuery::Pieces(vec![WantedPiece { location: PieceLocation::Input(UploadKind::Part), name }]);
+    let wants = vec![WantedPiece::new(PieceLocation::Input(UploadKind::Part), name)];
     for (task, kind) in [(TaskId::new(0, 1), AttemptKind::Produce), (MAPPER, AttemptKind::Copy)] {
         let reply = query(&me, &mapper.peer(), &grid.capability(&me, task, kind), &wants).await;
         assert_eq!(reply.unwrap(), [PIECE_MISSING]);
@@ -92,9 +88,24 @@ async fn a_tasks_parts_come_from_a_volunteer_that_ran_it_and_otherwise_from_a_no
 async fn a_discarded_output_frees_its_disk_and_is_not_reported_as_lost() {
     let (mut grid, _notary) = Grid::start().await;
     let mut worker = grid.worker().await;
-    assert_eq!(worker.inventory.disk_bytes, crate::Limits::worker().disk_bytes);
+    assert_eq!(worker.inventory.disk_bytes, assay_runner::Limits::worker().disk_bytes);
     grid.map(&mut worker, 0, &part(0)).await;
     worker.tell(ToRunner::Discard { job: JOB, task: MAPPER });
     eventually(|| worker.files("shelf").is_empty() && worker.runner.status().disk_bytes == 0).await;
     grid.map(&mut worker, 1, &part(1)).await;
+}
+
+#[tokio::test]
+async fn a_notary_times_a_workers_uplink_and_says_so_if_nobody_calls() {
+    let (mut grid, mut notary) = Grid::start().await;
+    let (worker, absent) = (grid.worker_with_upload(200_000).await, new_key().id());
+    notary.tell(ToRunner::TimeUplink(worker.peer()));
+    let Report::UplinkTimed { bytes_per_second, .. } = notary.report().await else {
+        panic!("it was not timed")
+    };
+    // A busy machine can only make it slower.
+    assert!(bytes_per_second.is_some_and(|rate| rate < 400_000), "{bytes_per_second:?}");
+
+    notary.tell(ToRunner::TimeUplink(assay_protocol::Peer::open(absent, Vec::new())));
+    assert_eq!(notary.report().await, Report::UplinkTimed { worker: absent, bytes_per_second: None });
 }

@@ -4,13 +4,13 @@ use assay_commitment::{PieceRef, SecretKey, Signed};
 use assay_protocol::{AttemptId, AttemptKind, FetchCapability, Prefetch, PrefetchItem, Report, ToRunner};
 
 use super::{
-    commit_rules::query,
+    commit_rules::{query, query_notary},
     grid::{JOB, eventually, new_key},
     *,
 };
-use crate::{
-    Limits, UploadKind,
-    peer::{PIECE_MISSING, PeerQuery, PieceLocation, WantedPiece},
+use assay_runner::{
+    Limits,
+    transfer::{PIECE_MISSING, PIECES_PATH, PieceLocation, UploadKind, WantedPiece},
 };
 
 const PREFETCH: AttemptId = AttemptId(1000);
@@ -54,11 +54,14 @@ async fn a_prefetch_capability_is_good_for_its_own_part_only_and_a_reducers_for_
     prefetch(&grid, &mut holder).await;
     grid.upload(0, &part(0));
     let is_served = async |from: &Node, capability: Signed<FetchCapability>, kind| {
-        let wants = PeerQuery::Pieces(vec![WantedPiece {
-            location: PieceLocation::Input(kind),
-            name: PieceRef::of(&part(0)),
-        }]);
-        query(&me, &from.peer(), &capability, &wants).await.unwrap() != [PIECE_MISSING]
+        let wants = vec![WantedPiece::new(PieceLocation::Input(kind), PieceRef::of(&part(0)))];
+        let reply = if grid.roster.is_notary(from.key.id()) {
+            query_notary(&me, (&from.peer(), PIECES_PATH), &capability, &assay_https::encode_frame(&wants))
+                .await
+        } else {
+            query(&me, &from.peer(), &capability, &wants).await.ok()
+        };
+        reply.unwrap() != [PIECE_MISSING]
     };
     for from in [&notary, &holder] {
         assert!(is_served(from, order(&grid, &me, 0).1, UploadKind::Part).await);

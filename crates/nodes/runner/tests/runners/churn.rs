@@ -1,16 +1,14 @@
 //! Holders, roots and coordinators that change under a running attempt.
 
-use assay_protocol::{AttemptKind, Finding, Holding, Report, ToRunner, manifest};
+use assay_commitment::{PieceRef, PieceTable};
+use assay_protocol::{AttemptKind, Finding, Holding, Peer, Report, ToRunner, manifest};
 use tokio::time::timeout;
 
 use super::{
     grid::{HANG, JOB, bind, eventually, new_key},
     *,
 };
-use crate::{
-    JoinError,
-    peer::{ALPN, REQUEST_QUEUED},
-};
+use assay_runner::{JoinError, PEER_ALPN, transfer::REQUEST_QUEUED};
 
 const PIECE_BYTES: u64 = (PART_BYTES / toy::REDUCERS as usize) as u64;
 
@@ -53,21 +51,70 @@ async fn a_redone_task_fetches_only_what_changed_and_runs_only_if_something_did(
 
 #[tokio::test]
 async fn a_silent_holder_is_got_around() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, mut reader) = (grid.worker().await, grid.worker().await);
+    let mut source = grid.map(&mut mapper, 0, &part(0)).await;
+    let silent = bind(&new_key()).await;
+    let mut connections = silent.listen(PEER_ALPN, 8);
+    source.holders = vec![silent.peer()];
+    let attempt = grid.assign(&reader, MAPPER, AttemptKind::Copy, std::slice::from_ref(&source));
+
+    let _held_open = connections.accept().await;
+    source.holders.push(mapper.peer());
+    reader.tell_sources(std::slice::from_ref(&source));
+    assert_eq!(reader.report().await, Report::Copied { attempt, root: source.root });
+}
+
+#[tokio::test]
+async fn a_holder_that_ignores_a_notarys_summons_is_summoned_again_and_got_around() {
     let (mut grid, mut notary) = Grid::start().await;
     let mut mapper = grid.worker().await;
     let mut source = grid.map(&mut mapper, 0, &part(0)).await;
-    let silent = bind(&new_key()).await;
-    let mut connections = silent.listen(ALPN, 8);
-    source.holders = vec![silent.peer()];
+    source.holders = vec![Peer::open(new_key().id(), Vec::new())];
     let attempt = grid.assign(&notary, MAPPER, AttemptKind::Persist, std::slice::from_ref(&source));
 
-    let _held_open = connections.accept().await;
+    eventually(|| grid.sessions.summoned_in_vain.lock().unwrap().len() >= 2).await;
     source.holders.push(mapper.peer());
     notary.tell_sources(std::slice::from_ref(&source));
     assert_eq!(
         notary.report().await,
         Report::Finding { attempt, finding: Finding::Persisted { root: source.root } }
     );
+}
+
+#[tokio::test]
+async fn a_broken_transfer_resumes_from_another_holder() {
+    let (mut grid, mut notary) = Grid::start().await;
+    let large = noise(0, toy::OUTPUT_BYTES_MAX as usize);
+    let piece_bytes = toy::hand(&large, 0).len() as u64;
+    let (mut slow, mut fast) = (grid.worker_with_upload(piece_bytes / 4).await, grid.worker().await);
+    let mut source = grid.map(&mut slow, 0, &large).await;
+    grid.map(&mut fast, 0, &large).await;
+    let sent_before = [&slow, &fast].map(|holder| holder.runner.status().sent_bytes);
+
+    let attempt = grid.assign(&notary, MAPPER, AttemptKind::Persist, std::slice::from_ref(&source));
+    eventually(|| slow.runner.status().sent_bytes > sent_before[0] + piece_bytes / 2).await;
+    drop(slow);
+    source.holders = vec![fast.peer()];
+    notary.tell_sources(std::slice::from_ref(&source));
+    assert_eq!(
+        notary.report().await,
+        Report::Finding { attempt, finding: Finding::Persisted { root: source.root } }
+    );
+    assert!(fast.runner.status().sent_bytes - sent_before[1] < large.len() as u64 - piece_bytes / 4);
+}
+
+/// Sizes are the producer's claim. If they decided what a reader lacks, this holder would owe nothing, and never be late.
+#[tokio::test]
+async fn an_empty_piece_with_a_false_hash_is_reported_as_missing() {
+    let (mut grid, mut notary) = Grid::start().await;
+    let holder = grid.worker().await;
+    let table = PieceTable(vec![PieceRef::of(&[]), PieceRef { bytes: 0, ..PieceRef::of(b"x") }]);
+    let source = Source { index: 0, root: table.root(), table: Some(table), holders: vec![holder.peer()] };
+    let attempt = grid.assign(&notary, MAPPER, AttemptKind::Persist, &[source]);
+    eventually(|| notary.runner.status().attempts.len() == 1).await;
+    grid.fail_over(&mut notary).await;
+    assert_eq!(notary.next_progress(attempt).await.count(), 1);
 }
 
 /// A request that its holder has queued has no deadline, so only the updates of the move can end it.
@@ -77,7 +124,7 @@ async fn a_holder_that_moves_under_a_queued_request_is_asked_at_its_new_address(
     let (mut mapper, mut reader) = (grid.worker().await, grid.worker().await);
     let mut source = grid.map(&mut mapper, 0, &part(0)).await;
     let old_address = bind(&mapper.key).await;
-    let mut connections = old_address.listen(ALPN, 8);
+    let mut connections = old_address.listen(PEER_ALPN, 8);
     source.holders = vec![old_address.peer()];
     let attempt = grid.assign(&reader, MAPPER, AttemptKind::Copy, std::slice::from_ref(&source));
 

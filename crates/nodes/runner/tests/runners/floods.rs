@@ -5,24 +5,23 @@ use std::{
     io::{BufRead, BufReader, Write},
     path::PathBuf,
     process::{Child, Command, Stdio},
-    sync::Arc,
     time::Duration,
 };
 
 use assay_commitment::{Hash, PieceRef, SecretKey};
-use assay_net::{Config, Connection, Endpoint, RecvStream, encode_frame};
+use assay_net::{Config, Endpoint, RecvStream, encode_frame};
 use assay_protocol::{AttemptKind, Invitation, Peer};
-use futures::future::{join_all, select_all};
+use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
 use super::{
     commit_rules::query,
-    grid::{HANG, bind, new_key},
+    grid::{HANG, bind, new_key, worker_setup},
     *,
 };
-use crate::{
-    Limits, Runner, RunnerRole, RunnerSetup,
-    peer::{ALPN, BATCH_MAX, PeerQuery, PieceLocation, WantedPiece},
+use assay_runner::{
+    Limits, PEER_ALPN, Runner, RunnerSetup,
+    transfer::{BATCH_MAX, PieceLocation, WantedPiece},
 };
 
 const BUFFER_BYTES: u64 = 16 << 20;
@@ -48,7 +47,7 @@ async fn readers_who_never_read_neither_fill_a_holders_memory_nor_keep_others_fr
     let before = holder.resident_bytes();
 
     let location = PieceLocation::Output { task: MAPPER, piece: REDUCER.index };
-    let want = WantedPiece { location, name: PieceRef::of(&toy::hand(&part, REDUCER.index)) };
+    let want = WantedPiece::new(location, PieceRef::of(&toy::hand(&part, REDUCER.index)));
     let _unread = join_all((0..6).map(|_| ask_and_never_read(&grid, &inventory.peer, want))).await;
     for _ in 0..20 {
         sleep(Duration::from_millis(200)).await;
@@ -57,9 +56,9 @@ async fn readers_who_never_read_neither_fill_a_holders_memory_nor_keep_others_fr
     }
 
     // The longest query does not fit in what each connection has to itself.
-    let (me, absent) = (new_key(), WantedPiece { location, name: PieceRef::of(&[]) });
+    let (me, absent) = (new_key(), WantedPiece::new(location, PieceRef::of(&[])));
     for absentees in [0, BATCH_MAX - 1] {
-        let wants = PeerQuery::Pieces([vec![want], vec![absent; absentees]].concat());
+        let wants = [vec![want], vec![absent; absentees]].concat();
         let capability = grid.capability(&me, REDUCER, AttemptKind::Produce);
         let answer = timeout(HANG, query(&me, &inventory.peer, &capability, &wants)).await.unwrap();
         assert!(answer.unwrap().len() as u64 > want.name.bytes);
@@ -72,10 +71,10 @@ async fn ask_and_never_read(grid: &Grid, holder: &Peer, want: WantedPiece) -> (E
     // A download limit makes for small windows, which keep the test's own memory down.
     let endpoint = Endpoint::bind(&Config { download: Some(1), ..Config::loopback() }, &key).await.unwrap();
     let capability = grid.capability(&key, REDUCER, AttemptKind::Produce);
-    let request = [encode_frame(&capability), encode_frame(&PeerQuery::Pieces(vec![want; 256]))].concat();
+    let request = [encode_frame(&capability), encode_frame(&vec![want; 256])].concat();
     let mut unread = Vec::new();
     for _ in 0..5 {
-        let connection = endpoint.connect(holder, ALPN).await.unwrap();
+        let connection = endpoint.connect(holder, PEER_ALPN).await.unwrap();
         let ask = async {
             while let Ok((mut send, receive)) = connection.open().await {
                 unread.push(receive);
@@ -89,22 +88,17 @@ async fn ask_and_never_read(grid: &Grid, holder: &Peer, want: WantedPiece) -> (E
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn holders_that_send_what_nobody_asked_for_are_cut_off_once_it_adds_up() {
+async fn a_holder_can_send_nothing_that_nobody_asked_for() {
     let (mut grid, _notary) = Grid::start().await;
     let (mut mapper, mut reader) = (grid.worker().await, grid.worker_with(limits()).await);
-    let mut sources = map_all(&grid, &mut mapper).await;
-    let (honest, mut attackers) = (sources.clone(), Vec::new());
-    for source in &mut sources {
-        let endpoint = bind(&new_key()).await;
-        source.holders = vec![endpoint.peer()];
-        attackers.push((endpoint.listen(ALPN, 1), endpoint));
-    }
+    let honest = map_all(&grid, &mut mapper).await;
+    let (mut sources, attacker) = (honest.clone(), bind(&new_key()).await);
+    sources[0].holders = vec![attacker.peer()];
+    let mut listener = attacker.listen(PEER_ALPN, 1);
     grid.assign(&reader, REDUCER, AttemptKind::Produce, &sources);
-    let floods = attackers.iter_mut().map(|(listener, _)| {
-        Box::pin(async { flood_behind_a_silent_stream(listener.accept().await.unwrap()).await })
-    });
-    let (why, ..) = timeout(HANG, select_all(floods)).await.unwrap();
-    assert!(why.contains("more than was asked for"), "{why}");
+    let connection = timeout(HANG, listener.accept()).await.unwrap().unwrap();
+    let _request = connection.accept().await.unwrap();
+    assert!(timeout(Duration::from_secs(1), connection.open()).await.is_err(), "it could open a stream");
 
     reader.tell_sources(&honest);
     reader.expect_output(&collected([0, 1, 2])).await;
@@ -114,7 +108,7 @@ async fn holders_that_send_what_nobody_asked_for_are_cut_off_once_it_adds_up() {
 async fn a_stranger_can_make_a_worker_buffer_no_more_than_one_query() {
     let (mut grid, _notary) = Grid::start().await;
     let (worker, stranger) = (grid.worker().await, bind(&new_key()).await);
-    let connection = stranger.connect(&worker.peer(), ALPN).await.unwrap();
+    let connection = stranger.connect(&worker.peer(), PEER_ALPN).await.unwrap();
     // The worker reads nothing while it waits for the first stream's capability.
     let (_silent, (mut loud, _)) = (connection.open().await.unwrap(), connection.open().await.unwrap());
     let mut sent_bytes = 0;
@@ -122,18 +116,6 @@ async fn a_stranger_can_make_a_worker_buffer_no_more_than_one_query() {
         sent_bytes += bytes;
     }
     assert!(sent_bytes <= 64 << 10, "{sent_bytes}");
-}
-
-/// A runner waits for the first stream's capability, while QUIC buffers the others. Says why the connection ended.
-async fn flood_behind_a_silent_stream(connection: Connection) -> String {
-    let mut streams = Vec::new();
-    for _ in 0..5 {
-        streams.push(connection.open().await.unwrap());
-    }
-    let junk = vec![0; 2 << 20];
-    join_all(streams[1..].iter_mut().map(|(send, _)| send.write_all(&junk))).await;
-    connection.closed().await;
-    format!("{:?}", connection.open().await.err())
 }
 
 /// A worker that has restarted in a process of its own, so that its memory can be measured.
@@ -167,8 +149,7 @@ impl SeparateHolder {
 async fn be_holder(setup_file: &str) {
     let (key, dir, invitation): HolderSetup =
         postcard::from_bytes(&std::fs::read(setup_file).unwrap()).unwrap();
-    let (key, toy) = (SecretKey::from_bytes(key), Arc::new(toy::Toy::default()));
-    let setup = RunnerSetup::new(key.clone(), bind(&key).await, dir, toy, RunnerRole::Worker(invitation));
+    let setup = worker_setup(SecretKey::from_bytes(key), dir, invitation).await;
     let _runner = Runner::start(RunnerSetup { limits: limits(), ..setup }).await.unwrap();
     for _ in std::io::stdin().lines() {
         eprintln!("{}", memory_stats::memory_stats().unwrap().physical_mem);

@@ -3,18 +3,23 @@
 use std::{io, time::Duration};
 
 use assay_commitment::Encoder;
-use tokio::{io::AsyncWriteExt, time::interval};
-
-use super::{
-    PIECE_FOLLOWS, PIECE_MISSING, PieceLocation, WantedPiece, send_buffer::SendBuffer, serve::IncomingRequest,
+use tokio::{
+    io::{AsyncWrite, AsyncWriteExt},
+    time::interval,
 };
+
+use super::{PIECE_FOLLOWS, PIECE_MISSING, PieceLocation, Reader, WantedPiece};
 
 /// Often enough that no reader can call it silent.
 const WRITES_PER_SECOND: u32 = 4;
 
-impl IncomingRequest {
+impl Reader {
     /// Answers at the rate that the runner's fault hooks wants for these pieces. Returns `false` if it wants none.
-    pub(super) async fn send_slowly(&self, send: &mut SendBuffer, wants: &[WantedPiece]) -> io::Result<bool> {
+    pub(super) async fn send_slowly(
+        &self,
+        to: &mut (impl AsyncWrite + Unpin),
+        wants: &[WantedPiece],
+    ) -> io::Result<bool> {
         let (node, job) = (self.node.clone(), self.capability.job);
         let rate = || match (&node.fault_hooks, wants.first()?.location) {
             (Some(fault_hooks), PieceLocation::Output { task, .. }) => {
@@ -29,7 +34,7 @@ impl IncomingRequest {
             let found = self.find(want).await;
             reply.push(if found.is_some() { PIECE_FOLLOWS } else { PIECE_MISSING });
             if let Some((_, piece)) = found {
-                let mut encoder = Encoder::new(piece);
+                let mut encoder = Encoder::resuming(piece, want.resume_at);
                 let mut ended = false;
                 while !ended {
                     let wanted = reply.len() + (1 << 20);
@@ -42,8 +47,9 @@ impl IncomingRequest {
             // Asking again tells the fault hooks that it still has a reader.
             rate();
             ticks.tick().await;
-            node.link_with(self.connection.remote()).up.limiter.take(bytes.len()).await;
-            AsyncWriteExt::write_all(&mut send.stream, bytes).await?;
+            node.link_with(self.id).up.limiter.take(bytes.len()).await;
+            to.write_all(bytes).await?;
+            to.flush().await?;
         }
         Ok(true)
     }

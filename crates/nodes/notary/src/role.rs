@@ -1,0 +1,118 @@
+//! A notary's role as a runner. It is reached over HTTPS, has the store at hand, and never dials a worker.
+
+mod routes;
+mod uploads;
+
+use std::{
+    io,
+    sync::{Arc, RwLock, Weak},
+};
+
+use assay_dataflow::JobId;
+use assay_https::{Error, StreamListener};
+use assay_protocol::{Finding, Peer, Report, ToRunner};
+use assay_runner::{
+    Attempt, LocalStore, Role, RunnerNode, async_trait,
+    transfer::{Reply, UPLOADS_PATH},
+};
+use axum::Router;
+use tokio::sync::{Mutex, Semaphore};
+
+use self::uploads::Uploads;
+
+/// How many requests for pieces may wait for each core. Any more are told to come back later.
+const WAITING_REQUESTS_PER_CORE: usize = 256;
+/// How many summoned workers may have called, and not yet been handed to the request that summoned them.
+const CALLS_BACKLOG: usize = 1024;
+
+/// The work that only a notary is trusted with.
+#[async_trait]
+pub trait NotaryService: LocalStore {
+    /// Adjudicates, spot-checks, seals, persists or publishes. The future is dropped if the attempt is ended first.
+    async fn perform(&self, attempt: &mut Attempt) -> io::Result<Finding>;
+
+    /// The job is over, so whatever is cached for it may go.
+    fn forget(&self, job: JobId);
+}
+
+/// The [`Role`] of a notary. It outlives the runner, which a notary drops while it has withdrawn.
+pub struct NotaryRole {
+    peer: Peer,
+    service: Arc<dyn NotaryService>,
+    runner: RwLock<Weak<RunnerNode>>,
+    waiting_requests: Arc<Semaphore>,
+    calls: Mutex<StreamListener>,
+    uploads: Arc<Uploads>,
+}
+
+impl NotaryRole {
+    /// The role, and the routes that its server must offer to nodes.
+    pub fn new(peer: Peer, service: Arc<dyn NotaryService>, cores: u32) -> (Arc<Self>, Router) {
+        let (calls, call_route) = StreamListener::new(CALLS_BACKLOG);
+        let role = Arc::new(Self {
+            peer,
+            service,
+            runner: RwLock::default(),
+            waiting_requests: Arc::new(Semaphore::new(WAITING_REQUESTS_PER_CORE * cores as usize)),
+            calls: calls.into(),
+            uploads: Arc::default(),
+        });
+        (role.clone(), routes::router().route(UPLOADS_PATH, call_route).with_state(role))
+    }
+}
+
+#[async_trait]
+impl Role for NotaryRole {
+    fn peer(&self) -> Peer {
+        self.peer.clone()
+    }
+
+    async fn serve(&self, node: Arc<RunnerNode>) {
+        *self.runner.write().unwrap() = Arc::downgrade(&node);
+        self.uploads.take_calls(&mut *self.calls.lock().await).await;
+    }
+
+    fn reaches(&self, _: &Peer) -> bool {
+        true
+    }
+
+    async fn ask_worker(
+        &self,
+        node: &RunnerNode,
+        worker: &Peer,
+        request: &[u8],
+        queued: &(dyn Fn() + Sync),
+    ) -> Result<Box<dyn Reply>, Error> {
+        Ok(Box::new(self.uploads.ask_for_pieces(node, worker.id, request, queued).await?))
+    }
+
+    fn start_afresh(&self, worker: &Peer) {
+        self.uploads.close_idle(worker.id);
+    }
+
+    fn hear(&self, node: &Arc<RunnerNode>, message: &ToRunner) {
+        match *message {
+            ToRunner::TakeInventory => {
+                node.download_limit().into_iter().for_each(|limit| node.report(Report::LinkLimit(limit)));
+            }
+            ToRunner::TimeUplink(Peer { id: worker, .. }) => {
+                let (uploads, runner) = (self.uploads.clone(), node.clone());
+                node.spawn(async move {
+                    let bytes_per_second = uploads.time_uplink(&runner, worker).await;
+                    runner.report(Report::UplinkTimed { worker, bytes_per_second });
+                });
+            }
+            ToRunner::Forget(job) => self.service.forget(job),
+            _ => {}
+        }
+    }
+
+    async fn perform(&self, attempt: &mut Attempt) -> io::Result<Report> {
+        let id = attempt.assignment().attempt;
+        Ok(Report::Finding { attempt: id, finding: self.service.perform(attempt).await? })
+    }
+
+    fn store(&self) -> Option<&dyn LocalStore> {
+        Some(&*self.service)
+    }
+}

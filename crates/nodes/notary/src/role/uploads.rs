@@ -1,0 +1,174 @@
+//! Getting bytes from a worker, which may be behind any NAT or firewall.
+//!
+//! The notary sends a *summons* through the leader, and the worker then opens a stream to it. The notary gives its orders
+//! on that stream, one after another, and keeps it for a few seconds in case there are more. A worker thus uploads only
+//! what it is asked for, and only when the notary has room for it.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+};
+
+use assay_commitment::NodeId;
+use assay_fetch::params::HEDGE_DELAY;
+use assay_https::{Error, Stream, StreamListener, encode_frame};
+use assay_liveness::{LEASE, backoff};
+use assay_protocol::{Report, UPLINK_TIMING, UPLINK_TIMING_BYTES_MAX};
+use assay_runner::{
+    RunnerNode,
+    transfer::{Lingering, Reply, UploadOrder},
+};
+use futures::FutureExt;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf},
+    sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc},
+    time::{Instant, sleep, timeout, timeout_at},
+};
+
+/// A worker's uplink serves one request at a time, so a few streams keep it busy. Further requests wait for one.
+const STREAMS_PER_WORKER_MAX: usize = 8;
+
+/// The streams that workers have opened to this notary.
+#[derive(Default)]
+pub struct Uploads(Lingering<NodeId, WorkerStreams>);
+
+struct WorkerStreams {
+    in_use: Arc<Semaphore>,
+    /// Streams that are new, or whose last order is done.
+    idle: Mutex<mpsc::Receiver<Stream>>,
+    make_idle: mpsc::Sender<Stream>,
+}
+
+impl Default for WorkerStreams {
+    fn default() -> Self {
+        let (make_idle, idle) = mpsc::channel(STREAMS_PER_WORKER_MAX);
+        Self { in_use: Arc::new(Semaphore::new(STREAMS_PER_WORKER_MAX)), idle: idle.into(), make_idle }
+    }
+}
+
+impl Uploads {
+    /// Hands each new stream to a request that waits for it. One from a caller who was not summoned is closed at once.
+    pub async fn take_calls(&self, calls: &mut StreamListener) {
+        let taking = async {
+            while let Some((caller, stream)) = calls.accept().await {
+                self.0.get(&caller.id).inspect(|streams| drop(streams.make_idle.try_send(stream)));
+            }
+        };
+        tokio::join!(taking, self.0.sweep());
+    }
+
+    /// Sends an encoded request for pieces.
+    pub async fn ask_for_pieces(
+        &self,
+        node: &RunnerNode,
+        worker: NodeId,
+        request: &[u8],
+        queued: impl Fn(),
+    ) -> Result<Upload, Error> {
+        self.order(node, worker, &[&encode_frame(&UploadOrder::Pieces), request].concat(), queued).await
+    }
+
+    /// The rate at which the worker sends, over the second half of a short upload. The first half is its slow start.
+    pub async fn time_uplink(&self, node: &RunnerNode, worker: NodeId) -> Option<u64> {
+        let first_byte = async {
+            let mut upload = self.order(node, worker, &encode_frame(&UploadOrder::Junk), || ()).await.ok()?;
+            upload.read_u8().await.ok().and(Some(upload))
+        };
+        let mut upload = timeout(2 * UPLINK_TIMING, first_byte).await.ok()??.take(UPLINK_TIMING_BYTES_MAX);
+        let (began, mut buffer, mut total) = (Instant::now(), vec![0; 16 << 10], 0);
+        let mut arrivals = vec![(began, total)];
+        let ended = loop {
+            match timeout_at(began + UPLINK_TIMING, upload.read(&mut buffer)).await {
+                Ok(Ok(bytes @ 1..)) => {
+                    total += bytes as u64;
+                    node.pay_for_reading(bytes).await;
+                }
+                // A worker that stops early has not shown that it could go on.
+                _ if total < UPLINK_TIMING_BYTES_MAX / 2 => break began + UPLINK_TIMING,
+                _ => break Instant::now(),
+            }
+            // The list keeps a few hundred entries, however finely the worker cuts its bytes.
+            if arrivals.last().is_some_and(|&(at, _)| at.elapsed() > began.elapsed() / 32) {
+                arrivals.push((Instant::now(), total));
+            }
+        };
+        let halfway = began + (ended - began) / 2;
+        let &(since, bytes_before) = arrivals.iter().rfind(|&&(at, _)| at <= halfway)?;
+        let seconds = (ended - since).as_secs_f64();
+        (total > bytes_before).then(|| ((total - bytes_before) as f64 / seconds) as u64)
+    }
+
+    /// A request to this worker has failed, so its idle streams are probably dead too.
+    pub fn close_idle(&self, worker: NodeId) {
+        let Some(streams) = self.0.get(&worker) else { return };
+        if let Ok(mut idle) = streams.idle.try_lock() {
+            while idle.try_recv().is_ok() {}
+        }
+    }
+
+    async fn order(
+        &self,
+        node: &RunnerNode,
+        worker: NodeId,
+        frames: &[u8],
+        queued: impl Fn(),
+    ) -> Result<Upload, Error> {
+        let streams = self.0.get_or_default(worker);
+        if streams.in_use.available_permits() == 0 {
+            queued();
+        }
+        let _in_use = streams.in_use.clone().acquire_owned().await.expect("nobody closes it");
+        let mut stream = tokio::select! {
+            biased;
+            stream = streams.next_idle() => stream,
+            () = summon(node, worker) => return Err(Error::Timeout(LEASE)),
+        };
+        stream.write_all(frames).await?;
+        stream.flush().await?;
+        Ok(Upload { stream, streams, _in_use })
+    }
+}
+
+impl WorkerStreams {
+    async fn next_idle(&self) -> Stream {
+        let mut idle = self.idle.lock().await;
+        loop {
+            let mut stream = idle.recv().await.expect("the sender is beside it");
+            // Nothing comes on an idle stream but its end.
+            if stream.read_u8().now_or_never().is_none() {
+                return stream;
+            }
+        }
+    }
+}
+
+/// Summons a worker for one lease. A summons is lost with a leader, so it is repeated, under an id that keeps the worker
+/// from answering it twice.
+async fn summon(node: &RunnerNode, worker: NodeId) {
+    let (began, id) = (Instant::now(), rand::random());
+    for repeats in (0..).take_while(|_| began.elapsed() < LEASE) {
+        node.report(Report::Summon { worker, id });
+        sleep(HEDGE_DELAY.max(backoff(repeats))).await;
+    }
+}
+
+/// A stream on which a worker is carrying out an order.
+pub struct Upload {
+    stream: Stream,
+    streams: Arc<WorkerStreams>,
+    _in_use: OwnedSemaphorePermit,
+}
+
+impl AsyncRead for Upload {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(cx, buffer)
+    }
+}
+
+impl Reply for Upload {
+    fn finish(self: Box<Self>) {
+        let _ = self.streams.make_idle.try_send(self.stream);
+    }
+}

@@ -1,0 +1,191 @@
+//! Requests to notaries, over HTTPS: for pieces, and to read and store piece tables.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use assay_commitment::{PieceRef, PieceTable, Root, Signed};
+use assay_fetch::params::HEDGE_DELAY;
+use assay_https::{Body, Error, Request, body_reader, encode_frame, read_frame_bytes};
+use assay_liveness::{LEASE, backoff};
+use assay_protocol::{Peer, TableAck};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use serde::de::DeserializeOwned;
+use tokio::{
+    io::{AsyncRead, ReadBuf},
+    time::{Instant, sleep, timeout},
+};
+
+use super::{COLUMN_PATH, ColumnQuery, PIECES_PATH, PeerClient, Reply, STORE_TABLE_PATH, TABLE_PATH};
+use crate::error::StepError;
+
+/// The longest piece table is 2.7 MB.
+const TABLE_BYTES_MAX: usize = 3 << 20;
+
+impl PeerClient<'_> {
+    /// Sends a request for pieces. A notary that says "later" counts as having queued it, so that the reader waits for
+    /// it, and does not move on to notaries that would first have to fetch the pieces from this one.
+    pub(super) async fn ask_notary_for_pieces(
+        self,
+        notary: &Peer,
+        request: Vec<u8>,
+        queued: impl Fn(),
+    ) -> Result<Box<dyn Reply>, Error> {
+        let (request, mut refusals) = (Bytes::from(request), 0);
+        loop {
+            match self.node.https.send(notary, post(PIECES_PATH, request.clone().into())).await {
+                Ok(response) => {
+                    return Ok(Box::new(NotaryReply(Box::new(body_reader(response.into_body())))));
+                }
+                Err(Error::Later(pause)) => {
+                    queued();
+                    sleep(pause + jitter(backoff(refusals))).await;
+                    refusals += 1;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// The name of this piece in each of these tables.
+    pub async fn column(self, piece: u32, roots: Vec<Root>) -> io::Result<Vec<PieceRef>> {
+        match self.node.role.store() {
+            Some(store) => store.column(self.capability.body.job, piece, roots).await,
+            None => self.ask(COLUMN_PATH, &encode_frame(&ColumnQuery { piece, roots })).await,
+        }
+    }
+
+    pub async fn table(self, root: Root) -> io::Result<Arc<PieceTable>> {
+        let table: Arc<PieceTable> = match self.node.role.store() {
+            Some(store) => store.table(self.capability.body.job, root).await?,
+            None => self.ask(TABLE_PATH, &encode_frame(&root)).await?,
+        };
+        if table.root() == root { Ok(table) } else { Err(StepError::WrongTable.into()) }
+    }
+
+    pub async fn store_table(
+        self,
+        table: &PieceTable,
+        replaces: Option<Root>,
+    ) -> io::Result<Signed<TableAck>> {
+        match self.node.role.store() {
+            Some(store) => store.store_table(&self.capability.body, table.clone(), replaces).await,
+            None => {
+                self.ask(STORE_TABLE_PATH, &[encode_frame(&replaces), encode_frame(table)].concat()).await
+            }
+        }
+    }
+
+    /// Asks one notary after another, for a whole lease, which outlasts a restart. The time that each is given is short
+    /// at first, to get past a dead one, and doubles every round.
+    async fn ask<R: DeserializeOwned>(self, path: &str, frames: &[u8]) -> io::Result<R> {
+        let (began, mut last_cause) = (Instant::now(), "the grid has none".to_owned());
+        for round in 0.. {
+            for notary in self.notaries() {
+                match self.ask_one(&notary, path, frames, 2 * HEDGE_DELAY + backoff(round)).await {
+                    Ok(answer) => return Ok(answer),
+                    Err(error) => {
+                        tracing::debug!(notary = ?notary.id, %error, "a notary did not answer");
+                        self.node.peers.deprioritise(notary.id);
+                        last_cause = error.to_string();
+                    }
+                }
+            }
+            if began.elapsed() > LEASE {
+                break;
+            }
+            sleep(jitter(backoff(round))).await;
+        }
+        Err(StepError::NotariesUnavailable { last_cause }.into())
+    }
+
+    /// Each worker has its own order, which spreads the load and keeps it to one connection.
+    fn notaries(self) -> Vec<Peer> {
+        let mut notaries: Vec<_> =
+            self.node.roster().notaries.iter().map(|member| member.peer.clone()).collect();
+        let own =
+            u16::from_le_bytes(*self.node.key.id().as_bytes().first_chunk().expect("an id is 32 bytes"));
+        let first = usize::from(own).checked_rem(notaries.len()).unwrap_or(0);
+        notaries.rotate_left(first);
+        notaries.sort_by_key(|notary| self.node.peers.is_deprioritised(notary.id));
+        notaries
+    }
+
+    /// The time that our own upload limit takes is not held against the notary.
+    async fn ask_one<R: DeserializeOwned>(
+        self,
+        notary: &Peer,
+        path: &str,
+        frames: &[u8],
+        wait_max: Duration,
+    ) -> Result<R, Error> {
+        let (link, request) = (self.node.link_with(notary.id), Bytes::from(self.with_capability(frames)));
+        let limiter = link.up.limiter.clone();
+        let quanta: Vec<_> =
+            request.chunks(limiter.quantum()).map(|quantum| request.slice_ref(quantum)).collect();
+        let (paying, mut is_paying) = tokio::sync::watch::channel(false);
+        let paced = stream::iter(quanta).then(move |quantum| {
+            let (limiter, paying) = (limiter.clone(), paying.clone());
+            async move {
+                paying.send_replace(true);
+                limiter.take(quantum.len()).await;
+                paying.send_replace(false);
+                io::Result::Ok(quantum)
+            }
+        });
+        let exchange = async {
+            let response = self.node.https.send(notary, post(path, Body::from_stream(paced))).await?;
+            let mut body = body_reader(response.into_body());
+            let answer = read_frame_bytes(&mut body, TABLE_BYTES_MAX).await?;
+            Box::new(NotaryReply(Box::new(body))).finish();
+            Ok::<_, Error>(answer)
+        };
+        let overdue = async {
+            while let Ok(Ok(())) = timeout(wait_max, is_paying.changed()).await {
+                let _ = is_paying.wait_for(|&is_paying| !is_paying).await;
+            }
+            // The body has been sent, unless the time has run out before that.
+            if is_paying.has_changed().is_err() {
+                sleep(wait_max).await;
+            }
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = exchange => answer?,
+            () = overdue => return Err(Error::Timeout(wait_max)),
+        };
+        link.down.limiter.take(answer.len()).await;
+        assay_https::decode(&answer)
+    }
+}
+
+fn post(path: &str, body: Body) -> Request<Body> {
+    Request::post(path).body(body).expect("our paths are valid")
+}
+
+fn jitter(most: Duration) -> Duration {
+    most.mul_f64(rand::random())
+}
+
+/// The body of a notary's answer.
+struct NotaryReply(Box<dyn AsyncRead + Send + Unpin>);
+
+impl AsyncRead for NotaryReply {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(cx, buffer)
+    }
+}
+
+impl Reply for NotaryReply {
+    /// A connection is kept for the next request only once its body has been read to the very end.
+    fn finish(mut self: Box<Self>) {
+        tokio::spawn(
+            async move { timeout(LEASE, tokio::io::copy(&mut self.0, &mut tokio::io::sink())).await },
+        );
+    }
+}

@@ -1,0 +1,177 @@
+//! One request for pieces, from the reader's side.
+//!
+//! It has no deadline, since a busy holder may honestly keep it queued for many minutes. It says what happens to it,
+//! and the attempt's [`FetchPlan`](assay_fetch::FetchPlan) decides whether to go on waiting.
+
+use std::io;
+
+use assay_commitment::Mismatch;
+use assay_https::{Error, encode_frame};
+use assay_protocol::Peer;
+use tokio::io::AsyncReadExt;
+
+use super::{PIECE_FOLLOWS, PeerClient, PieceLocation, REQUEST_QUEUED, Reply, WantedPiece};
+use crate::{
+    links::DownlinkShare,
+    output_store::{Arrival, InputCache},
+};
+
+const READ_BYTES_MAX: usize = 128 << 10;
+
+/// Why a request did not bring all of its pieces.
+#[derive(Debug, thiserror::Error)]
+pub enum PullError {
+    #[error("it does not have every piece")]
+    Missing,
+    #[error("it sent wrong bytes")]
+    Forged,
+    #[error(transparent)]
+    Lost(#[from] Error),
+    /// A fault of this machine, which asking another holder would not mend.
+    #[error(transparent)]
+    Local(io::Error),
+}
+
+/// What happens to a request. Pieces are named by their position in it.
+pub enum PullEvent {
+    /// It has passed our own upload limit.
+    Paid,
+    /// The holder will serve it in its turn.
+    Queued,
+    /// About this many bytes of a piece are here.
+    Receiving { at: usize, bytes: u64 },
+    /// A piece is in the input cache.
+    Arrived { at: usize },
+}
+
+impl PeerClient<'_> {
+    /// Puts each piece in the input cache as it arrives. If the request fails or is dropped, the cache also keeps the
+    /// verified start of the piece that was under way, and the next request resumes it.
+    pub async fn pull(
+        self,
+        holder: &Peer,
+        wants: &[WantedPiece],
+        input_cache: &InputCache,
+        on_event: impl Fn(PullEvent) + Sync,
+    ) -> Result<(), PullError> {
+        if holder.id == self.node.key.id() {
+            return self.take_from_own_outputs(wants, input_cache, on_event).await;
+        }
+        let arrivals: Vec<_> = wants.iter().map(|want| input_cache.expect(want.name)).collect();
+        let resumed = |(&want, arrival): (_, &Arrival)| WantedPiece { resume_at: arrival.position(), ..want };
+        let wants: Vec<_> = wants.iter().zip(&arrivals).map(resumed).collect();
+
+        // Waiting for the upload limiter before we dial also paces our dials, since each wait pays off some of their
+        // cost.
+        let (link, request) = (self.node.link_with(holder.id), self.with_capability(&encode_frame(&wants)));
+        link.up.limiter.take(request.len()).await;
+        on_event(PullEvent::Paid);
+        let queued = || on_event(PullEvent::Queued);
+        let mut reply = if self.node.roster().is_notary(holder.id) {
+            self.ask_notary_for_pieces(holder, request, &queued).await?
+        } else {
+            self.node.role.ask_worker(self.node, holder, &request, &queued).await?
+        };
+
+        // A request may be queued for minutes, so it has no buffer until its first piece begins.
+        let mut status = reply.read_u8().await.map_err(Error::from)?;
+        if status == REQUEST_QUEUED {
+            queued();
+            status = reply.read_u8().await.map_err(Error::from)?;
+        }
+        let expected =
+            wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum).saturating_add(1));
+        let mut buffer =
+            vec![0; expected.min(READ_BYTES_MAX.min(link.down.limiter.quantum()) as u64) as usize];
+        buffer[0] = status;
+        let mut reader = ReplyReader { reply, share: link.down.share(), buffer, start: 0, end: 1 };
+
+        let mut outcome = Ok(());
+        for (at, arrival) in arrivals.into_iter().enumerate() {
+            if reader.byte().await? != PIECE_FOLLOWS {
+                outcome = Err(PullError::Missing);
+                continue;
+            }
+            self.receive(arrival, &mut reader, |bytes| on_event(PullEvent::Receiving { at, bytes })).await?;
+            on_event(PullEvent::Arrived { at });
+            tracing::trace!(holder = ?holder.id, piece = ?wants[at].location, "fetched");
+            #[cfg(feature = "lab")]
+            if let Some(fault_hooks) = &self.node.fault_hooks {
+                let direction = crate::TransferDirection::Fetched;
+                fault_hooks.moved(&self.capability.body, holder.id, direction, wants[at].name.bytes);
+            }
+        }
+        reader.reply.finish();
+        outcome
+    }
+
+    /// Reads one piece into the input cache, telling `progress` how many of its bytes are here.
+    async fn receive(
+        self,
+        mut arrival: Arrival<'_>,
+        reader: &mut ReplyReader<'_>,
+        progress: impl Fn(u64),
+    ) -> Result<(), PullError> {
+        let blame =
+            |error| if Mismatch::caused(&error) { PullError::Forged } else { PullError::Local(error) };
+        loop {
+            let mut unread = &reader.buffer[reader.start..reader.end];
+            let is_whole = arrival.feed(&self.node.output_store, &mut unread).map_err(blame)?;
+            reader.start = reader.end - unread.len();
+            if is_whole {
+                return Ok(());
+            }
+            progress(arrival.bytes());
+            reader.refill().await?;
+        }
+    }
+
+    async fn take_from_own_outputs(
+        self,
+        wants: &[WantedPiece],
+        input_cache: &InputCache,
+        on_event: impl Fn(PullEvent),
+    ) -> Result<(), PullError> {
+        let mut outcome = Ok(());
+        for (at, want) in wants.iter().enumerate() {
+            let PieceLocation::Output { task, piece } = want.location else { return Err(PullError::Missing) };
+            match self.node.held_piece(self.capability.body.job, task, piece, want.name).await {
+                Some((output, piece)) => {
+                    input_cache.borrow_from(output, piece);
+                    on_event(PullEvent::Arrived { at });
+                }
+                None => outcome = Err(PullError::Missing),
+            }
+        }
+        outcome
+    }
+}
+
+/// The pieces that come back, read within our download limit.
+struct ReplyReader<'a> {
+    reply: Box<dyn Reply>,
+    share: DownlinkShare<'a>,
+    buffer: Vec<u8>,
+    start: usize,
+    end: usize,
+}
+
+impl ReplyReader<'_> {
+    async fn byte(&mut self) -> Result<u8, Error> {
+        if self.start == self.end {
+            self.refill().await?;
+        }
+        self.start += 1;
+        Ok(self.buffer[self.start - 1])
+    }
+
+    async fn refill(&mut self) -> Result<(), Error> {
+        let bytes = self.reply.read(&mut self.buffer).await?;
+        if bytes == 0 {
+            return Err(Error::Ended);
+        }
+        (self.start, self.end) = (0, bytes);
+        self.share.pay(bytes).await;
+        Ok(())
+    }
+}
