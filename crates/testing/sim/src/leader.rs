@@ -162,7 +162,7 @@ impl Sim {
                 let Assignment { job, task, attempt, kind, .. } = *assignment;
                 self.assigned.push(Assigned { at: self.now, who: index_of(*to), job, task, kind });
                 self.trace(index_of(*to), format_args!("is given {attempt:?}: {kind:?} {task:?}"));
-                self.adversary.note_assigned(index_of(*to));
+                self.tell_adversary(index_of(*to), task);
                 self.check_assignment(index_of(*to), assignment);
             }
             self.hold_for_sleepers(effect).into_iter().for_each(|effect| self.perform(effect));

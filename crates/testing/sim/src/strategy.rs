@@ -27,6 +27,9 @@ pub struct Strategy {
     pub cores: u32,
     /// How many times as fast as an honest worker's their lines are.
     pub line_factor: f64,
+    /// On a large grid, attackers get every kind of task sooner or later. So account 0 may be left out, and played by the
+    /// worker that gets the first task of this stage.
+    pub lucky_in: Option<u8>,
     /// Where several rules fit a message, the first applies.
     pub rules: Vec<Rule>,
 }
@@ -163,6 +166,7 @@ impl From<Act> for Rule {
 pub(crate) struct Adversary {
     rules: Vec<Rule>,
     workers: BTreeMap<NodeIndex, HostileWorker>,
+    lucky_in: Option<u8>,
     /// The share of the job's tasks that has had an answer.
     progress: f64,
 }
@@ -208,23 +212,30 @@ impl Adversary {
         });
         sends.into_iter().chain(reads).fold(f64::INFINITY, f64::min)
     }
-
-    pub fn note_assigned(&mut self, who: NodeIndex) {
-        self.workers.entry(who).and_modify(|worker| worker.assigned += 1);
-    }
 }
 
 impl Sim {
     /// Adds the strategy's workers, which are like `honest` in all that it does not say. Call [`play`](Self::play) before
     /// each step.
-    pub fn add_adversary(&mut self, strategy: &Strategy, honest: MachineModel) -> Vec<NodeIndex> {
+    pub fn add_adversary(&mut self, strategy: &Strategy, honest: MachineModel) {
         let machine = MachineModel { cores: strategy.cores, ..honest.with_links_times(strategy.line_factor) };
         self.adversary.rules = strategy.rules.clone();
-        for account in (0..strategy.accounts).flat_map(|account| vec![account; strategy.keys.into()]) {
+        self.adversary.lucky_in = strategy.lucky_in;
+        let accounts = u8::from(strategy.lucky_in.is_some())..strategy.accounts;
+        for account in accounts.flat_map(|account| vec![account; strategy.keys.into()]) {
             let who = self.add_identity(&format!("hostile-{account}"), machine, Behaviour::Scripted);
             self.adversary.workers.insert(who, HostileWorker { account, ..HostileWorker::default() });
         }
-        self.adversary.workers.keys().copied().collect()
+    }
+
+    pub(crate) fn tell_adversary(&mut self, who: NodeIndex, assigned: TaskId) {
+        if !self.nodes[who].is_notary
+            && self.adversary.lucky_in.take_if(|stage| *stage == assigned.stage).is_some()
+        {
+            self.nodes[who].behaviour = Behaviour::Scripted;
+            self.adversary.workers.entry(who).or_default();
+        }
+        self.adversary.workers.entry(who).and_modify(|worker| worker.assigned += 1);
     }
 
     /// Has the hostile workers do all that is due.

@@ -15,6 +15,7 @@ pub(super) fn strategy(rng: &mut StdRng) -> Strategy {
         keys: rng.random_range(1..=3),
         cores: count(rng, 128),
         line_factor: any_magnitude(rng, 0.05, 100.0),
+        lucky_in: rng.random_ratio(1, 2).then(|| rng.random_range(0..4)),
         rules: (0..rng.random_range(1..4)).map(|_| rule(rng)).collect(),
     }
 }
@@ -22,7 +23,7 @@ pub(super) fn strategy(rng: &mut StdRng) -> Strategy {
 /// Draws one part of a strategy afresh.
 pub(super) fn mutate(of: &mut Strategy, rng: &mut StdRng) {
     let (other, fresh, at) = (strategy(rng), rule(rng), rng.random_range(0..of.rules.len()));
-    match rng.random_range(0..16) {
+    match rng.random_range(0..18) {
         0 => of.accounts = other.accounts,
         1 => of.keys = other.keys,
         2 => of.cores = other.cores,
@@ -31,6 +32,7 @@ pub(super) fn mutate(of: &mut Strategy, rng: &mut StdRng) {
         7 | 8 if of.rules.len() > 1 => _ = of.rules.remove(at),
         9 => of.rules[at] = Rule { act: of.rules[at].act, ..fresh },
         10 => of.rules[at].act = fresh.act,
+        11 => of.lucky_in = other.lucky_in,
         _ => of.rules[at].act = act_like(of.rules[at].act, rng),
     }
 }

@@ -7,10 +7,17 @@ use assay_sim::{
 
 use super::*;
 
-/// Plays the rules on several seeds, so that the attackers get different tasks, and returns the longest time.
+/// One worker, which gets the first task of this stage, plays the rules. Returns the longest time on several seeds.
 #[track_caller]
-fn longest(scenario: Scenario, accounts: u8, cores: u32, rules: &[Rule]) -> Duration {
-    let strategy = Strategy { accounts, keys: 1, cores, line_factor: 1.0, rules: rules.to_vec() };
+fn longest(scenario: Scenario, lucky_in: u8, rules: &[Rule]) -> Duration {
+    let strategy = Strategy {
+        accounts: 1,
+        keys: 1,
+        cores: 1,
+        line_factor: 1.0,
+        lucky_in: Some(lucky_in),
+        rules: rules.to_vec(),
+    };
     let outcomes = [0, 1, 2, 3].map(|seed| Trial { scenario, seed, strategy: strategy.clone() }.run());
     assert!(outcomes.iter().all(|outcome| outcome.is_kept), "a job did not end: {outcomes:?}");
     assert!(outcomes.iter().all(|outcome| outcome.rescues == 0), "it took the backstop: {outcomes:?}");
@@ -25,13 +32,13 @@ fn in_stage(stage: u8, act: Act) -> Rule {
 fn an_empty_piece_that_cannot_exist_delays_no_stage() {
     for stage in 0..3 {
         let took =
-            longest(Scenario::Small, 1, 1, &[in_stage(stage, Act::Forge(Forgery::Unknown(0), u32::MAX))]);
+            longest(Scenario::Small, stage, &[in_stage(stage, Act::Forge(Forgery::Unknown(0), u32::MAX))]);
         assert!(took < Duration::from_secs(10), "{took:?} in stage {stage}");
     }
 }
 
 #[test]
 fn answers_in_bursts_do_not_keep_a_workers_other_tasks_from_getting_rivals() {
-    let took = longest(Scenario::Uneven, 1, 64, &[in_stage(2, Act::Hoard(Trigger::Ended(3), 32))]);
+    let took = longest(Scenario::Uneven, 1, &[in_stage(2, Act::Hoard(Trigger::Ended(3), 32))]);
     assert!(took < Duration::from_secs(30), "{took:?}");
 }
