@@ -159,7 +159,9 @@ impl Sim {
             assignment.pipeline.pieces(assignment.task),
         );
         let drawn = index::sample(&mut self.rng, pieces as usize, spot_check_pieces(pieces) as usize);
-        let passed = drawn.iter().all(|piece| self.jobs[&assignment.job].flaw(root, piece as u32) == 0);
+        let data = &self.jobs[&assignment.job];
+        let is_seen = |flaw| if data.model.has_user_seals { is_harmful(flaw) } else { flaw != 0 };
+        let passed = !drawn.iter().any(|piece| is_seen(data.flaw(root, piece as u32)));
         Finding::SpotChecked { root, passed }
     }
 
@@ -167,6 +169,7 @@ impl Sim {
         let Assignment { job, task, tally_round, .. } = attempt.assignment;
         let root = attempt.fetch.roots().next().expect("it fetched the output");
         let holds = self.jobs[&job].is_right(root)
+            && self.jobs[&job].flaws(root).next().is_none()
             && !(tally_round == 0 && self.faulty_tallies.contains(&(job, task)));
         if holds {
             self.hold_fetched(who, attempt);

@@ -2,6 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
+use assay_commitment::PieceRef;
 use assay_dataflow::{Budget, Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_ledger::AuditPolicy;
 use assay_protocol::Reach;
@@ -113,6 +114,8 @@ pub struct JobModel {
     pub stages: Vec<StageModel>,
     /// Which commitments get a sampled audit.
     pub audits: AuditPolicy,
+    /// Whether its seals are the submitter's own. Their tallies cannot tell how a mapper has spelled its items.
+    pub has_user_seals: bool,
 }
 
 /// One stage of a [`JobModel`]. Sizes and times are for the whole stage, and are shared evenly among its tasks.
@@ -164,13 +167,14 @@ impl JobModel {
             budget: of.budget(self.input_bytes),
             proof_method: of.proof_method,
         };
+        let modules = Vec::from_iter(self.has_user_seals.then(|| PieceRef::of(b"seals")));
         Pipeline {
             program: ProgramRef {
                 name: "model".into(),
                 version: 1,
                 params: "{}".into(),
-                attachments: Vec::new(),
-                seals: Vec::new(),
+                seals: modules.iter().map(|module| module.hash).collect(),
+                attachments: modules,
             },
             parts: self.parts,
             stages: self.stages.iter().map(stage).collect(),

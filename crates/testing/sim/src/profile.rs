@@ -452,5 +452,6 @@ fn job_at(costs: Costs, bases: f64, [mappers, reducers, graph_tasks]: [u32; 3], 
         parts: mappers,
         stages,
         audits: AuditPolicy::Weighted,
+        has_user_seals: false,
     }
 }

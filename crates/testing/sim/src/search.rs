@@ -9,6 +9,7 @@ mod generate;
 use std::{panic, time::Duration};
 
 use assay_dataflow::ProofMethod;
+use assay_protocol::Reach;
 use assay_scheduler::{GridSize, allowance};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -31,13 +32,16 @@ pub enum Scenario {
     Audited,
     /// The uplinks are full.
     SlowLines,
-    /// Tasks of a minute, with declared fuel.
+    /// A user's sealed pipeline, with tasks of a minute.
     Computing,
+    /// No two honest workers can connect to each other.
+    Unreachable,
 }
 
 impl Scenario {
     /// Every scenario.
-    pub const ALL: [Self; 5] = [Self::Small, Self::Uneven, Self::Audited, Self::SlowLines, Self::Computing];
+    pub const ALL: [Self; 6] =
+        [Self::Small, Self::Uneven, Self::Audited, Self::SlowLines, Self::Computing, Self::Unreachable];
 
     /// How many honest workers there are, what each is like, and the job.
     fn parts(self) -> (u32, MachineModel, JobModel) {
@@ -48,7 +52,13 @@ impl Scenario {
             Self::Uneven => (100, home, tidewater_job(2e6, 16, 3, 800)),
             Self::Audited => (12, home, tidewater_job(1e7, 6, 4, 8).with_proof_method(audited)),
             Self::SlowLines => (30, home.with_links_times(0.05), tidewater_job(1e8, 30, 20, 40)),
-            Self::Computing => (20, home, tidewater_job(1e7, 20, 20, 20).with_tasks_of(60, 0..3)),
+            Self::Computing => {
+                let job = tidewater_job(1e7, 20, 20, 20).with_tasks_of(60, 0..3);
+                (20, home, JobModel { has_user_seals: true, ..job })
+            }
+            Self::Unreachable => {
+                (5, MachineModel { reach: Reach::Hard, ..home }, tidewater_job(1e7, 6, 4, 12))
+            }
         }
     }
 }

@@ -7,7 +7,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use assay_commitment::{Hash, Root};
 use assay_dataflow::{JobId, TaskId};
-use assay_protocol::{Answer, AttemptId, FailureKind, Holding, Missing, Progress, Report, TableLocation};
+use assay_protocol::{
+    Answer, AttemptId, FailureKind, Holding, Missing, Progress, Reach, Report, TableLocation,
+};
 use rand::{RngExt, seq::index};
 
 use crate::{
@@ -27,6 +29,8 @@ pub struct Strategy {
     pub cores: u32,
     /// How many times as fast as an honest worker's their lines are.
     pub line_factor: f64,
+    /// What they say of their NAT, and which connections they accept.
+    pub reach: Reach,
     /// On a large grid, attackers get every kind of task sooner or later. So account 0 may be left out, and played by the
     /// worker that gets the first task of this stage.
     pub lucky_in: Option<u8>,
@@ -218,7 +222,11 @@ impl Sim {
     /// Adds the strategy's workers, which are like `honest` in all that it does not say. Call [`play`](Self::play) before
     /// each step.
     pub fn add_adversary(&mut self, strategy: &Strategy, honest: MachineModel) {
-        let machine = MachineModel { cores: strategy.cores, ..honest.with_links_times(strategy.line_factor) };
+        let machine = MachineModel {
+            cores: strategy.cores,
+            reach: strategy.reach,
+            ..honest.with_links_times(strategy.line_factor)
+        };
         self.adversary.rules = strategy.rules.clone();
         self.adversary.lucky_in = strategy.lucky_in;
         let accounts = u8::from(strategy.lucky_in.is_some())..strategy.accounts;

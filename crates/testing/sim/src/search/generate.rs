@@ -1,6 +1,6 @@
 //! Random strategies, and small random changes to them. Nothing here knows what makes an attack work.
 
-use assay_protocol::{FailureKind, Missing};
+use assay_protocol::{FailureKind, Missing, Reach};
 use rand::{RngExt, rngs::StdRng, seq::IndexedRandom};
 
 use crate::strategy::{Act, Field, Forgery, Misuse, Readers, Rule, Strategy, Trigger};
@@ -15,6 +15,7 @@ pub(super) fn strategy(rng: &mut StdRng) -> Strategy {
         keys: rng.random_range(1..=3),
         cores: count(rng, 128),
         line_factor: any_magnitude(rng, 0.05, 100.0),
+        reach: if rng.random() { Reach::Open } else { one_of(rng, &Reach::ALL) },
         lucky_in: rng.random_ratio(1, 2).then(|| rng.random_range(0..4)),
         rules: (0..rng.random_range(1..4)).map(|_| rule(rng)).collect(),
     }
@@ -23,7 +24,7 @@ pub(super) fn strategy(rng: &mut StdRng) -> Strategy {
 /// Draws one part of a strategy afresh.
 pub(super) fn mutate(of: &mut Strategy, rng: &mut StdRng) {
     let (other, fresh, at) = (strategy(rng), rule(rng), rng.random_range(0..of.rules.len()));
-    match rng.random_range(0..18) {
+    match rng.random_range(0..19) {
         0 => of.accounts = other.accounts,
         1 => of.keys = other.keys,
         2 => of.cores = other.cores,
@@ -33,6 +34,7 @@ pub(super) fn mutate(of: &mut Strategy, rng: &mut StdRng) {
         9 => of.rules[at] = Rule { act: of.rules[at].act, ..fresh },
         10 => of.rules[at].act = fresh.act,
         11 => of.lucky_in = other.lucky_in,
+        12 => of.reach = other.reach,
         _ => of.rules[at].act = act_like(of.rules[at].act, rng),
     }
 }

@@ -1,6 +1,8 @@
 //! Attacks that once fooled the estimates. The backstop ends them all, so each test demands that it is not needed.
 
+use assay_protocol::Reach;
 use assay_sim::{
+    JobModel,
     search::{Scenario, Trial},
     strategy::{Act, Forgery, Rule, Strategy, Trigger},
 };
@@ -15,6 +17,7 @@ fn longest(scenario: Scenario, lucky_in: u8, rules: &[Rule]) -> Duration {
         keys: 1,
         cores: 1,
         line_factor: 1.0,
+        reach: Reach::Open,
         lucky_in: Some(lucky_in),
         rules: rules.to_vec(),
     };
@@ -41,4 +44,33 @@ fn an_empty_piece_that_cannot_exist_delays_no_stage() {
 fn answers_in_bursts_do_not_keep_a_workers_other_tasks_from_getting_rivals() {
     let took = longest(Scenario::Uneven, 1, &[in_stage(2, Act::Hoard(Trigger::Ended(3), 32))]);
     assert!(took < Duration::from_secs(30), "{took:?}");
+}
+
+/// A user's tally cannot see that a mapper has written its true items in another encoding. The mapper lets that be found
+/// while the reducers compute.
+#[test]
+fn a_respelled_mapper_that_is_found_out_late_has_no_reducer_run_again() {
+    let (mut grid, _) = grid(7, Behaviour::Honest);
+    let strategy = |rules| Strategy {
+        accounts: 1,
+        keys: 1,
+        cores: 1,
+        line_factor: 1.0,
+        reach: Reach::Open,
+        lucky_in: Some(0),
+        rules,
+    };
+    grid.add_adversary(
+        &strategy(vec![in_stage(0, Act::Forge(Forgery::Respelled, u32::MAX))]),
+        MachineModel::HOME,
+    );
+    let model = JobModel { has_user_seals: true, ..tidewater_job(1e7, 4, 6, 6).with_tasks_of(3, 1..2) };
+    let job = grid.submit(model.with_audit_rate(0.0));
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).current == 4);
+    grid.run_for(Duration::from_secs(2));
+    let liar = grid.assigned()[0].who;
+    grid.send_report(liar, Report::Dropped { job, task: grid.assigned()[0].task });
+    withstand(&mut grid, job, HOUR, |_| {});
+    assert!(grid.is_convicted(liar));
+    assert_eq!(grid.totals().produced[&1], 6);
 }
