@@ -13,6 +13,11 @@ need() {
     [ ${#missing[@]} = 0 ] || install_packages "${missing[@]}"
 }
 
+# need_packages DEBIAN-PACKAGE..., for packages that have no command.
+need_packages() {
+    [ "$(dpkg-query -Wf '${db:Status-Status}\n' "$@" 2>/dev/null | grep -cx installed)" = $# ] || install_packages "$@"
+}
+
 install_packages() {
     echo "Installing $*" >&2
     if ! { as_root apt-get update -qq &&

@@ -1,6 +1,6 @@
 //! Kernels and seals for assay pipelines. `docs/pipelines.md` is the guide, and `template/` is a place to start.
 //!
-//! Build with `--target wasm32-unknown-unknown`. The standard library works, but for floating-point arithmetic, threads,
+//! Build with `--target wasm32-unknown-unknown`. The standard library works, but for threads,
 //! clocks and files. An error that a function returns, or a panic, becomes the reason why its task is rejected.
 
 #![warn(missing_docs)]

@@ -1,4 +1,4 @@
-//! The host functions, which are all that a module can call. A kernel reads its inputs and writes its outputs. A seal reads, and feeds secret tallies.
+//! The host functions, which with those of [`wasi`] are all that a module can call. A kernel reads its inputs and writes its outputs. A seal reads, and feeds secret tallies.
 //!
 //! `sdk/c/assay.h` declares the same functions for the module's author, and documents each. What a call returns and the
 //! fuel that it costs follow from the calls made so far and the bytes of the inputs, and never from how the host happens
@@ -29,14 +29,13 @@ use crate::{
     accounts::TallyAccounts,
     fault::rejected,
     interrupt::{FUEL_BETWEEN_CHECKS, Interrupts},
-    log::GuestLog,
+    log::{GuestLog, MESSAGE_BYTES_MAX, printable},
     memory::GuestMemoryLimit,
     streams::{Inputs, Outputs},
+    wasi::{self, Process},
 };
 
 pub const MODULE: &str = "assay";
-/// A C library imports these for files and clocks, even if nothing calls them. A call is a rejection.
-pub const WASI_MODULE: &str = "wasi_snapshot_preview1";
 pub const MEMORY: &str = "memory";
 /// A kernel, and each function of a seal, is `f(task, tasks, inputs, consumers)`: the task's index, and the numbers of
 /// tasks in its stage, of its inputs, and of the tasks that read it. Result files and a witness are further outputs.
@@ -63,14 +62,13 @@ pub struct HostFunction {
 }
 
 // A unit of fuel is one instruction. Host calls are priced alike, so that a loop of them ends like any other.
-const CALL_FUEL: u64 = 500;
-const BYTE_FUEL: u64 = 1;
+pub const CALL_FUEL: u64 = 500;
+pub const BYTE_FUEL: u64 = 1;
 /// Hashing a byte, or drawing a random one, takes about as long as this many instructions.
-const HASHED_BYTE_FUEL: u64 = 4;
-/// Only one input is open at a time. Turning to another, or to another place, opens a file and verifies a chunk.
+pub const HASHED_BYTE_FUEL: u64 = 4;
+/// Only one input is open at a time. Turning to another, to another place, or to the next of its pieces, opens a file and verifies a chunk.
 const SWITCH_FUEL: u64 = 200_000;
 
-const MESSAGE_BYTES_MAX: u32 = 500;
 const WORD_BYTES: u64 = 8;
 
 /// What the host functions can reach during one run of a module.
@@ -83,11 +81,21 @@ pub struct HostState {
     pub inputs: Inputs,
     /// The stage's side inputs.
     pub sides: Inputs,
+    pub process: Process,
     pub log: GuestLog,
     pub role: GuestRole,
     pub interrupts: Interrupts,
     /// A host call that leaves less fuel than this checks for interrupts.
     pub next_check_at_fuel: u64,
+}
+
+/// Chooses the inputs, or the side inputs.
+pub type Streams = fn(&mut HostState) -> &mut Inputs;
+
+impl HostState {
+    pub fn write(&mut self, output: u32, bytes: &[u8]) -> Result<()> {
+        Ok(self.role.outputs()?.write(output, bytes)?)
+    }
 }
 
 /// What a run may affect. A seal sees secrets, so it has no outputs. A kernel runs on volunteers' PCs, so it has no
@@ -113,7 +121,7 @@ impl GuestRole {
     }
 }
 
-/// Defines the host functions, and a stub that rejects the task for each WASI function that `module` imports.
+/// Defines all that `module` can import.
 pub fn linker(engine: &Engine, module: &Module) -> Result<Linker<HostState>> {
     let mut linker = Linker::new(engine);
     linker.func_wrap(MODULE, "read", read)?;
@@ -127,13 +135,7 @@ pub fn linker(engine: &Engine, module: &Module) -> Result<Linker<HostState>> {
     linker.func_wrap(MODULE, "item", item)?;
     linker.func_wrap(MODULE, "random", random)?;
     linker.func_wrap(MODULE, "add_products", add_products)?;
-    for import in module.imports().filter(|import| import.module() == WASI_MODULE) {
-        let name = printable(import.name().as_bytes());
-        let refuse = move |_: Caller<HostState>, _: &_, _: &mut _| {
-            Err(rejected(format!("called {name}, but there are no files, clocks or randomness here")).into())
-        };
-        linker.func_new(WASI_MODULE, import.name(), import.ty().unwrap_func().clone(), refuse)?;
-    }
+    wasi::link(&mut linker, module)?;
     Ok(linker)
 }
 
@@ -147,17 +149,17 @@ fn read_side(mut caller: Caller<HostState>, side: u32, offset: u64, at: u32, byt
     read_from(&mut caller, |host| &mut host.sides, (side, offset), at, bytes)
 }
 
-fn read_from(
+pub fn read_from(
     caller: &mut Caller<HostState>,
-    streams: fn(&mut HostState) -> &mut Inputs,
+    streams: Streams,
     (input, offset): (u32, u64),
     at: u32,
     bytes: u32,
 ) -> Result<u32> {
     let inputs = streams(caller.data_mut());
     let bytes = inputs.bytes(input)?.saturating_sub(offset).min(bytes.into());
-    let switch = if inputs.is_open_at(input, offset) { 0 } else { SWITCH_FUEL };
-    let (memory, host) = enter(caller, BYTE_FUEL * bytes + switch)?;
+    let switches = inputs.switches(input, offset, bytes);
+    let (memory, host) = enter(caller, BYTE_FUEL * bytes + SWITCH_FUEL * switches)?;
     let buffer = within(memory, at, bytes)?;
     streams(host).read(input, offset, &mut memory[buffer]).map_err(Fault::Local)?;
     Ok(bytes as u32)
@@ -169,7 +171,7 @@ fn side_bytes(mut caller: Caller<HostState>, side: u32) -> Result<u64> {
 
 fn write(mut caller: Caller<HostState>, output: u32, at: u32, bytes: u32) -> Result<()> {
     let (memory, host) = enter(&mut caller, BYTE_FUEL * u64::from(bytes))?;
-    Ok(host.role.outputs()?.write(output, &memory[within(memory, at, bytes.into())?])?)
+    host.write(output, &memory[within(memory, at, bytes.into())?])
 }
 
 fn outputs(mut caller: Caller<HostState>) -> Result<u32> {
@@ -198,15 +200,9 @@ fn log(mut caller: Caller<HostState>, at: u32, bytes: u32) -> Result<()> {
 }
 
 fn message(caller: &mut Caller<HostState>, at: u32, bytes: u32) -> Result<String> {
-    let bytes = u64::from(bytes.min(MESSAGE_BYTES_MAX));
+    let bytes = u64::from(bytes.min(MESSAGE_BYTES_MAX as u32));
     let (memory, _) = enter(caller, BYTE_FUEL * bytes)?;
     Ok(printable(&memory[within(memory, at, bytes)?]))
-}
-
-/// A module's messages end up on terminals, so control characters are removed.
-fn printable(text: &[u8]) -> String {
-    let text = &text[..text.len().min(MESSAGE_BYTES_MAX as usize)];
-    String::from_utf8_lossy(text).replace(char::is_control, " ")
 }
 
 /// Adds `weight` times a keyed hash of some bytes to an account.
@@ -240,7 +236,7 @@ fn add_products(
 }
 
 /// Begins a host call: charges its fuel, lets the run be paused or stopped, and returns the module's memory.
-fn enter<'a>(
+pub fn enter<'a>(
     caller: &'a mut Caller<HostState>,
     extra_fuel: u64,
 ) -> Result<(&'a mut [u8], &'a mut HostState)> {
@@ -256,7 +252,7 @@ fn enter<'a>(
 }
 
 /// The range of `bytes` from `at`, or a trap if it is not all inside `memory`.
-fn within(memory: &[u8], at: u32, bytes: u64) -> Result<Range<usize>, Trap> {
+pub fn within(memory: &[u8], at: u32, bytes: u64) -> Result<Range<usize>, Trap> {
     let end = u64::from(at) + bytes;
     if end <= memory.len() as u64 { Ok(at as usize..end as usize) } else { Err(Trap::MemoryOutOfBounds) }
 }

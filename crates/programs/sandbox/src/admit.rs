@@ -3,9 +3,7 @@
 //! The decision depends on the module's bytes alone. The client checks first, so that it can refuse a job with a good
 //! message. Runners check again, since anyone with a token can bypass the client.
 //!
-//! An admitted module still goes through `rewrite` before it is compiled. That adds a counter which limits its stack, and
-//! replaces floating-point arithmetic with a trap. So a module that contains such arithmetic is admitted, and fails only
-//! if it reaches it.
+//! An admitted module still goes through `rewrite` before it is compiled.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +15,7 @@ use wasmparser::{
     types::{EntityType, TypesRef},
 };
 
-use crate::{abi, fault::rejected, params::EntryPoint, rewrite};
+use crate::{abi, fault::rejected, floats, params::EntryPoint, rewrite, wasi};
 
 /// The WebAssembly features that a module may use: what today's C and Rust compilers emit, which is the standard set
 /// called Lime1, with bulk memory and SIMD. Without reference types no table can grow. Without tail calls or exceptions
@@ -48,9 +46,26 @@ const ELEMENTS_MAX: u32 = FUNCTIONS_MAX;
 /// A module that is safe to compile, and once rewritten gives the same outcome everywhere.
 pub struct Admitted<'a> {
     pub wasm: &'a [u8],
-    /// How many globals it defines, which is the index that the stack counter will get.
-    pub globals: u32,
+    pub counts: Counts,
     pub exports: Exports,
+}
+
+/// How many of each a module has. What `rewrite` adds is numbered from there.
+#[derive(Clone, Copy)]
+pub struct Counts {
+    pub functions: u32,
+    pub types: u32,
+    pub globals: u32,
+}
+
+impl Counts {
+    pub fn of(types: TypesRef) -> Self {
+        Self {
+            functions: types.function_count(),
+            types: types.core_type_count_in_module(),
+            globals: types.global_count(),
+        }
+    }
 }
 
 /// The functions of a module that a stage could call, and the memory that it starts with.
@@ -58,6 +73,7 @@ pub struct Admitted<'a> {
 pub struct Exports {
     /// Every export that has a kernel's signature. A seal's functions have it too.
     kernels: BTreeSet<String>,
+    is_command: bool,
     initial_memory_bytes: u64,
 }
 
@@ -78,7 +94,7 @@ pub fn admit(wasm: &[u8]) -> Result<Admitted<'_>, String> {
     check_imports(types)?;
     check_shape(types)?;
     check_code(wasm)?;
-    Ok(Admitted { wasm, globals: types.global_count(), exports: Exports::of(types)? })
+    Ok(Admitted { wasm, counts: Counts::of(types), exports: Exports::of(types)? })
 }
 
 fn check_size(bytes: u64) -> Result<(), String> {
@@ -101,14 +117,20 @@ fn has_signature(types: TypesRef, entity: EntityType, params: &[ValType], result
 fn check_imports(types: TypesRef) -> Result<(), String> {
     let mut from_wasi = BTreeSet::new();
     for (module, name, entity) in types.core_imports().into_iter().flatten() {
-        // Each becomes a stub of the type that it asks for, and one name can have only one type.
-        if module == abi::WASI_MODULE && matches!(entity, EntityType::Func(_)) && from_wasi.insert(name) {
-            continue;
+        if let (wasi::MODULE, EntityType::Func(id)) = (module, entity) {
+            let function = types[id].unwrap_func();
+            // Each is defined with the type that it asks for, and one name can have only one type.
+            if from_wasi.insert(name) && wasi::has_type(name, function.params(), function.results()) {
+                continue;
+            }
+            return Err(format!("imports {module}.{name} twice, or with the wrong type"));
         }
         let offered = abi::IMPORTS.iter().find(|import| (module, name) == (abi::MODULE, import.name));
         let Some(import) = offered else {
             let names = abi::IMPORTS.map(|import| import.name).join(", ");
-            return Err(format!("imports {module}.{name}, but the sandbox offers only assay.{{{names}}}"));
+            return Err(format!(
+                "imports {module}.{name}, but the sandbox offers only WASI and assay.{{{names}}}"
+            ));
         };
         if !has_signature(types, entity, import.params, import.results) {
             return Err(format!("imports {module}.{name} with the wrong type; declare it as assay.h does"));
@@ -186,7 +208,7 @@ fn complexity_of(body: &FunctionBody) -> wasmparser::Result<u64> {
             Operator::Call { .. } | Operator::CallIndirect { .. } => 1,
             Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } | Operator::MemoryInit { .. } => 1,
             Operator::MemoryGrow { .. } | Operator::TableCopy { .. } | Operator::TableInit { .. } => 1,
-            _ => 0,
+            operator => u64::from(floats::computes(&operator)),
         };
     }
     Ok(blocks * (blocks + 8 * u64::from(rewrite::locals(body)?)))
@@ -195,13 +217,14 @@ fn complexity_of(body: &FunctionBody) -> wasmparser::Result<u64> {
 impl Exports {
     fn of(types: TypesRef) -> Result<Self, String> {
         let mut kernels = BTreeSet::new();
-        let mut pages = None;
+        let (mut pages, mut is_command) = (None, false);
         for (name, entity) in types.core_exports().into_iter().flatten() {
             match entity {
                 _ if name == rewrite::STACK_COUNTER_EXPORT => {
                     return Err(format!("exports the reserved name {name}"));
                 }
                 EntityType::Memory(memory) if name == abi::MEMORY => pages = Some(memory.initial),
+                _ if name == wasi::START => is_command = has_signature(types, entity, &[], &[]),
                 _ if has_signature(types, entity, &[ValType::I32; abi::KERNEL_PARAMS], &[]) => {
                     kernels.insert(name.into());
                 }
@@ -209,12 +232,22 @@ impl Exports {
             }
         }
         let pages = pages.ok_or("does not export its memory as \"memory\"")?;
-        Ok(Self { kernels, initial_memory_bytes: pages << 16 })
+        Ok(Self { kernels, is_command, initial_memory_bytes: pages << 16 })
     }
 
     pub fn check(&self, entry: &EntryPoint) -> Result<(), String> {
-        if !self.kernels.contains(&entry.function) {
-            return Err(format!("exports no function {}(task, tasks, inputs, consumers)", entry.function));
+        if entry.function == wasi::START {
+            if !self.is_command {
+                return Err(
+                    "is not a WASI command, since it exports no _start(); build it with sdk/wasi/cc".into()
+                );
+            }
+        } else if !self.kernels.contains(&entry.function) {
+            let advice = if self.is_command { "; it is a WASI command, so name it in `command`" } else { "" };
+            return Err(format!(
+                "exports no function {}(task, tasks, inputs, consumers){advice}",
+                entry.function
+            ));
         }
         if self.initial_memory_bytes > entry.memory_bytes {
             let (mib, limit) = (self.initial_memory_bytes.div_ceil(1 << 20), entry.memory_bytes >> 20);

@@ -96,16 +96,20 @@ impl ModuleCache {
         if let Some(engine) = &self.engine {
             return Ok(engine.clone());
         }
-        let mut config = Config::new();
-        config
-            .wasm_features(WasmFeatures::all(), false)
-            .wasm_features(admit::FEATURES, true)
-            .consume_fuel(true)
-            .max_wasm_stack(rewrite::NATIVE_STACK_BYTES)
-            .async_stack_size(rewrite::NATIVE_STACK_BYTES + HOST_STACK_BYTES)
-            .wasm_backtrace_max_frames(None);
-        Ok(self.engine.insert(Engine::new(&config).map_err(local)?).clone())
+        Ok(self.engine.insert(engine()?).clone())
     }
+}
+
+pub fn engine() -> Result<Engine, Fault> {
+    let mut config = Config::new();
+    config
+        .wasm_features(WasmFeatures::all(), false)
+        .wasm_features(admit::FEATURES - WasmFeatures::FLOATS, true)
+        .consume_fuel(true)
+        .max_wasm_stack(rewrite::NATIVE_STACK_BYTES)
+        .async_stack_size(rewrite::NATIVE_STACK_BYTES + HOST_STACK_BYTES)
+        .wasm_backtrace_max_frames(None);
+    Engine::new(&config).map_err(local)
 }
 
 fn compile(engine: &Engine, module: &Piece) -> Result<CompiledModule, Fault> {
@@ -113,7 +117,7 @@ fn compile(engine: &Engine, module: &Piece) -> Result<CompiledModule, Fault> {
     let admitted = admit::admit(&wasm).map_err(rejected)?;
     // An admitted module is valid, so a failure from here on is this machine's: another might succeed.
     let module =
-        Module::from_binary(engine, &rewrite::rewrite(admitted.wasm, admitted.globals).map_err(local)?)
+        Module::from_binary(engine, &rewrite::rewrite(admitted.wasm, admitted.counts).map_err(local)?)
             .map_err(local)?;
     let code =
         abi::linker(engine, &module).and_then(|linker| linker.instantiate_pre(&module)).map_err(local)?;

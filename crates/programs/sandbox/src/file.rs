@@ -6,6 +6,7 @@ use std::{
     io::Read,
     ops::Range,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use assay_commitment::{Hash, Piece};
@@ -16,7 +17,7 @@ use toml::Spanned;
 
 use crate::{
     admit::{self, Exports},
-    params::{InputSettings, KernelParams, SandboxParams, SealCode, SealKind},
+    params::{CommandLine, InputSettings, KernelParams, SandboxParams, SealCode, SealKind},
     side,
 };
 
@@ -67,7 +68,11 @@ struct StageEntry {
     from: Option<String>,
     edge: Option<Edge>,
     tasks: u32,
-    module: PathBuf,
+    /// A stage has either this or `command`.
+    module: Option<PathBuf>,
+    /// A WASI command's module, and then its arguments.
+    #[serde(default)]
+    command: Vec<String>,
     /// If given, a module with any other hash is refused.
     blake3: Option<Hash>,
     /// By default, the stage's name.
@@ -211,13 +216,19 @@ impl PipelineParser<'_> {
         if entry.seal == Some(SealKind::Next) && entry.witness {
             return Err("nothing would read its witness".into());
         }
-        let seal_path = entry.seal_module.as_ref().unwrap_or(&entry.module);
-        let (module, exports) = self.module(&entry.module, entry.blake3, attachments)?;
+        let path = match (&entry.module, entry.command.first()) {
+            (Some(module), None) => module,
+            (None, Some(command)) => Path::new(command),
+            _ => return Err("needs either `module` or `command`".into()),
+        };
+        let seal_path = entry.seal_module.as_deref().unwrap_or(path);
+        let (module, exports) = self.module(path, entry.blake3, attachments)?;
         let (seal_module, seal_exports) = self.module(seal_path, None, attachments)?;
         let sides = entry.side_inputs.iter().map(|path| self.side_input(path, input, attachments));
         let kernel = KernelParams {
             module,
             function: entry.function.as_ref().unwrap_or(&entry.name).clone(),
+            command: entry.command_line().map(Arc::new),
             params: entry.params.clone(),
             fuel: entry.fuel.unwrap_or(DEFAULT_FUEL),
             memory_bytes: u64::from(entry.memory_mib.unwrap_or(DEFAULT_MEMORY_MIB)) << 20,
@@ -227,7 +238,7 @@ impl PipelineParser<'_> {
         kernel.check()?;
         for called in kernel.entries() {
             let (path, exports) =
-                if called.module == module { (&entry.module, &exports) } else { (seal_path, &seal_exports) };
+                if called.module == module { (path, &exports) } else { (seal_path, &seal_exports) };
             exports.check(&called).map_err(|cause| format!("{}: {cause}", path.display()))?;
         }
         Ok(kernel)
@@ -300,6 +311,14 @@ fn read_module(path: &Path) -> Result<Vec<u8>, String> {
 }
 
 impl StageEntry {
+    fn command_line(&self) -> Option<CommandLine> {
+        let (module, rest) = self.command.split_first()?;
+        // As a shell would have it. Some programs go by the name under which they are started.
+        let name = Path::new(module).file_stem().unwrap_or_default().to_string_lossy().into_owned();
+        let side_paths = self.side_inputs.iter().map(|path| path.to_string_lossy().into_owned()).collect();
+        Some(CommandLine { arguments: [&[name], rest].concat(), side_paths })
+    }
+
     fn stage(&self, kernel: &KernelParams, auditors: u8) -> Stage {
         Stage {
             name: self.name.clone(),

@@ -22,6 +22,7 @@ use crate::{
     interrupt::{FUEL_BETWEEN_CHECKS, Interrupts},
     rewrite,
     streams::{Inputs, OutputBatch},
+    wasi::{self, Exit},
 };
 
 /// How soon a module that writes nothing is stopped, once its attempt has ended.
@@ -31,7 +32,7 @@ const STOP_CHECK_PERIOD: Duration = Duration::from_millis(50);
 pub struct Guest<'a> {
     pub module: &'a CompiledModule,
     pub function: &'a str,
-    /// `task`, `tasks`, `inputs` and `consumers`.
+    /// `task`, `tasks`, `inputs` and `consumers`. A command takes none.
     pub arguments: (u32, u32, u32, u32),
     pub fuel: u64,
 }
@@ -73,12 +74,21 @@ impl Guest<'_> {
         store.data_mut().memory = instance.get_memory(&mut store, abi::MEMORY);
         store.fuel_async_yield_interval(Some(FUEL_BETWEEN_CHECKS)).map_err(local)?;
         store.set_fuel(self.fuel).map_err(local)?;
-        let function = instance.get_typed_func::<_, ()>(&mut store, self.function).map_err(local)?;
-        if let Err(error) = drive(function.call_async(&mut store, self.arguments), &interrupts)? {
-            return Err(match injected_trap(&instance, &mut store).unwrap_or_else(|| self.classify(error)) {
-                Fault::Rejected(reason) => Fault::Rejected(store.data().log.append_to(reason)),
-                local => local,
-            });
+        let outcome = if self.function == wasi::START {
+            let start = instance.get_typed_func(&mut store, self.function).map_err(local)?;
+            drive(start.call_async(&mut store, ()), &interrupts)?
+        } else {
+            let function = instance.get_typed_func(&mut store, self.function).map_err(local)?;
+            drive(function.call_async(&mut store, self.arguments), &interrupts)?
+        };
+        store.data_mut().log.end_line();
+        match outcome {
+            Ok(()) => {}
+            Err(error) if matches!(error.downcast_ref(), Some(Exit(0))) => {}
+            Err(_) if is_stack_spent(&instance, &mut store) => {
+                return Err(with_log(&store, rejected("nested its calls too deeply")));
+            }
+            Err(error) => return Err(with_log(&store, self.classify(error))),
         }
         let fuel_left = store.get_fuel().map_err(local)?;
         let memory_bytes = store.data().memory.map_or(0, |memory| memory.data_size(&store) as u64);
@@ -92,6 +102,9 @@ impl Guest<'_> {
 
     /// Decides whether an error is the module's fault or this machine's.
     fn classify(&self, error: Error) -> Fault {
+        if let Some(exit) = error.downcast_ref::<Exit>() {
+            return rejected(exit);
+        }
         match error.downcast_ref::<Trap>() {
             Some(Trap::OutOfFuel) => rejected(format!("used all {} units of its fuel", self.fuel)),
             Some(
@@ -132,13 +145,15 @@ fn drive<T>(running: impl Future<Output = T>, interrupts: &Interrupts) -> Result
     }
 }
 
-/// The reason for a trap, if it is one of those that [`rewrite`] inserted.
-fn injected_trap(instance: &Instance, store: &mut Store<HostState>) -> Option<Fault> {
-    match instance.get_global(&mut *store, rewrite::STACK_COUNTER_EXPORT)?.get(store).i32()? {
-        rewrite::REACHED_FLOAT => {
-            Some(rejected("reached floating-point arithmetic; use integers or fixed point"))
-        }
-        counter if counter < 0 => Some(rejected("nested its calls too deeply")),
-        _ => None,
+/// Whether the counter that [`rewrite`] inserted has run out.
+fn is_stack_spent(instance: &Instance, store: &mut Store<HostState>) -> bool {
+    let counter = instance.get_global(&mut *store, rewrite::STACK_COUNTER_EXPORT);
+    counter.and_then(|counter| counter.get(store).i32()).is_some_and(|left| left < 0)
+}
+
+fn with_log(store: &Store<HostState>, fault: Fault) -> Fault {
+    match fault {
+        Fault::Rejected(reason) => Fault::Rejected(store.data().log.append_to(reason)),
+        local => local,
     }
 }

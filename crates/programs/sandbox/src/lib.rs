@@ -5,8 +5,10 @@
 //!
 //! | What could differ | Closed by |
 //! |---|---|
-//! | threads, clocks, randomness, files, network | `admit`: a module that could reach them is refused |
-//! | floating-point arithmetic; how deep the native stack goes | `rewrite`: the first traps, and the module counts its own frames |
+//! | threads, and all else that the host has | `admit`: a module that could reach them is refused |
+//! | clocks, randomness, files, network | `wasi`: the first two are fixed, the files are the task's own, and there is no network |
+//! | floating-point arithmetic | `floats`: integer code carries it out |
+//! | how deep the native stack goes | `rewrite`: the module counts its own frames |
 //! | where a buffer ends, how long I/O takes | `abi`: reads are always whole, and priced by their arguments |
 //! | time and free memory | `guest`, `memory`: exceeding the job's limits is a rejection, and exceeding the host's is a local fault, which is never signed |
 //!
@@ -26,6 +28,7 @@ mod compiler;
 mod cut;
 mod fault;
 mod file;
+mod floats;
 mod guest;
 mod interrupt;
 mod log;
@@ -38,6 +41,7 @@ mod seal;
 mod self_test;
 mod side;
 mod streams;
+mod wasi;
 
 pub use check::{SealFlaw, StageReport, check};
 pub use file::{PipelineFileError, UserPipeline};

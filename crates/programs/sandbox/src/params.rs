@@ -1,15 +1,17 @@
 //! What a job tells the sandbox, in `ProgramRef::params`. Every commitment signs it, limits included.
 
-use std::{collections::BTreeSet, ops::Range};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{Budget, Pipeline, ProgramRef, ProofMethod};
 use serde::{Deserialize, Serialize};
 
+use crate::wasi;
+
 /// The program's name in every user's pipeline.
 pub const NAME: &str = "wasm";
 /// The sandbox's version. Raise it with any change to admission, to a limit, to a price, or to how wasmtime counts fuel.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 
 /// By default a worker allows 1 GB for a task, so a job that needed more would find no volunteers.
 pub const MEMORY_BYTES_MAX: u64 = 1 << 30;
@@ -69,13 +71,26 @@ pub enum RecordSplit {
 pub struct KernelParams {
     /// Which of the program's attachments holds the code.
     pub module: usize,
+    /// The kernel, unless the module is a command. A seal's functions are named after it.
     pub function: String,
+    /// Given if the module is a WASI command.
+    pub command: Option<Arc<CommandLine>>,
     pub params: String,
     pub fuel: u64,
     pub memory_bytes: u64,
     /// For each side input, the attachments that it is cut into.
     pub sides: Vec<Range<usize>>,
     pub seal: Option<SealCode>,
+}
+
+/// How a WASI command is started.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommandLine {
+    /// The first is the command's own name.
+    pub arguments: Vec<String>,
+    /// The path at which it finds each side input.
+    pub side_paths: Vec<String>,
 }
 
 /// Where a stage's seal is. Its functions are named after the kernel's.
@@ -210,7 +225,8 @@ impl KernelParams {
     }
 
     pub fn entry(&self) -> EntryPoint {
-        EntryPoint { module: self.module, function: self.function.clone(), memory_bytes: self.memory_bytes }
+        let function = if self.command.is_some() { wasi::START } else { &self.function };
+        EntryPoint { module: self.module, function: function.into(), memory_bytes: self.memory_bytes }
     }
 
     /// `None` if the stage's seal has no such function.
@@ -242,6 +258,9 @@ impl KernelParams {
         }
         if self.sides.len() > SIDES_MAX {
             return Err(format!("has over {SIDES_MAX} side inputs"));
+        }
+        if self.command.as_ref().is_some_and(|command| command.side_paths.len() != self.sides.len()) {
+            return Err("does not give each side input a path".into());
         }
         if self.memory_bytes > MEMORY_BYTES_MAX {
             return Err(format!(

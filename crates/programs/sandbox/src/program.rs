@@ -25,6 +25,7 @@ use crate::{
     memory::GuestMemoryLimit,
     params::{EntryPoint, KernelParams, NAME, SandboxParams, VERSION},
     streams::{Inputs, Outputs},
+    wasi::{self, Process},
 };
 
 const BATCHES_QUEUED_MAX: usize = 4;
@@ -131,23 +132,27 @@ impl LoadedPipeline {
         Ok(module)
     }
 
-    /// What `entry` sees when it is called for `task`.
+    /// What `entry` sees when it is called for `task`, with these [arguments](Self::arguments).
     pub fn host(
         &self,
         entry: &EntryPoint,
-        task: TaskId,
+        (task, (index, tasks, ..)): (TaskId, (u32, u32, u32, u32)),
         inputs: &[Piece],
         role: GuestRole,
         machine_bytes: usize,
     ) -> HostState {
+        let kernel = self.kernel(task.stage);
+        let command = kernel.command.as_ref().filter(|_| entry.function == wasi::START);
+        let name = if command.is_some() { &kernel.function } else { &entry.function };
         HostState {
             memory: None,
             memory_limit: GuestMemoryLimit { job: entry.memory_bytes, machine: machine_bytes },
-            params: self.kernel(task.stage).params.clone(),
+            params: kernel.params.clone(),
             output_count: self.pipeline.pieces(task),
             inputs: Inputs::new("input", inputs.iter().map(slice::from_ref)),
             sides: Inputs::new("side input", self.sides(task.stage)),
-            log: GuestLog::new(self.sandbox.author.as_ref(), || format!("{} {}", entry.function, task.index)),
+            process: Process::new(command.cloned(), (index, tasks), inputs),
+            log: GuestLog::new(self.sandbox.author.as_ref(), || format!("{name} {}", task.index)),
             role,
             interrupts: Interrupts::new(self.preemptor.clone()),
             next_check_at_fuel: u64::MAX,
@@ -188,7 +193,11 @@ impl Program for LoadedPipeline {
         let role = GuestRole::Kernel(Outputs::new(self.pipeline.pieces(task), bytes_max, to_sink));
         let (module, arguments) = (&*self.compile(&entry)?, self.arguments(task, inputs.len()));
         let guest = Guest { module, function: &entry.function, arguments, fuel: kernel.fuel };
-        guest.run_kernel(self.host(&entry, task, inputs, role, workspace.memory_bytes), batches, output)
+        guest.run_kernel(
+            self.host(&entry, (task, arguments), inputs, role, workspace.memory_bytes),
+            batches,
+            output,
+        )
     }
 
     fn seal(&self) -> Option<&dyn Seal> {

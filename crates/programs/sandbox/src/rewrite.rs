@@ -5,25 +5,27 @@
 //! compiled it is rewritten to keep count: around each call it takes its frame's weight from a counter and puts
 //! it back, and it traps when the counter runs out. The native stack is made far larger than the counter allows.
 //!
-//! **No floating-point arithmetic.** Its NaNs differ between processors. But standard libraries are full of it, in code
-//! that an integer kernel never reaches, so each such instruction is replaced by a trap. Floats may still be loaded,
-//! stored and passed on, since that keeps their bits.
+//! **No floats.** They become integers, as [`floats`] describes. Its functions never recurse, so calls to them are not counted.
 
 use std::convert::Infallible;
 
 use wasm_encoder::{
-    BlockType, CodeSection, ConstExpr, ExportKind, ExportSection, GlobalSection, GlobalType, Module,
-    SectionId, ValType,
+    BlockType, CodeSection, ConstExpr, ExportKind, ExportSection, FunctionSection, GlobalSection, GlobalType,
+    Instruction, Module, SectionId, TypeSection, ValType,
     reencode::{self, Reencode},
 };
 use wasmparser::{
-    CustomSectionReader, ExportSectionReader, FunctionBody, GlobalSectionReader, Operator, Parser,
+    CodeSectionReader, CustomSectionReader, ExportSectionReader, FunctionBody, FunctionSectionReader,
+    GlobalSectionReader, Operator, Parser, TypeSectionReader,
+};
+
+use crate::{
+    admit::Counts,
+    floats::{self, FloatFunctions},
 };
 
 /// The name under which the stack counter is exported. It is negative after a trap only if it caused the trap.
 pub const STACK_COUNTER_EXPORT: &str = "assay.stack";
-/// What the counter is set to before the trap that stands for floating-point arithmetic.
-pub const REACHED_FLOAT: i32 = i32::MIN;
 /// A frame weighs 64, plus its locals, plus its bytes of code: about 10,000 calls of a small function.
 const WEIGHT_MAX: i32 = 1 << 20;
 const FRAME_WEIGHT: u32 = 64;
@@ -33,10 +35,11 @@ pub const NATIVE_STACK_BYTES: usize = 64 * WEIGHT_MAX as usize;
 
 type Rewritten = Result<(), reencode::Error>;
 
-/// Rewrites an admitted module, which defines so many `globals`.
-pub fn rewrite(wasm: &[u8], globals: u32) -> Result<Vec<u8>, reencode::Error> {
+/// Rewrites an admitted module.
+pub fn rewrite(wasm: &[u8], counts: Counts) -> Result<Vec<u8>, reencode::Error> {
+    let floats = FloatFunctions::for_module(wasm, counts.functions, counts.types)?;
     let mut module = Module::new();
-    let mut rewriter = Rewriter { counter: globals, declared: false };
+    let mut rewriter = Rewriter { floats, counter: counts.globals, declared: false };
     rewriter.parse_core_module(&mut module, Parser::new(0), wasm)?;
     Ok(module.finish())
 }
@@ -45,22 +48,8 @@ pub fn locals(body: &FunctionBody) -> wasmparser::Result<u32> {
     body.get_locals_reader()?.into_iter().map(|group| Ok(group?.0)).sum()
 }
 
-/// It goes by the instruction's name, so that none can be forgotten: all that touch a float have `F32` or `F64` in it.
-fn is_float_arithmetic(operator: &Operator) -> bool {
-    macro_rules! name_of {
-        ($(@$proposal:ident $name:ident $({ $($field:tt)* })? => $visit:ident ($($arity:tt)*))*) => {
-            match operator {
-                $(Operator::$name { .. } => stringify!($name),)*
-                _ => unreachable!("the macro lists every operator"),
-            }
-        };
-    }
-    let name = wasmparser::for_each_operator!(name_of);
-    let keeps_bits = ["Const", "Load", "Store", "Reinterpret"].iter().any(|verb| name.contains(verb));
-    (name.contains("F32") || name.contains("F64")) && !keeps_bits
-}
-
 struct Rewriter {
+    floats: FloatFunctions,
     /// It comes after the module's own globals, so no valid instruction of the module can name it.
     counter: u32,
     declared: bool,
@@ -77,16 +66,40 @@ impl Rewriter {
 impl Reencode for Rewriter {
     type Error = Infallible;
 
+    fn val_type(&mut self, of: wasmparser::ValType) -> Result<ValType, reencode::Error> {
+        reencode::utils::val_type(self, floats::integer_type(of))
+    }
+
+    fn instruction<'a>(&mut self, operator: Operator<'a>) -> Result<Instruction<'a>, reencode::Error> {
+        self.floats.replace(&operator).map_or_else(|| reencode::utils::instruction(self, operator), Ok)
+    }
+
+    fn parse_type_section(&mut self, types: &mut TypeSection, section: TypeSectionReader) -> Rewritten {
+        reencode::utils::parse_type_section(self, types, section)?;
+        self.floats.add_types(types)
+    }
+
+    fn parse_function_section(
+        &mut self,
+        functions: &mut FunctionSection,
+        section: FunctionSectionReader,
+    ) -> Rewritten {
+        reencode::utils::parse_function_section(self, functions, section)?;
+        self.floats.add_signatures(functions);
+        Ok(())
+    }
+
+    fn parse_code_section(&mut self, code: &mut CodeSection, section: CodeSectionReader) -> Rewritten {
+        reencode::utils::parse_code_section(self, code, section)?;
+        self.floats.add_bodies(code)
+    }
+
     fn parse_function_body(&mut self, code: &mut CodeSection, body: FunctionBody) -> Rewritten {
         let weight = (FRAME_WEIGHT + locals(&body)? + body.range().len() as u32) as i32;
         let counter = self.counter;
         let mut function = self.new_function_with_parsed_locals(&body)?;
         for operator in body.get_operators_reader()? {
             let operator = operator?;
-            if is_float_arithmetic(&operator) {
-                function.instructions().i32_const(REACHED_FLOAT).global_set(counter).unreachable();
-                continue;
-            }
             let calls = matches!(operator, Operator::Call { .. } | Operator::CallIndirect { .. });
             if calls {
                 let mut code = function.instructions();

@@ -8,7 +8,7 @@ use crate::params::{InputSettings, KernelParams, RecordSplit, SandboxParams};
 const MODULE: &[u8] = include_bytes!("self_test/mix.wasm");
 const PART_BYTES: u64 = 4096;
 /// Exactly how much fuel the module uses.
-const FUEL: u64 = 240_557;
+const FUEL: u64 = 308_572;
 
 /// A job of two tasks that run the same module. The first has exactly enough fuel. The second has one unit less, and is
 /// rejected.
@@ -27,6 +27,7 @@ pub fn self_test_job() -> SelfTestJob {
     let kernel = |fuel| KernelParams {
         module: 0,
         function: "mix".into(),
+        command: None,
         params: String::new(),
         fuel,
         memory_bytes: 1 << 20,

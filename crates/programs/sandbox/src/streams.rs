@@ -23,9 +23,10 @@ pub struct Inputs {
     open: Option<(u32, Option<PieceReader>)>,
 }
 
-/// Pieces that are read as one: an input is a single piece, and a large side input is many.
+/// Pieces that are read as one: an input is a single piece, and a large side input or a standard input is many.
 struct Stream {
-    pieces: Vec<Piece>,
+    /// Each with the offset at which it begins. None is empty.
+    pieces: Vec<(u64, Piece)>,
     bytes: u64,
     /// Where the last read ended.
     offset: u64,
@@ -33,9 +34,7 @@ struct Stream {
 
 impl Inputs {
     pub fn new<'a>(noun: &'static str, streams: impl Iterator<Item = &'a [Piece]>) -> Self {
-        let stream =
-            |pieces: &[Piece]| Stream { pieces: pieces.to_vec(), bytes: total_bytes(pieces), offset: 0 };
-        Self { noun, streams: streams.map(stream).collect(), open: None }
+        Self { noun, streams: streams.map(Stream::new).collect(), open: None }
     }
 
     pub fn bytes(&self, input: u32) -> Result<u64, Fault> {
@@ -52,8 +51,15 @@ impl Inputs {
         self.streams[input].offset == self.streams[input].bytes
     }
 
+    /// How many new readers it takes to read so many bytes from `offset` on.
+    pub fn switches(&self, input: u32, offset: u64, bytes: u64) -> u64 {
+        let stream = &self.streams[input as usize];
+        let later_pieces = stream.begun_by(offset + bytes) - stream.begun_by(offset);
+        u64::from(!self.is_open_at(input, offset)) + later_pieces as u64
+    }
+
     /// Whether a read from here would continue the latest read, and so need no new reader.
-    pub fn is_open_at(&self, input: u32, offset: u64) -> bool {
+    fn is_open_at(&self, input: u32, offset: u64) -> bool {
         self.open.as_ref().is_some_and(|(open, _)| *open == input)
             && self.streams[input as usize].offset == offset
     }
@@ -84,16 +90,24 @@ impl Inputs {
 }
 
 impl Stream {
+    fn new(pieces: &[Piece]) -> Self {
+        let mut stream = Self { pieces: Vec::new(), bytes: 0, offset: 0 };
+        for piece in pieces.iter().filter(|piece| piece.name().bytes > 0) {
+            stream.pieces.push((stream.bytes, piece.clone()));
+            stream.bytes += piece.name().bytes;
+        }
+        stream
+    }
+
+    /// How many pieces begin at or before `offset`.
+    fn begun_by(&self, offset: u64) -> usize {
+        self.pieces.partition_point(|&(start, _)| start <= offset)
+    }
+
     /// Reads the piece in which `offset` lies.
     fn reader(&self) -> PieceReader {
-        let mut offset = self.offset;
-        for piece in &self.pieces {
-            match offset.checked_sub(piece.name().bytes) {
-                Some(later) => offset = later,
-                None => return piece.reader_at(offset),
-            }
-        }
-        unreachable!("nothing is read past the end")
+        let (start, piece) = &self.pieces[self.begun_by(self.offset) - 1];
+        piece.reader_at(self.offset - start)
     }
 }
 

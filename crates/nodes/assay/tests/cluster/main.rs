@@ -10,6 +10,7 @@ mod alerts;
 mod changes;
 mod checksums;
 mod client;
+mod commands;
 mod coordinators;
 mod dashboard;
 mod input;

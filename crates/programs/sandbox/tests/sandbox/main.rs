@@ -1,5 +1,6 @@
 //! The sandbox, driven as a user would drive it: by a pipeline file, and modules beside it.
 
+mod commands;
 mod cutting;
 mod hostile;
 mod reference;
@@ -115,40 +116,21 @@ fn fuel_is_counted_to_the_unit_as_this_version_always_has() {
         (call $write (i32.const 0) (i32.const 0) (i32.const 1))";
     let with = |fuel: u64| run(&format!("fuel = {fuel}"), &module(body, ""), &[&[1; 15], &[2; 100]]);
     const ENOUGH: u64 = 807_653;
-    assert_eq!(assay_sandbox::VERSION, 4);
+    assert_eq!(assay_sandbox::VERSION, 5);
     assert_eq!(with(ENOUGH).unwrap(), [2]);
     assert_rejected(with(ENOUGH - 1), "fuel");
 }
 
 #[test]
-fn integer_simd_runs_and_floats_may_be_carried_but_not_computed() {
-    let body = "(v128.store (i32.const 0) (i8x16.popcnt (v128.const i8x16 0 1 3 7 0 0 0 0 0 0 0 0 0 0 0 0)))
-        (f32.store (i32.const 4) (call $carry (f32.const nan:0x200001)))
-        (call $write (i32.const 0) (i32.const 0) (i32.const 8))
-        (if (local.get 2) (then (drop (call $root (f64.const 2)))))";
-    let more = "(func $carry (param f32) (result f32) (local.get 0))
-        (func $root (param f64) (result f64) (f64.sqrt (local.get 0)))";
-    assert_eq!(run("", &module(body, more), &[]).unwrap(), [0, 1, 2, 3, 1, 0, 0xa0, 0x7f]);
-    assert_rejected(run("", &module(body, more), &[b""]), "reached floating-point arithmetic");
-    for arithmetic in [
-        "(f32x4.div (v128.const i64x2 0 0) (v128.const i64x2 0 0))",
-        "(i32.trunc_sat_f32_s (f32.const 1))",
-        "(f64.convert_i32_u (i32.const 1))",
-        "(f64.eq (f64.const 1) (f64.const 1))",
-    ] {
-        assert_rejected(run("", &module(&format!("(drop {arithmetic})"), ""), &[]), "floating-point");
-    }
-}
-
-#[test]
-fn a_c_librarys_system_calls_may_be_linked_but_not_made() {
-    let clock = r#"(import "wasi_snapshot_preview1" "clock_time_get" (func $clock (param i32 i64 i32) (result i32)))"#;
-    let wasm = module(
-        "(if (local.get 2) (then (drop (call $clock (i32.const 0) (i64.const 0) (i32.const 0)))))",
-        clock,
-    );
-    run("", &wasm, &[]).unwrap();
-    assert_rejected(run("", &wasm, &[b""]), "called clock_time_get");
+fn a_nan_keeps_its_bits_when_it_is_carried_and_is_canonical_when_it_is_computed() {
+    let body = "(f32.store (i32.const 0) (call $carry (global.get $odd)))
+        (f32.store (i32.const 4) (f32.add (global.get $odd) (f32.const 1)))
+        (f32.store (i32.const 8) (f32.div (f32.const 0) (f32.const 0)))
+        (call $write (i32.const 0) (i32.const 0) (i32.const 12))";
+    let more =
+        "(global $odd f32 (f32.const -nan:0x200001)) (func $carry (param f32) (result f32) (local.get 0))";
+    let expected = [0xffa0_0001u32, 0x7fc0_0000, 0x7fc0_0000].map(u32::to_le_bytes).concat();
+    assert_eq!(run("", &module(body, more), &[]).unwrap(), expected);
 }
 
 #[test]

@@ -31,6 +31,7 @@ fn unfit_modules_are_refused() {
         (module("(drop (table.grow (ref.null func) (i32.const 1)))", "(table 1 funcref)"), "reference types"),
         (module("", r#"(import "wasi" "clock" (func))"#), "imports wasi.clock"),
         (module("", r#"(import "assay" "read" (global i32))"#), "wrong type"),
+        (module("", r#"(import "wasi_snapshot_preview1" "fd_close" (func (result i32)))"#), "wrong type"),
         (module("", "(func $f) (start $f)"), "start function"),
         (module("", "(table 1000000 funcref)"), "table of over"),
         (module("", r#"(func (export "assay.stack"))"#), "reserved"),
@@ -70,6 +71,13 @@ fn unfit_keys_are_refused() {
     let wasm = module("", "");
     let with = |keys: &str| format!("{ONE_STAGE}{keys}");
     assert_refused(&with("fule = 1"), &wasm, 10, "unknown field `fule`");
+    assert_refused(&with("command = ['m.wasm']"), &wasm, 5, "either `module` or `command`");
+    assert_refused(
+        &ONE_STAGE.replace("module = \"m.wasm\"", "command = ['m.wasm']"),
+        &wasm,
+        5,
+        "not a WASI command",
+    );
     assert_refused(&with("memory_mib = 0"), &wasm, 5, "starts with 1 MiB");
     assert_refused(&with("memory_mib = 4096"), &wasm, 5, "memory_mib is over");
     assert_refused(&with(&format!("blake3 = '{}'", "0".repeat(64))), &wasm, 5, "not the one pinned");

@@ -1,0 +1,367 @@
+//! WASI, the system calls of an ordinary program, in a world that is the same on every machine.
+//!
+//! The standard input is the task's inputs, one after another. The standard output is its first output, and the standard
+//! error is its log. The clock stands at zero, and random bytes follow from the task's index. There is no network, and
+//! [`files`] has the only files. Any other call answers "not supported", as a system that lacks it would.
+//!
+//! The layouts and numbers are those of `wasi_snapshot_preview1`. Calls are priced as those of [`abi`] are.
+
+mod files;
+
+use std::array;
+
+use wasmparser::ValType::{self, I32, I64};
+use wasmtime::{Caller, Linker, Module, Trap, Val};
+
+pub use self::files::Process;
+use self::files::{Descriptor, Source};
+use crate::{
+    abi::{self, BYTE_FUEL, HASHED_BYTE_FUEL, HostState},
+    log::printable,
+};
+
+pub const MODULE: &str = "wasi_snapshot_preview1";
+/// The function of a command that is called.
+pub const START: &str = "_start";
+/// The one call that has no result.
+const EXIT: &str = "proc_exit";
+
+/// The arguments of a call. None has more than nine.
+type Arguments = [u64; 9];
+type Outcome = Result<(), Failure>;
+type SystemCall = fn(&mut Caller<HostState>, Arguments) -> Outcome;
+
+const CALLS: &[(&str, &[ValType], SystemCall)] = &[
+    ("args_sizes_get", &[I32; 2], |caller, at| list_sizes(caller, |it| &it.arguments, at)),
+    ("args_get", &[I32; 2], |caller, at| list(caller, |it| &it.arguments, at)),
+    ("environ_sizes_get", &[I32; 2], |caller, at| list_sizes(caller, |it| &it.environment, at)),
+    ("environ_get", &[I32; 2], |caller, at| list(caller, |it| &it.environment, at)),
+    ("clock_res_get", &[I32; 2], |caller, [_, at, ..]| put(caller, at, &1u64.to_le_bytes())),
+    ("clock_time_get", &[I32, I64, I32], |caller, [_, _, at, ..]| put(caller, at, &0u64.to_le_bytes())),
+    ("random_get", &[I32; 2], random_get),
+    ("sched_yield", &[], |_, _| Ok(())),
+    (EXIT, &[I32], |_, [status, ..]| Err(Failure::End(Exit(status as u32).into()))),
+    ("fd_read", &[I32; 4], fd_read),
+    ("fd_pread", &[I32, I32, I32, I64, I32], fd_pread),
+    ("fd_write", &[I32; 4], fd_write),
+    ("fd_seek", &[I32, I64, I32, I32], fd_seek),
+    ("fd_tell", &[I32; 2], |caller, [fd, at, ..]| fd_seek(caller, [fd, 0, FROM_HERE, at, 0, 0, 0, 0, 0])),
+    ("fd_close", &[I32], |caller, [fd, ..]| Ok(caller.data_mut().process.close(fd)?)),
+    ("fd_renumber", &[I32; 2], |caller, [from, to, ..]| Ok(caller.data_mut().process.renumber(from, to)?)),
+    ("fd_sync", &[I32], succeed_if_open),
+    ("fd_datasync", &[I32], succeed_if_open),
+    ("fd_advise", &[I32, I64, I64, I32], succeed_if_open),
+    ("fd_fdstat_set_flags", &[I32; 2], succeed_if_open),
+    ("fd_fdstat_get", &[I32; 2], fd_fdstat_get),
+    ("fd_filestat_get", &[I32; 2], fd_filestat_get),
+    ("fd_prestat_get", &[I32; 2], |caller, [fd, at, ..]| {
+        describe_root(caller, fd, at, &[0, 0, 0, 0, 1, 0, 0, 0])
+    }),
+    ("fd_prestat_dir_name", &[I32; 3], |caller, [fd, at, ..]| describe_root(caller, fd, at, b"/")),
+    ("path_open", &[I32, I32, I32, I32, I32, I64, I64, I32, I32], path_open),
+    ("path_filestat_get", &[I32; 5], path_filestat_get),
+];
+
+const FROM_START: u64 = 0;
+const FROM_HERE: u64 = 1;
+const FROM_END: u64 = 2;
+const RIGHT_TO_WRITE: u64 = 1 << 6;
+const DIRECTORY: u8 = 3;
+const REGULAR_FILE: u8 = 4;
+const PATH_BYTES_MAX: u64 = 4096;
+
+/// A call's failure, which the program sees and may get over.
+#[derive(Clone, Copy)]
+pub enum Errno {
+    BadDescriptor = 8,
+    Invalid = 28,
+    TooManyOpenFiles = 33,
+    NameTooLong = 37,
+    NoSuchFile = 44,
+    NotSupported = 52,
+    ReadOnly = 69,
+    CannotSeek = 70,
+}
+
+/// The program has ended itself, with this status.
+#[derive(Debug, thiserror::Error)]
+#[error("exited with status {0}")]
+pub struct Exit(pub u32);
+
+enum Failure {
+    Errno(Errno),
+    /// The run ends.
+    End(wasmtime::Error),
+}
+
+impl From<Errno> for Failure {
+    fn from(errno: Errno) -> Self {
+        Self::Errno(errno)
+    }
+}
+
+impl From<wasmtime::Error> for Failure {
+    fn from(error: wasmtime::Error) -> Self {
+        Self::End(error)
+    }
+}
+
+/// Whether a module may import the call of this name with this type.
+pub fn has_type(name: &str, params: &[ValType], results: &[ValType]) -> bool {
+    let known = CALLS.iter().find(|(known, ..)| *known == name);
+    known.is_none_or(|(_, expected, _)| params == *expected)
+        && results == if name == EXIT { &[][..] } else { &[I32] }
+}
+
+/// Defines each call that an admitted `module` imports.
+pub fn link(linker: &mut Linker<HostState>, module: &Module) -> wasmtime::Result<()> {
+    for import in module.imports().filter(|import| import.module() == MODULE) {
+        let call = CALLS.iter().find(|(name, ..)| *name == import.name()).map(|&(.., call)| call);
+        let complaint = format!("{} is not supported here", printable(import.name().as_bytes()));
+        let function = move |mut caller: Caller<HostState>, params: &[Val], results: &mut [Val]| {
+            abi::enter(&mut caller, 0)?;
+            let outcome = match call {
+                Some(call) => call(&mut caller, array::from_fn(|at| params.get(at).map_or(0, unsigned))),
+                None => {
+                    caller.data_mut().log.add(complaint.clone());
+                    Err(Errno::NotSupported.into())
+                }
+            };
+            results.fill(match outcome {
+                Ok(()) => Val::I32(0),
+                Err(Failure::Errno(errno)) => Val::I32(errno as i32),
+                Err(Failure::End(error)) => return Err(error),
+            });
+            Ok(())
+        };
+        linker.func_new(MODULE, import.name(), import.ty().unwrap_func().clone(), function)?;
+    }
+    Ok(())
+}
+
+fn unsigned(value: &Val) -> u64 {
+    value.i32().map_or_else(|| value.unwrap_i64() as u64, |value| u64::from(value as u32))
+}
+
+fn list_sizes(
+    caller: &mut Caller<HostState>,
+    strings: fn(&Process) -> &Vec<String>,
+    [count_at, bytes_at, ..]: Arguments,
+) -> Outcome {
+    let strings = strings(&caller.data().process);
+    let (count, bytes) = (strings.len(), strings.iter().map(|string| string.len() + 1).sum::<usize>());
+    abi::enter(caller, BYTE_FUEL * bytes as u64)?;
+    put_u32(caller, count_at, count as u64)?;
+    put_u32(caller, bytes_at, bytes as u64)
+}
+
+fn list(
+    caller: &mut Caller<HostState>,
+    strings: fn(&Process) -> &Vec<String>,
+    [pointers_at, mut at, ..]: Arguments,
+) -> Outcome {
+    for (string, pointer_at) in
+        strings(&caller.data().process).clone().into_iter().zip((pointers_at..).step_by(4))
+    {
+        abi::enter(caller, BYTE_FUEL * string.len() as u64)?;
+        put_u32(caller, pointer_at, at)?;
+        put(caller, at, &[string.as_bytes(), &[0]].concat())?;
+        at += string.len() as u64 + 1;
+    }
+    Ok(())
+}
+
+fn random_get(caller: &mut Caller<HostState>, [at, bytes, ..]: Arguments) -> Outcome {
+    let (memory, host) = abi::enter(caller, HASHED_BYTE_FUEL * bytes)?;
+    host.process.random.fill(span(memory, at, bytes)?);
+    Ok(())
+}
+
+fn fd_read(caller: &mut Caller<HostState>, [fd, vectors_at, vectors, done_at, ..]: Arguments) -> Outcome {
+    let Descriptor { offset, .. } = *caller.data_mut().process.descriptor(fd)?;
+    let read = read_at(caller, fd, offset, (vectors_at, vectors))?;
+    caller.data_mut().process.descriptor(fd)?.offset += read;
+    put_u32(caller, done_at, read)
+}
+
+fn fd_pread(
+    caller: &mut Caller<HostState>,
+    [fd, vectors_at, vectors, offset, done_at, ..]: Arguments,
+) -> Outcome {
+    let read = read_at(caller, fd, offset, (vectors_at, vectors))?;
+    put_u32(caller, done_at, read)
+}
+
+/// Falls short only at the file's end.
+fn read_at(
+    caller: &mut Caller<HostState>,
+    fd: u64,
+    offset: u64,
+    vectors: (u64, u64),
+) -> Result<u64, Failure> {
+    let (streams, index): (abi::Streams, _) = match caller.data_mut().process.descriptor(fd)?.source {
+        Source::Inputs => (|host| &mut host.process.inputs, 0),
+        Source::Side(side) => (|host| &mut host.sides, side),
+        Source::Null => return Ok(0),
+        Source::Output(_) | Source::Log | Source::Root => return Err(Errno::BadDescriptor.into()),
+    };
+    each_vector(caller, vectors, |caller, done, at, bytes| {
+        Ok(abi::read_from(caller, streams, (index, offset.saturating_add(done)), at, bytes)?)
+    })
+}
+
+fn fd_write(caller: &mut Caller<HostState>, [fd, vectors_at, vectors, done_at, ..]: Arguments) -> Outcome {
+    let Descriptor { source, .. } = *caller.data_mut().process.descriptor(fd)?;
+    let written = each_vector(caller, (vectors_at, vectors), |caller, _, at, bytes| {
+        let (memory, host) = abi::enter(caller, BYTE_FUEL * u64::from(bytes))?;
+        let text = span(memory, at.into(), bytes.into())?;
+        match source {
+            Source::Output(output) => host.write(output, text)?,
+            Source::Log => {
+                // Each line is a message, and costs what one does.
+                let lines = text.iter().filter(|&&byte| byte == b'\n').count() as u64;
+                let (memory, host) = abi::enter(caller, abi::CALL_FUEL * lines)?;
+                host.log.write(span(memory, at.into(), bytes.into())?);
+            }
+            Source::Null => {}
+            Source::Inputs | Source::Side(_) | Source::Root => return Err(Errno::BadDescriptor.into()),
+        }
+        Ok(bytes)
+    })?;
+    caller.data_mut().process.descriptor(fd)?.offset += written;
+    put_u32(caller, done_at, written)
+}
+
+/// Calls `transfer` with the bytes done so far, and each buffer's address and length. Returns the bytes done.
+fn each_vector(
+    caller: &mut Caller<HostState>,
+    (at, count): (u64, u64),
+    mut transfer: impl FnMut(&mut Caller<HostState>, u64, u32, u32) -> Result<u32, Failure>,
+) -> Result<u64, Failure> {
+    let mut done = 0;
+    for at in (0..count).map(|index| at + 8 * index) {
+        let vector = u64::from_le_bytes(span(memory(caller), at, 8)?.try_into().expect("it has 8 bytes"));
+        // The total has to fit in the 32 bits that report it.
+        let bytes = (vector >> 32).min(u64::from(u32::MAX) - done);
+        done += u64::from(transfer(caller, done, vector as u32, bytes as u32)?);
+    }
+    Ok(done)
+}
+
+/// Outputs can only be appended to.
+fn fd_seek(caller: &mut Caller<HostState>, [fd, by, whence, at, ..]: Arguments) -> Outcome {
+    let Descriptor { source, offset } = *caller.data_mut().process.descriptor(fd)?;
+    let length = length(caller.data(), source);
+    let origin = match whence {
+        FROM_START => 0,
+        FROM_HERE => offset,
+        FROM_END => length.unwrap_or(offset),
+        _ => return Err(Errno::Invalid.into()),
+    };
+    let to =
+        origin.checked_add_signed(by as i64).filter(|&to| to <= i64::MAX as u64).ok_or(Errno::Invalid)?;
+    if length.is_none() && to != offset {
+        return Err(Errno::CannotSeek.into());
+    }
+    caller.data_mut().process.descriptor(fd)?.offset = to;
+    put(caller, at, &to.to_le_bytes())
+}
+
+/// `None` for what cannot be read.
+fn length(host: &HostState, source: Source) -> Option<u64> {
+    match source {
+        Source::Inputs => host.process.inputs.bytes(0).ok(),
+        Source::Side(side) => host.sides.bytes(side).ok(),
+        _ => None,
+    }
+}
+
+fn succeed_if_open(caller: &mut Caller<HostState>, [fd, ..]: Arguments) -> Outcome {
+    Ok(caller.data_mut().process.descriptor(fd).map(drop)?)
+}
+
+fn file_type(source: Source) -> u8 {
+    if source == Source::Root { DIRECTORY } else { REGULAR_FILE }
+}
+
+/// Every descriptor claims every right. A call that it cannot serve fails all the same.
+fn fd_fdstat_get(caller: &mut Caller<HostState>, [fd, at, ..]: Arguments) -> Outcome {
+    const ALL_RIGHTS: u64 = (1 << 30) - 1;
+    let source = caller.data_mut().process.descriptor(fd)?.source;
+    put(caller, at, [file_type(source).into(), ALL_RIGHTS, ALL_RIGHTS].map(u64::to_le_bytes).as_flattened())
+}
+
+fn fd_filestat_get(caller: &mut Caller<HostState>, [fd, at, ..]: Arguments) -> Outcome {
+    let source = caller.data_mut().process.descriptor(fd)?.source;
+    put_file_status(caller, at, source)
+}
+
+fn path_filestat_get(
+    caller: &mut Caller<HostState>,
+    [root, _, path_at, bytes, at, ..]: Arguments,
+) -> Outcome {
+    let source = find(caller, root, path_at, bytes)?.ok_or(Errno::NoSuchFile)?;
+    put_file_status(caller, at, source)
+}
+
+fn put_file_status(caller: &mut Caller<HostState>, at: u64, source: Source) -> Outcome {
+    let (device, links, time) = (0, 1, 0);
+    let (kind, bytes) = (file_type(source).into(), length(caller.data(), source).unwrap_or(0));
+    put(
+        caller,
+        at,
+        [device, source.inode(), kind, links, bytes, time, time, time].map(u64::to_le_bytes).as_flattened(),
+    )
+}
+
+/// A program starts with one open folder, in which it looks for every path.
+fn describe_root(caller: &mut Caller<HostState>, fd: u64, at: u64, description: &[u8]) -> Outcome {
+    match caller.data_mut().process.descriptor(fd)?.source {
+        Source::Root => put(caller, at, description),
+        _ => Err(Errno::BadDescriptor.into()),
+    }
+}
+
+fn path_open(
+    caller: &mut Caller<HostState>,
+    [root, _, path_at, bytes, _, rights, _, _, at]: Arguments,
+) -> Outcome {
+    let source = match (find(caller, root, path_at, bytes)?, rights & RIGHT_TO_WRITE != 0) {
+        (None | Some(Source::Inputs | Source::Side(_)), true) => return Err(Errno::ReadOnly.into()),
+        (None, false) => return Err(Errno::NoSuchFile.into()),
+        (Some(source), _) => source,
+    };
+    let fd = caller.data_mut().process.open(source)?;
+    put_u32(caller, at, fd)
+}
+
+fn find(caller: &mut Caller<HostState>, root: u64, at: u64, bytes: u64) -> Result<Option<Source>, Failure> {
+    if bytes > PATH_BYTES_MAX {
+        return Err(Errno::NameTooLong.into());
+    }
+    let (memory, host) = abi::enter(caller, HASHED_BYTE_FUEL * bytes)?;
+    if host.process.descriptor(root)?.source != Source::Root {
+        return Err(Errno::BadDescriptor.into());
+    }
+    let path = str::from_utf8(span(memory, at, bytes)?).ok();
+    Ok(path.and_then(|path| host.process.find(path, host.output_count)))
+}
+
+fn memory<'a>(caller: &'a mut Caller<HostState>) -> &'a mut [u8] {
+    caller.data().memory.expect("it is set before any of the module's code runs").data_mut(caller)
+}
+
+fn span(memory: &mut [u8], at: u64, bytes: u64) -> Result<&mut [u8], Failure> {
+    let range =
+        u32::try_from(at).map_err(|_| Trap::MemoryOutOfBounds).and_then(|at| abi::within(memory, at, bytes));
+    Ok(&mut memory[range.map_err(wasmtime::Error::from)?])
+}
+
+fn put(caller: &mut Caller<HostState>, at: u64, bytes: &[u8]) -> Outcome {
+    span(memory(caller), at, bytes.len() as u64)?.copy_from_slice(bytes);
+    Ok(())
+}
+
+fn put_u32(caller: &mut Caller<HostState>, at: u64, value: u64) -> Outcome {
+    put(caller, at, &(value as u32).to_le_bytes())
+}

@@ -1,0 +1,131 @@
+//! What a program sees around it: its arguments, its environment and its files.
+//!
+//! | Path | Is |
+//! |---|---|
+//! | a side input's path, as the pipeline file gives it | that side input, which can only be read |
+//! | `/dev/stdin` | the task's inputs, one after another. It can be opened again, and read from anywhere |
+//! | `/out/N` | output number N, which can only be appended to. `/dev/stdout` is `/out/0` |
+//! | `/dev/stderr`, `/dev/null` | the log, and nothing |
+//!
+//! No file can be made, so none can carry anything from one run to another.
+
+use std::{iter, sync::Arc};
+
+use assay_commitment::Piece;
+
+use super::Errno;
+use crate::{params::CommandLine, streams::Inputs};
+
+const OPEN_FILES_MAX: usize = 1024;
+
+/// The state of one run that only WASI's calls reach.
+pub struct Process {
+    pub arguments: Vec<String>,
+    pub environment: Vec<String>,
+    pub random: blake3::OutputReader,
+    /// All of the task's inputs, as one.
+    pub inputs: Inputs,
+    command: Option<Arc<CommandLine>>,
+    descriptors: Vec<Option<Descriptor>>,
+}
+
+/// An open file.
+#[derive(Clone, Copy)]
+pub struct Descriptor {
+    pub source: Source,
+    pub offset: u64,
+}
+
+/// What a path stands for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Source {
+    Inputs,
+    Side(u32),
+    Output(u32),
+    Log,
+    Null,
+    Root,
+}
+
+impl Process {
+    /// For task number `task` of `tasks`. A kernel that is not a command has no arguments, and its side inputs no paths.
+    pub fn new(command: Option<Arc<CommandLine>>, (task, tasks): (u32, u32), inputs: &[Piece]) -> Self {
+        let fill_in =
+            |it: &String| it.replace("{task}", &task.to_string()).replace("{tasks}", &tasks.to_string());
+        let at_start = [Source::Inputs, Source::Output(0), Source::Log, Source::Root];
+        Self {
+            arguments: command.iter().flat_map(|command| &command.arguments).map(fill_in).collect(),
+            environment: vec![format!("ASSAY_TASK={task}"), format!("ASSAY_TASKS={tasks}")],
+            random: blake3::Hasher::new()
+                .update(b"assay wasi random")
+                .update(&task.to_le_bytes())
+                .finalize_xof(),
+            inputs: Inputs::new("input", iter::once(inputs)),
+            command,
+            descriptors: at_start.map(|source| Some(Descriptor { source, offset: 0 })).into(),
+        }
+    }
+
+    /// What `path` names, in a task that has so many outputs.
+    pub fn find(&self, path: &str, outputs: u32) -> Option<Source> {
+        let mut sides = self.command.iter().flat_map(|command| &command.side_paths);
+        if let Some(side) = sides.position(|side| components(side).eq(components(path))) {
+            return Some(Source::Side(side as u32));
+        }
+        match *components(path).collect::<Vec<_>>() {
+            [] => Some(Source::Root),
+            ["dev", "stdin"] => Some(Source::Inputs),
+            ["dev", "stdout"] => Some(Source::Output(0)),
+            ["dev", "stderr"] => Some(Source::Log),
+            ["dev", "null"] => Some(Source::Null),
+            ["out", number] => number.parse().ok().filter(|&output| output < outputs).map(Source::Output),
+            _ => None,
+        }
+    }
+
+    /// Returns the lowest descriptor that was free.
+    pub fn open(&mut self, source: Source) -> Result<u64, Errno> {
+        let fd = self.descriptors.iter().position(Option::is_none).unwrap_or(self.descriptors.len());
+        if fd == OPEN_FILES_MAX {
+            return Err(Errno::TooManyOpenFiles);
+        }
+        self.descriptors.resize(self.descriptors.len().max(fd + 1), None);
+        self.descriptors[fd] = Some(Descriptor { source, offset: 0 });
+        Ok(fd as u64)
+    }
+
+    pub fn descriptor(&mut self, fd: u64) -> Result<&mut Descriptor, Errno> {
+        self.descriptors.get_mut(fd as usize).and_then(Option::as_mut).ok_or(Errno::BadDescriptor)
+    }
+
+    pub fn close(&mut self, fd: u64) -> Result<(), Errno> {
+        self.descriptor(fd)?;
+        self.descriptors[fd as usize] = None;
+        Ok(())
+    }
+
+    /// Moves an open file to the descriptor of another, as `freopen` does.
+    pub fn renumber(&mut self, from: u64, to: u64) -> Result<(), Errno> {
+        *self.descriptor(to)? = *self.descriptor(from)?;
+        if from == to { Ok(()) } else { self.close(from) }
+    }
+}
+
+impl Source {
+    /// Programs compare these, to be sure that they do not write to what they read.
+    pub fn inode(self) -> u64 {
+        match self {
+            Self::Root => 1,
+            Self::Inputs => 2,
+            Self::Log => 3,
+            Self::Null => 4,
+            Self::Side(side) => 1 << 32 | u64::from(side),
+            Self::Output(output) => 2 << 32 | u64::from(output),
+        }
+    }
+}
+
+/// The working folder is the root, so `/a/b`, `./a/b` and `a/b` are one path.
+fn components(path: &str) -> impl Iterator<Item = &str> {
+    path.split('/').filter(|component| !matches!(*component, "" | "."))
+}

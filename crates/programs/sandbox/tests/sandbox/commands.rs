@@ -1,0 +1,123 @@
+//! WASI commands, written in C and built with a real C library.
+
+use std::process::Command;
+
+use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use super::*;
+
+const CC: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../sdk/wasi/cc");
+
+/// Runs task 1 of 2 of a command whose `main` does `body`. It has the side input `data/side`, and two outputs.
+fn run_c(body: &str, inputs: &[&[u8]]) -> Result<Vec<String>, Fault> {
+    let dir = tempfile::tempdir().unwrap();
+    let headers = ["errno", "fcntl", "math", "stdio", "stdlib", "sys/stat", "time", "unistd"];
+    let headers = headers.map(|name| format!("#include <{name}.h>\n")).concat();
+    let stage =
+        "name = 'c', command = ['m.wasm', 'two words', '{task}/{tasks}'], side_inputs = ['data/side']";
+    let stages =
+        format!("input.split = 'lines'\nstage = [{{ {stage}, tasks = 2, files = ['a{{}}', 'b{{}}'] }}]");
+    fs::create_dir(dir.path().join("data")).unwrap();
+    let source = format!("{headers} int main(int argc, char **argv) {{ {body} }}");
+    for (name, text) in [("m.c", &*source), ("p.toml", &stages), ("data/side", "0123456789")] {
+        fs::write(dir.path().join(name), text).unwrap();
+    }
+    assert!(Command::new(CC).args(["m.c", "-o", "m.wasm"]).current_dir(&dir).status().unwrap().success());
+
+    let user = UserPipeline::read(&dir.path().join("p.toml"), Risk::default()).unwrap();
+    let inputs: Vec<_> = inputs.iter().map(|input| Piece::from_bytes(input.to_vec())).collect();
+    let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited("") };
+    let mut outputs = vec![Vec::new(); 2];
+    load(&user).run(TaskId::new(0, 1), &inputs, &mut outputs, &workspace)?;
+    Ok(outputs.into_iter().map(|output| String::from_utf8(output).unwrap()).collect())
+}
+
+#[test]
+fn a_command_has_arguments_and_reads_all_inputs_as_one_that_it_can_rewind() {
+    let body = r#"
+        while (*argv) printf("[%s]", *argv++);
+        printf("%s ", getenv("ASSAY_TASK"));
+        for (int c; (c = getchar()) != EOF;) putchar(c);
+        fseek(stdin, -4, SEEK_END), putchar(getchar());
+        putchar(fgetc(fopen("/dev/stdin", "r")));"#;
+    assert_eq!(run_c(body, &[b"abc", b"", b"def"]).unwrap(), ["[m][two words][1/2]1 abcdefca", ""]);
+}
+
+#[test]
+fn a_command_can_open_its_side_inputs_and_outputs_and_nothing_else() {
+    let body = r#"
+        char text[9] = {0};
+        struct stat status;
+        stat("./data/side", &status), pread(open("/data/side", O_RDONLY), text, 8, 7);
+        FILE *out = fopen("/out/1", "w");
+        fprintf(out, "%lld %s", status.st_size, text), fflush(out);
+        printf("%d", fseek(out, 0, SEEK_SET) == -1 && errno == ESPIPE);
+        const char *missing[] = {"/etc/passwd", "../p.toml", "p.toml", "/proc/self/maps", "/out/2"};
+        for (int i = 0; i < 5; i++) printf("%d", !fopen(missing[i], "r") && errno == ENOENT);
+        printf("%d", !fopen("new", "w") && errno == EROFS);
+        printf("%d", !fopen("data/side", "a") && errno == EROFS);
+        printf("%d", mkdir("folder", 0777) == -1 && errno == ENOSYS);
+        while (open("data/side", O_RDONLY) >= 0) {}
+        printf("%d", errno == EMFILE);"#;
+    assert_eq!(run_c(body, &[]).unwrap(), ["1111111111", "10 789"]);
+}
+
+#[test]
+fn the_clock_the_random_bytes_and_the_floats_are_the_same_everywhere() {
+    let body = r#"
+        unsigned random[2];
+        getentropy(random, 4), getentropy(random + 1, 4);
+        printf("%lld %08x %08x %.17g %g", (long long)time(0), random[0], random[1], exp(argc) / 7, sqrt(-argc));"#;
+    assert_eq!(run_c(body, &[]).unwrap()[0], "0 094edfe7 d961057b 2.8693624175982384 nan");
+}
+
+#[test]
+fn a_command_that_fails_is_rejected_with_the_end_of_its_standard_error() {
+    let body = r#"fputs("a\nb\nc", stderr), fputs("d\n\033[2Je", stderr), exit(argc);"#;
+    let outcome = run_c(body, &[]).map(|_| Vec::new());
+    assert_rejected(outcome, "exited with status 3 (its log ends: b | cd |  [2Je)");
+    assert_eq!(run_c(r#"printf("kept"), exit(0);"#, &[]).unwrap()[0], "kept");
+}
+
+/// A call that ended as a fault of the machine, or never, would keep a job from ending.
+#[test]
+fn no_arguments_make_a_call_the_hosts_fault() {
+    let calls = [
+        ("args_get", "i32 i32"),
+        ("environ_sizes_get", "i32 i32"),
+        ("random_get", "i32 i32"),
+        ("fd_read", "i32 i32 i32 i32"),
+        ("fd_pread", "i32 i32 i32 i64 i32"),
+        ("fd_write", "i32 i32 i32 i32"),
+        ("fd_seek", "i32 i64 i32 i32"),
+        ("fd_renumber", "i32 i32"),
+        ("fd_filestat_get", "i32 i32"),
+        ("path_open", "i32 i32 i32 i32 i32 i64 i64 i32 i32"),
+    ];
+    // The inputs say which of these each argument is. At address 0 is a buffer, and at 8 one that is far too long.
+    const VALUES: [i64; 10] = [0, 1, 2, 3, 8, 0xf_fffc, 0x7fff_ffff, i64::MAX, -2, -1];
+    let rng = &mut StdRng::seed_from_u64(0);
+    for (name, params) in calls {
+        let more = format!(
+            r#"(import "wasi_snapshot_preview1" "{name}" (func $call (param {params}) (result i32)))
+            (data (i32.const 0) "\20\00\00\00\04\00\00\00\20\00\00\00\ff\ff\ff\ff")"#
+        );
+        let load_argument = |(at, kind)| format!("({kind}.load (i32.const {}))", 1000 + 8 * at);
+        let arguments: String = params.split(' ').enumerate().map(load_argument).collect();
+        let call = format!(
+            "(drop (call $read (i32.const 0) (i32.const 1000) (i32.const 72))) (drop (call $call {arguments}))"
+        );
+        let program = load(&read(ONE_STAGE, &module(&call.repeat(2), &more)).unwrap());
+        for _ in 0..200 {
+            let input: Vec<_> = (0..18).flat_map(|_| VALUES.choose(rng).unwrap().to_le_bytes()).collect();
+            let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited("") };
+            let outcome = program.run(
+                TaskId::new(0, 0),
+                &[Piece::from_bytes(input)],
+                &mut vec![Vec::new()],
+                &workspace,
+            );
+            assert!(!matches!(outcome, Err(Fault::Local(_))), "{name}: {outcome:?}");
+        }
+    }
+}
