@@ -88,7 +88,7 @@ tests:
           - { labels: '{alertname="AssayFrequentElections"}', value: 1 }
           - { labels: '{alertname="AssayCoordinatorNotReady",instance="b"}', value: 1 }
           - { labels: '{alertname="AssaySchedulerSaturated",instance="a"}', value: 1 }
-          - { labels: '{alertname="AssayHandshakesDeferred",instance="a"}', value: 1 }
+          - { labels: '{alertname="AssayCoordinatorFull",instance="a"}', value: 1 }
 
   - name: a job stalls, and a worker is convicted
     interval: 1m

@@ -61,12 +61,12 @@ groups:
         annotations:
           summary: "The scheduler on {{ $labels.instance }} is busy nearly all the time. It needs a faster core."
 
-      - alert: AssayHandshakesDeferred
+      - alert: AssayCoordinatorFull
         expr: rate(assay_dials_put_off_total[2m]) > 0
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} keeps deferring connections. It has too few cores for its workers, or is being flooded."
+          summary: "{{ $labels.instance }} is full, and turns workers away. Raise its limit on open files, or add coordinators."
 
       - alert: AssayJobsStalled
         expr: min_over_time(max(assay_jobs_running)[30m:1m]) > 0 and changes(max(assay_tasks_committed)[30m:1m]) == 0

@@ -76,7 +76,7 @@ pub struct RetiredKey {
     pub until: u64,
 }
 
-/// The operator signs the roster with the grid key, and the relay hands it to workers.
+/// A coordinator signs the roster with the grid key, for workers that do not know its own key.
 impl Statement for Roster {
     const DOMAIN: &'static str = "assay roster";
 }

@@ -61,6 +61,8 @@ pub struct Roster {
     pub grid_key: NodeId,
     /// The key and URL of the grid's relay, if it has one.
     pub relay: Option<String>,
+    /// A `NAME:PORT` that the operator keeps pointed at some coordinator, whichever hosts are retired.
+    pub permanent_address: Option<String>,
     /// The nodes that keep the ledger.
     pub coordinators: Vec<Member>,
     /// The nodes that keep the store, and check results.
@@ -89,7 +91,14 @@ impl Roster {
         coordinators: Vec<Member>,
         notaries: Vec<Member>,
     ) -> Self {
-        Self { grid_key, relay, coordinators, notaries, changes: RosterChanges::default() }
+        Self {
+            grid_key,
+            relay,
+            permanent_address: None,
+            coordinators,
+            notaries,
+            changes: RosterChanges::default(),
+        }
     }
 
     /// Whether this is the key of one of the notaries, draining or not.
@@ -105,7 +114,13 @@ impl Roster {
     /// The invitation to this grid that has this secret.
     pub fn invitation(&self, secret: Hash) -> Invitation {
         let coordinators = self.coordinators.iter().map(|member| member.peer.clone()).collect();
-        Invitation { grid_key: self.first_key(), relay: self.relay.clone(), coordinators, secret }
+        Invitation {
+            grid_key: self.first_key(),
+            relay: self.relay.clone(),
+            permanent_address: self.permanent_address.clone(),
+            coordinators,
+            secret,
+        }
     }
 }
 
@@ -116,6 +131,8 @@ pub struct Invitation {
     pub grid_key: NodeId,
     /// As in [`Roster::relay`].
     pub relay: Option<String>,
+    /// As in [`Roster::permanent_address`].
+    pub permanent_address: Option<String>,
     /// Where the coordinators were when the invitation was issued.
     pub coordinators: Vec<Peer>,
     /// What proves to the grid that a worker belongs to the account.
@@ -160,7 +177,7 @@ mod tests {
         fn a_mistyped_invitation_makes_no_panic_and_half_of_one_is_refused(at: Index, typo: char) {
             let id = NodeId::from_bytes([1; 32]);
             let coordinators = vec![Peer::open(id, vec![([127, 0, 0, 1], 7400).into()])];
-            let mut text = Invitation { grid_key: id, relay: Some("relay".into()), coordinators, secret: Hash([2; 32]) }.to_string();
+            let mut text = Invitation { grid_key: id, relay: Some("relay".into()), permanent_address: None, coordinators, secret: Hash([2; 32]) }.to_string();
             let at = at.index(text.len());
             prop_assert!(text.parse::<Invitation>().is_ok() && text[..at].parse::<Invitation>().is_err());
             text.replace_range(at..=at, &typo.to_string());

@@ -41,16 +41,12 @@ pub use version::{
     Build, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, PROTOCOLS, ProgramVersion, RELEASE, Versions,
 };
 
-/// Names of protocols.
-pub mod alpn {
-    /// Accepted by the relay: an empty request, answered with a signed [`Roster`](crate::Roster).
-    pub const ROSTER: &[u8] = b"assay/roster";
-}
-
 /// The paths at which a coordinator answers nodes.
 pub mod coordinator_path {
     /// One long-lived stream: [`ToCoordinator`](crate::ToCoordinator) up, [`ToRunner`](crate::ToRunner) down.
     pub const SESSION: &str = "/session";
     /// Takes an [`Ask`](crate::Ask), and returns its [`Reply`](crate::Reply).
     pub const ASK: &str = "/ask";
+    /// Takes nothing, and returns the [`Roster`](crate::Roster), signed with the grid key. Any key may call it.
+    pub const ROSTER: &str = "/roster";
 }

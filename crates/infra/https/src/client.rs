@@ -12,9 +12,9 @@ use std::{
 
 use assay_commitment::{NodeId, SecretKey};
 use assay_limits::WireBytes;
-use assay_protocol::Peer;
+use assay_protocol::{ADDRESSES_MAX, Peer};
 use axum::body::Body;
-use futures::{TryStreamExt, future::BoxFuture};
+use futures::{TryFutureExt, TryStreamExt, future::BoxFuture};
 use hyper::{Request, Response, StatusCode, Uri, header};
 use hyper_util::{
     client::legacy::{self, connect::Connected},
@@ -34,7 +34,7 @@ use crate::{
     server::HEADER_TIMEOUT,
     socket::{CountedSocket, tune},
     stream,
-    tls::Identity,
+    tls::{Identity, node_of},
 };
 
 /// The most of a refusal's text that is read.
@@ -113,6 +113,16 @@ impl Client {
         }
     }
 
+    /// Looks up a `NAME:PORT`, and finds out which key answers there. That says nothing of whether to trust it.
+    pub async fn identify(&self, name: &str) -> io::Result<Peer> {
+        let addresses: Vec<_> = tokio::net::lookup_host(name).await?.take(ADDRESSES_MAX).collect();
+        let (address, Dialled(connection)) = self.dialler.dial_first(None, addresses).await?;
+        let keys = connection.inner().get_ref().1.peer_certificates();
+        let id =
+            keys.and_then(|keys| node_of(keys.first()?)).expect("the handshake has checked that it is a key");
+        Ok(Peer::open(id, vec![address]))
+    }
+
     /// Opens a stream to the [`StreamListener`](crate::StreamListener) at this path. It has its connection to itself.
     pub async fn open_stream(&self, to: &Peer, path: &str) -> Result<Stream, Error> {
         let request = Request::get(path)
@@ -150,18 +160,28 @@ struct Dialler {
 }
 
 impl Dialler {
-    /// Dials all of a server's addresses at once, and keeps the first that proves its key.
     async fn dial(self, uri: Uri) -> io::Result<Dialled> {
         let node: NodeId = uri.host().and_then(|host| host.parse().ok()).expect("`send` names a key");
         let addresses = self.addresses.lock().unwrap().get(&node).cloned().unwrap_or_default();
+        Ok(self.dial_first(Some(node), addresses).await?.1)
+    }
+
+    /// Dials all of a server's addresses at once, and keeps the first that proves the expected key, or with `None` any.
+    async fn dial_first(
+        &self,
+        node: Option<NodeId>,
+        addresses: Vec<SocketAddr>,
+    ) -> io::Result<(SocketAddr, Dialled)> {
         if addresses.is_empty() {
             return Err(io::Error::other("it has no known address"));
         }
-        let dials = addresses.into_iter().map(|address| Box::pin(self.dial_at(node, address)));
+        let dials = addresses
+            .into_iter()
+            .map(|address| Box::pin(self.dial_at(node, address).map_ok(move |it| (address, it))));
         Ok(tokio::time::timeout(HEADER_TIMEOUT, futures::future::select_ok(dials)).await??.0)
     }
 
-    async fn dial_at(&self, node: NodeId, address: SocketAddr) -> io::Result<Dialled> {
+    async fn dial_at(&self, node: Option<NodeId>, address: SocketAddr) -> io::Result<Dialled> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         if let Some(bytes) = self.options.receive_window_bytes {
             socket.set_recv_buffer_size(bytes)?;
@@ -170,7 +190,7 @@ impl Dialler {
         tune(&socket)?;
         let counted = CountedSocket { socket, wire: self.options.wire.clone() };
         let buffered = BufReader::with_capacity(self.options.read_buffer_bytes.max(1), counted);
-        let tls = TlsConnector::from(Arc::new(self.identity.client_config(node, ALPN)));
+        let tls = TlsConnector::from(Arc::new(self.identity.client_config_expecting(node, ALPN)));
         Ok(Dialled(TokioIo::new(tls.connect(Ipv4Addr::UNSPECIFIED.into(), buffered).await?)))
     }
 }

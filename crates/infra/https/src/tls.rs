@@ -64,11 +64,16 @@ impl Identity {
 
     /// Connects to `node` and to nobody else, for the protocol `alpn`. The server's name is ignored.
     pub fn client_config(&self, node: NodeId, alpn: &[u8]) -> ClientConfig {
+        self.client_config_expecting(Some(node), alpn)
+    }
+
+    /// With `None`, it connects to whoever proves some key.
+    pub(crate) fn client_config_expecting(&self, node: Option<NodeId>, alpn: &[u8]) -> ClientConfig {
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])
             .expect("ring speaks TLS 1.3")
             .dangerous()
-            .with_custom_certificate_verifier(self.verifier(Some(node)))
+            .with_custom_certificate_verifier(self.verifier(node))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.key.clone())));
         config.alpn_protocols = vec![alpn.to_vec()];
         config.resumption = Resumption::disabled();

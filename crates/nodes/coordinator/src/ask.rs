@@ -27,7 +27,7 @@ const ASK_BYTES_MAX: usize = 256;
 const PAGE_OUTPUTS_MAX: usize = 16_384;
 
 pub(crate) fn routes(shared: Arc<Shared>) -> Router {
-    let members = shared.clone();
+    let (members, roster) = (shared.clone(), shared.config.grid_key.sign(shared.config.roster.clone()));
     let respond = async move |caller: Caller, Postcard(ask)| {
         let requester = requester(&shared, caller.id).ok_or(StatusCode::FORBIDDEN)?;
         let reply = answer(&shared, requester, ask).await;
@@ -41,6 +41,7 @@ pub(crate) fn routes(shared: Arc<Shared>) -> Router {
     };
     let route = post(respond).layer(DefaultBodyLimit::max(ASK_BYTES_MAX));
     only_for(move |key| requester(&members, key).is_some(), Router::new().route(coordinator_path::ASK, route))
+        .route(coordinator_path::ROSTER, post(async move || ([(CONNECTION, "close")], Postcard(roster))))
 }
 
 #[derive(Clone, Copy)]

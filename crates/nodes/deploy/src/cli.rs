@@ -84,9 +84,12 @@ pub struct Init {
     /// The folder to write. Keep it safe: it holds every secret of the grid
     #[arg(long, default_value = "grid")]
     dir: PathBuf,
-    /// The first of four ports, for TCP and UDP
+    /// The first of four ports: for clients, the notary (two), and the other coordinators
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1024..65533))]
     port: u16,
+    /// The TCP port at which workers reach the coordinators. The public page can have it too
+    #[arg(long, default_value_t = 443, value_parser = clap::value_parser!(u16).range(1..))]
+    worker_port: u16,
 }
 
 /// The arguments of `assay replace-host`.
@@ -207,6 +210,10 @@ async fn remove_drained(dir: &Dir) -> anyhow::Result<()> {
     }
     dir.say_how_to_install(&grid, &[]);
     advise!("Copies are confirmed once the last host is installed.");
+    let permanent_name = grid.permanent_address.as_ref().and_then(|address| address.rsplit_once(':'));
+    if let Some((name, _)) = permanent_name.filter(|&(name, _)| hosts.contains(name)) {
+        advise!("Point the name {name} at a remaining host. Old invitations find the grid by it.");
+    }
     if let Some(relay) = grid.relay.as_ref().map(folder_of).filter(|relay| hosts.contains(*relay)) {
         advise!("{relay} still runs the relay, which invitations name. To move it and keep the name:");
         advise!("     assay replace-host {relay} {relay}=NEW-IP");
@@ -216,15 +223,16 @@ async fn remove_drained(dir: &Dir) -> anyhow::Result<()> {
 
 impl Init {
     fn run(self) -> anyhow::Result<()> {
-        let grid = OperatorFolder(self.dir.clone()).initialize(&self.hosts, self.port)?;
+        let grid = OperatorFolder(self.dir.clone()).initialize(&self.hosts, self.port, self.worker_port)?;
         let (dir, first, last) = (self.dir.display(), self.port, self.port + 3);
         advise!("Created the grid {}.", grid.grid_key.id());
         advise!("Keep {dir} safe and private: it holds every secret.\n");
         advise!(
-            "1. On each host, open ports {first}-{} for TCP and UDP, and put assay in /usr/local/bin.",
+            "1. On each host, open TCP port {}, and ports {first}-{} for TCP and UDP. Put assay in /usr/local/bin.",
+            self.worker_port,
             last - 1
         );
-        advise!("   Open UDP port {last} to the grid's other hosts, and to nobody else.");
+        advise!("   Open TCP port {last} to the grid's other hosts, and to nobody else.");
         advise!("2. Copy each of these folders to its host, and there run as root: sh install.sh --new-grid");
         self.hosts.iter().for_each(|host| advise!("     {dir}/{}", host.name));
         advise!("3. export ASSAY_CONFIG={dir}/client.toml");

@@ -51,6 +51,10 @@ pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
          has none, or you have moved them, run `assay reconfigure --forget-store`"
     );
     ensure!(matches!(after.input_copies, None | Some(2 | 3)), "input_copies must be 2 or 3, or left out");
+    ensure!(
+        after.worker_port == before.worker_port,
+        "worker_port has changed. Invitations name it, so every volunteer would be locked out"
+    );
     let pairs = || before.coordinators.iter().zip(&after.coordinators);
     for (old, new) in pairs() {
         ensure!(

@@ -49,7 +49,8 @@ struct ClientFile<'a> {
 
 impl OperatorFolder {
     /// Creates a grid. The coordinators get `port`, the notaries the next, and the relay the one after.
-    pub fn initialize(&self, hosts: &[Host], port: u16) -> Result<Grid> {
+    /// Workers reach the coordinators at `worker_port`.
+    pub fn initialize(&self, hosts: &[Host], port: u16, worker_port: u16) -> Result<Grid> {
         ensure!(
             [1, 3, 5].contains(&hosts.len()),
             "name 1, 3 or 5 hosts: an even number survives no more failures"
@@ -68,7 +69,15 @@ impl OperatorFolder {
                 .collect()
         };
         let relay = node("relay", "relay".to_owned(), &hosts[0], port + 2);
-        let grid = Grid::new(nodes("coordinator", port), nodes("notary", port + 1), Some(relay));
+        ensure!(
+            !(port + 1..=port + Node::RAFT_PORT_OFFSET).contains(&worker_port),
+            "port {worker_port} has another use"
+        );
+        let grid = Grid {
+            worker_port: Some(worker_port),
+            permanent_address: Some(format!("{}:{worker_port}", hosts[0].in_url())),
+            ..Grid::new(nodes("coordinator", port), nodes("notary", port + 1), Some(relay))
+        };
         ensure_distinct(&grid)?;
 
         let authority = Authority::generate()?;
@@ -255,8 +264,8 @@ fn unit(role: &str) -> String {
     let is_relay = role == "relay";
     let lines = include_str!("assay.service").split_inclusive('\n');
     let unit: String = lines.filter(|line| !(is_relay && line.starts_with("StateDirectory"))).collect();
-    // A coordinator serves the public page on ports 80 and 443.
-    let capabilities = if role == "coordinator" { "CAP_NET_BIND_SERVICE" } else { "" };
+    // A coordinator has ports 80 and 443. So may a notary, on a host of its own.
+    let capabilities = if is_relay { "" } else { "CAP_NET_BIND_SERVICE" };
     unit.replace("@CAPABILITIES@", capabilities)
         .replace("@ROLE@", role)
         .replace("@USER@", if is_relay { "assay-relay" } else { "assay" })
@@ -304,8 +313,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let folder = OperatorFolder(dir.path().to_owned());
         let before =
-            folder.initialize(&hosts("a.test=192.0.2.1 192.0.2.2 2001:db8::3"), 7400).unwrap().roster();
-        assert!(folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).is_err());
+            folder.initialize(&hosts("a.test=192.0.2.1 192.0.2.2 2001:db8::3"), 7400, 443).unwrap().roster();
+        assert!(folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400, 443).is_err());
         assert!(folder.replace("a.test", &hosts("192.0.2.2")[0]).is_err());
 
         folder.replace("192.0.2.2", &hosts("d.test=192.0.2.4")[0]).unwrap();
@@ -326,7 +335,7 @@ mod tests {
     fn an_added_host_gets_a_certificate_and_the_others_keep_theirs() {
         let dir = tempfile::tempdir().unwrap();
         let folder = OperatorFolder(dir.path().to_owned());
-        let mut grid = folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap();
+        let mut grid = folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400, 443).unwrap();
         let edit = |grid: &Grid| {
             folder
                 .write("grid.toml", &toml::to_string(grid).unwrap())
@@ -357,7 +366,7 @@ mod tests {
     fn edits_that_would_lock_volunteers_out_are_refused() {
         let dir = tempfile::tempdir().unwrap();
         let folder = OperatorFolder(dir.path().to_owned());
-        let grid = folder.initialize(&hosts("a.test=192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap();
+        let grid = folder.initialize(&hosts("a.test=192.0.2.1 192.0.2.2 192.0.2.3"), 7400, 443).unwrap();
         let edit = |change: fn(&mut Grid)| {
             let mut grid = grid.clone();
             change(&mut grid);
@@ -382,6 +391,7 @@ mod tests {
         refuses("input_copies", |grid| grid.input_copies = Some(1));
         refuses("coordinator-1", |grid| grid.coordinators[1].key = other_key());
         refuses("coordinator-0", |grid| grid.coordinators.swap(0, 2));
+        refuses("worker_port", |grid| grid.worker_port = Some(8443));
         refuses("address", |grid| grid.coordinators.iter_mut().for_each(|node| node.address.set_port(8400)));
         refuses("relay", |grid| grid.relay.as_mut().unwrap().key = other_key());
         refuses("relay", |grid| grid.relay.as_mut().unwrap().host = "b.test".into());
@@ -399,7 +409,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let folder = OperatorFolder(dir.path().to_owned());
         let five = hosts("192.0.2.1 192.0.2.2 192.0.2.3 192.0.2.4 192.0.2.5");
-        assert_eq!(folder.initialize(&five, 7400).unwrap().warning_about_copies(), None);
+        assert_eq!(folder.initialize(&five, 7400, 443).unwrap().warning_about_copies(), None);
         folder
             .write("grid.toml", &format!("input_copies = 2\n{}", folder.read("grid.toml").unwrap()))
             .unwrap();
@@ -411,7 +421,7 @@ mod tests {
     fn a_bad_configuration_is_refused_with_its_line_and_no_secret() {
         let dir = tempfile::tempdir().unwrap();
         let folder = OperatorFolder(dir.path().to_owned());
-        let token = folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400).unwrap().root_token;
+        let token = folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400, 443).unwrap().root_token;
         let name = "192.0.2.1/coordinator.toml";
         folder.write(name, &folder.read(name).unwrap().replace("root_token", "root_toke")).unwrap();
         let Err(why) = assay_coordinator::Config::read(&dir.path().join(name)) else {

@@ -33,6 +33,10 @@ pub struct Grid {
     pub former_coordinators: Vec<NodeId>,
     /// How many notaries keep each part of the input: 2 or 3. By default 3 from five notaries.
     pub input_copies: Option<usize>,
+    /// The port at which workers and notaries reach every coordinator. Without it, they use the clients' port.
+    pub worker_port: Option<u16>,
+    /// A `NAME:PORT` that invitations carry. Keep it pointed at that port of some coordinator.
+    pub permanent_address: Option<String>,
     /// The coordinators, including those that are draining.
     pub coordinators: Vec<Node>,
     /// The notaries, in the order in which they were added.
@@ -83,6 +87,8 @@ impl Grid {
             new_tally_secrets: Vec::new(),
             member_ids_used: None,
             former_coordinators: Vec::new(),
+            worker_port: None,
+            permanent_address: None,
             input_copies: None,
             coordinators,
             notaries,
@@ -114,8 +120,9 @@ impl Grid {
         Roster {
             grid_key: self.grid_key.id(),
             relay: self.relay.as_ref().map(|relay| assay_net::relay_url(&relay.authority(), relay.key.id())),
-            coordinators: self.coordinators.iter().map(Node::member).collect(),
-            notaries: self.notaries.iter().map(Node::member).collect(),
+            permanent_address: self.permanent_address.clone(),
+            coordinators: self.coordinators.iter().map(|node| node.member(self.worker_port)).collect(),
+            notaries: self.notaries.iter().map(|node| node.member(None)).collect(),
             changes: self.changes.clone(),
         }
     }
@@ -132,6 +139,7 @@ impl Grid {
             self.coordinators.iter().map(Node::raft_address).collect(),
             self.roster(),
         );
+        config.bind.set_port(self.worker_port.unwrap_or(node.address.port()));
         config.website = self.website.clone();
         config.tls = node.tls.clone();
         config.member_ids = self.coordinators.iter().filter_map(|node| node.member_id).collect();
@@ -154,19 +162,17 @@ impl Grid {
 
     /// The configuration of the relay.
     pub fn relay_config(&self, node: &Node) -> assay_relay::Config {
-        let signed_roster = (self.changes.revision > 0).then(|| self.grid_key.sign(self.roster()));
         assay_relay::Config {
             key: node.key.clone(),
             bind: node.bind(),
             roster: self.roster(),
-            signed_roster,
             former_coordinators: self.former_coordinators.clone(),
         }
     }
 }
 
 impl Node {
-    /// Coordinators talk among themselves on the UDP port this far above their own.
+    /// Coordinators talk among themselves on the port this far above their own.
     pub const RAFT_PORT_OFFSET: u16 = 3;
 
     /// A node with a fresh key and no TLS, known by its IP address.
@@ -196,8 +202,9 @@ impl Node {
         SocketAddr::new(self.address.ip(), self.address.port().saturating_add(Self::RAFT_PORT_OFFSET))
     }
 
-    fn member(&self) -> Member {
-        let peer = Peer::open(self.key.id(), vec![self.address]);
+    fn member(&self, port_for_nodes: Option<u16>) -> Member {
+        let address = SocketAddr::new(self.address.ip(), port_for_nodes.unwrap_or(self.address.port()));
+        let peer = Peer::open(self.key.id(), vec![address]);
         Member { name: self.name.clone(), peer, url: self.url() }
     }
 

@@ -8,12 +8,11 @@
 mod accept;
 mod access;
 pub mod cli;
-mod directory;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-use assay_commitment::{NodeId, SecretKey, Signed};
+use assay_commitment::{NodeId, SecretKey};
 use assay_protocol::Roster;
 use iroh_relay::server::{QuicConfig, RelayConfig, RelayService, Server, ServerConfig};
 use serde::{Deserialize, Serialize};
@@ -37,9 +36,6 @@ pub struct Config {
     pub bind: SocketAddr,
     /// The grid's trusted nodes. They are always admitted, and the coordinators among them decide on everybody else.
     pub roster: Roster,
-    /// The roster, signed with the grid key, for workers that know only coordinators which have since been retired. A
-    /// grid whose hosts have never changed needs none.
-    pub signed_roster: Option<Signed<Roster>>,
     /// The keys of coordinators that were replaced or retired. They are refused, whatever invitation they show.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_coordinators: Vec<NodeId>,
@@ -56,7 +52,7 @@ pub struct Relay {
 impl Relay {
     /// Binds the relay's ports, and starts relaying.
     pub async fn start(config: Config) -> anyhow::Result<Self> {
-        let Config { key, bind, roster, signed_roster, former_coordinators } = config;
+        let Config { key, bind, roster, former_coordinators } = config;
         let named = roster.relay.as_deref().context("the roster names no relay: set roster.relay")?;
         let expected = named.parse::<assay_net::RelayAddress>()?.id;
         ensure!(key.id() == expected, "the roster's relay has the key {expected}, but this is {}", key.id());
@@ -82,9 +78,6 @@ impl Relay {
             service.clone(),
             server.metrics().server.clone(),
         ));
-        if let Some(roster) = signed_roster {
-            services.spawn(directory::serve(&key, bind, roster).await?);
-        }
         Ok(Self { server, service, access, services })
     }
 

@@ -52,13 +52,14 @@ impl Grid {
         let member = Member { name: "coordinator".into(), peer: coordinator, url: String::new() };
         let roster = Roster {
             changes: Default::default(),
+            permanent_address: None,
             grid_key: key(0).id(),
             relay: Some(url.clone()),
             coordinators: vec![member],
             notaries: vec![],
         };
         let former_coordinators = vec![key(FORMER_COORDINATOR).id()];
-        let config = Config { key: key(2), bind, roster, signed_roster: None, former_coordinators };
+        let config = Config { key: key(2), bind, roster, former_coordinators };
         let relay = Relay::start(config).await.unwrap();
 
         let holder = relayed(3, &url, INVITATION).await;

@@ -50,11 +50,6 @@ pub trait Role: Send + Sync {
         Err(StepError::UnsupportedKind(attempt.assignment().kind).into())
     }
 
-    /// Asks the relay for a newer roster, when none of the known coordinators answers.
-    async fn newer_roster(&self, _known: &assay_protocol::Roster) -> Option<assay_protocol::Roster> {
-        None
-    }
-
     /// The grid's store, if this runner has it at hand. Otherwise it asks the notaries.
     fn store(&self) -> Option<&dyn LocalStore> {
         None

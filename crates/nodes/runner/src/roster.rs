@@ -2,23 +2,22 @@
 //!
 //! An invitation names the coordinators of the day on which it was made, and all of them may since have been retired.
 //! So a worker keeps the last roster that it was sent, for its next start. If none of the coordinators that it knows
-//! answers, it asks the relay, whose name outlives the hosts.
+//! answers, it asks whoever is at the grid's permanent address, which is a name that outlives the hosts.
 
 use std::{
     fs,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use assay_commitment::{Hash, Signed};
-use assay_net::{ConnectionPool, Endpoint, RelayAddress};
-use assay_protocol::{Peer, Roster, alpn};
+use assay_https::Client;
+use assay_liveness::BACKOFF_MAX;
+use assay_protocol::{Roster, coordinator_path};
 
 use crate::Membership;
 
 const FILE: &str = "roster";
 const ROSTER_BYTES_MAX: usize = 1 << 20;
-const RELAY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The file in which a worker keeps its roster.
 pub(crate) struct SavedRoster {
@@ -51,11 +50,13 @@ impl SavedRoster {
     }
 }
 
-/// The relay's roster, if it is newer than `known`. The relay is not trusted, so the grid must have signed it.
-pub(crate) async fn newer_from_relay(endpoint: &Endpoint, known: &Roster) -> Option<Roster> {
-    let relay = Peer::open(known.relay.as_ref()?.parse::<RelayAddress>().ok()?.id, Vec::new());
-    let pool = ConnectionPool::new(endpoint.clone(), alpn::ROSTER);
-    let signed: Signed<Roster> = pool.request(&relay, &(), ROSTER_BYTES_MAX, RELAY_TIMEOUT).await.ok()?;
+/// The roster at the permanent address, if it is newer than `known`. Anybody may be there, so the grid must have signed it.
+pub(crate) async fn newer_from_permanent_address(client: &Client, known: &Roster) -> Option<Roster> {
+    let ask = async {
+        let server = client.identify(known.permanent_address.as_ref()?).await.ok()?;
+        client.call(&server, coordinator_path::ROSTER, &(), ROSTER_BYTES_MAX).await.ok()
+    };
+    let signed: Signed<Roster> = tokio::time::timeout(BACKOFF_MAX / 2, ask).await.ok()??;
     is_genuine_and_newer(&signed, known).then_some(signed.body)
 }
 
@@ -72,7 +73,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_relay_can_neither_invent_a_roster_nor_bring_back_an_old_one() {
+    fn whoever_has_the_permanent_address_can_neither_invent_a_roster_nor_bring_back_an_old_one() {
         let [grid, thief] = [1, 2].map(|seed| SecretKey::from_bytes([seed; 32]));
         let roster = |key: &SecretKey, revision| {
             let mut roster = Roster::new(key.id(), None, Vec::new(), Vec::new());

@@ -87,6 +87,7 @@ impl Membership {
                 Roster {
                     grid_key: invitation.grid_key,
                     relay: invitation.relay.clone(),
+                    permanent_address: invitation.permanent_address.clone(),
                     coordinators: invitation.coordinators.iter().map(member).collect(),
                     notaries: Vec::new(),
                     changes: Default::default(),

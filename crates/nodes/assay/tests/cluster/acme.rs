@@ -40,7 +40,8 @@ impl Grid {
         let grid =
             Self { dir: tempfile::tempdir().unwrap(), hosts: [2, 3, 4].map(|n| [127, high, low, n].into()) };
         let [a, b, c] = grid.hosts;
-        grid.assay(&format!("init {a} {b} {c}")).succeed().unwrap();
+        // As by default, workers and notaries come to the page's port.
+        grid.assay(&format!("init --worker-port {HTTPS_PORT} {a} {b} {c}")).succeed().unwrap();
         let website = format!(
             "\n[website]\ndomain = 'localhost'\nagree_to_terms = true\nhttps_port = {HTTPS_PORT}\nhttp_port = {HTTP_PORT}\n\
              acme_directory = 'https://{a}:{ACME_PORT}/dir'\nacme_ca = 'grid/ca.crt'\n"

@@ -56,6 +56,23 @@ pub fn assert_every_notary_holds(cluster: &Cluster, jobs: &[JobId]) {
     }
 }
 
+/// Does what a change of the name's address record would, until the result is dropped: it leads to a present coordinator.
+fn point_permanent_address(cluster: &Cluster) -> tokio::runtime::Runtime {
+    use tokio::net::{TcpListener, TcpStream};
+
+    let (runtime, roster) = (tokio::runtime::Runtime::new().unwrap(), cluster.roster());
+    let listener = runtime.block_on(TcpListener::bind(roster.permanent_address.as_ref().unwrap())).unwrap();
+    let coordinator = roster.coordinators[0].peer.addresses[0];
+    runtime.spawn(async move {
+        while let Ok((mut caller, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                tokio::io::copy_bidirectional(&mut caller, &mut TcpStream::connect(coordinator).await?).await
+            });
+        }
+    });
+    runtime
+}
+
 fn names(names: &str) -> Vec<String> {
     names.split(' ').map(str::to_owned).collect()
 }
@@ -94,18 +111,18 @@ fn one_host_grows_to_three_and_five_and_the_first_two_retire() {
     install(&mut cluster);
     assert_refused(&mut cluster, GridChange::Drain { names: names("notary-2") }, "at least 3 must stay");
 
-    // Every invitation names only the first coordinator. A worker that has lost its folder must ask the relay.
+    // Every invitation names only the first coordinator. A worker that has lost its folder must ask at the permanent address.
     let workers = cluster.names(Role::Worker);
     workers.iter().for_each(|name| cluster.destroy(name).and_then(|()| cluster.restart(name)).unwrap());
     install(&mut cluster);
+    let moved_name = point_permanent_address(&cluster);
     cluster.await_workers(4).unwrap();
-    // One that has its folder needs no relay. The relayed one stays away.
+    // One that has its folder needs no such help.
     workers.iter().for_each(|name| cluster.kill(name));
     install(&mut cluster);
-    cluster.kill("relay-0");
+    drop(moved_name);
     workers.iter().for_each(|name| cluster.restart(name).unwrap());
-    cluster.await_workers(3).unwrap();
-    cluster.restart("relay-0").unwrap();
+    cluster.await_workers(4).unwrap();
 
     cluster.kill("coordinator-2");
     cluster.kill("notary-2");

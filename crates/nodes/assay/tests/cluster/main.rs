@@ -30,6 +30,7 @@ mod public;
 mod scientist;
 mod screen;
 mod self_update;
+mod sessions;
 #[path = "../support/skip.rs"]
 mod skip;
 mod snakemake;

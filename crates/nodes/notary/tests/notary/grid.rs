@@ -92,6 +92,7 @@ impl Grid {
         let identities: Vec<_> = (0..notaries).map(|_| (new_key(), free_address())).collect();
         let roster = Roster {
             changes: Default::default(),
+            permanent_address: None,
             grid_key: key.id(),
             relay: None,
             coordinators: vec![member(Peer::open(coordinator_key.id(), vec![server.address().unwrap()]))],

@@ -90,10 +90,6 @@ impl Role for Peers {
         self.dialled.remove(worker);
     }
 
-    async fn newer_roster(&self, known: &assay_protocol::Roster) -> Option<assay_protocol::Roster> {
-        crate::roster::newer_from_relay(&self.endpoint, known).await
-    }
-
     fn hear(&self, node: &Arc<RunnerNode>, message: &ToRunner) {
         let &ToRunner::Summoned { notary, id } = message else { return };
         if self.summonses.lock().unwrap().insert((notary, id)) {

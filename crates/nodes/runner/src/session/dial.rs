@@ -9,7 +9,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
 use super::{MESSAGE_BYTES_MAX, SessionError};
-use crate::{JoinError, node::RunnerNode};
+use crate::{JoinError, node::RunnerNode, roster};
 
 /// A runner of the wrong release may wait for months, so it waits this many times the usual pause: a minute on average.
 const INCOMPATIBLE_PAUSE_FACTOR: u32 = 16;
@@ -65,7 +65,7 @@ impl<'a> Dialler<'a> {
             let mut coordinators = node.roster().coordinators.clone();
             coordinators.shuffle(&mut rand::rng());
             coordinators.sort_by_key(|member| lost.is_some_and(|lost| lost.peer.id == member.peer.id));
-            let mut incompatible = None;
+            let (mut incompatible, mut is_any_full) = (None, false);
             pause = backoff(round + 1);
             for coordinator in coordinators {
                 // A second at first, to get past a dead coordinator.
@@ -76,7 +76,7 @@ impl<'a> Dialler<'a> {
                     Err(SessionError::Incompatible(why)) => incompatible = Some(why),
                     Err(SessionError::Lost(Error::Later(_))) => {
                         self.set_offline(Some(format!("coordinator {} is full", coordinator.name)));
-                        pause = BACKOFF_MAX;
+                        is_any_full = true;
                     }
                     Err(SessionError::Lost(why)) => {
                         tracing::debug!(coordinator = coordinator.name, %why, "no session");
@@ -84,7 +84,12 @@ impl<'a> Dialler<'a> {
                     }
                 }
             }
-            if let Some(newer) = node.role.newer_roster(&node.roster()).await {
+            if is_any_full {
+                pause = BACKOFF_MAX;
+            } else if node.membership.invitation().is_some()
+                && let Some(newer) =
+                    Box::pin(roster::newer_from_permanent_address(&node.https, &node.roster())).await
+            {
                 tracing::info!("the grid has other coordinators now");
                 node.set_roster(newer);
                 pause = Duration::ZERO;

@@ -119,6 +119,7 @@ impl Grid {
         let member = |peer| Member { name: "node".into(), peer, url: String::new() };
         let roster = Roster {
             changes: Default::default(),
+            permanent_address: None,
             grid_key: key.id(),
             relay: None,
             coordinators: coordinators.iter().map(|(peer, _)| member(peer.clone())).collect(),

@@ -21,11 +21,12 @@ pub(super) fn on_loopback(lab: &Path, spec: &Spec, ports: &mut Ports) -> Result<
     let mut hosts = |role: Role, count: u8| -> Result<Vec<_>> {
         (0..count.into()).map(|number| node(lab, role, number, ports)).collect()
     };
-    Ok(Grid::new(
+    let grid = Grid::new(
         hosts(Role::Coordinator, spec.coordinators)?,
         hosts(Role::Notary, spec.notaries)?,
         hosts(Role::Relay, spec.needs_relay().into())?.pop(),
-    ))
+    );
+    Ok(Grid { permanent_address: Some(grid.coordinators[0].address.to_string()), ..grid })
 }
 
 pub(super) fn name(role: Role, number: usize) -> String {

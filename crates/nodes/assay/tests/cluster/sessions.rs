@@ -1,0 +1,65 @@
+//! A coordinator at the limit of its sessions.
+
+use std::{os::unix::fs::PermissionsExt, time::Duration};
+
+use assay_commitment::SecretKey;
+use assay_https::{Client, Error, read_frame, write_frame};
+use assay_lab::waiting::until;
+use assay_protocol::{Build, Invitation, Join, ToCoordinator, ToRunner, coordinator_path};
+
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(300);
+
+#[test]
+fn a_coordinator_that_is_full_says_so_and_takes_a_waiting_worker_when_one_leaves() {
+    const FILES: usize = 160;
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 0"), Reads::new("100K", 1));
+    let confined = cluster.dir().join("confined");
+    fs::write(&confined, format!("#!/bin/sh\nulimit -n {FILES}\nexec {:?} \"$@\"\n", assay().path()))
+        .unwrap();
+    fs::set_permissions(&confined, fs::Permissions::from_mode(0o755)).unwrap();
+    // Another test's new process may have the script open for a moment.
+    until("the script to start", TIMEOUT, || {
+        Ok(cluster.install("coordinator-0", &Assay::at(&confined)).ok())
+    })
+    .unwrap();
+    cluster.await_trusted().unwrap();
+
+    let invitation = cluster.command(["invitation", "create", "crowd"]).succeed().unwrap();
+    let (invitation, runtime) = (invitation.trim().parse().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    let sessions: Vec<_> = (0..FILES).map_while(|_| runtime.block_on(idle_session(&invitation))).collect();
+    // The notary has one too.
+    assert!((FILES / 2 - 1..=FILES / 2).contains(&sessions.len()), "{}", sessions.len());
+    assert!(fs::read_to_string(cluster.log("coordinator-0")).unwrap().contains("this coordinator is full"));
+
+    cluster.add_workers(&[None]).unwrap();
+    let mut status = assay().command(["worker", "status", "--dir"]);
+    status.arg(&cluster.node("worker-0").unwrap().dir);
+    until("the worker to say why it waits", TIMEOUT, || {
+        Ok(status.succeed().ok().filter(|it| it.contains("is full")))
+    })
+    .unwrap();
+
+    let job = reads.submit(&cluster, "");
+    sessions[..2].iter().for_each(|session| session.abort());
+    cluster.await_workers(1).unwrap();
+    reads.expect_result(&cluster, job);
+}
+
+/// A session under a new key, which sends only heartbeats. It is `None` if the coordinator says "later".
+async fn idle_session(invitation: &Invitation) -> Option<tokio::task::JoinHandle<()>> {
+    let client = Client::new(&SecretKey::from_bytes(rand::random()), Default::default());
+    let mut stream = match client.open_stream(&invitation.coordinators[0], coordinator_path::SESSION).await {
+        Err(Error::Later(_)) => return None,
+        opened => opened.unwrap(),
+    };
+    let join = Join { build: Build::current([]), invitation: Some(invitation.secret) };
+    write_frame(&mut stream, &ToCoordinator::Join(join)).await.unwrap();
+    assert!(matches!(read_frame(&mut stream, 1 << 20).await.unwrap(), ToRunner::Welcome(_)));
+    Some(tokio::spawn(async move {
+        while write_frame(&mut stream, &ToCoordinator::Heartbeat).await.is_ok() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }))
+}
