@@ -18,7 +18,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 |---|---|
 | [attack](attack.md) | Independent attacks: those that are still open, those that are closed and by which test, and those that failed. |
 | [attack-on-operations](attack-on-operations.md) | A second independent attack, on deletion, rotation, membership, versions, prefetching, self-update and the public page. |
-| [buffers](buffers.md) | One bound on the memory that peers can take up, under which nobody starves, and why QUIC's own windows are not enough. |
+| [buffers](buffers.md) | Replaced. One bound on the memory that peers can take up, under which nobody starves, and why QUIC's own windows are not enough. |
 | [spot-checks](spot-checks.md) | Catching a lying mapper for a twentieth of the bytes of an audit. |
 | [output-limits](output-limits.md) | Leaving a liar no room to pad an output, or to spell it in another way. |
 | [notary](notary.md) | Tallies, their secrecy, and serving the input. |
@@ -63,6 +63,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [kmer-formats](kmer-formats.md), [kmer-speed](kmer-speed.md) | The bytes and the cycles of the k-mer job. |
 | [kernel-cpu](kernel-cpu.md) | Faster seals, a faster reference, and why the trusted share missed its target. |
 | [full-buckets](full-buckets.md) | Buckets of ten million k-mers: measuring them, and making them cheap. |
+| [transfers](transfers.md) | How a piece travels: HTTPS with the operator, QUIC between workers, and a summons in place of a dial. |
 | [pieces](pieces.md), [fetching](fetching.md) | Verified bytes, and moving them over home links. |
 | [intake](intake.md) | Reading the input on every core and every notary, and planning a pipe of unknown size. |
 | [prefetch](prefetch.md) | Idle workers take the input during the upload, and serve it to each other. |

@@ -5,7 +5,7 @@
 - **Decision.** Give each connection a small quota of its own, and let it reserve anything more from one bounded pool. When the pool runs short, disconnect the peers
   that have held the most of it for over 5 s. We also [built the bound from QUIC's own windows](#quics-own-windows-built-and-measured), and kept one part of that.
 - **Result.** Peers can make a worker buffer 452 MB at most, apart from the gaps listed at the end. Forty hostile keys grew a holder by 153 MB, and 2,000 strangers by 355 MB.
-- **Status.** Current. The measured silences date from before [the new fetcher](fetching.md), whose readers no longer give up on a busy holder.
+- **Status.** Replaced by [a simpler bound](transfers.md#what-went), once a connection's send window could change. Its own quota and the one pool remain.
 
 A *leg* is one of the runs that a benchmark compares. *Unsolicited* bytes are those that a peer has sent although we did not ask for them.
 

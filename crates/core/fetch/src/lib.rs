@@ -14,6 +14,7 @@
 pub mod params;
 mod plan;
 mod queue;
+mod rank;
 mod report;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -21,6 +22,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 pub use self::{
     plan::{DownlinkLoad, FetchAction, FetchPlan, ListedHolder},
     queue::{FairQueue, ReaderClass, SendHistory, ServingPriority},
+    rank::{HolderKind, rank_input_holders, rank_output_holders},
     report::ReportTimer,
 };
 

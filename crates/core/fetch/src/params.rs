@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use assay_liveness::BACKOFF_MAX;
+
 /// No more pieces are added to a request once it has this many bytes, so that a failure or a hedge wastes little.
 pub const BATCH_BYTES: u64 = 2 << 20;
 /// The most pieces in one request.
@@ -37,12 +39,6 @@ pub const NOTARY_QUEUES_MAX: usize = 2;
 /// the next whenever one was slow to answer, the dials alone would overload them all.
 pub const NOTARY_REQUESTS_MAX: usize = 4;
 
-/// The pause before a holder that has failed is asked again. It doubles with each further failure, and a random
-/// share of up to half is taken off.
-pub const BACKOFF_MIN: Duration = Duration::from_millis(250);
-/// The longest such pause.
-pub const BACKOFF_MAX: Duration = Duration::from_secs(8);
-
 /// How often a holder begins to send a piece to one attempt before further requests for it go last. One broken
 /// transfer is bad luck.
 pub const SENDS_BEFORE_REPEAT: u8 = 2;
@@ -69,7 +65,6 @@ const _: () = {
     // holders as there may be open requests must leave slots over.
     let cycle = ACKNOWLEDGEMENT_TIMEOUT.as_millis() + BACKOFF_MAX.as_millis() / 2;
     assert!(OPEN_REQUESTS_MAX as u128 * HEDGE_DELAY.as_millis() < ACTIVE_REQUESTS_MAX as u128 * cycle);
-    assert!(BACKOFF_MIN.as_millis() < BACKOFF_MAX.as_millis());
     // Otherwise transfers between ordinary lines would be hedged all the time.
     assert!(HEDGE_SPEEDUP > 1.0 && ORDINARY_UPLINK <= ORDINARY_DOWNLINK);
 };

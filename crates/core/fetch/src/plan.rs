@@ -18,14 +18,15 @@ use std::{
     time::Duration,
 };
 
+use assay_liveness::backoff;
 use smallvec::SmallVec;
 
 pub use self::request::DownlinkLoad;
 use self::request::OpenRequest;
 use crate::{
     params::{
-        ACTIVE_REQUESTS_MAX, BACKOFF_MAX, BACKOFF_MIN, BATCH_BYTES, BATCH_PIECES_MAX, NOTARY_QUEUES_MAX,
-        NOTARY_REQUESTS_MAX, OPEN_REQUESTS_MAX,
+        ACTIVE_REQUESTS_MAX, BATCH_BYTES, BATCH_PIECES_MAX, NOTARY_QUEUES_MAX, NOTARY_REQUESTS_MAX,
+        OPEN_REQUESTS_MAX,
     },
     pseudo_random,
 };
@@ -252,7 +253,7 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
     pub fn failed(&mut self, now: Duration, holder: H) {
         let Some(pieces) = self.close(holder) else { return };
         let failure = self.failures.entry(holder).or_default();
-        let pause = BACKOFF_MIN.saturating_mul(2u32.saturating_pow(failure.count)).min(BACKOFF_MAX);
+        let pause = backoff(failure.count);
         let jitter = pseudo_random((self.seed, holder, now)) as f64 / u64::MAX as f64;
         let until = now + pause.mul_f64(1.0 - jitter / 2.0);
         *failure = HolderFailures { count: failure.count.saturating_add(1), backoff_until: Some(until) };

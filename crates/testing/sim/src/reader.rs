@@ -4,9 +4,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 use assay_commitment::Root;
 use assay_dataflow::{JobId, TaskId};
-use assay_fetch::{DownlinkLoad, FetchAction, FetchPlan, ListedHolder};
+use assay_fetch::{
+    DownlinkLoad, FetchAction, FetchPlan, HolderKind, ListedHolder, rank_input_holders, rank_output_holders,
+};
 use assay_protocol::{
-    Assignment, AttemptId, AttemptKind, DIAL_BYTES, FailureKind, Peer, Source, can_connect, spot_check_pieces,
+    Assignment, AttemptId, AttemptKind, FailureKind, Peer, Source, can_connect, placement::INPUT_COPIES_MIN,
+    spot_check_pieces,
 };
 
 use crate::{
@@ -189,8 +192,7 @@ impl Sim {
         let is_replaced = input.root.is_some_and(|root| name_in(root, assignment, data) != piece.name);
         let is_at_hand =
             input.here == Some(piece.name) || piece.bytes == 0 || self.has_output(who, who, id, &piece);
-        let holders =
-            if is_at_hand { Vec::new() } else { self.ranked(who, fetch.stage, source, piece.bytes) };
+        let holders = if is_at_hand { Vec::new() } else { self.ranked(who, fetch.stage, source) };
 
         let SimAttempt { fetch, reporter, .. } =
             self.nodes[who].attempts.get_mut(&id).expect("it is running");
@@ -206,42 +208,24 @@ impl Sim {
         fetch.plan.list(self.now, at, piece.bytes, holders);
     }
 
-    /// A source's holders, ranked as the real runner does. Workers come before notaries, unless the scheduler lists a
-    /// notary first or the piece is smaller than a dial. The notaries that store an input part are the last resort.
-    fn ranked(
-        &self,
-        who: NodeIndex,
-        stage: Option<u8>,
-        source: &Source,
-        bytes: u64,
-    ) -> Vec<ListedHolder<u32>> {
-        let holder = |at: NodeIndex, rank| ListedHolder {
-            id: at as u32,
-            rank,
-            is_notary: self.nodes[at].is_notary,
-            is_proxy: false,
-        };
-        let is_notary = |peer: &Peer| self.nodes[index_of(peer.id)].is_notary;
+    /// Those of a source's holders that the reader can reach, in its order of preference.
+    fn ranked(&self, who: NodeIndex, stage: Option<u8>, source: &Source) -> Vec<ListedHolder<u32>> {
         let reader = &self.nodes[who];
-        let is_in_reach = |peer: &&Peer| {
-            reader.is_notary || is_notary(peer) || can_connect(reader.claimed_reach(), peer.reach)
+        let with_kind = |peer: &Peer| match index_of(peer.id) {
+            at if at == who => None,
+            at if self.nodes[at].is_notary => Some((at as u32, HolderKind::Notary)),
+            at if reader.is_notary || can_connect(reader.claimed_reach(), peer.reach) => {
+                Some((at as u32, HolderKind::Worker))
+            }
+            _ => None,
         };
-        let listed =
-            source.holders.iter().filter(is_in_reach).map(|peer| index_of(peer.id)).filter(|&at| at != who);
-        let prefers_notaries = bytes < DIAL_BYTES || source.holders.first().is_some_and(is_notary);
-        let rank = |(place, at): (u8, NodeIndex)| match self.nodes[at].is_notary {
-            true if prefers_notaries => holder(at, 1),
-            true => holder(at, 32),
-            false if stage.is_none() => holder(at, 2 + place),
-            false => holder(at, 2),
-        };
-        let mut holders: Vec<_> = (0..).zip(listed).map(rank).collect();
-        if stage.is_none() {
-            let (front, back) =
-                self.notaries.split_at((mix(&source.root) >> 1) as usize % self.notaries.len());
-            holders.extend(back.iter().chain(front).zip(32..=u8::MAX).map(|(&at, rank)| holder(at, rank)));
+        let mut holders: Vec<_> = source.holders.iter().filter_map(with_kind).collect();
+        if stage.is_some() {
+            return rank_output_holders(holders);
         }
-        holders
+        let (front, back) = self.notaries.split_at((mix(&source.root) >> 1) as usize % self.notaries.len());
+        holders.extend(back.iter().chain(front).map(|&at| (at as u32, HolderKind::Notary)));
+        rank_input_holders(holders, INPUT_COPIES_MIN)
     }
 
     /// Whether `holder` can serve the piece that an attempt of `reader` asks for.

@@ -1,5 +1,6 @@
 //! A reader among scripted holders, in virtual time.
 
+use assay_liveness::BACKOFF_MAX;
 use proptest::{collection::vec, prelude::*};
 
 use super::*;

@@ -3,8 +3,11 @@
 use std::{collections::HashMap, io, pin::Pin, time::Duration};
 
 use assay_commitment::{NodeId, Piece, PieceRef};
-use assay_fetch::{FetchAction, FetchPlan, ListedHolder, params::HEDGE_DELAY};
-use assay_protocol::{DIAL_BYTES, Missing, Peer, placement::INPUT_COPIES_MIN};
+use assay_fetch::{
+    FetchAction, FetchPlan, HolderKind, ListedHolder, params::HEDGE_DELAY, rank_input_holders,
+    rank_output_holders,
+};
+use assay_protocol::{Missing, Peer, placement::INPUT_COPIES_MIN};
 use futures::{
     FutureExt, StreamExt,
     future::{AbortHandle, BoxFuture, abortable},
@@ -28,22 +31,6 @@ pub enum Reporting {
     /// The slots together are the one source, of this many bytes.
     Together { bytes: u64 },
 }
-
-/// Kinds of holder, in order of preference.
-#[derive(Clone, Copy)]
-enum HolderRank {
-    Own,
-    /// A notary that the scheduler lists first, or that has a piece which is smaller than a dial to a worker.
-    PreferredNotary,
-    Worker,
-    /// The notaries' links are the scarcest in the grid.
-    Notary,
-    /// It has lately failed to answer.
-    DeprioritisedNotary,
-}
-
-/// Notaries of one rank, and the holders of an input, are preferred in their listed order, this far down the list.
-const POSITIONS_IN_RANK: u8 = 32;
 
 /// One fetch. It opens and closes requests as its plan says, and tells the plan what happens to them.
 pub struct FetchDriver<'a> {
@@ -210,38 +197,25 @@ impl<'a> FetchDriver<'a> {
         })
     }
 
-    /// Puts a piece's holders in this reader's order of preference.
+    /// Those of a piece's holders that this reader can reach, in its order of preference.
     fn rank(&self, want: WantedPiece, holders: &[Peer]) -> Vec<ListedHolder<NodeId>> {
         let node = self.fetcher.client.node;
         let roster = node.roster();
-        let prefers_notaries =
-            want.name.bytes < DIAL_BYTES || holders.first().is_some_and(|first| roster.is_notary(first.id));
-        // An input is listed with every notary, those that store it first.
-        let workers = holders.iter().take_while(|holder| !roster.is_notary(holder.id)).count();
-        let first_proxy = if matches!(want.location, PieceLocation::Input(_)) {
-            workers + INPUT_COPIES_MIN
-        } else {
-            usize::MAX
-        };
-        let rank = |(position, &Peer { id, .. }): (usize, &Peer)| {
-            let is_notary = roster.is_notary(id);
-            let rank = match id {
-                _ if id == node.key.id() => HolderRank::Own,
-                _ if !is_notary => HolderRank::Worker,
-                _ if node.peers.is_deprioritised(id) => HolderRank::DeprioritisedNotary,
-                _ if prefers_notaries => HolderRank::PreferredNotary,
-                _ => HolderRank::Notary,
+        let with_kind = |holder: &Peer| {
+            let kind = match roster.is_notary(holder.id) {
+                _ if holder.id == node.key.id() => HolderKind::Own,
+                true if node.peers.is_deprioritised(holder.id) => HolderKind::SuspectNotary,
+                true => HolderKind::Notary,
+                false if node.role.reaches(holder) => HolderKind::Worker,
+                false => return None,
             };
-            let is_proxy = position >= first_proxy;
-            let is_ordered = is_notary || matches!(want.location, PieceLocation::Input(_));
-            let position =
-                if is_ordered { position.min(usize::from(POSITIONS_IN_RANK - 1)) as u8 } else { 0 };
-            ListedHolder { id, rank: rank as u8 * POSITIONS_IN_RANK + position, is_notary, is_proxy }
+            Some((holder.id, kind))
         };
-        let is_reachable = |holder: &Peer| {
-            holder.id == node.key.id() || roster.is_notary(holder.id) || node.role.reaches(holder)
-        };
-        holders.iter().enumerate().filter(|(_, holder)| is_reachable(holder)).map(rank).collect()
+        let holders = holders.iter().filter_map(with_kind).collect();
+        match want.location {
+            PieceLocation::Output { .. } => rank_output_holders(holders),
+            PieceLocation::Input(_) => rank_input_holders(holders, INPUT_COPIES_MIN),
+        }
     }
 
     /// A holder at new addresses has restarted, and will never answer what it was asked at the old ones.

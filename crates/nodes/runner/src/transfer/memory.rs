@@ -2,7 +2,7 @@
 //!
 //! Each connection has enough of its own for one request and one small buffer, so it is served whatever others do.
 //! Anything more is borrowed from one pool. Readers that ask and never read can empty the pool, and then everybody is
-//! merely slower. See journal/buffers.md.
+//! merely slower. See journal/transfers.md.
 
 use std::sync::Arc;
 
