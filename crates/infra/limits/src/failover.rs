@@ -4,7 +4,7 @@
 //! to get past it:
 //!
 //! - [`Hedged`] asks the next server *as well*, and keeps waiting for the first. No slow answer is lost, but a slow
-//!   server causes more requests. It suits callers that are few: clients and notaries.
+//!   server causes more requests. It suits callers that are few, as clients are.
 //! - [`try_in_rounds`] gives up on the silent server, and asks the next *instead*. A caller never has more than one
 //!   request under way. It suits workers, since 25,000 hedges would multiply the load on servers that are overloaded.
 
@@ -51,11 +51,6 @@ impl<F: Future, I: Iterator<Item = F>> Hedged<I> {
                 Err(_) => self.start_next(),
             }
         }
-    }
-
-    /// The requests that are running, for a caller that lets them finish. No more are started.
-    pub fn into_running(self) -> FuturesUnordered<F> {
-        self.running
     }
 }
 
@@ -122,7 +117,7 @@ mod tests {
         let requests = [1, 9, 5].into_iter().inspect(|&server| asked.borrow_mut().push(server));
         let mut hedged = Hedged::start(requests.map(answer_after), 2, 2 * SECOND);
         assert_eq!(hedged.next().await, Some(1));
-        assert_eq!(hedged.into_running().count().await, 1);
+        assert_eq!(hedged.running.count().await, 1);
         assert_eq!((asked.take(), began.elapsed()), (vec![1, 9], 9 * SECOND));
     }
 

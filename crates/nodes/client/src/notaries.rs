@@ -2,8 +2,8 @@
 //!
 //! A transfer can take minutes, so no timeout can tell a frozen notary from a slow link. Hedging is no better:
 //! sending a part to two notaries at once would halve a slow link. Instead the client probes the notary's `/healthz`
-//! while the transfer runs, and moves on when a probe fails. A notary that failed is tried last for a while, so a
-//! dead one delays the job once, and not once for each part.
+//! while the transfer runs, and moves on when the failure detector suspects it. A notary that failed is tried last for
+//! a lease, so a dead one delays the job once, and not once for each part.
 //!
 //! A large transfer takes hours, in which the operator may replace every host. So the list of notaries is asked for
 //! again and again. The replies keep the client's list of coordinators fresh too.
@@ -19,10 +19,12 @@ use std::{
 use assay_api::{Admission, Cause};
 use assay_commitment::{Hash, NodeId};
 use assay_dataflow::JobId;
+use assay_liveness::{FailureDetector, LEASE, Liveness, backoff};
 use assay_protocol::placement::{INPUT_COPIES_MIN, score};
+use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 use reqwest::{Method, RequestBuilder};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -32,14 +34,10 @@ use crate::{
 
 /// How long one transfer may keep failing on every notary.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(7);
-const RETRY_AFTER: Duration = Duration::from_millis(200);
-const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// It doubles with each round of the notaries, in case our own upload is what delays the probes.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_EVERY: Duration = Duration::from_millis(750);
 /// Every notary is tried at least this often, even if one round takes longer than [`GIVE_UP_AFTER`].
 const ROUNDS_MIN: u32 = 2;
-/// How long a notary that failed is tried last.
-const AVOID_FOR: Duration = Duration::from_secs(30);
 /// How long an outage is left alone before it is tried again, and how often the list of notaries is renewed.
 pub(crate) const RECHECK_EVERY: Duration = Duration::from_secs(5);
 
@@ -170,7 +168,7 @@ impl NotaryPool {
                     RequestFailure::Problem(problem) if !is_local_to_one_notary(problem.cause) => {
                         Err(problem)?
                     }
-                    _ => *notary.avoided_until.lock().unwrap() = Instant::now() + AVOID_FOR,
+                    _ => *notary.avoided_until.lock().unwrap() = Instant::now() + LEASE,
                 }
             }
             if let Some(problem) = full {
@@ -183,7 +181,7 @@ impl NotaryPool {
                 let summary = "no notary can take or serve the job's data";
                 return Err(NodeFailures { summary, nodes: failures }.into());
             }
-            sleep(RETRY_AFTER).await;
+            sleep(backoff(round - 1)).await;
         }
     }
 
@@ -217,19 +215,27 @@ impl NotaryPool {
             (self.list.client.http.clone(), self.list.capability.lock().unwrap().clone());
         tokio::select! {
             outcome = transfer(NotaryEndpoint { http, url: url.into(), capability }) => outcome,
-            () = self.until_unresponsive(url, PROBE_TIMEOUT * 2u32.pow(round.min(4))) => {
+            () = self.until_suspect(url, PROBE_EVERY * 2u32.pow(round.min(4))) => {
                 Err(RequestFailure::NoAnswer("it stopped answering".into()))
             }
         }
     }
 
-    /// Completes once the notary fails to answer a probe. Any answer, even a refusal, is a sign of life.
-    async fn until_unresponsive(&self, url: &str, timeout: Duration) {
-        let probe = || self.list.client.http.get(format!("{url}/healthz")).timeout(timeout).send();
+    /// Completes once the failure detector suspects the notary. Any answer to a probe, even a refusal, is a sign of life.
+    async fn until_suspect(&self, url: &str, heartbeat: Duration) {
+        let (began, mut probes) = (Instant::now(), FuturesUnordered::new());
+        let mut detector = FailureDetector::new(Duration::ZERO, heartbeat);
         loop {
-            sleep(PROBE_EVERY).await;
-            if probe().await.is_err() {
-                return;
+            tokio::select! {
+                Some(Ok(_)) = probes.next() => detector.heard(began.elapsed()),
+                () = sleep_until(began + detector.next_check()) => {
+                    if detector.check(began.elapsed()) != Liveness::Alive {
+                        return;
+                    }
+                    if probes.is_empty() {
+                        probes.push(self.list.client.http.get(format!("{url}/healthz")).send());
+                    }
+                }
             }
         }
     }
