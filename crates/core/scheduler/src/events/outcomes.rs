@@ -31,7 +31,8 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
     let stale_answers = &mut state.task_mut(job, task).stale_answers;
     match outcome {
         Some(Outcome::Done) => {
-            state.job_mut(job).outage = None;
+            // Workers can go on finishing tasks while the store is down, so only a notary ends what a notary reported.
+            state.job_mut(job).outage.take_if(|outage| pool == SlotPool::Notary || !outage.is_from_notary);
             ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
             // An output that is lost again and again ends up on a notary.
             if kind == AttemptKind::Restore {
