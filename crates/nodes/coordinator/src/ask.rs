@@ -19,6 +19,7 @@ use axum::{
 
 use crate::{
     gateway::would_admit,
+    public_cache::PublicCache,
     shared::{Replicated, Shared},
 };
 
@@ -26,11 +27,11 @@ const ASK_BYTES_MAX: usize = 256;
 /// About 2 MB. A full-sized result has 25 pages.
 const PAGE_OUTPUTS_MAX: usize = 16_384;
 
-pub(crate) fn routes(shared: Arc<Shared>) -> Router {
+pub(crate) fn routes(shared: Arc<Shared>, public: PublicCache) -> Router {
     let (members, roster) = (shared.clone(), shared.config.grid_key.sign(shared.config.roster.clone()));
     let respond = async move |caller: Caller, Postcard(ask)| {
         let requester = requester(&shared, caller.id).ok_or(StatusCode::FORBIDDEN)?;
-        let reply = answer(&shared, requester, ask).await;
+        let reply = answer(&shared, &public, requester, ask).await;
         let mut response =
             Postcard(reply.unwrap_or_else(|why| Reply::Unavailable(why.to_string()))).into_response();
         // A worker asks now and then, and its connection would take the slot of another's handshake meanwhile.
@@ -62,7 +63,12 @@ fn requester(shared: &Shared, node: NodeId) -> Option<Requester> {
     }
 }
 
-async fn answer(shared: &Shared, requester: Requester, ask: Ask) -> Result<Reply, Unavailable> {
+async fn answer(
+    shared: &Shared,
+    public: &PublicCache,
+    requester: Requester,
+    ask: Ask,
+) -> Result<Reply, Unavailable> {
     shared.metrics.asks.inc();
     let replica = &shared.replica;
     Ok(match (requester, ask) {
@@ -108,7 +114,7 @@ async fn answer(shared: &Shared, requester: Requester, ask: Ask) -> Result<Reply
         }
         // Credit is only shown, so it need not cost the leader a round.
         (Requester::Worker(worker), Ask::Credit) => {
-            let snapshot = shared.public_snapshot().await?;
+            let snapshot = public.snapshot(shared).await?;
             Reply::Credit(replica.peek(|ledger| credit(ledger, &snapshot.ranking, worker)))
         }
         (Requester::Worker(_), Ask::JobName(job)) if replica.health().is_ready() => {

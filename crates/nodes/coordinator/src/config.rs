@@ -1,5 +1,7 @@
 //! A coordinator's configuration file. It holds keys, and lives outside the data folder.
 
+mod website;
+
 use std::{
     fs,
     net::SocketAddr,
@@ -14,7 +16,7 @@ use assay_ledger::AuditPolicy;
 use assay_protocol::{Member, Peer, Roster};
 use serde::{Deserialize, Serialize};
 
-use crate::WebsiteConfig;
+pub use self::website::WebsiteConfig;
 
 const ROOT_TOKEN_CHARS_MIN: usize = 16;
 

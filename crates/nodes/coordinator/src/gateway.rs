@@ -43,8 +43,7 @@ use self::{
 };
 use crate::{
     heartbeat::heartbeat_for,
-    leader::LeaderInbox,
-    link::{SessionId, Up},
+    link::{LeaderInbox, SessionId, Up},
     shared::Shared,
 };
 

@@ -42,9 +42,10 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-pub(crate) use self::rate_limit::RateLimits;
+pub(crate) use self::dashboard::History;
 use crate::{
     gateway::Gateway,
+    public_cache::PublicCache,
     scrape,
     shared::{Shared, unix_time},
 };
@@ -65,7 +66,12 @@ type JsonReply<T> = Result<Json<T>, Problem>;
 )]
 struct Document;
 
-pub(crate) fn router(shared: Arc<Shared>, gateway: Arc<Gateway>) -> Router {
+pub(crate) fn router(
+    shared: Arc<Shared>,
+    gateway: Arc<Gateway>,
+    public: PublicCache,
+    history: History,
+) -> Router {
     let (router, document) = routes();
     let router = router
         .route("/v1/openapi.json", get(Json(document)))
@@ -75,12 +81,13 @@ pub(crate) fn router(shared: Arc<Shared>, gateway: Arc<Gateway>) -> Router {
     let describe = map_response_with_state(roster_headers(&shared.config), add_headers);
     let router =
         router.fallback(unknown).layer(map_response(as_problem)).layer(describe).with_state(shared.clone());
-    rate_limited(router.layer(Extension(gateway)).merge(scrape::router(shared.clone())), shared)
+    let router = router.layer(Extension(gateway)).layer(Extension(public)).layer(Extension(history));
+    rate_limited(router.merge(scrape::router(shared.clone())), shared)
 }
 
-/// Puts every route that `router` has so far under the limit for requests with no valid token.
+/// Puts every route that `router` has so far under one limit for requests with no valid token.
 pub(crate) fn rate_limited(router: Router, shared: Arc<Shared>) -> Router {
-    router.layer(from_fn_with_state(shared, rate_limit::limit))
+    router.layer(from_fn_with_state((shared, Arc::default()), rate_limit::limit))
 }
 
 /// Routes and their documentation come from the same declarations, so neither can go stale.

@@ -12,22 +12,20 @@ mod routes;
 mod term;
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use assay_https::{Caller, Stream, StreamListener};
 use assay_ledger::Command;
-use tokio::{sync::mpsc, task::JoinSet, time::timeout};
+use tokio::{task::JoinSet, time::timeout};
 
 use crate::{
-    link::{self, LeaderEnd},
+    link::{self, LeaderInbox},
     shared::{Shared, unix_time},
     website::acme,
 };
 
-/// A few for each coordinator: a restarted one leaves a connection behind for some seconds.
-pub(crate) const LINKS_MAX: usize = 64;
 const DEPOSAL_WAIT: Duration = Duration::from_secs(5);
 /// The ledger knows when an upload began, not when it was last active. 20 TB of reads pack into 2.4 TB, which take
 /// two days at 100 Mbit/s.
@@ -35,29 +33,6 @@ const UPLOAD_AGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 const UPLOAD_REVIEW_PERIOD: Duration = Duration::from_secs(600);
 /// How soon a new retention period is noticed.
 const RETENTION_POLL: Duration = Duration::from_secs(1);
-
-/// Hands gateways' new links to the leader's loop. While this node does not lead, they are dropped.
-#[derive(Clone, Default)]
-pub(crate) struct LeaderInbox(Arc<Mutex<Option<mpsc::Sender<NewLink>>>>);
-
-struct NewLink {
-    member_id: usize,
-    link: LeaderEnd,
-}
-
-impl LeaderInbox {
-    pub fn offer(&self, member_id: usize, link: LeaderEnd) {
-        if let Some(sender) = &*self.0.lock().unwrap() {
-            let _ = sender.try_send(NewLink { member_id, link });
-        }
-    }
-
-    fn open(&self) -> mpsc::Receiver<NewLink> {
-        let (sender, new_links) = mpsc::channel(LINKS_MAX);
-        *self.0.lock().unwrap() = Some(sender);
-        new_links
-    }
-}
 
 pub(crate) async fn run(shared: Arc<Shared>, mut links: StreamListener, inbox: LeaderInbox) {
     let accept_links = async {

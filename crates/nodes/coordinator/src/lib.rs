@@ -48,13 +48,15 @@ use assay_raft::Replica;
 use axum::Router;
 use tokio::{sync::watch, task::JoinSet};
 
+pub use crate::config::{Config, WebsiteConfig};
 #[cfg(feature = "lab")]
 pub use crate::weakening::{Assurance, BadAssurance, Weakening};
-pub use crate::{config::Config, website::WebsiteConfig};
 use crate::{
     gateway::Gateway,
-    leader::LeaderInbox,
+    http::History,
+    link::LeaderInbox,
     ports::{PortThreads, Ports, Routers},
+    public_cache::PublicCache,
     shared::Shared,
 };
 
@@ -98,28 +100,26 @@ impl Coordinator {
             view,
             metrics,
             notary_alerts: Default::default(),
-            public_cache: Default::default(),
-            rate_limits: Default::default(),
-            timelines: Default::default(),
         });
 
         let (mut parts, inbox) = (JoinSet::new(), LeaderInbox::default());
         let gateway = Gateway::new(shared.clone());
-        let (links, link_route) = StreamListener::new(leader::LINKS_MAX);
+        let (links, link_route) = StreamListener::new(link::LINKS_MAX);
         let (session_routes, sessions) = gateway.clone().listen();
         let roster = shared.config.roster.clone();
         let link_routes =
             only_for(move |key| roster.is_coordinator(key), Router::new().route(link::PATH, link_route));
+        let (public, history) = (PublicCache::default(), History::default());
         let routers = Routers {
             coordinators: raft_routes.merge(link_routes),
-            runners: session_routes.merge(ask::routes(shared.clone())),
-            clients: http::router(shared.clone(), gateway.clone()),
+            runners: session_routes.merge(ask::routes(shared.clone(), public.clone())),
+            clients: http::router(shared.clone(), gateway.clone(), public, history.clone()),
         };
         let threads = ports.serve(&shared, routers, &mut parts)?;
         parts.spawn_on(sessions, threads.runners());
         parts.spawn(folder_format::follow_ledger(shared.clone(), stamped));
         parts.spawn(log_health(shared.clone()));
-        parts.spawn(record_timelines(shared.clone()));
+        parts.spawn(history.record(shared.clone()));
         parts.spawn(leader::run(shared.clone(), links, inbox.clone()));
         parts.spawn(gateway.follow(inbox));
         Ok(Self { shared, parts, _threads: threads })
@@ -138,20 +138,6 @@ impl Coordinator {
     pub async fn shutdown(mut self) {
         self.parts.shutdown().await;
         self.shared.replica.shutdown().await;
-    }
-}
-
-/// Notes each running job's throughput once a second, for the dashboard's charts.
-async fn record_timelines(shared: Arc<Shared>) {
-    loop {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        let (ledger, view) =
-            (shared.replica.peek(|ledger| assay_ledger::Ledger::clone(ledger)), shared.view());
-        shared.timelines.lock().expect("its users do not panic").record(
-            &ledger,
-            &view.jobs,
-            shared::unix_time(),
-        );
     }
 }
 

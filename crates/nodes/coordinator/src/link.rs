@@ -7,7 +7,11 @@
 //! A link is broken as soon as its far end is suspect, since Raft is by then electing or doing without that node. That
 //! costs no work: the gateway's runners are only suspect in turn, until their next inventories.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use assay_commitment::NodeId;
 use assay_https::{Error, PeerWatch, Stream, encode_frame, read_frame};
@@ -25,6 +29,8 @@ use crate::shared::View;
 /// Where a coordinator accepts links, on the port that it has for Raft.
 pub(crate) const PATH: &str = "/link";
 
+/// A few for each coordinator: a restarted one leaves a connection behind for some seconds.
+pub(crate) const LINKS_MAX: usize = 64;
 /// A full queue toward the leader makes sessions wait, and that slows their runners.
 const UP_QUEUE_MAX: usize = 4096;
 /// A full queue toward a gateway breaks the link, since the leader waits for nobody. This is ten for each of 25,000
@@ -82,6 +88,30 @@ pub(crate) struct LinkEnd<Out, In> {
 
 pub(crate) type GatewayEnd = LinkEnd<Up, Down>;
 pub(crate) type LeaderEnd = LinkEnd<Down, Up>;
+
+/// Hands gateways' new links to the leader's loop. While this node does not lead, they are dropped.
+#[derive(Clone, Default)]
+pub(crate) struct LeaderInbox(Arc<Mutex<Option<mpsc::Sender<NewLink>>>>);
+
+/// A gateway's link, as the leader's loop first gets it.
+pub(crate) struct NewLink {
+    pub member_id: usize,
+    pub link: LeaderEnd,
+}
+
+impl LeaderInbox {
+    pub fn offer(&self, member_id: usize, link: LeaderEnd) {
+        if let Some(sender) = &*self.0.lock().unwrap() {
+            let _ = sender.try_send(NewLink { member_id, link });
+        }
+    }
+
+    pub fn open(&self) -> mpsc::Receiver<NewLink> {
+        let (sender, new_links) = mpsc::channel(LINKS_MAX);
+        *self.0.lock().unwrap() = Some(sender);
+        new_links
+    }
+}
 
 pub(crate) fn pair() -> (GatewayEnd, LeaderEnd) {
     let (up, down) = (mpsc::channel(UP_QUEUE_MAX), mpsc::channel(DOWN_QUEUE_MAX));

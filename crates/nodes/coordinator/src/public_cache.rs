@@ -12,7 +12,8 @@ use crate::shared::Shared;
 /// Computing them takes a few milliseconds for 25,000 accounts, so this holds it to under 1% of a core.
 const LIFETIME: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+/// Clones share what is cached.
+#[derive(Clone, Default)]
 pub(crate) struct PublicCache(Arc<Mutex<Option<Arc<PublicSnapshot>>>>);
 
 pub(crate) struct PublicSnapshot {
@@ -22,17 +23,17 @@ pub(crate) struct PublicSnapshot {
     taken: Instant,
 }
 
-impl Shared {
+impl PublicCache {
     /// It is made from this node's own copy of the ledger, so strangers cost the leader nothing.
-    pub async fn public_snapshot(&self) -> Result<Arc<PublicSnapshot>, Unavailable> {
-        if !self.replica.health().is_ready() {
+    pub async fn snapshot(&self, shared: &Shared) -> Result<Arc<PublicSnapshot>, Unavailable> {
+        if !shared.replica.health().is_ready() {
             return Err(Unavailable::CatchingUp);
         }
-        let mut cached = self.public_cache.0.clone().lock_owned().await;
+        let mut cached = self.0.clone().lock_owned().await;
         if let Some(fresh) = cached.as_ref().filter(|snapshot| snapshot.taken.elapsed() < LIFETIME) {
             return Ok(fresh.clone());
         }
-        let (ledger, fleet) = (self.replica.peek(Clone::clone), self.view().fleet);
+        let (ledger, fleet) = (shared.replica.peek(Clone::clone), shared.view().fleet);
         // The lock goes with the work, so a caller that hangs up cannot make it start again.
         let computing = spawn_blocking(move || {
             let ranking = Ranking::of_accounts(ledger.members());

@@ -1,4 +1,4 @@
-//! What every part of a coordinator can see.
+//! What every part of a coordinator can see. It depends on none of those parts: what only some of them use is theirs.
 
 use std::{
     collections::BTreeMap,
@@ -9,7 +9,6 @@ use std::{
 
 use assay_api::Fleet;
 use assay_commitment::NodeId;
-use assay_dashboard::Timelines;
 use assay_dataflow::JobId;
 use assay_ledger::{Change, Command, Ledger, Outcome, UnixTime};
 use assay_program::Catalog;
@@ -19,9 +18,7 @@ use assay_scheduler::JobActivity;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{
-    Config, http::RateLimits, metrics::Metrics, notary_alerts::NotaryAlerts, public_cache::PublicCache,
-};
+use crate::{config::Config, metrics::Metrics, notary_alerts::NotaryAlerts};
 
 /// By this time after a change, nobody still looks at the ledger from before it.
 const READERS_GONE: Duration = Duration::from_secs(1);
@@ -37,10 +34,6 @@ pub(crate) struct Shared {
     pub view: watch::Sender<Arc<View>>,
     pub metrics: Metrics,
     pub notary_alerts: NotaryAlerts,
-    pub public_cache: PublicCache,
-    pub rate_limits: RateLimits,
-    /// The history of each job's throughput, for the dashboard.
-    pub timelines: std::sync::Mutex<Timelines>,
 }
 
 impl Shared {

@@ -10,9 +10,8 @@
 pub(crate) mod acme;
 mod certificate;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use anyhow::ensure;
 use axum::{
     Router,
     extract::{Path, State},
@@ -21,72 +20,12 @@ use axum::{
     routing::get,
 };
 use rustls::server::ResolvesServerCert;
-use serde::{Deserialize, Serialize};
 
 use self::certificate::LedgerCertificate;
-use crate::{http, shared::Shared};
+use crate::{config::WebsiteConfig, http, shared::Shared};
 
-const HTTPS_PORT: u16 = 443;
-const HTTP_PORT: u16 = 80;
 /// How long a challenge that is unknown here waits for this node's copy of the ledger to catch up with the leader's.
 const REPLICATION_WAIT: Duration = Duration::from_secs(2);
-
-/// The `[website]` section of the configuration.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct WebsiteConfig {
-    /// The public page's domain name. It may have an address record for each coordinator.
-    pub domain: String,
-    /// The operator must accept the certificate authority's terms of service.
-    #[serde(default)]
-    pub agree_to_terms: bool,
-    /// An e-mail address for the authority.
-    pub contact: Option<String>,
-    /// The URL of the authority's ACME directory. The default is Let's Encrypt's.
-    pub acme_directory: Option<String>,
-    /// A PEM file with the roots to trust for that URL, in place of the system's.
-    pub acme_ca: Option<PathBuf>,
-    /// The default is 443.
-    pub https_port: Option<u16>,
-    /// For the authority's challenges, and to send browsers on to HTTPS. The default is 80.
-    pub http_port: Option<u16>,
-}
-
-impl WebsiteConfig {
-    pub(crate) fn check(&self) -> anyhow::Result<()> {
-        let is_label = |label: &str| {
-            !label.is_empty()
-                && label.chars().all(|c| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '-')
-        };
-        ensure!(
-            self.domain.split('.').all(is_label),
-            "the website's domain must be a name like grid.example.org"
-        );
-        ensure!(
-            self.agree_to_terms,
-            "read the terms of service of the certificate authority at {}, then add `agree_to_terms = true` to [website]",
-            self.directory()
-        );
-        Ok(())
-    }
-
-    pub(crate) fn https_port(&self) -> u16 {
-        self.https_port.unwrap_or(HTTPS_PORT)
-    }
-
-    pub(crate) fn http_port(&self) -> u16 {
-        self.http_port.unwrap_or(HTTP_PORT)
-    }
-
-    fn directory(&self) -> &str {
-        self.acme_directory.as_deref().unwrap_or(instant_acme::LetsEncrypt::Production.url())
-    }
-
-    fn origin(&self) -> String {
-        let port = self.https_port.map(|port| format!(":{port}")).unwrap_or_default();
-        format!("https://{}{port}", self.domain)
-    }
-}
 
 /// Presents whichever certificate the ledger has.
 pub(crate) fn certificate(shared: &Arc<Shared>) -> Arc<dyn ResolvesServerCert> {

@@ -10,10 +10,7 @@ use super::{
     Gateway,
     session::{CloseReason, Outgoing},
 };
-use crate::{
-    leader::LeaderInbox,
-    link::{self, Down, GatewayEnd, Up},
-};
+use crate::link::{self, Down, GatewayEnd, LeaderInbox, Up};
 
 const DIAL_TIMEOUT: Duration = link::HEARTBEAT.saturating_mul(HEARTBEATS_MISSED_MAX);
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);

@@ -8,22 +8,28 @@ use assay_ledger::{AccountRequest, Command, Ledger, SignUp};
 use assay_protocol::network_of;
 use assay_website::text::{check_name, check_note};
 use axum::{
-    Json,
+    Extension, Json,
     extract::{ConnectInfo, State},
     http::header,
     response::IntoResponse,
 };
 
 use super::{Api, JsonReply, auth, invalid, propose, refused};
-use crate::shared::{Shared, unix_time};
+use crate::{
+    public_cache::PublicCache,
+    shared::{Shared, unix_time},
+};
 
 /// A request for an account is under 400 bytes of text, which JSON's escapes can make three times as long.
 pub const BODY_BYTES_MAX: usize = 2048;
 
 /// Sum up the grid for the public page. It may be a second or two old.
 #[utoipa::path(get, path = "/v1/public", tag = "public", security(()), responses((status = OK, body = PublicSummary)))]
-pub async fn summary(State(shared): Api) -> Result<impl IntoResponse, Problem> {
-    let snapshot = shared.public_snapshot().await.map_err(|why| Cause::Unavailable.because(why))?;
+pub async fn summary(
+    State(shared): Api,
+    Extension(public): Extension<PublicCache>,
+) -> Result<impl IntoResponse, Problem> {
+    let snapshot = public.snapshot(&shared).await.map_err(|why| Cause::Unavailable.because(why))?;
     // Any site may show these figures.
     let headers = [(header::CONTENT_TYPE, "application/json"), (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")];
     Ok((headers, snapshot.json.clone()))

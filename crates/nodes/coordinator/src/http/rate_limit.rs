@@ -17,18 +17,18 @@ use crate::shared::Shared;
 
 /// Health checks and metrics are counted apart, so that a flood on the page does not blind the operator.
 #[derive(Default)]
-pub(crate) struct RateLimits {
+pub(super) struct RateLimits {
     monitoring: RequestLimiter,
     other: RequestLimiter,
 }
 
-pub async fn limit(
-    State(shared): State<Arc<Shared>>,
+pub(super) async fn limit(
+    State((shared, limits)): State<(Arc<Shared>, Arc<RateLimits>)>,
     ConnectInfo(from): ConnectInfo<SocketAddr>,
     request: Request,
     next: Next,
 ) -> Response {
-    let RateLimits { monitoring, other } = &shared.rate_limits;
+    let RateLimits { monitoring, other } = &*limits;
     let limiter = if matches!(request.uri().path(), "/healthz" | "/metrics") { monitoring } else { other };
     if auth::has_known_token(&shared, request.headers()) || limiter.admit_or_delay(from.ip()).await {
         return next.run(request).await;

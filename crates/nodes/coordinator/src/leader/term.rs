@@ -20,12 +20,12 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    NewLink,
     proposer::{self, Decisions},
     routes::{Routes, RunnerEvent},
 };
 use crate::{
     heartbeat::heartbeat_of_whole_fleet,
+    link::NewLink,
     shared::{Replicated, Shared, View, unix_time},
 };
 
