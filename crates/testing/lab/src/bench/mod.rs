@@ -12,6 +12,7 @@ mod footprint;
 mod gauges;
 mod homes;
 pub(crate) mod host;
+mod idle;
 mod intake;
 mod leg;
 mod local;
@@ -67,6 +68,8 @@ enum BenchProfile {
     Dispatch(dispatch::Options),
     /// 25,000 real workers, 400,000 tasks and 4 million pieces
     Swarm(swarm::Options),
+    /// What 15,000 workers with no work cost one coordinator, and what each moves in a month
+    Idle(idle::Options),
     /// The most memory that any process takes during one large job, on 8 cores
     Memory(footprint::Memory),
     /// Every node's memory and disk, results apart, before and after 100 jobs
@@ -91,6 +94,7 @@ pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<
         BenchProfile::Crowd(options) => crowd::run(assay, seed, &options),
         BenchProfile::Dispatch(options) => dispatch::run(assay, seed, &options),
         BenchProfile::Swarm(options) => swarm::run(assay, seed, &options),
+        BenchProfile::Idle(options) => idle::run(assay, &options),
         BenchProfile::Tidewater(options) => Ok(simulated::tidewater(1, seed, &options)),
         BenchProfile::Tidewater4x(options) => Ok(simulated::tidewater(4, seed, &options)),
         BenchProfile::Memory(options) => footprint::memory(assay, seed, &options),
