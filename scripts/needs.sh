@@ -54,3 +54,13 @@ need_promtool() {
     dpkg-deb --fsys-tarfile "$tools"/prom*.deb | tar -x -C "$tools" ./usr/bin/promtool
     rm "$tools"/prom*.deb
 }
+
+# need_python PYPI-PACKAGE...: installs them in an environment in the target folder, whose bin/ is then $python_bin.
+need_python() {
+    python_bin=$(realpath -m "${CARGO_TARGET_DIR:-target}/tools/python/bin")
+    need python3:python3
+    python3 -c 'import ensurepip' 2>/dev/null || install_packages python3-venv
+    # Debian 12's setuptools is too old to build a wheel by itself.
+    [ -x "$python_bin/pip" ] || python3 -m venv --upgrade-deps "$python_bin/.."
+    "$python_bin/pip" install --quiet --disable-pip-version-check "$@"
+}

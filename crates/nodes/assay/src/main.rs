@@ -1,19 +1,12 @@
-//! The one binary. Every role and every tool is a subcommand, and lives in its own crate.
+//! The whole of assay in one program. Every role and every tool is a subcommand, and lives in its own crate.
 //!
-//! Data goes to stdout, and all else to stderr. Exit 0 is success, 1 a refusal or failure, 2 bad usage,
-//! and 3 a wait that timed out.
+//! Exit 0 is success, 1 a refusal or failure, 2 bad usage, and 3 a wait that timed out.
 
-mod catalog;
-#[cfg(all(target_os = "linux", target_env = "gnu"))]
-mod heap;
-mod logging;
-mod self_test;
-mod version;
-
-use std::{env, io, path::Path, process::ExitCode, sync::Arc};
+use std::{io, process::ExitCode, sync::Arc};
 
 use assay_client::cli::{TimedOut, UsageError};
 use assay_program::Catalog;
+use assay_startup::{catalog, logging, self_test, version, was_double_clicked};
 use clap::{CommandFactory, Parser, Subcommand};
 
 /// A volunteer compute grid whose answers can be trusted, though its machines cannot.
@@ -101,51 +94,21 @@ fn main() -> ExitCode {
         return report(error.into());
     }
     logging::start(cli.log_format);
-    choose_tls_provider();
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     if matches!(cli.command, Command::Notary(_)) {
-        heap::limit_arenas();
+        assay_startup::heap::limit_arenas();
     }
     let runtime = cli.command.worker().map_or_else(tokio::runtime::Runtime::new, |worker| worker.runtime());
-    let runtime = runtime.expect("the system lets us start threads");
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    if cli.command.worker().is_some() || matches!(cli.command, Command::Notary(_) | Command::Coordinator(_)) {
-        runtime.spawn(heap::keep_releasing());
-    }
-    let outcome = runtime.block_on(run(cli.command));
-    // A kernel or a file reader may still be running on a blocking thread, and nobody wants its output.
-    runtime.shutdown_background();
-    outcome.map_or_else(report, |()| ExitCode::SUCCESS)
-}
-
-/// Whether a file manager started the program, which only a volunteer would do. It gives the whole path and no
-/// arguments, while somebody who types `assay` in a shell gets the help.
-fn was_double_clicked() -> bool {
-    let has_desktop = !cfg!(target_os = "linux")
-        || ["DISPLAY", "WAYLAND_DISPLAY"].iter().any(|name| env::var_os(name).is_some());
-    has_desktop
-        && matches!(&env::args_os().collect::<Vec<_>>()[..], [program] if Path::new(program).is_absolute())
-}
-
-#[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds everywhere without cmake")]
-fn choose_tls_provider() {
-    rustls::crypto::ring::default_provider().install_default().expect("nothing has chosen a provider yet");
+    let long_lived =
+        cli.command.worker().is_some() || matches!(cli.command, Command::Notary(_) | Command::Coordinator(_));
+    assay_startup::run(runtime, long_lived, run(cli.command)).map_or_else(report, |()| ExitCode::SUCCESS)
 }
 
 fn report(error: anyhow::Error) -> ExitCode {
-    // `assay result export kmers DIR | head` is a success.
-    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
-        return ExitCode::SUCCESS;
-    }
-    eprintln!("error: {error:#}");
-    if cfg!(windows) && was_double_clicked() {
-        // The window closes when the program ends.
-        eprintln!("Press Enter to close this window.");
-        let _ = io::stdin().read_line(&mut String::new());
-    }
-    match error {
-        error if error.is::<UsageError>() => ExitCode::from(2),
-        error if error.is::<TimedOut>() => ExitCode::from(3),
-        _ => ExitCode::FAILURE,
-    }
+    let code = match &error {
+        error if error.is::<UsageError>() => 2,
+        error if error.is::<TimedOut>() => 3,
+        _ => 1,
+    };
+    assay_startup::report(&error, code)
 }

@@ -12,13 +12,13 @@ use crate::Ranking;
 const ACCOUNTS_SHOWN_MAX: usize = 100;
 const TEAMS_SHOWN_MAX: usize = 50;
 
-/// The files that `scripts/release` makes, and what each is for.
+/// The files for volunteers that `scripts/release` makes, and what each is for.
 const RELEASE_FILES: [(&str, &str); 7] = [
-    ("assay-x86_64-windows.exe", "Windows"),
+    ("assay-worker-x86_64-windows.exe", "Windows"),
     ("assay-amd64.deb", "Debian or Ubuntu"),
-    ("assay-x86_64-linux", "Any Linux"),
+    ("assay-worker-x86_64-linux", "Any Linux"),
     ("assay-arm64.deb", "Debian or Ubuntu on ARM"),
-    ("assay-aarch64-linux", "Any Linux on ARM"),
+    ("assay-worker-aarch64-linux", "Any Linux on ARM"),
     ("SHA256SUMS", "Checksums"),
     ("SHA256SUMS.minisig", "Signature of the checksums"),
 ];

@@ -13,6 +13,7 @@ mod client;
 mod commands;
 mod coordinators;
 mod dashboard;
+mod downloads;
 mod input;
 mod intake;
 mod jobs;

@@ -101,7 +101,7 @@ fn a_stranger_signs_up_in_a_browser_is_approved_after_a_restart_and_reaches_the_
         const [title, link] = ['h1', '#downloads a'].map((selector) => document.querySelector(selector));
         return [title.textContent, row.cells[1].textContent, link.href, document.documentElement.scrollWidth];",
     );
-    let download = "https://example.org/latest/assay-x86_64-windows.exe";
+    let download = "https://example.org/latest/assay-worker-x86_64-windows.exe";
     assert_eq!(page, json!(["<b>Tidewater</b>", "AdaSea Otters", download, 390]));
 }
 

@@ -74,7 +74,7 @@ async fn fetch_newer(worker_dir: &Path, limiter: RateLimiter) -> Result<PathBuf,
     downloads.begin_attempt(version, SystemTime::now())?;
     let downloads = downloads.owned(version)?;
     let mut download = downloads.begin_download(&running)?;
-    publisher.download(&release, &format!("assay-{ARCH}-{OS}{EXE_SUFFIX}"), &mut download).await?;
+    publisher.download(&release, &format!("assay-worker-{ARCH}-{OS}{EXE_SUFFIX}"), &mut download).await?;
     let program = downloads.keep(download, version)?;
     if !reports_version(&program, version).await {
         return Err(Error::DoesNotStart(version.clone()));

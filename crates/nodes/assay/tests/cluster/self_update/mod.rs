@@ -85,7 +85,7 @@ impl World {
 }
 
 fn file_name() -> String {
-    format!("assay-{ARCH}-{OS}")
+    format!("assay-worker-{ARCH}-{OS}")
 }
 
 struct Pc {

@@ -1,0 +1,61 @@
+//! How a process starts and ends: what the two programs of this package share.
+//!
+//! `assay` has every role and every tool. `assay-worker` is for volunteers, and has only the `worker` command. In both,
+//! data goes to stdout, and all else to stderr.
+
+pub mod catalog;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+pub mod heap;
+pub mod logging;
+pub mod self_test;
+pub mod version;
+
+use std::{env, io, path::Path, process::ExitCode};
+
+use tokio::runtime::Runtime;
+
+/// Runs a command to its end. A `long_lived` one gives the memory that it has freed back to the system.
+pub fn run(
+    runtime: io::Result<Runtime>,
+    long_lived: bool,
+    command: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    #[expect(
+        deprecated,
+        reason = "ring lacks post-quantum key exchange, but builds everywhere without cmake"
+    )]
+    rustls::crypto::ring::default_provider().install_default().expect("nothing has chosen a provider yet");
+    let runtime = runtime.expect("the system lets us start threads");
+    if long_lived {
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        runtime.spawn(heap::keep_releasing());
+    }
+    let outcome = runtime.block_on(command);
+    // A kernel or a file reader may still be running on a blocking thread, and nobody wants its output.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Whether a file manager started the program, which only a volunteer would do. It gives the whole path and no
+/// arguments, while somebody who types `assay` in a shell gets the help.
+pub fn was_double_clicked() -> bool {
+    let has_desktop = !cfg!(target_os = "linux")
+        || ["DISPLAY", "WAYLAND_DISPLAY"].iter().any(|name| env::var_os(name).is_some());
+    has_desktop
+        && matches!(&env::args_os().collect::<Vec<_>>()[..], [program] if Path::new(program).is_absolute())
+}
+
+/// Prints the error with which a command ended, and returns `code`.
+pub fn report(error: &anyhow::Error, code: u8) -> ExitCode {
+    // `assay result export kmers DIR | head` is a success.
+    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
+        return ExitCode::SUCCESS;
+    }
+    eprintln!("error: {error:#}");
+    if cfg!(windows) && was_double_clicked() {
+        // The window closes when the program ends.
+        eprintln!("Press Enter to close this window.");
+        let _ = io::stdin().read_line(&mut String::new());
+    }
+    code.into()
+}

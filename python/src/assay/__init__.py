@@ -1,0 +1,14 @@
+"""Submit jobs to an assay grid, and read their verified results.
+
+    result = assay.Grid().submit(["a.fq.gz", "b.fq.gz"], k=31).wait().fetch("result")
+    counts, kmers = result.spectrum().T
+
+Every call runs the `assay` program that this package carries. So uploads resume, coordinators fail over and results are
+checked exactly as they are on the command line.
+"""
+
+from ._program import Error
+from .grid import Grid, Job, JobFailed
+from .result import Result
+
+__all__ = ["Error", "Grid", "Job", "JobFailed", "Result"]

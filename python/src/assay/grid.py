@@ -1,0 +1,125 @@
+"""A grid, and its jobs."""
+
+import os
+import time
+
+from tqdm.auto import tqdm
+
+from . import _program
+from ._program import Error, flags
+from .result import Result
+
+# `assay job wait` is run for this long at a time, and the progress bar moves in between.
+_WAIT_SECONDS = 2
+_TIMED_OUT = 3
+
+
+class JobFailed(Error):
+    """The job has ended without a result."""
+
+
+class Grid:
+    """A grid that you have a token for.
+
+    What is left out is taken from the environment (ASSAY_API, ASSAY_TOKEN and so on) or from the configuration file, as
+    the `assay` command does.
+    """
+
+    def __init__(self, api=None, token=None, *, config=None, ca=None, grid_key=None):
+        if isinstance(api, (list, tuple)):
+            api = ",".join(api)
+        settings = {"API": api, "TOKEN": token, "CONFIG": config, "CA": ca, "GRID_KEY": grid_key}
+        # They go in the environment, since other users of this machine can read a command's arguments.
+        self._environment = {f"ASSAY_{name}": str(value) for name, value in settings.items() if value is not None}
+
+    def submit(self, files, **options):
+        """Uploads one file or several, and returns the Job once the grid has acknowledged it.
+
+        The options are those of `assay job submit`, such as `k=31`, `min_count=2`, `name="harbour"` or
+        `pipeline="pipeline.toml"`. With a `key`, calling this again resumes the upload, and never makes a second job.
+        """
+        if isinstance(files, (str, os.PathLike)):
+            files = [files]
+        acknowledged = self._run("job", "submit", *flags(**options), "--", *map(os.fspath, files))
+        return Job(self, acknowledged["id"])
+
+    def job(self, name):
+        """The job that has this id, this start of an id, or this name."""
+        return Job(self, self._run("job", "status", "--", name)["id"])
+
+    def jobs(self):
+        """Every job, oldest first."""
+        return [Job(self, status["id"]) for status in self._run("job", "list")]
+
+    def _run(self, *arguments):
+        return _program.run(arguments, self._environment)
+
+
+class Job:
+    """An acknowledged job. It carries on whether or not this program does."""
+
+    def __init__(self, grid, id):
+        self.grid = grid
+        self.id = id
+
+    def __repr__(self):
+        return f"<assay.Job {self.id}>"
+
+    def status(self):
+        """The job's status now, as `assay job status --json` prints it."""
+        return self.grid._run("job", "status", self.id)
+
+    @property
+    def root(self):
+        """The hash of the whole result, or None until the job is finalized. After that it never changes."""
+        return self.status()["root"]
+
+    def wait(self, timeout=None, progress=True):
+        """Waits until the job is finalized, and returns it. An outage of the grid is waited out.
+
+        It raises JobFailed if the job ends without a result, and TimeoutError after `timeout` seconds.
+        """
+        began = time.monotonic()
+        layout = "{desc} {percentage:3.0f}%|{bar}| {elapsed}{postfix}"
+        with tqdm(total=100, desc=self.id, bar_format=layout, disable=not progress) as bar:
+            while not self._ends_soon():
+                if timeout is not None and time.monotonic() - began >= timeout:
+                    raise TimeoutError(f"job {self.id} has not ended after {timeout} s")
+                if progress:
+                    self._show(bar)
+            bar.set_postfix_str("finalized", refresh=False)
+            bar.update(100 - bar.n)
+        return self
+
+    def fetch(self, folder, only=None):
+        """Downloads the result into a new or empty folder, checking every byte, and returns the Result.
+
+        `only` names the files or folders to fetch, such as `"spectrum.histo"`.
+        """
+        self.grid._run("job", "fetch", *flags(out=os.fspath(folder), only=only), self.id)
+        return Result(folder, only)
+
+    def cancel(self):
+        """Stops the job, and deletes its input from the grid."""
+        self.grid._run("job", "cancel", self.id)
+
+    def _ends_soon(self):
+        try:
+            self.grid._run("job", "wait", f"--timeout={_WAIT_SECONDS}s", self.id)
+            return True
+        except Error as error:
+            if error.exit_code == _TIMED_OUT:
+                return False
+            failure = self.status()["failure"]
+            if failure is None:
+                raise
+            raise JobFailed(failure) from None
+
+    def _show(self, bar):
+        try:
+            activity = self.status()["activity"]
+        except Error:
+            return bar.set_postfix_str("the grid does not answer")
+        seconds = activity.get("eta_s")
+        bar.set_postfix_str("" if seconds is None else f"{tqdm.format_interval(seconds)} left", refresh=False)
+        bar.update(max(0, (activity.get("work_done_percent") or 0) - bar.n))
