@@ -33,6 +33,40 @@ There were two causes, which is why the first mend, a faster search alone, faile
 The tests are in [`many_jobs.rs`](../crates/testing/sim/tests/many_jobs.rs), in virtual time. With the bound taken out, two of the three fail. With the joint share taken out, the third does.
 The simulator's 4,000 random seeds also pass with the bound lowered to one job and to two, so that jobs wait for their turn while nodes fail.
 
+## A third rule: few jobs under way
+
+An independent check then saw another submitter's small jobs take 14 s at the median and 51 s at worst, beside 2,000 jobs, on full cores and with three restarts. It did not find why.
+
+Our first guess, and the check's, was an unfair queue in the scheduler. But the scheduler had hardly any queue. Three notaries have 384 slots, which is more than the 256 active jobs, so each step of each of them was
+assigned at once. The batch queued *inside* the nodes. Only their cores are shared by submitter: their disks, connections and the leader's log serve in order of arrival. So the other job took about as long as one of the batch's own,
+which is 256 jobs divided by the grid's rate. The measurements above had missed this, since their batch was stuck behind five seals, and so did no work.
+
+A batch now begins a job only while it has fewer than two under way for each of the workers' cores ([`policy/batches`](../crates/core/scheduler/src/policy/batches.rs)). These are real processes of a development build:
+three coordinators, three notaries and 24 workers, all on **one core** of a busy machine. There were 2,000 jobs of 100 kbases, and another submitter's job of 500 kbases every 5 s. The leader, a notary and the next leader were restarted.
+
+| | The other's jobs: median, worst | The batch |
+|---|---|---|
+| No limit | 7.3 s, 20.7 s | about 155 s |
+| No limit, a few commits earlier | 7.1 s, 10.6 s | about 175 s |
+| Two for each core | 2.7 s, 4.8 s; and again 3.1 s, 7.8 s | about 115 s, both times |
+
+Alone, the other job takes 0.3 s. **We never saw 51 s.** The worst with release 0.2.0 was 27 s, while a restarted notary was not ready and the store reported an outage. So the rest of that wait was probably the slow survey after a restart and the
+back-off of 30 s, which have both been mended since. That is a guess.
+
+The limit has a price in the simulator, where one notary's core is the bottleneck. The jobs move in a convoy, and the notary idles while they all take their other steps.
+
+| Jobs for each core (simulated) | The other's job, in seals of the notary | The notary is busy |
+|---|---|---|
+| No limit | 138 | 96% |
+| 4 | 60 | 84% |
+| 3 | 24 | 80% |
+| **2** | 44 | 72% |
+
+The middle column is one job each, and so depends on where it meets the convoy. We kept two, because with real processes the batch got faster.
+
+Our first version counted only jobs with an attempt, and did almost nothing (106 seals). A job has none at the instant between two steps, which is just when the next job is chosen. Making every queue in every node fair
+would need no limit, but there are about ten. A limit that applies only while another submitter has a job comes too late for that job, which finds the queues full.
+
 ## Choices
 
 - **Not a default quota.** It would refuse an honest batch, and change what the ledger accepts. Waiting needs no change to any format: which jobs are active follows from the ledger, so every leader finds the same ones.
@@ -45,5 +79,6 @@ The simulator's 4,000 random seeds also pass with the bound lowered to one job a
 - If 256 of a submitter's jobs cannot finish, their later jobs wait until some are cancelled. Only `job explain` says that a job waits for its turn: `job status` and the dashboard show no progress.
 - The bound is for each token's name. By arithmetic, 32 of them could fill a notary's 8,192 attempts.
 - Waiting jobs still take room in the ledger and the store, and opening an upload or listing jobs visits them all. Each tick still makes one lookup for each, among the inputs that may be prefetched. Only a quota bounds that. More than 8,000 were not tried.
+- On a fleet of 128 cores or more, the third rule does nothing. If the notaries are its bottleneck, another job takes about as long as 256 of a batch's do.
 - Holders' uplinks are still shared between active jobs, and not between submitters.
 - When a leader of this build takes over from an earlier one, a submitter's jobs beyond the 256th are set aside, and their unsaved outputs are made again later. That was not tested.

@@ -151,6 +151,10 @@ pub const ACTIVE_JOBS_MAX: usize = 256;
 /// Each job has an equal share of the runners' slots, if its submitter has at most this many. More jobs than that have
 /// one share between them, so that submitting more of them takes nothing from others.
 pub const JOBS_WITH_OWN_SHARE_MAX: usize = 4;
+/// How many of one submitter's jobs are under way at once (`policy::batches`). For each of the workers' cores there is one
+/// job to compute, and one that is being fetched or checked.
+pub const JOBS_UNDER_WAY_PER_CORE: usize = 2;
+pub const JOBS_UNDER_WAY_MIN: usize = 16;
 
 // Prefetching (`policy::prefetch`).
 
@@ -239,6 +243,6 @@ const _: () = {
     assert!(
         OVERCOMMIT_FOR_GROUP <= OVERCOMMIT_FOR_REPAIR && OVERCOMMIT_FOR_REPAIR <= OVERCOMMIT_FOR_LOCALITY
     );
-    assert!(JOBS_WITH_OWN_SHARE_MAX < ACTIVE_JOBS_MAX);
+    assert!(JOBS_WITH_OWN_SHARE_MAX < JOBS_UNDER_WAY_MIN && JOBS_UNDER_WAY_MIN < ACTIVE_JOBS_MAX);
     assert!(LISTENING_MIN.as_millis() <= LISTENING_MAX.as_millis());
 };

@@ -347,7 +347,11 @@ async fn only_its_owner_or_an_operator_may_change_an_upload_or_a_job() {
     };
     for (key, canceller) in [("first", ada_again), ("second", grid.client(Scope::Admin).await)] {
         let id = ada.open_upload(&upload(key)).await.unwrap().id;
-        assert_eq!(cause(eve.open_upload(&upload(key)).await), Some(Cause::Conflict));
+        assert_ne!(
+            eve.open_upload(&upload(key)).await.unwrap().id,
+            id,
+            "each submitter has keys of their own"
+        );
         assert_eq!(cause(eve.upload_capability(id).await), Some(Cause::Forbidden));
         assert_eq!(cause(eve.abandon_upload(id).await), Some(Cause::Forbidden));
         assert_eq!(cause(eve.submit_upload(&submission(id, b"junk")).await), Some(Cause::Forbidden));

@@ -45,6 +45,31 @@ fn thousands_of_jobs_delay_another_submitters_no_more_than_dozens_do() {
     assert!(thousands <= 2 * dozens, "{thousands:?} beside thousands, and {dozens:?} beside dozens");
 }
 
+/// Slots are fairly shared, but a notary has more of them than a batch has active jobs. So the queue is inside the notary,
+/// which the simulator serves without regard to submitters, as real disks and connections do.
+#[test]
+fn a_batch_builds_no_long_queue_at_a_slow_notary_and_keeps_it_mostly_busy() {
+    const SEAL_S: f64 = 0.1;
+    let sealed_slowly = || {
+        let mut model = tidewater_job(1e4, 1, 1, 1).with_audit_rate(0.0);
+        model.stages[1].seal_cpu_s = SEAL_S;
+        model
+    };
+    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    grid.add_notary(MachineModel { cores: 1, ..MachineModel::NOTARY });
+    (0..8).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
+    let batch: Vec<_> = (0..1000).map(|_| grid.submit_as("batch", sealed_slowly())).collect();
+    grid.run_for(Duration::from_secs(40));
+
+    let (job, began) = (grid.submit_as("scientist", sealed_slowly()), grid.now());
+    assert!(grid.run_until(HOUR, |grid| grid.is_right(job)));
+    let seals_waited_for = (grid.now() - began).as_secs_f64() / SEAL_S;
+    assert!(grid.run_until(HOUR, |grid| batch.iter().all(|&job| grid.job(job).ending.is_some())));
+    let busy_share = batch.len() as f64 * SEAL_S / grid.now().as_secs_f64();
+    println!("it took as long as {seals_waited_for:.0} seals; the notary was {busy_share:.2} busy");
+    assert!(seals_waited_for < 64.0 && busy_share > 2.0 / 3.0);
+}
+
 /// A step visits only the active jobs, so this also bounds the leader's work.
 #[test]
 fn only_a_submitters_oldest_jobs_are_active_under_any_leader_and_all_finish() {

@@ -12,7 +12,7 @@ use crate::{
     Effect, ProposalId,
     params::{JOBS_WITH_OWN_SHARE_MAX, TAKEOVER_ASSIGNMENTS_PER_SECOND, WORKER_FAILURES_MAX},
     policy::{
-        claims, estimate,
+        batches, claims, estimate,
         needs::{self, Readiness, TaskNeeds},
         placement::{self, Placement},
         prefetch, sources,
@@ -32,7 +32,7 @@ struct Share {
 /// Divides each pool evenly: the next attempt goes to the share that has the fewest, and within it to the job that has the
 /// fewest, the older first.
 pub(super) fn place_queued(state: &mut State, ledger: &Ledger) {
-    let jobs = state.active_jobs(ledger);
+    let jobs = batches::admitted(state, state.active_jobs(ledger));
     for pool in POOLS {
         let mut shares = shares(state, &jobs, pool);
         while let Some(mut share) = shares.pop_first() {
