@@ -37,8 +37,12 @@ pub(crate) fn output_bytes(state: &State, job: &Job, stage: u8) -> u64 {
 pub(crate) fn credible_bytes(state: &State, job: &Job, id: TaskId) -> u64 {
     let (task, sizes) = (job.task(id), &state.stage(job.id, id.stage).output_bytes);
     let claimed = task.output.as_ref().map_or(0, |output| output.bytes);
-    if task.adjudicated || task.signers.len() > 1 {
+    if task.adjudicated {
         return claimed;
+    }
+    // Skew may put a whole stage's bytes in one output. But a second signer may be a colluder, so no more is believed.
+    if task.signers.len() > 1 {
+        return claimed.min(job.input.bytes.saturating_mul(GROWTH_ASSUMED).max(OUTPUT_BYTES_BELIEVED));
     }
     let share_of_input = job.input.bytes / u64::from(job.pipeline.stage(id.stage).tasks);
     // With one sample, the median is this very claim.

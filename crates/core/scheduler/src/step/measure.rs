@@ -223,12 +223,15 @@ fn summarize_uplinks(state: &State) -> FleetUplinks {
     // Even a fleet of slow senders must not make a copy, or the rest of the job, seem to take for ever.
     let typical_rate = quantile(&mut rates, 1.0 / 2.0).max(TYPICAL_UPLINK_MIN);
     let total_rate = working().map(|worker| worker.uplink.rate.max(TYPICAL_UPLINK_MIN)).sum();
+    // A worker's own figure goes by the sizes that it has claimed, so one huge claim could make the whole fleet seem busy.
+    let credible =
+        state.jobs.values().flat_map(|job| &job.stages).map(|stage| stage.traffic.unsent_bytes).sum();
     FleetUplinks {
         typical_rate,
         fast_rate: quantile(&mut rates, 2.0 / 3.0).max(typical_rate),
         total_rate,
         notary_rate: state.fleet.iter().filter(|it| it.serves(SlotPool::Notary)).map(|it| it.link_rate).sum(),
-        unsent_s: working().map(|worker| worker.uplink.unsent_bytes).sum::<f64>() / total_rate,
+        unsent_s: working().map(|worker| worker.uplink.unsent_bytes).sum::<f64>().min(credible) / total_rate,
         typical_load_s: quantile(&mut working().map(load_s).collect::<Vec<_>>(), 1.0 / 2.0),
         idle: working().filter(|worker| estimate::is_idle(state, worker) && !is_copying(worker)).count()
             as u32,

@@ -4,7 +4,7 @@ use assay_protocol::Reach;
 use assay_sim::{
     JobModel,
     search::{Scenario, Trial},
-    strategy::{Act, Forgery, Rule, Strategy, Trigger},
+    strategy::{Act, Forgery, Readers, Rule, Strategy, Trigger},
 };
 
 use super::*;
@@ -44,6 +44,27 @@ fn an_empty_piece_that_cannot_exist_delays_no_stage() {
 fn answers_in_bursts_do_not_keep_a_workers_other_tasks_from_getting_rivals() {
     let took = longest(Scenario::Uneven, 1, &[in_stage(2, Act::Hoard(Trigger::Ended(3), 32))]);
     assert!(took < Duration::from_secs(30), "{took:?}");
+}
+
+/// Found by the search. A huge size counted towards what the fleet had yet to send, and no output is copied while the job
+/// seems to have hours of transfers left.
+#[test]
+fn colluders_cannot_keep_their_outputs_from_being_copied_by_vouching_for_a_huge_one() {
+    let huge = Rule { account: Some(1), ..Act::Forge(Forgery::Unknown(u16::MAX), 1).into() };
+    let rules = vec![Act::Serve(Readers::Workers, 190.0).into(), huge];
+    let strategy = Strategy {
+        accounts: 3,
+        keys: 3,
+        cores: 4,
+        line_factor: 0.22,
+        reach: Reach::Hard,
+        lucky_in: None,
+        rules,
+    };
+    for seed in 100..140 {
+        let outcome = Trial { scenario: Scenario::Small, seed, strategy: strategy.clone() }.run();
+        assert!(outcome.is_kept && outcome.rescues == 0, "seed {seed}: {outcome:?}");
+    }
 }
 
 /// A user's tally cannot see that a mapper has written its true items in another encoding. The mapper lets that be found

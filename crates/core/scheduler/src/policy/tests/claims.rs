@@ -65,7 +65,7 @@ fn only_transfers_that_the_job_waits_for_count_against_a_holder() {
 }
 
 #[test]
-fn a_large_size_is_believed_only_once_a_second_account_has_signed_it() {
+fn a_large_size_is_believed_only_once_a_second_account_has_signed_it_and_as_far_as_the_input_allows() {
     let mut fixture = Fixture::sealed(8);
     fixture.commit(0, MAPPER, 800 * MB);
     let credible_mb = |it: &Fixture| estimate::credible_bytes(&it.state, &it.job, MAPPER) / MB;
@@ -75,7 +75,7 @@ fn a_large_size_is_believed_only_once_a_second_account_has_signed_it() {
     assert_eq!(credible_mb(&fixture), 4 * 10);
     fixture.log_draw(MAPPER, &[2]);
     fixture.apply(Command::Answer { answer: fixture.answer(2, MAPPER, 800 * MB), kind: AttemptKind::Audit });
-    assert_eq!(credible_mb(&fixture), 800);
+    assert_eq!(credible_mb(&fixture), 4 * 8 * 5);
 }
 
 #[test]
