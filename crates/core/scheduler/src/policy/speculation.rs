@@ -23,7 +23,7 @@ use super::{audits, estimate, reach, silence};
 use crate::{
     params::{
         EVIDENCE_SHARE, FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, SPECULATION_BUDGET_MIN,
-        SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN,
+        SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN, WORKER_FAILURES_MAX,
     },
     state::{AttemptState, RateSample, RunnerState, SlotPool, State},
 };
@@ -56,13 +56,27 @@ pub(crate) fn lateness(state: &State, job: &Job, attempt: &AttemptState) -> Opti
     }
     let waited = state.now.saturating_sub(unhindered_since(state, job, attempt)?);
     let (stage, soft) = (attempt.task.stage, state.stage(job.id, attempt.task.stage));
+    if is_too_early_for_a_notary(state, job, attempt.task, waited) {
+        return None;
+    }
     let repair = job.pipeline.producer_stage(stage).filter(|_| attempt.has_waited_for_repair);
     let due_s = estimate::typical_attempt_s(state, job, stage)
+        + attempt.ahead_s
         + repair.map_or(0.0, |producers| estimate::typical_attempt_s(state, job, producers));
     // While first tries still wait for a worker there is no idle capacity, and a rival would only take a turn from them.
     let fresh_s = due_s * (1.0 + f64::from(soft.queued) / f64::from(soft.making.max(1)));
     let waste_s = fresh_s - idle_compute_s(state, job, stage);
     is_worth_redoing(state, job, stage, waited.as_secs_f64() - due_s, waste_s, 0.0).then_some(waited)
+}
+
+/// Whether the task's next rival would be a notary, although all that is known of its stage is that its fuel may last longer
+/// than this. Notaries would otherwise run most of a small grid's long tasks.
+fn is_too_early_for_a_notary(state: &State, job: &Job, id: TaskId, waited: Duration) -> bool {
+    let is_within_fuel = job.pipeline.stage(id.stage).budget.is_some_and(|it| waited < it.kernel_time_max());
+    let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len();
+    let has_other_worker = state.attempts_at(job.id, id).count() < workers
+        && state.task(job.id, id).failures < WORKER_FAILURES_MAX - 1;
+    is_within_fuel && state.stage(job.id, id.stage).run_time.get().is_none() && !has_other_worker
 }
 
 /// How much of a rival's time would be spent on a core that has nothing else to do, and so is not counted as waste.

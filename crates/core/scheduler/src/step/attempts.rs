@@ -154,6 +154,7 @@ pub(crate) fn begin(
         root: job.task(task).root(),
         recomputed: job.progress.recomputed,
         started: state.now,
+        ahead_s: if kind == AttemptKind::Audit { estimate::queued_compute_s(state, job, on) } else { 0.0 },
         fetched: None,
         capability_expires: state.date() + FetchCapability::LIFETIME_SECONDS,
         cost: estimate::cost(state, job, task, kind),

@@ -74,6 +74,25 @@ fn a_stage_of_unknown_length_is_probed_once_for_each_doubling_of_the_wait() {
     assert!(rivals <= 10, "{rivals}");
 }
 
+/// How many long mappers and reducers the notaries are given, on honest workers with one core each.
+fn long_tasks_given_to_notaries(workers: usize, tasks: u32, proof_method: ProofMethod) -> usize {
+    let mut grid = grid_of(workers, MachineModel { cores: 1, ..MachineModel::HOME });
+    let job = run(&mut grid, job(1e7, tasks, tasks).with_tasks_of(300, 0..2).with_proof_method(proof_method));
+    (0..2).map(|stage| attempts(&grid, job, stage, AttemptKind::Adjudicate).len()).sum()
+}
+
+#[test]
+fn a_lone_workers_long_tasks_do_not_go_to_a_notary_while_their_fuel_may_last() {
+    assert_eq!(long_tasks_given_to_notaries(1, 2, ProofMethod::FullAudit(0)), 0);
+}
+
+/// With no allowance for the work that is ahead of an audit, the notaries got 17 of these 80 tasks.
+#[test]
+fn long_audits_that_wait_behind_others_seldom_go_to_a_notary() {
+    let given = long_tasks_given_to_notaries(20, 40, ProofMethod::FullAudit(2));
+    assert!(given <= 5, "{given}");
+}
+
 #[test]
 fn a_huge_claim_for_a_stages_only_output_is_believed_only_up_to_a_point() {
     let mut grid = grid(20);
