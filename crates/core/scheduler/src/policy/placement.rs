@@ -123,7 +123,9 @@ impl<'a> PlacementSearch<'a> {
         // A restoration or a copy exists to add a holder, so it is no use on a runner that is one already.
         let adds_nothing = matches!(kind, AttemptKind::Restore | AttemptKind::Copy | AttemptKind::Forward)
             && state.holders(job, task).any(|holder| holder.id() == runner.id());
+        // The few who are connectable may all be hostile, so after two accounts have failed, anybody may try.
         let is_cut_off = reach::is_barred(state, job, self.pool, runner)
+            && state.task(job.id, task).avoided.len() < 2
             || kind == AttemptKind::Copy && !reach::can_read(state, job, task, runner.peer.reach);
         !is_at_it && !adds_nothing && !is_cut_off
     }

@@ -1,6 +1,6 @@
 //! Attacks that once fooled the estimates. The backstop ends them all, so each test demands that it is not needed.
 
-use assay_protocol::Reach;
+use assay_protocol::{FailureKind, Reach};
 use assay_sim::{
     JobModel,
     search::{Scenario, Trial},
@@ -65,6 +65,23 @@ fn colluders_cannot_keep_their_outputs_from_being_copied_by_vouching_for_a_huge_
         let outcome = Trial { scenario: Scenario::Small, seed, strategy: strategy.clone() }.run();
         assert!(outcome.is_kept && outcome.rescues == 0, "seed {seed}: {outcome:?}");
     }
+}
+
+/// Found by the search. Two accounts that report an outage are believed, and only connectable workers got reducers.
+#[test]
+fn the_only_connectable_workers_cannot_keep_the_reducers_by_claiming_an_outage() {
+    let rules = vec![in_stage(1, Act::GiveUp(FailureKind::Unavailable))];
+    let strategy = Strategy {
+        accounts: 2,
+        keys: 2,
+        cores: 1,
+        line_factor: 1.0,
+        reach: Reach::Open,
+        lucky_in: None,
+        rules,
+    };
+    let outcome = Trial { scenario: Scenario::Unreachable, seed: 0, strategy }.run();
+    assert!(outcome.is_kept && outcome.rescues == 0, "{outcome:?}");
 }
 
 /// A user's tally cannot see that a mapper has written its true items in another encoding. The mapper lets that be found
