@@ -35,10 +35,11 @@ struct PausedUpload {
 }
 
 impl PausedUpload {
-    /// Returns once some parts are saved. The client keeps what it learns in the lab's folder.
+    /// Returns once some parts are saved. The client keeps its log and what it learns in the lab's folder.
     fn begin(cluster: &Cluster, reads: &Reads) -> Self {
         let mut submit = cluster.command("job submit --json --key long -".split(' '));
         submit.env("XDG_CACHE_HOME", cluster.dir().join("cache"));
+        submit.stderr(fs::File::create(cluster.dir().join("client.log")).unwrap());
         let mut client = submit.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let mut text = fs::read(&reads.file).unwrap();
         let rest = text.split_off(text.len() * 3 / 4);

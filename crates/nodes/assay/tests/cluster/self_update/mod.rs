@@ -333,11 +333,20 @@ fn an_update_below_another_users_folder_is_not_run() {
     let status = || assay().command(["worker", "status", "--dir"]).arg(&link).succeed();
     assert!(status().unwrap().starts_with("worker status"), "one's own folder may be reached by a link");
 
+    // Root is kept out of such a folder altogether, so only a third user reaches the check of the update.
+    let copy = outer.path().join("assay");
+    fs::copy(assay().path(), &copy).unwrap();
+    Command::new("chmod").args(["-R", "a+rX"]).arg(outer.path()).succeed().unwrap();
+    let mut as_third_user = Command::new(copy);
+    std::os::unix::process::CommandExt::uid(&mut as_third_user, 54320)
+        .args(["worker", "status", "--dir"])
+        .arg(&link);
     for path in [&dir, outer.path()] {
         if std::os::unix::fs::chown(path, Some(54321), None).is_err() {
             return skip("root, to give a file to another user");
         }
         assert!(status().unwrap_err().to_string().contains("belongs to another user"));
+        assert!(as_third_user.succeed().unwrap_err().to_string().contains("nothing there will be run"));
         std::os::unix::fs::chown(path, Some(0), None).unwrap();
     }
 }
