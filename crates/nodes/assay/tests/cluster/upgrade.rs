@@ -88,7 +88,7 @@ fn a_grid_is_upgraded_host_by_host_while_jobs_run() {
     grid.during_a_job(|_| ());
 }
 
-/// The next release counts fuel differently, and cannot count it in the old way too.
+/// As after an upgrade of Wasmtime, the next release has only the new version.
 #[test]
 fn a_job_whose_sandbox_version_is_gone_waits_and_says_why() {
     LazyLock::force(&NEXT);
