@@ -77,6 +77,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [shuffle-group](shuffle-group.md) | How many workers take part in a shuffle, and where the time of the `home` benchmark went. |
 | [tail](tail.md) | Where the bytes of the `home` benchmark go, and why its last ten seconds were idle. |
 | [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
+| [homes](homes.md) | A benchmark behind real NATs, on which version 0.2.0 does not finish, and where its bytes went. |
 | [simulated-network](simulated-network.md) | Running the real reader in the simulator, and how far it agrees with real processes. |
 | [connection-limiter](connection-limiter.md) | Why a coordinator that fell behind stayed behind, who gets a handshake, and the one eviction rule of all our servers. |
 | [rate-limits](rate-limits.md) | One token bucket for every limit on a rate, and how it meets the fair queue. |

@@ -27,7 +27,7 @@ done
 scripts/plot home.jsonl >docs/price.svg
 ```
 
-Those are all the profiles that the baseline has. Its `home` was run without `--kill-leader`.
+Those are all the profiles that the baseline has. Its `home` was run without `--kill-leader`. That profile and its script have [since been retired](homes.md).
 
 ## Against the targets
 

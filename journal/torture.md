@@ -23,6 +23,8 @@ the list that it works from.
   failover would shake a stuck job loose, and hide it. 180 s counts as a stall; the longest real wait was 24 s.
 - **Partitions spare clients,** in a network namespace of our own: they can still ask a coordinator that is cut off. So they
   cut UDP, and of TCP only the notaries' tunnels, known by their first byte. Cutting one notary off cuts every tunnel.
+  Since 0.3.0 they cut TCP and UDP alike, and know a node by its group id. A dialler's port is arbitrary, and cgroups would outlive a killed run.
+  A witness finds the same packets by their ports, and fails the run if one gets through.
 - **Stricter than the promise:** a job that fails without having been cancelled is a violation, and so is any exit of an
   honest node.
 - **Liars are replaced** when they are thrown out, by one of 16 kinds, or the later jobs would meet none.

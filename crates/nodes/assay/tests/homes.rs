@@ -26,6 +26,7 @@ fn homes(flags: &str) -> Option<Command> {
     let mut command = Command::new(env!("CARGO_BIN_EXE_assay"));
     // The floors here are about two seconds, so this only turns a hang into a failure.
     command.args(["lab", "bench", "homes", "--json", "--stop-at", "300"]).args(flags.split(' '));
+    command.env("https_proxy", "http://127.0.0.1:9");
     Some(command)
 }
 

@@ -12,7 +12,13 @@ mod owners;
 mod starvation;
 mod timeline;
 
-use std::time::{Duration, Instant};
+use std::{
+    env,
+    ffi::OsString,
+    os::unix::process::CommandExt,
+    process::Command,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Result, ensure};
 use assay_client::cli::UsageError;
@@ -69,6 +75,7 @@ struct Fleet {
 pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
     let &Options { link, link_spread, symmetric, no_udp, .. } = options;
     ensure!(symmetric.saturating_add(no_udp) <= 100, UsageError("the kinds of NAT come to over 100%".into()));
+    forget_proxies()?;
     // First of all, so that no thread that makes a request can be outside.
     namespace::leave_the_machines_network()?;
     let fleet = Fleet { seed, link, link_spread, symmetric_percent: symmetric, no_udp_percent: no_udp };
@@ -95,6 +102,17 @@ pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
         legs.insert(name.into(), figures);
     }
     Ok(figures(legs, t, workers, bases))
+}
+
+/// No proxy can be reached from the small internet, so with one in the environment this program starts again without it.
+fn forget_proxies() -> Result<()> {
+    let is_proxy = |name: &OsString| name.to_string_lossy().to_lowercase().ends_with("_proxy");
+    if !env::vars_os().any(|(name, _)| is_proxy(&name)) {
+        return Ok(());
+    }
+    let mut again = Command::new(env::current_exe()?);
+    again.args(env::args_os().skip(1)).env_clear().envs(env::vars_os().filter(|(name, _)| !is_proxy(name)));
+    Err(again.exec().into())
 }
 
 /// The figures of the lines are those of the hardest leg that was run.
