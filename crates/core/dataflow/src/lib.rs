@@ -18,7 +18,7 @@ mod pipeline;
 mod risk;
 mod validate;
 
-pub use budget::Budget;
+pub use budget::{Budget, Capacity};
 pub use edges::{ReadSet, share};
 pub use ids::{JobId, TaskId};
 pub use listing::{Listing, ResultFile};

@@ -1,7 +1,7 @@
 //! The commands that change the ledger, and what applying one returns.
 
 use assay_commitment::{Hash, NodeId, PieceRef, Root};
-use assay_dataflow::{JobId, TaskId};
+use assay_dataflow::{Budget, JobId, TaskId};
 use assay_protocol::{Answer, AttemptKind, Finding, Project};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
@@ -211,6 +211,12 @@ pub enum Refusal {
         /// The most that the quota allows at a time.
         limit: u32,
     },
+    /// The submitter's quota does not allow heavy tasks.
+    #[error(
+        "a task may compute for {} minutes in {} MiB, and its seal may declare {} s, unless the grid's operator allows you \
+         more with `assay quota set YOUR-NAME --heavy-tasks yes`", Budget::ORDINARY.kernel_seconds / 60, Budget::ORDINARY.memory_bytes >> 20, Budget::ORDINARY.seal_seconds
+    )]
+    HeavyTasks,
     /// The submitter's quota has no room for the bytes.
     #[error(
         "your quota is {} and you use {}, counting what you have uploaded so far. That leaves no room for {} more; free \

@@ -115,7 +115,8 @@ impl Ledger {
         if self.storage_state(id) != StorageState::Unknown {
             return Outcome::Stale;
         }
-        if let Err(refusal) = self.check_room_for_job(&upload.owner, upload.expected_bytes) {
+        let allowed = self.check_weight(&upload.owner, &upload.draft);
+        if let Err(refusal) = allowed.and(self.check_room_for_job(&upload.owner, upload.expected_bytes)) {
             return Outcome::Refused(refusal);
         }
         self.keys.insert(key, id);
@@ -143,7 +144,8 @@ impl Ledger {
         }
         // Parts that were saved before the submitter had a quota have not been charged for.
         let (bytes, charged) = (submission.distinct_bytes(), self.upload_bytes(id));
-        if let Err(refusal) = self.check_room(&upload.owner, bytes.saturating_sub(charged)) {
+        let allowed = self.check_weight(&upload.owner, &submission.pipeline);
+        if let Err(refusal) = allowed.and(self.check_room(&upload.owner, bytes.saturating_sub(charged))) {
             return Outcome::Refused(refusal);
         }
         let job = Job::new(self.job_count, upload, submission, bytes.max(charged));

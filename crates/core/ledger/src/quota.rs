@@ -5,7 +5,7 @@
 //! the ledger charge for it. So the limit holds for uploads that are never acknowledged, and however many run at once.
 
 use assay_commitment::PieceRef;
-use assay_dataflow::{JobId, PARTS_MAX};
+use assay_dataflow::{JobId, PARTS_MAX, Pipeline};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
@@ -14,13 +14,15 @@ use crate::{Change, Job, Ledger, Outcome, Refusal, UnixTime};
 /// The most parts and attachments that one upload is charged for. It leaves room for all that a job may have.
 const CHARGES_MAX: usize = 2 * PARTS_MAX as usize;
 
-/// One submitter's limits. The default has none.
+/// One submitter's limits. The default has none, but allows no heavy tasks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
     /// One copy of all their uploads, running jobs and results.
     pub bytes: Option<u64>,
     /// Running jobs and open uploads together. An upload takes its place at once, so that it is not refused at its end.
     pub jobs: Option<u32>,
+    /// Whether they may submit [heavy](Pipeline::is_heavy) pipelines.
+    pub heavy_tasks: bool,
 }
 
 /// What counts against a [`Quota`].
@@ -82,7 +84,12 @@ impl Job {
 impl Ledger {
     /// The limits of the submitter with this name.
     pub fn quota(&self, owner: &str) -> Quota {
-        self.quotas.limits.get(owner).copied().unwrap_or_default()
+        // The root token, whose name is empty, is the operator's own.
+        self.quotas
+            .limits
+            .get(owner)
+            .copied()
+            .unwrap_or(Quota { heavy_tasks: owner.is_empty(), ..Quota::default() })
     }
 
     /// What the submitter with this name has on the grid.
@@ -114,6 +121,11 @@ impl Ledger {
             Some(limit) if self.usage(owner).jobs >= limit => Err(Refusal::OverJobQuota { limit }),
             _ => self.check_room(owner, bytes.max(1)),
         }
+    }
+
+    /// Whether `owner` may submit tasks as heavy as this pipeline's.
+    pub(crate) fn check_weight(&self, owner: &str, pipeline: &Pipeline) -> Result<(), Refusal> {
+        if pipeline.is_heavy() && !self.quota(owner).heavy_tasks { Err(Refusal::HeavyTasks) } else { Ok(()) }
     }
 
     /// Whether `owner` may store `wanted` more bytes.

@@ -1,7 +1,7 @@
 //! Deletion, retention and quotas, and the bounds on what the ledger remembers.
 
 use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Signed};
-use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
+use assay_dataflow::{Budget, Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_ledger::{
     Admin, AuditPolicy, Command, IDS_KEPT_MAX, Ledger, Outcome, Phase, Quota, Refusal, Retention,
     STATUSES_KEPT_MAX, Scope, Submission, Upload, Usage,
@@ -58,7 +58,10 @@ impl Grid {
 
     fn limit(&mut self, bytes: Option<u64>, jobs: Option<u32>) {
         assert_eq!(
-            self.apply(Command::SetQuota { owner: OWNER.into(), quota: Quota { bytes, jobs } }),
+            self.apply(Command::SetQuota {
+                owner: OWNER.into(),
+                quota: Quota { bytes, jobs, heavy_tasks: false }
+            }),
             Outcome::Done
         );
     }
@@ -175,6 +178,28 @@ fn results_expire_only_under_a_retention_period_and_no_wrong_clock_hurries_that(
     grid.apply(Command::Expire { now: start + 30 * DAY });
     assert!(!grid.has_result(1));
     assert!(grid.has_result(2), "it was finalized by a clock that was far behind");
+}
+
+#[test]
+fn heavy_tasks_need_the_operators_leave_and_cannot_hide_behind_a_light_draft() {
+    let (ordinary, refused) = (Budget::ORDINARY, Outcome::Refused(Refusal::HeavyTasks));
+    for heavy in [
+        Budget { kernel_seconds: ordinary.kernel_seconds + 1, ..ordinary },
+        Budget { seal_seconds: ordinary.seal_seconds + 1, ..ordinary },
+        Budget { memory_bytes: ordinary.memory_bytes + 1, ..ordinary },
+    ] {
+        let mut grid = Grid::new();
+        grid.pipeline.stages[0].budget = Some(ordinary);
+        assert_eq!(grid.open(1), Outcome::Opened(JobId(1)));
+        grid.pipeline.stages[0].budget = Some(heavy);
+        assert_eq!([&grid.open(2), &grid.submit(1, &[])], [&refused; 2]);
+
+        grid.apply(Command::SetQuota {
+            owner: OWNER.into(),
+            quota: Quota { heavy_tasks: true, ..Quota::default() },
+        });
+        assert_eq!(grid.submit(1, &[]), Outcome::Done);
+    }
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, NodeId, Root, Signed};
-use assay_dataflow::{JobId, TaskId};
+use assay_dataflow::{Capacity, JobId, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -45,6 +45,8 @@ pub struct Inventory {
     pub cores: u32,
     /// The most that it will keep on disk. It is given no more work than fits.
     pub disk_bytes: u64,
+    /// The heaviest tasks that it takes.
+    pub offer: Capacity,
     /// The capabilities of its open attempts, which prove that it was given them.
     pub running: Vec<Signed<FetchCapability>>,
     /// The outputs on its disk.
@@ -111,6 +113,8 @@ pub enum Report {
     Draining,
     /// Its owner has changed the most that it will keep on disk, to this many bytes.
     DiskLimit(u64),
+    /// Its owner has changed the heaviest tasks that it takes.
+    Offer(Capacity),
     /// Notaries only: a part of an upload has been saved, and can be prefetched. If this is lost, the part is not.
     Saved(StorageAck),
     /// All that a [`Prefetch`] named has arrived.

@@ -59,7 +59,7 @@ pub struct JobActivity {
     pub queued_for_workers: u32,
     /// Attempts that wait for a free notary.
     pub queued_for_notaries: u32,
-    /// Workers that take work and have the job's version of its program.
+    /// Workers that take work, have the job's version of its program, and offer what its tasks need.
     pub able_workers: u32,
     /// The same for notaries.
     pub able_notaries: u32,

@@ -214,9 +214,7 @@ fn draw_worker(
     drawn.retain(|account| !involved.contains(account));
     drawn.sort_by_key(|account| state.jobs[&job.id].overdue_accounts.contains(account));
     let is_able = |worker: &&RunnerState| {
-        worker.serves(pool)
-            && worker.build.runs(&job.pipeline.program)
-            && !reach::is_barred(state, job, pool, worker)
+        worker.serves(pool) && worker.can_run(&job.pipeline) && !reach::is_barred(state, job, pool, worker)
     };
     let least_busy = |account| state.fleet.of_account(account).filter(is_able).min_by_key(|it| it.load(pool));
     drawn.into_iter().find_map(least_busy).map(RunnerState::id)

@@ -185,6 +185,8 @@ pub struct MissingProgram {
     pub program: String,
     /// `worker` or `notary`.
     pub role: String,
+    /// What a worker must offer as well, if the job is heavy: `long tasks of 2 GiB`.
+    pub offer_needed: Option<String>,
 }
 
 impl Activity {
@@ -208,7 +210,12 @@ impl Activity {
                 self.notaries_absent.join(", ")
             ));
         }
-        if let Some(MissingProgram { program, role }) = &self.missing_program {
+        if let Some(MissingProgram { program, offer_needed: Some(offer), .. }) = &self.missing_program {
+            warnings.push(format!(
+                "No worker online has {program} and offers to take {offer}. The job waits for one, and will not fail. \
+                 Volunteers choose this with --long-tasks and --memory."
+            ));
+        } else if let Some(MissingProgram { program, role, .. }) = &self.missing_program {
             warnings.push(format!(
                 "The job was submitted with {program}, and no {role} online has that version. It waits for one, and \
                  will not fail. Start one from a release that has it, or cancel the job and submit it again."

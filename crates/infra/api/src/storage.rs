@@ -13,6 +13,9 @@ pub struct Quota {
     pub bytes_max: Option<u64>,
     /// The most running jobs and unfinished uploads that they may have together.
     pub jobs_max: Option<u32>,
+    /// Whether their tasks may compute for up to an hour in 4 GiB, and not just for 10 minutes in 448 MiB.
+    #[serde(default)]
+    pub heavy_tasks: bool,
 }
 
 /// A submitter's limits, and what counts against them.

@@ -204,7 +204,7 @@ fn refused(refusal: Refusal) -> Problem {
     use Refusal::*;
     match refusal {
         UnknownJob | UnknownAccount | UnknownInvitation | UnknownToken => Cause::NotFound.because(refusal),
-        JobEnded | JobRunning | OverJobQuota { .. } | OverByteQuota { .. } | KeyReused => {
+        JobEnded | JobRunning | OverJobQuota { .. } | OverByteQuota { .. } | HeavyTasks | KeyReused => {
             Cause::Conflict.because(refusal)
         }
         SignUpClosed | TooManyRequestsFromNetwork | TooManyRequests => Cause::Conflict.because(refusal),

@@ -130,6 +130,9 @@ async fn start_runner(notary: &Notary, role: &Arc<NotaryRole>, config: &Config) 
     let (cores, worker) = (config.cores(), Limits::worker());
     setup.limits = Limits {
         cores,
+        // A notary has the last word on any task, so it must be able to finish the heaviest.
+        kernels_bytes_min: assay_dataflow::Budget::MAX.memory_bytes,
+        task_time: None,
         disk_bytes: u64::MAX,
         buffer_bytes: u64::from(cores) * worker.buffer_bytes,
         ..worker

@@ -10,7 +10,7 @@ use std::{
 };
 
 use assay_commitment::Signed;
-use assay_dataflow::{JobId, TaskId};
+use assay_dataflow::{Capacity, JobId, TaskId};
 use assay_protocol::{
     Assignment, AttemptId, AttemptKind, FetchCapability, Grant, Inventory, Missing, Peer, Progress, Report,
     Source, ToCoordinator,
@@ -281,6 +281,7 @@ impl AttemptTable {
     pub fn take_inventory(
         &self,
         peer: Peer,
+        offer: Capacity,
         output_store: &OutputStore,
         outbox: mpsc::UnboundedSender<ToCoordinator>,
     ) {
@@ -288,7 +289,8 @@ impl AttemptTable {
         let running = state.entries.values().map(|entry| entry.capability.clone()).collect();
         let disk_bytes = output_store.disk_bytes_max();
         let cores = if state.draining { 0 } else { state.cores };
-        let inventory = Inventory { peer, cores, disk_bytes, running, holding: output_store.holdings() };
+        let inventory =
+            Inventory { peer, cores, disk_bytes, offer, running, holding: output_store.holdings() };
         let _ = outbox.send(ToCoordinator::Inventory(inventory));
         state.outbox = Some(outbox);
         for entry in state.entries.values() {

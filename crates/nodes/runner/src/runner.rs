@@ -132,16 +132,26 @@ impl Runner {
         self.node.attempt_table.drain();
     }
 
-    /// Changes the limits on cores, memory and disk. Running kernels and held outputs are left alone, so a lower
+    /// Changes the limits on cores, memory, disk and time. Running kernels and held outputs are left alone, so a lower
     /// limit is reached as those end. The grid hears of the cores at the next [`set_paused`](Self::set_paused).
-    pub fn set_limits(&self, cores: u32, memory_bytes: u64, disk_bytes: u64) {
+    pub fn set_limits(&self, cores: u32, memory_bytes: u64, disk_bytes: u64, long_tasks: bool) {
         let before = self.node.limits();
-        let limits = Limits { cores, memory_bytes, disk_bytes, ..before };
+        let limits = Limits {
+            cores,
+            memory_bytes,
+            disk_bytes,
+            task_time: Limits::task_time(long_tasks),
+            ..before.clone()
+        };
+        let offer = limits.offer();
         self.node.cpu.resize(cores, limits.kernels_bytes());
         self.node.output_store.set_limits(&limits);
         *self.node.limits.write().unwrap() = limits;
         if disk_bytes != before.disk_bytes {
             self.node.attempt_table.send(Report::DiskLimit(disk_bytes));
+        }
+        if offer != before.offer() {
+            self.node.attempt_table.send(Report::Offer(offer));
         }
     }
 

@@ -116,7 +116,12 @@ fn handle_message(
             let running = node.attempt_table.activity().0.into_iter().map(|attempt| attempt.job);
             let held = node.output_store.holdings().into_iter().map(|holding| holding.job);
             node.programs.keep_only(&running.chain(held).collect());
-            node.attempt_table.take_inventory(node.role.peer(), &node.output_store, outbox.clone());
+            node.attempt_table.take_inventory(
+                node.role.peer(),
+                node.limits().offer(),
+                &node.output_store,
+                outbox.clone(),
+            );
         }
         ToRunner::TimeUplink(_) | ToRunner::Summoned { .. } => {}
         ToRunner::Assign { assignment, capability } => {

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, SecretKey};
-use assay_dataflow::Budget;
+use assay_dataflow::{Budget, Capacity};
 use assay_https::{Client, ClientOptions};
 use assay_limits::RateLimiter;
 use assay_program::Catalog;
@@ -130,7 +130,7 @@ impl Limits {
             cores: 1,
             memory_bytes: 1_000_000_000,
             kernels_bytes_min: 0,
-            task_time: Some(Budget::ORDINARY.kernel_time_max()),
+            task_time: Self::task_time(false),
             disk_bytes: 20_000_000_000,
             // All 2,000 reducers may come for a new mapper's pieces together. That is 320 MB for a while.
             connections: 2048,
@@ -141,6 +141,19 @@ impl Limits {
     /// The most memory that other workers can take up, beyond the pieces that we ask them for.
     pub fn peers_bytes_max(&self) -> u64 {
         self.buffer_bytes + self.connections as u64 * CONNECTION_BYTES_MAX
+    }
+
+    /// The limit on a task's time, for a worker that does or does not take long tasks.
+    pub fn task_time(long_tasks: bool) -> Option<Duration> {
+        Some(if long_tasks { Budget::MAX } else { Budget::ORDINARY }.kernel_time_max())
+    }
+
+    /// The heaviest tasks that fit within these limits.
+    pub(crate) fn offer(&self) -> Capacity {
+        Capacity {
+            long_tasks: self.task_time.is_none_or(|time| time >= Budget::MAX.kernel_time_max()),
+            memory_gib: (self.kernels_bytes().min(Budget::MAX.memory_bytes) >> 30) as u8,
+        }
     }
 
     /// The memory that one submitter's kernels may hold together, running or paused. One kernel may take all of it.

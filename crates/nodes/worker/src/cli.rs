@@ -280,7 +280,8 @@ impl RunArgs {
             config.key =
                 Some(key_at(path).with_context(|| format!("cannot use the key file {}", path.display()))?);
         }
-        config.limits.cores = settings.cores;
+        (config.limits.cores, config.limits.task_time) =
+            (settings.cores, assay_runner::Limits::task_time(settings.long_tasks));
         (config.limits.memory_bytes, config.limits.disk_bytes) = (settings.memory.0, settings.disk.0);
         (config.upload, config.download) = (settings.upload, settings.download);
         (config.bind, config.relay_only) = (self.bind, self.relay_only);

@@ -23,6 +23,7 @@ const BILLING_DAY_MAX: i8 = 28;
 pub struct Settings {
     pub cores: u32,
     pub memory: Size,
+    pub long_tasks: bool,
     pub disk: Size,
     pub upload: Rate,
     pub download: Rate,
@@ -46,6 +47,10 @@ pub struct Changes {
     /// Memory for each of those tasks. The whole worker is held to their sum, plus 500MB [default: 1GB]
     #[arg(long, value_name = "SIZE", value_parser = |text: &str| text.parse().and_then(enough_memory))]
     pub memory: Option<Size>,
+    /// Whether to take tasks that may compute for up to three hours. Otherwise none takes over 30 minutes [default: no]
+    #[arg(long, value_name = "yes|no")]
+    #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    pub long_tasks: Option<bool>,
     /// Disk for job data [default: 20GB]
     #[arg(long, value_name = "SIZE")]
     pub disk: Option<Size>,
@@ -103,6 +108,7 @@ impl Default for Settings {
         Self {
             cores: half_of_the_cores.clamp(1, DEFAULT_CORES_MAX),
             memory: Size(1_000_000_000),
+            long_tasks: false,
             disk: Size(20_000_000_000),
             upload: Rate(Some(10.0)),
             download: Rate(Some(50.0)),
@@ -123,6 +129,7 @@ impl Settings {
         let changed = Self {
             cores: changes.cores.unwrap_or(self.cores),
             memory: changes.memory.unwrap_or(self.memory),
+            long_tasks: changes.long_tasks.unwrap_or(self.long_tasks),
             disk: changes.disk.unwrap_or(self.disk),
             upload: changes.upload.unwrap_or(self.upload),
             download: changes.download.unwrap_or(self.download),
@@ -156,6 +163,7 @@ impl Settings {
                 if *cores == 1 { "core" } else { "cores" }
             )),
             Some(format!("{disk} of disk, {} up, {} down", upload.with_unit(), download.with_unit())),
+            self.long_tasks.then(|| "long tasks too".into()),
             self.monthly_data.0.map(|cap| format!("{cap} of data a month")),
             (self.hours != Hours::ANY).then(|| format!("only {}", self.hours)),
             self.pause_on_battery.then(|| "not on battery".into()),
@@ -198,7 +206,7 @@ mod tests {
             Some(format!("--{} {}", flag.get_long()?, help.split_once("[default: ")?.1.strip_suffix(']')?))
         });
         let stated: Vec<_> = stated.collect();
-        assert_eq!((stated.len(), after(&stated.join(" "))), (11, Settings::default()));
+        assert_eq!((stated.len(), after(&stated.join(" "))), (12, Settings::default()));
     }
 
     #[test]

@@ -157,7 +157,7 @@ impl Worker {
 
     /// Takes on new limits without leaving the grid.
     pub(crate) fn follow(&self, settings: &Settings) {
-        self.runner.set_limits(settings.cores, settings.memory.0, settings.disk.0);
+        self.runner.set_limits(settings.cores, settings.memory.0, settings.disk.0, settings.long_tasks);
         self.traffic.up.set_bytes_per_second(settings.upload.bytes_per_second());
         self.traffic.down.set_bytes_per_second(settings.download.bytes_per_second());
     }

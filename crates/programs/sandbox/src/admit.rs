@@ -26,22 +26,28 @@ pub const FEATURES: WasmFeatures = WasmFeatures::LIME1
     .union(WasmFeatures::SIMD)
     .difference(WasmFeatures::GC_TYPES.union(WasmFeatures::EXTENDED_CONST));
 
-// Compiling burns no fuel, so these bound what it can cost a volunteer.
-pub const MODULE_BYTES_MAX: u64 = 1 << 20;
-const FUNCTION_BYTES_MAX: usize = 64 << 10;
+// Compiling burns no fuel, so these bound what it can cost a volunteer. Some limits grow with the module, and its stage
+// then declares the cost: see `cost_to_compile`.
+pub const MODULE_BYTES_MAX: u64 = 64 << 20;
 /// Even an empty function takes 6 kB of memory to compile.
-const FUNCTIONS_MAX: u32 = 8192;
-/// The compiler's work on a function grows as its basic blocks times the values that are live across them. This bounds
-/// the sum over a module. It allows one function of 4,000 blocks, or 400 of 200.
-const COMPLEXITY_MAX: u64 = 1 << 24;
+const FUNCTIONS_PER_MIB: u32 = 8192;
+/// The compiler's work on a function grows as its basic blocks times the values that are live across them. This bounds the
+/// sum over a module, and so its time. Real programs have up to two thirds as much.
+const COMPLEXITY_PER_MIB: u64 = 1 << 26;
+/// This bounds one function, and so the compiler's memory. The least limit is that of 2 MiB, which allows 4,000 blocks.
+const FUNCTION_COMPLEXITY_PER_MIB: u64 = 1 << 23;
+/// An operation on floats becomes a call, which is compiled in 14 microseconds.
+const FLOAT_COMPLEXITY: u64 = 128;
+/// A byte of a function can take the compiler 3 kB. The least limit is that of 4 MiB.
+const FUNCTION_BYTES_PER_MIB: usize = 16 << 10;
+const COMPILING_SECONDS_PER_MIB: u64 = 30;
+const COMPILING_BYTES_PER_MIB: u64 = 64 << 20;
 /// One short instruction can push a whole signature's worth of values.
-const SIGNATURE_VALUES_MAX: usize = 32;
+const SIGNATURE_VALUES_MAX: usize = 64;
 const TABLE_ELEMENTS_MAX: u64 = 1 << 16;
 // Globals and segments are compiled too, all into one function that sets the module up. A linker emits a few.
 const GLOBALS_MAX: u32 = 1024;
 const SEGMENTS_MAX: u32 = 512;
-/// In all of a module's element segments: enough to name each function once.
-const ELEMENTS_MAX: u32 = FUNCTIONS_MAX;
 
 /// A module that is safe to compile, and once rewritten gives the same outcome everywhere.
 pub struct Admitted<'a> {
@@ -77,6 +83,25 @@ pub struct Exports {
     initial_memory_bytes: u64,
 }
 
+/// What compiling a module can take, beyond what every worker allows for.
+pub struct CompilingCost {
+    pub seconds: u64,
+    pub memory_bytes: u64,
+}
+
+/// A module of up to one MiB is compiled for free.
+pub fn cost_to_compile(module_bytes: u64) -> CompilingCost {
+    let mib = match size_in_mib(module_bytes) {
+        1 => 0,
+        mib => u64::from(mib),
+    };
+    CompilingCost { seconds: mib * COMPILING_SECONDS_PER_MIB, memory_bytes: mib * COMPILING_BYTES_PER_MIB }
+}
+
+fn size_in_mib(module_bytes: u64) -> u32 {
+    module_bytes.clamp(1, MODULE_BYTES_MAX).div_ceil(1 << 20) as u32
+}
+
 /// Reads a module, unless it is too large to be admitted.
 pub fn read(module: &Piece) -> Result<Vec<u8>, Fault> {
     check_size(module.name().bytes).map_err(rejected)?;
@@ -92,14 +117,15 @@ pub fn admit(wasm: &[u8]) -> Result<Admitted<'_>, String> {
     let types = Validator::new_with_features(FEATURES).validate_all(wasm).map_err(describe)?;
     let types = types.as_ref();
     check_imports(types)?;
-    check_shape(types)?;
-    check_code(wasm)?;
+    let mib = size_in_mib(wasm.len() as u64);
+    check_shape(types, mib * FUNCTIONS_PER_MIB)?;
+    check_code(wasm, mib)?;
     Ok(Admitted { wasm, counts: Counts::of(types), exports: Exports::of(types)? })
 }
 
 fn check_size(bytes: u64) -> Result<(), String> {
     if bytes > MODULE_BYTES_MAX {
-        return Err(format!("is over the limit of {MODULE_BYTES_MAX} bytes; link it with --strip-all"));
+        return Err(format!("is over the limit of {} MiB; link it with --strip-all", MODULE_BYTES_MAX >> 20));
     }
     Ok(())
 }
@@ -139,9 +165,9 @@ fn check_imports(types: TypesRef) -> Result<(), String> {
     Ok(())
 }
 
-fn check_shape(types: TypesRef) -> Result<(), String> {
-    if types.function_count().max(types.core_type_count_in_module()) > FUNCTIONS_MAX {
-        return Err(format!("has over {FUNCTIONS_MAX} functions or types"));
+fn check_shape(types: TypesRef, functions_max: u32) -> Result<(), String> {
+    if types.function_count().max(types.core_type_count_in_module()) > functions_max {
+        return Err(format!("has over {functions_max} functions or types"));
     }
     if types.global_count() > GLOBALS_MAX {
         return Err(format!("has over {GLOBALS_MAX} globals"));
@@ -158,7 +184,7 @@ fn check_shape(types: TypesRef) -> Result<(), String> {
     Ok(())
 }
 
-fn check_code(wasm: &[u8]) -> Result<(), String> {
+fn check_code(wasm: &[u8], mib: u32) -> Result<(), String> {
     let mut complexity = 0;
     for payload in Parser::new(0).parse_all(wasm) {
         match payload.map_err(describe)? {
@@ -167,10 +193,16 @@ fn check_code(wasm: &[u8]) -> Result<(), String> {
                 return Err("has a start function; call it from the kernel".into());
             }
             Payload::DataSection(segments) => check_segments(segments.count())?,
-            Payload::ElementSection(segments) => check_elements(segments)?,
+            Payload::ElementSection(segments) => {
+                check_elements(segments, TABLE_ELEMENTS_MAX.min((mib * FUNCTIONS_PER_MIB).into()) as u32)?
+            }
             Payload::CodeSectionEntry(body) => {
-                complexity += complexity_of(&body).map_err(describe)?;
-                if body.range().len() > FUNCTION_BYTES_MAX || complexity > COMPLEXITY_MAX {
+                let own = complexity_of(&body).map_err(describe)?;
+                complexity += own;
+                if body.range().len() > FUNCTION_BYTES_PER_MIB * mib.max(4) as usize
+                    || own > FUNCTION_COMPLEXITY_PER_MIB * u64::from(mib.max(2))
+                    || complexity > COMPLEXITY_PER_MIB * u64::from(mib)
+                {
                     let at = body.range().start;
                     return Err(format!("at byte {at:#x}: too complex to compile safely; inline less"));
                 }
@@ -185,33 +217,36 @@ fn check_segments(count: u32) -> Result<(), String> {
     if count > SEGMENTS_MAX { Err(format!("has over {SEGMENTS_MAX} segments of one kind")) } else { Ok(()) }
 }
 
-fn check_elements(segments: ElementSectionReader) -> Result<(), String> {
+fn check_elements(segments: ElementSectionReader, most: u32) -> Result<(), String> {
     check_segments(segments.count())?;
     let length = |items| match items {
         ElementItems::Functions(functions) => functions.count(),
         ElementItems::Expressions(_, expressions) => expressions.count(),
     };
     let lengths = segments.into_iter().map(|segment| Ok(length(segment?.items)));
-    if lengths.sum::<wasmparser::Result<u32>>().map_err(describe)? > ELEMENTS_MAX {
-        return Err(format!("lists over {ELEMENTS_MAX} elements for its table"));
+    if lengths.sum::<wasmparser::Result<u32>>().map_err(describe)? > most {
+        return Err(format!("lists over {most} elements for its table"));
     }
     Ok(())
 }
 
 fn complexity_of(body: &FunctionBody) -> wasmparser::Result<u64> {
-    let mut blocks = 1;
+    let (mut blocks, mut float_operations) = (1, 0);
     for operator in body.get_operators_reader()? {
-        blocks += match operator? {
+        let operator = operator?;
+        float_operations += u64::from(floats::computes(&operator));
+        blocks += match operator {
             Operator::BrTable { targets } => 1 + u64::from(targets.len()),
             // Each of these ends a basic block, if only to check the fuel or the depth.
             Operator::End | Operator::Else | Operator::Loop { .. } | Operator::BrIf { .. } => 1,
             Operator::Call { .. } | Operator::CallIndirect { .. } => 1,
             Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } | Operator::MemoryInit { .. } => 1,
             Operator::MemoryGrow { .. } | Operator::TableCopy { .. } | Operator::TableInit { .. } => 1,
-            operator => u64::from(floats::computes(&operator)),
+            _ => 0,
         };
     }
-    Ok(blocks * (blocks + 8 * u64::from(rewrite::locals(body)?)))
+    let locals = u64::from(rewrite::locals(body)?);
+    Ok(blocks * (blocks + 8 * locals) + float_operations * (FLOAT_COMPLEXITY + locals))
 }
 
 impl Exports {

@@ -6,6 +6,7 @@
 //! start: to set up its tables, and to open a piece however short that is. If each task and each piece got a fixed amount,
 //! a wide job on one byte of input would buy hours of the notaries' time. So a *job* gets a fixed amount, and its tasks and
 //! pieces share it. The shares follow from the pipeline alone, so every notary, and `assay pipeline check`, gives the same.
+//! A stage whose seal needs more declares `seal_fuel`, which the scheduler can see, and the operator can refuse.
 //!
 //! The times below are for ordinary code. Fuel counts instructions, and a seal that misses the cache with each one takes
 //! hundreds of times as long. That delays its own job, and other jobs still get their share of the notaries' cores

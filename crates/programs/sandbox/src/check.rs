@@ -19,7 +19,11 @@ use serde::Serialize;
 
 use self::mutation::mutate;
 use crate::{
-    ReferenceError, Sandbox, UserPipeline, cut::first_record, params::SandboxParams, reference::LocalRun,
+    ReferenceError, Sandbox, UserPipeline,
+    cut::first_record,
+    fault::OUT_OF_FUEL,
+    params::{SandboxParams, in_seconds},
+    reference::LocalRun,
 };
 
 /// The outcome of trying one stage's seal.
@@ -31,6 +35,10 @@ pub struct StageReport {
     pub sealed: bool,
     /// The time that its kernels took, summed over its tasks.
     pub kernel_seconds: f64,
+    /// The most fuel that one of its tasks used, in seconds of a desktop core.
+    pub fuel_seconds: Share,
+    /// The most memory that one of its tasks used.
+    pub memory_mib: Share,
     /// The time that notaries would spend in its seal, summed likewise.
     pub seal_seconds: f64,
     /// How many mutated outputs the seal refused.
@@ -42,7 +50,16 @@ pub struct StageReport {
     pub short_part_refusal: Option<String>,
 }
 
-/// Evidence that a seal is unsound.
+/// How much of a limit was used.
+#[derive(Debug, Serialize)]
+pub struct Share {
+    /// In the limit's units.
+    pub used: f64,
+    /// What the pipeline file allows.
+    pub limit: f64,
+}
+
+/// Evidence that a seal is unsound, or cannot finish.
 #[derive(Debug, Serialize, thiserror::Error)]
 #[serde(tag = "kind", rename_all = "kebab-case")]
 pub enum SealFlaw {
@@ -52,6 +69,14 @@ pub enum SealFlaw {
         /// The task's index in its stage.
         task: u32,
         /// The seal's reason.
+        cause: String,
+    },
+    /// The seal may be sound, but has too little fuel for a right output.
+    #[error("the seal cannot finish task {task}: {cause}. Give the stage more with seal_fuel")]
+    OutOfFuel {
+        /// The task's index in its stage.
+        task: u32,
+        /// Which function ran out, and how much it had.
         cause: String,
     },
     /// The seal accepts a wrong output, so a liar could change the result.
@@ -89,10 +114,15 @@ pub fn check(
     let run = LocalRun::start(sandbox, user, files, folder.path())?;
     // Otherwise the first kernel's time would include this, and on a small sample any seal would look light.
     sandbox.compile_all(user)?;
-    let mut reports = Vec::new();
+    let (kernels, mut reports) =
+        (SandboxParams::of(&run.pipeline).map_err(Fault::Rejected)?.kernels, Vec::new());
     for (at, stage) in (0..).zip(&run.pipeline.stages) {
         let times = run.each_task(at, threads, |task| timed(|| run.execute(task)).map(|(_, took)| took))?;
+        let (peak, kernel) = (sandbox.peak(at), &kernels[usize::from(at)]);
+        let in_mib = |bytes| bytes as f64 / f64::from(1 << 20);
         reports.push(StageReport {
+            fuel_seconds: Share { used: in_seconds(peak.fuel), limit: in_seconds(kernel.fuel) },
+            memory_mib: Share { used: in_mib(peak.memory_bytes), limit: in_mib(kernel.memory_bytes) },
             stage: stage.name.clone(),
             sealed: matches!(stage.proof_method, ProofMethod::NextSeal | ProofMethod::Seal),
             kernel_seconds: times.iter().sum::<Duration>().as_secs_f64(),
@@ -191,6 +221,9 @@ impl Trial<'_> {
     /// The seal must accept an honest task. Also returns what that implies for its consumers, and the notary's time.
     fn accept(&self, task: TaskId) -> Result<(HonestTask, Vec<Tally>, Duration), TrialError> {
         let flaw = |fault| match fault {
+            Fault::Rejected(cause) if cause.contains(OUT_OF_FUEL) => {
+                TrialError::SealFlaw(SealFlaw::OutOfFuel { task: task.index, cause })
+            }
             Fault::Rejected(cause) => {
                 TrialError::SealFlaw(SealFlaw::RefusesHonest { task: task.index, cause })
             }

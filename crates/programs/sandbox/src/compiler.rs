@@ -1,6 +1,6 @@
 //! Compiling modules, once each.
 //!
-//! A module can take some 20 s and 280 MB. Only its own tasks wait for the result. Compiling cannot be
+//! A module can take some 30 s for each MiB. Only its own tasks wait for the result. Compiling cannot be
 //! paused, so on a notary those tasks give up their cores meanwhile, and the operating system shares out the time.
 
 use std::{

@@ -4,6 +4,9 @@ use std::{fmt::Display, io};
 
 use assay_program::Fault;
 
+/// Every rejection for want of fuel has these words.
+pub const OUT_OF_FUEL: &str = "ran out of fuel";
+
 /// The module is at fault. `cause` is a phrase whose subject is the module.
 pub fn rejected(cause: impl Display) -> Fault {
     Fault::Rejected(format!("the module {cause}"))

@@ -10,21 +10,20 @@ use std::{
 };
 
 use assay_commitment::{Hash, Piece};
-use assay_dataflow::{Edge, Extra, Pipeline, ProofMethod, Risk, Stage};
+use assay_dataflow::{Budget, Edge, Extra, Pipeline, ProofMethod, Risk, Stage};
 use assay_program::{ProgramFile, Sha256};
 use serde::Deserialize;
 use toml::Spanned;
 
 use crate::{
     admit::{self, Exports},
-    params::{CommandLine, InputSettings, KernelParams, SandboxParams, SealCode, SealKind},
+    params::{CommandLine, FUEL_PER_SECOND, InputSettings, KernelParams, SandboxParams, SealCode, SealKind},
     side,
 };
 
 /// What the first stage names in `from`.
 const INPUT: &str = "input";
-/// A few seconds of a desktop core.
-const DEFAULT_FUEL: u64 = 20_000_000_000;
+const DEFAULT_FUEL: u64 = 5 * FUEL_PER_SECOND;
 const DEFAULT_MEMORY_MIB: u32 = 64;
 const DEFAULT_OUTPUT_MIB: u32 = 256;
 
@@ -91,6 +90,8 @@ struct StageEntry {
     seal: Option<SealKind>,
     /// By default, `module`.
     seal_module: Option<PathBuf>,
+    /// Fuel for the seal, besides what it earns by reading.
+    seal_fuel: Option<u64>,
     /// Whether the kernel has one more output, which only its seal reads.
     #[serde(default)]
     witness: bool,
@@ -148,7 +149,7 @@ impl PipelineParser<'_> {
         let stages = entries
             .iter()
             .zip(&params.kernels)
-            .map(|(entry, kernel)| entry.get_ref().stage(kernel, auditors))
+            .map(|(entry, kernel)| entry.get_ref().stage(kernel.budget(&program.attachments), auditors))
             .collect();
         let draft = Pipeline { program, parts: 0, stages, risk };
         draft.validate().map_err(|invalid| {
@@ -210,8 +211,9 @@ impl PipelineParser<'_> {
         input: &InputSettings,
         attachments: &mut Attachments,
     ) -> Result<KernelParams, String> {
-        if entry.seal.is_none() && (entry.seal_module.is_some() || entry.witness) {
-            return Err("seal_module and witness need a seal".into());
+        if entry.seal.is_none() && (entry.seal_module.is_some() || entry.seal_fuel.is_some() || entry.witness)
+        {
+            return Err("seal_module, seal_fuel and witness need a seal".into());
         }
         if entry.seal == Some(SealKind::Next) && entry.witness {
             return Err("nothing would read its witness".into());
@@ -233,9 +235,13 @@ impl PipelineParser<'_> {
             fuel: entry.fuel.unwrap_or(DEFAULT_FUEL),
             memory_bytes: u64::from(entry.memory_mib.unwrap_or(DEFAULT_MEMORY_MIB)) << 20,
             sides: sides.collect::<Result<_, _>>()?,
-            seal: entry.seal.map(|kind| SealCode { kind, module: seal_module }),
+            seal: entry.seal.map(|kind| SealCode {
+                kind,
+                module: seal_module,
+                fuel: entry.seal_fuel.unwrap_or(0),
+            }),
         };
-        kernel.check()?;
+        kernel.check(&attachments.pieces.iter().map(Piece::name).collect::<Vec<_>>())?;
         for called in kernel.entries() {
             let (path, exports) =
                 if called.module == module { (path, &exports) } else { (seal_path, &seal_exports) };
@@ -319,7 +325,7 @@ impl StageEntry {
         Some(CommandLine { arguments: [&[name], rest].concat(), side_paths })
     }
 
-    fn stage(&self, kernel: &KernelParams, auditors: u8) -> Stage {
+    fn stage(&self, budget: Budget, auditors: u8) -> Stage {
         Stage {
             name: self.name.clone(),
             tasks: self.tasks,
@@ -332,7 +338,7 @@ impl StageEntry {
                 .chain(self.witness.then_some(Extra::Witness))
                 .collect(),
             output_bytes_max: u64::from(self.output_mib.unwrap_or(DEFAULT_OUTPUT_MIB)) << 20,
-            budget: Some(kernel.budget()),
+            budget: Some(budget),
             proof_method: self.seal.map_or(ProofMethod::FullAudit(auditors), SealKind::proof_method),
         }
     }

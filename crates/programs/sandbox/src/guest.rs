@@ -18,8 +18,9 @@ use wasmtime::{Error, Instance, Store, Trap};
 use crate::{
     abi::{self, GuestRole, HostState},
     compiler::CompiledModule,
-    fault::{ended, local, rejected},
+    fault::{OUT_OF_FUEL, ended, local, rejected},
     interrupt::{FUEL_BETWEEN_CHECKS, Interrupts},
+    params::in_seconds,
     rewrite,
     streams::{Inputs, OutputBatch},
     wasi::{self, Exit},
@@ -53,13 +54,13 @@ impl Guest<'_> {
         host: HostState,
         batches: Receiver<OutputBatch>,
         sink: &mut dyn Sink,
-    ) -> Result<(), Fault> {
+    ) -> Result<FinishedRun, Fault> {
         let interrupts = host.interrupts.clone();
         thread::scope(|scope| {
             let running =
                 thread::Builder::new().name("sandbox".into()).spawn_scoped(scope, || self.call(host))?;
             let delivered = deliver(batches, sink).inspect_err(|_| interrupts.stop());
-            delivered.and(running.join().unwrap_or_else(|panic| panic::resume_unwind(panic)).map(drop))
+            delivered.and(running.join().unwrap_or_else(|panic| panic::resume_unwind(panic)))
         })
     }
 
@@ -106,7 +107,11 @@ impl Guest<'_> {
             return rejected(exit);
         }
         match error.downcast_ref::<Trap>() {
-            Some(Trap::OutOfFuel) => rejected(format!("used all {} units of its fuel", self.fuel)),
+            Some(Trap::OutOfFuel) => rejected(format!(
+                "{OUT_OF_FUEL}: it had {} units, or about {:.2} s of a desktop core",
+                self.fuel,
+                in_seconds(self.fuel)
+            )),
             Some(
                 trap @ (Trap::UnreachableCodeReached
                 | Trap::MemoryOutOfBounds

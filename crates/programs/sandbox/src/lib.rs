@@ -43,7 +43,7 @@ mod side;
 mod streams;
 mod wasi;
 
-pub use check::{SealFlaw, StageReport, check};
+pub use check::{SealFlaw, Share, StageReport, check};
 pub use file::{PipelineFileError, UserPipeline};
 pub use params::{NAME, VERSION};
 pub use program::Sandbox;

@@ -6,20 +6,18 @@ use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{Budget, Pipeline, ProgramRef, ProofMethod};
 use serde::{Deserialize, Serialize};
 
-use crate::wasi;
+use crate::{admit, wasi};
 
 /// The program's name in every user's pipeline.
 pub const NAME: &str = "wasm";
 /// The sandbox's version. Raise it with any change to admission, to a limit, to a price, or to how wasmtime counts fuel.
 pub const VERSION: u32 = 5;
 
-/// By default a worker allows 1 GB for a task, so a job that needed more would find no volunteers.
-pub const MEMORY_BYTES_MAX: u64 = 1 << 30;
 /// A notary runs a seal on each of its cores, and must not need a large machine for it.
 const SEAL_MEMORY_BYTES_MAX: u64 = 256 << 20;
 /// What a desktop core uses in a second, on code that often misses the cache. A tight loop uses several times as much.
 pub const FUEL_PER_SECOND: u64 = 4_000_000_000;
-pub const FUEL_MAX: u64 = Budget::ORDINARY.kernel_seconds as u64 * FUEL_PER_SECOND;
+pub const FUEL_MAX: u64 = Budget::MAX.kernel_seconds as u64 * FUEL_PER_SECOND;
 const SIDES_MAX: usize = 16;
 pub const PART_BYTES_MAX: u64 = 32 << 20;
 
@@ -99,6 +97,8 @@ pub struct CommandLine {
 pub struct SealCode {
     pub kind: SealKind,
     pub module: usize,
+    /// What each finding gets besides its [allowance](crate::allowance).
+    pub fuel: u64,
 }
 
 /// How a stage's seal works. `docs/pipelines.md` compares the kinds.
@@ -154,7 +154,6 @@ impl SandboxParams {
         let ProgramRef { params, attachments, seals, .. } = &pipeline.program;
         let params: Self = serde_json::from_str(params).map_err(|error| error.to_string())?;
         params.input.check()?;
-        params.kernels.iter().try_for_each(KernelParams::check)?;
         let is_attached = |kernel: &KernelParams| {
             kernel.entries().all(|entry| entry.module < attachments.len())
                 && kernel.sides.iter().all(|side| attachments.get(side.clone()).is_some())
@@ -162,11 +161,12 @@ impl SandboxParams {
         if params.kernels.len() != pipeline.stages.len() || !params.kernels.iter().all(is_attached) {
             return Err("each stage needs its modules and side inputs".into());
         }
+        params.kernels.iter().try_for_each(|kernel| kernel.check(attachments))?;
         if !pipeline
             .stages
             .iter()
             .map(|stage| stage.budget)
-            .eq(params.kernels.iter().map(|it| Some(it.budget())))
+            .eq(params.kernels.iter().map(|it| Some(it.budget(attachments))))
         {
             return Err("each stage must declare its kernel's fuel and memory".into());
         }
@@ -219,9 +219,22 @@ impl InputSettings {
 
 impl KernelParams {
     /// What the stage must declare to the rest of the grid.
-    pub fn budget(&self) -> Budget {
-        let kernel_seconds = self.fuel.div_ceil(FUEL_PER_SECOND).try_into().unwrap_or(u32::MAX);
-        Budget { kernel_seconds, seal_seconds: 0, memory_bytes: self.memory_bytes }
+    pub fn budget(&self, attachments: &[PieceRef]) -> Budget {
+        let compiling = |module: usize| admit::cost_to_compile(attachments[module].bytes);
+        let in_seconds = |fuel: u64, module| {
+            fuel.div_ceil(FUEL_PER_SECOND)
+                .saturating_add(compiling(module).seconds)
+                .try_into()
+                .unwrap_or(u32::MAX)
+        };
+        Budget {
+            kernel_seconds: in_seconds(self.fuel, self.module),
+            seal_seconds: self.seal.map_or(0, |seal| in_seconds(seal.fuel, seal.module)),
+            memory_bytes: self
+                .entries()
+                .map(|it| compiling(it.module).memory_bytes)
+                .fold(self.memory_bytes, u64::max),
+        }
     }
 
     pub fn entry(&self) -> EntryPoint {
@@ -252,9 +265,26 @@ impl KernelParams {
             .chain(functions.iter().filter_map(|&function| self.seal_entry(function)))
     }
 
-    pub fn check(&self) -> Result<(), String> {
-        if self.fuel > FUEL_MAX {
-            return Err(format!("fuel is over {FUEL_MAX}; cut the stage into more tasks"));
+    pub fn check(&self, attachments: &[PieceRef]) -> Result<(), String> {
+        let (budget, most) = (self.budget(attachments), Budget::MAX);
+        let too_long = |key, seconds| {
+            format!(
+                "{key} is over the limit. It would last {seconds} s on a desktop core, counting any time to compile a large \
+                 module, and an hour is the most. A second is {FUEL_PER_SECOND} units; cut the stage into more tasks"
+            )
+        };
+        if budget.kernel_seconds > most.kernel_seconds {
+            return Err(too_long("fuel", budget.kernel_seconds));
+        }
+        if budget.seal_seconds > most.seal_seconds {
+            return Err(too_long("seal_fuel", budget.seal_seconds));
+        }
+        if self.memory_bytes > most.memory_bytes {
+            return Err(format!(
+                "memory_mib is over {}, which is all that a module can address. If a task's input fills it, use more tasks. \
+                 If an index does, split the index, or read it from a side input as it is needed",
+                most.memory_bytes >> 20
+            ));
         }
         if self.sides.len() > SIDES_MAX {
             return Err(format!("has over {SIDES_MAX} side inputs"));
@@ -262,12 +292,11 @@ impl KernelParams {
         if self.command.as_ref().is_some_and(|command| command.side_paths.len() != self.sides.len()) {
             return Err("does not give each side input a path".into());
         }
-        if self.memory_bytes > MEMORY_BYTES_MAX {
-            return Err(format!(
-                "memory_mib is over {}; cut the stage into more tasks",
-                MEMORY_BYTES_MAX >> 20
-            ));
-        }
         Ok(())
     }
+}
+
+/// An amount of fuel as people can judge it.
+pub fn in_seconds(fuel: u64) -> f64 {
+    fuel as f64 / FUEL_PER_SECOND as f64
 }

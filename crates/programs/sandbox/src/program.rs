@@ -1,8 +1,9 @@
 //! The sandbox as the rest of the grid sees it: a [`Catalog`] with one [`Program`].
 
 use std::{
+    collections::BTreeMap,
     io, slice,
-    sync::{Arc, mpsc},
+    sync::{Arc, Mutex, mpsc},
 };
 
 use assay_commitment::Piece;
@@ -35,6 +36,15 @@ const BATCHES_QUEUED_MAX: usize = 4;
 pub struct Sandbox {
     compiler: Arc<Compiler>,
     author: Option<LogHandler>,
+    /// On the author's machine: the most that a task of each stage has used.
+    peaks: Arc<Mutex<BTreeMap<u8, Usage>>>,
+}
+
+/// What a kernel used.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Usage {
+    pub fuel: u64,
+    pub memory_bytes: u64,
 }
 
 impl Sandbox {
@@ -42,6 +52,10 @@ impl Sandbox {
     /// refuses something. **A notary must never use it**, since a seal could then tell its secrets.
     pub fn for_author(show: impl Fn(&str) + Send + Sync + 'static) -> Self {
         Self { author: Some(Arc::new(show)), ..Self::default() }
+    }
+
+    pub(crate) fn peak(&self, stage: u8) -> Usage {
+        self.peaks.lock().unwrap().get(&stage).copied().unwrap_or_default()
     }
 
     /// Compiles each of a pipeline's modules now, instead of in the first task that needs it.
@@ -193,11 +207,15 @@ impl Program for LoadedPipeline {
         let role = GuestRole::Kernel(Outputs::new(self.pipeline.pieces(task), bytes_max, to_sink));
         let (module, arguments) = (&*self.compile(&entry)?, self.arguments(task, inputs.len()));
         let guest = Guest { module, function: &entry.function, arguments, fuel: kernel.fuel };
-        guest.run_kernel(
-            self.host(&entry, (task, arguments), inputs, role, workspace.memory_bytes),
-            batches,
-            output,
-        )
+        let host = self.host(&entry, (task, arguments), inputs, role, workspace.memory_bytes);
+        let finished = guest.run_kernel(host, batches, output)?;
+        if self.is_on_authors_machine() {
+            let mut peaks = self.sandbox.peaks.lock().unwrap();
+            let Usage { fuel, memory_bytes } = peaks.entry(task.stage).or_default();
+            *fuel = (kernel.fuel - finished.fuel_left).max(*fuel);
+            *memory_bytes = finished.memory_bytes.max(*memory_bytes);
+        }
+        Ok(())
     }
 
     fn seal(&self) -> Option<&dyn Seal> {

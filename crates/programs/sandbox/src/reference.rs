@@ -19,7 +19,7 @@ use assay_program::{
     Catalog, CutError, CutOptions, Fault, InputFile, Program, Scratch, Sink, Workspace, in_parallel,
 };
 
-use crate::{UserPipeline, params::MEMORY_BYTES_MAX};
+use crate::UserPipeline;
 
 /// How much of one task's output waits in memory.
 const PENDING_BYTES_MAX: usize = 16 << 20;
@@ -125,7 +125,7 @@ impl<'a> LocalRun<'a> {
     }
 
     pub fn workspace(&self) -> Workspace {
-        Workspace { memory_bytes: MEMORY_BYTES_MAX as usize, scratch: Scratch::unlimited(self.disk.0) }
+        Workspace { memory_bytes: usize::MAX, scratch: Scratch::unlimited(self.disk.0) }
     }
 
     pub fn inputs(&self, task: TaskId) -> io::Result<Vec<Piece>> {

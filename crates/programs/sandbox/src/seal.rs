@@ -4,12 +4,12 @@
 //!
 //! - **Only a yes or a no comes out.** Its tallies go to the notary. Its log, its reason for refusing and the manner of
 //!   any failure are dropped here, since each could spell out the random words that it has seen.
-//! - **Its work is bounded by the bytes that it is shown,** and by one [`FuelAllowance`] for its whole job. Work is not time,
-//!   so a notary also pauses it in favour of other jobs, and stops it when nobody waits for its finding.
+//! - **Its work is bounded by the bytes that it is shown,** by one [`FuelAllowance`] for its whole job, and by what its stage
+//!   declares. Work is not time, so a notary also pauses it in favour of other jobs, and stops it when nobody waits for its finding.
 //! - **It must read all that it vouches for.** A forgotten file, or bytes after the last record, is the commonest way
 //!   to admit two outputs, so an unread byte is a refusal.
 
-use std::{io, slice};
+use std::{collections::BTreeSet, io, slice};
 
 use assay_commitment::Piece;
 use assay_dataflow::{ProofMethod, TaskId};
@@ -19,7 +19,7 @@ use crate::{
     abi::GuestRole,
     accounts::TallyAccounts,
     allowance::FuelAllowance,
-    fault::rejected,
+    fault::{OUT_OF_FUEL, rejected},
     guest::Guest,
     params::{FUEL_MAX, SealFunction, SealKind},
     program::LoadedPipeline,
@@ -107,13 +107,12 @@ impl LoadedPipeline {
         allowance: FuelAllowance,
         work: impl FnOnce(&mut SealCalls) -> Result<T, Fault>,
     ) -> Result<T, Fault> {
-        work(&mut SealCalls { modules: self, key, allowance, fuel: allowance.base }).map_err(|fault| {
-            match fault {
+        work(&mut SealCalls { modules: self, key, allowance, fuel: allowance.base, funded: BTreeSet::new() })
+            .map_err(|fault| match fault {
                 fault if self.is_on_authors_machine() => fault,
                 Fault::Rejected(_) => Fault::Rejected(REFUSED.into()),
                 Fault::Local(error) => io::Error::new(error.kind(), FAILED).into(),
-            }
-        })
+            })
     }
 }
 
@@ -123,6 +122,8 @@ struct SealCalls<'a> {
     key: &'a TallyKey,
     allowance: FuelAllowance,
     fuel: u64,
+    /// The stages whose declared fuel has been added. A finding calls the seals of two at most.
+    funded: BTreeSet<u8>,
 }
 
 #[derive(Clone, Copy)]
@@ -176,7 +177,12 @@ impl SealCalls<'_> {
         let entry =
             modules.kernel(task.stage).seal_entry(function).ok_or_else(|| rejected("has no such seal"))?;
         let earned = self.allowance.earned_by(pieces.len(), total_bytes(pieces));
-        let fuel = self.fuel.saturating_add(earned).min(FUEL_MAX).saturating_sub(START_FUEL);
+        let declared = modules
+            .kernel(task.stage)
+            .seal
+            .filter(|_| self.funded.insert(task.stage))
+            .map_or(0, |it| it.fuel);
+        let fuel = (self.fuel + declared).saturating_add(earned).min(FUEL_MAX).saturating_sub(START_FUEL);
         let role = GuestRole::Seal(TallyAccounts::new(self.key, accounts));
         let guest = Guest { module: &*modules.compile(&entry)?, function: &entry.function, arguments, fuel };
         let named = |fault| match fault {
@@ -190,7 +196,7 @@ impl SealCalls<'_> {
         }
         let returned = guest.call(host).map_err(named)?;
         let fuel_left = returned.fuel_left.checked_sub(returned.memory_bytes / MEMORY_BYTES_PER_FUEL);
-        self.fuel = fuel_left.ok_or_else(|| named(rejected("used all of its fuel on memory")))?;
+        self.fuel = fuel_left.ok_or_else(|| named(rejected(format!("{OUT_OF_FUEL} on memory"))))?;
         match (0..pieces.len()).find(|&at| must_read(at) && !returned.inputs.is_exhausted(at)) {
             Some(at) => Err(named(rejected(format!("did not read input {at} to its end")))),
             None => Ok(returned.tallies),

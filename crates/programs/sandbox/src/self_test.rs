@@ -49,7 +49,7 @@ pub fn self_test_job() -> SelfTestJob {
         edge: Edge::FanIn,
         extras,
         output_bytes_max: PART_BYTES,
-        budget: Some(kernel(FUEL).budget()),
+        budget: Some(kernel(FUEL).budget(&[module.name()])),
         proof_method: ProofMethod::FullAudit(1),
     };
     let stages = vec![stage("fed", Vec::new()), stage("starved", vec![Extra::File("never".into())])];

@@ -188,6 +188,7 @@ impl FuzzedLeader {
             peer: peer(runner),
             cores: 2,
             disk_bytes: 1 << 40,
+            offer: Default::default(),
             running,
             holding,
         })

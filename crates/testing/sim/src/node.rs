@@ -135,6 +135,7 @@ impl SimNode {
             peer: Peer { reach: self.claimed_reach(), ..Peer::open(self.id, Vec::new()) },
             cores: self.machine.cores,
             disk_bytes: self.machine.disk_bytes,
+            offer: assay_dataflow::Capacity::MAX,
             running: self
                 .attempts
                 .values()

@@ -1,9 +1,9 @@
-//! Fleets in which some runners have another version of the job's program.
+//! Fleets in which some runners have another version of the job's program, or do not offer what its tasks need.
 
 use std::time::Duration;
 
-use assay_dataflow::{JobId, ProofMethod};
-use assay_protocol::AttemptKind;
+use assay_dataflow::{Capacity, JobId, ProofMethod};
+use assay_protocol::{AttemptKind, Report};
 use assay_sim::{Behaviour, JobModel, MachineModel, NodeIndex, Sim, Spread, Timing, profile::tidewater_job};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -12,7 +12,11 @@ const LIAR: Behaviour = Behaviour::Lies(1.0, Spread::Pieces(1));
 
 /// Three notaries, and then a worker for each behaviour.
 fn grid(seed: u64, workers: impl IntoIterator<Item = Behaviour>) -> Sim {
-    let mut grid = Sim::new(seed, Timing::default());
+    grid_with(Timing::default(), seed, workers)
+}
+
+fn grid_with(timing: Timing, seed: u64, workers: impl IntoIterator<Item = Behaviour>) -> Sim {
+    let mut grid = Sim::new(seed, timing);
     NOTARIES.iter().for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));
     for behaviour in workers {
         grid.add_worker(MachineModel::HOME, behaviour);
@@ -96,4 +100,52 @@ fn having_run_a_mapper_earns_no_reducer_after_an_upgrade() {
     let since = grid.assigned().len();
     finish(&mut grid, job);
     assert!(grid.assigned()[since..].iter().all(|it| !upgraded.contains(&it.who)));
+}
+
+/// Hours pass quickly on it.
+fn coarse_grid(workers: impl IntoIterator<Item = Behaviour>) -> Sim {
+    let second = Duration::from_secs(1);
+    grid_with(Timing { tick: second, heartbeat: second, ..Timing::default() }, 1, workers)
+}
+
+/// A job whose mappers take 20 minutes each, on a grid where only the first `offering` workers take long tasks.
+fn submit_long_job(grid: &mut Sim, offering: usize, proof_method: Option<ProofMethod>) -> JobId {
+    for who in grid.workers().into_iter().skip(offering) {
+        grid.send_report(who, Report::Offer(Capacity::default()));
+    }
+    grid.run_for(Duration::from_secs(5));
+    let mut job = tidewater_job(1e6, 4, 2, 2).with_audit_rate(0.5);
+    job.stages[0].run_cpu_s = 4.0 * 1200.0;
+    grid.submit(proof_method.into_iter().fold(job, JobModel::with_proof_method))
+}
+
+#[track_caller]
+fn finish_within_a_day(grid: &mut Sim, job: JobId) {
+    assert!(grid.run_until(24 * HOUR, |grid| grid.is_right(job)), "{:?}", grid.activity());
+}
+
+#[test]
+fn long_tasks_go_only_to_workers_that_offer_to_take_them() {
+    let mut grid = coarse_grid([Behaviour::Honest; 12]);
+    let job = submit_long_job(&mut grid, 3, None);
+    finish_within_a_day(&mut grid, job);
+    assert!(grid.assigned().iter().all(|it| it.who < NOTARIES.len() + 3));
+    assert_eq!(grid.totals().rescues, 0);
+}
+
+#[test]
+fn attackers_who_alone_offer_long_tasks_neither_stall_the_job_nor_audit_each_other() {
+    for attacker in [Behaviour::Stalls, LIAR] {
+        let mut grid = coarse_grid([attacker; 5].into_iter().chain([Behaviour::Honest; 25]));
+        let job = submit_long_job(&mut grid, 5, Some(ProofMethod::FullAudit(4)));
+        // Once the liars are suspended, the job waits for an honest volunteer.
+        grid.run_until(24 * HOUR, |grid| {
+            grid.is_right(job) || grid.activity().jobs.get(&job).is_some_and(|it| it.able_workers == 0)
+        });
+        if attacker == LIAR {
+            assert!(grid.totals().lies > 0);
+            grid.send_report(20, Report::Offer(Capacity::MAX));
+        }
+        finish_within_a_day(&mut grid, job);
+    }
 }

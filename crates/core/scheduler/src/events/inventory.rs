@@ -41,7 +41,7 @@ pub(super) fn take(
     state.fleet.update(id, |runner| {
         (runner.peer, runner.cores, runner.disk_bytes) =
             (inventory.peer, inventory.cores, inventory.disk_bytes);
-        (runner.suspect_since, runner.leaving) = (None, false);
+        (runner.offer, runner.suspect_since, runner.leaving) = (inventory.offer, None, false);
     });
     take_holdings(state, ledger, id, inventory.holding);
     let capabilities = inventory.running.into_iter().map(|capability| capability.body);

@@ -70,6 +70,7 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         }
         // Its attempts stay open, under the usual deadlines. So an orderly pause wastes nothing and is not penalized.
         Report::Draining => state.fleet.update(runner, |runner| runner.cores = 0),
+        Report::Offer(offer) => state.fleet.update(runner, |runner| runner.offer = offer),
         Report::DiskLimit(bytes) => state.fleet.update(runner, |runner| runner.disk_bytes = bytes),
         // A polite departure: its attempts go to others at once, and its sole copies are handed over.
         Report::Leaving => {

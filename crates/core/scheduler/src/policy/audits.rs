@@ -71,9 +71,9 @@ fn wants_second_holder(state: &State, job: &Job, id: TaskId) -> bool {
 
 /// Up to `count` accounts, uniformly from the eligible ones that have not signed, disputed or been drawn for this output.
 ///
-/// Where audits are the proof, accounts that lack the job's version of its program are drawn like any other, and a
-/// notary then takes the task. Otherwise colluders could keep a version that honest volunteers have left behind, and
-/// be the only ones in the draw.
+/// Where audits are the proof, accounts that cannot run the job are drawn like any other, and a notary then takes the
+/// task. Otherwise colluders could keep a version that honest volunteers have left behind, or offer heavy tasks when few
+/// others do, and be the only ones in the draw.
 pub(crate) fn draw(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, count: usize) -> Vec<AccountId> {
     if count == 0 {
         return Vec::new();
@@ -86,7 +86,7 @@ pub(crate) fn draw(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, cou
         sample.copied().filter(|&account| !task.involves(account)).take(count).collect()
     };
     let drawn = draw_from(state.fleet.eligible_accounts());
-    let is_able = |account: &AccountId| !lacks_program(state, job, *account);
+    let is_able = |account: &AccountId| !cannot_run(state, job, *account);
     if is_proof(job, id) || drawn.iter().all(is_able) {
         return drawn;
     }
@@ -98,10 +98,10 @@ fn is_proof(job: &Job, id: TaskId) -> bool {
     matches!(job.pipeline.stage(id.stage).proof_method, ProofMethod::FullAudit(1..))
 }
 
-/// Whether the account has workers here, and none of them has the job's version of its program.
-fn lacks_program(state: &State, job: &Job, account: AccountId) -> bool {
+/// Whether the account has workers here, and none of them can run the job.
+fn cannot_run(state: &State, job: &Job, account: AccountId) -> bool {
     let mut workers = state.fleet.of_account(account).peekable();
-    workers.peek().is_some() && !workers.any(|worker| worker.build.runs(&job.pipeline.program))
+    workers.peek().is_some() && !workers.any(|worker| worker.can_run(&job.pipeline))
 }
 
 /// What to do about the audit for which `auditor` has been drawn.
@@ -123,10 +123,8 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
         return AuditStep::Nothing;
     }
     let pool = SlotPool::of(job, id, AttemptKind::Audit);
-    let workers = state
-        .fleet
-        .of_account(auditor)
-        .filter(|runner| runner.serves(pool) && runner.build.runs(&job.pipeline.program));
+    let workers =
+        state.fleet.of_account(auditor).filter(|runner| runner.serves(pool) && runner.can_run(&job.pipeline));
     // An auditor that is between coordinators is waited for only once, since an account could go from one to the next
     // for ever.
     let is_away = || state.fleet.of_account(auditor).any(|runner| runner.suspect_since.is_some());
@@ -144,7 +142,7 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
         Some(worker) if is_unfit(worker) && is_dispensable(job, id) => AuditStep::AwaitRoom,
         Some(worker) if is_barred(worker) => AuditStep::End(Silence::Starved),
         Some(worker) => AuditStep::Assign(worker.id()),
-        None if lacks_program(state, job, auditor) => AuditStep::End(Silence::Starved),
+        None if cannot_run(state, job, auditor) => AuditStep::End(Silence::Starved),
         None if state.is_expecting_runners() || is_away() && !is_overdue => AuditStep::AwaitReturn,
         None => AuditStep::End(Silence::Unanswered),
     }

@@ -152,7 +152,7 @@ impl<'a> PlacementSearch<'a> {
         let is_fit = |runner: &RunnerState, overcommit: u32| {
             let is_free = runner.serves(pool) && runner.has_slot(pool, overcommit.max(self.overcommit()));
             is_free
-                && runner.build.runs(&job.pipeline.program)
+                && runner.can_run(&job.pipeline)
                 && !runner.is_on_probation
                 && self.has_disk(runner)
                 && self.may_take(runner)

@@ -12,12 +12,12 @@ use std::{
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_ledger::{AccountId, Job};
-use assay_protocol::{AttemptId, Build, Peer, ProgramVersion};
+use assay_protocol::{AttemptId, Build, Peer};
 
 use super::{
     POOLS, RunnerState, SlotPool, UplinkEstimate,
     attempt::AttemptCost,
-    ranking::{HeadCount, RunnerRanking, UNRANKED, ranks_of},
+    ranking::{HeadCount, Requirements, RunnerRanking, ranks_of},
 };
 use crate::params::{PROBATION_FACTOR, PROBATION_MAX, PROBATION_MIN, UPLINK_ASSUMED, WORKERS_OVER_MEDIAN};
 
@@ -201,13 +201,12 @@ impl FleetState {
     /// Changes a runner, if it is here, and keeps the orders true.
     pub fn update(&mut self, id: NodeId, change: impl FnOnce(&mut RunnerState)) {
         let Some(runner) = self.runners.get_mut(&id) else { return };
-        let (before, was_willing) = (ranks_of(runner), runner.is_willing());
+        let (before, offered, was_willing) = (ranks_of(runner), runner.offer, runner.is_willing());
         change(runner);
         let after = ranks_of(runner);
         for ranking in &mut self.rankings {
-            if runner.build.programs.contains(&ranking.program) {
-                ranking.replace(before, after);
-            }
+            let with = |offer, ranks| ranking.requirements.filter(&runner.build, offer, ranks);
+            ranking.replace(with(offered, before), with(runner.offer, after));
         }
         if let Some(account) = runner.account.filter(|_| was_willing != runner.is_willing()) {
             let is_eligible = self.of_account(account).any(RunnerState::is_willing);
@@ -224,8 +223,7 @@ impl FleetState {
         let Some(runner) = self.runners.get_mut(&id) else { return };
         let ranks = ranks_of(runner);
         for ranking in &mut self.rankings {
-            let with =
-                |build: &Build| if build.programs.contains(&ranking.program) { ranks } else { UNRANKED };
+            let with = |build: &Build| ranking.requirements.filter(build, runner.offer, ranks);
             ranking.replace(with(&runner.build), with(&build));
         }
         runner.build = build;
@@ -297,10 +295,10 @@ impl FleetState {
 
     /// Ranks the runners that have the job's program, unless that is done already for another job.
     pub(super) fn open_job(&mut self, job: &Job) {
-        let program = ProgramVersion::from(&job.pipeline.program);
-        match self.rankings.iter_mut().find(|ranking| ranking.program == program) {
+        let requirements = Requirements::of(&job.pipeline);
+        match self.rankings.iter_mut().find(|ranking| ranking.requirements == requirements) {
             Some(ranking) => _ = ranking.jobs.insert(job.id),
-            None => self.rankings.push(RunnerRanking::new(program, job.id, self.runners.values())),
+            None => self.rankings.push(RunnerRanking::new(requirements, job.id, self.runners.values())),
         }
     }
 
@@ -315,7 +313,7 @@ impl FleetState {
     /// Panics unless the orders are what they would be if they were made afresh.
     pub(super) fn check_invariants(&self) {
         for ranking in &self.rankings {
-            let fresh = RunnerRanking::new(ranking.program.clone(), JobId(0), self.runners.values());
+            let fresh = RunnerRanking::new(ranking.requirements.clone(), JobId(0), self.runners.values());
             assert!(
                 (&ranking.pools, ranking.head_count) == (&fresh.pools, fresh.head_count),
                 "a ranking is stale"

@@ -2,26 +2,42 @@
 //!
 //! Two versions of a kernel may write different bytes, so a job's tasks go only to runners that have the version that
 //! it was submitted with. Runners that lack it stay idle, and so would fill the front of a single ranking, where every
-//! placement would have to step over them. Each version in use therefore has a ranking of its own.
+//! placement would have to step over them. Each version in use therefore has a ranking of its own. So has each [`Capacity`] that
+//! heavy jobs need.
 
 use std::collections::BTreeSet;
 
-use assay_dataflow::JobId;
-use assay_protocol::ProgramVersion;
+use assay_dataflow::{Capacity, JobId, Pipeline};
+use assay_protocol::{Build, ProgramVersion};
 
 use super::{POOLS, RunnerRank, RunnerState, SlotPool};
 
 /// A runner's rank in each pool that it serves.
 pub(super) type Ranks = [Option<RunnerRank>; POOLS.len()];
 
-pub(super) const UNRANKED: Ranks = [None; POOLS.len()];
+const UNRANKED: Ranks = [None; POOLS.len()];
 
 pub(super) fn ranks_of(runner: &RunnerState) -> Ranks {
     POOLS.map(|pool| runner.serves(pool).then(|| RunnerRank::of(runner, pool)))
 }
 
+/// What a runner must have to be in a ranking.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct Requirements(ProgramVersion, Capacity);
+
+impl Requirements {
+    pub fn of(pipeline: &Pipeline) -> Self {
+        Self(ProgramVersion::from(&pipeline.program), pipeline.capacity_needed())
+    }
+
+    /// The `ranks` of a runner with this build and offer, or none if it falls short.
+    pub fn filter(&self, build: &Build, offer: Capacity, ranks: Ranks) -> Ranks {
+        if build.programs.contains(&self.0) && offer.covers(self.1) { ranks } else { UNRANKED }
+    }
+}
+
 pub(super) struct RunnerRanking {
-    pub program: ProgramVersion,
+    pub requirements: Requirements,
     /// The running jobs that use it. The ranking goes with the last of them.
     pub jobs: BTreeSet<JobId>,
     pub pools: [BTreeSet<RunnerRank>; POOLS.len()],
@@ -37,16 +53,21 @@ pub(crate) struct HeadCount {
 
 impl RunnerRanking {
     pub fn new<'a>(
-        program: ProgramVersion,
+        requirements: Requirements,
         job: JobId,
         runners: impl Iterator<Item = &'a RunnerState>,
     ) -> Self {
-        let mut ranking =
-            Self { program, jobs: [job].into(), pools: Default::default(), head_count: HeadCount::default() };
+        let mut ranking = Self {
+            requirements,
+            jobs: [job].into(),
+            pools: Default::default(),
+            head_count: HeadCount::default(),
+        };
         for runner in runners {
-            if runner.build.programs.contains(&ranking.program) {
-                ranking.replace(UNRANKED, ranks_of(runner));
-            }
+            ranking.replace(
+                UNRANKED,
+                ranking.requirements.filter(&runner.build, runner.offer, ranks_of(runner)),
+            );
         }
         ranking
     }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use assay_commitment::NodeId;
-use assay_dataflow::{JobId, TaskId};
+use assay_dataflow::{Capacity, JobId, Pipeline, TaskId};
 use assay_ledger::{AccountId, Job};
 use assay_protocol::{AttemptId, AttemptKind, Build, Inventory, Peer, Reach, can_connect};
 
@@ -65,6 +65,8 @@ pub(crate) struct RunnerState {
     /// By its own word. Zero while it is paused.
     pub cores: u32,
     pub disk_bytes: u64,
+    /// The heaviest tasks that it takes.
+    pub offer: Capacity,
     /// For a notary, what its link carries, in bytes a second.
     pub link_rate: f64,
     /// It has asked to leave, and is handing over its outputs.
@@ -123,6 +125,7 @@ impl RunnerState {
             account,
             cores: 0,
             disk_bytes: 0,
+            offer: Capacity::default(),
             link_rate: NOTARY_LINK_ASSUMED,
             leaving: false,
             suspect_since: None,
@@ -142,6 +145,11 @@ impl RunnerState {
 
     pub fn id(&self) -> NodeId {
         self.peer.id
+    }
+
+    /// Whether it has the pipeline's version of its program, and offers what its tasks need.
+    pub fn can_run(&self, pipeline: &Pipeline) -> bool {
+        self.build.runs(&pipeline.program) && self.offer.covers(pipeline.capacity_needed())
     }
 
     pub fn is_notary(&self) -> bool {

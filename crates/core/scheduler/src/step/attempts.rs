@@ -105,7 +105,7 @@ fn start(state: &State, job: &Job, Queued { task, kind, .. }: Queued) -> Readine
 }
 
 pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKind, to: NodeId) -> AttemptId {
-    debug_assert!(state.fleet.get(to).is_some_and(|runner| runner.build.runs(&job.pipeline.program)));
+    debug_assert!(state.fleet.get(to).is_some_and(|runner| runner.can_run(&job.pipeline)));
     state.last_attempt.0 += 1;
     let attempt = state.last_attempt;
     begin(state, job, task, kind, to, attempt);

@@ -57,7 +57,7 @@ fn offer(state: &mut State, upload: &Upload, wanted: PrefetchOrder) -> bool {
     let turns = first..first + accounts.len().min(SCANNED_MAX);
     let taker = |turn: usize| {
         let workers = state.fleet.of_account(accounts[turn % accounts.len()]);
-        let workers = workers.filter(|worker| worker.build.runs(&upload.draft.program));
+        let workers = workers.filter(|worker| worker.can_run(&upload.draft));
         let able =
             workers.filter(|worker| prefetch::may_take(state, job, &wanted, worker)).map(RunnerState::id);
         Some((turn, able.min_by_key(|&worker| state.prefetches.of_worker(worker).count())?))

@@ -1,8 +1,12 @@
-//! Existing programs as kernels. Each example's script builds one, and holds its output against the native program's.
+//! Existing programs as kernels, and heavy ones. Each example's script builds one, and holds its output against the native program's.
 
 use std::process::Command;
 
-use super::*;
+use super::{
+    pipelines::BUILD,
+    volunteer::{Pc, await_cores},
+    *,
+};
 
 fn run_example(name: &str) -> String {
     let script = format!("{}/../../../examples/{name}/run", env!("CARGO_MANIFEST_DIR"));
@@ -18,4 +22,44 @@ fn minimap2_among_liars_aligns_as_the_native_program_does() {
 #[test]
 fn two_stages_of_seqtk_equal_the_native_pipe() {
     assert!(run_example("seqtk").contains("reads equal"));
+}
+
+#[test]
+fn a_heavy_job_needs_the_operators_leave_and_waits_for_a_volunteer_who_offers_enough() {
+    let (cluster, dir) = (cluster("--workers 2 --audit-rate 0"), tempfile::tempdir().unwrap());
+    // Only the ends of 3 GiB are touched, so the test needs little memory.
+    let source = r#"#include "assay.h"
+        KERNEL(far) { __builtin_wasm_memory_grow(0, 3 << 14); *(char *)(3u << 30) = 7; assay_write(0, (char *)(3u << 30), 1); }
+        CHECK(far) { char byte = 0; if (assay_read(OUTPUT(0), &byte, 1) != 1 || byte != 7) REJECT("it is not 7"); }"#;
+    let stage = "name = 'far', module = 'far.wasm', tasks = 1, files = ['out'], seal = 'check'";
+    let limits = "fuel = 14_400_000_000_000, memory_mib = 4096";
+    fs::write(dir.path().join("far.c"), source).unwrap();
+    fs::write(
+        dir.path().join("far.toml"),
+        format!("input.split = 'lines'\nstage = [{{ {stage}, {limits} }}]"),
+    )
+    .unwrap();
+    Command::new(BUILD).arg(dir.path().join("far.c")).succeed().unwrap();
+    let token = cluster.command(["token", "create", "ada"]).succeed().unwrap();
+    let submit = || {
+        let mut submit = cluster.command("job submit --pipeline far.toml far.c".split(' '));
+        submit.env("ASSAY_TOKEN", token.trim()).current_dir(&dir).succeed()
+    };
+
+    assert!(submit().unwrap_err().to_string().contains("--heavy-tasks yes"));
+    cluster.command("quota set ada --heavy-tasks yes".split(' ')).succeed().unwrap();
+    let job = submit().unwrap().trim().parse().unwrap();
+
+    let pc = Pc::join(&cluster, "ann", "worker run --long-tasks yes");
+    await_cores(&cluster, 3);
+    let waiting = cluster.wait_until(job, |status| status.activity.missing_program.is_some()).unwrap();
+    assert!(
+        waiting.activity.warnings().concat().contains("long tasks of 4 GiB") && waiting.progress.runs == 0,
+        "{waiting:?}"
+    );
+
+    pc.tell("set --memory 9GB").unwrap();
+    let status = cluster.wait(job).unwrap();
+    assert_eq!((status.progress.runs, status.progress.notary_runs), (1, 0), "{status:?}");
+    assert_eq!(fs::read(fetch(&cluster, job).join("out")).unwrap(), [7]);
 }

@@ -3,8 +3,9 @@
 use std::{num::NonZero, path::PathBuf, thread};
 
 use anyhow::bail;
-use assay_dataflow::{ProofMethod, Risk};
-use assay_sandbox::{Sandbox, StageReport, UserPipeline};
+use assay_dataflow::{Capacity, Pipeline, ProofMethod, Risk, Stage};
+use assay_sandbox::{Sandbox, SealFlaw, StageReport, UserPipeline};
+use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use serde_json::json;
 
@@ -74,16 +75,24 @@ fn warn_of_short_parts(report: &StageReport) {
 fn table(stages: &[StageReport]) -> String {
     let tried = stages.iter().position(|stage| stage.flaw.is_some()).map_or(stages.len(), |last| last + 1);
     let row = |stage: &StageReport| {
-        let StageReport { stage: name, kernel_seconds, seal_seconds, mutations_refused, .. } = stage;
-        match (stage.sealed, &stage.flaw) {
-            (false, _) => format!("\n{name}\t{kernel_seconds:.2} s\tnone\t"),
-            (true, Some(_)) => format!("\n{name}\t{kernel_seconds:.2} s\tUNSOUND\t"),
-            (true, None) => {
-                format!("\n{name}\t{kernel_seconds:.2} s\t{seal_seconds:.2} s\t{mutations_refused}")
-            }
-        }
+        let StageReport { stage: name, kernel_seconds, fuel_seconds: fuel, memory_mib: memory, .. } = stage;
+        let seal = match (stage.sealed, &stage.flaw) {
+            (false, _) => "none\t".into(),
+            (true, Some(SealFlaw::OutOfFuel { .. })) => "OUT OF FUEL\t".into(),
+            (true, Some(_)) => "UNSOUND\t".into(),
+            (true, None) => format!("{:.2} s\t{}", stage.seal_seconds, stage.mutations_refused),
+        };
+        let limits = format!(
+            "{:.2} of {} s\t{:.0} of {} MiB",
+            fuel.used,
+            fuel.limit,
+            memory.used.ceil(),
+            memory.limit
+        );
+        format!("\n{name}\t{limits}\t{kernel_seconds:.2} s\t{seal}")
     };
-    format!("STAGE\tKERNEL\tSEAL\tLIES REFUSED{}", stages[..tried].iter().map(row).collect::<String>())
+    let rows: String = stages[..tried].iter().map(row).collect();
+    format!("STAGE\tFUEL OF A TASK\tMEMORY\tKERNEL\tSEAL\tLIES REFUSED{rows}")
 }
 
 /// Modules' logs go to stderr, and seals say why they refuse.
@@ -123,8 +132,53 @@ impl RiskArgs {
     }
 }
 
-/// What verifying this pipeline will cost, to be shown before anything is uploaded. `accounts` is how many are online.
+/// What this pipeline will cost, to be shown before anything is uploaded. `accounts` is how many are online.
 pub(super) fn price(user: &UserPipeline, accounts: u64) -> String {
+    let lines = [
+        Some(price_of_proof(user, accounts)),
+        Some(price_in_time(&user.draft)),
+        price_of_weight(&user.draft),
+    ];
+    lines.into_iter().flatten().collect::<Vec<_>>().join("\n")
+}
+
+fn price_in_time(pipeline: &Pipeline) -> String {
+    let runs_each = |stage: &Stage| match stage.proof_method {
+        ProofMethod::FullAudit(auditors) => 1 + u64::from(auditors),
+        _ => 1,
+    };
+    let (mut runs, mut seconds) = (0, 0);
+    for stage in &pipeline.stages {
+        let of_stage = u64::from(stage.tasks) * runs_each(stage);
+        runs += of_stage;
+        seconds += of_stage * u64::from(stage.budget.map_or(0, |budget| budget.kernel_seconds));
+    }
+    // The sandbox's factors are those of a word count and of minimap2: see journal/wasi.md.
+    let repeats = runs as f64 / pipeline.task_count() as f64;
+    let attached =
+        ByteSize(pipeline.program.attachments.iter().map(|piece| piece.bytes).sum()).display().si();
+    format!(
+        "With the sandbox, expect {:.1} to {:.0} times the CPU of one native run, and more for code that is mostly floats. \
+         The fuel allows {} of desktop cores in all. Each worker fetches {attached} of modules and side inputs.",
+        1.4 * repeats,
+        4.0 * repeats,
+        if seconds < 7200 { format!("{seconds} seconds") } else { format!("{} hours", seconds / 3600) },
+    )
+}
+
+fn price_of_weight(pipeline: &Pipeline) -> Option<String> {
+    let needed = Some(pipeline.capacity_needed()).filter(|&needed| needed != Capacity::default())?;
+    let is_audited =
+        pipeline.stages.iter().any(|stage| matches!(stage.proof_method, ProofMethod::FullAudit(_)));
+    let audits = " Auditors are drawn from all accounts, and if one does not offer that, a notary runs the task. So unless \
+                  nearly all do, the notaries will run every unsealed task themselves.";
+    Some(format!(
+        "warning: only workers that offer to take {needed} can help.{}",
+        if is_audited { audits } else { "" }
+    ))
+}
+
+fn price_of_proof(user: &UserPipeline, accounts: u64) -> String {
     let audited =
         user.draft.stages.iter().filter(|stage| matches!(stage.proof_method, ProofMethod::FullAudit(_)));
     let audited: u64 = audited.map(|stage| u64::from(stage.tasks)).sum();

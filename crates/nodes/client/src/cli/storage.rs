@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use assay_api::{NewRetention, QuotaUsage};
 use assay_dataflow::JobId;
 use bytesize::ByteSize;
+use clap::builder::BoolishValueParser;
 use serde_json::json;
 
 use super::{output::Printer, show};
@@ -44,6 +45,9 @@ pub enum QuotaCommand {
         /// The most running jobs and unfinished uploads together, as in 3 or unlimited
         #[arg(long, value_name = "N", group = "limits", value_parser = parse_limit::<u32>)]
         jobs: Option<Limit<u32>>,
+        /// Whether their tasks may compute for up to an hour in 4 GiB, and not just for 10 minutes in 448 MiB. Notaries must be able to run such tasks too
+        #[arg(long, value_name = "yes|no", group = "limits", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+        heavy_tasks: Option<bool>,
     },
 }
 
@@ -58,12 +62,15 @@ fn parse_limit<T: std::str::FromStr>(text: &str) -> Result<Limit<T>, T::Err> {
 impl QuotaCommand {
     pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         let all = client.quotas().await?;
-        let Self::Set { name, bytes, jobs } = self else { return output.print(&all, quota_table(&all)) };
+        let Self::Set { name, bytes, jobs, heavy_tasks } = self else {
+            return output.print(&all, quota_table(&all));
+        };
         let unknown = || format!("no token that may submit is named \"{name}\"; see `assay token list`");
         let mut usage = all.into_iter().rfind(|usage| usage.quota.owner == name).with_context(unknown)?;
         let quota = &mut usage.quota;
         quota.bytes_max = bytes.map_or(quota.bytes_max, |Limit(bytes)| bytes.map(|bytes| bytes.0));
         quota.jobs_max = jobs.map_or(quota.jobs_max, |Limit(jobs)| jobs);
+        quota.heavy_tasks = heavy_tasks.unwrap_or(quota.heavy_tasks);
         client.set_quota(quota).await?;
         output.print(&usage, quota_table(std::slice::from_ref(&usage)))
     }
@@ -74,13 +81,14 @@ fn quota_table(all: &[QuotaUsage]) -> String {
     let row = |QuotaUsage { quota, bytes, jobs, uploads }: &QuotaUsage| {
         let bytes_max = quota.bytes_max.map_or("unlimited".into(), size);
         let jobs_max = quota.jobs_max.map_or("unlimited".into(), |jobs| jobs.to_string());
+        let tasks = if quota.heavy_tasks { "heavy" } else { "ordinary" };
         let uploads: Vec<_> = uploads.iter().map(JobId::to_string).collect();
         let uploads = if uploads.is_empty() { "-".into() } else { uploads.join(" ") };
-        format!("\n{}\t{}\t{bytes_max}\t{jobs}\t{jobs_max}\t{uploads}", quota.owner, size(*bytes))
+        format!("\n{}\t{}\t{bytes_max}\t{jobs}\t{jobs_max}\t{tasks}\t{uploads}", quota.owner, size(*bytes))
     };
     all.iter()
         .map(row)
-        .fold("OWNER\tSTORED\tQUOTA\tJOBS\tQUOTA\tUNFINISHED UPLOADS".into(), |text, row| text + &row)
+        .fold("OWNER\tSTORED\tQUOTA\tJOBS\tQUOTA\tTASKS\tUNFINISHED UPLOADS".into(), |text, row| text + &row)
 }
 
 #[derive(clap::Subcommand)]

@@ -74,7 +74,7 @@ pub(crate) fn validate_report(
             }
         }
         Report::Cores(cores) => *cores = CORES_MAX.min(*cores),
-        Report::Draining | Report::DiskLimit(_) => {}
+        Report::Draining | Report::DiskLimit(_) | Report::Offer(_) => {}
         Report::Saved(_) | Report::UplinkTimed { .. } | Report::LinkLimit(_) | Report::Summon { .. } => {
             _ = notary(roster, runner)?
         }
@@ -214,6 +214,7 @@ mod tests {
                 peer: peer(named),
                 cores: 1,
                 disk_bytes: 0,
+                offer: Default::default(),
                 running: vec![capability],
                 holding: vec![],
             };

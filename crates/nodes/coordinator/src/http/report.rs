@@ -103,9 +103,11 @@ fn missing_program(job: &Job, view: &View) -> Option<MissingProgram> {
         ("worker", view.fleet.workers, soft.able_workers),
     ];
     let (role, ..) = roles.into_iter().find(|&(_, online, able)| online > 0 && able == 0)?;
+    let needed = job.pipeline.capacity_needed();
     Some(MissingProgram {
         program: ProgramVersion::from(&job.pipeline.program).to_string(),
         role: role.into(),
+        offer_needed: (role == "worker" && needed != Default::default()).then(|| needed.to_string()),
     })
 }
 

@@ -38,10 +38,15 @@ pub async fn quotas(Reader(ledger): Reader) -> Json<Vec<QuotaUsage>> {
     // The root token's name is empty.
     let names: BTreeSet<&str> = submitters.map(|token| &*token.name).chain([""]).collect();
     let describe = |name: &str| {
-        let (ledger::Quota { bytes: bytes_max, jobs: jobs_max }, usage) =
+        let (ledger::Quota { bytes: bytes_max, jobs: jobs_max, heavy_tasks }, usage) =
             (ledger.quota(name), ledger.usage(name));
         QuotaUsage {
-            quota: Quota { owner: if name.is_empty() { "root" } else { name }.into(), bytes_max, jobs_max },
+            quota: Quota {
+                owner: if name.is_empty() { "root" } else { name }.into(),
+                bytes_max,
+                jobs_max,
+                heavy_tasks,
+            },
             bytes: usage.bytes,
             jobs: usage.jobs,
             uploads: ledger
@@ -57,7 +62,7 @@ pub async fn quotas(Reader(ledger): Reader) -> Json<Vec<QuotaUsage>> {
 /// Replace the limits of all tokens that have one name. Nothing that is stored already is deleted.
 #[utoipa::path(post, path = "/v1/quotas", tag = "admin", responses((status = OK)))]
 pub async fn set_quota(State(shared): Api, _: Operator, Json(new): Json<Quota>) -> JsonReply<()> {
-    let quota = ledger::Quota { bytes: new.bytes_max, jobs: new.jobs_max };
+    let quota = ledger::Quota { bytes: new.bytes_max, jobs: new.jobs_max, heavy_tasks: new.heavy_tasks };
     propose(&shared, Command::SetQuota { owner: new.owner, quota }).await?;
     Ok(Json(()))
 }

@@ -219,7 +219,14 @@ mod tests {
         let peer = Peer::open(RUNNER, vec![]);
         Up::Inventory(
             SESSION,
-            Box::new(Inventory { peer, cores: 1, disk_bytes: u64::MAX, running: vec![], holding: vec![] }),
+            Box::new(Inventory {
+                peer,
+                cores: 1,
+                disk_bytes: u64::MAX,
+                offer: Default::default(),
+                running: vec![],
+                holding: vec![],
+            }),
             Arc::new(Build::current([])),
         )
     }

@@ -276,6 +276,7 @@ impl Runner {
             peer: Peer::open(self.key.id(), Vec::new()),
             cores: 1,
             disk_bytes: u64::MAX,
+            offer: Default::default(),
             running: vec![],
             holding: vec![],
         }

@@ -83,7 +83,7 @@ async fn a_draining_runner_finishes_what_it_is_given_and_a_new_disk_limit_is_rep
     worker.runner.set_paused(false);
     assert_eq!(worker.report().await, Report::Cores(1));
 
-    worker.runner.set_limits(1, Limits::worker().memory_bytes, 1);
+    worker.runner.set_limits(1, Limits::worker().memory_bytes, 1, false);
     assert_eq!(worker.report().await, Report::DiskLimit(1));
     grid.assign(&worker, TaskId::new(0, 1), AttemptKind::Produce, &[grid.upload(1, &part(1))]);
     assert_eq!(worker.failure().await, FailureKind::DiskFull);

@@ -39,7 +39,7 @@ fn endless_loops_run_out_of_fuel_whatever_they_call() {
         let wasm = module(&format!("(loop $ever {work} (br $ever))"), "");
         assert_rejected(
             run("fuel = 100_000_000", &wasm, &[b"a", b"b"]),
-            "used all 100000000 units of its fuel",
+            "ran out of fuel: it had 100000000 units, or about 0.03 s",
         );
     }
 }
@@ -127,6 +127,9 @@ fn runners_reject_what_the_client_would_have_refused() {
     let mut greedy = bypass_client(module("", ""));
     greedy.draft.program.params = greedy.draft.program.params.replace("20000000000", "20000000000000000");
     assert_rejected(run_in(1 << 30, greedy, &[]), "fuel is over");
+    let mut modest = bypass_client(module("", ""));
+    modest.draft.stages[0].budget = None;
+    assert_rejected(run_in(1 << 30, modest, &[]), "must declare");
 }
 
 #[test]

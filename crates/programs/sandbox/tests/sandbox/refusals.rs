@@ -1,6 +1,6 @@
 //! What never becomes a job.
 
-use assay_dataflow::ProofMethod;
+use assay_dataflow::{Budget, ProofMethod};
 
 use super::*;
 
@@ -38,7 +38,7 @@ fn unfit_modules_are_refused() {
         (module("", &tangle), "too complex"),
         (module(&"(loop) ".repeat(3000), ""), "too complex"),
         (module("", &"(func)".repeat(9000)), "over 8192 functions"),
-        (module("", &format!(r#"(data "{}")"#, "x".repeat(1 << 20))), "over the limit"),
+        (vec![0; (64 << 20) + 1], "over the limit of 64 MiB"),
         (wat::parse_str("(module)").unwrap(), "export its memory"),
         (wat::parse_str(r#"(module (memory (export "memory") 1))"#).unwrap(), "no function run("),
         (b"\x7fELF".to_vec(), "not a WebAssembly module"),
@@ -79,11 +79,22 @@ fn unfit_keys_are_refused() {
         "not a WASI command",
     );
     assert_refused(&with("memory_mib = 0"), &wasm, 5, "starts with 1 MiB");
-    assert_refused(&with("memory_mib = 4096"), &wasm, 5, "memory_mib is over");
+    assert_refused(&with("memory_mib = 4097"), &wasm, 5, "memory_mib is over");
     assert_refused(&with(&format!("blake3 = '{}'", "0".repeat(64))), &wasm, 5, "not the one pinned");
     assert_refused(&ONE_STAGE.replace("m.wasm", "absent.wasm"), &wasm, 5, "build it first");
     assert_refused(&ONE_STAGE.replace("\"out\"", "'../out'"), &wasm, 5, "not a plain relative path");
     assert_refused(&ONE_STAGE.replace("\"lines\"", "{ record_bytes = 0 }"), &wasm, 2, "record_bytes");
+}
+
+#[test]
+fn a_stage_declares_its_fuel_in_seconds_and_what_a_large_module_takes_to_compile() {
+    let budget = |keys: &str, wasm: &[u8]| read(&format!("{ONE_STAGE}{keys}"), wasm).unwrap().draft.budget();
+    let (small, large) = (module("", ""), module("", &format!(r#"(data "{}")"#, "x".repeat(2 << 20))));
+    assert_eq!(budget("", &small), Budget { kernel_seconds: 5, seal_seconds: 0, memory_bytes: 64 << 20 });
+    assert_eq!(budget("", &large), Budget { kernel_seconds: 95, seal_seconds: 0, memory_bytes: 192 << 20 });
+    let most = "fuel = 14_400_000_000_000\nmemory_mib = 4096";
+    assert_eq!(budget(most, &small), Budget { seal_seconds: 0, ..Budget::MAX });
+    assert_refused(&format!("{ONE_STAGE}{most}"), &large, 5, "It would last 3690 s");
 }
 
 #[test]

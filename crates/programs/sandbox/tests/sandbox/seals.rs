@@ -7,7 +7,7 @@ use std::{
 
 use assay_dataflow::ProofMethod;
 use assay_program::{InputFile, Preemptor, Tally, TallyKey};
-use assay_sandbox::check;
+use assay_sandbox::{SealFlaw, check};
 
 use super::*;
 
@@ -79,7 +79,7 @@ fn a_kernel_can_reach_no_secret() {
 }
 
 #[test]
-fn a_seals_fuel_and_memory_are_not_its_authors_to_choose() {
+fn a_seal_gets_no_fuel_or_memory_that_its_stage_has_not_declared_for_it() {
     let generous = "fuel = 2_000_000_000_000\nmemory_mib = 1024";
     let fuel = |keys: &str, output: &[u8]| {
         let refusal = refusal(keys, "(loop $ever (br $ever))", &[output]);
@@ -88,6 +88,7 @@ fn a_seals_fuel_and_memory_are_not_its_authors_to_choose() {
     let least = fuel(generous, b"");
     assert!(least < 300_000_000);
     assert_eq!(fuel(generous, &[0; 1000]) - least, 1_000_000);
+    assert_eq!(fuel("seal_fuel = 123_456", b"") - least, 123_456);
     assert_eq!(
         fuel(&format!("side_inputs = [{:?}]", concat!(env!("CARGO_MANIFEST_DIR"), "/Cargo.toml")), b""),
         least
@@ -279,5 +280,21 @@ fn check_tells_of_a_seal_that_has_too_little_fuel_for_a_short_last_part() {
         report.short_part_refusal
     };
     assert_eq!(short_part_refusal(1000), None);
-    assert!(short_part_refusal(100_000_000).unwrap().contains("units of its fuel"));
+    assert!(short_part_refusal(100_000_000).unwrap().contains("ran out of fuel"));
+}
+
+#[test]
+fn check_does_not_call_a_seal_unsound_for_want_of_fuel_and_the_stage_can_give_it_more() {
+    let flaw = |keys: &str| {
+        let count_down = "(loop $again (br_if $again (local.tee $n (i32.sub (local.get $n) (i32.const 1)))))";
+        let seal = format!(
+            r#"(func (export "run_check") (param i32 i32 i32 i32) (local $n i32)
+                (local.set $n (i32.const 100_000_000)) {count_down})"#
+        );
+        let user = super::read(&format!("{ONE_STAGE}seal = 'check'\n{keys}"), &module("", &seal)).unwrap();
+        let lines = InputFile::new("lines", || Ok(Box::new(Cursor::new("a\n"))));
+        check(&Sandbox::for_author(|_| {}), &user, &[lines], (0, 0), 1).unwrap().remove(0).flaw
+    };
+    assert!(matches!(flaw(""), Some(SealFlaw::OutOfFuel { .. })));
+    assert!(flaw("seal_fuel = 400_000_000").is_none());
 }
