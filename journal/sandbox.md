@@ -6,7 +6,7 @@
   that would be expensive to compile, and never sign a fault of the machine.
 - **Result.** In 100 jobs with colluding liars, every root was right and no honest worker was convicted. A word count takes 1.37 times as long as native code,
   against an aim of 1.5. An older processor took 1.68, and was not measured again.
-- **Status.** Current, as amended by the last section. [user-seals.md](user-seals.md) runs users' seals in the same sandbox.
+- **Status.** Current, as amended by the last section, and by [wasi.md](wasi.md), which brings floats and larger modules. [user-seals.md](user-seals.md) runs users' seals in the same sandbox.
 
 **The problem.** A differing answer convicts. So it is not enough that a user's module cannot hurt a volunteer's PC:
 it must be unable to tell one honest PC from another, or its author could frame whoever runs it. wasmtime with floats

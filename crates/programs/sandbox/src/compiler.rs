@@ -8,7 +8,7 @@ use std::{
     sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
 };
 
-use assay_commitment::{Hash, Piece};
+use assay_commitment::{Piece, PieceRef};
 use assay_program::Fault;
 use wasmtime::{Config, Engine, InstancePre, Module, WasmFeatures};
 
@@ -23,6 +23,8 @@ use crate::{
 const HOST_STACK_BYTES: usize = 2 << 20;
 /// Every kernel and seal of the longest pipeline.
 const CACHED_MODULES_MAX: usize = 2 * assay_dataflow::STAGES_MAX;
+/// The largest kernel and its seal. Compiled, they take a few times as much.
+const CACHED_BYTES_MAX: u64 = 2 * admit::MODULE_BYTES_MAX;
 
 /// A module that is ready to be instantiated.
 pub struct CompiledModule {
@@ -39,7 +41,7 @@ pub struct Compiler(Mutex<ModuleCache>);
 struct ModuleCache {
     engine: Option<Engine>,
     /// The most recently used is last.
-    modules: VecDeque<(Hash, Arc<CacheSlot>)>,
+    modules: VecDeque<(PieceRef, Arc<CacheSlot>)>,
 }
 
 /// One module's place in the cache.
@@ -53,20 +55,20 @@ struct CacheSlot {
 impl Compiler {
     /// The module, if it is ready. This never waits for a compilation.
     pub fn cached(&self, module: &Piece) -> Option<Arc<CompiledModule>> {
-        lock(&self.0).slot(module.name().hash).compiled.get().cloned()
+        lock(&self.0).slot(module.name()).compiled.get().cloned()
     }
 
     pub fn compile(&self, module: &Piece) -> Result<Arc<CompiledModule>, Fault> {
-        self.once(module.name().hash, |engine| compile(engine, module))
+        self.once(module.name(), |engine| compile(engine, module))
     }
 
     fn once(
         &self,
-        hash: Hash,
+        name: PieceRef,
         compile: impl FnOnce(&Engine) -> Result<CompiledModule, Fault>,
     ) -> Result<Arc<CompiledModule>, Fault> {
         let engine = lock(&self.0).engine()?;
-        let slot = lock(&self.0).slot(hash);
+        let slot = lock(&self.0).slot(name);
         let _compiling = lock(&slot.compiling);
         if let Some(compiled) = slot.compiled.get() {
             return Ok(compiled.clone());
@@ -82,13 +84,15 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl ModuleCache {
-    fn slot(&mut self, hash: Hash) -> Arc<CacheSlot> {
-        let known = self.modules.iter().position(|(known, _)| *known == hash);
+    fn slot(&mut self, name: PieceRef) -> Arc<CacheSlot> {
+        let known = self.modules.iter().position(|(known, _)| *known == name);
         let slot = known.and_then(|at| self.modules.remove(at)).map(|(_, slot)| slot).unwrap_or_default();
-        if self.modules.len() == CACHED_MODULES_MAX {
+        self.modules.push_back((name, Arc::clone(&slot)));
+        while self.modules.len() > CACHED_MODULES_MAX
+            || self.modules.iter().map(|(name, _)| name.bytes).sum::<u64>() > CACHED_BYTES_MAX
+        {
             self.modules.pop_front();
         }
-        self.modules.push_back((hash, Arc::clone(&slot)));
         slot
     }
 
@@ -134,7 +138,7 @@ mod tests {
     fn a_module_that_is_slow_to_compile_holds_up_no_other_and_is_compiled_once() {
         let (compiler, module) =
             (&Compiler::default(), &Piece::from_bytes(&include_bytes!("self_test/mix.wasm")[..]));
-        let (slow, (other_is_done, done)) = (Hash([0; 32]), mpsc::channel());
+        let (slow, (other_is_done, done)) = (Piece::from_bytes(Vec::new()).name(), mpsc::channel());
         thread::scope(|scope| {
             let outlasting_another = |engine: &Engine| {
                 scope.spawn(move || other_is_done.send(compiler.compile(module).is_ok()));

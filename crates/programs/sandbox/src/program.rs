@@ -19,13 +19,13 @@ use crate::{
     admit,
     compiler::{CompiledModule, Compiler},
     cut,
-    fault::rejected,
+    fault::{OUT_OF_FUEL, rejected},
     guest::Guest,
     interrupt::Interrupts,
     log::{GuestLog, LogHandler},
     memory::GuestMemoryLimit,
     params::{EntryPoint, KernelParams, NAME, SandboxParams, VERSION},
-    streams::{Inputs, Outputs},
+    streams::{Inputs, Outputs, total_bytes},
     wasi::{self, Process},
 };
 
@@ -208,7 +208,13 @@ impl Program for LoadedPipeline {
         let (module, arguments) = (&*self.compile(&entry)?, self.arguments(task, inputs.len()));
         let guest = Guest { module, function: &entry.function, arguments, fuel: kernel.fuel };
         let host = self.host(&entry, (task, arguments), inputs, role, workspace.memory_bytes);
-        let finished = guest.run_kernel(host, batches, output)?;
+        let finished = guest.run_kernel(host, batches, output).map_err(|fault| match fault {
+            Fault::Rejected(why) if why.contains(OUT_OF_FUEL) => Fault::Rejected(format!(
+                "{why}. Raise `fuel`, or give a task less than its {} bytes of input, with more `tasks` and smaller `part_bytes`",
+                total_bytes(inputs)
+            )),
+            other => other,
+        })?;
         if self.is_on_authors_machine() {
             let mut peaks = self.sandbox.peaks.lock().unwrap();
             let Usage { fuel, memory_bytes } = peaks.entry(task.stage).or_default();
