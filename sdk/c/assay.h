@@ -41,7 +41,9 @@ ASSAY_IMPORT("log") void assay_log(const char *line, uint32_t bytes);
 
 // In a kernel, fails the job, with a reason for its owner. In a seal, refuses what it was shown.
 ASSAY_IMPORT("reject") _Noreturn void assay_reject(const char *reason, uint32_t bytes);
-#define REJECT(literal) assay_reject(literal, sizeof literal - 1)
+// The mark before the text lets `assay pipeline check` list the refusals that no lie has reached.
+#define ASSAY_MARK "assay-refusal:"
+#define REJECT(literal) assay_reject(&(ASSAY_MARK literal)[sizeof ASSAY_MARK - 1], sizeof literal - 1)
 
 // ---- Seals. Notaries run them. They cannot write, and they accept by returning.
 

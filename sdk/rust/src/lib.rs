@@ -1,4 +1,4 @@
-//! Kernels and seals for assay pipelines. `docs/pipelines.md` is the guide, and `template/` is a place to start.
+//! Kernels and seals for assay pipelines. `docs/pipelines.md` is the guide, and `assay pipeline new` writes a place to start.
 //!
 //! Build with `--target wasm32-unknown-unknown`. The standard library works, but for threads,
 //! clocks and files. An error that a function returns, or a panic, becomes the reason why its task is rejected.
@@ -24,6 +24,23 @@ macro_rules! kernels {
 #[macro_export]
 macro_rules! seals {
     ($($name:ident),+ $(,)?) => { $($crate::export!($name, $crate::Seal);)+ };
+}
+
+/// Returns an error unless the condition holds. Write each test of a seal with this: `assay pipeline check` then names the
+/// ones that no lie has reached, which it finds by the mark before their text.
+#[macro_export]
+macro_rules! require {
+    ($condition:expr, $reason:literal $(,)?) => {
+        if !$condition {
+            return Err($crate::unmark(concat!("assay-refusal:", $reason, "\0")).into());
+        }
+    };
+}
+
+#[doc(hidden)]
+pub fn unmark(marked: &str) -> &str {
+    // Otherwise the compiler may copy the text into the code, and leave the mark out of the module.
+    &std::hint::black_box(marked)["assay-refusal:".len()..marked.len() - 1]
 }
 
 /// Logs a formatted line. `assay reference` shows every line; a job that fails on the grid shows the last three.

@@ -13,6 +13,7 @@ mod show;
 mod sign_up;
 mod storage;
 mod submit;
+mod templates;
 
 use std::sync::Arc;
 
@@ -29,7 +30,7 @@ pub enum Command {
     Result(result::Command),
     /// Compute a job's result on this machine, with no grid
     Reference(result::Reference),
-    /// Try out a pipeline of your own, offline
+    /// Start a pipeline of your own, and try it out offline
     #[command(subcommand)]
     Pipeline(pipeline::Command),
     /// Check the grid's servers and workers, finish an upgrade, or force a recovery

@@ -1,18 +1,23 @@
 //! Trying a pipeline's seals before the grid relies on them.
 //!
 //! A seal must accept the kernel's output and nothing else. The first half can be tested outright. The second cannot,
-//! so this does what a liar might: it changes honest outputs in many small ways, and reports any change that passes.
-//! Finding none proves nothing.
+//! so this does what a liar might, and reports any lie that passes. Finding none proves nothing.
+//!
+//! Lies come from two sources. *Mutations* are small blind changes to an honest output. They almost never fit together as
+//! a wrong answer with a matching witness does, so the author can also supply *cheats*: kernels that lie on purpose. A
+//! stage with a witness does not pass without one.
 
 mod mutation;
+mod refusals;
 
 use std::{
+    collections::BTreeSet,
     io::BufReader,
     time::{Duration, Instant},
 };
 
 use assay_commitment::Piece;
-use assay_dataflow::{ProofMethod, TaskId};
+use assay_dataflow::{Extra, ProofMethod, TaskId};
 use assay_program::{Fault, InputFile, Seal, Tally, TallyKey, in_parallel};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::Serialize;
@@ -21,8 +26,9 @@ use self::mutation::mutate;
 use crate::{
     ReferenceError, Sandbox, UserPipeline,
     cut::first_record,
-    fault::OUT_OF_FUEL,
-    params::{SandboxParams, in_seconds},
+    fault::{OUT_OF_FUEL, local},
+    params::{EntryPoint, SandboxParams, SealFunction, in_seconds},
+    program::LoadedPipeline,
     reference::LocalRun,
 };
 
@@ -43,6 +49,10 @@ pub struct StageReport {
     pub seal_seconds: f64,
     /// How many mutated outputs the seal refused.
     pub mutations_refused: u32,
+    /// How many false outputs of the stage's cheats it refused.
+    pub cheats_refused: u32,
+    /// The seal's reasons to refuse that no lie made it give. Those of its tests could be wrong, and nothing would show.
+    pub refusals_unreached: Vec<String>,
     /// The first sign that the seal is unsound.
     pub flaw: Option<SealFlaw>,
     /// Why the seal refuses an input part of one record, if it does. Any input may end in so short a part, and a short
@@ -59,7 +69,7 @@ pub struct Share {
     pub limit: f64,
 }
 
-/// Evidence that a seal is unsound, or cannot finish.
+/// Evidence that a seal is unsound, cannot finish, or was not put to the test.
 #[derive(Debug, Serialize, thiserror::Error)]
 #[serde(tag = "kind", rename_all = "kebab-case")]
 pub enum SealFlaw {
@@ -84,10 +94,23 @@ pub enum SealFlaw {
     AcceptsFalse {
         /// The task's index in its stage.
         task: u32,
-        /// How the output was changed, with the bytes around the change.
+        /// How the output was changed, or by which cheat, with the bytes around the change.
         mutation: String,
     },
-    /// A liar could make the job fail, and not be found.
+    /// No mutation makes a witness fit a wrong answer, so the seal could check nothing and refuse them all.
+    #[error(
+        "its seal reads a witness, and random changes cannot test that. Write a kernel that gives a wrong answer with a \
+         witness to match, and name it in the stage's `cheats`"
+    )]
+    NeedsCheat,
+    /// A cheat that does not lie tests nothing.
+    #[error("the cheat {cheat} told no lie on this input: {cause}")]
+    IdleCheat {
+        /// Its name.
+        cheat: String,
+        /// What it did instead.
+        cause: String,
+    },
     #[error(
         "the next stage's `implies` accepts a false output of task {task}, which spoils its reader: {mutation}"
     )]
@@ -102,7 +125,7 @@ pub enum SealFlaw {
 }
 
 /// Runs a pipeline on `files`, which should be small, and tries each seal on every honest output and on `mutations`
-/// false ones. The same `seed` gives the same key and mutations.
+/// false ones, and on what its cheats write. The same `seed` gives the same key and mutations.
 pub fn check(
     sandbox: &Sandbox,
     user: &UserPipeline,
@@ -128,13 +151,16 @@ pub fn check(
             kernel_seconds: times.iter().sum::<Duration>().as_secs_f64(),
             seal_seconds: 0.0,
             mutations_refused: 0,
+            cheats_refused: 0,
+            refusals_unreached: Vec::new(),
             flaw: None,
             short_part_refusal: None,
         });
     }
     let Some(seal) = run.program.seal() else { return Ok(reports) };
     let key = TallyKey::new(StdRng::seed_from_u64(seed).random());
-    let mut trial = Trial { run: &run, seal, key, threads, seed, implied: Vec::new() };
+    let modules = sandbox.load_pipeline(&run.pipeline, &user.attachments)?;
+    let mut trial = Trial { run: &run, user, modules, seal, key, threads, seed, implied: Vec::new() };
     for (at, report) in (0..).zip(&mut reports).filter(|(_, report)| report.sealed) {
         match trial.stage(at, mutations, report) {
             Ok(()) => {}
@@ -157,6 +183,8 @@ fn timed<T, E>(work: impl FnOnce() -> Result<T, E>) -> Result<(T, Duration), E> 
 /// One test of a pipeline's seals. It does what the notaries would, with honest outputs and with false ones.
 struct Trial<'a> {
     run: &'a LocalRun<'a>,
+    user: &'a UserPipeline,
+    modules: LoadedPipeline,
     seal: &'a dyn Seal,
     key: TallyKey,
     threads: usize,
@@ -193,11 +221,34 @@ impl Trial<'_> {
         report.seal_seconds = accepted.iter().map(|(_, _, took)| took.as_secs_f64()).sum();
         let (honest, implied): (Vec<_>, _) =
             accepted.into_iter().map(|(task, implied, _)| (task, implied)).unzip();
-        let refused = in_parallel(mutations, self.threads, |number| self.refuse_a_lie(&honest, number))?;
-        report.mutations_refused = refused.into_iter().map(u32::from).sum();
+        let mutated = in_parallel(mutations, self.threads, |number| self.try_mutation(&honest, number))?;
+        let mut reasons: Vec<_> = mutated.into_iter().flatten().collect();
+        report.mutations_refused = reasons.len() as u32;
+        let cheats = &self.user.cheats[usize::from(stage)];
+        for cheat in cheats {
+            reasons.extend(self.try_cheat(&honest, cheat)?);
+        }
+        report.cheats_refused = reasons.len() as u32 - report.mutations_refused;
+        if cheats.is_empty() && self.run.pipeline.stage(stage).extras.contains(&Extra::Witness) {
+            return Err(TrialError::SealFlaw(SealFlaw::NeedsCheat));
+        }
+        let is_unreached =
+            |refusal: &String| !reasons.iter().any(|reason| reason.ends_with(&format!(": {refusal}")));
+        report.refusals_unreached = self.refusals(stage)?.into_iter().filter(is_unreached).collect();
         report.short_part_refusal = self.refusal_of_short_part(&honest)?;
         self.implied = implied;
         Ok(())
+    }
+
+    /// The refusals of the function that judges this stage's outputs.
+    fn refusals(&self, stage: u8) -> Result<BTreeSet<String>, Fault> {
+        let own = |function| self.modules.kernel(stage).seal_entry(function);
+        let next = || {
+            self.modules.kernel(self.run.pipeline.consumer_stage(stage)?).seal_entry(SealFunction::Implies)
+        };
+        let judge =
+            own(SealFunction::Check).or(own(SealFunction::Tally)).or_else(next).expect("the stage is sealed");
+        refusals::reachable(&self.user.attachments[judge.module].to_bytes()?, &judge.function).map_err(local)
     }
 
     /// If notaries tally this stage's input during the upload, shows the seal the first record as a part of its own.
@@ -286,19 +337,69 @@ impl Trial<'_> {
         if tallied.tally == expected[0] { Ok(tallied.implied) } else { differ("it".into()) }
     }
 
-    /// Makes up a lie, which the seal must refuse. Returns false if the lie turned out to be harmless, or none at all.
-    fn refuse_a_lie(&self, all: &[HonestTask], number: u32) -> Result<bool, TrialError> {
+    /// Makes up a lie, and returns why the seal refused it. `None` if the lie turned out to be harmless, or none at all.
+    fn try_mutation(&self, all: &[HonestTask], number: u32) -> Result<Option<String>, TrialError> {
         let rng = &mut StdRng::seed_from_u64(self.seed ^ u64::from(number) << 32);
         let (honest, other) = (&all[rng.random_range(..all.len())], &all[rng.random_range(..all.len())]);
         let (task, pipeline) = (honest.task, &self.run.pipeline);
         let vouched_for =
             (0..pipeline.pieces(task)).filter(|&piece| !pipeline.is_witness(task, piece)).count();
         let Some((lie, mutation)) = mutate(&honest.output, vouched_for, &other.output, number, rng)? else {
-            return Ok(false);
+            return Ok(None);
         };
+        self.refuse(honest, &lie, mutation)
+    }
+
+    /// Runs a cheat in place of each task's kernel, and returns why the seal refused each lie that it told.
+    fn try_cheat(&self, all: &[HonestTask], cheat: &EntryPoint) -> Result<Vec<String>, TrialError> {
+        let outputs = in_parallel(all.len() as u32, self.threads, |index| {
+            let HonestTask { task, inputs, output, .. } = &all[index as usize];
+            let mut written = vec![Vec::new(); output.len()];
+            match self.modules.run_as(cheat, *task, inputs, &mut written, &self.run.workspace()) {
+                Ok(()) => Ok(Ok(written.into_iter().map(Piece::from_bytes).collect::<Vec<_>>())),
+                Err(Fault::Rejected(cause)) => Ok(Err(cause)),
+                Err(local) => Err(local),
+            }
+        })?;
+        let (mut reasons, mut cause) = (Vec::new(), "it wrote what the kernel does, or as good".to_owned());
+        for (honest, output) in all.iter().zip(outputs) {
+            let Ok(lie) = output.map_err(|failure| cause = failure) else { continue };
+            if let Some(change) = self.first_change(honest, &lie)? {
+                reasons.extend(self.refuse(
+                    honest,
+                    &lie,
+                    format!("the cheat {} wrote it, and {change}", cheat.function),
+                )?);
+            }
+        }
+        if reasons.is_empty() {
+            return Err(TrialError::SealFlaw(SealFlaw::IdleCheat { cheat: cheat.function.clone(), cause }));
+        }
+        Ok(reasons)
+    }
+
+    /// Another witness for the right answer is no change.
+    fn first_change(&self, honest: &HonestTask, lie: &[Piece]) -> Result<Option<String>, Fault> {
+        for (at, (honest_piece, piece)) in (0..).zip(honest.output.iter().zip(lie)) {
+            if honest_piece.name() != piece.name() && !self.run.pipeline.is_witness(honest.task, at) {
+                let difference = mutation::difference(&honest_piece.to_bytes()?, &piece.to_bytes()?);
+                return Ok(Some(format!("output {at} differs\n{difference}")));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Shows the seal a lie, and returns why it refused. `None` if the lie was a mapper's, and changes nothing.
+    fn refuse(
+        &self,
+        honest: &HonestTask,
+        lie: &[Piece],
+        mutation: String,
+    ) -> Result<Option<String>, TrialError> {
+        let (task, pipeline) = (honest.task, &self.run.pipeline);
         let is_changed = |at: usize| lie[at].name() != honest.output[at].name();
-        match self.examine(honest, &lie, is_changed) {
-            Err(Fault::Rejected(_)) => Ok(true),
+        match self.examine(honest, lie, is_changed) {
+            Err(Fault::Rejected(reason)) => Ok(Some(reason)),
             Err(local) => Err(local.into()),
             Ok(_) if !self.is_sealed_by_next(task) => {
                 Err(TrialError::SealFlaw(SealFlaw::AcceptsFalse { task: task.index, mutation }))
@@ -309,7 +410,7 @@ impl Trial<'_> {
                         return Err(TrialError::SealFlaw(SealFlaw::HidesLiar { task: task.index, mutation }));
                     }
                 }
-                Ok(false)
+                Ok(None)
             }
         }
     }

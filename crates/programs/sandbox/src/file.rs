@@ -17,7 +17,10 @@ use toml::Spanned;
 
 use crate::{
     admit::{self, Exports},
-    params::{CommandLine, FUEL_PER_SECOND, InputSettings, KernelParams, SandboxParams, SealCode, SealKind},
+    params::{
+        CommandLine, EntryPoint, FUEL_PER_SECOND, InputSettings, KernelParams, SandboxParams, SealCode,
+        SealKind,
+    },
     side,
 };
 
@@ -39,6 +42,8 @@ pub struct UserPipeline {
     pub part_bytes: usize,
     /// How many accounts must repeat each task that has no seal, to bring the job under its risk.
     pub auditors: u8,
+    /// For each stage, the kernels that lie on purpose. Only `assay pipeline check` runs them.
+    pub(crate) cheats: Vec<Vec<EntryPoint>>,
 }
 
 /// A mistake in a pipeline file, or in a module or side input that it names.
@@ -95,6 +100,9 @@ struct StageEntry {
     /// Whether the kernel has one more output, which only its seal reads.
     #[serde(default)]
     witness: bool,
+    /// Kernels that the seal must refuse, in `module` or `seal_module`.
+    #[serde(default)]
+    cheats: Vec<String>,
 }
 
 /// What a pipeline's stages need besides the input, each only once.
@@ -134,10 +142,8 @@ impl PipelineParser<'_> {
             self.kernel(entry.get_ref(), input, &mut attachments)
                 .map_err(|cause| self.refuse_stage(entry, cause))
         };
-        let params = SandboxParams {
-            input: input.clone(),
-            kernels: entries.iter().map(&mut kernel).collect::<Result<_, _>>()?,
-        };
+        let (kernels, cheats) = entries.iter().map(&mut kernel).collect::<Result<_, _>>()?;
+        let params = SandboxParams { input: input.clone(), kernels };
         let Attachments { pieces: attachments, files: program_files, .. } = attachments;
         let program = params.program(attachments.iter().map(Piece::name).collect());
 
@@ -168,6 +174,7 @@ impl PipelineParser<'_> {
             program_files,
             part_bytes: input.part_bytes as usize,
             auditors,
+            cheats,
         })
     }
 
@@ -204,16 +211,19 @@ impl PipelineParser<'_> {
             .collect())
     }
 
-    /// Checks a stage's modules, and adds them and its side inputs to `attachments`.
+    /// Checks a stage's modules, and adds them and its side inputs to `attachments`. Also returns its cheats.
     fn kernel(
         &self,
         entry: &StageEntry,
         input: &InputSettings,
         attachments: &mut Attachments,
-    ) -> Result<KernelParams, String> {
+    ) -> Result<(KernelParams, Vec<EntryPoint>), String> {
         if entry.seal.is_none() && (entry.seal_module.is_some() || entry.seal_fuel.is_some() || entry.witness)
         {
             return Err("seal_module, seal_fuel and witness need a seal".into());
+        }
+        if entry.seal.is_none() && !entry.cheats.is_empty() {
+            return Err("has cheats, but no seal to try them on".into());
         }
         if entry.seal == Some(SealKind::Next) && entry.witness {
             return Err("nothing would read its witness".into());
@@ -247,7 +257,14 @@ impl PipelineParser<'_> {
                 if called.module == module { (path, &exports) } else { (seal_path, &seal_exports) };
             exports.check(&called).map_err(|cause| format!("{}: {cause}", path.display()))?;
         }
-        Ok(kernel)
+        let cheat = |function: &String| {
+            let at = |module| EntryPoint { module, function: function.clone(), ..kernel.entry() };
+            let in_seal_module = || seal_exports.check(&at(seal_module)).map(|()| at(seal_module));
+            let found = exports.check(&at(module)).map(|()| at(module)).or_else(|_| in_seal_module());
+            found.map_err(|cause| format!("{}: {cause}", seal_path.display()))
+        };
+        let cheats = entry.cheats.iter().map(cheat).collect::<Result<_, _>>()?;
+        Ok((kernel, cheats))
     }
 
     /// Admits a module. Returns its place among the attachments.

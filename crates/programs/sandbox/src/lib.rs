@@ -15,7 +15,7 @@
 //! Work is measured in *fuel*: a unit is about one WebAssembly instruction, and every host counts the same.
 //!
 //! A stage may also bring a seal, which notaries run in the same sandbox (`seal`), and which its author can try out
-//! on mutated outputs first ([`check()`]).
+//! on false outputs first ([`check()`]).
 
 #![warn(missing_docs)]
 

@@ -54,6 +54,24 @@ impl Sandbox {
         Self { author: Some(Arc::new(show)), ..Self::default() }
     }
 
+    pub(crate) fn load_pipeline(
+        &self,
+        pipeline: &Pipeline,
+        attachments: &[Piece],
+    ) -> Result<LoadedPipeline, Fault> {
+        let params = params_of(pipeline)?;
+        if !attachments.iter().map(Piece::name).eq(pipeline.program.attachments.iter().copied()) {
+            return Err(io::Error::other("these are not the modules that the job pins").into());
+        }
+        Ok(LoadedPipeline {
+            sandbox: self.clone(),
+            params: Arc::new(params),
+            pipeline: Arc::new(pipeline.clone()),
+            attachments: attachments.into(),
+            preemptor: None,
+        })
+    }
+
     pub(crate) fn peak(&self, stage: u8) -> Usage {
         self.peaks.lock().unwrap().get(&stage).copied().unwrap_or_default()
     }
@@ -72,17 +90,7 @@ impl Catalog for Sandbox {
     }
 
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
-        let params = params_of(pipeline)?;
-        if !attachments.iter().map(Piece::name).eq(pipeline.program.attachments.iter().copied()) {
-            return Err(io::Error::other("these are not the modules that the job pins").into());
-        }
-        Ok(Arc::new(LoadedPipeline {
-            sandbox: self.clone(),
-            params: Arc::new(params),
-            pipeline: Arc::new(pipeline.clone()),
-            attachments: attachments.into(),
-            preemptor: None,
-        }))
+        Ok(Arc::new(self.load_pipeline(pipeline, attachments)?))
     }
 
     fn validate(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
@@ -146,6 +154,37 @@ impl LoadedPipeline {
         Ok(module)
     }
 
+    /// Runs `entry` as the kernel of `task`.
+    pub fn run_as(
+        &self,
+        entry: &EntryPoint,
+        task: TaskId,
+        inputs: &[Piece],
+        output: &mut dyn Sink,
+        workspace: &Workspace,
+    ) -> Result<(), Fault> {
+        let (kernel, bytes_max) = (self.kernel(task.stage), self.pipeline.stage(task.stage).output_bytes_max);
+        let (to_sink, batches) = mpsc::sync_channel(BATCHES_QUEUED_MAX);
+        let role = GuestRole::Kernel(Outputs::new(self.pipeline.pieces(task), bytes_max, to_sink));
+        let (module, arguments) = (&*self.compile(entry)?, self.arguments(task, inputs.len()));
+        let guest = Guest { module, function: &entry.function, arguments, fuel: kernel.fuel };
+        let host = self.host(entry, (task, arguments), inputs, role, workspace.memory_bytes);
+        let finished = guest.run_kernel(host, batches, output).map_err(|fault| match fault {
+            Fault::Rejected(why) if why.contains(OUT_OF_FUEL) => Fault::Rejected(format!(
+                "{why}. Raise `fuel`, or give a task less than its {} bytes of input, with more `tasks` and smaller `part_bytes`",
+                total_bytes(inputs)
+            )),
+            other => other,
+        })?;
+        if self.is_on_authors_machine() {
+            let mut peaks = self.sandbox.peaks.lock().unwrap();
+            let Usage { fuel, memory_bytes } = peaks.entry(task.stage).or_default();
+            *fuel = (kernel.fuel - finished.fuel_left).max(*fuel);
+            *memory_bytes = finished.memory_bytes.max(*memory_bytes);
+        }
+        Ok(())
+    }
+
     /// What `entry` sees when it is called for `task`, with these [arguments](Self::arguments).
     pub fn host(
         &self,
@@ -202,26 +241,7 @@ impl Program for LoadedPipeline {
         output: &mut dyn Sink,
         workspace: &Workspace,
     ) -> Result<(), Fault> {
-        let (kernel, bytes_max) = (self.kernel(task.stage), self.pipeline.stage(task.stage).output_bytes_max);
-        let (entry, (to_sink, batches)) = (kernel.entry(), mpsc::sync_channel(BATCHES_QUEUED_MAX));
-        let role = GuestRole::Kernel(Outputs::new(self.pipeline.pieces(task), bytes_max, to_sink));
-        let (module, arguments) = (&*self.compile(&entry)?, self.arguments(task, inputs.len()));
-        let guest = Guest { module, function: &entry.function, arguments, fuel: kernel.fuel };
-        let host = self.host(&entry, (task, arguments), inputs, role, workspace.memory_bytes);
-        let finished = guest.run_kernel(host, batches, output).map_err(|fault| match fault {
-            Fault::Rejected(why) if why.contains(OUT_OF_FUEL) => Fault::Rejected(format!(
-                "{why}. Raise `fuel`, or give a task less than its {} bytes of input, with more `tasks` and smaller `part_bytes`",
-                total_bytes(inputs)
-            )),
-            other => other,
-        })?;
-        if self.is_on_authors_machine() {
-            let mut peaks = self.sandbox.peaks.lock().unwrap();
-            let Usage { fuel, memory_bytes } = peaks.entry(task.stage).or_default();
-            *fuel = (kernel.fuel - finished.fuel_left).max(*fuel);
-            *memory_bytes = finished.memory_bytes.max(*memory_bytes);
-        }
-        Ok(())
+        self.run_as(&self.kernel(task.stage).entry(), task, inputs, output, workspace)
     }
 
     fn seal(&self) -> Option<&dyn Seal> {

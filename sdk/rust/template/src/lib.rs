@@ -8,9 +8,9 @@ use std::{
     io::{BufRead, Write},
 };
 
-use assay_sdk::{Kernel, Result, Seal, Task, log};
+use assay_sdk::{Kernel, Result, Seal, Task, log, require};
 
-assay_sdk::kernels!(count, sum);
+assay_sdk::kernels!(count, sum, count_lazily);
 assay_sdk::seals!(count_implies, count_tally, sum_implies, sum_tally);
 
 type Table = BTreeMap<String, u64>;
@@ -29,6 +29,12 @@ fn sum(kernel: &Kernel) -> Result {
         }
     }
     Ok(kernel.output(0).write_all(spell(&table).as_bytes())?)
+}
+
+/// A cheat, which only `assay pipeline check` runs: it skips the work, and writes a table that looks right.
+fn count_lazily(kernel: &Kernel) -> Result {
+    let guess = kernel.side_input(0).lines().map(|barcode| Ok((barcode?, 1))).collect::<Result<Table>>()?;
+    Ok(kernel.output(0).write_all(spell(&guess).as_bytes())?)
 }
 
 fn count_implies(seal: &Seal) -> Result {
@@ -83,9 +89,6 @@ fn read_table(input: impl BufRead) -> Result<Table> {
         let (barcode, reads) = line.rsplit_once('\t').ok_or("a line has no tab")?;
         table.insert(barcode.into(), reads.parse()?);
     }
-    if spell(&table) == text {
-        Ok(table)
-    } else {
-        Err("the table is not spelled as the kernels spell it".into())
-    }
+    require!(spell(&table) == text, "the table is not spelled as the kernels spell it");
+    Ok(table)
 }

@@ -8,6 +8,7 @@
 mod acme;
 mod alerts;
 mod changes;
+mod cheats;
 mod checksums;
 mod client;
 mod commands;

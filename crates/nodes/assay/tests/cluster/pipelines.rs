@@ -213,13 +213,10 @@ fn without_audits_the_same_liars_spoil_the_result() {
 #[test]
 fn the_rust_template_reads_fastq_and_a_side_input_and_a_panic_reaches_its_author() {
     let (cluster, dir) = (cluster("--workers 2"), tempfile::tempdir().unwrap());
-    let template = dir.path().join("rust/template");
-    Command::new("cp")
-        .arg("-r")
-        .arg(Path::new(BUILD).parent().unwrap().with_file_name("rust"))
-        .arg(dir.path())
-        .succeed()
-        .unwrap();
+    let template = dir.path().join("mine");
+    assay().command(["pipeline", "new"]).arg(&template).succeed().unwrap();
+    let again = assay().command(["pipeline", "new"]).arg(&template).succeed().unwrap_err();
+    assert!(again.to_string().contains("is not empty"), "{again}");
     let mut cargo = Command::new(env!("CARGO"));
     cargo
         .args(["build", "--release", "--target-dir", "target"])
@@ -243,7 +240,8 @@ fn the_rust_template_reads_fastq_and_a_side_input_and_a_panic_reaches_its_author
     fs::write(template.join("barcodes.txt"), "").unwrap();
     let refusal = cluster.submit(["--pipeline".as_ref(), &*args[0], &*args[1]]).unwrap_err().to_string();
     assert!(refusal.contains("`assay pipeline check` shows why") && !refusal.contains("empty"), "{refusal}");
-    fs::write(&args[0], fs::read_to_string(&args[0]).unwrap().replace("seal = \"tally\"", "")).unwrap();
+    let unsealed = fs::read_to_string(&args[0]).unwrap().replace("seal =", "#").replace("cheats =", "#");
+    fs::write(&args[0], unsealed).unwrap();
     let failure = run().failure.unwrap();
     assert!(
         failure.contains("src/lib.rs:") && failure.contains("the list of barcodes is empty"),

@@ -9,12 +9,14 @@ use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use serde_json::json;
 
-use super::{UsageError, output::Printer};
+use super::{UsageError, output::Printer, templates::NewArgs};
 use crate::LocalFile;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Try a pipeline's seals on honest outputs and on many false ones. Exit 1 if one is unsound
+    /// Write a pipeline to a new folder: one to run as it is, or to start your own from
+    New(NewArgs),
+    /// Try a pipeline's seals on honest outputs and on many false ones. Exit 1 if one is unsound, or cannot be tested
     Check(CheckArgs),
 }
 
@@ -38,7 +40,16 @@ pub struct CheckArgs {
 
 impl Command {
     pub(super) fn run(self) -> anyhow::Result<()> {
-        let Self::Check(CheckArgs { pipeline, files, mutations, seed, output }) = self;
+        match self {
+            Self::New(new) => new.run(),
+            Self::Check(check) => check.run(),
+        }
+    }
+}
+
+impl CheckArgs {
+    fn run(self) -> anyhow::Result<()> {
+        let Self { pipeline, files, mutations, seed, output } = self;
         let user = UserPipeline::read(&pipeline, Risk::default())?;
         let open = |path: &PathBuf| Ok(LocalFile::inspect(path)?.counted(&ProgressBar::hidden()));
         let files = files.iter().map(open).collect::<anyhow::Result<Vec<_>>>()?;
@@ -47,17 +58,29 @@ impl Command {
         let flaw = stages.iter().find_map(|stage| Some((&stage.stage, stage.flaw.as_ref()?)));
         output.print(&json!({ "flawed": flaw.is_some(), "stages": stages }), table(&stages))?;
         stages.iter().for_each(warn_of_short_parts);
+        stages.iter().for_each(warn_of_unreached_refusals);
         match flaw {
             Some((stage, flaw)) => {
                 bail!(
                     "stage \"{stage}\": {flaw}\ndocs/pipelines.md lists what a seal must do, and what fuel it gets."
                 )
             }
+            None if stages.iter().any(|stage| !stage.refusals_unreached.is_empty()) => eprintln!(
+                "No lie passed, but those tests were never tried. Write a kernel that only such a test can catch, and \
+                 name it in the stage's `cheats`."
+            ),
             None => {
                 eprintln!("No flaw was found. That is no proof: docs/pipelines.md lists what a seal must do.")
             }
         }
         Ok(())
+    }
+}
+
+fn warn_of_unreached_refusals(report: &StageReport) {
+    if !report.refusals_unreached.is_empty() {
+        let list: String = report.refusals_unreached.iter().map(|refusal| format!("\n  {refusal}")).collect();
+        eprintln!("warning: stage \"{}\": no lie reached these refusals of the seal:{list}", report.stage);
     }
 }
 
@@ -79,8 +102,12 @@ fn table(stages: &[StageReport]) -> String {
         let seal = match (stage.sealed, &stage.flaw) {
             (false, _) => "none\t".into(),
             (true, Some(SealFlaw::OutOfFuel { .. })) => "OUT OF FUEL\t".into(),
+            (true, Some(SealFlaw::NeedsCheat | SealFlaw::IdleCheat { .. })) => "UNTESTED\t".into(),
             (true, Some(_)) => "UNSOUND\t".into(),
-            (true, None) => format!("{:.2} s\t{}", stage.seal_seconds, stage.mutations_refused),
+            (true, None) => format!(
+                "{:.2} s\t{} random, {} by cheats",
+                stage.seal_seconds, stage.mutations_refused, stage.cheats_refused
+            ),
         };
         let limits = format!(
             "{:.2} of {} s\t{:.0} of {} MiB",

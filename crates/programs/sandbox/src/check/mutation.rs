@@ -72,7 +72,7 @@ pub fn mutate(
 }
 
 /// The bytes around the first that differs.
-fn difference(before: &[u8], after: &[u8]) -> String {
+pub fn difference(before: &[u8], after: &[u8]) -> String {
     let first = before.iter().zip(after).take_while(|(a, b)| a == b).count();
     let start = first.saturating_sub(CONTEXT_BYTES);
     let around =
