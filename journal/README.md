@@ -49,6 +49,8 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [withdrawal](withdrawal.md) | A notary with a hung disk, or without its peers. |
 | [slowness](slowness.md) | One rule for slow PCs, stallers and slow senders, and the end of the regeneration storm. |
 | [backstop](backstop.md) | A deadline on every wait that no worker can move, and a search by machine for the next stall. |
+| [liveness](liveness.md) | One failure detector and one retry budget, in place of five rules for a silent worker. |
+| [sessions](sessions.md) | Coordinators over TLS on port 443, and what an idle worker costs. |
 | [silent-workers](silent-workers.md) | How long to wait for a worker that has missed its heartbeats. |
 | [two-jobs](two-jobs.md) | Judging a holder that serves several jobs in turns. |
 | [many-jobs](many-jobs.md) | One submitter whose thousands of jobs stopped everybody else's. |

@@ -6,7 +6,7 @@
   link, each runner reports again what it holds and runs (its *inventory*).
 - **Result.** A change of leader costs handshakes only for the dead coordinator's own runners. Keeping a silent worker's connection for 15 s kept 1,386 to 1,998
   of 2,000 starved workers online, where closing it at once kept 9 to 152.
-- **Status.** Current. Handshakes have since been [shared fairly by address](connection-limiter.md).
+- **Status.** Gateways and inventories are current. Sessions now [go over TLS](sessions.md), and [one failure detector](liveness.md) has replaced the rules for silence.
 
 A *beat* is a heartbeat.
 

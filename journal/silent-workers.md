@@ -5,7 +5,7 @@
 - **Decision.** Keep a silent worker's attempts for half as long as they have run. Wait for its outputs too, but only while other silent workers have been coming back.
 - **Result.** With 40 workers that each pause for 4 s in every 40, a job regenerates 50 outputs where it did 273, and takes 138 s where it took 178. With no pauses it takes 121 s.
   The large runs have not been repeated.
-- **Status.** Current, in [`step/presence`](../crates/core/scheduler/src/step/presence.rs) and [`state/silences`](../crates/core/scheduler/src/state/silences.rs).
+- **Status.** Replaced by [one failure detector](liveness.md). The wait for outputs let one napping worker slow every job.
 
 ## The trade
 A worker that has left and one that is overloaded look the same at first. If it has left, every second of waiting is lost. If it has not, giving up wastes its work, and loads the fleet just when it has nothing to spare.

@@ -158,6 +158,23 @@ async fn attempts_and_unacknowledged_reports_survive_a_change_of_coordinator() {
     worker.expect_output(&collected([0, 1, 2])).await;
 }
 
+/// A coordinator that is only slow would take a closed connection for the worker's death, and have its work redone.
+#[tokio::test]
+async fn a_worker_leaves_a_silent_coordinator_without_hanging_up_and_keeps_its_program_loaded() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut worker = grid.worker().await;
+    grid.map(&mut worker, 0, &part(0)).await;
+    let silent = grid.fall_silent(&mut worker).await;
+    assert_eq!(worker.inventory.holding.len(), 1);
+
+    // If the end of its attempt was lost in the silence, it answers again.
+    if !worker.inventory.running.is_empty() {
+        worker.answer().await;
+    }
+    grid.map(&mut worker, 1, &part(1)).await;
+    assert_eq!((silent.is_open(), worker.loads()), (true, 1));
+}
+
 #[tokio::test]
 async fn a_restarted_worker_offers_and_serves_what_it_held_until_the_job_is_over() {
     let (mut grid, _notary) = Grid::start().await;

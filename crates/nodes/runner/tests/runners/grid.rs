@@ -6,7 +6,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -68,6 +68,7 @@ pub struct Node {
 pub struct Session {
     down: mpsc::UnboundedSender<ToRunner>,
     up: mpsc::UnboundedReceiver<ToCoordinator>,
+    is_muted: Arc<AtomicBool>,
     pump: AbortOnDropHandle<()>,
 }
 
@@ -189,6 +190,14 @@ impl Grid {
         (node.coordinator, node.session, node.inventory) = self.admit().await;
     }
 
+    /// Makes a runner's coordinator fall silent, and lets it find another. Returns the silent session.
+    pub async fn fall_silent(&mut self, node: &mut Node) -> Session {
+        node.session.is_muted.store(true, Relaxed);
+        let (coordinator, session, inventory) = self.admit().await;
+        (node.coordinator, node.inventory) = (coordinator, inventory);
+        std::mem::replace(&mut node.session, session)
+    }
+
     /// Welcomes the next runner that dials.
     pub async fn admit(&mut self) -> (usize, Session, Inventory) {
         loop {
@@ -268,10 +277,16 @@ impl Sessions {
 }
 
 impl Session {
+    pub fn is_open(&self) -> bool {
+        !self.pump.is_finished()
+    }
+
     fn over(runner: NodeId, stream: Stream, sessions: Sessions) -> Self {
         let ((down, mut to_runner), (from_runner, up)) =
             (mpsc::unbounded_channel(), mpsc::unbounded_channel());
         sessions.down.lock().unwrap().insert(runner, down.clone());
+        let is_muted = Arc::new(AtomicBool::new(false));
+        let muted = is_muted.clone();
         let pump = tokio::spawn(async move {
             let (mut receive, mut send) = tokio::io::split(stream);
             let listen = async {
@@ -288,12 +303,15 @@ impl Session {
             let speak = async {
                 loop {
                     let message = timeout(HEARTBEAT / 2, to_runner.recv()).await.ok().flatten();
-                    let _ = write_frame(&mut send, &message.unwrap_or(ToRunner::Heartbeat(HEARTBEAT))).await;
+                    if !muted.load(Relaxed) {
+                        let _ =
+                            write_frame(&mut send, &message.unwrap_or(ToRunner::Heartbeat(HEARTBEAT))).await;
+                    }
                 }
             };
             tokio::select! { () = listen => {}, () = speak => {} }
         });
-        Self { down, up, pump: AbortOnDropHandle::new(pump) }
+        Self { down, up, is_muted, pump: AbortOnDropHandle::new(pump) }
     }
 }
 
@@ -369,6 +387,10 @@ impl Node {
 
     pub fn runs(&self) -> usize {
         self.toy.0.load(Relaxed)
+    }
+
+    pub fn loads(&self) -> usize {
+        self.toy.1.load(Relaxed)
     }
 
     pub fn files(&self, folder: &str) -> Vec<PathBuf> {

@@ -55,9 +55,9 @@ pub fn hand(part: &[u8], reducer: u32) -> Vec<u8> {
     part.chunks(CARD_BYTES).skip(reducer as usize).step_by(REDUCERS as usize).flatten().copied().collect()
 }
 
-/// Counts its runs. It is as careless with errors as a kernel can be.
+/// Counts its runs, and its loads. It is as careless with errors as a kernel can be.
 #[derive(Clone, Default)]
-pub struct Toy(pub Arc<AtomicUsize>);
+pub struct Toy(pub Arc<AtomicUsize>, pub Arc<AtomicUsize>);
 
 impl Catalog for Toy {
     fn programs(&self) -> Vec<(&'static str, u32)> {
@@ -65,6 +65,7 @@ impl Catalog for Toy {
     }
 
     fn load(&self, _: &Pipeline, _: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
+        self.1.fetch_add(1, Relaxed);
         Ok(Arc::new(self.clone()))
     }
 }
