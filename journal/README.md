@@ -69,6 +69,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [transfers](transfers.md) | How a piece travels: HTTPS with the operator, QUIC between workers, and a summons in place of a dial. |
 | [pieces](pieces.md), [fetching](fetching.md) | Verified bytes, and moving them over home links. |
 | [intake](intake.md) | Reading the input on every core and every notary, and planning a pipe of unknown size. |
+| [sources](sources.md) | One job's input from many machines and from public archives, with none of it missing in silence. |
 | [prefetch](prefetch.md) | Idle workers take the input during the upload, and serve it to each other. |
 | [transport-cpu](transport-cpu.md) | What a QUIC connection costs in CPU. |
 | [copies](copies.md) | Two copies of the input, asking its holders, and what moving a byte costs a notary. |

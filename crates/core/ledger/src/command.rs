@@ -6,7 +6,9 @@ use assay_protocol::{Answer, AttemptKind, Finding, Project};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, AcmeUpdate, Admin, Format, Quota, Retention, SignUp, Submission, Upload};
+use crate::{
+    AccountId, AcmeUpdate, Admin, FinishedSource, Format, Quota, Retention, SignUp, Submission, Upload,
+};
 
 /// Seconds since 1970, by the proposer's clock. For people and for expiry; no result depends on it.
 pub type UnixTime = u64;
@@ -28,6 +30,15 @@ pub enum Command {
     },
     /// Starts an upload, or finds the upload or job that has the same key.
     Open(Box<Upload>),
+    /// Records all that one source of an upload has saved.
+    FinishSource {
+        /// The upload's id.
+        upload: JobId,
+        /// Which of its sources.
+        index: u32,
+        /// What it saved.
+        source: Box<FinishedSource>,
+    },
     /// Gives up an upload that is not yet a job, and frees its key.
     Abandon(JobId),
     /// Turns an upload into a job. Once this is committed, the job is acknowledged.
@@ -158,6 +169,12 @@ pub enum Refusal {
     /// The idempotency key belongs to a different request.
     #[error("this key was used for other input or parameters, or by another submitter; choose another key")]
     KeyReused,
+    /// These sources of an upload have not finished.
+    #[error("the sources {0:?} have not finished; run `assay job add` for each")]
+    SourcesUnfinished(Vec<u32>),
+    /// This source has already finished, with other parts.
+    #[error("source {0} has already been added, from other files")]
+    SourceDiffers(u32),
     /// The pipeline or its input is invalid, for this reason.
     #[error("the job cannot run: {0}")]
     InvalidJob(String),

@@ -11,7 +11,7 @@ use assay_program::{InputSummary, ProgramFile};
 use assay_protocol::StorageState;
 use serde::{Deserialize, Serialize};
 
-use crate::{AuditPolicy, Change, Ending, Job, Ledger, Outcome, Refusal, UnixTime};
+use crate::{AuditPolicy, Change, Ending, FinishedSource, Job, Ledger, Outcome, Refusal, UnixTime};
 
 /// A job whose input is still being sent to the notaries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub struct Upload {
     /// The client's estimate of the least that it will store. It only serves to refuse an upload that cannot fit at
     /// once.
     pub expected_bytes: u64,
+    /// If it comes from several machines, what each has saved once it has finished. Otherwise it is empty.
+    pub sources: Vec<Option<Arc<FinishedSource>>>,
 }
 
 /// What turns an [`Upload`] into a [`Job`]. The proposer has checked that every part and attachment is saved.
@@ -139,6 +141,9 @@ impl Ledger {
             return Outcome::Done;
         }
         let Some(upload) = self.uploads.get(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        if let Err(refusal) = upload.check_sources(&submission.parts) {
+            return Outcome::Refused(refusal);
+        }
         if let Err(cause) = submission.check_against(&upload.draft) {
             return Outcome::Refused(Refusal::InvalidJob(cause));
         }

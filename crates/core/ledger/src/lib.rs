@@ -19,6 +19,7 @@ mod job;
 mod members;
 mod quota;
 mod sign_up;
+mod sources;
 mod task;
 mod work;
 
@@ -39,6 +40,7 @@ pub use job::{AuditPolicy, Ending, Job, JobProgress, Phase, StageCounts};
 pub use members::{Account, AccountId, Admin, InvitationRecord, Members, Scope, Token};
 pub use quota::{Quota, Usage};
 pub use sign_up::{AccountRequest, AccountRequests, SignUp};
+pub use sources::FinishedSource;
 pub use task::{Output, OutputStatus, SealState, Signer, SpotCheck, Task};
 use work::Work;
 
@@ -72,6 +74,7 @@ impl Ledger {
             Command::Enroll { worker, invitation, at } => self.members.enroll(worker, invitation, at),
             Command::Open(upload) => self.open(*upload),
             Command::Activate(format) => self.activate(format),
+            Command::FinishSource { upload, index, source } => self.finish_source(upload, index, *source),
             Command::Abandon(job) => self.abandon(job, changes),
             Command::Submit(submission) => self.submit(*submission, changes),
             Command::Fail { job, reason, at } => self.on_job(job, changes, |work| work.fail(reason, at)),

@@ -68,7 +68,16 @@ impl Grid {
 
     fn open_as(&mut self, job: u64, key: &str, expected_bytes: u64) -> Outcome {
         let (job, owner, key, draft) = (JobId(job), OWNER.into(), key.into(), self.pipeline.clone().into());
-        let upload = Upload { job, owner, key, fingerprint: Hash([0; 32]), draft, opened: 0, expected_bytes };
+        let upload = Upload {
+            job,
+            owner,
+            key,
+            fingerprint: Hash([0; 32]),
+            draft,
+            opened: 0,
+            expected_bytes,
+            sources: Vec::new(),
+        };
         self.apply(Command::Open(upload.into()))
     }
 

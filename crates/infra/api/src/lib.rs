@@ -43,4 +43,7 @@ pub use status::{
     StatusQuery, numeric_params,
 };
 pub use storage::{NewRetention, Quota, QuotaUsage, Retention};
-pub use upload::{Acknowledged, Admission, NewUpload, Submission, Upload};
+pub use upload::{
+    Acknowledged, Admission, Closing, NewUpload, SourceParts, Submission, Upload, UploadSources,
+    UploadedSource,
+};

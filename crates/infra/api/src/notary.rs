@@ -11,7 +11,7 @@
 //! | `POST` [`part_path`] | upload | a fresh `Signed<StorageAck>` for a part or attachment that was saved, or 410 if no copy is left |
 //! | `PUT` [`attachment_path`], the bytes | upload | `Signed<StorageAck>`. Send these before any part |
 //! | `POST` [`import_path`], an [`Import`] | upload | one [`Imported`] a line |
-//! | `POST` [`IMPORT_SIZE_PATH`], the URLs | measure | the objects' total size in bytes |
+//! | `POST` [`IMPORT_SIZE_PATH`], the URLs | measure | [`Measured`] |
 //! | `GET` [`file_path`] | download | the bytes of the listing, or of a file that it names |
 //! | `POST` [`files_path`], `Vec<PieceRef>` | download | the bytes of those files, end to end |
 //! | `GET /v1/jobs/JOB/result/PATH` | download | one file of a finalized result, also to a browser |
@@ -19,7 +19,7 @@
 //! | `GET` [`HEALTH_PATH`] | none | [`Health`] |
 //! | `GET /metrics`, `GET /healthz` | none | |
 
-use assay_commitment::{PieceRef, Signed};
+use assay_commitment::{Hash, PieceRef, Signed};
 use assay_dataflow::JobId;
 use assay_program::{InputShare, InputSummary, PartPlace};
 use assay_protocol::{ClientCapability, StorageAck};
@@ -74,18 +74,29 @@ pub fn parse_bearer(word: &str) -> Option<Signed<ClientCapability>> {
     postcard::from_bytes(&BASE64URL_NOPAD.decode(word.as_bytes()).ok()?).ok()
 }
 
-/// Asks a notary to split files that lie in a bucket into parts, so that they need not pass through the client.
+/// Asks a notary to split files that lie in a bucket or an archive into parts, so that they need not pass through the client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Import {
     /// `s3://BUCKET/KEY`, in order. One that ends in `/` stands for every object under it, sorted by key, and so
-    /// does one with `*` or `?` for every object that it matches.
+    /// does one with `*` or `?` for every object that it matches. An `https://` URL is one file.
     pub urls: Vec<String>,
+    /// The [`Measured::version`] that the files must still have.
+    pub version: Hash,
     /// The size to aim for in each part.
     pub part_bytes: u64,
     /// This notary's share of the work.
     pub share: InputShare,
     /// Whether to work out each object's SHA-256.
     pub checksums: bool,
+}
+
+/// What some URLs stand for just now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measured {
+    /// The files' total size.
+    pub bytes: u64,
+    /// A hash of their names, sizes and versions, which changes if any of them does.
+    pub version: Hash,
 }
 
 /// One line of the reply to an [`Import`]. The import stops if the client disconnects or does not read, and a repeat

@@ -1,6 +1,6 @@
 //! From files to a job: open an upload, send its parts to notaries, submit their storage acknowledgements.
 
-use assay_commitment::{Hash, NodeId, Signed};
+use assay_commitment::{Hash, NodeId, PieceRef, Signed};
 use assay_dataflow::{JobId, Pipeline};
 use assay_program::{InputSummary, ProgramFile};
 use assay_protocol::StorageAck;
@@ -22,6 +22,14 @@ pub struct NewUpload {
     /// The least that the upload will store, if that is known. It is refused at once if this does not fit in the quota.
     #[serde(default)]
     pub expected_bytes: u64,
+    /// How many machines will each send an [`UploadedSource`]. With 0, one [`Submission`] names all the parts.
+    #[serde(default)]
+    pub sources: u32,
+}
+
+impl NewUpload {
+    /// The most sources of one upload. Eight busy cores fill 10 Gbit/s, so a few are usually enough.
+    pub const SOURCES_MAX: u32 = 1024;
 }
 
 /// An open upload. It is not a job yet: it has no status, and no list of jobs shows it.
@@ -83,6 +91,50 @@ pub struct Submission {
 impl Submission {
     /// The longest name of a job.
     pub const NAME_BYTES_MAX: usize = 100;
+}
+
+/// An open upload, and how far its sources have come.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct UploadSources {
+    /// The upload.
+    pub upload: Upload,
+    /// For each source, its parts if it has finished, and otherwise null.
+    pub sources: Vec<Option<SourceParts>>,
+}
+
+/// The parts of a source that has finished.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SourceParts {
+    /// Their hashes and lengths.
+    #[schema(value_type = Vec<Object>)]
+    pub parts: Vec<PieceRef>,
+}
+
+/// A report that one source has uploaded all of its files.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct UploadedSource {
+    /// Which source, from 0.
+    pub index: u32,
+    /// A notary's storage acknowledgement for each of its parts.
+    #[schema(value_type = Vec<Object>)]
+    pub parts: Vec<Signed<StorageAck>>,
+    /// The files that they were cut from, for the receipt.
+    #[schema(value_type = Vec<Object>)]
+    pub inputs: Vec<InputSummary>,
+}
+
+/// A request to turn an upload whose sources have all finished into a job.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Closing {
+    /// The final pipeline.
+    #[schema(value_type = Object)]
+    pub pipeline: Pipeline,
+    /// Exactly the parts of all the sources, in the order in which the job is to read them.
+    #[schema(value_type = Vec<Object>)]
+    pub parts: Vec<PieceRef>,
+    /// As in [`Submission::name`].
+    #[serde(default)]
+    pub name: Option<String>,
 }
 
 /// The reply to a submission. The job and its input now outlive the client, and any minority of the grid's own

@@ -11,6 +11,7 @@ mod pipeline;
 mod result;
 mod show;
 mod sign_up;
+mod sources;
 mod storage;
 mod submit;
 mod templates;

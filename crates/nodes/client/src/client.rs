@@ -4,9 +4,10 @@ use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
 
 use assay_api::{
     Account, AccountEdit, Acknowledged, Activation, Admission, ApprovedRequest, COORDINATORS_HEADER, Cause,
-    ClusterStatus, Conviction, Explanation, Fleet, InvitationInfo, IssuedInvitation, IssuedToken, JobStatus,
-    NewInvitation, NewToken, NewUpload, NodeHealth, NodeState, OnlineWorker, Pardon, PendingRequest,
-    REVISION_HEADER, Scope, SignedReceipt, StoreHealth, Submission, Suspension, TokenInfo, Upload,
+    Closing, ClusterStatus, Conviction, Explanation, Fleet, InvitationInfo, IssuedInvitation, IssuedToken,
+    JobStatus, NewInvitation, NewToken, NewUpload, NodeHealth, NodeState, OnlineWorker, Pardon,
+    PendingRequest, REVISION_HEADER, Scope, SignedReceipt, StoreHealth, Submission, Suspension, TokenInfo,
+    Upload, UploadSources, UploadedSource,
     notary::{HEALTH_PATH, Health},
 };
 use assay_commitment::Hash;
@@ -178,6 +179,21 @@ impl Client {
     /// Turns a complete upload into a job. The reply is the grid's acknowledgement.
     pub async fn submit_upload(&self, submission: &Submission) -> Result<Acknowledged, Error> {
         self.post("/v1/jobs", submission).await
+    }
+
+    /// An open upload, and which of its sources have finished.
+    pub async fn upload_sources(&self, job: JobId) -> Result<UploadSources, Error> {
+        self.get(&format!("/v1/uploads/{job}/sources")).await
+    }
+
+    /// Records that one source of an upload has finished.
+    pub async fn finish_source(&self, job: JobId, source: &UploadedSource) -> Result<(), Error> {
+        self.post(&format!("/v1/uploads/{job}/sources"), source).await
+    }
+
+    /// Turns an upload whose sources have all finished into a job. The reply is the grid's acknowledgement.
+    pub async fn close_upload(&self, job: JobId, closing: &Closing) -> Result<Acknowledged, Error> {
+        self.post(&format!("/v1/uploads/{job}/close"), closing).await
     }
 
     /// The notaries' addresses, and a fresh capability to ask them how large some objects in a bucket are.

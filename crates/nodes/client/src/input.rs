@@ -11,7 +11,8 @@ use anyhow::{Context, bail, ensure};
 use assay_program::InputFile;
 use indicatif::ProgressBar;
 
-const BUCKET_SCHEME: &str = "s3://";
+/// Notaries read these themselves.
+const IMPORT_SCHEMES: [&str; 3] = ["s3://", "https://", "http://"];
 const STDIN: &str = "-";
 
 /// Where a job's input comes from.
@@ -19,7 +20,7 @@ const STDIN: &str = "-";
 pub enum InputSource {
     /// Files and pipes, which this machine reads and uploads.
     Files(Vec<LocalFile>),
-    /// `s3://` URLs. Notaries read them, so they never pass through this machine.
+    /// The URLs of objects in a bucket, or of files on an archive. Notaries read them, so they never pass through this machine.
     Bucket(Vec<String>),
 }
 
@@ -42,14 +43,17 @@ impl InputSource {
             names.iter().filter(|name| **name == *STDIN).count() < 2,
             "the standard input can be read only once"
         );
-        let urls = names.iter().flat_map(|name| name.to_str()).filter(|name| name.starts_with(BUCKET_SCHEME));
+        let urls = names
+            .iter()
+            .flat_map(|name| name.to_str())
+            .filter(|name| IMPORT_SCHEMES.iter().any(|scheme| name.starts_with(scheme)));
         let urls: Vec<String> = urls.map(String::from).collect();
         warn_of_repeats(&names);
         match urls.len() {
             0 => names.iter().map(|path| LocalFile::inspect(path)).collect::<Result<_, _>>().map(Self::Files),
             all if all == names.len() => Ok(Self::Bucket(urls)),
             _ => {
-                bail!("a job reads either local files or {BUCKET_SCHEME} URLs; copy the files to the bucket")
+                bail!("local files and URLs cannot be mixed; give each to its own source of `assay job open`")
             }
         }
     }
@@ -119,8 +123,8 @@ impl LocalFile {
 
 /// How to read what is named like a download or an SRA run, neither of which assay fetches itself.
 fn advice_on_remote(name: &str) -> Option<String> {
-    if ["http://", "https://", "ftp://"].iter().any(|scheme| name.starts_with(scheme)) {
-        return Some(format!("assay does not download. Use a pipe: <(curl -fsSL {name})"));
+    if name.starts_with("ftp://") {
+        return Some(format!("assay does not speak FTP. Use a pipe: <(curl -fsSL {name})"));
     }
     let digits = ["SRR", "ERR", "DRR"].iter().find_map(|archive| name.strip_prefix(archive))?;
     let is_run = !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_digit());

@@ -16,6 +16,7 @@ mod known;
 mod notaries;
 mod plan;
 mod selection;
+mod sources;
 mod submit;
 mod upload;
 mod verify;
@@ -26,7 +27,7 @@ pub use indicatif::ProgressBar;
 pub use input::{InputSource, LocalFile};
 pub use plan::{InputSample, JobPlanner, TidewaterPlanner};
 pub use selection::{BadSelection, Selection};
-pub use submit::{JobRequest, UnfinishedUpload};
+pub use submit::{JobRequest, ReadOptions, UnfinishedUpload};
 pub use verify::{Rejection, Verified, verify, verify_selection};
 
 /// Checks at compile time that the client's futures are `Send`. Callers spawn them on a threaded runtime, and one

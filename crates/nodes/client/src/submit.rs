@@ -10,17 +10,15 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, ensure};
-use assay_api::{Cause, Fleet, NewUpload, Submission, Upload};
+use assay_api::{Cause, Fleet, NewUpload, Submission, Upload, notary::Measured};
 use assay_commitment::{Hash, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
 use assay_program::{Catalog, CutError, Program};
 use indicatif::ProgressBar;
-use tokio::time::sleep;
 
 use crate::{
-    Client, Error, InputSource, JobPlanner,
+    Client, Error, InputSource, JobPlanner, LocalFile,
     input::set_length,
-    notaries::RECHECK_EVERY,
     plan::{InputSample, pipes},
     upload::{Cutter, Uploader},
 };
@@ -33,12 +31,34 @@ pub struct JobRequest {
     pub input: InputSource,
     /// The idempotency key. [`JobRequest::fresh_key`] makes one.
     pub key: String,
+    /// How to read it.
+    pub options: ReadOptions,
+    /// What to call the job. A retry under the same key keeps the name that was acknowledged first.
+    pub name: Option<String>,
+}
+
+/// How an input is read.
+#[derive(Clone, Copy)]
+pub struct ReadOptions {
     /// How many threads read local files. The parts do not depend on it.
     pub threads: usize,
     /// Whether the receipt is to have each input file's SHA-256.
     pub checksums: bool,
-    /// What to call the job. A retry under the same key keeps the name that was acknowledged first.
-    pub name: Option<String>,
+}
+
+/// An input whose size is known, as far as it can be.
+pub(crate) enum MeasuredInput<'a> {
+    Files(&'a [LocalFile]),
+    Urls(&'a [String], Measured),
+}
+
+impl MeasuredInput<'_> {
+    pub fn samples(&self) -> Vec<InputSample> {
+        match self {
+            Self::Files(files) => files.iter().map(|file| (file.bytes, file.head.clone())).collect(),
+            Self::Urls(urls, measured) => vec![(Some(measured.bytes), guess_head(&urls[0]))],
+        }
+    }
 }
 
 impl JobRequest {
@@ -68,26 +88,24 @@ impl Client {
     ) -> anyhow::Result<JobId> {
         let JobRequest { plan, input, key, .. } = request;
         let fleet = self.fleet().await?;
-        let samples = match input {
-            InputSource::Files(files) => files.iter().map(|file| (file.bytes, file.head.clone())).collect(),
-            InputSource::Bucket(urls) => vec![(Some(self.measure(urls).await?), guess_head(&urls[0]))],
-        };
-        set_length(progress, samples.iter().map(|(bytes, _)| *bytes));
+        let measured = self.measured(input, progress).await?;
+        let samples = measured.samples();
         let draft = valid(plan.draft(&samples, fleet))?;
         let program = catalog.load(&draft, plan.attachments())?;
-        let urls = if let InputSource::Bucket(urls) = input { urls.as_slice() } else { &[] };
+        let urls =
+            if let MeasuredInput::Urls(urls, found) = measured { Some((urls, found.version)) } else { None };
         let fingerprint = Hash::of_value("assay request", &(plan.choices(), draft.risk, &samples, urls));
         let expected_bytes = plan.stored_bytes_min(&samples);
-        let opening = NewUpload { key: key.clone(), fingerprint, draft, expected_bytes };
+        let opening = NewUpload { key: key.clone(), fingerprint, draft, expected_bytes, sources: 0 };
 
         let mut upload = self.open_upload(&opening).await?;
-        let mut outcome = self.complete(request, &upload, &samples, fleet, program.clone(), progress).await;
+        let mut outcome = self.complete(request, &upload, &measured, fleet, program.clone(), progress).await;
         // Another client with the same key may have submitted the job first, after which notaries refuse our parts.
         // Opening the upload again then finds that job.
         if upload.submitted_input.is_none() && is_refusal(&outcome) && self.status(upload.id).await.is_ok() {
             upload = self.open_upload(&opening).await?;
             progress.reset();
-            outcome = self.complete(request, &upload, &samples, fleet, program, progress).await;
+            outcome = self.complete(request, &upload, &measured, fleet, program, progress).await;
         }
         match outcome {
             Ok(()) => Ok(upload.id),
@@ -102,33 +120,43 @@ impl Client {
         }
     }
 
+    /// Finds an input's size, and gives the progress bar that length.
+    pub(crate) async fn measured<'a>(
+        &self,
+        input: &'a InputSource,
+        progress: &ProgressBar,
+    ) -> Result<MeasuredInput<'a>, Error> {
+        let measured = match input {
+            InputSource::Files(files) => MeasuredInput::Files(files),
+            InputSource::Bucket(urls) => MeasuredInput::Urls(urls, self.measure(urls).await?),
+        };
+        set_length(progress, measured.samples().iter().map(|(bytes, _)| *bytes));
+        Ok(measured)
+    }
+
     async fn complete(
         &self,
-        JobRequest { plan, input, key, threads, checksums, name }: &JobRequest,
+        JobRequest { plan, key, options, name, .. }: &JobRequest,
         upload: &Upload,
-        samples: &[InputSample],
+        input: &MeasuredInput<'_>,
         fleet: Fleet,
         program: Arc<dyn Program>,
         progress: &ProgressBar,
     ) -> anyhow::Result<()> {
-        let cutting = plan.cutting(&upload.draft, samples).threads(*threads);
-        let cutter = |files| Cutter::start(program, files, cutting, *checksums, progress);
+        let samples = &input.samples();
+        let cutting = plan.cutting(&upload.draft, samples);
         if let Some(submitted) = upload.submitted_input {
-            // Files of the same sizes may still differ. Objects in a bucket are taken by their URLs and size.
-            let InputSource::Files(files) = input else { return Ok(()) };
-            let parts = PieceTable(plan.arrange(cutter(files).names().await?));
+            // Files of the same sizes may still differ. URLs' versions are part of the request's fingerprint.
+            let MeasuredInput::Files(files) = input else { return Ok(()) };
+            let cutter = Cutter::start(program, files, cutting, *options, progress);
+            let parts = PieceTable(plan.arrange(cutter.names().await?));
             ensure!(parts.root().0 == submitted, key_reused(key, upload.id));
             return Ok(());
         }
 
         let uploader = Uploader::new(self, upload, progress);
         let attachments = uploader.attach(plan.attachments()).await?;
-        let (parts, inputs) = match input {
-            InputSource::Files(files) => uploader.send(cutter(files)).await?,
-            InputSource::Bucket(urls) => {
-                uploader.import(urls, cutting.part_bytes, *checksums, samples[0].0).await?
-            }
-        };
+        let (parts, inputs) = uploader.save_input(input, program, cutting, *options).await?;
         let acks: BTreeMap<_, _> = parts.iter().map(|ack| (ack.body.piece, ack)).collect();
         let names = plan.arrange(parts.iter().map(|ack| ack.body.piece).collect());
         let parts = names.iter().map(|name| acks[name].clone()).collect();
@@ -162,10 +190,9 @@ impl Client {
             };
             match acknowledged {
                 Err(Error::Refused(problem)) if problem.cause == Cause::Outdated => {
-                    // With none to renew, the coordinators differ: the operator is installing new settings.
-                    if !uploader.renew_acks(&mut submission).await? {
-                        sleep(RECHECK_EVERY).await;
-                    }
+                    uploader
+                        .renew_acks(submission.parts.iter_mut().chain(&mut submission.attachments))
+                        .await?
                 }
                 Err(error @ Error::Unavailable(_)) => {
                     let unknown =

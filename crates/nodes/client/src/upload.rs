@@ -16,7 +16,7 @@ use std::{
 };
 
 use assay_api::{
-    Cause, Submission, Upload,
+    Cause, Upload,
     notary::{attachment_path, part_path},
 };
 use assay_commitment::{Piece, PieceRef, Signed};
@@ -35,6 +35,7 @@ use crate::{
     Client, Error, LocalFile,
     error::{RequestFailure, send},
     notaries::{NotaryEndpoint, NotaryPool, Purpose, RECHECK_EVERY},
+    submit::{MeasuredInput, ReadOptions},
 };
 
 /// A side input's pieces are 64 MiB each.
@@ -65,9 +66,10 @@ impl Cutter {
         program: Arc<dyn Program>,
         files: &[LocalFile],
         cutting: CutOptions,
-        checksums: bool,
+        ReadOptions { threads, checksums }: ReadOptions,
         read: &ProgressBar,
     ) -> Self {
+        let cutting = cutting.threads(threads);
         let files: Vec<_> = files.iter().map(|file| file.counted(read).with_checksum(checksums)).collect();
         let (sender, parts) = mpsc::channel(1);
         let thread = tokio::task::spawn_blocking(move || {
@@ -122,7 +124,25 @@ impl Uploader {
         Ok(acks)
     }
 
-    pub async fn send(&self, mut cutter: Cutter) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
+    /// Gets all of an input into the store, and returns its parts' acknowledgements in order.
+    pub async fn save_input(
+        &self,
+        input: &MeasuredInput<'_>,
+        program: Arc<dyn Program>,
+        cutting: CutOptions,
+        options: ReadOptions,
+    ) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
+        match *input {
+            MeasuredInput::Files(files) => {
+                self.send(Cutter::start(program, files, cutting, options, &self.progress)).await
+            }
+            MeasuredInput::Urls(urls, measured) => {
+                self.import(urls, cutting.part_bytes, options.checksums, measured).await
+            }
+        }
+    }
+
+    async fn send(&self, mut cutter: Cutter) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
         let window = UploadWindow::new(self.notaries.ids().len());
         // The next part is not taken from the cutter until this one has room.
         let admitted =
@@ -150,17 +170,18 @@ impl Uploader {
         self.retry_through_outages(|| self.notaries.run_for(Some(name.hash), save)).await
     }
 
-    /// Replaces the acknowledgements of notaries that have left the grid, and says whether there were any. No part is
-    /// sent again, but this waits until each has its copies back.
-    pub async fn renew_acks(&self, submission: &mut Submission) -> Result<bool, Error> {
+    /// Replaces the acknowledgements of notaries that have left the grid. No part is sent again, but this waits
+    /// until each has its copies back.
+    pub async fn renew_acks(&self, acks: impl Iterator<Item = &mut SignedAck>) -> Result<(), Error> {
         self.retry_through_outages(|| self.notaries.renew()).await?;
-        let (present, acks) =
-            (self.notaries.ids(), submission.parts.iter_mut().chain(&mut submission.attachments));
+        let present = self.notaries.ids();
         let outdated = acks.filter(|ack| !present.contains(&ack.signer));
         let renewals: Vec<_> = outdated.map(|ack| self.renew_ack(ack)).collect();
-        let has_any = !renewals.is_empty();
-        stream::iter(renewals).buffer_unordered(RENEWALS_AT_ONCE).try_collect::<()>().await?;
-        Ok(has_any)
+        // With none to renew, the coordinators differ: the operator is installing new settings.
+        if renewals.is_empty() {
+            tokio::time::sleep(RECHECK_EVERY).await;
+        }
+        stream::iter(renewals).buffer_unordered(RENEWALS_AT_ONCE).try_collect().await
     }
 
     async fn renew_ack(&self, ack: &mut SignedAck) -> Result<(), Error> {

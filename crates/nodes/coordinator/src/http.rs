@@ -14,6 +14,7 @@ mod jobs;
 mod public;
 mod rate_limit;
 mod report;
+mod sources;
 mod storage;
 mod volunteers;
 
@@ -94,6 +95,8 @@ pub(crate) fn rate_limited(router: Router, shared: Arc<Shared>) -> Router {
 fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
     let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(intake::submit))
+        .routes(routes!(sources::list, sources::finish))
+        .routes(routes!(sources::close))
         .layer(DefaultBodyLimit::max(SUBMISSION_BYTES_MAX))
         .routes(routes!(intake::open))
         .routes(routes!(intake::measure))
@@ -207,6 +210,7 @@ fn refused(refusal: Refusal) -> Problem {
         JobEnded | JobRunning | OverJobQuota { .. } | OverByteQuota { .. } | HeavyTasks | KeyReused => {
             Cause::Conflict.because(refusal)
         }
+        SourcesUnfinished(_) | SourceDiffers(_) => Cause::Conflict.because(refusal),
         SignUpClosed | TooManyRequestsFromNetwork | TooManyRequests => Cause::Conflict.because(refusal),
         _ => Cause::Invalid.because(refusal),
     }

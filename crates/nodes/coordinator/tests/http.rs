@@ -84,6 +84,7 @@ impl Grid {
                 fingerprint: Hash::of(b"request"),
                 draft,
                 expected_bytes: 0,
+                sources: 0,
             })
             .await
     }
@@ -344,6 +345,7 @@ async fn only_its_owner_or_an_operator_may_change_an_upload_or_a_job() {
         fingerprint: Hash::of(b""),
         draft: pipeline(),
         expected_bytes: 0,
+        sources: 0,
     };
     for (key, canceller) in [("first", ada_again), ("second", grid.client(Scope::Admin).await)] {
         let id = ada.open_upload(&upload(key)).await.unwrap().id;

@@ -50,6 +50,9 @@ pub struct Grid {
     /// The buckets that clients may name in `s3://` URLs.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub imports: Vec<Bucket>,
+    /// The base URLs of the web archives that clients may import from.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<String>,
     /// Kept by the operator's commands, and not to be edited.
     #[serde(default)]
     pub changes: RosterChanges,
@@ -96,6 +99,7 @@ impl Grid {
             website: None,
             store: None,
             imports: Vec::new(),
+            archives: Vec::new(),
             changes: RosterChanges::default(),
         }
     }
@@ -156,6 +160,7 @@ impl Grid {
             store: self.store.clone(),
             input_copies: self.input_copies,
             imports: self.imports.clone(),
+            archives: self.archives.clone(),
             ..config
         }
     }

@@ -42,6 +42,9 @@ pub struct Config {
     /// The buckets that clients may name in `s3://` URLs. Whoever can submit a job can read these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub imports: Vec<Bucket>,
+    /// The base URLs of the web archives that clients may name, such as `https://ftp.sra.ebi.ac.uk/vol1/`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub archives: Vec<String>,
     /// The grid's key, and its trusted nodes.
     pub roster: Roster,
 }
@@ -81,6 +84,7 @@ impl Config {
             store,
             input_copies,
             imports,
+            archives: Vec::new(),
             roster,
         }
         .with_new_tally_secrets(&[])

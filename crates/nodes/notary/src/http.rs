@@ -8,7 +8,6 @@ mod upload_buffer;
 mod withdrawal;
 
 use std::{
-    collections::BTreeMap,
     sync::Arc,
     time::{SystemTime, UNIX_EPOCH},
 };
@@ -28,10 +27,10 @@ use axum::{
     response::IntoResponse,
     routing::{get, post, put},
 };
-use object_store::ObjectStore;
 use serde::{Deserialize, de::DeserializeOwned};
 use tower_http::cors::{Any, CorsLayer};
 
+pub(crate) use self::import::ImportOrigins;
 use self::{import::ImportSlots, upload_buffer::UploadBuffer};
 use crate::notary::Notary;
 
@@ -39,15 +38,12 @@ use crate::notary::Notary;
 struct NotaryApi {
     notary: Arc<Notary>,
     roster: Roster,
-    buckets: ImportBuckets,
+    origins: ImportOrigins,
     upload_buffer: UploadBuffer,
     imports: ImportSlots,
 }
 
-/// The buckets that input may be imported from, by name.
-pub(crate) type ImportBuckets = BTreeMap<String, Arc<dyn ObjectStore>>;
-
-pub(crate) fn router(notary: Arc<Notary>, roster: Roster, buckets: ImportBuckets) -> Router {
+pub(crate) fn router(notary: Arc<Notary>, roster: Roster, origins: ImportOrigins) -> Router {
     let (upload_buffer, imports) = (UploadBuffer::new(notary.scratch.clone()), ImportSlots::default());
     // The dashboard is served by a coordinator, and so has another origin. Allowing every origin is safe, because a browser
     // never attaches a capability by itself, as it would a cookie.
@@ -73,7 +69,7 @@ pub(crate) fn router(notary: Arc<Notary>, roster: Roster, buckets: ImportBuckets
         .route(HEALTH_PATH, get(health))
         .route("/healthz", get(is_ready))
         .fallback(async || Cause::NotFound.because("this is a notary, and it has no such route"))
-        .with_state(Arc::new(NotaryApi { notary, roster, buckets, upload_buffer, imports }))
+        .with_state(Arc::new(NotaryApi { notary, roster, origins, upload_buffer, imports }))
 }
 
 async fn traffic(State(api): State<Arc<NotaryApi>>) -> Json<Traffic> {

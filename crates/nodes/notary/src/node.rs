@@ -48,7 +48,7 @@ impl NotaryNode {
         store.check_format().await.context("cannot use the store")?;
         let mut services = JoinSet::new();
         services.spawn(store.clone().run_self_checks(&config.dir).with_context(unusable)?);
-        let buckets = open_imports(&config).await?;
+        let origins = http::ImportOrigins::open(&config).await?;
         let server = Server::bind(config.http, config.tls.as_ref()).await?;
 
         let asker = Asker::new(
@@ -64,7 +64,7 @@ impl NotaryNode {
         let runner = start_runner(&notary, &role, &config).await.with_context(unusable)?;
 
         let server = server.with_nodes(node_routes(notary.store.routes().merge(runner_routes), &config));
-        services.spawn(server.serve(http::router(notary.clone(), roster.clone(), buckets)));
+        services.spawn(server.serve(http::router(notary.clone(), roster.clone(), origins)));
         let kept = notary.clone();
         services.spawn(async move {
             tokio::join!(
@@ -173,12 +173,4 @@ async fn open_store(config: &Config) -> anyhow::Result<Store> {
     Store::on_disks(&dir, &config.key, &notaries)
         .map(|store| store.without(&config.roster.changes.draining).with_input_copies(config.input_copies))
         .with_context(|| format!("cannot keep the store in {}", dir.display()))
-}
-
-async fn open_imports(config: &Config) -> anyhow::Result<http::ImportBuckets> {
-    let mut buckets = http::ImportBuckets::new();
-    for bucket in &config.imports {
-        buckets.insert(bucket.name.clone(), bucket.connect().await?);
-    }
-    Ok(buckets)
 }

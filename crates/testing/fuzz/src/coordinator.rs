@@ -426,6 +426,7 @@ fn opening_commands(choice: u8) -> Vec<Command> {
         draft,
         opened: 0,
         expected_bytes: 0,
+        sources: Vec::new(),
     };
     let submission = Submission {
         program_files: Vec::new(),

@@ -30,6 +30,7 @@ pub const SUBMISSION: FuzzTarget = FuzzTarget {
                 fingerprint: Hash([0; 32]),
                 draft,
                 expected_bytes: 0,
+                sources: 0,
             })
         };
         [plan::finish(&draft, widths, &[100, 100]), USER_PIPELINE.draft.clone()]

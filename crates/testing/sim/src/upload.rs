@@ -47,8 +47,16 @@ impl Sim {
             "the model is not a valid job"
         );
         let (key, fingerprint, owner) = (job.to_string(), Hash([0; 32]), submitter.into());
-        let upload =
-            Upload { job, key, fingerprint, draft: pipeline.into(), owner, opened: 0, expected_bytes: 0 };
+        let upload = Upload {
+            job,
+            key,
+            fingerprint,
+            draft: pipeline.into(),
+            owner,
+            opened: 0,
+            expected_bytes: 0,
+            sources: Vec::new(),
+        };
         self.leader.append(Command::Open(upload.into()));
         self.jobs.insert(job, JobData::new(job, model));
         job

@@ -92,6 +92,7 @@ fn open(job: JobId, fingerprint: u8) -> Command {
             owner: String::new(),
             opened: 0,
             expected_bytes: 0,
+            sources: Vec::new(),
         }
         .into(),
     )
@@ -123,6 +124,7 @@ impl Grid {
                 owner: String::new(),
                 opened: 0,
                 expected_bytes: 0,
+                sources: Vec::new(),
             }
             .into(),
         ));

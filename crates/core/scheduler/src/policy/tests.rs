@@ -84,7 +84,16 @@ fn pipeline(width: u32, proof_methods: [ProofMethod; 3]) -> Pipeline {
 
 fn upload(pipeline: &Pipeline) -> Upload {
     let (key, owner, draft) = ("key".into(), String::new(), pipeline.clone().into());
-    Upload { job: JOB, key, fingerprint: Hash([0; 32]), draft, owner, opened: 0, expected_bytes: 0 }
+    Upload {
+        job: JOB,
+        key,
+        fingerprint: Hash([0; 32]),
+        draft,
+        owner,
+        opened: 0,
+        expected_bytes: 0,
+        sources: Vec::new(),
+    }
 }
 
 impl Fixture {

@@ -112,7 +112,8 @@ fn every_format_gives_the_same_root_and_one_that_is_not_read_is_named_with_a_way
         ("reads.cram", ["CRAM", "samtools fasta"]),
         ("list.txt", ["list of files", "@LIST"]),
         ("SRR000001", ["SRA", "fasterq-dump"]),
-        ("https://example.org/reads.fq", ["does not download", "curl"]),
+        ("https://example.org/reads.fq", ["ask the operator", "curl"]),
+        ("ftp://example.org/reads.fq", ["FTP", "curl"]),
     ] {
         let (said, job) = submit(&cluster, dir, name);
         let said = said.replace(name, "");

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use assay_api::Acknowledged;
+use assay_api::{Acknowledged, Phase};
 use assay_dataflow::JobId;
 use assay_lab::{
     BucketServer, Cluster, GridChange, Metrics, Role, RunToEnd,
@@ -15,7 +15,7 @@ use assay_lab::{
 };
 
 use crate::{
-    Reads,
+    Reads, assay,
     changes::{change, install},
     cluster,
 };
@@ -35,9 +35,13 @@ struct PausedUpload {
 }
 
 impl PausedUpload {
-    /// Returns once some parts are saved. The client keeps its log and what it learns in the lab's folder.
     fn begin(cluster: &Cluster, reads: &Reads) -> Self {
-        let mut submit = cluster.command("job submit --json --key long -".split(' '));
+        Self::of("job submit --json --key long -", cluster, reads)
+    }
+
+    /// Returns once some parts are saved. The client keeps its log and what it learns in the lab's folder.
+    fn of(command: &str, cluster: &Cluster, reads: &Reads) -> Self {
+        let mut submit = cluster.command(command.split(' '));
         submit.env("XDG_CACHE_HOME", cluster.dir().join("cache"));
         submit.stderr(fs::File::create(cluster.dir().join("client.log")).unwrap());
         let mut client = submit.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
@@ -161,4 +165,36 @@ fn an_import_is_resumed_and_repeated_under_a_quota_of_one_job() {
     assert_eq!(import(&cluster).unwrap(), job);
     cluster.add_workers(&[None]).unwrap();
     reads.expect_result(&cluster, job);
+}
+
+#[test]
+fn a_job_from_three_sources_is_acknowledged_only_when_each_has_finished() {
+    let (piped, local, archived) = (Reads::new("8M", 6), Reads::new("1M", 7), Reads::new("2M", 8));
+    let archive = BucketServer::serve(archived.file.parent().unwrap()).unwrap();
+    let mut cluster = cluster(&format!("--workers 3 --liars always=1 --bucket {}", archive.endpoint()));
+    let run = |cluster: &Cluster, line: String| cluster.command(line.split(' ')).succeed();
+    let Acknowledged { id } = cluster.command("job open --sources 3 --json".split(' ')).json().unwrap();
+    let add = |source, what: &dyn std::fmt::Display| format!("job add {id} --source {source} {what}");
+
+    drop(PausedUpload::of(&add(0, &"-"), &cluster, &piped));
+    run(&cluster, add(0, &"-")).expect_err("a pipe whose writer failed must not finish a source");
+    run(&cluster, add(1, &local.file.display())).unwrap();
+    let leader = cluster.leader().unwrap();
+    cluster.kill(&leader);
+    let unlisted = run(&cluster, add(2, &format!("{}/reads.fq", archive.endpoint()))).unwrap_err();
+    assert!(unlisted.to_string().contains("ask the operator"), "{unlisted}");
+    let refused = run(&cluster, format!("job close {id}")).unwrap_err().to_string();
+    assert!(refused.contains("for I = 0, 2") && cluster.status(id).is_err(), "{refused}");
+
+    run(&cluster, add(2, &format!("{}/lab/reads.fq", archive.endpoint()))).unwrap();
+    let mut again = cluster.command(add(0, &"-").split(' '));
+    assert!(again.stdin(fs::File::open(&piped.file).unwrap()).output().unwrap().status.success());
+    run(&cluster, add(1, &local.file.display())).expect("a finished source can be added again");
+    run(&cluster, add(1, &archived.file.display())).expect_err("but not with other reads");
+    for _ in 0..2 {
+        assert_eq!(run(&cluster, format!("job close {id}")).unwrap().trim(), id.to_string());
+    }
+    let root = assay().reference([&piped.file, &local.file, &archived.file]).unwrap();
+    let status = cluster.wait(id).unwrap();
+    assert_eq!((status.phase, status.root), (Phase::Finalized, Some(root)));
 }

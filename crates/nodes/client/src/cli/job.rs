@@ -28,6 +28,8 @@ const JOB: &str = "A job's id, the first few digits of its id, or its name";
 pub enum Command {
     /// Upload a job's input, and print the job's id once the grid has acknowledged it
     Submit(Submit),
+    #[command(flatten)]
+    Sources(super::sources::Command),
     /// Show a job's progress, and an estimate of the time left
     Status {
         #[arg(help = JOB)]
@@ -90,6 +92,7 @@ impl Command {
     ) -> anyhow::Result<()> {
         match self {
             Self::Submit(submit) => submit.run(grid, output, catalog).await,
+            Self::Sources(command) => command.run(grid, output, catalog).await,
             Self::Status { job } => {
                 let client = grid.connect()?;
                 let status = client.status(client.resolve(&job).await?).await?;

@@ -22,17 +22,19 @@ use super::{
     show,
 };
 use crate::{
-    Client, InputSource, JobPlanner, JobRequest, TidewaterPlanner, UnfinishedUpload, submit::is_outage,
+    Client, InputSource, JobPlanner, JobRequest, ReadOptions, TidewaterPlanner, UnfinishedUpload,
+    submit::is_outage,
 };
 
 /// It is no doc comment, because rustdoc would take its table for code.
 const FILES_HELP: &str = "\
 FASTA, FASTQ or BAM (plain, gzip, zstd, xz or bzip2), or a pipeline's input. Each is one of:
-  PATH             a file or a pipe
-  -                the standard input
-  @LIST            the names in the file LIST, one a line
-  job:ID/PATH      a file or folder of an earlier job's result
-  s3://BUCKET/KEY  objects in a bucket; KEY may have * or ?, or end in / for a whole folder";
+  PATH               a file or a pipe
+  -                  the standard input
+  @LIST              the names in the file LIST, one a line
+  job:ID/PATH        a file or folder of an earlier job's result
+  s3://BUCKET/KEY    objects in a bucket; KEY may have * or ?, or end in / for a whole folder
+  https://HOST/PATH  a file on an archive that the operator allows";
 const WIDTHS: &str =
     "Number of tasks (chosen for you from the input and the fleet; the result is the same for any)";
 
@@ -56,12 +58,8 @@ pub struct Submit {
     /// Any text. Submitting again with the same key resumes the upload, and never makes a second job
     #[arg(long, value_name = "IDEMPOTENCY-KEY")]
     key: Option<String>,
-    /// How many threads read the files [default: one for each core]
-    #[arg(long, value_name = "N")]
-    threads: Option<NonZero<usize>>,
-    /// Leave the files' SHA-256 out of the receipt. That is faster for one huge file, which only one core can hash
-    #[arg(long)]
-    no_checksums: bool,
+    #[command(flatten)]
+    read_args: ReadArgs,
     /// Tasks that cut reads into k-mers
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = WIDTHS)]
     mappers: Option<u32>,
@@ -74,7 +72,24 @@ pub struct Submit {
 }
 
 #[derive(clap::Args)]
-pub(super) struct KmerArgs {
+pub struct ReadArgs {
+    /// How many threads read the files [default: one for each core]
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZero<usize>>,
+    /// Leave the files' SHA-256 out of the receipt. That is faster for one huge file, which only one core can hash
+    #[arg(long)]
+    no_checksums: bool,
+}
+
+impl ReadArgs {
+    pub fn options(&self) -> ReadOptions {
+        let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
+        ReadOptions { threads, checksums: !self.no_checksums }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct KmerArgs {
     /// The length of a k-mer: odd, from 11 to 31
     #[arg(short, long, default_value_t = Params::default().k)]
     k: u32,
@@ -113,9 +128,8 @@ impl Submit {
         let key = self.key.unwrap_or_else(JobRequest::fresh_key);
         let resume =
             format!("To resume, with no risk of a second job, run the same command with --key {key}");
-        let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
         let (request, bar) = (
-            JobRequest { plan, input, key, threads, checksums: !self.no_checksums, name: self.name },
+            JobRequest { plan, input, key, options: self.read_args.options(), name: self.name },
             bytes_bar("uploading"),
         );
         let submitted = interruptible(client.submit(&request, catalog, &bar), &resume).await;
@@ -142,7 +156,7 @@ impl Submit {
 }
 
 /// The grid would refuse a bad name too, but only after the whole upload.
-fn parse_name(text: &str) -> Result<String, String> {
+pub(super) fn parse_name(text: &str) -> Result<String, String> {
     let bytes_max = Submission::NAME_BYTES_MAX;
     let is_valid = (1..=bytes_max).contains(&text.len()) && !text.contains(char::is_control);
     is_valid.then(|| text.into()).ok_or_else(|| format!("give 1 to {bytes_max} bytes of printable text"))

@@ -1,4 +1,4 @@
-//! Having the notaries read a job's input from a bucket, a share each.
+//! Having the notaries read a job's input from a bucket or an archive, a share each.
 //!
 //! Any notary cuts a share into the same parts. So if one dies, another takes its share when it has done its own, and
 //! skips the parts that were saved.
@@ -9,8 +9,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use anyhow::ensure;
-use assay_api::notary::{IMPORT_SIZE_PATH, Import, Imported, import_path};
+use assay_api::notary::{IMPORT_SIZE_PATH, Import, Imported, Measured, import_path};
 use assay_program::{InputShare, InputSummary};
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all};
 use reqwest::Method;
@@ -34,8 +33,8 @@ const EVENT_BYTES_MAX: usize = 64 << 20;
 type ImportedParts = (Vec<SignedAck>, Vec<InputSummary>);
 
 impl Client {
-    /// The size of objects in a bucket, which only notaries can read.
-    pub(crate) async fn measure(&self, urls: &[String]) -> Result<u64, Error> {
+    /// The size and version of the files at these URLs, as the notaries see them.
+    pub(crate) async fn measure(&self, urls: &[String]) -> Result<Measured, Error> {
         let ask = |notary: NotaryEndpoint| async move {
             Ok(send(notary.request(Method::POST, IMPORT_SIZE_PATH).json(urls)).await?.json().await?)
         };
@@ -47,36 +46,35 @@ impl Client {
 type ImportLocks = std::sync::Mutex<BTreeMap<String, Arc<Mutex<()>>>>;
 
 impl Uploader {
-    /// Imports objects that were `measured` to have this many bytes.
+    /// Imports the very files that were `measured`. So the shares fit together, whichever notaries read them.
     pub async fn import(
         &self,
         urls: &[String],
         part_bytes: usize,
         checksums: bool,
-        measured: Option<u64>,
+        measured: Measured,
     ) -> anyhow::Result<ImportedParts> {
         let (locks, count) = (ImportLocks::default(), self.notaries.ids().len().max(1) as u16);
         let import_share = |index| {
             let share = InputShare { index, count };
             self.import_share(
-                Import { urls: urls.into(), part_bytes: part_bytes as u64, share, checksums },
+                Import {
+                    urls: urls.into(),
+                    version: measured.version,
+                    part_bytes: part_bytes as u64,
+                    share,
+                    checksums,
+                },
                 &locks,
             )
         };
         let mut shares = try_join_all((0..count).map(import_share)).await?.into_iter();
 
-        // Shares fit together only if every notary saw the same objects.
-        let changed = "the objects in the bucket changed while they were imported";
         let (mut acks, mut files) = shares.next().expect("there is a share");
         for (more_acks, more_of_files) in shares {
-            ensure!(
-                files.iter().map(|file| &file.name).eq(more_of_files.iter().map(|file| &file.name)),
-                changed
-            );
             files.iter_mut().zip(&more_of_files).for_each(|(file, more)| file.add(more));
             acks.extend(more_acks);
         }
-        ensure!(measured == Some(files.iter().map(|file| file.bytes).sum()), changed);
         Ok((acks, files))
     }
 

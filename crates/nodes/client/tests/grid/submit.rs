@@ -1,6 +1,6 @@
 use std::fs;
 
-use assay_client::{InputSource, JobRequest, ProgressBar};
+use assay_client::{InputSource, JobRequest, ProgressBar, ReadOptions};
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
 
@@ -19,8 +19,7 @@ async fn submit(grid: &Grid, letters: &str) -> anyhow::Result<JobId> {
         plan: Box::new(Verbatim),
         input: InputSource::inspect(&[path])?,
         key: "key".into(),
-        threads: 1,
-        checksums: true,
+        options: ReadOptions { threads: 1, checksums: true },
         name: None,
     };
     grid.client.submit(&request, &Verbatim, &ProgressBar::hidden()).await

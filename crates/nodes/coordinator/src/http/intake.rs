@@ -21,7 +21,7 @@ use super::{
     auth::{self, Submitter},
     check_name, propose, refused,
 };
-use crate::shared::unix_time;
+use crate::shared::{Shared, unix_time};
 
 const KEY_BYTES_MAX: usize = 256;
 /// A job's list of files stays in the ledger as long as its result: this is room for 100,000 ordinary paths.
@@ -36,11 +36,17 @@ pub async fn open(
     submitter: Submitter,
     Json(request): Json<NewUpload>,
 ) -> JsonReply<Upload> {
-    let NewUpload { key, fingerprint, mut draft, expected_bytes } = request;
+    let NewUpload { key, fingerprint, mut draft, expected_bytes, sources } = request;
+    if sources > NewUpload::SOURCES_MAX || sources > 0 && !draft.program.attachments.is_empty() {
+        return Err(invalid(format!(
+            "only a built-in program can have sources, and {} at most",
+            NewUpload::SOURCES_MAX
+        )));
+    }
     check_name("the key", &key, KEY_BYTES_MAX)?;
     check_pipeline(&draft, shared.catalog.as_ref())?;
     shared.config.apply_assurance(&mut draft);
-    let fingerprint = Hash::of_value("assay upload", &(fingerprint, &draft.program));
+    let fingerprint = Hash::of_value("assay upload", &(fingerprint, &draft.program, sources));
     let generation = tally_generation(&shared.config.roster, &submitter.ledger);
     let submitter_tag = Hash::of_value("assay submitter tag", &submitter.name).0[0];
     let (fresh, draft) = (JobId::new(rand::random(), submitter_tag, generation), Arc::new(draft));
@@ -52,6 +58,7 @@ pub async fn open(
         draft: draft.clone(),
         opened: unix_time(),
         expected_bytes,
+        sources: vec![None; sources as usize],
     };
     let try_again = || Cause::Unavailable.because("the upload was given up just as it opened; try again");
     let Outcome::Opened(id) = propose(&shared, Command::Open(Box::new(upload))).await? else {
@@ -116,7 +123,7 @@ pub async fn submit(
     });
     let (request, parts) = checking.await.map_err(|error| Cause::Unavailable.because(error))??;
     let Submission { mut pipeline, inputs, program_files, name, .. } = request;
-    let (audits, input) = (shared.config.apply_assurance(&mut pipeline), parts.root().0);
+    let audits = shared.config.apply_assurance(&mut pipeline);
     let submission = assay_ledger::Submission {
         job: id,
         pipeline,
@@ -127,7 +134,16 @@ pub async fn submit(
         at: unix_time(),
         name,
     };
-    match propose(&shared, Command::Submit(Box::new(submission))).await {
+    acknowledge(&shared, submission).await
+}
+
+/// Logs a submission whose parts are known to be saved.
+pub(super) async fn acknowledge(
+    shared: &Shared,
+    submission: assay_ledger::Submission,
+) -> JsonReply<Acknowledged> {
+    let (id, input) = (submission.job, PieceTable(submission.parts.clone()).root().0);
+    match propose(shared, Command::Submit(Box::new(submission))).await {
         Err(problem) if problem.cause == Cause::NotFound => return Err(no_upload(id)),
         outcome => outcome?,
     };
@@ -135,12 +151,12 @@ pub async fn submit(
     let local = shared.replica.peek(|ledger| ledger.job(id).map(|job| job.input.hash));
     let winner = match local {
         Some(input) => Some(input),
-        None => auth::read(&shared).await?.job(id).map(|job| job.input.hash),
+        None => auth::read(shared).await?.job(id).map(|job| job.input.hash),
     };
     if winner == Some(input) { Ok(Json(Acknowledged { id })) } else { Err(refused(Refusal::KeyReused)) }
 }
 
-fn no_upload(id: JobId) -> Problem {
+pub(super) fn no_upload(id: JobId) -> Problem {
     Cause::NotFound.because(format!("upload {id} is no longer open; submit the files again"))
 }
 
@@ -157,17 +173,27 @@ fn check_submission(
     let Submission { id, pipeline, parts, attachments, inputs, program_files, name } = request;
     name.iter().try_for_each(|name| check_name("a job's name", name, Submission::NAME_BYTES_MAX))?;
     check_pipeline(pipeline, catalog)?;
-    let names = inputs.iter().map(|file| &file.name).chain(program_files.iter().map(|file| &file.name));
-    if names.map(|name| name.len() + FILE_BYTES).sum::<usize>() > INPUT_LIST_BYTES_MAX {
-        return Err(invalid("it names too many files; join some of them"));
-    }
+    check_file_names(
+        inputs.iter().map(|file| &file.name).chain(program_files.iter().map(|file| &file.name)),
+    )?;
     if saved(*id, attachments, roster)? != pipeline.program.attachments {
         return Err(invalid("not every module of its program was uploaded"));
     }
     saved(*id, parts, roster).map(PieceTable)
 }
 
-fn saved(job: JobId, acks: &[Signed<StorageAck>], roster: &Roster) -> Result<Vec<PieceRef>, Problem> {
+pub(super) fn check_file_names<'a>(names: impl Iterator<Item = &'a String>) -> Result<(), Problem> {
+    if names.map(|name| name.len() + FILE_BYTES).sum::<usize>() > INPUT_LIST_BYTES_MAX {
+        return Err(invalid("it names too many files; join some of them"));
+    }
+    Ok(())
+}
+
+pub(super) fn saved(
+    job: JobId,
+    acks: &[Signed<StorageAck>],
+    roster: &Roster,
+) -> Result<Vec<PieceRef>, Problem> {
     let piece = |ack: &Signed<StorageAck>| {
         let part = ack.body.piece.hash;
         if ack.verify(ack.signer).is_err() || ack.body.job != job {
@@ -180,7 +206,7 @@ fn saved(job: JobId, acks: &[Signed<StorageAck>], roster: &Roster) -> Result<Vec
     acks.iter().map(piece).collect()
 }
 
-fn check_pipeline(pipeline: &Pipeline, catalog: &dyn Catalog) -> Result<(), Problem> {
+pub(super) fn check_pipeline(pipeline: &Pipeline, catalog: &dyn Catalog) -> Result<(), Problem> {
     pipeline.validate().map_err(invalid)?;
     if let Some(stage) = pipeline.stages.iter().find(|stage| stage.proof_method == ProofMethod::FullAudit(0))
     {

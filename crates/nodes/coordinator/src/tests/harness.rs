@@ -166,6 +166,7 @@ impl Grid {
                 owner: String::new(),
                 opened: 0,
                 expected_bytes: 0,
+                sources: Vec::new(),
             }
             .into(),
         ))

@@ -94,6 +94,7 @@ impl Grid {
         let (key, fingerprint, draft) = ("key".into(), Hash::of(b""), pipeline().into());
         self.apply(Command::Open(Box::new(Upload {
             expected_bytes: 0,
+            sources: Vec::new(),
             job: JOB,
             key,
             fingerprint,

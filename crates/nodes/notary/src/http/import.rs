@@ -1,11 +1,13 @@
-//! Input that lies in a bucket. The notary streams and cuts it, so terabytes need not pass through a laptop.
+//! Input that lies in a bucket or on a web archive. The notary streams and cuts it, so terabytes need not pass through a laptop.
 //! The client gives each notary a share of the input, and each reads its share on all its cores.
 //!
-//! Only the buckets in the notary's configuration can be named: a URL never chooses a host or a key to use.
+//! Only the buckets and archives in the notary's configuration can be named: a URL never chooses a host or a key to use.
 
+mod archive;
 mod limits;
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     io::{self, Read},
     ops::Range,
@@ -18,9 +20,9 @@ use std::{
 
 use assay_api::{
     Cause, Problem,
-    notary::{Import, Imported, PART_BYTES_MAX},
+    notary::{Import, Imported, Measured, PART_BYTES_MAX},
 };
-use assay_commitment::{Piece, Signed};
+use assay_commitment::{Hash, Piece, Signed};
 use assay_dataflow::PARTS_MAX;
 use assay_program::{CutError, CutOptions, InputFile, InputSummary};
 use assay_protocol::StorageAck;
@@ -38,9 +40,10 @@ use tokio::{runtime::Handle, sync::mpsc};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 pub use self::limits::ImportSlots;
-use self::limits::WaitBudget;
-use super::{ImportBuckets, Measuring, NotaryApi, Uploading, invalid};
+use self::{archive::Archives, limits::WaitBudget};
+use super::{Measuring, NotaryApi, Uploading, invalid};
 use crate::{
+    Config,
     error::Error,
     jobs::OpenUpload,
     notary::{Notary, blocking},
@@ -57,19 +60,37 @@ const UPDATES_QUEUED_MAX: usize = 4;
 const KEYS_LISTED_MAX: usize = 10 * FILES_MAX;
 /// The names and summaries of this many take about 50 MB.
 const FILES_MAX: usize = 200_000;
+/// Each may list a whole folder, and a public archive is shared with others.
+const LOOKUPS_AT_ONCE: usize = 4;
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 
 type Updates = mpsc::Sender<Imported>;
+
+/// Where the operator lets input be imported from.
+pub struct ImportOrigins {
+    buckets: BTreeMap<String, Arc<dyn ObjectStore>>,
+    archives: Archives,
+}
+
+impl ImportOrigins {
+    pub async fn open(config: &Config) -> anyhow::Result<Self> {
+        let mut buckets = BTreeMap::new();
+        for bucket in &config.imports {
+            buckets.insert(bucket.name.clone(), bucket.connect().await?);
+        }
+        Ok(Self { buckets, archives: Archives::new(&config.archives)? })
+    }
+}
 
 /// Listing a large folder is much of an import's cost, so it takes an import's slot.
 pub async fn size(
     State(api): State<Arc<NotaryApi>>,
     Measuring(submitter): Measuring,
     urls: Result<Json<Vec<String>>, JsonRejection>,
-) -> Result<Json<u64>, Problem> {
+) -> Result<Json<Measured>, Problem> {
     let _slot = api.imports.take(submitter)?;
-    let (_, total_bytes) = find(&api.buckets, &urls.map_err(invalid)?, &Arc::default()).await?;
-    Ok(Json(total_bytes))
+    let (_, measured) = find(&api.origins, &urls.map_err(invalid)?, &Arc::default()).await?;
+    Ok(Json(measured))
 }
 
 pub async fn start(
@@ -77,7 +98,7 @@ pub async fn start(
     Uploading { job, submitter }: Uploading,
     request: Result<Json<Import>, JsonRejection>,
 ) -> Result<Response, Problem> {
-    let Json(Import { urls, part_bytes, share, checksums }) = request.map_err(invalid)?;
+    let Json(Import { urls, version, part_bytes, share, checksums }) = request.map_err(invalid)?;
     if !(1..=PART_BYTES_MAX).contains(&part_bytes) {
         return Err(invalid(format!("part_bytes must be between 1 and {PART_BYTES_MAX}")));
     }
@@ -86,7 +107,11 @@ pub async fn start(
     }
     let slot = api.imports.take(submitter)?;
     let read_bytes = Arc::default();
-    let (files, total_bytes) = find(&api.buckets, &urls, &read_bytes).await?;
+    let (files, Measured { bytes: total_bytes, version: found }) =
+        find(&api.origins, &urls, &read_bytes).await?;
+    if found != version {
+        return Err(Cause::Conflict.because("the files have changed since their import began"));
+    }
     let files = files.into_iter().map(|file| file.with_checksum(checksums)).collect();
     let importer = Importer { upload: api.notary.open_upload(job).await?, notary: api.notary.clone() };
     let threads = SLICES_PER_CORE * api.notary.core_count;
@@ -178,34 +203,66 @@ impl Importer {
     }
 }
 
-/// The files that `urls` stand for, and their total size. Reading them adds to `read_bytes`.
+/// A file, and a text that changes whenever its contents do.
+type Versioned = (InputFile, String);
+
+/// The files that `urls` stand for. Reading them adds to `read_bytes`.
 async fn find(
-    buckets: &ImportBuckets,
+    origins: &ImportOrigins,
     urls: &[String],
     read_bytes: &Arc<AtomicU64>,
-) -> Result<(Vec<InputFile>, u64), Problem> {
-    let (mut files, mut total_bytes) = (Vec::new(), 0);
-    for url in urls {
-        let parsed = url.strip_prefix("s3://").and_then(|rest| rest.split_once('/'));
-        let (name, key) =
-            parsed.ok_or_else(|| invalid(format!("{url} is not of the form s3://BUCKET/KEY")))?;
-        let unknown =
-            || invalid(format!("{url}: ask the operator to add \"{name}\" to the notaries' imports"));
-        let bucket = buckets.get(name).ok_or_else(unknown)?;
-        for object in list(&**bucket, url, key).await? {
-            total_bytes += object.size;
-            let (bucket, read_bytes, runtime) = (bucket.clone(), read_bytes.clone(), Handle::current());
-            let (name, bytes) = (format!("s3://{name}/{}", object.location), object.size);
-            let file = InputFile::seekable(name, bytes, move |range| {
-                runtime.block_on(open(&*bucket, &object, range))
-            });
-            files.push(file.on_progress(move |bytes| _ = read_bytes.fetch_add(bytes, Relaxed)));
-        }
+) -> Result<(Vec<InputFile>, Measured), Problem> {
+    let (mut files, lookups) =
+        (Vec::new(), urls.iter().map(|url| find_one(origins, url)).collect::<Vec<_>>());
+    let mut found = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE);
+    while let Some(more) = found.try_next().await? {
+        files.extend(more);
         if files.len() > FILES_MAX {
             return Err(invalid(format!("at most {FILES_MAX} files can be imported")));
         }
     }
-    Ok((files, total_bytes))
+    let versions: Vec<_> = files.iter().map(|(file, version)| (&file.name, file.bytes(), version)).collect();
+    let bytes = files.iter().filter_map(|(file, _)| file.bytes()).fold(0, u64::saturating_add);
+    let measured = Measured { bytes, version: Hash::of_value("assay import", &versions) };
+    let counted = |(file, _): Versioned| {
+        let read_bytes = read_bytes.clone();
+        file.on_progress(move |bytes| _ = read_bytes.fetch_add(bytes, Relaxed))
+    };
+    Ok((files.into_iter().map(counted).collect(), measured))
+}
+
+async fn find_one(origins: &ImportOrigins, url: &str) -> Result<Vec<Versioned>, Problem> {
+    let Some(rest) = url.strip_prefix("s3://") else {
+        let (file, runtime) = (origins.archives.find(url).await?, Handle::current());
+        let version = file.version.clone();
+        return Ok(vec![(
+            remote(url.into(), file.bytes, move |range| runtime.block_on(file.open(range))),
+            version,
+        )]);
+    };
+    let (name, key) =
+        rest.split_once('/').ok_or_else(|| invalid(format!("{url} is not of the form s3://BUCKET/KEY")))?;
+    let unknown = || invalid(format!("{url}: ask the operator to add \"{name}\" to the notaries' imports"));
+    let bucket = origins.buckets.get(name).ok_or_else(unknown)?;
+    let versioned = |object: ObjectMeta| {
+        let (bucket, runtime, version) =
+            (bucket.clone(), Handle::current(), object.e_tag.clone().unwrap_or_default());
+        let name = format!("s3://{name}/{}", object.location);
+        (remote(name, object.size, move |range| runtime.block_on(open(&*bucket, &object, range))), version)
+    };
+    Ok(list(&**bucket, url, key).await?.into_iter().map(versioned).collect())
+}
+
+/// A file on a server, of which `open` is asked only for ranges that it has.
+fn remote(
+    name: String,
+    bytes: u64,
+    open: impl Fn(Range<u64>) -> io::Result<Box<dyn Read + Send>> + Send + Sync + 'static,
+) -> InputFile {
+    InputFile::seekable(name, bytes, move |range| match range.start..range.end.min(bytes) {
+        range if range.is_empty() => Ok(Box::new(io::empty())),
+        range => open(range),
+    })
 }
 
 async fn list(bucket: &dyn ObjectStore, url: &str, key: &str) -> Result<Vec<ObjectMeta>, Problem> {
@@ -246,10 +303,6 @@ async fn open(
     object: &ObjectMeta,
     range: Range<u64>,
 ) -> io::Result<Box<dyn Read + Send>> {
-    let range = range.start..range.end.min(object.size);
-    if range.is_empty() {
-        return Ok(Box::new(io::empty()));
-    }
     let options =
         GetOptions { range: Some(range.into()), if_match: object.e_tag.clone(), ..GetOptions::default() };
     let chunks = bucket.get_opts(&object.location, options).await?.into_stream();

@@ -13,8 +13,9 @@ use std::{
 
 use assay_api::{
     Cause, Problem,
-    notary::{Import, Imported, bearer, import_path},
+    notary::{IMPORT_SIZE_PATH, Import, Imported, Measured, bearer, import_path},
 };
+use assay_commitment::Hash;
 use assay_program::InputShare;
 use assay_protocol::{Access, ClientCapability, StorageState, ToRunner};
 use assay_store::Bucket;
@@ -94,9 +95,16 @@ fn find_or_build() -> PathBuf {
     built
 }
 
+/// All of what is at `url` now. If there is nothing, the request is for what was never there.
+async fn request_for(grid: &Grid, url: &str, part_bytes: u64) -> Import {
+    let measuring = grid.request(0, Method::POST, IMPORT_SIZE_PATH, Access::Measure).json(&[url]).send();
+    let version =
+        measuring.await.unwrap().json().await.map_or(Hash([0; 32]), |found: Measured| found.version);
+    Import { urls: vec![url.into()], version, part_bytes, share: InputShare::ALL, checksums: false }
+}
+
 async fn import(grid: &Grid, url: &str) -> Response {
-    let import =
-        Import { urls: vec![url.into()], part_bytes: 9 << 20, share: InputShare::ALL, checksums: false };
+    let import = request_for(grid, url, 9 << 20).await;
     grid.request(0, Method::POST, &import_path(grid.job), Access::Upload).json(&import).send().await.unwrap()
 }
 
@@ -178,22 +186,14 @@ async fn one_submitter_cannot_take_every_import_slot() {
     objects.put(&"reads".into(), parts(1, 200_000).remove(0).into()).await.unwrap();
     grid.configs[0].imports = vec![garage.bucket.clone()];
     grid.start_notary(0).await.unwrap();
+    let whole = request_for(&grid, "s3://commons/reads", 1).await;
     let start = async |submitter: &str, part_bytes| {
         let capability = grid
             .key
             .sign(ClientCapability { submitter: submitter.into(), ..grid.capability(Access::Upload) });
         let request =
             grid.bare_request(0, Method::POST, &import_path(grid.job)).bearer_auth(bearer(&capability));
-        request
-            .json(&Import {
-                urls: vec!["s3://commons/reads".into()],
-                part_bytes,
-                share: InputShare::ALL,
-                checksums: false,
-            })
-            .send()
-            .await
-            .unwrap()
+        request.json(&Import { part_bytes, ..whole.clone() }).send().await.unwrap()
     };
 
     // Its updates, 200,000 lines, are more than the network holds.

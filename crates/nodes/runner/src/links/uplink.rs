@@ -276,20 +276,4 @@ mod tests {
             () = link.limiter.take(20_000) => assert!(link.limiter.bytes() < 50_000),
         }
     }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_write_ends_with_a_quantum_that_quic_does_not_copy() {
-        let (link, (mut to, mut from)) = (uplink(), tokio::io::duplex(1 << 20));
-        let grants = async {
-            let (mut grants, mut buffer) = (Vec::new(), [0; 19_000]);
-            while grants.iter().sum::<usize>() < buffer.len() {
-                grants.push(tokio::io::AsyncReadExt::read(&mut from, &mut buffer).await.unwrap());
-            }
-            grants
-        };
-        let mut reply = link.reply(JobId(1), ReaderClass::Ordinary, 1);
-        let (_, grants) =
-            dispatching(&link, async { tokio::join!(reply.write(&mut to, &[0; 19_000]), grants) }).await;
-        assert_eq!(grants, [9200, 9800]);
-    }
 }

@@ -39,6 +39,7 @@ pub fn run(assay: &Assay, seed: u64, &Options { tasks, workers, slots }: &Option
         fingerprint: Hash::of(&[]),
         draft: pipeline.clone(),
         expected_bytes: 0,
+        sources: 0,
     };
     let id = block_on(client.open_upload(&upload))?.id;
     let (parts, attachments, inputs) = Default::default();

@@ -117,8 +117,8 @@ fn write(assay: &Assay, lab: &Path, grid: &Grid) -> Result<()> {
         trusted.push(install(assay, lab, Role::Coordinator, host, &config)?);
     }
     for host in &grid.notaries {
-        let assay_notary::Config { link_mbit, cores, imports, .. } = first_notary.clone();
-        let config = assay_notary::Config { link_mbit, cores, imports, ..grid.notary_config(host) };
+        let assay_notary::Config { link_mbit, cores, imports, archives, .. } = first_notary.clone();
+        let config = assay_notary::Config { link_mbit, cores, imports, archives, ..grid.notary_config(host) };
         trusted.push(install(assay, lab, Role::Notary, host, &config)?);
     }
     if let Some(host) = &grid.relay {

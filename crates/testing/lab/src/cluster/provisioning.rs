@@ -72,6 +72,9 @@ pub(super) fn provision(
             access_key_id: Some("none".into()),
             secret_access_key: Some("none".into()),
         }));
+        config
+            .archives
+            .extend(spec.bucket.iter().map(|endpoint| format!("{endpoint}/{}/", BucketServer::NAME)));
         nodes.push(install(assay, lab, Role::Notary, host, &config)?);
     }
     if let Some(host) = grid.relay.as_ref().filter(is_here) {

@@ -65,7 +65,7 @@ pub struct Spec {
     /// How many cores each notary uses [default: all]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub notary_cores: Option<u32>,
-    /// An S3 server that asks for no keys. Jobs may import from its bucket `lab`
+    /// An S3 server that asks for no keys. Jobs may import from its bucket `lab`, as `s3://lab/` or as `URL/lab/`
     #[arg(long, value_name = "URL")]
     pub bucket: Option<String>,
     /// Audit every task at this rate, from 0 to 1

@@ -1,0 +1,72 @@
+//! An upload that comes from several machines, each of which is a *source*.
+//!
+//! The upload says at its start how many sources it has. It can become a job only when every one has finished, and only
+//! with exactly their parts. So an uploader that died cannot shorten the input in silence.
+
+use std::sync::Arc;
+
+use assay_commitment::PieceRef;
+use assay_dataflow::{JobId, PARTS_MAX};
+use assay_program::InputSummary;
+use serde::{Deserialize, Serialize};
+
+use crate::{Ledger, Outcome, Refusal, Upload};
+
+/// As many files as one submission may name.
+const FILES_MAX: usize = 100_000;
+
+/// All that one source has uploaded. The proposer has checked that every part is saved.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FinishedSource {
+    /// Its parts, in the order in which it cut them.
+    pub parts: Vec<PieceRef>,
+    /// The files that they were cut from.
+    pub inputs: Vec<InputSummary>,
+}
+
+impl Ledger {
+    pub(crate) fn finish_source(&mut self, id: JobId, index: u32, source: FinishedSource) -> Outcome {
+        let Some(upload) = self.uploads.get_mut(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        let invalid = |why: String| Outcome::Refused(Refusal::InvalidJob(why));
+        match upload.sources.get(index as usize) {
+            None => return invalid(format!("it has no source {index}")),
+            Some(Some(earlier)) if earlier.parts == source.parts => return Outcome::Done,
+            Some(Some(_)) => return Outcome::Refused(Refusal::SourceDiffers(index)),
+            Some(None) => {}
+        }
+        let all = || upload.sources.iter().flatten().map(Arc::as_ref).chain([&source]);
+        if all().map(|it| it.parts.len()).sum::<usize>() > PARTS_MAX as usize
+            || all().map(|it| it.inputs.len()).sum::<usize>() > FILES_MAX
+        {
+            return invalid(format!("its sources have over {PARTS_MAX} parts or {FILES_MAX} files"));
+        }
+        upload.sources[index as usize] = Some(Arc::new(source));
+        Outcome::Done
+    }
+}
+
+impl Upload {
+    /// The sources that have not finished.
+    pub fn unfinished_sources(&self) -> Vec<u32> {
+        (0..).zip(&self.sources).filter(|(_, source)| source.is_none()).map(|(index, _)| index).collect()
+    }
+
+    /// For an upload with sources, checks that `parts` are all of theirs, each as often as it was uploaded.
+    pub(crate) fn check_sources(&self, parts: &[PieceRef]) -> Result<(), Refusal> {
+        if self.sources.is_empty() {
+            return Ok(());
+        }
+        let unfinished = self.unfinished_sources();
+        if !unfinished.is_empty() {
+            return Err(Refusal::SourcesUnfinished(unfinished));
+        }
+        let mut uploaded: Vec<_> = self.sources.iter().flatten().flat_map(|source| &source.parts).collect();
+        let mut submitted: Vec<_> = parts.iter().collect();
+        uploaded.sort();
+        submitted.sort();
+        if uploaded != submitted {
+            return Err(Refusal::InvalidJob("its parts are not exactly those of its sources".into()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! `assay job open`, `add` and `close`: one job's input from several machines.
+
+use std::path::PathBuf;
+
+use assay_api::{Acknowledged, NewUpload};
+use assay_dataflow::JobId;
+use assay_program::Catalog;
+use clap::value_parser;
+use serde_json::json;
+
+use super::{
+    connect::GridArgs,
+    output::{Printer, bytes_bar, interruptible},
+    submit::{KmerArgs, ReadArgs, parse_name},
+};
+use crate::{InputSource, JobRequest};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Begin a k-mer job whose input comes from several machines, and print its id
+    Open {
+        /// How many times `job add` will be run. The job cannot be closed until each has finished
+        #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=i64::from(NewUpload::SOURCES_MAX)))]
+        sources: u32,
+        #[command(flatten)]
+        kmer_args: KmerArgs,
+        /// Any text. Opening again with the same key finds the same job
+        #[arg(long, value_name = "IDEMPOTENCY-KEY")]
+        key: Option<String>,
+    },
+    /// Upload one source's share of an opened job's input. Running it again resumes it
+    Add {
+        /// The id that `job open` printed
+        id: JobId,
+        /// Which source this is, from 0
+        #[arg(long, value_name = "I")]
+        source: u32,
+        /// Files, pipes or URLs, as for `job submit`
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        #[command(flatten)]
+        read_args: ReadArgs,
+    },
+    /// Have the grid acknowledge an opened job. Exit 1 while one of its sources is unfinished
+    Close {
+        /// The id that `job open` printed
+        id: JobId,
+        /// What to call the job. Other users see it, and so do the volunteers who work on it
+        #[arg(long, value_name = "TEXT", value_parser = parse_name)]
+        name: Option<String>,
+    },
+}
+
+impl Command {
+    pub(super) async fn run(
+        self,
+        grid: &GridArgs,
+        output: Printer,
+        catalog: &dyn Catalog,
+    ) -> anyhow::Result<()> {
+        match self {
+            Self::Open { sources, kmer_args, key } => {
+                let (params, key) = (kmer_args.params()?, key.unwrap_or_else(JobRequest::fresh_key));
+                let id = grid.connect()?.open_sources(params, sources, key).await?;
+                let last = sources - 1;
+                eprintln!("For I from 0 to {last}, on any machines: assay job add {id} --source I FILES...");
+                eprintln!("Then, within a week: assay job close {id}");
+                output.print(&json!({ "id": id }), id.to_string())
+            }
+            Self::Add { id, source, files, read_args } => {
+                let (input, client, bar) =
+                    (InputSource::inspect(&files)?, grid.connect()?, bytes_bar("uploading"));
+                let adding = client.add_source((id, source), (&input, read_args.options()), catalog, &bar);
+                let added = interruptible(adding, "To resume, run the same command again.").await;
+                bar.finish_and_clear();
+                added?;
+                output.print(&json!({ "id": id, "source": source }), format!("Source {source} is saved."))
+            }
+            Self::Close { id, name } => {
+                grid.connect()?.close_sources(id, name).await?;
+                eprintln!("The grid has the job and its input. Follow it with: assay job wait {id}");
+                output.print(&Acknowledged { id }, id.to_string())
+            }
+        }
+    }
+}

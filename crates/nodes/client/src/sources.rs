@@ -1,0 +1,104 @@
+//! Submitting a k-mer job from several machines at once: open it, add each source's files, and close it.
+//!
+//! Nobody knows the input's size until the close, so the job is planned as for a pipe. A source resumes as a submission
+//! does, by cutting its files again and skipping the parts that are saved.
+
+use anyhow::{Context, bail, ensure};
+use assay_api::{Cause, Closing, NewUpload, UploadSources, UploadedSource};
+use assay_commitment::Hash;
+use assay_dataflow::{JobId, Pipeline};
+use assay_program::{Catalog, InputSummary};
+use assay_tidewater::Params;
+use indicatif::ProgressBar;
+
+use crate::{
+    Client, Error, InputSource, JobPlanner, TidewaterPlanner, plan::InputSample, submit::ReadOptions,
+    upload::Uploader,
+};
+
+/// How the planner is told that the input's size is not known.
+const UNKNOWN_SIZE: &[InputSample] = &[(None, Vec::new())];
+/// Sources may be of very different sizes, so their parts are this much finer than mappers, and are then dealt out evenly.
+const PARTS_PER_MAPPER: usize = 4;
+
+impl Client {
+    /// Opens an upload that has this many sources. The same key finds the same upload.
+    pub async fn open_sources(&self, params: Params, sources: u32, key: String) -> anyhow::Result<JobId> {
+        let draft =
+            TidewaterPlanner { params, ..Default::default() }.draft(UNKNOWN_SIZE, self.fleet().await?);
+        let fingerprint = Hash::of_value("assay sources", &sources);
+        Ok(self.open_upload(&NewUpload { key, fingerprint, draft, expected_bytes: 0, sources }).await?.id)
+    }
+
+    /// Uploads one source's files, and returns once the grid has recorded that it is finished.
+    pub async fn add_source(
+        &self,
+        (id, index): (JobId, u32),
+        (input, options): (&InputSource, ReadOptions),
+        catalog: &dyn Catalog,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<()> {
+        let UploadSources { upload, sources } = self.upload_sources(id).await?;
+        ensure!(!sources.is_empty(), "upload {id} was begun by `job submit`, and takes no sources");
+        ensure!((index as usize) < sources.len(), "upload {id} has the sources 0 to {}", sources.len() - 1);
+        let input = self.measured(input, progress).await?;
+        // The other sources are taken to be like this one.
+        let alike = std::iter::repeat_n(input.samples(), sources.len().div_ceil(PARTS_PER_MAPPER));
+        let cutting = planner(&upload.draft)?.cutting(&upload.draft, &alike.flatten().collect::<Vec<_>>());
+
+        let (uploader, program) = (Uploader::new(self, &upload, progress), catalog.load(&upload.draft, &[])?);
+        let (parts, inputs) = uploader.save_input(&input, program, cutting, options).await?;
+        // A finished source cannot be added again, and a pipe is most often empty because its writer has failed.
+        let is_dry = |((size, _), read): (&InputSample, &InputSummary)| size.is_none() && read.records == 0;
+        ensure!(
+            !input.samples().iter().zip(&inputs).any(is_dry),
+            "a pipe brought no reads, so source {index} is not finished. If it should have none, give it an empty file"
+        );
+        let mut source = UploadedSource { index, parts, inputs };
+        loop {
+            match uploader.retry_through_outages(|| self.finish_source(id, &source)).await {
+                Err(Error::Refused(problem)) if problem.cause == Cause::Outdated => {
+                    uploader.renew_acks(source.parts.iter_mut()).await?
+                }
+                recorded => return Ok(recorded?),
+            }
+        }
+    }
+
+    /// Turns the upload into a job, if every source has finished. Returns once that is acknowledged.
+    pub async fn close_sources(&self, id: JobId, name: Option<String>) -> anyhow::Result<()> {
+        let UploadSources { upload, sources } = match self.upload_sources(id).await {
+            Err(Error::Refused(_)) if self.status(id).await.is_ok() => return Ok(()),
+            found => found?,
+        };
+        let finished: Vec<_> = sources.iter().flatten().collect();
+        if finished.len() < sources.len() {
+            let unfinished = (0..).zip(&sources).filter(|(_, source)| source.is_none());
+            let unfinished: Vec<_> = unfinished.map(|(index, _): (u32, _)| index.to_string()).collect();
+            bail!(
+                "not every source has finished: {} of {} did not. Run `assay job add {id} --source I FILES...` for I = {}",
+                unfinished.len(),
+                sources.len(),
+                unfinished.join(", ")
+            );
+        }
+        for (index, source) in finished.iter().enumerate().filter(|(_, source)| !source.parts.is_empty()) {
+            if let Some(twin) = finished[..index].iter().position(|other| other == source) {
+                eprintln!(
+                    "warning: sources {twin} and {index} have the same reads, which will be counted twice"
+                );
+            }
+        }
+        let plan = planner(&upload.draft)?;
+        let parts = plan.arrange(finished.iter().flat_map(|source| source.parts.clone()).collect());
+        let sizes: Vec<_> = parts.iter().map(|part| part.bytes).collect();
+        let pipeline = plan.finish(&upload.draft, UNKNOWN_SIZE, self.fleet().await?, &sizes);
+        Ok(self.close_upload(id, &Closing { pipeline, parts, name }).await.map(drop)?)
+    }
+}
+
+fn planner(draft: &Pipeline) -> anyhow::Result<TidewaterPlanner> {
+    let params =
+        Params::from_json(&draft.program.params).context("only a k-mer job can have several sources")?;
+    Ok(TidewaterPlanner { params, ..Default::default() })
+}

@@ -1,0 +1,187 @@
+//! Reading input from the web servers that the operator allows, such as a public archive of reads.
+//!
+//! A submitter chooses the URL, and a notary sits inside the operator's network. So every request, and every redirect,
+//! must stay under one of the operator's base URLs.
+
+use std::{
+    io::{self, Read},
+    ops::Range,
+    sync::Arc,
+};
+
+use anyhow::{Context, ensure};
+use assay_api::{Cause, Problem};
+use assay_liveness::LEASE;
+use futures::TryStreamExt;
+use reqwest::{Client, Response, StatusCode, Url, header, redirect};
+use tokio_util::io::{StreamReader, SyncIoBridge};
+
+const REDIRECTS_MAX: usize = 5;
+
+/// The base URLs that may be read, and a client that goes nowhere else.
+pub struct Archives {
+    bases: Arc<[Url]>,
+    client: Client,
+}
+
+/// One version of one file on an archive.
+pub struct ArchivedFile {
+    client: Client,
+    url: Url,
+    pub bytes: u64,
+    /// Its `ETag` and `Last-Modified`, of which it has at least one.
+    pub version: String,
+}
+
+impl Archives {
+    pub fn new(bases: &[String]) -> anyhow::Result<Self> {
+        let parse = |base: &String| {
+            let url = Url::parse(base).with_context(|| format!("the archive {base} is not a URL"))?;
+            let is_folder = ["https", "http"].contains(&url.scheme()) && base.ends_with('/');
+            ensure!(is_folder, "the archive {base} must begin with https:// and end with /");
+            Ok(url)
+        };
+        let bases: Arc<[Url]> = bases.iter().map(parse).collect::<anyhow::Result<_>>()?;
+        let allowed = bases.clone();
+        let redirects = redirect::Policy::custom(move |attempt| {
+            if attempt.previous().len() <= REDIRECTS_MAX && is_under(&allowed, attempt.url()) {
+                attempt.follow()
+            } else {
+                attempt.stop()
+            }
+        });
+        let mut client = Client::builder().redirect(redirects).connect_timeout(LEASE).read_timeout(LEASE);
+        if !bases.iter().any(|base| base.scheme() == "https") {
+            // A host may have no certificate authorities installed, and then needs none.
+            client = client.tls_certs_only([]);
+        }
+        Ok(Self { client: client.build().context("cannot set up a client for the archives")?, bases })
+    }
+
+    /// The file that is at `url` now.
+    pub async fn find(&self, url: &str) -> Result<ArchivedFile, Problem> {
+        let refused = |why: &str| Cause::Invalid.because(format!("{url}: {why}"));
+        let unavailable = |why: &dyn std::fmt::Display| Cause::Unavailable.because(format!("{url}: {why}"));
+        let parsed = Url::parse(url).map_err(|why| refused(&why.to_string()))?;
+        if !is_under(&self.bases, &parsed) {
+            let advice =
+                "ask the operator to add its site to the notaries' archives, or use a pipe from curl";
+            return Err(refused(advice));
+        }
+        let response = self.client.head(parsed.clone()).send().await.map_err(|why| unavailable(&why))?;
+        match response.status() {
+            StatusCode::OK => {}
+            status if status.is_redirection() => {
+                return Err(refused("it redirects to a site that is not allowed"));
+            }
+            status @ (StatusCode::NOT_FOUND | StatusCode::GONE) => return Err(refused(&status.to_string())),
+            status => return Err(unavailable(&status)),
+        }
+        let bytes = text_of(&response, header::CONTENT_LENGTH).parse();
+        let bytes = bytes.map_err(|_| refused("the server does not say how long it is"))?;
+        let version =
+            version_of(&response).ok_or_else(|| refused("the server would not say if it changed"))?;
+        Ok(ArchivedFile { client: self.client.clone(), url: parsed, bytes, version })
+    }
+}
+
+impl ArchivedFile {
+    /// Reads a range of the very version that was found, since its slices must fit together.
+    pub async fn open(&self, Range { start, end }: Range<u64>) -> io::Result<Box<dyn Read + Send>> {
+        let request =
+            self.client.get(self.url.clone()).header(header::RANGE, format!("bytes={start}-{}", end - 1));
+        let response = request.send().await.and_then(Response::error_for_status).map_err(io::Error::other)?;
+        if version_of(&response).as_ref() != Some(&self.version) {
+            return Err(io::Error::other("it has changed since the import began"));
+        }
+        let is_the_range = match response.status() {
+            StatusCode::PARTIAL_CONTENT => {
+                text_of(&response, header::CONTENT_RANGE)
+                    == format!("bytes {start}-{}/{}", end - 1, self.bytes)
+            }
+            status => status == StatusCode::OK && (start, end) == (0, self.bytes),
+        };
+        // With a length, a body that is cut short is an error, and not a shorter file.
+        if !is_the_range || response.content_length() != Some(end - start) {
+            return Err(io::Error::other("the server did not send the range of it that was asked for"));
+        }
+        let chunks = Box::pin(response.bytes_stream().map_err(io::Error::other));
+        Ok(Box::new(SyncIoBridge::new(StreamReader::new(chunks))))
+    }
+}
+
+/// A parsed URL has no `..` left in it. But a server may decode an escaped separator, or cut a path at a semicolon, and
+/// so climb out of the folder after all.
+fn is_under(bases: &[Url], url: &Url) -> bool {
+    let path = url.path().to_ascii_lowercase();
+    let is_plain = !["%2f", "%5c", "%25", ";"].iter().any(|trick| path.contains(trick));
+    is_plain && bases.iter().any(|base| url.as_str().starts_with(base.as_str()))
+}
+
+fn version_of(response: &Response) -> Option<String> {
+    let version = [text_of(response, header::ETAG), text_of(response, header::LAST_MODIFIED)].concat();
+    (!version.is_empty()).then_some(version)
+}
+
+fn text_of(response: &Response, name: header::HeaderName) -> &str {
+    response.headers().get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+    use axum::{Router, extract::Path, response::Redirect, routing::get};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_import_follows_no_redirect_off_the_list_and_reads_no_file_that_has_changed() {
+        let (version, secrets_read) = (Arc::new(AtomicU32::new(0)), Arc::new(AtomicU32::new(0)));
+        let (tag, counter) = (version.clone(), secrets_read.clone());
+        let routes = Router::new()
+            .route(
+                "/reads/file",
+                get(async move || ([(header::ETAG, tag.load(Relaxed).to_string())], "ACGT")),
+            )
+            .route("/reads/to/{*path}", get(async |Path(to): Path<String>| Redirect::to(&format!("/{to}"))))
+            .route("/secret", get(async move || counter.fetch_add(1, Relaxed).to_string()));
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let base = format!("http://{}/reads/", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        #[expect(deprecated, reason = "it is the provider that the program uses")]
+        rustls::crypto::ring::default_provider().install_default().ok();
+        let archives = Archives::new(std::slice::from_ref(&base)).unwrap();
+
+        for url in ["to/secret", "to/reads/to/secret", "../secret"] {
+            assert!(archives.find(&format!("{base}{url}")).await.is_err(), "{url}");
+        }
+        assert_eq!(secrets_read.load(Relaxed), 0);
+
+        let file = archives.find(&format!("{base}to/reads/file")).await.unwrap();
+        assert!(file.open(0..4).await.is_ok());
+        assert!(file.open(1..4).await.is_err(), "this server sends the whole file for any range");
+        version.store(1, Relaxed);
+        assert!(file.open(0..4).await.is_err_and(|why| why.to_string().contains("changed")));
+    }
+
+    #[test]
+    fn no_spelling_of_a_url_leaves_the_allowed_folder() {
+        let bases = [Url::parse("https://example.org/reads/").unwrap()];
+        let is_allowed = |url| is_under(&bases, &Url::parse(url).unwrap());
+        assert!(is_allowed("https://EXAMPLE.org:443/reads/a/b.fq.gz?download=1"));
+        for url in [
+            "http://example.org/reads/a",
+            "https://example.org:8443/reads/a",
+            "https://example.org.evil.test/reads/a",
+            "https://example.org@evil.test/reads/a",
+            "https://example.org/reads-private/a",
+            "https://example.org/reads/../private",
+            "https://example.org/reads/%2e%2e/private",
+            "https://example.org/reads/..%2Fprivate",
+            "https://example.org/reads/..;/private",
+        ] {
+            assert!(!is_allowed(url), "{url}");
+        }
+    }
+}
