@@ -21,19 +21,28 @@ const DRAIN_TIME: Duration = Duration::from_millis(500);
 /// The share by which the rate rises at each probe, just after a cut, and [`STEPS_TO_FULL_GROWTH`] probes later.
 const GROWTH_MIN: f64 = 0.005;
 const GROWTH_MAX: f64 = 0.4;
-const STEPS_TO_FULL_GROWTH: u32 = 30;
-/// The rate rises no higher than this many times what is really sent, since only that much has been tried.
-const UNTRIED_FACTOR: f64 = 2.0;
-/// Rates are taken over this many probes. The median of as many waits ignores a stray delay, or one busy server of three.
-const WINDOW: usize = 3;
+const STEPS_TO_FULL_GROWTH: u32 = 32;
+/// The rate rises only while this share of it is used. An empty queue says nothing about a rate that was not tried.
+const USED_MIN: f64 = 0.8;
+/// One cut divides the rate by no more than this, before the allowance for draining.
+const CUT_FACTOR_MAX: f64 = 2.0;
+/// Probes take this many turns in a round, each with a server of its own if there are enough. The median of a round's
+/// waits ignores a stray delay, or one busy server.
+pub const TURNS: usize = 3;
+/// A turn whose probes have gone unanswered for this long is left out.
+const STALE_AFTER: Duration = Duration::from_secs(1);
 
 /// The line, as one probe found it.
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
+    /// Which of the [`TURNS`] it had.
+    pub turn: usize,
     /// When the probe joined the queue.
     pub at: Duration,
     /// All that the worker had put into the queue until then.
     pub bytes: u64,
+    /// The governor's rate until then.
+    pub bytes_per_second: u64,
     /// How long it waited.
     pub queue: Duration,
 }
@@ -43,9 +52,9 @@ pub struct Sample {
 pub struct Governor {
     rate: f64,
     steps_since_cut: u32,
-    /// The latest samples, oldest first.
-    samples: VecDeque<Sample>,
-    /// The sample that had the median wait, as each of those arrived.
+    /// The latest sample of each turn.
+    samples: Vec<Sample>,
+    /// The sample that had the median wait, after each of the last few arrivals.
     medians: VecDeque<Sample>,
 }
 
@@ -54,7 +63,7 @@ impl Default for Governor {
         Self {
             rate: FIRST_RATE,
             steps_since_cut: STEPS_TO_FULL_GROWTH,
-            samples: VecDeque::new(),
+            samples: Vec::new(),
             medians: VecDeque::new(),
         }
     }
@@ -68,44 +77,42 @@ impl Governor {
 
     /// Moves the rate.
     pub fn observe(&mut self, sample: Sample) {
-        let oldest = remember(&mut self.samples, sample);
-        let mut by_wait = Vec::from(self.samples.clone());
-        by_wait.sort_by_key(|sample| sample.queue);
-        let median = by_wait[by_wait.len() / 2];
-        let oldest_median = remember(&mut self.medians, median);
+        self.samples.retain(|other| other.turn != sample.turn && other.at + STALE_AFTER > sample.at);
+        self.samples.push(sample);
+        let oldest = self.samples.iter().copied().min_by_key(|sample| sample.at).unwrap_or(sample);
+        self.samples.sort_by_key(|sample| sample.queue);
+        let median = self.samples[self.samples.len() / 2];
+        if self.medians.len() == TURNS {
+            self.medians.pop_front();
+        }
+        self.medians.push_back(median);
 
         if median.queue > QUEUE_MAX {
             let left_at = |sample: Sample| Sample { at: sample.at + sample.queue, ..sample };
-            if let Some(delivered) = rate_between(left_at(oldest_median), left_at(median)) {
+            if let Some(delivered) = rate_between(left_at(self.medians[0]), left_at(median)) {
                 self.cut(median.queue, delivered);
             }
-        } else if let Some(sent) = rate_between(oldest, sample) {
-            self.raise(sent);
+        } else {
+            let allowed = oldest.bytes_per_second.midpoint(sample.bytes_per_second) as f64;
+            if rate_between(oldest, sample).is_some_and(|sent| sent >= allowed * USED_MIN) {
+                self.raise();
+            }
         }
     }
 
     fn cut(&mut self, queue: Duration, delivered: f64) {
         // A worker that has had little to send has not measured the line.
-        let share = delivered.clamp(self.rate / UNTRIED_FACTOR, self.rate * UNTRIED_FACTOR);
+        let share = delivered.clamp(self.rate / CUT_FACTOR_MAX, self.rate * CUT_FACTOR_MAX);
         let left = 1.0 - queue.div_duration_f64(DRAIN_TIME);
         (self.rate, self.steps_since_cut) = (RATE_MIN.max(share * left.max(0.5)), 0);
     }
 
-    fn raise(&mut self, sent: f64) {
+    fn raise(&mut self) {
         self.steps_since_cut = STEPS_TO_FULL_GROWTH.min(self.steps_since_cut + 1);
         let confidence = f64::from(self.steps_since_cut) / f64::from(STEPS_TO_FULL_GROWTH);
         let growth = GROWTH_MIN + (GROWTH_MAX - GROWTH_MIN) * confidence.powi(4);
-        self.rate = (self.rate * (1.0 + growth)).min(sent * UNTRIED_FACTOR).max(self.rate);
+        self.rate *= 1.0 + growth;
     }
-}
-
-/// Adds a sample to a window, and returns the oldest that is still in it.
-fn remember(window: &mut VecDeque<Sample>, sample: Sample) -> Sample {
-    if window.len() == WINDOW {
-        window.pop_front();
-    }
-    window.push_back(sample);
-    window[0]
 }
 
 /// In bytes a second, unless the samples are too close together to tell, or out of order.

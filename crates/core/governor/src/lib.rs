@@ -15,4 +15,4 @@ mod gauge;
 mod governor;
 
 pub use gauge::{Probe, QueueGauge, Queues};
-pub use governor::{Governor, PROBE_PERIOD, Sample};
+pub use governor::{Governor, PROBE_PERIOD, Sample, TURNS};

@@ -14,6 +14,8 @@ struct Line {
     round_trip_ms: u64,
     /// Each probe is late by up to this much in each direction, as on Wi-Fi. One in twenty is ten times as late.
     jitter_ms: f64,
+    /// The share of the line that the worker has a use for, from the 10th second to the 20th.
+    demand: f64,
     /// What the owner sends from the 20th second to the 40th.
     owner: Owner,
     /// How long each server's answers wait on the way to it, and on the way back, apart from this line's queue.
@@ -46,6 +48,7 @@ impl Line {
             buffer_ms,
             round_trip_ms,
             jitter_ms: 3.0,
+            demand: f64::INFINITY,
             owner: Owner::Idle,
             elsewhere_ms,
             seed,
@@ -64,16 +67,19 @@ impl Line {
     /// A worker that always has more to send, once each server has answered a probe. The servers' clocks run a ten-thousandth fast.
     fn run(mut self, seconds: u64) -> Record {
         let (mut governor, mut gauges) = (Governor::default(), <[QueueGauge; 3]>::default());
-        let (mut answers, mut moments) = (BTreeMap::<(u64, u64), (usize, Probe, u64)>::new(), Vec::new());
+        let (mut answers, mut moments) =
+            (BTreeMap::<(u64, u64), (usize, Probe, u64, u64)>::new(), Vec::new());
         let (per_ms, mut queued, mut credit, mut total, mut window) =
             (self.bytes_per_second / 1000.0, 0.0f64, 0.0, 0.0, 0.0f64);
         let ms = |ms: f64| Duration::from_secs_f64(ms / 1000.0);
         for now in 0..1000 * seconds {
             while let Some(answer) = answers.first_entry().filter(|answer| answer.key().0 <= now) {
-                let (server, probe, bytes) = answer.remove();
+                let (server, probe, bytes, bytes_per_second) = answer.remove();
                 governor.observe(Sample {
+                    turn: server,
                     at: probe.sent_at,
                     bytes,
+                    bytes_per_second,
                     queue: gauges[server].measure(probe).up,
                 });
             }
@@ -88,12 +94,16 @@ impl Line {
                     answered_at: ms(5e6 + 1.0001 * (now as f64 + up)),
                     round_trip: ms(up + down),
                 };
-                answers.insert((now + (up + down) as u64, now), (server, probe, total as u64));
+                answers.insert(
+                    (now + (up + down) as u64, now),
+                    (server, probe, total as u64, governor.bytes_per_second()),
+                );
             }
 
             // The rate limiter lets bursts of 10 ms through, or one packet.
             let rate = governor.bytes_per_second() as f64;
-            credit += if now < 300 { 0.0 } else { rate / 1000.0 };
+            let demand = if (10_000..20_000).contains(&now) { self.demand * per_ms } else { f64::INFINITY };
+            credit += if now < 300 { 0.0 } else { (rate / 1000.0).min(demand) };
             let sent_bytes =
                 if credit >= (rate * 0.01).max(PACKET_BYTES) { std::mem::take(&mut credit) } else { 0.0 };
             let round_trip_ms = self.round_trip_ms as f64 + queued / per_ms;
@@ -158,6 +168,15 @@ fn any_line_is_found_within_seconds_and_used_without_a_long_queue() {
             record.assert(found_by..60, is_a_good_guest);
             record.assert(0..60, |it| it.lost < 0.01);
         }
+    }
+}
+
+#[test]
+fn a_rate_that_was_not_used_is_not_raised_beyond_the_line() {
+    for seed in SEEDS {
+        let record = Line { demand: 0.7, ..Line::of(20.0, seed) }.run(30);
+        record.assert(15..20, |it| it.used > 0.65);
+        record.assert(20..30, |it| it.used > 0.85 && it.lost < 0.01);
     }
 }
 

@@ -64,7 +64,15 @@ pub struct ClientOptions {
 impl Client {
     /// A client with no connection yet.
     pub fn new(key: &SecretKey, options: ClientOptions) -> Self {
-        let dialler = Dialler { identity: Identity::new(key), options, addresses: Arc::default() };
+        Self::over(Dialler { identity: Identity::new(key), options, addresses: Arc::default() })
+    }
+
+    /// A client like this one, which shares none of its connections.
+    pub fn apart(&self) -> Self {
+        Self::over(self.dialler.clone())
+    }
+
+    fn over(dialler: Dialler) -> Self {
         let http = legacy::Client::builder(TokioExecutor::new())
             .set_host(false)
             .pool_timer(TokioTimer::new())

@@ -5,8 +5,10 @@
 //!
 //! A volunteer's limit must also hold for the bytes that no stream asks for: headers, acknowledgements, handshakes and
 //! the session with a coordinator. Making those wait would break connections. So a limiter can be given a
-//! [`WireCounter`]. Whatever that has counted beyond the bytes paid for is the *deficit*, and each quantum pays off
-//! some of it. The streams then slow down to make room for the overhead.
+//! [`WireCounter`]. Whatever that has counted beyond the bytes paid for is the *deficit*, and each quantum
+//! pays off some of it. The streams then slow down to make room for the overhead.
+//!
+//! The limit is the lower of two rates: the *ceiling* that a person has set, and what the *line* can spare just now.
 
 use std::{
     collections::VecDeque,
@@ -20,7 +22,7 @@ use std::{
 
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
-    sync::Mutex,
+    sync::{Mutex, Notify},
     time::{Instant, sleep_until},
 };
 
@@ -35,6 +37,8 @@ const QUANTUM_PACKETS: u64 = 16;
 /// ...unless that is over 40 ms of the link. A quantum leaves as one burst, which the volunteer's own traffic waits behind.
 const QUANTA_PER_SECOND_MIN: u64 = 25;
 const QUANTUM_PACKETS_MIN: u64 = 4;
+/// Where the line's own rate is known, a quantum takes no more than 10 ms of it, or else is one packet.
+const LINE_QUANTA_PER_SECOND_MIN: u64 = 100;
 /// The stream bytes that fit in one packet on any path.
 const PACKET_PAYLOAD_BYTES: u64 = 1150;
 const QUANTUM_BYTES_MAX: u64 = 256 << 10;
@@ -42,6 +46,8 @@ const QUANTUM_BYTES_MAX: u64 = 256 << 10;
 const DEFICIT_QUANTA_PER_QUANTUM: u64 = 2;
 /// Twice what 2,000 dials cost at 2 Mbit/s. More is written off, or a stranger's flood could slow us for days.
 const DEFICIT_MAX: Duration = Duration::from_secs(120);
+/// The line does not remember: by this time, its queue has either drained or overflowed.
+const LINE_DEFICIT_MAX: Duration = Duration::from_millis(250);
 /// The period over which [`RateLimiter::spare_bytes`] holds the wire against the limit.
 const AVERAGING_PERIOD: Duration = Duration::from_secs(10);
 /// A receiver cannot slow down what it has not asked for, such as other peers' dials. So it leaves this much of a
@@ -56,8 +62,10 @@ const HEADROOM_ONE_IN: u64 = 5;
 pub struct RateLimiter(Arc<Shared>);
 
 struct Shared {
-    /// Zero while there is no limit.
-    bytes_per_second: AtomicU64,
+    /// In bytes a second. Each is zero while there is none.
+    ceiling: AtomicU64,
+    line: AtomicU64,
+    is_used: Notify,
     /// The link's time. The lock is first come, first served, which makes the round-robin.
     bucket: Mutex<TokenBucket>,
     wire: Option<WireCounter>,
@@ -74,6 +82,12 @@ pub struct WireCounter {
     pub direction: LinkDirection,
     /// Reads the count, which never falls.
     pub read: Box<dyn Fn() -> u64 + Send + Sync>,
+}
+
+impl WireCounter {
+    fn read(&self) -> u64 {
+        (self.read)()
+    }
 }
 
 /// A direction of a node's link to the internet.
@@ -97,15 +111,17 @@ impl RateLimiter {
         Self::with(bytes_per_second, None)
     }
 
-    /// Limits all that `wire` counts, by slowing the bytes that are passed to it. Call [`settle`](Self::settle) about
-    /// once a second.
+    /// Limits all that `wire` counts, by slowing the bytes that are passed to it. Run
+    /// [`keep_settling`](Self::keep_settling) beside it.
     pub fn metered(bytes_per_second: Option<u64>, wire: WireCounter) -> Self {
         Self::with(bytes_per_second, Some(wire))
     }
 
     fn with(bytes_per_second: Option<u64>, wire: Option<WireCounter>) -> Self {
         Self(Arc::new(Shared {
-            bytes_per_second: encode(bytes_per_second).into(),
+            ceiling: encode(bytes_per_second).into(),
+            line: 0.into(),
+            is_used: Notify::new(),
             bucket: Mutex::new(TokenBucket::of_time(BURST)),
             wire,
             paid_bytes: 0.into(),
@@ -116,30 +132,54 @@ impl RateLimiter {
 
     /// The limit, if there is one.
     pub fn bytes_per_second(&self) -> Option<u64> {
-        Some(self.0.bytes_per_second.load(Relaxed)).filter(|&rate| rate > 0)
+        decode(&self.0.ceiling).into_iter().chain(decode(&self.0.line)).min()
     }
 
-    /// The rate that the limiter aims at: the limit, less the headroom that a metered download keeps.
+    /// The rate that the limiter aims at: the limit, less the headroom that a metered download keeps under its ceiling.
     pub fn target_bytes_per_second(&self) -> Option<u64> {
-        let limit = self.bytes_per_second()?;
+        self.under_ceiling().into_iter().chain(decode(&self.0.line)).min()
+    }
+
+    fn under_ceiling(&self) -> Option<u64> {
+        let limit = decode(&self.0.ceiling)?;
         let is_download = self.0.wire.as_ref().is_some_and(|wire| wire.direction == LinkDirection::Down);
         Some(if is_download { limit - HEADROOM_BYTES_PER_SECOND.min(limit / HEADROOM_ONE_IN) } else { limit })
     }
 
-    /// Changes the limit from the next quantum on. With `None` it only counts.
+    /// Changes the ceiling from the next quantum on.
     pub fn set_bytes_per_second(&self, rate: Option<u64>) {
         // What crossed the wire while there was no limit is not a deficit.
         if let (None, Some(wire), Ok(_lock)) =
             (self.bytes_per_second(), &self.0.wire, self.0.bucket.try_lock())
         {
-            self.0.paid_bytes.store((wire.read)(), Relaxed);
+            self.0.paid_bytes.store(wire.read(), Relaxed);
         }
-        self.0.bytes_per_second.store(encode(rate), Relaxed);
+        self.0.ceiling.store(encode(rate), Relaxed);
+    }
+
+    /// What the line can spare, if that is known.
+    pub fn line_bytes_per_second(&self) -> Option<u64> {
+        decode(&self.0.line)
+    }
+
+    /// Says what the line can spare, from the next quantum on.
+    pub fn set_line_bytes_per_second(&self, rate: u64) {
+        self.0.line.store(encode(Some(rate)), Relaxed);
+    }
+
+    /// Waits until the next call of [`take`](Self::take).
+    pub async fn used(&self) {
+        self.0.is_used.notified().await;
     }
 
     /// How many bytes have been passed through [`take`](Self::take) so far. It leaves out the overhead on the wire.
     pub fn bytes(&self) -> u64 {
         self.0.passed_bytes.load(Relaxed)
+    }
+
+    /// All that has crossed the wire in this direction, or zero without a count of it.
+    pub fn wire_bytes(&self) -> u64 {
+        self.0.wire.as_ref().map_or(0, WireCounter::read)
     }
 
     /// How long the link needs to pay for the bytes that have crossed the wire unpaid. It is zero without a limit.
@@ -148,10 +188,10 @@ impl RateLimiter {
         Duration::try_from_secs_f64(seconds.unwrap_or(0.0)).unwrap_or(Duration::MAX)
     }
 
-    /// How many more bytes could cross the wire at once, without taking the last ten seconds over the target. It is
-    /// `None` without a limit or a [`WireCounter`].
+    /// How many more bytes could cross the wire at once, without taking the last ten seconds over the ceiling. It is
+    /// `None` without one, or without a count of the wire.
     pub fn spare_bytes(&self) -> Option<u64> {
-        let (rate, counted_bytes) = (self.target_bytes_per_second()?, (self.0.wire.as_ref()?.read)());
+        let (rate, counted_bytes) = (self.under_ceiling()?, self.0.wire.as_ref()?.read());
         let earlier_bytes = self.0.wire_history.lock().unwrap().front().map_or(0, |&(_, bytes)| bytes);
         let allowed_bytes = rate.saturating_mul(AVERAGING_PERIOD.as_secs());
         Some(allowed_bytes.saturating_sub(counted_bytes.saturating_sub(earlier_bytes)))
@@ -160,14 +200,14 @@ impl RateLimiter {
     fn record_wire_count(&self) {
         let Some(wire) = &self.0.wire else { return };
         let mut history = self.0.wire_history.lock().unwrap();
-        history.push_back((Instant::now(), (wire.read)()));
+        history.push_back((Instant::now(), wire.read()));
         while history.get(1).is_some_and(|(at, _)| at.elapsed() >= AVERAGING_PERIOD) {
             history.pop_front();
         }
     }
 
     fn deficit_bytes(&self) -> u64 {
-        self.0.wire.as_ref().map_or(0, |wire| (wire.read)().saturating_sub(self.0.paid_bytes.load(Relaxed)))
+        self.0.wire.as_ref().map_or(0, |wire| wire.read().saturating_sub(self.0.paid_bytes.load(Relaxed)))
     }
 
     /// The most bytes that one stream passes before the next waiting stream goes.
@@ -175,11 +215,15 @@ impl RateLimiter {
         let rate = self.bytes_per_second().unwrap_or(u64::MAX);
         let packets =
             (rate / QUANTA_PER_SECOND_MIN / PACKET_PAYLOAD_BYTES).clamp(QUANTUM_PACKETS_MIN, QUANTUM_PACKETS);
-        (rate / QUANTA_PER_SECOND_MAX).clamp(packets * PACKET_PAYLOAD_BYTES, QUANTUM_BYTES_MAX) as usize
+        let bytes = (rate / QUANTA_PER_SECOND_MAX).clamp(packets * PACKET_PAYLOAD_BYTES, QUANTUM_BYTES_MAX);
+        let line_packets =
+            decode(&self.0.line).unwrap_or(u64::MAX) / LINE_QUANTA_PER_SECOND_MIN / PACKET_PAYLOAD_BYTES;
+        bytes.min(line_packets.max(1) * PACKET_PAYLOAD_BYTES) as usize
     }
 
     /// Waits until this many bytes may pass. If cancelled, it has used only the quanta that it finished.
     pub async fn take(&self, mut bytes: usize) {
+        self.0.is_used.notify_waiters();
         while bytes > 0 {
             let quantum = bytes.min(self.quantum());
             if let Some(rate) = self.target_bytes_per_second() {
@@ -199,19 +243,34 @@ impl RateLimiter {
         Ok(())
     }
 
-    /// Lets idle time pay off the deficit, and forgets payments for bytes that were never sent.
+    /// Once a second, lets idle time pay off the deficit, and forgets payments for bytes that were never sent.
+    pub async fn keep_settling(self) {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            self.settle().await;
+        }
+    }
+
+    /// One step of [`keep_settling`](Self::keep_settling).
     pub async fn settle(&self) {
         self.record_wire_count();
         let (Some(rate), Some(wire)) = (self.target_bytes_per_second(), &self.0.wire) else { return };
         let mut bucket = self.0.bucket.lock().await;
-        let (idle_bytes, counted_bytes) = ((bucket.refill() * rate as f64) as u64, (wire.read)());
-        let least = counted_bytes.saturating_sub(rate.saturating_mul(DEFICIT_MAX.as_secs()));
+        let (idle_bytes, counted_bytes) = ((bucket.refill() * rate as f64) as u64, wire.read());
         let paid_bytes = self.0.paid_bytes.load(Relaxed).saturating_add(idle_bytes);
-        self.0.paid_bytes.store(paid_bytes.clamp(least, counted_bytes), Relaxed);
+        self.0.paid_bytes.store(paid_bytes.min(counted_bytes), Relaxed);
+        self.write_off_old_deficit(rate);
+    }
+
+    fn write_off_old_deficit(&self, rate: u64) {
+        let remembered = if self.under_ceiling() == Some(rate) { DEFICIT_MAX } else { LINE_DEFICIT_MAX };
+        let kept_bytes = (rate as f64 * remembered.as_secs_f64()) as u64;
+        self.0.paid_bytes.fetch_add(self.deficit_bytes().saturating_sub(kept_bytes), Relaxed);
     }
 
     async fn pay(&self, bytes: u64, rate: u64) {
         let mut bucket = self.0.bucket.lock().await;
+        self.write_off_old_deficit(rate);
         let price = self.price(bytes);
         // Spend from a copy, so that a caller who gives up during the wait has spent nothing.
         let mut after = *bucket;
@@ -237,6 +296,10 @@ impl RateLimiter {
 /// A limit as it is stored: zero for none, and otherwise at least one.
 fn encode(bytes_per_second: Option<u64>) -> u64 {
     bytes_per_second.map_or(0, |rate| rate.max(1))
+}
+
+fn decode(stored: &AtomicU64) -> Option<u64> {
+    Some(stored.load(Relaxed)).filter(|&rate| rate > 0)
 }
 
 #[cfg(test)]

@@ -45,8 +45,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// All 2,000 reducers may dial a new mapper together. At 1,300 handshakes a CPU-second, that is under two seconds.
 const HANDSHAKES_MAX: usize = 2048;
-/// QUIC's default guess of 333 ms makes one lost handshake packet cost a second.
-const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// iroh repeats its probes after a tenth of this, and each is answered with 1,200 bytes.
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(333);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Path MTU discovery starts at the first size, and probes only the second, which fits PPPoE under IPv4. A full search
 /// would take four large packets each way, which is more than most connections of a small job carry.
@@ -281,7 +281,7 @@ fn transport(config: &Config, streams: u32) -> QuicTransportConfig {
         .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .initial_rtt(INITIAL_ROUND_TRIP)
         .mtu_discovery_config(
-            config.upload.is_none_or(|rate| rate >= PROBING_UPLOAD_MIN).then_some(one_probe),
+            config.upload.is_some_and(|rate| rate >= PROBING_UPLOAD_MIN).then_some(one_probe),
         )
         .congestion_controller_factory(Arc::new(congestion::LossTolerantCubicFactory))
         .build()

@@ -63,6 +63,11 @@ fn a_worker_keeps_to_its_rates_on_the_wire() {
 }
 
 #[test]
+fn a_worker_without_a_limit_finds_its_lines_rate_keeps_the_queue_short_and_yields_to_its_owner() {
+    play("line.sh");
+}
+
+#[test]
 fn a_laptop_keeps_other_users_out_pauses_on_battery_and_keeps_to_its_data_cap_on_the_wire() {
     play("laptop.sh");
 }

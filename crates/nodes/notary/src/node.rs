@@ -6,16 +6,16 @@ use std::{
     io,
     path::Path,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, bail};
-use assay_https::{Asker, Client, NodeRoutes, Server};
+use assay_https::{Asker, Client, NodeRoutes, Postcard, Server};
 use assay_program::Catalog;
 use assay_protocol::Report;
-use assay_runner::{Limits, Membership, Runner, RunnerSetup};
+use assay_runner::{CLOCK_PATH, Limits, Membership, Runner, RunnerSetup};
 use assay_store::Store;
-use axum::Router;
+use axum::{Router, routing::post};
 use tokio::task::JoinSet;
 
 use crate::{Config, NotaryRole, http, notary::Notary};
@@ -109,10 +109,10 @@ impl NotaryNode {
 
 /// What other nodes may ask of this notary.
 fn node_routes(router: Router, config: &Config) -> NodeRoutes {
-    let roster = config.roster.clone();
+    let (roster, started) = (config.roster.clone(), Instant::now());
     NodeRoutes {
         key: config.key.clone(),
-        router,
+        router: router.route(CLOCK_PATH, post(async move || Postcard(started.elapsed()))),
         is_trusted: Arc::new(move |node| roster.is_notary(node)),
         connections_max: NODE_CONNECTIONS_MAX,
         read_buffer_bytes: READ_BUFFER_BYTES,

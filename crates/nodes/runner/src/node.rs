@@ -31,7 +31,7 @@ pub struct RunnerNode {
     pub(crate) role: Arc<dyn Role>,
     pub(crate) build: Build,
     pub(crate) limits: RwLock<Limits>,
-    pub(crate) roster: RwLock<Arc<Roster>>,
+    pub(crate) roster: watch::Sender<Arc<Roster>>,
     pub(crate) saved_roster: Option<SavedRoster>,
     pub(crate) session_state: watch::Sender<SessionState>,
     pub(crate) attempt_table: AttemptTable,
@@ -88,7 +88,7 @@ impl RunnerNode {
 
 impl RunnerNode {
     pub(crate) fn roster(&self) -> Arc<Roster> {
-        self.roster.read().unwrap().clone()
+        self.roster.borrow().clone()
     }
 
     pub(crate) fn limits(&self) -> Limits {
@@ -98,7 +98,7 @@ impl RunnerNode {
     pub(crate) fn set_roster(&self, roster: Roster) {
         if *self.roster() != roster {
             self.saved_roster.iter().for_each(|saved| saved.save(&roster));
-            *self.roster.write().unwrap() = Arc::new(roster);
+            self.roster.send_replace(Arc::new(roster));
         }
     }
 

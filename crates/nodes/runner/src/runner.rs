@@ -73,7 +73,7 @@ impl Runner {
             key: setup.key,
             https: setup.https,
             membership: setup.membership,
-            roster: RwLock::new(Arc::new(roster)),
+            roster: watch::Sender::new(Arc::new(roster)),
             saved_roster,
             cpu,
             memory: MemoryPool::new(limits.buffer_bytes),

@@ -54,7 +54,7 @@ pub struct Changes {
     /// Disk for job data [default: 20GB]
     #[arg(long, value_name = "SIZE")]
     pub disk: Option<Size>,
-    /// Upload rate in Mbit/s, or "unlimited" [default: 10]
+    /// A ceiling on the upload rate in Mbit/s. Below it, the worker uses what your line can spare [default: unlimited]
     #[arg(long, value_name = "MBIT")]
     pub upload: Option<Rate>,
     /// Download rate in Mbit/s, 1 or more, or "unlimited" [default: 50]
@@ -110,7 +110,7 @@ impl Default for Settings {
             memory: Size(1_000_000_000),
             long_tasks: false,
             disk: Size(20_000_000_000),
-            upload: Rate(Some(10.0)),
+            upload: Rate::UNLIMITED,
             download: Rate(Some(50.0)),
             monthly_data: DataCap(None),
             billing_day: 1,

@@ -4,6 +4,7 @@
 //! what a pair of workers costs follows its bytes, and not the length of the job.
 
 mod accept;
+mod line;
 mod upload;
 
 use std::{
@@ -24,6 +25,7 @@ use tokio::{
     sync::OnceCell,
 };
 
+pub use self::line::CLOCK_PATH;
 use crate::{
     Role, RunnerNode,
     transfer::{Lingering, Reply},
@@ -56,7 +58,18 @@ impl Role for Peers {
 
     async fn serve(&self, node: Arc<RunnerNode>) {
         let listener = self.endpoint.listen_for_short_requests(PEER_ALPN, node.limits().connections);
-        tokio::join!(accept::serve(node, listener), self.dialled.sweep());
+        let govern = async {
+            let mut roster = node.roster.subscribe();
+            loop {
+                let notaries = roster.borrow_and_update().notaries.clone().into_iter();
+                let notaries: Vec<_> = notaries.map(|member| member.peer).take(3).collect();
+                tokio::select! {
+                    () = line::govern(&node.peers.metered.up.limiter, node.https.apart(), &notaries) => {}
+                    _ = roster.changed() => {}
+                }
+            }
+        };
+        tokio::join!(accept::serve(node.clone(), listener), self.dialled.sweep(), govern);
     }
 
     fn reaches(&self, worker: &Peer) -> bool {
@@ -65,7 +78,7 @@ impl Role for Peers {
 
     async fn ask_worker(
         &self,
-        #[cfg_attr(not(feature = "lab"), expect(unused_variables))] node: &RunnerNode,
+        node: &RunnerNode,
         worker: &Peer,
         request: &[u8],
         _queued: &(dyn Fn() + Sync),
@@ -75,6 +88,7 @@ impl Role for Peers {
         }
         let shared = self.dialled.get_or_default(worker.clone());
         let dial = async || {
+            node.link_with(worker.id).up.limiter.take(assay_protocol::DIAL_BYTES as usize).await;
             let connection = self.endpoint.connect(worker, PEER_ALPN).await?;
             #[cfg(feature = "lab")]
             node.fault_hooks.iter().for_each(|fault_hooks| fault_hooks.connected(worker.id, true));

@@ -1,0 +1,83 @@
+//! Keeps a worker's uploads to what its line can spare: the sockets and the clock around the [`Governor`].
+//!
+//! While the worker is sending, it reads the notaries' clocks in turn.
+
+use std::time::Duration;
+
+use assay_governor::{Governor, PROBE_PERIOD, Probe, QueueGauge, Sample, TURNS};
+use assay_https::Client;
+use assay_limits::RateLimiter;
+use assay_protocol::Peer;
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep_until, timeout},
+};
+
+/// Where a notary tells any node the time since it started.
+pub const CLOCK_PATH: &str = "/clock";
+
+/// Probes go on for this long after the last upload, so that some of them find the line empty.
+const PROBING_LASTS: Duration = Duration::from_secs(2);
+
+/// Moves the limiter's rate for ever. `https` must be used for nothing else, so that no probe waits for a connection.
+pub async fn govern(up: &RateLimiter, https: Client, notaries: &[Peer]) {
+    // A grid on this very machine is reached over no line.
+    if notaries.iter().flat_map(|notary| &notary.addresses).all(|address| address.ip().is_loopback()) {
+        return std::future::pending().await;
+    }
+    let clocks: Vec<_> =
+        notaries.iter().map(|notary| Clock { notary, answered_at: Mutex::default() }).collect();
+    let mut gauges: Vec<_> = clocks.iter().map(|_| QueueGauge::default()).collect();
+    let (mut governor, mut probes, started) = (Governor::default(), FuturesUnordered::new(), Instant::now());
+    let (clocks, https) = (&clocks, &https);
+    let probe = |turn: usize| async move {
+        let (sent, bytes, bytes_per_second) = (Instant::now(), up.wire_bytes(), up.line_bytes_per_second()?);
+        let answered_at = clocks[turn % clocks.len()].read(https).await?;
+        let probe = Probe { sent_at: sent - started, answered_at, round_trip: sent.elapsed() };
+        Some((turn, probe, bytes, bytes_per_second))
+    };
+
+    // The first answers should find the line empty, so all are asked for at once.
+    probes.extend((0..clocks.len()).map(probe));
+    let (mut turn, mut due, mut used_at, mut passed_bytes) = (0, started + PROBE_PERIOD, started, up.bytes());
+    loop {
+        up.set_line_bytes_per_second(governor.bytes_per_second());
+        let is_idle = used_at.elapsed() > PROBING_LASTS;
+        tokio::select! {
+            () = up.used(), if is_idle => used_at = Instant::now(),
+            () = sleep_until(due), if !is_idle => {
+                if std::mem::replace(&mut passed_bytes, up.bytes()) != passed_bytes {
+                    used_at = Instant::now();
+                }
+                (turn, due) = ((turn + 1) % TURNS, Instant::now() + PROBE_PERIOD);
+                probes.push(probe(turn));
+            }
+            Some(answer) = probes.next() => {
+                let Some((turn, probe, bytes, bytes_per_second)) = answer else { continue };
+                let queues = gauges[turn % clocks.len()].measure(probe);
+                governor.observe(Sample { turn, at: probe.sent_at, bytes, bytes_per_second, queue: queues.up });
+                tracing::trace!(?queues, bytes, rate = governor.bytes_per_second(), "probed the line");
+            }
+        }
+    }
+}
+
+/// A notary's clock, as it is read by HTTPS.
+struct Clock<'a> {
+    notary: &'a Peer,
+    /// It is locked during a request, since a second one would open a new connection.
+    answered_at: Mutex<Option<Instant>>,
+}
+
+impl Clock<'_> {
+    /// Returns `None` if the request may have had to open a connection first, which would look like a queue.
+    async fn read(&self, https: &Client) -> Option<Duration> {
+        let mut answered_at = self.answered_at.try_lock().ok()?;
+        let is_open = answered_at.take().is_some_and(|at| at.elapsed() < PROBING_LASTS);
+        let asking = https.call(self.notary, CLOCK_PATH, &(), size_of::<Duration>());
+        let time = timeout(assay_liveness::LEASE, asking).await.ok()?.ok()?;
+        *answered_at = Some(Instant::now());
+        is_open.then_some(time)
+    }
+}
