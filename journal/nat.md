@@ -6,8 +6,7 @@
   and closed after 2 s of silence.
 - **Result.** Jobs gave the right root behind real NAT routers, directly where hole punching works and through the relay where it does not. The runbook's
   upgrade step fell from 34 s to 10 s.
-- **Status.** Current, except that the relay [now checks its members again](attack.md#getting-in-the-sandbox-and-the-client), so a suspended worker keeps its
-  connection only for some minutes.
+- **Status.** Replaced: see [peer-to-peer](peer-to-peer.md). There is no relay any more.
 
 ## Trusting the relay
 Hole punching needs each node to learn its public address, and iroh's relay tells it only over TLS. A public

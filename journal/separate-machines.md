@@ -103,7 +103,7 @@ input. No run on one machine could have shown it. Pairs of runs, each pair from 
 | Cubic, deaf to stray losses, 25, unchecked | 81.6 | 73.2 | The last mapper committed at 34 s, against 54. No more bytes were sent. |
 
 BBR (commit 7703d57) gained most, but dozens of its connections flood one uplink: in two runs, workers lost their sessions. That is
-no way to treat a volunteer's line. So we kept Cubic, which now [ignores a loss](../crates/infra/net/src/congestion.rs) if it is rare
+no way to treat a volunteer's line. So we kept Cubic, which now [ignores a loss](../crates/infra/p2p/src/congestion.rs) if it is rare
 and the round trip shows no queue. How that shares a line with other traffic was not measured.
 
 **Eighty mappers do not divide among 25 workers.** The five with a fourth sent 121 MB, against a mean of 97, and every reducer

@@ -96,7 +96,7 @@ Two more rehearsals followed, with two cores for each notary, 0.3% loss and a fi
 No notary lost its session, although each served 40 workers. But the workers' machines and the relay's were full, the job crawled, and we stopped it.
 
 Reading iroh's code showed one reason. It keeps a path through the relay open beside every direct one, and pings it from both ends every five seconds. So the relay's load grows with the number of
-connections, whether or not they need it: by our count about 10,000 frames a second with 160 workers, and 80,000 with 400. Now [a dial tries the relay only after 250 ms of silence](../crates/infra/net/src/relay_fallback.rs).
+connections, whether or not they need it: by our count about 10,000 frames a second with 160 workers, and 80,000 with 400. Now a dial tries the relay only after 250 ms of silence.
 Peers behind NAT pay 300 ms for each dial, and still keep the second path, since iroh offers no way to close it. We did not measure this mend by itself.
 
 **The second** had 64 workers on uneven lines, four to a machine, eight notaries and 60 Gbases. The leader was killed and a notary's disk wiped while the last mappers ran.

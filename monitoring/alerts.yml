@@ -4,7 +4,7 @@ groups:
   - name: assay-hosts
     rules:
       - alert: AssayNodeDown
-        expr: up{job=~"assay-(coordinator|notary|relay)"} == 0
+        expr: up{job=~"assay-(coordinator|notary)"} == 0
         for: 3m
         labels: { severity: warning }
         annotations:

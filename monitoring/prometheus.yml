@@ -1,5 +1,5 @@
 # An example of how Prometheus watches a grid. Put in your hosts, and copy grid/ca.crt and alerts.yml beside this file.
-# The alert rules rely on the three job names, and on one Prometheus watching one grid.
+# The alert rules rely on the two job names, and on one Prometheus watching one grid.
 global:
   scrape_interval: 30s
   evaluation_interval: 30s
@@ -19,7 +19,3 @@ scrape_configs:
     tls_config: { ca_file: ca.crt }
     static_configs:
       - targets: [a.example.org:7401, b.example.org:7401, c.example.org:7401]
-
-  - job_name: assay-relay
-    static_configs:
-      - targets: [a.example.org:7402]

@@ -13,8 +13,8 @@ pub const BATCH_PIECES_MAX: usize = 256;
 /// bounds the bytes in flight. Requests that are queued, silent or slow do not count, so they cannot use up the slots.
 pub const ACTIVE_REQUESTS_MAX: usize = 32;
 /// An attempt that has this many requests open sends no more, except hedges and retries. A reducer of 2,000 mappers
-/// thus keeps few of their connections open at a time.
-pub const OPEN_REQUESTS_MAX: usize = 64;
+/// thus keeps an eighth of their connections open at a time.
+pub const OPEN_REQUESTS_MAX: usize = 256;
 
 /// How long a request may bring nothing before another holder is asked too. It covers a dial and a request across an
 /// ocean. It is also the shortest period over which a transfer's rate is measured.

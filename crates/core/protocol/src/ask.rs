@@ -2,13 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Root, Statement};
+use assay_commitment::{NodeId, PieceRef, PieceTable, Root, Statement};
 use assay_dataflow::{JobId, Pipeline, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::Project;
 
-/// A query from a notary, a worker or the relay. Each gets one [`Reply`].
+/// A query from a notary or a worker. Each gets one [`Reply`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Ask {
     /// Notaries only: what the store should hold for this job. Read linearizably.
@@ -22,13 +22,6 @@ pub enum Ask {
     },
     /// Workers only: the credit of the asking worker's account.
     Credit,
-    /// The relay only: whether this node is a member, or could enrol with this invitation's secret.
-    Admits {
-        /// The node that wants to use the relay.
-        node: NodeId,
-        /// The invitation's secret, if it showed one.
-        invitation: Option<Hash>,
-    },
     /// Notaries only: every upload and job that the store must hold something for. Read linearizably.
     StoredJobs,
     /// Notaries only: which of them have a session, as the leader last reported.
@@ -96,8 +89,6 @@ pub enum Reply {
     },
     /// The account's credit. It is all zeros for a worker that has no account.
     Credit(Credit),
-    /// Whether the node is admitted, and if not, why not.
-    Admits(Result<(), String>),
     /// Every stored job, with its listing if it is finalized. At 45 bytes a job, a reply has room for 1.4 million.
     StoredJobs(Vec<(JobId, Option<PieceRef>)>),
     /// The notaries that have a session.

@@ -164,7 +164,7 @@ mod tests {
 
     #[test]
     fn a_capability_counts_from_the_key_in_use_the_next_one_and_for_a_while_the_last() {
-        let mut roster = Roster::new(key(1).id(), None, Vec::new(), Vec::new());
+        let mut roster = Roster::new(key(1).id(), Vec::new(), Vec::new());
         roster.changes.key_changes = chain(&[(0, 1), (1, 2)]);
         roster.changes.retired_keys = vec![RetiredKey { key: key(0).id(), until: 100 }];
         let counts = |(signer, expires)| {

@@ -12,13 +12,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Handle, Reach, RosterChanges};
 
-/// The bytes that each end sends to open a connection between peers. It takes 1.5 ms of each one's CPU too.
-pub const DIAL_BYTES: u64 = 10 << 10;
+/// The bytes that each end sends to open a connection between peers. It takes 1 ms of each one's CPU too.
+pub const DIAL_BYTES: u64 = 3 << 10;
 
 /// The most addresses that a node advertises, or is dialled at.
 pub const ADDRESSES_MAX: usize = 4;
 
-/// A node, and where it may be reached. The grid's relay, if there is one, reaches everybody.
+/// A node, and where it may be reached.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Peer {
     /// The node's public key, which every connection to it is checked against.
@@ -59,8 +59,6 @@ pub fn network_of(address: IpAddr) -> IpAddr {
 pub struct Roster {
     /// The public key that capabilities and receipts are signed with.
     pub grid_key: NodeId,
-    /// The key and URL of the grid's relay, if it has one.
-    pub relay: Option<String>,
     /// A `NAME:PORT` that the operator keeps pointed at some coordinator, whichever hosts are retired.
     pub permanent_address: Option<String>,
     /// The nodes that keep the ledger.
@@ -85,20 +83,8 @@ pub struct Member {
 
 impl Roster {
     /// The roster of a grid that has not been changed.
-    pub fn new(
-        grid_key: NodeId,
-        relay: Option<String>,
-        coordinators: Vec<Member>,
-        notaries: Vec<Member>,
-    ) -> Self {
-        Self {
-            grid_key,
-            relay,
-            permanent_address: None,
-            coordinators,
-            notaries,
-            changes: RosterChanges::default(),
-        }
+    pub fn new(grid_key: NodeId, coordinators: Vec<Member>, notaries: Vec<Member>) -> Self {
+        Self { grid_key, permanent_address: None, coordinators, notaries, changes: RosterChanges::default() }
     }
 
     /// Whether this is the key of one of the notaries, draining or not.
@@ -116,7 +102,6 @@ impl Roster {
         let coordinators = self.coordinators.iter().map(|member| member.peer.clone()).collect();
         Invitation {
             grid_key: self.first_key(),
-            relay: self.relay.clone(),
             permanent_address: self.permanent_address.clone(),
             coordinators,
             secret,
@@ -129,8 +114,6 @@ impl Roster {
 pub struct Invitation {
     /// The grid's first key, from which a worker can follow any later changes.
     pub grid_key: NodeId,
-    /// As in [`Roster::relay`].
-    pub relay: Option<String>,
     /// As in [`Roster::permanent_address`].
     pub permanent_address: Option<String>,
     /// Where the coordinators were when the invitation was issued.
@@ -177,7 +160,7 @@ mod tests {
         fn a_mistyped_invitation_makes_no_panic_and_half_of_one_is_refused(at: Index, typo: char) {
             let id = NodeId::from_bytes([1; 32]);
             let coordinators = vec![Peer::open(id, vec![([127, 0, 0, 1], 7400).into()])];
-            let mut text = Invitation { grid_key: id, relay: Some("relay".into()), permanent_address: None, coordinators, secret: Hash([2; 32]) }.to_string();
+            let mut text = Invitation { grid_key: id, permanent_address: None, coordinators, secret: Hash([2; 32]) }.to_string();
             let at = at.index(text.len());
             prop_assert!(text.parse::<Invitation>().is_ok() && text[..at].parse::<Invitation>().is_err());
             text.replace_range(at..=at, &typo.to_string());

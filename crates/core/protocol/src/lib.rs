@@ -1,4 +1,4 @@
-//! What coordinators, notaries and workers say to each other. Only data: `assay-net` carries it.
+//! What coordinators, notaries and workers say to each other. Only data: `assay-https` carries it.
 //!
 //! Workers and notaries are both *runners*. Each keeps one [session](ToCoordinator) with any coordinator, which sends
 //! it [`Assignment`]s. No message to a coordinator names a piece of an output, and only a [`Progress`] report grows
@@ -32,7 +32,7 @@ pub use grid::{ADDRESSES_MAX, BadInvitation, DIAL_BYTES, Invitation, Member, Pee
 pub use prefetch::{Prefetch, PrefetchItem, is_shared_attachment};
 pub use progress::{Missing, Progress};
 pub use project::Project;
-pub use reach::{Handle, Reach, can_connect};
+pub use reach::{Handle, INTRODUCERS_MAX, Reach, can_connect};
 pub use session::{
     Holding, Inventory, Join, Report, ToCoordinator, ToRunner, UPLINK_TIMING, UPLINK_TIMING_BYTES_MAX,
     Welcome,

@@ -8,6 +8,9 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+/// A worker says hello to this many introducers: those of the roster's first notaries, so that any two workers share them.
+pub const INTRODUCERS_MAX: usize = 3;
+
 /// How well other workers can reach a worker, from best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

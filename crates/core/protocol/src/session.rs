@@ -128,6 +128,8 @@ pub enum Report {
     },
     /// Notaries only, after each inventory: its operator has limited what it takes in to this many bytes a second.
     LinkLimit(u64),
+    /// Workers only: its address, its reach or its handles have changed since its inventory.
+    Moved(Peer),
     /// Notaries only: it wants this worker to call it. The leader passes that on as [`ToRunner::Summoned`].
     Summon {
         /// The worker that has something to upload.

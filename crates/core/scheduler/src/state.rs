@@ -23,7 +23,7 @@ use assay_commitment::{NodeId, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Command, Job, Ledger, UnixTime};
 use assay_liveness::HEARTBEATS_MISSED_MAX;
-use assay_protocol::{AttemptId, Missing, ToRunner};
+use assay_protocol::{AttemptId, Missing, Peer, ToRunner};
 
 #[cfg(test)]
 pub(crate) use self::job::SendBacklog;
@@ -249,6 +249,26 @@ impl State {
         state.holders.retain(|&(holder, _)| holder != runner);
         state.holders_changed = true;
         self.dirty.insert((job, task));
+    }
+
+    /// Records where a runner can now be reached, and tells those who read from it.
+    pub fn set_peer(&mut self, peer: Peer) {
+        let Some(runner) = self.fleet.get(peer.id).filter(|runner| runner.peer != peer) else { return };
+        let (id, reach) = (peer.id, (!runner.is_notary()).then_some(peer.reach));
+        self.fleet.update(id, |runner| runner.peer = peer);
+        for (job, task) in self.holdings_of(id) {
+            self.task_mut(job, task).holders_changed = true;
+            self.dirty.insert((job, task));
+        }
+        for attempt in self.attempts_of(id) {
+            if let Some(AttemptState { job, reading: Some(reading), .. }) = self.attempts.get_mut(&attempt) {
+                let job = self.jobs.get_mut(job).expect("a job's state lives as long as its attempts");
+                let demand = &mut job.stage_mut(reading.stage).demand;
+                reading.take_from(demand);
+                reading.reach = reach;
+                reading.add_to(demand);
+            }
+        }
     }
 
     pub fn holdings_of(&self, runner: NodeId) -> Vec<(JobId, TaskId)> {

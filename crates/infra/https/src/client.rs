@@ -57,6 +57,9 @@ pub struct ClientOptions {
     pub wire: Arc<WireBytes>,
     /// Bounds what a server can send ahead of our reading, for a node whose downloads are limited.
     pub receive_window_bytes: Option<u32>,
+    /// Bounds what waits unsent in the socket, for a node whose uploads are limited. It would leave later in a burst, past
+    /// the limiter. Only Linux has this.
+    pub unsent_bytes_max: Option<u32>,
     /// How much to read from the socket at once. A large buffer saves system calls, and costs memory for each connection.
     pub read_buffer_bytes: usize,
 }
@@ -193,6 +196,10 @@ impl Dialler {
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         if let Some(bytes) = self.options.receive_window_bytes {
             socket.set_recv_buffer_size(bytes)?;
+        }
+        #[cfg(target_os = "linux")]
+        if let Some(bytes) = self.options.unsent_bytes_max {
+            socket2::SockRef::from(&socket).set_tcp_notsent_lowat(bytes)?;
         }
         let socket = socket.connect(address).await?;
         tune(&socket)?;

@@ -21,20 +21,13 @@ use tokio_util::task::AbortOnDropHandle;
 /// A connection younger than this is evicted only to make the shares more equal.
 const MIN_AGE: Duration = Duration::from_secs(30);
 
-/// Where a connection comes from: the unit among which slots are shared.
+/// Where a connection comes from, as the unit among which slots are shared: one IPv4 address, or one IPv6 /48.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Origin {
-    /// One IPv4 address or one IPv6 /48. Make it with `Origin::from(address)`.
-    Network(IpAddr),
-    /// All who come through the grid's relay. Only their keys are known, and keys cost nothing.
-    Relay,
-    /// All whose source address may be forged. Counted by address, they could use up somebody else's share.
-    Unvalidated,
-}
+pub struct Origin(IpAddr);
 
 impl From<IpAddr> for Origin {
     fn from(address: IpAddr) -> Self {
-        Self::Network(network_of(address))
+        Self(network_of(address))
     }
 }
 

@@ -5,7 +5,7 @@
 //!
 //! A volunteer's limit must also hold for the bytes that no stream asks for: headers, acknowledgements, handshakes and
 //! the session with a coordinator. Making those wait would break connections. So a limiter can be given a
-//! [`WireCounter`]. Whatever that has counted beyond the bytes paid for is the *deficit*, and each quantum
+//! [count of the wire](WireBytes). Whatever that has counted beyond the bytes paid for is the *deficit*, and each quantum
 //! pays off some of it. The streams then slow down to make room for the overhead.
 //!
 //! The limit is the lower of two rates: the *ceiling* that a person has set, and what the *line* can spare just now.
@@ -26,7 +26,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::TokenBucket;
+use crate::{TokenBucket, WireBytes};
 
 /// How much idle time is saved up. It makes up for timers that fire late, and for nothing more.
 const BURST: Duration = Duration::from_millis(25);
@@ -76,17 +76,15 @@ struct Shared {
     wire_history: std::sync::Mutex<VecDeque<(Instant, u64)>>,
 }
 
-/// A running count of all the bytes that have really crossed a link in one direction.
-pub struct WireCounter {
-    /// Which direction it counts.
-    pub direction: LinkDirection,
-    /// Reads the count, which never falls.
-    pub read: Box<dyn Fn() -> u64 + Send + Sync>,
+/// One direction of a [`WireBytes`].
+struct WireCounter {
+    direction: LinkDirection,
+    bytes: Arc<WireBytes>,
 }
 
 impl WireCounter {
     fn read(&self) -> u64 {
-        (self.read)()
+        if self.direction == LinkDirection::Up { self.bytes.sent() } else { self.bytes.received() }
     }
 }
 
@@ -113,8 +111,8 @@ impl RateLimiter {
 
     /// Limits all that `wire` counts, by slowing the bytes that are passed to it. Run
     /// [`keep_settling`](Self::keep_settling) beside it.
-    pub fn metered(bytes_per_second: Option<u64>, wire: WireCounter) -> Self {
-        Self::with(bytes_per_second, Some(wire))
+    pub fn metered(bytes_per_second: Option<u64>, wire: Arc<WireBytes>, direction: LinkDirection) -> Self {
+        Self::with(bytes_per_second, Some(WireCounter { direction, bytes: wire }))
     }
 
     fn with(bytes_per_second: Option<u64>, wire: Option<WireCounter>) -> Self {
@@ -328,17 +326,15 @@ mod tests {
         }
     }
 
-    fn metered(direction: LinkDirection) -> (RateLimiter, Arc<AtomicU64>) {
-        let wire = Arc::new(AtomicU64::new(0));
-        let count = wire.clone();
-        let counter = WireCounter { direction, read: Box::new(move || count.load(Relaxed)) };
-        (RateLimiter::metered(Some(250_000), counter), wire)
+    fn metered(direction: LinkDirection) -> (RateLimiter, Arc<WireBytes>) {
+        let wire = Arc::<WireBytes>::default();
+        (RateLimiter::metered(Some(250_000), wire.clone(), direction), wire)
     }
 
-    async fn send(up: &RateLimiter, wire: &AtomicU64, quanta: u32, overhead_bytes: u64) {
+    async fn send(up: &RateLimiter, wire: &WireBytes, quanta: u32, overhead_bytes: u64) {
         for _ in 0..quanta {
             up.take(4000).await;
-            wire.fetch_add(4000 + overhead_bytes, Relaxed);
+            wire.add(4000 + overhead_bytes, 0);
         }
     }
 
@@ -355,8 +351,19 @@ mod tests {
 
         // However early the bytes arrive, they are paid for once. A tenth of this limit is headroom.
         let (down, wire) = metered(LinkDirection::Down);
-        wire.store(2_250_000, Relaxed);
+        wire.add(0, 2_250_000);
         assert_eq!(seconds(down.take(1_800_000)).await, 10.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_lower_of_the_ceiling_and_the_line_holds_and_the_line_soon_forgets_a_burst() {
+        let (up, wire) = metered(LinkDirection::Up);
+        up.set_line_bytes_per_second(1_000_000);
+        assert_eq!(seconds(send(&up, &wire, 625, 0)).await, 10.0);
+        up.set_line_bytes_per_second(125_000);
+        assert_eq!(up.quantum(), 1150);
+        wire.add(1 << 30, 0);
+        assert_eq!(seconds(send(&up, &wire, 320, 0)).await, 10.5);
     }
 
     #[test]
@@ -375,7 +382,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_flood_slows_streams_to_a_third_and_not_for_ever() {
         let (up, wire) = metered(LinkDirection::Up);
-        wire.store(1 << 40, Relaxed);
+        wire.add(1 << 40, 0);
         // Whole quanta, since a short one pays off as much deficit as a full one. Without a deficit these take a second.
         let quanta = 250_000 / up.quantum() * up.quantum();
         assert_eq!(seconds(up.take(quanta)).await, 3.0);
@@ -390,7 +397,7 @@ mod tests {
         let (up, wire) = metered(LinkDirection::Up);
         up.take(250_000).await;
         up.settle().await;
-        wire.store(250_000, Relaxed);
+        wire.add(250_000, 0);
         assert_eq!(seconds(send(&up, &wire, 125, 0)).await, 3.0);
     }
 

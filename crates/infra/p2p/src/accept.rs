@@ -16,6 +16,7 @@ use assay_limits::ConnectionLimiter;
 use quinn::Incoming;
 use tokio::{
     sync::{Semaphore, mpsc},
+    task::JoinSet,
     time::timeout,
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -63,6 +64,23 @@ impl Listener {
     /// Waits for the next connection, or returns `None` once the endpoint has closed. It is cancel-safe.
     pub async fn accept(&mut self) -> Option<Connection> {
         self.connections.recv().await
+    }
+
+    /// Runs `handle` in a task of its own for each connection. Dropping this future ends those tasks.
+    pub async fn serve<F>(mut self, mut handle: impl FnMut(Connection) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let mut handlers = JoinSet::new();
+        loop {
+            tokio::select! {
+                connection = self.accept() => match connection {
+                    Some(connection) => drop(handlers.spawn(handle(connection))),
+                    None => return,
+                },
+                Some(_) = handlers.join_next() => {}
+            }
+        }
     }
 
     /// How many first packets of a dial had no token, or found no slot. It rises only under attack or overload.

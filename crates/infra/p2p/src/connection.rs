@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{Arc, Mutex},
 };
 
 use assay_commitment::NodeId;
@@ -10,21 +10,21 @@ use assay_https::tls::node_of;
 use quinn::{RecvStream, SendStream, rustls::pki_types::CertificateDer};
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::quic::SEND_WINDOW_BYTES;
+
 /// A connection to a worker that has proven its key. Only the end that dialled can open streams. It closes when its last
 /// clone and stream are dropped.
 #[derive(Clone, Debug)]
 pub struct Connection {
-    pub(crate) quic: quinn::Connection,
-    pub(crate) shared: Arc<Shared>,
+    quic: quinn::Connection,
+    shared: Arc<Shared>,
 }
 
 /// What the clones of a connection share.
 #[derive(Debug)]
-pub(crate) struct Shared {
+struct Shared {
     remote: NodeId,
-    /// The bytes that the application accounts for: see `unsolicited`.
-    pub read: AtomicU64,
-    pub expected: AtomicU64,
+    send_window_bytes: Mutex<u64>,
     /// Its place among the listener's connections.
     _slot: Option<OwnedSemaphorePermit>,
 }
@@ -32,7 +32,10 @@ pub(crate) struct Shared {
 impl Connection {
     pub(crate) fn new(quic: quinn::Connection, _slot: Option<OwnedSemaphorePermit>) -> Option<Self> {
         let remote = node_of(quic.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?.first()?)?;
-        Some(Self { quic, shared: Arc::new(Shared { remote, read: 0.into(), expected: 0.into(), _slot }) })
+        Some(Self {
+            quic,
+            shared: Arc::new(Shared { remote, send_window_bytes: SEND_WINDOW_BYTES.into(), _slot }),
+        })
     }
 
     /// The peer's public key, which it proved in the handshake.
@@ -50,6 +53,19 @@ impl Connection {
         Ok(self.quic.accept_bi().await?)
     }
 
+    /// Lets this many more bytes wait for the peer's acknowledgement, for as long as the result lives. The window is small
+    /// at first, so that thousands of connections can be open.
+    pub fn widen_send_window(&self, bytes: usize) -> WiderWindow {
+        self.change_send_window(|window| window + bytes as u64);
+        WiderWindow { connection: self.clone(), bytes }
+    }
+
+    fn change_send_window(&self, change: impl FnOnce(u64) -> u64) {
+        let mut window = self.shared.send_window_bytes.lock().unwrap();
+        *window = change(*window);
+        self.quic.set_send_window(*window);
+    }
+
     /// Closes at once. Whatever is not yet delivered is lost.
     pub fn close(&self, reason: &str) {
         self.quic.close(0u32.into(), reason.as_bytes());
@@ -63,6 +79,18 @@ impl Connection {
     /// Waits until [`is_closed`](Self::is_closed).
     pub async fn closed(&self) {
         self.quic.closed().await;
+    }
+}
+
+/// See [`Connection::widen_send_window`].
+pub struct WiderWindow {
+    connection: Connection,
+    bytes: usize,
+}
+
+impl Drop for WiderWindow {
+    fn drop(&mut self) {
+        self.connection.change_send_window(|window| window - self.bytes as u64);
     }
 }
 

@@ -9,35 +9,36 @@ use std::{
 
 use assay_commitment::{NodeId, SecretKey};
 use assay_https::tls::Identity;
-use assay_limits::WireBytes;
-use assay_protocol::Peer;
+use assay_limits::{RateLimiter, WireBytes};
+use assay_protocol::{INTRODUCERS_MAX, Peer};
 use quinn::TokioRuntime;
 use tokio::{sync::watch, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Connection, INTRODUCERS_MAX, Listener,
+    Connection, Listener,
     accept::HANDSHAKES_MAX,
     dial_pacer::DialPacer,
-    quic::{self, HANDSHAKE_TIMEOUT},
+    quic::{self, HANDSHAKE_TIMEOUT, STREAM_WINDOW_BYTES},
     rendezvous::Rendezvous,
+    shaper::Shaper,
     socket::{QuicSocket, Socket},
     survey,
 };
 
-/// The most addresses that a worker has: its public one, and the one on its own network.
-pub const ADDRESSES_MAX: usize = 2;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The settings of one [`Endpoint`].
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Config {
     /// The UDP address to use, of the same family as the introducers'. Port 0 picks any. With `None` there is no socket.
     pub bind: Option<SocketAddr>,
     /// Where to count all that it sends and receives.
     pub wire: Arc<WireBytes>,
-    /// The most bytes a second that the worker may download, by which windows are sized.
-    pub download: Option<u64>,
+    /// Once this knows the rate of the line, packets leave no faster.
+    pub up: RateLimiter,
+    /// How far a holder may send ahead of our reading, on one stream.
+    pub stream_window_bytes: u32,
     /// How many incoming handshakes may be under way at once. Further dials are ignored until there is room.
     pub handshakes_max: usize,
 }
@@ -45,7 +46,13 @@ pub struct Config {
 impl Config {
     /// An endpoint at this UDP address, or with no socket.
     pub fn at(bind: impl Into<Option<SocketAddr>>) -> Self {
-        Self { bind: bind.into(), wire: Arc::default(), download: None, handshakes_max: HANDSHAKES_MAX }
+        Self {
+            bind: bind.into(),
+            wire: Arc::default(),
+            up: RateLimiter::default(),
+            stream_window_bytes: STREAM_WINDOW_BYTES,
+            handshakes_max: HANDSHAKES_MAX,
+        }
     }
 
     /// An endpoint at any free port of 127.0.0.1.
@@ -86,7 +93,10 @@ impl Endpoint {
             let quic = quinn::Endpoint::new_with_abstract_socket(
                 quic::endpoint_config(key),
                 Some(quic::server_config(&identity)),
-                Arc::new(QuicSocket(rendezvous.clone())),
+                Arc::new(QuicSocket {
+                    rendezvous: rendezvous.clone(),
+                    shaper: Shaper::new(config.up.clone()).into(),
+                }),
                 Arc::new(TokioRuntime),
             )?;
             let surveying =
@@ -121,7 +131,7 @@ impl Endpoint {
         self.0.peer.borrow().clone()
     }
 
-    /// Follows [`peer`](Self::peer), which changes with the worker's address, and every few hours for new handles.
+    /// Follows [`peer`](Self::peer), which changes with the worker's address, and twice a day for new handles.
     pub fn watch_peer(&self) -> watch::Receiver<Peer> {
         self.0.peer.subscribe()
     }
@@ -139,7 +149,7 @@ impl Endpoint {
         }
         self.0.pacer.admit(peer.id).await;
         let (address, id) = rendezvous.punch(peer).await.ok_or_else(|| failed("it does not answer"))?;
-        let config = quic::client_config(&self.0.identity, peer.id, id, self.0.config.download);
+        let config = quic::client_config(&self.0.identity, peer.id, id, self.0.config.stream_window_bytes);
         let dial = quic.connect_with(config, address, "worker").map_err(|why| failed(&why.to_string()))?;
         let dialled =
             timeout(HANDSHAKE_TIMEOUT, dial).await.map_err(|_| failed("its handshake takes too long"))?;
@@ -152,6 +162,16 @@ impl Endpoint {
     pub fn listen(&self, connections_max: usize) -> Listener {
         let quic = self.0.udp.as_ref().map(|udp| (udp.quic.clone(), udp.rendezvous.clone()));
         Listener::new(quic, self.0.config.handshakes_max, connections_max)
+    }
+
+    /// Whether any introducer answers. If none does, this worker probably cannot use UDP.
+    pub fn is_introduced(&self) -> bool {
+        self.0.udp.as_ref().is_some_and(|udp| !udp.rendezvous.registrations.lock().unwrap().is_empty())
+    }
+
+    /// Reads an introducer's clock, with one small datagram each way. Returns `None` if either is lost.
+    pub async fn read_clock(&self, introducer: SocketAddr) -> Option<Duration> {
+        survey::read_clock(&self.0.udp.as_ref()?.rendezvous, introducer).await
     }
 
     /// Closes every connection, and tells the peers so.

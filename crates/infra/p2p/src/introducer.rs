@@ -5,7 +5,7 @@
 //!
 //! - A signal draws at most one in reply, which is shorter.
 //! - Only a `Hello` is answered at an address that is not proven, and each network gets few of those answers.
-//! - A `Call` is passed on only to an address that said hello in the last hours, and only for a caller that did.
+//! - A `Call` is passed on only to an address that said hello in the last day, and only for a caller that did.
 
 use std::{
     io::{self, IoSliceMut},
@@ -30,9 +30,9 @@ use crate::{
     socket,
 };
 
-/// An address gets a new handle this often, and each lasts for twice as long. The scheduler hands handles to readers,
-/// who may wait a long time before they dial.
-const HANDLE_RENEWAL_MINUTES: u32 = 180;
+/// An address gets a new handle this often, and each lasts for twice as long. It is seldom, since the scheduler must send
+/// a new handle to all who read from that worker.
+const HANDLE_RENEWAL_MINUTES: u32 = 12 * 60;
 /// Answers to one network whose addresses may be forged: 10 kB a second, after enough for a campus that starts at once.
 const UNPROVEN_PER_SECOND: f64 = 100.0;
 const UNPROVEN_BURST: f64 = 2000.0;
@@ -194,10 +194,9 @@ impl Desk {
         is_admitted
     }
 
-    /// The same for hours, so that a worker seldom has a new handle to report. Addresses renew at different times.
+    /// Addresses renew at different times, but each does so at the same time at every introducer.
     fn pass(&self, address: SocketAddr, minute: u32) -> Pass {
-        let phase =
-            (u64::from_le_bytes(self.key.tag(("phase", address))) % u64::from(HANDLE_RENEWAL_MINUTES)) as u32;
+        let phase = u32::from(address.port());
         let expires = minute + 2 * HANDLE_RENEWAL_MINUTES - (minute + phase) % HANDLE_RENEWAL_MINUTES;
         Pass { expires, tag: self.handle_tag(address, expires), password: self.password(address) }
     }
@@ -275,18 +274,18 @@ mod tests {
     }
 
     #[test]
-    fn a_handle_outlasts_a_restart_and_three_hours_but_not_six() {
+    fn a_handle_outlasts_a_restart_and_half_a_day_but_not_a_whole_one() {
         let (mut it, caller) = (Fixture::new(1), at("198.51.100.1:1"));
-        for port in 1..100 {
+        for port in (1..1500).step_by(37) {
             let (old_pass, callee) = it.hello(SocketAddr::new(caller.ip(), port));
             let works = |key, later, callee| {
                 let mut restarted = Fixture { now: it.now + later, ..Fixture::new(key) };
                 let (pass, _) = restarted.hello(caller);
                 restarted.send(caller, Body::Call { pass, callee }).is_some()
             };
-            assert!(works(1, 3 * HOUR, callee) && !works(1, 6 * HOUR, callee) && !works(2, HOUR, callee));
-            assert!(!works(1, 6 * HOUR, Handle { expires: u32::MAX, ..callee }));
-            let mut later = Fixture { now: it.now + 6 * HOUR, ..Fixture::new(1) };
+            assert!(works(1, 12 * HOUR, callee) && !works(1, 24 * HOUR, callee) && !works(2, HOUR, callee));
+            assert!(!works(1, 24 * HOUR, Handle { expires: u32::MAX, ..callee }));
+            let mut later = Fixture { now: it.now + 24 * HOUR, ..Fixture::new(1) };
             assert_eq!(later.send(callee.address, Body::Check(old_pass)), None);
         }
     }

@@ -16,21 +16,19 @@ mod congestion;
 mod connection;
 mod dial_pacer;
 mod endpoint;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod introducer;
 mod mac;
 mod quic;
 mod rendezvous;
+mod shaper;
 mod signal;
 mod socket;
 mod survey;
-#[cfg(feature = "testing")]
-pub mod testing;
-mod unsolicited;
 
 pub use accept::Listener;
-pub use connection::Connection;
-pub use endpoint::{ADDRESSES_MAX, Config, Endpoint};
+pub use connection::{Connection, WiderWindow};
+pub use endpoint::{Config, Endpoint};
 pub use introducer::Introducer;
 pub use quinn::{RecvStream, SendStream};
-pub use survey::INTRODUCERS_MAX;
-pub use unsolicited::ExpectedReply;

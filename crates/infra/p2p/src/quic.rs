@@ -22,22 +22,17 @@ const ALPN: &[u8] = b"assay/peer";
 pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(15);
 /// A handshake may take this long, and so may the answer to a ping.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// QUIC's default guess of 333 ms makes one lost handshake packet cost a second. With less than this, a busy line has
-/// 1,200 bytes sent twice.
-const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(200);
 
 /// The most streams that a caller may have open on one connection. Opening another waits.
 const STREAMS_MAX: u32 = 128;
 /// The flow-control window of one stream. 2 MiB in flight fills 100 Mbit/s at a round trip of 160 ms.
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-/// The flow-control window of a connection that we dialled, and all that we buffer for a caller.
+/// The flow-control window of a connection that we dialled.
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
-/// All that a caller can make us buffer. It has only requests to send.
+/// All that a caller can make us buffer of what it sends. It has only requests to send.
 const CALLER_WINDOW_BYTES: u32 = 64 << 10;
-/// A peer may send a whole window as fast as it likes. So under a download limit, a stream's window holds only what the
-/// limit allows in this time.
-const LIMITED_WINDOW: Duration = Duration::from_millis(200);
-const STREAM_WINDOW_BYTES_MIN: u32 = 32 << 10;
+/// All that a peer who acknowledges nothing can make us keep for it, unless the window is widened.
+pub(crate) const SEND_WINDOW_BYTES: u64 = 48 << 10;
 
 /// After a restart on the same port, the same keys let a worker tell its old peers at once that their connections are gone.
 pub(crate) fn endpoint_config(key: &SecretKey) -> EndpointConfig {
@@ -62,20 +57,19 @@ pub(crate) fn server_config(identity: &Identity) -> ServerConfig {
     config
 }
 
-/// For one dial of `callee`, by a worker that may download this many bytes a second.
+/// For one dial of `callee`.
 pub(crate) fn client_config(
     identity: &Identity,
     callee: NodeId,
     id: ConnectionId,
-    download: Option<u64>,
+    stream_window_bytes: u32,
 ) -> ClientConfig {
     let tls = QuicClientConfig::try_from(identity.client_config(callee, ALPN))
         .expect("ring has QUIC's first cipher");
-    let limited = download.map_or(u32::MAX, |rate| (rate as f64 * LIMITED_WINDOW.as_secs_f64()) as u32);
     let mut transport = transport();
     transport
         .max_concurrent_bidi_streams(0u32.into())
-        .stream_receive_window(limited.clamp(STREAM_WINDOW_BYTES_MIN, STREAM_WINDOW_BYTES).into())
+        .stream_receive_window(stream_window_bytes.into())
         .receive_window(CONNECTION_WINDOW_BYTES.into())
         .keep_alive_interval(Some(KEEP_ALIVE));
     let mut config = ClientConfig::new(Arc::new(tls));
@@ -88,9 +82,8 @@ fn transport() -> TransportConfig {
     transport
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
-        .send_window(CONNECTION_WINDOW_BYTES.into())
+        .send_window(SEND_WINDOW_BYTES)
         .max_idle_timeout((KEEP_ALIVE + HANDSHAKE_TIMEOUT).try_into().ok())
-        .initial_rtt(INITIAL_ROUND_TRIP)
         // Larger packets would save 1%, and the probes for them would add half to the bytes of a dial.
         .mtu_discovery_config(None)
         .congestion_controller_factory(Arc::new(LossTolerantCubicFactory));

@@ -13,7 +13,6 @@ use quinn::ConnectionId;
 use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
-    ADDRESSES_MAX,
     mac::{MacKey, Tag, is_same},
     signal::{Body, Nonce, Pass, Signal},
     socket::Socket,
@@ -27,6 +26,8 @@ const PUNCH_TRIES: u32 = 4;
 /// pass only the caller's NATs, and die on the way. The later ones go all the way, for a caller behind more than two.
 const SHORT_KNOCKS: u32 = 2;
 const SHORT_KNOCK_HOPS: u32 = 3;
+/// A worker has a public address, and one on its own network.
+const KNOCKS_MAX: usize = 2;
 
 /// The state behind a worker's signals.
 #[derive(Debug)]
@@ -176,7 +177,7 @@ fn knocks_for(peer: &Peer, bound: SocketAddr, ours: &[Registration]) -> Vec<Sock
     let is_seen_at = |ip| peer.addresses.first().is_some_and(|theirs| theirs.ip() == ip);
     let may_be_neighbours = ours.is_empty()
         || ours.iter().any(|ours| is_private(ours.address.ip()) || is_seen_at(ours.address.ip()));
-    let addresses = peer.addresses.iter().take(ADDRESSES_MAX).filter(|to| to.is_ipv4() == bound.is_ipv4());
+    let addresses = peer.addresses.iter().take(KNOCKS_MAX).filter(|to| to.is_ipv4() == bound.is_ipv4());
     addresses.filter(|to| may_be_neighbours || !is_private(to.ip())).copied().collect()
 }
 
@@ -229,7 +230,7 @@ mod tests {
         let id = ConnectionId::new(&[nonce, token].concat());
         let thief = quinn::Endpoint::client("127.0.0.1:0".parse().unwrap()).unwrap();
         let dial =
-            thief.connect_with(quic::client_config(&Identity::new(&key), key.id(), id, None), at, "worker");
+            thief.connect_with(quic::client_config(&Identity::new(&key), key.id(), id, 1000), at, "worker");
         let is_ignored = async {
             while listener.dials_ignored() == 0 {
                 tokio::time::sleep(Duration::from_millis(10)).await;

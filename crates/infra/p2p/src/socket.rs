@@ -15,10 +15,16 @@ use quinn::{
 };
 use socket2::SockRef;
 
-use crate::{rendezvous::Rendezvous, signal::Signal};
+use crate::{
+    rendezvous::Rendezvous,
+    shaper::{ShapedPoller, Shaper},
+    signal::Signal,
+};
 
 /// Enough for the first packets of 2,000 dials. The system may allow less.
 const BUFFER_BYTES: usize = 4 << 20;
+/// QUIC looks for no larger size than the one that every path allows.
+const PACKET_BYTES: usize = 1200;
 /// Ethernet, IP and UDP.
 const IPV4_HEADER_BYTES: usize = 14 + 20 + 8;
 const IPV6_HEADER_BYTES: usize = 14 + 40 + 8;
@@ -93,7 +99,10 @@ impl Socket {
 
 /// The socket as QUIC sees it. QUIC gets the signals too, and drops them as malformed.
 #[derive(Debug)]
-pub(crate) struct QuicSocket(pub Arc<Rendezvous>);
+pub(crate) struct QuicSocket {
+    pub rendezvous: Arc<Rendezvous>,
+    pub shaper: Arc<Shaper>,
+}
 
 impl AsyncUdpSocket for QuicSocket {
     fn poll_recv(
@@ -102,42 +111,49 @@ impl AsyncUdpSocket for QuicSocket {
         buffers: &mut [IoSliceMut],
         metas: &mut [RecvMeta],
     ) -> Poll<io::Result<usize>> {
-        let socket = &self.0.socket;
+        let socket = &self.rendezvous.socket;
         let filled = ready!(socket.quic.poll_recv(cx, buffers, metas))?;
         for (buffer, meta) in buffers.iter().zip(metas).take(filled) {
             socket.wire.add(0, socket.with_headers(meta.len, meta.stride));
             datagrams(buffer, meta)
                 .filter_map(Signal::decode)
-                .for_each(|signal| self.0.receive(meta.addr, signal));
+                .for_each(|signal| self.rendezvous.receive(meta.addr, signal));
         }
         Poll::Ready(Ok(filled))
     }
 
     fn try_send(&self, transmit: &Transmit) -> io::Result<()> {
-        let (socket, bytes) = (&self.0.socket, transmit.contents.len());
+        let (socket, bytes) = (&self.rendezvous.socket, transmit.contents.len());
         let _usual_hop_limit = socket.plain.read().unwrap();
         socket.quic.try_send(transmit)?;
-        socket.wire.add(socket.with_headers(bytes, transmit.segment_size.unwrap_or(bytes)), 0);
+        let sent_bytes = socket.with_headers(bytes, transmit.segment_size.unwrap_or(bytes));
+        socket.wire.add(sent_bytes, 0);
+        self.shaper.charge(sent_bytes);
         Ok(())
     }
 
     fn create_io_poller(self: Arc<Self>) -> Pin<Box<dyn UdpPoller>> {
-        self.0.socket.quic.clone().create_io_poller()
+        let socket = self.rendezvous.socket.quic.clone().create_io_poller();
+        Box::pin(ShapedPoller { shaper: self.shaper.clone(), socket, turn: None.into() })
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {
-        Ok(self.0.socket.address)
+        Ok(self.rendezvous.socket.address)
     }
 
     fn max_transmit_segments(&self) -> usize {
-        self.0.socket.quic.max_transmit_segments()
+        self.rendezvous
+            .socket
+            .quic
+            .max_transmit_segments()
+            .min(self.shaper.turn_bytes().div_ceil(PACKET_BYTES))
     }
 
     fn max_receive_segments(&self) -> usize {
-        self.0.socket.quic.max_receive_segments()
+        self.rendezvous.socket.quic.max_receive_segments()
     }
 
     fn may_fragment(&self) -> bool {
-        self.0.socket.quic.may_fragment()
+        self.rendezvous.socket.quic.may_fragment()
     }
 }

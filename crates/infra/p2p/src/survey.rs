@@ -3,6 +3,7 @@
 use std::{
     net::{SocketAddr, UdpSocket},
     sync::Arc,
+    time::Duration,
 };
 
 use assay_protocol::{Peer, Reach};
@@ -16,8 +17,6 @@ use crate::{
     signal::{Body, Signal},
 };
 
-/// A worker says hello to this many introducers. It is a grid's first few, so that any two workers share them.
-pub const INTRODUCERS_MAX: usize = 3;
 /// These take 2.8 s.
 const HELLO_TRIES: u32 = 3;
 /// Most workers are not open, and wait for all of these before they know their reach: 1.2 s.
@@ -39,7 +38,9 @@ pub(crate) async fn run(
         silent_rounds = if seen.is_empty() { silent_rounds + 1 } else { 0 };
         if !seen.is_empty() || silent_rounds > SILENT_ROUNDS_MAX {
             let before = std::mem::replace(&mut *rendezvous.registrations.lock().unwrap(), seen.clone());
-            if seen != before {
+            // The loss of one introducer is no news, or the whole fleet would report it. Callers skip it by themselves.
+            let is_news = |ours: &Registration| !peer.borrow().handles.contains(&ours.handle());
+            if seen.iter().any(is_news) || (seen.is_empty() && !before.is_empty()) {
                 peer.send_replace(describe(&rendezvous, &seen).await);
             }
         }
@@ -69,6 +70,20 @@ async fn hello(rendezvous: &Rendezvous, introducer: SocketAddr) -> Option<Regist
     let send = |nonce, _| rendezvous.socket.send(introducer, Signal { nonce, body });
     match rendezvous.ask(HELLO_TRIES, send).await?.signal.body {
         Body::Seen { address, pass, .. } => Some(Registration { introducer, address, pass }),
+        _ => None,
+    }
+}
+
+/// It is sent only once, or nobody could tell which try was answered.
+pub(crate) async fn read_clock(rendezvous: &Rendezvous, introducer: SocketAddr) -> Option<Duration> {
+    let body = Body::Hello(rendezvous.pass_for(introducer));
+    let send = |nonce, tries| {
+        if tries == 0 {
+            rendezvous.socket.send(introducer, Signal { nonce, body });
+        }
+    };
+    match rendezvous.ask(HELLO_TRIES, send).await?.signal.body {
+        Body::Seen { micros, .. } => Some(Duration::from_micros(micros)),
         _ => None,
     }
 }

@@ -4,11 +4,9 @@ use std::io::{self, IsTerminal};
 
 use tracing_subscriber::EnvFilter;
 
-/// Our own crates log at `info`, and libraries only at `error`. Some libraries are silenced because their errors are
-/// routine: the relay's server logs every disconnection, and iroh's socket every exit without a graceful close, which
-/// would bury the real reason for that exit.
-const DEFAULT_FILTER: &str =
-    "error,assay=info,iroh::socket=off,iroh_relay::server::http_server=off,rustls_platform_verifier=off";
+/// Our own crates log at `info`, and libraries only at `error`. One is silenced because its errors are routine, and are
+/// reported by its callers.
+const DEFAULT_FILTER: &str = "error,assay=info,rustls_platform_verifier=off";
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 pub enum LogFormat {

@@ -38,9 +38,6 @@ enum Command {
     /// Run a notary: it takes in input, checks seals, settles disputes and keeps results
     #[command(subcommand)]
     Notary(assay_notary::cli::Command),
-    /// Run the relay that joins up nodes behind NAT
-    #[command(subcommand)]
-    Relay(assay_relay::cli::Command),
     #[cfg(feature = "lab")]
     #[command(flatten)]
     Lab(Box<assay_lab::cli::Command>),
@@ -59,7 +56,6 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::Coordinator(command) => assay_coordinator::cli::run(command, catalog).await,
         Command::Setup(command) => assay_deploy::cli::run(command).await,
         Command::Notary(command) => assay_notary::cli::run(command, catalog).await,
-        Command::Relay(command) => assay_relay::cli::run(command).await,
         #[cfg(feature = "lab")]
         Command::Lab(command) => assay_lab::cli::run(*command, catalog).await,
         Command::Completions { shell } => print_completions(shell),

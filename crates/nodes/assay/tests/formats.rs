@@ -52,7 +52,7 @@ const QUERIES: [&str; 7] = [
 #[test]
 fn sessions_keep_their_released_format() {
     let session = Schema::default().with::<ToCoordinator>("up").with::<ToRunner>("down");
-    session.with::<Signed<Roster>>("roster-from-relay").check("session", VersionedBy::Protocol);
+    session.with::<Signed<Roster>>("signed-roster").check("session", VersionedBy::Protocol);
     Schema::default().with::<Ask>("ask").with::<Reply>("reply").check("ask", VersionedBy::Either);
 }
 
@@ -137,8 +137,7 @@ fn resume(archive: &Path) -> Result<()> {
 fn record(release: &Path) -> Result<()> {
     let mut grid = Grid::empty()?;
     let node = |name: &str, port| vec![Node::new(name.into(), (HOST, port).into(), name.into())];
-    let plan =
-        assay_deploy::Grid::new(node("coordinator", COORDINATOR_PORT), node("notary", NOTARY_PORT), None);
+    let plan = assay_deploy::Grid::new(node("coordinator", COORDINATOR_PORT), node("notary", NOTARY_PORT));
     grid.write("coordinator.toml", toml::to_string(&plan.coordinator_config(&plan.coordinators[0]))?)?;
     grid.write("notary.toml", toml::to_string(&plan.notary_config(&plan.notaries[0]))?)?;
     grid.write("token", plan.root_token.clone())?;

@@ -73,7 +73,7 @@ fn a_laptop_keeps_other_users_out_pauses_on_battery_and_keeps_to_its_data_cap_on
 }
 
 #[test]
-fn workers_without_root_call_no_third_party_and_can_hide_behind_the_relay() {
+fn workers_without_root_call_no_third_party_and_can_hide_behind_the_notaries() {
     play("privacy.sh");
 }
 

@@ -1,8 +1,8 @@
-//! Answers the queries of notaries, workers and the relay. Each kind of node may send only its own kinds of [`Ask`].
+//! Answers the queries of notaries and workers. Each kind of node may send only its own kinds of [`Ask`].
 
 use std::sync::Arc;
 
-use assay_commitment::{Hash, NodeId};
+use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_https::{Caller, Postcard, only_for};
 use assay_ledger::{Command, Ledger, Outcome};
@@ -18,7 +18,6 @@ use axum::{
 };
 
 use crate::{
-    gateway::would_admit,
     public_cache::PublicCache,
     shared::{Replicated, Shared},
 };
@@ -48,7 +47,6 @@ pub(crate) fn routes(shared: Arc<Shared>, public: PublicCache) -> Router {
 #[derive(Clone, Copy)]
 enum Requester {
     Notary,
-    Relay,
     Worker(NodeId),
 }
 
@@ -56,10 +54,8 @@ fn requester(shared: &Shared, node: NodeId) -> Option<Requester> {
     let roster = &shared.config.roster;
     if roster.is_notary(node) {
         Some(Requester::Notary)
-    } else if shared.replica.peek(|ledger| ledger.members().account_of(node)).is_some() {
-        Some(Requester::Worker(node))
     } else {
-        roster.relay.as_ref()?.contains(&node.to_string()).then_some(Requester::Relay)
+        shared.replica.peek(|ledger| ledger.members().account_of(node)).map(|_| Requester::Worker(node))
     }
 }
 
@@ -109,9 +105,6 @@ async fn answer(
             shared.notary_alerts.note(trouble);
             Reply::Noted
         }
-        (Requester::Relay, Ask::Admits { node, invitation }) => {
-            Reply::Admits(admits(shared, node, invitation).await?)
-        }
         // Credit is only shown, so it need not cost the leader a round.
         (Requester::Worker(worker), Ask::Credit) => {
             let snapshot = public.snapshot(shared).await?;
@@ -131,18 +124,6 @@ fn persisted(ledger: &Ledger, id: JobId, skip: u64) -> Reply {
     let outputs = job.persisted_outputs(skip as usize).take(PAGE_OUTPUTS_MAX);
     let outputs = outputs.take_while(|output| job.is_finished(output.task)).collect();
     Reply::Persisted { revision: job.revision, outputs }
-}
-
-async fn admits(
-    shared: &Shared,
-    node: NodeId,
-    secret: Option<Hash>,
-) -> Result<Result<(), String>, Unavailable> {
-    let check = |ledger: &Replicated| would_admit(ledger, node, secret).map_err(|why| why.to_string());
-    if shared.replica.health().is_ready() && shared.replica.peek(check).is_ok() {
-        return Ok(Ok(()));
-    }
-    shared.replica.read(check).await
 }
 
 fn credit(ledger: &Ledger, ranking: &Ranking, worker: NodeId) -> Credit {

@@ -35,7 +35,6 @@ use tokio::{
     task::JoinSet,
 };
 
-pub(crate) use self::admission::would_admit;
 use self::{
     capacity::{Capacity, JOINS_MAX},
     rate_limit::MessageRateLimiters,

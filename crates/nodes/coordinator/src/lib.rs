@@ -4,7 +4,7 @@
 //! runners ── gateway ──┐                  ┌── replica ── ledger
 //! runners ── gateway ──┼── link ── leader ┤                │
 //! runners ── gateway ──┘                  └── scheduler    ├── http ── clients
-//!                                                          └── ask ─── notaries, the relay
+//!                                                          └── ask ─── notaries, workers
 //! ```
 //!
 //! Every coordinator runs a gateway, which holds runners' sessions, and answers queries from clients and notaries. The

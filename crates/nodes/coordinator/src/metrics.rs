@@ -33,7 +33,7 @@ impl Metrics {
             ),
             ("runner_beats", "Those of them that were only heartbeats", &self.runner_heartbeats),
             ("assignments", "Assignments passed on to runners", &self.assignments),
-            ("asks", "Questions from notaries, workers and the relay", &self.asks),
+            ("asks", "Questions from notaries and workers", &self.asks),
             ("refusals", "Runners turned away", &self.refusals),
             (
                 "dials_put_off",

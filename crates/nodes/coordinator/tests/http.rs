@@ -62,7 +62,7 @@ impl Grid {
         };
         let (coordinators, notaries) =
             (vec![member("coordinator", key(2))], vec![member("notary", notary())]);
-        let roster = Roster::new(key(1).id(), None, coordinators, notaries);
+        let roster = Roster::new(key(1).id(), coordinators, notaries);
         let raft_peers = vec![(address.ip(), 0).into()];
         let config =
             Config::new(key(2), key(1), ROOT_TOKEN.into(), dir.path().into(), address, raft_peers, roster);

@@ -77,9 +77,6 @@ impl Grid {
                 let Some(new) = successor(role, place) else { continue };
                 let old = std::mem::replace(place, Node { member_id: place.member_id, ..new }).key.id();
                 self.changes.draining.iter_mut().filter(|id| **id == old).for_each(|id| *id = place.key.id());
-                if role == "coordinator" {
-                    self.former_coordinators.push(old);
-                }
             }
         }
         self.changes.revision += 1;
@@ -111,10 +108,7 @@ impl Grid {
         let draining = std::mem::take(&mut self.changes.draining);
         let is_drained = |node: &mut Node| draining.contains(&node.key.id());
         let mut removed: Vec<_> = self.notaries.extract_if(.., is_drained).collect();
-        for coordinator in self.coordinators.extract_if(.., is_drained) {
-            self.former_coordinators.push(coordinator.key.id());
-            removed.push(coordinator);
-        }
+        removed.extend(self.coordinators.extract_if(.., is_drained));
         self.changes.revision += 1;
         Ok(removed)
     }

@@ -214,25 +214,23 @@ async fn remove_drained(dir: &Dir) -> anyhow::Result<()> {
     if let Some((name, _)) = permanent_name.filter(|&(name, _)| hosts.contains(name)) {
         advise!("Point the name {name} at a remaining host. Old invitations find the grid by it.");
     }
-    if let Some(relay) = grid.relay.as_ref().map(folder_of).filter(|relay| hosts.contains(*relay)) {
-        advise!("{relay} still runs the relay, which invitations name. To move it and keep the name:");
-        advise!("     assay replace-host {relay} {relay}=NEW-IP");
-    }
     Ok(())
 }
 
 impl Init {
     fn run(self) -> anyhow::Result<()> {
         let grid = OperatorFolder(self.dir.clone()).initialize(&self.hosts, self.port, self.worker_port)?;
-        let (dir, first, last) = (self.dir.display(), self.port, self.port + 3);
+        let (dir, first, notary, last) = (self.dir.display(), self.port, self.port + 1, self.port + 3);
         advise!("Created the grid {}.", grid.grid_key.id());
         advise!("Keep {dir} safe and private: it holds every secret.\n");
         advise!(
-            "1. On each host, open TCP port {}, and ports {first}-{} for TCP and UDP. Put assay in /usr/local/bin.",
+            "1. On each host, open TCP ports {}, {first} and {notary}, and UDP ports {notary} and {}.",
             self.worker_port,
-            last - 1
+            notary + 1
         );
-        advise!("   Open TCP port {last} to the grid's other hosts, and to nobody else.");
+        advise!(
+            "   Open TCP port {last} to the grid's other hosts, and to nobody else. Put assay in /usr/local/bin."
+        );
         advise!("2. Copy each of these folders to its host, and there run as root: sh install.sh --new-grid");
         self.hosts.iter().for_each(|host| advise!("     {dir}/{}", host.name));
         advise!("3. export ASSAY_CONFIG={dir}/client.toml");
@@ -255,12 +253,6 @@ impl ReplaceHost {
     fn run(self) -> anyhow::Result<()> {
         let grid = OperatorFolder(self.dir.clone()).replace(&self.old, &self.new)?;
         Dir { dir: self.dir }.say_how_to_install(&grid, std::slice::from_ref(&self.new));
-        let new = &self.new.name;
-        if grid.relay.as_ref().is_some_and(|relay| folder_of(relay) == new) && *new != self.old {
-            advise!(
-                "The relay has moved too, so volunteers need new invitations. Reusing the old name avoids that."
-            );
-        }
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! Which edits to `grid.toml` a running grid cannot survive.
 //!
 //! Invitations and receipts are in other people's hands, and cannot be rewritten with the hosts' folders. An
-//! invitation names the grid's key, the coordinators and the relay, and a receipt is signed with the grid's key.
+//! invitation names the grid's key and the coordinators, and a receipt is signed with the grid's key.
 
 use anyhow::{Result, ensure};
 use assay_commitment::{NodeId, SecretKey};
@@ -29,9 +29,8 @@ pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
          `assay rotate tally-secret`"
     );
     ensure!(
-        (&after.changes, after.member_ids_used, &after.former_coordinators)
-            == (&before.changes, before.member_ids_used, &before.former_coordinators),
-        "[changes], member_ids_used or former_coordinators has been edited. They are the record of the operator's commands"
+        (&after.changes, after.member_ids_used) == (&before.changes, before.member_ids_used),
+        "[changes] or member_ids_used has been edited. They are the record of the operator's commands"
     );
     ensure!(
         after.coordinators.len() == before.coordinators.len(),
@@ -67,12 +66,6 @@ pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
     ensure!(
         pairs().any(|(old, new)| new.address == old.address),
         "every coordinator's address has changed, so no invitation would lead to the grid. Move one at a time"
-    );
-    let relay = before.roster().relay;
-    ensure!(
-        relay.is_none() || after.roster().relay == relay,
-        "the relay's key, host name or port has changed. Invitations name them, so volunteers behind NAT would be \
-         locked out. Keep the name and change only the IP address, or use `assay replace-host`"
     );
     Ok(())
 }

@@ -48,7 +48,7 @@ struct ClientFile<'a> {
 }
 
 impl OperatorFolder {
-    /// Creates a grid. The coordinators get `port`, the notaries the next, and the relay the one after.
+    /// Creates a grid. The coordinators get `port`, and the notaries the next.
     /// Workers reach the coordinators at `worker_port`.
     pub fn initialize(&self, hosts: &[Host], port: u16, worker_port: u16) -> Result<Grid> {
         ensure!(
@@ -68,7 +68,6 @@ impl OperatorFolder {
                 .map(|(at, host)| node(role, format!("{role}-{at}"), host, port))
                 .collect()
         };
-        let relay = node("relay", "relay".to_owned(), &hosts[0], port + 2);
         ensure!(
             !(port + 1..=port + Node::RAFT_PORT_OFFSET).contains(&worker_port),
             "port {worker_port} has another use"
@@ -76,7 +75,7 @@ impl OperatorFolder {
         let grid = Grid {
             worker_port: Some(worker_port),
             permanent_address: Some(format!("{}:{worker_port}", hosts[0].in_url())),
-            ..Grid::new(nodes("coordinator", port), nodes("notary", port + 1), Some(relay))
+            ..Grid::new(nodes("coordinator", port), nodes("notary", port + 1))
         };
         ensure_distinct(&grid)?;
 
@@ -89,22 +88,15 @@ impl OperatorFolder {
         Ok(grid)
     }
 
-    /// Gives the old host's places to the new, with new keys, so that the old machine is locked out. The relay
-    /// keeps its key, which every invitation names.
+    /// Gives the old host's places to the new, with new keys, so that the old machine is locked out.
     pub fn replace(&self, old: &str, new: &Host) -> Result<Grid> {
         let mut grid = self.read_grid(false)?;
-        let is_old = |node: &&mut Node| folder_of(node) == old;
         ensure!(grid.nodes().any(|node| folder_of(node) == old), "this grid has no host {old}");
         grid.replace(|role, place| {
             (folder_of(place) == old).then(|| node(role, place.name.clone(), new, place.address.port()))
         });
-        for relay in grid.relay.iter_mut().filter(is_old) {
-            (relay.host, relay.address) = (new.in_url(), SocketAddr::new(new.ip, relay.address.port()));
-        }
         ensure_distinct(&grid)?;
-        if grid.coordinators.iter().chain(&grid.notaries).any(|node| folder_of(node) == new.name) {
-            self.certify(&self.authority()?, new)?;
-        }
+        self.certify(&self.authority()?, new)?;
         self.write_grid(&grid)?;
         if new.name != old {
             let _ = fs::remove_dir_all(self.0.join(old));
@@ -135,8 +127,7 @@ impl OperatorFolder {
         self.change(|grid| {
             let mut nodes = Vec::new();
             for host in hosts {
-                let here =
-                    grid.coordinators.iter().chain(&grid.notaries).filter(|node| folder_of(node) == host);
+                let here = grid.nodes().filter(|node| folder_of(node) == host);
                 let here: Vec<_> = here.map(|node| node.key.id()).collect();
                 ensure!(!here.is_empty(), "this grid has no coordinator or notary on {host}");
                 nodes.extend(here);
@@ -145,7 +136,7 @@ impl OperatorFolder {
         })
     }
 
-    /// Drops the drained hosts, and returns their names too. Of their folders, only a relay's part stays.
+    /// Drops the drained hosts, and returns their names too.
     pub async fn remove_drained(&self) -> Result<(Grid, BTreeSet<String>)> {
         let (status, mut hosts) = (self.status().await?, BTreeSet::new());
         let grid = self.change(|grid| {
@@ -156,7 +147,6 @@ impl OperatorFolder {
             fs::remove_dir_all(self.0.join(host))
                 .with_context(|| format!("cannot delete the folder of {host}"))?;
         }
-        self.write_grid(&grid)?;
         Ok((grid, hosts))
     }
 
@@ -182,7 +172,7 @@ impl OperatorFolder {
     /// A host that has a certificate keeps it, since it may be from a public authority.
     fn save(&self, grid: &Grid) -> Result<()> {
         ensure_distinct(grid)?;
-        for node in grid.coordinators.iter().chain(&grid.notaries) {
+        for node in grid.nodes() {
             let host: Host =
                 format!("{}={}", folder_of(node), node.address.ip()).parse().map_err(Error::msg)?;
             if !self.0.join(&host.name).join("tls.crt").exists() {
@@ -228,7 +218,7 @@ impl OperatorFolder {
         for node in &grid.notaries {
             self.write_role("notary", node, &grid.notary_config(node))?;
         }
-        grid.relay.iter().try_for_each(|node| self.write_role("relay", node, &grid.relay_config(node)))
+        Ok(())
     }
 
     fn write_role(&self, role: &str, node: &Node, config: &impl Serialize) -> Result<()> {
@@ -259,16 +249,8 @@ impl OperatorFolder {
     }
 }
 
-/// The relay faces strangers and needs none of the grid's secrets, so it has a user of its own, and no data folder.
 fn unit(role: &str) -> String {
-    let is_relay = role == "relay";
-    let lines = include_str!("assay.service").split_inclusive('\n');
-    let unit: String = lines.filter(|line| !(is_relay && line.starts_with("StateDirectory"))).collect();
-    // A coordinator has ports 80 and 443. So may a notary, on a host of its own.
-    let capabilities = if is_relay { "" } else { "CAP_NET_BIND_SERVICE" };
-    unit.replace("@CAPABILITIES@", capabilities)
-        .replace("@ROLE@", role)
-        .replace("@USER@", if is_relay { "assay-relay" } else { "assay" })
+    include_str!("assay.service").replace("@ROLE@", role)
 }
 
 fn node(role: &str, name: String, host: &Host, port: u16) -> Node {
@@ -321,14 +303,12 @@ mod tests {
         for host in ["a.test", "d.test", "2001:db8::3"] {
             let path = dir.path().join(host).join("coordinator.toml");
             let after = assay_coordinator::Config::read(&path).unwrap().roster;
-            assert_eq!((after.grid_key, &after.relay), (before.grid_key, &before.relay));
+            assert_eq!(after.grid_key, before.grid_key);
             assert_eq!(after.coordinators[2], before.coordinators[2]);
             assert_eq!(after.coordinators[1].url, "https://d.test:7400");
             assert!(!after.is_coordinator(before.coordinators[1].peer.id));
             assert!(!after.is_notary(before.notaries[1].peer.id));
         }
-        let relay: assay_relay::Config = toml::from_str(&folder.read("a.test/relay.toml").unwrap()).unwrap();
-        assert_eq!(relay.former_coordinators, [before.coordinators[1].peer.id]);
     }
 
     #[test]
@@ -393,13 +373,9 @@ mod tests {
         refuses("coordinator-0", |grid| grid.coordinators.swap(0, 2));
         refuses("worker_port", |grid| grid.worker_port = Some(8443));
         refuses("address", |grid| grid.coordinators.iter_mut().for_each(|node| node.address.set_port(8400)));
-        refuses("relay", |grid| grid.relay.as_mut().unwrap().key = other_key());
-        refuses("relay", |grid| grid.relay.as_mut().unwrap().host = "b.test".into());
-        refuses("relay", |grid| grid.relay = None);
         edit(|grid| {
             grid.root_token += "-new";
             grid.coordinators[1].address.set_ip([192, 0, 2, 9].into());
-            grid.relay.as_mut().unwrap().address.set_ip([192, 0, 2, 8].into());
         })
         .unwrap();
     }
@@ -432,12 +408,6 @@ mod tests {
             why.contains("coordinator.toml:3") && why.contains("root_token") && !why.contains(&token),
             "{why}"
         );
-    }
-
-    /// systemd would hand the folder, and the ledger in it, to the relay's user.
-    #[test]
-    fn the_relays_unit_claims_no_data_folder() {
-        assert!(unit("notary").contains("StateDirectory=assay") && !unit("relay").contains("StateDirectory"));
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::{
     path::PathBuf,
 };
 
-use assay_commitment::{Hash, NodeId, SecretKey};
+use assay_commitment::{Hash, SecretKey};
 use assay_https::Tls;
 use assay_protocol::{Member, Peer, Roster, RosterChanges};
 use assay_store::Bucket;
@@ -28,9 +28,6 @@ pub struct Grid {
     pub new_tally_secrets: Vec<Hash>,
     /// How many coordinators it has had in all, once it has gained or lost any.
     pub member_ids_used: Option<usize>,
-    /// The keys of coordinators that were replaced or retired. Old invitations still name them.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub former_coordinators: Vec<NodeId>,
     /// How many notaries keep each part of the input: 2 or 3. By default 3 from five notaries.
     pub input_copies: Option<usize>,
     /// The port at which workers and notaries reach every coordinator. Without it, they use the clients' port.
@@ -41,8 +38,6 @@ pub struct Grid {
     pub coordinators: Vec<Node>,
     /// The notaries, in the order in which they were added.
     pub notaries: Vec<Node>,
-    /// The relay. A grid on loopback needs none.
-    pub relay: Option<Node>,
     /// Gives the public page a domain name, and a certificate that browsers trust.
     pub website: Option<assay_coordinator::WebsiteConfig>,
     /// Keeps the store in this bucket, and not on the notaries' disks.
@@ -58,7 +53,7 @@ pub struct Grid {
     pub changes: RosterChanges,
 }
 
-/// One coordinator, notary or relay.
+/// One coordinator or notary.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Node {
@@ -68,7 +63,7 @@ pub struct Node {
     pub key: SecretKey,
     /// What clients call its machine: a domain name, or an IP address as a URL writes it.
     pub host: String,
-    /// Where the world reaches it. The port serves both UDP and TCP.
+    /// Where the world reaches it. A notary's introducer has the same UDP port, and the next.
     pub address: SocketAddr,
     /// Its data folder, on its host.
     pub dir: PathBuf,
@@ -80,7 +75,7 @@ pub struct Node {
 
 impl Grid {
     /// A grid of these nodes, with fresh secrets.
-    pub fn new(coordinators: Vec<Node>, notaries: Vec<Node>, relay: Option<Node>) -> Self {
+    pub fn new(coordinators: Vec<Node>, notaries: Vec<Node>) -> Self {
         let (root_token, tally_secret) = (Hash(rand::random()).to_string(), Hash(rand::random()));
         Self {
             grid_key: SecretKey::from_bytes(rand::random()),
@@ -89,13 +84,11 @@ impl Grid {
             next_grid_key: None,
             new_tally_secrets: Vec::new(),
             member_ids_used: None,
-            former_coordinators: Vec::new(),
             worker_port: None,
             permanent_address: None,
             input_copies: None,
             coordinators,
             notaries,
-            relay,
             website: None,
             store: None,
             imports: Vec::new(),
@@ -104,9 +97,9 @@ impl Grid {
         }
     }
 
-    /// The coordinators, then the notaries, then the relay.
+    /// The coordinators, then the notaries.
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
-        self.coordinators.iter().chain(&self.notaries).chain(&self.relay)
+        self.coordinators.iter().chain(&self.notaries)
     }
 
     /// What an operator who chose fewer copies than the default must know.
@@ -123,7 +116,6 @@ impl Grid {
     pub fn roster(&self) -> Roster {
         Roster {
             grid_key: self.grid_key.id(),
-            relay: self.relay.as_ref().map(|relay| assay_net::relay_url(&relay.authority(), relay.key.id())),
             permanent_address: self.permanent_address.clone(),
             coordinators: self.coordinators.iter().map(|node| node.member(self.worker_port)).collect(),
             notaries: self.notaries.iter().map(|node| node.member(None)).collect(),
@@ -162,16 +154,6 @@ impl Grid {
             imports: self.imports.clone(),
             archives: self.archives.clone(),
             ..config
-        }
-    }
-
-    /// The configuration of the relay.
-    pub fn relay_config(&self, node: &Node) -> assay_relay::Config {
-        assay_relay::Config {
-            key: node.key.clone(),
-            bind: node.bind(),
-            roster: self.roster(),
-            former_coordinators: self.former_coordinators.clone(),
         }
     }
 }

@@ -6,18 +6,12 @@ cd "$(dirname "$0")"
 case "${1:-}" in "" | --new-grid) ;; *) echo "usage: $0 [--new-grid]" >&2 && exit 2 ;; esac
 [ -x /usr/local/bin/assay ] || { echo "copy the assay program to /usr/local/bin/assay first" >&2 && exit 1; }
 
-# settings USER FILE...: only that user can read the files, which go to /etc/USER.
-settings() {
-    user=$1 && shift
-    id "$user" >/dev/null 2>&1 || useradd --system --user-group --home-dir /nonexistent --shell /usr/sbin/nologin "$user"
-    install -d -m 750 -g "$user" "/etc/$user"
-    install -m 640 -g "$user" "$@" "/etc/$user"
-}
+id assay >/dev/null 2>&1 || useradd --system --user-group --home-dir /nonexistent --shell /usr/sbin/nologin assay
+install -d -m 750 -g assay /etc/assay
 for file in tls.crt tls.key coordinator.toml notary.toml; do
-    [ ! -e $file ] || settings assay $file
+    [ ! -e $file ] || install -m 640 -g assay $file /etc/assay
 done
-[ ! -e relay.toml ] || settings assay-relay relay.toml
-[ ! -e tls.crt ] || install -d -m 700 -o assay -g assay /var/lib/assay
+install -d -m 700 -o assay -g assay /var/lib/assay
 install -m 644 ./*.service /etc/systemd/system
 
 if [ "${1:-}" = --new-grid ]; then

@@ -1,6 +1,6 @@
 //! Creating and changing a grid: its keys, its certificates, and a folder to install on each of its hosts.
 //!
-//! Each host runs a coordinator and a notary, and the first also runs the relay. All that is written follows from
+//! Each host runs a coordinator and a notary. All that is written follows from
 //! one [`Grid`], which is saved too, so that hosts can be added, drained and replaced later, and secrets rotated.
 
 #![warn(missing_docs)]

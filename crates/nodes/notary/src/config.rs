@@ -24,7 +24,7 @@ pub struct Config {
     pub tally_fingerprint: Option<Hash>,
     /// The data directory. It is made if it is missing, and refilled from the other notaries if it is empty or old.
     pub dir: PathBuf,
-    /// The UDP address for workers.
+    /// The UDP address of its introducer, which has the next port too. Workers expect it at the roster's address.
     pub bind: SocketAddr,
     /// The TCP address for clients and other notaries. The roster must lead to it.
     pub http: SocketAddr,
@@ -140,7 +140,7 @@ mod tests {
         let (key, secret, at) = (SecretKey::from_bytes([1; 32]), Hash([2; 32]), ([127, 0, 0, 1], 0).into());
         let peer = Peer::open(key.id(), vec![]);
         let notaries = vec![Member { name: String::new(), peer, url: String::new() }];
-        let roster = Roster::new(key.id(), None, vec![], notaries);
+        let roster = Roster::new(key.id(), vec![], notaries);
         let file = toml::to_string(&Config::new(key, secret, PathBuf::new(), at, at, roster)).unwrap();
         let check = |file: &str| toml::from_str::<Config>(file).unwrap().check();
 

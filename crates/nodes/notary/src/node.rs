@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, bail};
 use assay_https::{Asker, Client, NodeRoutes, Postcard, Server};
+use assay_p2p::Introducer;
 use assay_program::Catalog;
 use assay_protocol::Report;
 use assay_runner::{CLOCK_PATH, Limits, Membership, Runner, RunnerSetup};
@@ -34,6 +35,7 @@ pub struct NotaryNode {
     role: Arc<NotaryRole>,
     runner: Runner,
     services: JoinSet<()>,
+    introducer: Introducer,
     dir_lock: File,
 }
 
@@ -50,6 +52,7 @@ impl NotaryNode {
         services.spawn(store.clone().run_self_checks(&config.dir).with_context(unusable)?);
         let origins = http::ImportOrigins::open(&config).await?;
         let server = Server::bind(config.http, config.tls.as_ref()).await?;
+        let introducer = Introducer::start(config.bind, &config.key)?;
 
         let asker = Asker::new(
             Client::new(&config.key, Default::default()),
@@ -75,7 +78,7 @@ impl NotaryNode {
             );
         });
         tracing::info!(id = %config.key.id(), bind = %config.bind, http = %config.http, "the notary is up");
-        Ok(Self { notary, config, role, runner, services, dir_lock })
+        Ok(Self { notary, config, role, runner, services, introducer, dir_lock })
     }
 
     /// Returns only if the notary cannot go on.
@@ -83,7 +86,15 @@ impl NotaryNode {
     /// While the notary has withdrawn it has no runner. To the coordinators and the workers that is a crash: its session
     /// and connections close, its attempts go to other notaries, and none is left to complain of a worker.
     pub async fn run(self) -> anyhow::Result<()> {
-        let Self { notary, config, role, mut runner, mut services, dir_lock: _dir_lock } = self;
+        let Self {
+            notary,
+            config,
+            role,
+            mut runner,
+            mut services,
+            introducer: _introducer,
+            dir_lock: _dir_lock,
+        } = self;
         let serving = async {
             loop {
                 let why = tokio::select! {

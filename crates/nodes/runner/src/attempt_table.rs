@@ -280,7 +280,7 @@ impl AttemptTable {
     /// are listed under the lock, so that no `Dropped` or answer can fall between the list and the reports.
     pub fn take_inventory(
         &self,
-        peer: Peer,
+        peer: impl FnOnce() -> Peer,
         offer: Capacity,
         output_store: &OutputStore,
         outbox: mpsc::UnboundedSender<ToCoordinator>,
@@ -289,8 +289,9 @@ impl AttemptTable {
         let running = state.entries.values().map(|entry| entry.capability.clone()).collect();
         let disk_bytes = output_store.disk_bytes_max();
         let cores = if state.draining { 0 } else { state.cores };
+        // It is read under the lock, so that a later move cannot be reported before there is an outbox.
         let inventory =
-            Inventory { peer, cores, disk_bytes, offer, running, holding: output_store.holdings() };
+            Inventory { peer: peer(), cores, disk_bytes, offer, running, holding: output_store.holdings() };
         let _ = outbox.send(ToCoordinator::Inventory(inventory));
         state.outbox = Some(outbox);
         for entry in state.entries.values() {

@@ -47,7 +47,7 @@ pub use fault_hooks::{FaultHooks, ServingBehaviour, TransferDirection};
 pub use kernel::KernelOutcome;
 pub use node::RunnerNode;
 pub use output_store::HeldOutput;
-pub use peers::{CLOCK_PATH, PEER_ALPN, Peers};
+pub use peers::{CLOCK_PATH, Peers};
 pub use role::{LocalStore, Role};
 pub use runner::{Runner, RunnerStatus, release};
 pub use session_state::JoinError;

@@ -76,7 +76,7 @@ mod tests {
     fn whoever_has_the_permanent_address_can_neither_invent_a_roster_nor_bring_back_an_old_one() {
         let [grid, thief] = [1, 2].map(|seed| SecretKey::from_bytes([seed; 32]));
         let roster = |key: &SecretKey, revision| {
-            let mut roster = Roster::new(key.id(), None, Vec::new(), Vec::new());
+            let mut roster = Roster::new(key.id(), Vec::new(), Vec::new());
             roster.changes.revision = revision;
             roster
         };

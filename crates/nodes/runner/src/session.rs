@@ -117,7 +117,7 @@ fn handle_message(
             let held = node.output_store.holdings().into_iter().map(|holding| holding.job);
             node.programs.keep_only(&running.chain(held).collect());
             node.attempt_table.take_inventory(
-                node.role.peer(),
+                || node.role.peer(),
                 node.limits().offer(),
                 &node.output_store,
                 outbox.clone(),

@@ -86,7 +86,6 @@ impl Membership {
                 };
                 Roster {
                     grid_key: invitation.grid_key,
-                    relay: invitation.relay.clone(),
                     permanent_address: invitation.permanent_address.clone(),
                     coordinators: invitation.coordinators.iter().map(member).collect(),
                     notaries: Vec::new(),

@@ -134,7 +134,7 @@ pub struct RunArgs {
     /// The UDP address to use. No port has to be opened
     #[arg(long, help_heading = "Advanced", value_name = "ADDRESS")]
     pub bind: Option<SocketAddr>,
-    /// Send everything through the grid's relay
+    /// Use no UDP, and exchange data with other volunteers only through the grid's servers
     #[arg(long, help_heading = "Advanced")]
     pub relay_only: bool,
 }

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     path::PathBuf,
     pin::Pin,
     sync::Arc,
@@ -11,15 +11,23 @@ use std::{
 
 use assay_commitment::{NodeId, SecretKey};
 use assay_https::{Asker, Client, ClientOptions};
-use assay_net::{Endpoint, TrafficMeter};
+use assay_limits::{LinkDirection, RateLimiter, WireBytes};
+use assay_p2p::Endpoint;
 use assay_program::Catalog;
 use assay_protocol::Invitation;
 use assay_runner::{Limits, Membership, Peers, Runner, RunnerSetup, RunnerStatus};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{KnownAnswer, Rate, SelfTestError, folder::WorkerFolder, settings::Settings};
 
 /// With no coordinator to hand over to, a leaving worker waits only this long for one.
 const OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A sender may fill a window as fast as it likes. So under a download limit, a window holds only what the limit allows in
+/// this time.
+const LIMITED_WINDOW: Duration = Duration::from_millis(200);
+const WINDOW_BYTES_MIN: u32 = 32 << 10;
+/// A socket that has this much to send takes no more.
+const UNSENT_BYTES_MAX: u32 = 4 << 10;
 
 /// What one [`Worker`] is started with.
 pub struct Config {
@@ -37,7 +45,7 @@ pub struct Config {
     pub download: Rate,
     /// By default any port, on loopback alone if that is where the whole grid is.
     pub bind: Option<SocketAddr>,
-    /// Whether to send everything through the grid's relay.
+    /// Whether to use no UDP, so that all it exchanges with other workers passes through the notaries.
     pub relay_only: bool,
     /// It joins only if it gets all of these right.
     pub known_answers: Vec<KnownAnswer>,
@@ -64,16 +72,23 @@ impl Config {
         }
     }
 
-    fn network(&self) -> assay_net::Config {
-        let Invitation { coordinators, relay, secret, .. } = &self.invitation;
-        let addresses = || coordinators.iter().flat_map(|coordinator| &coordinator.addresses);
-        let is_local = addresses().count() > 0 && addresses().all(|address| address.ip().is_loopback());
-        let host = if is_local { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
-        let mut network = assay_net::Config::at(self.bind.unwrap_or((host, 0).into()));
-        (network.relay, network.relay_only, network.invitation) =
-            (relay.clone(), self.relay_only, Some(*secret));
-        (network.upload, network.download) =
-            (self.upload.bytes_per_second(), self.download.bytes_per_second());
+    fn network(&self) -> assay_p2p::Config {
+        let grid = self.invitation.coordinators.iter().flat_map(|coordinator| &coordinator.addresses);
+        let grid: Vec<_> = grid.map(SocketAddr::ip).collect();
+        let host: IpAddr = match (grid.iter().any(IpAddr::is_ipv4), grid.iter().all(IpAddr::is_loopback)) {
+            (true, true) => Ipv4Addr::LOCALHOST.into(),
+            (true, false) => Ipv4Addr::UNSPECIFIED.into(),
+            (false, true) => Ipv6Addr::LOCALHOST.into(),
+            (false, false) => Ipv6Addr::UNSPECIFIED.into(),
+        };
+        let mut network =
+            assay_p2p::Config::at((!self.relay_only).then(|| self.bind.unwrap_or((host, 0).into())));
+        network.up =
+            RateLimiter::metered(self.upload.bytes_per_second(), network.wire.clone(), LinkDirection::Up);
+        if let Some(rate) = self.download.bytes_per_second() {
+            let limited_bytes = (rate as f64 * LIMITED_WINDOW.as_secs_f64()) as u32;
+            network.stream_window_bytes = limited_bytes.clamp(WINDOW_BYTES_MIN, network.stream_window_bytes);
+        }
         network
     }
 }
@@ -94,7 +109,7 @@ pub enum Error {
     SelfTest(#[from] SelfTestError),
     /// It could not open its socket.
     #[error(transparent)]
-    Network(#[from] assay_net::Error),
+    Network(io::Error),
 }
 
 /// A running worker: a [`Runner`] and its network endpoint. Dropping it without [`close`](Self::close) looks like a
@@ -103,7 +118,10 @@ pub struct Worker {
     runner: Runner,
     endpoint: Endpoint,
     https: Client,
-    traffic: TrafficMeter,
+    wire: Arc<WireBytes>,
+    up: RateLimiter,
+    down: RateLimiter,
+    _settling: AbortOnDropHandle<()>,
 }
 
 impl Worker {
@@ -116,22 +134,37 @@ impl Worker {
         for known in config.known_answers {
             known.check(catalog.clone(), config.dir.clone()).await?;
         }
-        let endpoint = Endpoint::bind(&network, &key).await?;
-
-        let receive_window_bytes = network.download.map(|_| network.stream_window_bytes());
-        let options = ClientOptions { receive_window_bytes, ..ClientOptions::default() };
-        let traffic = endpoint.meter_traffic(options.wire.clone());
+        let (endpoint, wire) = (Endpoint::bind(&network, &key).map_err(Error::Network)?, network.wire);
+        let receive_window_bytes = config.download.bytes_per_second().map(|_| network.stream_window_bytes);
+        let options = ClientOptions {
+            wire: wire.clone(),
+            receive_window_bytes,
+            unsent_bytes_max: Some(UNSENT_BYTES_MAX),
+            ..ClientOptions::default()
+        };
         let https = Client::new(&key, options);
+        let up = network.up;
+        let down =
+            RateLimiter::metered(config.download.bytes_per_second(), wire.clone(), LinkDirection::Down);
+        let settling = futures::future::join(up.clone().keep_settling(), down.clone().keep_settling());
+        let _settling = AbortOnDropHandle::new(tokio::spawn(async { _ = settling.await }));
 
         let (membership, role) =
             (Membership::Invited(config.invitation), Arc::new(Peers::new(endpoint.clone())));
         let mut setup = RunnerSetup::new(key, config.dir.clone(), catalog, membership, role);
         (setup.limits, setup.https) = (config.limits, https.clone());
-        (setup.up, setup.down) = (traffic.up.clone(), traffic.down.clone());
+        (setup.up, setup.down) = (up.clone(), down.clone());
         #[cfg(feature = "lab")]
-        (setup.fault_hooks =
-            config.fault_hooks.inspect(|fault_hooks| fault_hooks.started(&traffic.up, &traffic.down)));
-        Ok(Self { runner: Runner::start(setup).await.map_err(unusable)?, endpoint, https, traffic })
+        (setup.fault_hooks = config.fault_hooks.inspect(|fault_hooks| fault_hooks.started(&up, &down)));
+        Ok(Self {
+            runner: Runner::start(setup).await.map_err(unusable)?,
+            endpoint,
+            https,
+            wire,
+            up,
+            down,
+            _settling,
+        })
     }
 
     /// Its public key, by which the grid knows it.
@@ -146,7 +179,7 @@ impl Worker {
 
     /// The runner's status, but with all of the traffic, as the limits count it.
     pub fn status(&self) -> RunnerStatus {
-        let (sent_bytes, received_bytes) = (self.traffic.sent_bytes(), self.traffic.received_bytes());
+        let (sent_bytes, received_bytes) = (self.wire.sent(), self.wire.received());
         RunnerStatus { sent_bytes, received_bytes, ..self.runner.status() }
     }
 
@@ -158,8 +191,8 @@ impl Worker {
     /// Takes on new limits without leaving the grid.
     pub(crate) fn follow(&self, settings: &Settings) {
         self.runner.set_limits(settings.cores, settings.memory.0, settings.disk.0, settings.long_tasks);
-        self.traffic.up.set_bytes_per_second(settings.upload.bytes_per_second());
-        self.traffic.down.set_bytes_per_second(settings.download.bytes_per_second());
+        self.up.set_bytes_per_second(settings.upload.bytes_per_second());
+        self.down.set_bytes_per_second(settings.download.bytes_per_second());
     }
 
     /// Keeps serving its outputs until the grid no longer needs them, and returns `true`. Returns `false` after
@@ -186,7 +219,7 @@ impl Worker {
     pub async fn close(self) -> Closed {
         let kernels = Box::pin(self.runner.stop());
         self.endpoint.close().await;
-        Closed { traffic_bytes: self.traffic.sent_bytes() + self.traffic.received_bytes(), kernels }
+        Closed { traffic_bytes: self.wire.sent() + self.wire.received(), kernels }
     }
 }
 

@@ -35,7 +35,7 @@ const STEPS_MAX: usize = 300;
 
 pub static ROSTER: LazyLock<Roster> = LazyLock::new(|| {
     let notary = Member { name: "notary".into(), peer: peer(NOTARY), url: "https://notary.test".into() };
-    Roster::new(key(0).id(), None, Vec::new(), vec![notary])
+    Roster::new(key(0).id(), Vec::new(), vec![notary])
 });
 
 /// The first byte chooses the job's pipeline. The honest worker must never be convicted, and a job that has no full
@@ -203,7 +203,7 @@ impl FuzzedLeader {
     /// What a coordinator's session does with a frame.
     fn receive(&mut self, number: u8, frame: &[u8]) {
         let runner = key(number).id();
-        let Ok(mut message) = assay_net::decode(frame) else {
+        let Ok(mut message) = assay_https::decode(frame) else {
             return self.handle(SchedulerEvent::Gone(runner));
         };
         if let ToCoordinator::Report(Report::Answer(answer)) = &mut message {

@@ -6,7 +6,7 @@ use assay_commitment::{
     CHUNK_BYTES, Decoder, Encoder, Extent, Hash, Mismatch, Piece, PieceRef, PieceTable, Signed,
 };
 use assay_dataflow::{Listing, ResultFile, TaskId};
-use assay_net::encode_frame;
+use assay_https::encode_frame;
 use assay_protocol::{
     Access, Ask, AttemptId, AttemptKind, Build, ClientCapability, FetchCapability, Join, Reply,
     ToCoordinator, ToRunner,
@@ -23,7 +23,7 @@ use crate::{
 /// A datagram from anybody, for an introducer or a worker. The introducer must never answer it with a longer one, or at a
 /// stranger's address.
 pub const SIGNAL: FuzzTarget =
-    FuzzTarget { name: "signal", seeds: assay_p2p::testing::signals, run: assay_p2p::testing::introduce };
+    FuzzTarget { name: "signal", seeds: assay_p2p::fuzzing::signals, run: assay_p2p::fuzzing::introduce };
 
 /// A piece in transit, with its Merkle proofs. The input is the size that the sender claims, the size of each network
 /// read, and edits to the honest stream. The decoder must return the true piece or none.
@@ -109,7 +109,7 @@ pub const MESSAGES: FuzzTarget = FuzzTarget {
             .filter(|pass| ROSTER.verify_client_capability(pass).is_ok())
             .inspect(|pass| assert_eq!(*pass, *CLIENT_CAPABILITY, "a forged capability"))
             .is_some(),
-        [7, bytes @ ..] => assay_net::decode::<Signed<assay_protocol::Roster>>(bytes)
+        [7, bytes @ ..] => assay_https::decode::<Signed<assay_protocol::Roster>>(bytes)
             .ok()
             .filter(|roster| {
                 roster.body.descends_from(ROSTER.grid_key) && roster.verify(roster.body.grid_key).is_ok()
@@ -121,13 +121,13 @@ pub const MESSAGES: FuzzTarget = FuzzTarget {
 };
 
 fn read_frames<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> bool {
-    let messages: Vec<_> = block_on(assay_net::frames::<T, _>(bytes, 1 << 20).collect());
+    let messages: Vec<_> = block_on(assay_https::frames::<T, _>(bytes, 1 << 20).collect());
     messages.iter().flatten().inspect(|message| assert_round_trip(*message)).count() > 0
 }
 
 fn assert_round_trip<T: Serialize + DeserializeOwned>(message: &T) {
     let bytes = encode(message);
-    assert_eq!(encode(&assay_net::decode::<T>(&bytes).unwrap()), bytes);
+    assert_eq!(encode(&assay_https::decode::<T>(&bytes).unwrap()), bytes);
 }
 
 /// A request from one runner to another: a capability, and then a query. Only the capability that the grid signed may

@@ -40,11 +40,9 @@ pub const INVITATION: FuzzTarget = FuzzTarget {
     name: "invitation",
     seeds: || {
         let coordinators = vec![ROSTER.notaries[0].peer.clone(); 2];
-        let relay = Some("https://relay.test".into());
         vec![
             Invitation {
                 grid_key: key(0).id(),
-                relay,
                 permanent_address: Some("grid.test:443".into()),
                 coordinators,
                 secret: Hash([1; 32]),

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use assay_commitment::{Hash, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_protocol::{
-    Answer, AttemptId, FailureKind, Holding, Missing, Progress, Reach, Report, TableLocation,
+    Answer, AttemptId, FailureKind, Holding, Missing, Peer, Progress, Reach, Report, TableLocation,
 };
 use rand::{RngExt, seq::index};
 
@@ -144,6 +144,8 @@ pub enum Misuse {
     Cores(u32),
     /// Says that it has so much disk.
     DiskLimit(u64),
+    /// Says that its NAT is now of this kind.
+    Move(Reach),
     /// Says that it takes no more work.
     Drain,
     /// Says that it is leaving.
@@ -315,6 +317,7 @@ impl Sim {
             }
             Misuse::Cores(cores) => self.send_report(who, Report::Cores(cores)),
             Misuse::DiskLimit(bytes) => self.send_report(who, Report::DiskLimit(bytes)),
+            Misuse::Move(reach) => self.send_report(who, Report::Moved(Peer { reach, ..inventory.peer })),
             Misuse::Drain => self.send_report(who, Report::Draining),
             Misuse::Leave => self.send_report(who, Report::Leaving),
             Misuse::Drop if inventory.holding.is_empty() => {}

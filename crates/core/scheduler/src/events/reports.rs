@@ -62,6 +62,7 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
             .push(Effect::Send { to: vec![worker], message: ToRunner::Summoned { notary: runner, id } }),
         Report::UplinkTimed { .. } => {}
         Report::LinkLimit(rate) => state.fleet.update(runner, |notary| notary.link_rate = rate as f64),
+        Report::Moved(peer) => state.set_peer(peer),
         Report::Cores(cores) => {
             state.fleet.update(runner, |runner| runner.cores = cores);
             if cores == 0 {

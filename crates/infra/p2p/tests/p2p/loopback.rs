@@ -1,10 +1,17 @@
 //! What needs no NAT: keys, limits, restarts and the cost of a pair.
 
-use std::time::Duration;
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    time::Duration,
+};
 
-use assay_p2p::{Config, Endpoint, testing::half_open_flood};
+use assay_p2p::{Config, Endpoint};
 use assay_protocol::{Peer, Reach};
-use tokio::time::{sleep, timeout};
+use futures::future::join_all;
+use tokio::{
+    net::UdpSocket,
+    time::{sleep, timeout},
+};
 
 use crate::{PATIENCE, fetch, fetch_on, new_key, serve};
 
@@ -39,7 +46,7 @@ async fn each_end_knows_the_other_and_only_the_caller_opens_streams() {
 #[tokio::test]
 async fn a_worker_cannot_pass_for_another() {
     let (caller, impostor, wanted) = (bind(&Config::loopback()), holder(&Config::loopback()), new_key().id());
-    let front = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let front = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let forward = async {
         let (caller, impostors, mut packet) =
             (caller.peer().addresses[0], impostor.peer().addresses[0], [0; 2048]);
@@ -122,6 +129,30 @@ async fn one_address_cannot_keep_others_out_with_half_open_handshakes() {
     tokio::select! {
         () = half_open_flood(victim.peer(), 50) => unreachable!(),
         done = timeout(PATIENCE, dial_through_it) => done.unwrap(),
+    }
+}
+
+/// The attacker's source address. It is on loopback, but is not the one that the test's other nodes share.
+const ATTACKER: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
+
+/// Keeps `dials` handshakes with `victim` half open, until the future is dropped.
+async fn half_open_flood(victim: Peer, dials: usize) {
+    let endpoint = bind(&Config::loopback());
+    let filter = UdpSocket::bind((ATTACKER, 0)).await.unwrap();
+    let filtered = Peer::open(victim.id, vec![filter.local_addr().unwrap()]);
+    let dial = async |_| while endpoint.connect(&filtered).await.is_err() {};
+    let forwarding = forward_only_signals(&filter, endpoint.peer().addresses[0], victim.addresses[0]);
+    tokio::join!(join_all((0..dials).map(dial)), forwarding);
+}
+
+/// A UDP proxy that passes all of the caller's packets, but only the victim's signals. So the caller gets its token, and
+/// can get no further.
+async fn forward_only_signals(filter: &UdpSocket, caller: SocketAddr, victim: SocketAddr) {
+    let mut packet = [0; 2048];
+    while let Ok((bytes, from)) = filter.recv_from(&mut packet).await {
+        if from == caller || packet[0] == 0 {
+            let _ = filter.send_to(&packet[..bytes], if from == caller { victim } else { caller }).await;
+        }
     }
 }
 

@@ -217,7 +217,7 @@ impl Upgrade {
     /// A runner that is sent what it cannot decode joins again and carries on, so only its log shows it.
     #[track_caller]
     fn expect_every_message_was_understood(&self) {
-        let complaint = assay_net::decode::<u8>(&[]).unwrap_err().to_string();
+        let complaint = assay_https::decode::<u8>(&[]).unwrap_err().to_string();
         let complaint = complaint.split(':').next().unwrap();
         for node in &self.cluster.manifest().nodes {
             let log = fs::read_to_string(self.cluster.log(&node.name)).unwrap();

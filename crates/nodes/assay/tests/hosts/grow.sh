@@ -46,16 +46,14 @@ assay add-host 198.51.100.4 >/dev/null
 install_on 1 2 3 4
 eventually settled
 
-say "retire the first host, and move its relay"
+say "retire the first host, and point its name at another"
 assay drain-host grid.test >/dev/null
 refuses "does not run the newest settings" remove-drained
 install_on 1 2 3 4
 eventually assay remove-drained
-[ "$(ls grid/grid.test | xargs)" = "assay-relay.service install.sh relay.toml" ] || fail "the retired host keeps secrets"
-on h1 systemctl kill assay-coordinator assay-notary assay-relay
-assay replace-host grid.test grid.test=198.51.100.2 >/dev/null
+[ ! -e grid/grid.test ] || fail "the retired host keeps secrets"
+on h1 systemctl kill assay-coordinator assay-notary
 echo "198.51.100.2 grid.test" >hosts
-on h2 sh grid/grid.test/install.sh >/dev/null
 
 say "rotate both secrets"
 assay rotate signing-key >/dev/null
@@ -65,7 +63,6 @@ install_on 2 3 4
 eventually settled
 assay finish-rotation >/dev/null
 install_on 2 3 4
-on h2 sh grid/grid.test/install.sh >/dev/null
 still_works
 grep -q key_changes result/receipt.json || fail "the receipt is signed with the first key"
 assay result verify first-result >/dev/null

@@ -21,7 +21,7 @@ pc() {
     public "pc$1" "$1"
     install -d -o nobody "pc$1/home"
     on "pc$1" setpriv --reuid nobody --regid nogroup --clear-groups --no-new-privs \
-        env -u XDG_DATA_HOME HOME="$WORK/pc$1/home" ASSAY_LOG=info,assay=trace,iroh=trace \
+        env -u XDG_DATA_HOME HOME="$WORK/pc$1/home" ASSAY_LOG=info,assay=trace \
         assay worker run --cores 1 --upload 4 --invitation "$(invitation "pc$1")" "${@:2}" >"pc$1/worker.out" 2>&1 &
 }
 
@@ -38,8 +38,8 @@ say "nothing was sent to anybody outside the grid"
 on pc101 getent hosts example.org || true
 strays | grep -q $NAME_SERVER || fail "a stray packet would not have been seen"
 
-say "a volunteer's peers learn its address, unless it uses only the relay"
+say "a volunteer's peers learn its address, unless it uses no UDP"
 hidden=$(grep -oP 'worker \K[0-9a-f]{8}(?=[0-9a-f]* will use)' pc103/worker.out)
-grep -q "fetched.*$hidden" pc10[12]/worker.out || fail "nobody fetched from the hidden worker"
+grep -q "a holder is listed.*$hidden" pc10[12]/worker.out || fail "nobody read an output of the hidden worker"
 grep -q '198\.51\.100\.102' pc101/worker.out || fail "the log would not have shown an address"
 ! grep -m 1 '198\.51\.100\.103' pc10[12]/worker.out || fail "its address came out"

@@ -50,6 +50,6 @@ for n in 101 102 103 104; do watch_link $n & done
 say "a job of many tiny pieces, in which the pieces are the smallest part of the traffic"
 reads reads.fa 6000000
 expect_result "$(assay job submit --min-count 1 --mappers 40 --reducers 40 reads.fa 2>/dev/null)" reads.fa
-sleep 2 # Headers are counted once a second.
+sleep 2 # The status is written once a second.
 for n in 101 103; do keeps_to $n upload 2 1000 sent_bytes; done
 for n in 102 104; do keeps_to $n download 3 1000 received_bytes; done

@@ -23,11 +23,11 @@ expect_result "$first" first.fa
 assay job list --config /dev/null --api https://198.51.100.1:7400 --token x 2>refused.out && fail "trusted a stranger"
 grep -qi certificate refused.out || fail "an unknown authority was not the reason: $(cat refused.out)"
 
-say "the relay's user can read its own settings, and nothing of the grid's"
-relay_user=$(stat -c %u "/proc/$(cat h1/assay-relay.pid)")
-readable=$(on h1 sh -c "find /etc/assay* /var/lib/assay* -type f |
-    setpriv --reuid $relay_user --regid \$(id -g $relay_user) --clear-groups sh -c 'while read -r f; do [ ! -r \$f ] || echo \$f; done'")
-[ "$readable" = /etc/assay-relay/relay.toml ] || fail "the relay can read $readable"
+say "no other user of a host can read the grid's secrets"
+files=$(on h1 find /etc/assay /var/lib/assay -type f)
+grep -q notary.toml <<<"$files" || fail "the settings were not found"
+readable=$(on h1 setpriv --reuid nobody --regid nogroup --clear-groups sh -c 'while read -r f; do [ ! -r $f ] || echo $f; done' <<<"$files")
+[ -z "$readable" ] || fail "anybody can read $readable"
 
 say "change a setting, and install one host at a time, as for an upgrade"
 old_token=$(sed -n 's/^root_token = "\(.*\)"/\1/p' grid/grid.toml)

@@ -4,7 +4,7 @@
 //! read. An admission may rest on this node's own copy of the ledger, which is corrected within moments.
 
 use assay_commitment::{Hash, NodeId};
-use assay_ledger::{Command, Ledger, Outcome, Refusal};
+use assay_ledger::{Command, Outcome, Refusal};
 use assay_protocol::{Build, Incompatible, Join};
 
 use crate::shared::{Replicated, Shared, unix_time};
@@ -32,7 +32,9 @@ pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Resul
         return Err(AdmissionError::Refused(why.to_owned()));
     };
     // Strangers must not be able to fill the log, so only an enrolment that should succeed is proposed.
-    let check = |ledger: &Replicated| would_admit(ledger, runner, Some(secret));
+    let check = |ledger: &Replicated| {
+        ledger.members().would_admit(runner, &Hash::of(&secret.0), unix_time()).map(drop)
+    };
     if shared.replica.peek(check).is_err() {
         shared.replica.read(check).await.map_err(|_| AdmissionError::Undecided)??;
     }
@@ -76,15 +78,6 @@ pub(super) fn insist_on_lab_release(
             }))
         }
         _ => Ok(()),
-    }
-}
-
-/// Whether the worker is a member, or could become one with this invitation's secret.
-pub(crate) fn would_admit(ledger: &Ledger, worker: NodeId, secret: Option<Hash>) -> Result<(), Refusal> {
-    let members = ledger.members();
-    match secret {
-        Some(secret) => members.would_admit(worker, &Hash::of(&secret.0), unix_time()).map(drop),
-        None => members.admit(worker).map(drop),
     }
 }
 

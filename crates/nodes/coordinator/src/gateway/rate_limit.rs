@@ -23,6 +23,8 @@ const BURST_MAX: f64 = 2000.0;
 const MESSAGES_PER_ASSIGNMENT: f64 = 3.0;
 /// Long frames count as several messages. A fetch capability, whose signature must be checked, is about 150 bytes.
 const BYTES_PER_MESSAGE: f64 = 1024.0;
+/// A new address is sent on to every reader of the worker's outputs. An honest worker has at most one in 15 s.
+const MESSAGES_PER_MOVE: f64 = 500.0;
 
 /// The limiters of runners that have a session, and of those that left before their bucket had refilled.
 #[derive(Default)]
@@ -61,6 +63,11 @@ impl MessageRateLimiter {
     /// Pays for a frame.
     pub fn spend(&mut self, bytes: usize) {
         self.0.spend(1.0 + bytes as f64 / BYTES_PER_MESSAGE);
+    }
+
+    /// Pays for a [`Report::Moved`](assay_protocol::Report::Moved).
+    pub fn spend_on_move(&mut self) {
+        self.0.spend(MESSAGES_PER_MOVE);
     }
 
     /// How long to wait before reading the next frame.

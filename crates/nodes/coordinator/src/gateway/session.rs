@@ -261,6 +261,9 @@ impl Session {
             }
             let message = self.read(gateway, &mut from, bytes).await?;
             gateway.shared.metrics.runner_messages.inc();
+            if matches!(message, ToCoordinator::Report(Report::Moved(_))) {
+                self.rate_limiter.lock().unwrap().spend_on_move();
+            }
             match message {
                 ToCoordinator::Inventory(mut inventory) => {
                     validate_inventory(roster, self.runner, &mut inventory).await?;

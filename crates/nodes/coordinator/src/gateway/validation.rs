@@ -6,7 +6,8 @@
 use assay_commitment::{BadSignature, NodeId};
 use assay_dataflow::PIECES_PER_TASK_MAX;
 use assay_protocol::{
-    ADDRESSES_MAX, Answer, Finding, INLINE_PIECES_MAX, Inventory, Progress, Report, Roster, TableLocation,
+    ADDRESSES_MAX, Answer, Finding, INLINE_PIECES_MAX, INTRODUCERS_MAX, Inventory, Peer, Progress, Report,
+    Roster, TableLocation,
 };
 
 /// More than any one machine has. It bounds the work that a worker can attract by overstating its cores.
@@ -27,15 +28,22 @@ pub(crate) enum ProtocolViolation {
     TooMany(&'static str),
 }
 
+/// A peer is kept, and sent on to every reader of its outputs, so it must be small.
+fn validate_peer(runner: NodeId, peer: &mut Peer) -> Result<(), ProtocolViolation> {
+    peer.addresses.truncate(ADDRESSES_MAX);
+    peer.addresses.shrink_to_fit();
+    peer.handles.truncate(INTRODUCERS_MAX);
+    peer.handles.shrink_to_fit();
+    same_node(peer.id, runner)
+}
+
 pub(crate) async fn validate_inventory(
     roster: &Roster,
     runner: NodeId,
     inventory: &mut Inventory,
 ) -> Result<(), ProtocolViolation> {
-    same_node(inventory.peer.id, runner)?;
+    validate_peer(runner, &mut inventory.peer)?;
     at_most(Inventory::RUNNING_MAX, inventory.running.len(), "fetch capabilities")?;
-    inventory.peer.addresses.truncate(ADDRESSES_MAX);
-    inventory.peer.addresses.shrink_to_fit();
     inventory.cores = inventory.cores.min(CORES_MAX);
     // Each costs a signature's check here and a reply from the leader, so one capability must not do for thousands.
     inventory.running.sort_by_key(|capability| capability.body.attempt);
@@ -74,6 +82,7 @@ pub(crate) fn validate_report(
             }
         }
         Report::Cores(cores) => *cores = CORES_MAX.min(*cores),
+        Report::Moved(peer) => validate_peer(runner, peer)?,
         Report::Draining | Report::DiskLimit(_) | Report::Offer(_) => {}
         Report::Saved(_) | Report::UplinkTimed { .. } | Report::LinkLimit(_) | Report::Summon { .. } => {
             _ = notary(roster, runner)?
@@ -139,7 +148,7 @@ mod tests {
 
     fn roster() -> Roster {
         let notary = Member { name: "notary".into(), peer: peer(NOTARY), url: String::new() };
-        Roster::new(key(GRID).id(), None, vec![], vec![notary])
+        Roster::new(key(GRID).id(), vec![], vec![notary])
     }
 
     fn answer(signer: u8, ack_signer: u8) -> Box<Answer> {

@@ -68,7 +68,7 @@ impl Grid {
         let (dir, grid_key, notary) = (tempfile::tempdir().unwrap(), fresh_key(), fresh_key());
         let keys = [fresh_key(), fresh_key(), fresh_key()];
         let (coordinators, notaries) = (keys.iter().map(member).collect(), vec![member(&notary)]);
-        let roster = Roster::new(grid_key.id(), None, coordinators, notaries);
+        let roster = Roster::new(grid_key.id(), coordinators, notaries);
         let (mut coordinators, raft_peers) = (Vec::new(), [(); 3].map(|()| free_address()));
         for (key, member) in keys.into_iter().zip(&roster.coordinators) {
             let (dir, bind) = (dir.path().join(&member.name), member.peer.addresses[0]);

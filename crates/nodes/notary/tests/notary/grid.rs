@@ -15,8 +15,8 @@ use assay_api::{
 };
 use assay_commitment::{Hash, PieceRef, SecretKey, Signed};
 use assay_dataflow::{JobId, Pipeline, TaskId};
-use assay_net::Endpoint;
 use assay_notary::{Config, NotaryNode};
+use assay_p2p::Endpoint;
 use assay_protocol::{
     Access, Answer, Assignment, AttemptId, AttemptKind, ClientCapability, Finding, Member, Peer, Report,
     Roster, Source, StorageAck, StorageState, TableLocation, ToRunner,
@@ -69,7 +69,10 @@ pub fn new_key() -> SecretKey {
 pub fn free_address() -> SocketAddr {
     let addresses =
         std::iter::repeat_with(|| SocketAddr::from(([127, 0, 0, 1], rand::random_range(2000..30000))));
-    addresses.take(1000).find(|at| UdpSocket::bind(at).is_ok() && TcpListener::bind(at).is_ok()).unwrap()
+    let has_udp =
+        |at: &SocketAddr| [0, 1].iter().all(|next| UdpSocket::bind((at.ip(), at.port() + next)).is_ok());
+    let is_free = |at: &SocketAddr| has_udp(at) && TcpListener::bind(at).is_ok();
+    addresses.take(1000).find(is_free).unwrap()
 }
 
 impl Grid {
@@ -94,7 +97,6 @@ impl Grid {
             changes: Default::default(),
             permanent_address: None,
             grid_key: key.id(),
-            relay: None,
             coordinators: vec![member(Peer::open(coordinator_key.id(), vec![server.address().unwrap()]))],
             notaries: identities.iter().map(|(key, at)| member(Peer::open(key.id(), vec![*at]))).collect(),
         };
@@ -148,7 +150,7 @@ impl Grid {
 
     pub async fn worker(&mut self, lie: Option<Lie>) -> Peer {
         let key = new_key();
-        let endpoint = Endpoint::bind(&assay_net::Config::loopback(), &key).await.unwrap();
+        let endpoint = Endpoint::bind(&assay_p2p::Config::loopback(), &key).unwrap();
         let (peer, dir) = (endpoint.peer(), self.dir.path().join(key.id().to_string()));
         let membership = Membership::Invited(self.configs[0].roster.invitation(Hash([0; 32])));
         let role = Arc::new(Peers::new(endpoint.clone()));

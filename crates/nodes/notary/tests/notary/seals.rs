@@ -184,7 +184,7 @@ async fn no_key_or_tally_reaches_a_disk_a_log_or_a_coordinator() {
     let mut secrets: Vec<Vec<u8>> = tallies.map(|tally| Tally::to_secret_bytes(tally).into()).collect();
     secrets.extend(keys.iter().map(Vec::from).chain([grid.configs[0].tally_secret.0.0.into()]));
     let disk: Vec<u8> = files_under(&grid.configs[0].dir).iter().flat_map(fs::read).flatten().collect();
-    let heard = assay_net::encode_frame(&grid.coordinator.lock().unwrap().heard).to_vec();
+    let heard = assay_https::encode_frame(&grid.coordinator.lock().unwrap().heard).to_vec();
     for (place, bytes) in [("disk", disk), ("log", fs::read(&log).unwrap()), ("coordinator", heard)] {
         let holds = |form: Vec<u8>| bytes.windows(form.len()).any(|window| window == form);
         assert!(!bytes.is_empty() && !secrets.iter().flat_map(|secret| forms(secret)).any(holds), "{place}");

@@ -121,7 +121,7 @@ impl Drop for DownlinkShare<'_> {
 mod tests {
     use std::ops::Range;
 
-    use assay_limits::{LinkDirection, WireCounter};
+    use assay_limits::{LinkDirection, WireBytes};
 
     use super::*;
 
@@ -130,8 +130,9 @@ mod tests {
 
     /// How many requests of this size go out in ten seconds, at 100 kB/s.
     async fn requests_sent(bytes: u64, deficit_bytes: u64) -> usize {
-        let counter = WireCounter { direction: LinkDirection::Down, read: Box::new(move || deficit_bytes) };
-        let link = Downlink::from(RateLimiter::metered(Some(LIMIT), counter));
+        let wire = Arc::<WireBytes>::default();
+        wire.add(0, deficit_bytes);
+        let link = Downlink::from(RateLimiter::metered(Some(LIMIT), wire, LinkDirection::Down));
         let (end, mut sent) = (Instant::now() + Duration::from_millis(9999), 0);
         while sent < 10_000 && link.requests_held_until().is_none_or(|until| until < end) {
             tokio::time::sleep_until(link.requests_held_until().unwrap_or_else(Instant::now)).await;
@@ -151,11 +152,9 @@ mod tests {
     /// The bytes that arrive in each ten seconds of a minute, at 100 kB/s. Each request is for 10 kB. Those of the
     /// `stalled` seconds are all answered at second 35, and the others at once.
     async fn bytes_in_each_period(stalled: Range<u64>) -> Vec<u64> {
-        let wire = Arc::new(AtomicU64::new(0));
-        let count = wire.clone();
-        let read = Box::new(move || count.load(Relaxed));
-        let counter = WireCounter { direction: LinkDirection::Down, read };
-        let link = Arc::new(Downlink::from(RateLimiter::metered(Some(LIMIT), counter)));
+        let wire = Arc::<WireBytes>::default();
+        let link =
+            Arc::new(Downlink::from(RateLimiter::metered(Some(LIMIT), wire.clone(), LinkDirection::Down)));
         let (mut awaited, mut counts) = (Vec::new(), Vec::new());
         for hundredths in 0..6000 {
             let second = hundredths / 100;
@@ -168,11 +167,11 @@ mod tests {
                 awaited.push((due, link.charge_request(10_000)));
             }
             for _ in awaited.extract_if(.., |(due, _)| *due <= second) {
-                wire.fetch_add(10_000, Relaxed);
+                wire.add(0, 10_000);
                 let link = link.clone();
                 tokio::spawn(async move { link.share().pay(10_000).await });
             }
-            counts.push(wire.load(Relaxed));
+            counts.push(wire.received());
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         counts.iter().zip(&counts[1000..]).map(|(before, after)| after - before).collect()

@@ -1,12 +1,14 @@
 //! Keeps a worker's uploads to what its line can spare: the sockets and the clock around the [`Governor`].
 //!
-//! While the worker is sending, it reads the notaries' clocks in turn.
+//! While the worker is sending, it reads the notaries' clocks in turn. It asks their introducers by UDP if it can, and
+//! otherwise asks by HTTPS, which costs more and is less exact.
 
 use std::time::Duration;
 
 use assay_governor::{Governor, PROBE_PERIOD, Probe, QueueGauge, Sample, TURNS};
 use assay_https::Client;
 use assay_limits::RateLimiter;
+use assay_p2p::Endpoint;
 use assay_protocol::Peer;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
@@ -19,9 +21,11 @@ pub const CLOCK_PATH: &str = "/clock";
 
 /// Probes go on for this long after the last upload, so that some of them find the line empty.
 const PROBING_LASTS: Duration = Duration::from_secs(2);
+/// An introducer that can be reached at all has usually answered by this time.
+const INTRODUCTION_TIME: Duration = Duration::from_millis(400);
 
 /// Moves the limiter's rate for ever. `https` must be used for nothing else, so that no probe waits for a connection.
-pub async fn govern(up: &RateLimiter, https: Client, notaries: &[Peer]) {
+pub async fn govern(up: &RateLimiter, endpoint: &Endpoint, https: Client, notaries: &[Peer]) {
     // A grid on this very machine is reached over no line.
     if notaries.iter().flat_map(|notary| &notary.addresses).all(|address| address.ip().is_loopback()) {
         return std::future::pending().await;
@@ -33,7 +37,11 @@ pub async fn govern(up: &RateLimiter, https: Client, notaries: &[Peer]) {
     let (clocks, https) = (&clocks, &https);
     let probe = |turn: usize| async move {
         let (sent, bytes, bytes_per_second) = (Instant::now(), up.wire_bytes(), up.line_bytes_per_second()?);
-        let answered_at = clocks[turn % clocks.len()].read(https).await?;
+        let answered_at = if endpoint.is_introduced() || started.elapsed() < INTRODUCTION_TIME {
+            endpoint.read_clock(*notaries[turn % clocks.len()].addresses.first()?).await?
+        } else {
+            clocks[turn % clocks.len()].read(https).await?
+        };
         let probe = Probe { sent_at: sent - started, answered_at, round_trip: sent.elapsed() };
         Some((turn, probe, bytes, bytes_per_second))
     };

@@ -17,8 +17,8 @@ use std::{
 
 use assay_commitment::NodeId;
 use assay_https::Error;
-use assay_net::{Connection, Endpoint, RecvStream};
-use assay_protocol::{Peer, ToRunner, can_connect};
+use assay_p2p::{Connection, Endpoint, RecvStream};
+use assay_protocol::{DIAL_BYTES, INTRODUCERS_MAX, Peer, Report, ToRunner, can_connect};
 use async_trait::async_trait;
 use tokio::{
     io::{AsyncRead, ReadBuf},
@@ -30,9 +30,6 @@ use crate::{
     Role, RunnerNode,
     transfer::{Lingering, Reply},
 };
-
-/// The name of the protocol between workers. Each stream is one request for pieces.
-pub const PEER_ALPN: &[u8] = b"assay/peer";
 
 /// The [`Role`] of a worker.
 pub struct Peers {
@@ -48,6 +45,34 @@ impl Peers {
     pub fn new(endpoint: Endpoint) -> Self {
         Self { endpoint, dialled: Lingering::default(), summonses: Arc::default() }
     }
+
+    /// Follows the notaries, whose introducers and clocks this worker needs, and tells the leader when it has moved.
+    async fn keep_up(&self, node: &RunnerNode) {
+        let (mut roster, mut own) = (node.roster.subscribe(), self.endpoint.watch_peer());
+        loop {
+            let notaries = roster.borrow_and_update().notaries.clone().into_iter();
+            let notaries: Vec<_> = notaries.map(|member| member.peer).take(INTRODUCERS_MAX).collect();
+            self.endpoint
+                .set_introducers(notaries.iter().filter_map(|notary| notary.addresses.first().copied()));
+            // What has been learned of one line is no use on another.
+            let until_on_another_line = async {
+                let mut address = own.borrow().addresses.first().copied();
+                while own.changed().await.is_ok() {
+                    let peer = own.borrow_and_update().clone();
+                    let before = std::mem::replace(&mut address, peer.addresses.first().copied());
+                    node.report(Report::Moved(peer));
+                    if before.is_some_and(|before| Some(before.ip()) != address.map(|now| now.ip())) {
+                        break;
+                    }
+                }
+            };
+            tokio::select! {
+                () = line::govern(&node.peers.metered.up.limiter, &self.endpoint, node.https.apart(), &notaries) => {}
+                () = until_on_another_line => {}
+                _ = roster.changed() => {}
+            }
+        }
+    }
 }
 
 #[async_trait]
@@ -57,22 +82,12 @@ impl Role for Peers {
     }
 
     async fn serve(&self, node: Arc<RunnerNode>) {
-        let listener = self.endpoint.listen_for_short_requests(PEER_ALPN, node.limits().connections);
-        let govern = async {
-            let mut roster = node.roster.subscribe();
-            loop {
-                let notaries = roster.borrow_and_update().notaries.clone().into_iter();
-                let notaries: Vec<_> = notaries.map(|member| member.peer).take(3).collect();
-                tokio::select! {
-                    () = line::govern(&node.peers.metered.up.limiter, node.https.apart(), &notaries) => {}
-                    _ = roster.changed() => {}
-                }
-            }
-        };
-        tokio::join!(accept::serve(node.clone(), listener), self.dialled.sweep(), govern);
+        let listener = self.endpoint.listen(node.limits().connections);
+        tokio::join!(accept::serve(node.clone(), listener), self.dialled.sweep(), self.keep_up(&node));
     }
 
     fn reaches(&self, worker: &Peer) -> bool {
+        tracing::trace!(?worker, "a holder is listed");
         can_connect(self.endpoint.peer().reach, worker.reach)
     }
 
@@ -88,14 +103,15 @@ impl Role for Peers {
         }
         let shared = self.dialled.get_or_default(worker.clone());
         let dial = async || {
-            node.link_with(worker.id).up.limiter.take(assay_protocol::DIAL_BYTES as usize).await;
-            let connection = self.endpoint.connect(worker, PEER_ALPN).await?;
+            // A handshake cannot wait once it has begun, so dozens at once would overflow the line.
+            node.link_with(worker.id).up.limiter.take(DIAL_BYTES as usize).await;
+            let connection = self.endpoint.connect(worker).await?;
             #[cfg(feature = "lab")]
             node.fault_hooks.iter().for_each(|fault_hooks| fault_hooks.connected(worker.id, true));
-            Ok::<_, assay_net::Error>(connection)
+            io::Result::Ok(connection)
         };
-        let connection = shared.get_or_try_init(dial).await.map_err(io::Error::other)?;
-        let (mut send, stream) = connection.open().await.map_err(io::Error::other)?;
+        let connection = shared.get_or_try_init(dial).await?;
+        let (mut send, stream) = connection.open().await?;
         send.write_all(request).await.map_err(io::Error::from)?;
         Ok(Box::new(PeerReply { stream, _connection: shared }))
     }

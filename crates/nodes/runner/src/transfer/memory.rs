@@ -45,9 +45,10 @@ pub struct Quota {
 }
 
 /// Memory that is set aside until this is dropped.
-pub(super) struct Reservation(OwnedSemaphorePermit);
+pub struct Reservation(OwnedSemaphorePermit);
 
 impl Reservation {
+    /// How much it is.
     pub fn bytes(&self) -> usize {
         self.0.num_permits()
     }

@@ -29,7 +29,7 @@ use tokio::io::AsyncRead;
 
 pub use self::{
     lingering::Lingering,
-    memory::Quota,
+    memory::{Quota, Reservation},
     serve::{Reader, Wants},
 };
 pub(crate) use self::{

@@ -61,8 +61,6 @@ impl PeerClient<'_> {
         let resumed = |(&want, arrival): (_, &Arrival)| WantedPiece { resume_at: arrival.position(), ..want };
         let wants: Vec<_> = wants.iter().zip(&arrivals).map(resumed).collect();
 
-        // Waiting for the upload limiter before we dial also paces our dials, since each wait pays off some of their
-        // cost.
         let (link, request) = (self.node.link_with(holder.id), self.with_capability(&encode_frame(&wants)));
         link.up.limiter.take(request.len()).await;
         on_event(PullEvent::Paid);

@@ -112,12 +112,12 @@ async fn within_lease<T>(step: impl Future<Output = Result<T, Error>>) -> Result
 
 /// Sending the reply.
 impl Reader {
-    /// Sends the pieces in their turn. `began` is told the size of the reply's buffer, when that turn has come.
+    /// Sends the pieces in their turn. `began` is shown the memory that the reply has reserved, when that turn has come.
     pub async fn send(
         &self,
         Wants { pieces: wants, quota, .. }: &Wants,
         to: &mut (impl AsyncWrite + Unpin),
-        began: impl FnOnce(usize),
+        began: impl FnOnce(&Arc<Reservation>),
     ) -> io::Result<()> {
         #[cfg(feature = "lab")]
         if self.send_slowly(to, wants).await? {
@@ -133,8 +133,8 @@ impl Reader {
         let (start, mut first) = self.wait_in_queue(to, &mut reply, wants).await?;
 
         let reply_bytes = wants[start..].iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
-        let reservation = quota.for_reply(reply_bytes).await;
-        began(reservation.bytes());
+        let reservation = Arc::new(quota.for_reply(reply_bytes).await);
+        began(&reservation);
         // An encoder may pass this by less than a chunk.
         let full = reservation.bytes() - CHUNK_BYTES;
         let mut buffer = Vec::with_capacity(reservation.bytes());

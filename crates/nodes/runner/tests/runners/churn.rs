@@ -8,7 +8,7 @@ use super::{
     grid::{HANG, JOB, bind, eventually, new_key},
     *,
 };
-use assay_runner::{JoinError, PEER_ALPN, transfer::REQUEST_QUEUED};
+use assay_runner::{JoinError, transfer::REQUEST_QUEUED};
 
 const PIECE_BYTES: u64 = (PART_BYTES / toy::REDUCERS as usize) as u64;
 
@@ -55,7 +55,7 @@ async fn a_silent_holder_is_got_around() {
     let (mut mapper, mut reader) = (grid.worker().await, grid.worker().await);
     let mut source = grid.map(&mut mapper, 0, &part(0)).await;
     let silent = bind(&new_key()).await;
-    let mut connections = silent.listen(PEER_ALPN, 8);
+    let mut connections = silent.listen(8);
     source.holders = vec![silent.peer()];
     let attempt = grid.assign(&reader, MAPPER, AttemptKind::Copy, std::slice::from_ref(&source));
 
@@ -124,7 +124,7 @@ async fn a_holder_that_moves_under_a_queued_request_is_asked_at_its_new_address(
     let (mut mapper, mut reader) = (grid.worker().await, grid.worker().await);
     let mut source = grid.map(&mut mapper, 0, &part(0)).await;
     let old_address = bind(&mapper.key).await;
-    let mut connections = old_address.listen(PEER_ALPN, 8);
+    let mut connections = old_address.listen(8);
     source.holders = vec![old_address.peer()];
     let attempt = grid.assign(&reader, MAPPER, AttemptKind::Copy, std::slice::from_ref(&source));
 

@@ -10,7 +10,7 @@ use std::{
 
 use assay_commitment::{Encoder, Hash, Piece, PieceRef, PieceTable, SecretKey, Signed};
 use assay_https::{Client, Request, body_reader};
-use assay_net::{Error, encode_frame, read_frame};
+use assay_https::{Error, encode_frame, read_frame};
 use assay_protocol::{
     AttemptKind, Commitment, FailureKind, FetchCapability, Peer, Report, TableLocation, manifest,
 };
@@ -22,7 +22,7 @@ use super::{
     *,
 };
 use assay_runner::{
-    PEER_ALPN, Runner,
+    Runner,
     transfer::{
         COLUMN_PATH, ColumnQuery, PIECE_FOLLOWS, PIECE_MISSING, PIECES_PATH, PieceLocation, STORE_TABLE_PATH,
         TABLE_PATH, UploadKind, WantedPiece,
@@ -65,7 +65,7 @@ async fn a_long_table_is_with_a_notary_before_its_root_is_reported() {
 /// A holder that sends well-formed pieces of the right size, with other bytes in them.
 async fn forger(forgeries: Arc<AtomicUsize>) -> (Peer, AbortOnDropHandle<()>) {
     let endpoint = bind(&new_key()).await;
-    let (peer, listener) = (endpoint.peer(), endpoint.listen(PEER_ALPN, 8));
+    let (peer, listener) = (endpoint.peer(), endpoint.listen(8));
     let serve = listener.serve(move |connection| {
         let forgeries = forgeries.clone();
         async move {
@@ -145,7 +145,7 @@ pub async fn query(
     wants: &[WantedPiece],
 ) -> Result<Vec<u8>, Error> {
     let endpoint = bind(from).await;
-    let (mut send, mut receive) = endpoint.connect(holder, PEER_ALPN).await?.open().await?;
+    let (mut send, mut receive) = endpoint.connect(holder).await?.open().await?;
     send.write_all(&[encode_frame(capability), encode_frame(wants)].concat())
         .await
         .map_err(std::io::Error::from)?;
@@ -234,7 +234,7 @@ async fn a_good_capability_does_not_vouch_for_the_next_on_its_connection() {
     let (mut grid, _notary) = Grid::start().await;
     let (holder, me) = (grid.worker().await, new_key());
     let endpoint = bind(&me).await;
-    let connection = endpoint.connect(&holder.peer(), PEER_ALPN).await.unwrap();
+    let connection = endpoint.connect(&holder.peer()).await.unwrap();
     let is_served = async |capability: &Signed<FetchCapability>| {
         let (mut send, mut receive) = connection.open().await.unwrap();
         send.write_all(&[encode_frame(capability), encode_frame(&Vec::<WantedPiece>::new())].concat())

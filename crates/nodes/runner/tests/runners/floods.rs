@@ -9,7 +9,8 @@ use std::{
 };
 
 use assay_commitment::{Hash, PieceRef, SecretKey};
-use assay_net::{Config, Endpoint, RecvStream, encode_frame};
+use assay_https::encode_frame;
+use assay_p2p::{Config, Endpoint, RecvStream};
 use assay_protocol::{AttemptKind, Invitation, Peer};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -20,7 +21,7 @@ use super::{
     *,
 };
 use assay_runner::{
-    Limits, PEER_ALPN, Runner, RunnerSetup,
+    Limits, Runner, RunnerSetup,
     transfer::{BATCH_MAX, PieceLocation, WantedPiece},
 };
 
@@ -68,13 +69,14 @@ async fn readers_who_never_read_neither_fill_a_holders_memory_nor_keep_others_fr
 /// All the requests that one key may have open, each for 100 MB.
 async fn ask_and_never_read(grid: &Grid, holder: &Peer, want: WantedPiece) -> (Endpoint, Vec<RecvStream>) {
     let key = new_key();
-    // A download limit makes for small windows, which keep the test's own memory down.
-    let endpoint = Endpoint::bind(&Config { download: Some(1), ..Config::loopback() }, &key).await.unwrap();
+    // Small windows keep the test's own memory down.
+    let endpoint =
+        Endpoint::bind(&Config { stream_window_bytes: 32 << 10, ..Config::loopback() }, &key).unwrap();
     let capability = grid.capability(&key, REDUCER, AttemptKind::Produce);
     let request = [encode_frame(&capability), encode_frame(&vec![want; 256])].concat();
     let mut unread = Vec::new();
     for _ in 0..5 {
-        let connection = endpoint.connect(holder, PEER_ALPN).await.unwrap();
+        let connection = endpoint.connect(holder).await.unwrap();
         let ask = async {
             while let Ok((mut send, receive)) = connection.open().await {
                 unread.push(receive);
@@ -94,7 +96,7 @@ async fn a_holder_can_send_nothing_that_nobody_asked_for() {
     let honest = map_all(&grid, &mut mapper).await;
     let (mut sources, attacker) = (honest.clone(), bind(&new_key()).await);
     sources[0].holders = vec![attacker.peer()];
-    let mut listener = attacker.listen(PEER_ALPN, 1);
+    let mut listener = attacker.listen(1);
     grid.assign(&reader, REDUCER, AttemptKind::Produce, &sources);
     let connection = timeout(HANG, listener.accept()).await.unwrap().unwrap();
     let _request = connection.accept().await.unwrap();
@@ -108,7 +110,7 @@ async fn a_holder_can_send_nothing_that_nobody_asked_for() {
 async fn a_stranger_can_make_a_worker_buffer_no_more_than_one_query() {
     let (mut grid, _notary) = Grid::start().await;
     let (worker, stranger) = (grid.worker().await, bind(&new_key()).await);
-    let connection = stranger.connect(&worker.peer(), PEER_ALPN).await.unwrap();
+    let connection = stranger.connect(&worker.peer()).await.unwrap();
     // The worker reads nothing while it waits for the first stream's capability.
     let (_silent, (mut loud, _)) = (connection.open().await.unwrap(), connection.open().await.unwrap());
     let mut sent_bytes = 0;

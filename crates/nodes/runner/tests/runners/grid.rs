@@ -15,8 +15,8 @@ use assay_commitment::{Hash, NodeId, Piece, PieceTable, SecretKey, Signed};
 use assay_dataflow::{JobId, TaskId};
 use assay_https::{NodeRoutes, Server, Stream, StreamListener, read_frame, write_frame};
 use assay_limits::RateLimiter;
-use assay_net::{Config, Endpoint};
 use assay_notary::NotaryRole;
+use assay_p2p::{Config, Endpoint};
 use assay_protocol::{
     Answer, Assignment, AttemptId, AttemptKind, FailureKind, FetchCapability, Inventory, Member, Missing,
     Peer, Report, Roster, Source, TableLocation, ToCoordinator, ToRunner, Welcome, coordinator_path,
@@ -77,7 +77,7 @@ pub fn new_key() -> SecretKey {
 }
 
 pub async fn bind(key: &SecretKey) -> Endpoint {
-    Endpoint::bind(&Config::loopback(), key).await.unwrap()
+    Endpoint::bind(&Config::loopback(), key).unwrap()
 }
 
 async fn coordinator() -> (Peer, StreamListener) {
@@ -122,7 +122,6 @@ impl Grid {
             changes: Default::default(),
             permanent_address: None,
             grid_key: key.id(),
-            relay: None,
             coordinators: coordinators.iter().map(|(peer, _)| member(peer.clone())).collect(),
             notaries: vec![member(notary.clone())],
         };

@@ -90,7 +90,7 @@ impl Gauges {
             sent += worker.sent_bytes.saturating_sub(before.unwrap_or(0));
             fullest_worker_disk_bytes = worker.disk_bytes.max(fullest_worker_disk_bytes);
         }
-        let counters = notary_bytes(cluster);
+        let counters = operator_bytes(cluster);
         let now = ["to_workers", "from_workers"].map(|name| counters.get(name).copied().unwrap_or_default());
         let before = std::mem::replace(&mut self.notary_bytes, now);
         let notary_link = cluster.spec().notary_link.map_or(f64::INFINITY, bytes_per_second);
@@ -152,7 +152,7 @@ impl Gauges {
 }
 
 /// Every counter `assay_notary_NAME_bytes_total` by its name, summed over the notaries that answer.
-fn notary_bytes(cluster: &Cluster) -> BTreeMap<String, f64> {
+pub fn operator_bytes(cluster: &Cluster) -> BTreeMap<String, f64> {
     let mut sums = BTreeMap::new();
     for metrics in cluster.roster().notaries.iter().flat_map(|notary| Metrics::scrape(&notary.url)) {
         for (name, bytes) in metrics.between("assay_notary_", "_bytes_total") {
@@ -160,11 +160,4 @@ fn notary_bytes(cluster: &Cluster) -> BTreeMap<String, f64> {
         }
     }
     sums
-}
-
-/// The notaries' counters, and what went through the relay if that answers.
-pub fn operator_bytes(cluster: &Cluster) -> BTreeMap<String, f64> {
-    let mut bytes = notary_bytes(cluster);
-    bytes.extend(cluster.relayed_bytes().map(|relayed| ("relay".to_owned(), relayed)));
-    bytes
 }

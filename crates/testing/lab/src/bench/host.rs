@@ -16,11 +16,7 @@ use assay_program::Catalog;
 use assay_protocol::{Assignment, FetchCapability, Report};
 use assay_runner::{Attempt, FaultHooks, ServingBehaviour, TransferDirection, async_trait};
 use assay_worker::{Config, Worker};
-use nix::libc;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use seccompiler::{
-    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
-};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -125,7 +121,6 @@ pub(super) fn attempt_hold(lab: &Path) -> PathBuf {
 
 /// The main function of a `lab host` process. It returns when its standard input closes.
 pub async fn run(lab: &Path, attempts_at_once: usize, catalog: Arc<dyn Catalog>) -> Result<()> {
-    block_netlink()?;
     let (meter, mut workers) = (TrafficCounter::start(lab)?, BTreeMap::new());
     let attempts_at_once: Arc<[_]> = (0..STAGES_MAX).map(|_| Semaphore::new(attempts_at_once)).collect();
     let disk = |number: usize| -> PathBuf { lab.join(format!("nodes/worker-{number}")) };
@@ -156,19 +151,6 @@ pub async fn run(lab: &Path, attempts_at_once: usize, catalog: Arc<dyn Catalog>)
         }
     }
     Ok(())
-}
-
-/// Keeps this process from watching the network's interfaces, which a worker on loopback has no use for.
-///
-/// iroh subscribes each endpoint to their changes, and Linux walks all subscribers under one lock whenever one comes
-/// or goes. With 25,000 on one kernel, that was a minute to start them, and most of another to stop them.
-fn block_netlink() -> Result<()> {
-    let is_netlink =
-        SeccompCondition::new(0, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, libc::AF_NETLINK as u64)?;
-    let rules = [(libc::SYS_socket, vec![SeccompRule::new(vec![is_netlink])?])].into();
-    let refuse = SeccompAction::Errno(libc::EAFNOSUPPORT as u32);
-    let filter = SeccompFilter::new(rules, SeccompAction::Allow, refuse, std::env::consts::ARCH.try_into()?)?;
-    Ok(seccompiler::apply_filter_all_threads(&BpfProgram::try_from(filter)?)?)
 }
 
 /// The hooks of one worker of a host. They limit how many attempts all the host's workers have under way at once.

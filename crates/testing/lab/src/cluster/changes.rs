@@ -121,9 +121,6 @@ fn write(assay: &Assay, lab: &Path, grid: &Grid) -> Result<()> {
         let config = assay_notary::Config { link_mbit, cores, imports, archives, ..grid.notary_config(host) };
         trusted.push(install(assay, lab, Role::Notary, host, &config)?);
     }
-    if let Some(host) = &grid.relay {
-        trusted.push(install(assay, lab, Role::Relay, host, &grid.relay_config(host))?);
-    }
     save(lab, grid)?;
 
     let mut manifest = Manifest::read(lab)?;

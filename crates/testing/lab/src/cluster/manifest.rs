@@ -51,8 +51,6 @@ pub enum Role {
     Coordinator,
     /// Stores input and results, and checks the workers.
     Notary,
-    /// Forwards packets for workers that cannot be reached directly.
-    Relay,
     /// Runs tasks, as a volunteer's PC does.
     Worker,
 }
@@ -96,7 +94,6 @@ impl Role {
         match self {
             Self::Coordinator => "coordinator",
             Self::Notary => "notary",
-            Self::Relay => "relay",
             Self::Worker => "worker",
         }
     }

@@ -4,23 +4,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result};
 
-use super::Cluster;
 use crate::waiting::block_on;
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// One scrape of a node's metrics: each sample's value, by its name with labels.
 pub struct Metrics(BTreeMap<String, f64>);
-
-impl Cluster {
-    /// The bytes that the relay has passed on, each of which it also received. Zero if the grid has no relay.
-    pub fn relayed_bytes(&self) -> Result<f64> {
-        match self.roster().relay.as_deref().and_then(|relay| relay.split('#').next()) {
-            Some(url) => Metrics::scrape(&url.replace("https:", "http:"))?.get("assay_relay_bytes_total"),
-            None => Ok(0.0),
-        }
-    }
-}
 
 impl Metrics {
     /// Reads the metrics of the node whose base URL is `url`.

@@ -21,11 +21,7 @@ pub(super) fn on_loopback(lab: &Path, spec: &Spec, ports: &mut Ports) -> Result<
     let mut hosts = |role: Role, count: u8| -> Result<Vec<_>> {
         (0..count.into()).map(|number| node(lab, role, number, ports)).collect()
     };
-    let grid = Grid::new(
-        hosts(Role::Coordinator, spec.coordinators)?,
-        hosts(Role::Notary, spec.notaries)?,
-        hosts(Role::Relay, spec.needs_relay().into())?.pop(),
-    );
+    let grid = Grid::new(hosts(Role::Coordinator, spec.coordinators)?, hosts(Role::Notary, spec.notaries)?);
     Ok(Grid { permanent_address: Some(grid.coordinators[0].address.to_string()), ..grid })
 }
 
@@ -34,7 +30,8 @@ pub(super) fn name(role: Role, number: usize) -> String {
 }
 
 pub(super) fn node(lab: &Path, role: Role, number: usize, ports: &mut Ports) -> Result<assay_deploy::Node> {
-    let more = if role == Role::Coordinator { assay_deploy::Node::RAFT_PORT_OFFSET } else { 0 };
+    // A notary's introducer has the next port too.
+    let more = if role == Role::Coordinator { assay_deploy::Node::RAFT_PORT_OFFSET } else { 1 };
     let name = name(role, number);
     Ok(assay_deploy::Node::new(name.clone(), ports.take(1 + more)?, disk(lab, &name)))
 }
@@ -76,9 +73,6 @@ pub(super) fn provision(
             .archives
             .extend(spec.bucket.iter().map(|endpoint| format!("{endpoint}/{}/", BucketServer::NAME)));
         nodes.push(install(assay, lab, Role::Notary, host, &config)?);
-    }
-    if let Some(host) = grid.relay.as_ref().filter(is_here) {
-        nodes.push(install(assay, lab, Role::Relay, host, &grid.relay_config(host))?);
     }
     let api = grid.coordinators.iter().map(assay_deploy::Node::url).collect();
     Ok(Manifest { api, token: grid.root_token.clone(), nodes })

@@ -77,7 +77,7 @@ pub struct Spec {
     /// Fail a job after this many failures of one task that waiting cannot mend, instead of 26
     #[arg(long, value_name = "N")]
     pub failures_max: Option<u8>,
-    /// Workers open no UDP socket, and send everything through the grid's relay
+    /// Workers open no UDP socket, so a notary forwards all that they send each other
     #[arg(long)]
     pub relay_only: bool,
     /// Only about this share of the workers do so
@@ -109,12 +109,7 @@ impl Spec {
         Ok(roles)
     }
 
-    /// Whether any worker can be reached only through a relay, so that the grid must have one.
-    pub fn needs_relay(&self) -> bool {
-        self.relay_only || self.relayed > 0
-    }
-
-    /// Whether the worker with this number can be reached only through the relay.
+    /// Whether the worker with this number uses no UDP.
     pub fn is_relayed(&self, worker: u64) -> bool {
         self.relay_only || 100.0 * lines::draw(self.seed, "relayed", worker) <= f64::from(self.relayed)
     }

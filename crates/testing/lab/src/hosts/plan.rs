@@ -40,8 +40,8 @@ pub struct Args {
     /// The workers are shared evenly among these. Liars come last, and collude with those on their own host
     #[arg(long, value_name = "HOST", num_args = 1.., required = true)]
     workers: Vec<String>,
-    /// Where the relay runs, if any worker needs one [default: the last notary's host]
-    #[arg(long, value_name = "HOST")]
+    /// Does nothing: grids no longer have a relay
+    #[arg(long, value_name = "HOST", hide = true)]
     relay: Option<String>,
     /// The grid uses TCP and UDP ports from this one to 5,000 above it
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..60_000))]
@@ -61,7 +61,7 @@ pub struct HostsPlan {
 }
 
 pub fn write(args: Args) -> Result<()> {
-    let spec = parse(&args.flags)?;
+    parse(&args.flags)?;
     let mut ports = (args.port..).step_by(PORTS_PER_NODE.into());
     let mut nodes = |role: Role, hosts: &[String]| -> Vec<_> {
         let node = |((number, host), port): ((usize, &String), u16)| {
@@ -73,12 +73,7 @@ pub fn write(args: Args) -> Result<()> {
         };
         hosts.iter().enumerate().zip(&mut ports).map(node).collect()
     };
-    let relay = args.relay.or(args.notaries.last().cloned()).filter(|_| spec.needs_relay());
-    let grid = Grid::new(
-        nodes(Role::Coordinator, &args.coordinators),
-        nodes(Role::Notary, &args.notaries),
-        nodes(Role::Relay, relay.as_slice()).pop(),
-    );
+    let grid = Grid::new(nodes(Role::Coordinator, &args.coordinators), nodes(Role::Notary, &args.notaries));
     let is_distinct = args.workers.iter().enumerate().all(|(at, host)| !args.workers[..at].contains(host));
     ensure!(is_distinct, UsageError("--workers names one host twice".into()));
     let first_worker_port = args.port + WORKER_PORTS_OFFSET;
@@ -105,7 +100,7 @@ impl HostsPlan {
         let trusted =
             self.grid.nodes().filter(|node| node.host == host).map(|node| node.name.clone()).collect();
         let mut grid = self.grid.clone();
-        for node in grid.coordinators.iter_mut().chain(&mut grid.notaries).chain(&mut grid.relay) {
+        for node in grid.coordinators.iter_mut().chain(&mut grid.notaries) {
             let found = (node.host.as_str(), node.address.port()).to_socket_addrs();
             let address = found
                 .into_iter()

@@ -98,7 +98,7 @@ fn usage_of(cluster: &Cluster, node: &Node) -> NodeUsage {
     let traffic = match node.role {
         Role::Worker => node.last_status(),
         Role::Notary => notary_traffic(cluster, node),
-        Role::Coordinator | Role::Relay => None,
+        Role::Coordinator => None,
     };
     NodeUsage {
         name: node.name.clone(),

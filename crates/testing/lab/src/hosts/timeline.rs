@@ -19,7 +19,7 @@ use crate::Role;
 
 const TABLE_ROWS: usize = 30;
 const DRAWING_POINTS: usize = 200;
-const ROLES: [Role; 4] = [Role::Worker, Role::Notary, Role::Coordinator, Role::Relay];
+const ROLES: [Role; 3] = [Role::Worker, Role::Notary, Role::Coordinator];
 const COLOURS: [&str; 4] = ["#2a78d6", "#eb6834", "#1baf7a", "#8a5cc2"];
 
 #[derive(clap::Args)]

@@ -93,6 +93,7 @@ fn misuse(rng: &mut StdRng) -> Misuse {
         Misuse::Pause,
         Misuse::Cores(count(rng, u32::MAX) - 1),
         Misuse::DiskLimit(any_magnitude(rng, 0.5, 2e19) as u64),
+        Misuse::Move(one_of(rng, &Reach::ALL)),
         Misuse::Drain,
         Misuse::Leave,
         Misuse::Drop,

@@ -92,8 +92,8 @@ impl Faults<'_> {
         Ok(())
     }
 
-    /// Has every worker start with a new invitation from now on. This grid has no relay, which would get around its
-    /// partitions, so a worker that has lost its folder can find only the coordinators that its invitation names.
+    /// Has every worker start with a new invitation from now on. This grid has no domain name, so a
+    /// worker that has lost its folder can find only the coordinators that its invitation names.
     pub(super) async fn invite_afresh(&self) -> Result<()> {
         let mut fresh = invitations(self.grid, &format!("newcomer-{}", self.grid.record.now())).await?;
         for (worker, invitation) in self.workers.iter().zip(fresh.split_off(fresh.len() / 2)) {

@@ -1,45 +1,18 @@
-//! For tests: an attacker, and the entry point for fuzzing.
+//! The entry point for fuzzing.
 
 use std::{
-    net::{Ipv4Addr, SocketAddr},
+    net::SocketAddr,
     sync::LazyLock,
     time::{Duration, SystemTime},
 };
 
 use assay_commitment::SecretKey;
-use assay_protocol::{Handle, Peer};
-use futures::future::join_all;
-use tokio::net::UdpSocket;
+use assay_protocol::Handle;
 
 use crate::{
-    Config, Endpoint,
     introducer::Desk,
     signal::{Body, Signal},
 };
-
-/// The attacker's source address. It is on loopback, but is not the one that the test's other nodes share.
-const ATTACKER: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
-
-/// Keeps `dials` handshakes with `victim` half open, until the future is dropped.
-pub async fn half_open_flood(victim: Peer, dials: usize) {
-    let endpoint = Endpoint::bind(&Config::loopback(), &SecretKey::from_bytes([0xee; 32])).unwrap();
-    let filter = UdpSocket::bind((ATTACKER, 0)).await.unwrap();
-    let filtered = Peer::open(victim.id, vec![filter.local_addr().unwrap()]);
-    let dial = async |_| while endpoint.connect(&filtered).await.is_err() {};
-    let forwarding = forward_only_signals(&filter, endpoint.peer().addresses[0], victim.addresses[0]);
-    tokio::join!(join_all((0..dials).map(dial)), forwarding);
-}
-
-/// A UDP proxy that passes all of the caller's packets, but only the victim's signals. So the caller gets its token, and
-/// can get no further.
-async fn forward_only_signals(filter: &UdpSocket, caller: SocketAddr, victim: SocketAddr) {
-    let mut packet = [0; 2048];
-    while let Ok((bytes, from)) = filter.recv_from(&mut packet).await {
-        if from == caller || Signal::decode(&packet[..bytes]).is_some() {
-            let _ = filter.send_to(&packet[..bytes], if from == caller { victim } else { caller }).await;
-        }
-    }
-}
 
 /// The only two addresses that have said hello to the introducer of [`introduce`].
 static WORKERS: LazyLock<[SocketAddr; 2]> =

@@ -1,0 +1,3 @@
+# Finding a line's rate, and yielding to its owner
+
+- **Status.** Current.
