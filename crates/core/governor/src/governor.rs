@@ -22,6 +22,9 @@ const DRAIN_TIME: Duration = Duration::from_millis(500);
 const GROWTH_MIN: f64 = 0.005;
 const GROWTH_MAX: f64 = 0.4;
 const STEPS_TO_FULL_GROWTH: u32 = 32;
+/// A rate that climbs back after a deep cut slows down at this share of its best, as in Cubic. At full growth it would be
+/// twice the line's before the first probe could tell.
+const NEAR_BEST: f64 = 0.85;
 /// The rate rises only while this share of it is used. An empty queue says nothing about a rate that was not tried.
 const USED_MIN: f64 = 0.8;
 /// One cut divides the rate by no more than this, before the allowance for draining.
@@ -52,6 +55,8 @@ pub struct Sample {
 pub struct Governor {
     rate: f64,
     steps_since_cut: u32,
+    /// The most that the line has carried with no queue.
+    best: f64,
     /// The latest sample of each turn.
     samples: Vec<Sample>,
     /// The sample that had the median wait, after each of the last few arrivals.
@@ -63,6 +68,7 @@ impl Default for Governor {
         Self {
             rate: FIRST_RATE,
             steps_since_cut: STEPS_TO_FULL_GROWTH,
+            best: 0.0,
             samples: Vec::new(),
             medians: VecDeque::new(),
         }
@@ -94,7 +100,11 @@ impl Governor {
             }
         } else {
             let allowed = oldest.bytes_per_second.midpoint(sample.bytes_per_second) as f64;
-            if rate_between(oldest, sample).is_some_and(|sent| sent >= allowed * USED_MIN) {
+            let Some(sent) = rate_between(oldest, sample) else { return };
+            if self.samples.iter().all(|sample| sample.queue <= QUEUE_MAX) {
+                self.best = self.best.max(sent);
+            }
+            if sent >= allowed * USED_MIN {
                 self.raise();
             }
         }
@@ -111,7 +121,12 @@ impl Governor {
         self.steps_since_cut = STEPS_TO_FULL_GROWTH.min(self.steps_since_cut + 1);
         let confidence = f64::from(self.steps_since_cut) / f64::from(STEPS_TO_FULL_GROWTH);
         let growth = GROWTH_MIN + (GROWTH_MAX - GROWTH_MIN) * confidence.powi(4);
+        let (before, near_best) = (self.rate, self.best * NEAR_BEST);
         self.rate *= 1.0 + growth;
+        if before < near_best && near_best < self.rate {
+            (self.rate, self.steps_since_cut) =
+                (near_best, self.steps_since_cut.min(STEPS_TO_FULL_GROWTH / 3));
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use std::{
 use assay_limits::WireBytes;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
 };
 
@@ -21,6 +21,11 @@ const DEAD_AFTER: Duration = Duration::from_secs(60);
 /// What one segment carries on an Ethernet path, and the Ethernet, IP and TCP headers around it.
 const SEGMENT_BYTES: usize = 1448;
 const HEADER_BYTES: u64 = 14 + 20 + 32;
+/// Linux checks its bound on unsent bytes only when it begins a new buffer, and those have 64 KiB. So each write ends one.
+#[cfg(target_os = "linux")]
+const SEND_FLAGS: i32 = libc::MSG_EOR | libc::MSG_NOSIGNAL;
+#[cfg(not(target_os = "linux"))]
+const SEND_FLAGS: i32 = 0;
 
 /// Sets the options that every connection between nodes has.
 pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
@@ -40,15 +45,6 @@ pub(crate) struct CountedSocket {
     pub wire: Arc<WireBytes>,
 }
 
-impl CountedSocket {
-    fn count_sent(&self, written: io::Result<usize>) -> Poll<io::Result<usize>> {
-        if let Ok(bytes) = written {
-            self.wire.add(bytes as u64 + headers_of(bytes), headers_of(bytes));
-        }
-        Poll::Ready(written)
-    }
-}
-
 fn headers_of(bytes: usize) -> u64 {
     bytes.div_ceil(SEGMENT_BYTES) as u64 * HEADER_BYTES
 }
@@ -64,18 +60,27 @@ impl AsyncRead for CountedSocket {
 }
 
 impl AsyncWrite for CountedSocket {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.socket).poll_write(cx, bytes));
-        self.count_sent(written)
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[io::IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context,
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(cx, slices));
-        self.count_sent(written)
+        let send = || SockRef::from(&self.socket).send_vectored_with_flags(slices, SEND_FLAGS);
+        loop {
+            ready!(self.socket.poll_write_ready(cx))?;
+            match self.socket.try_io(Interest::WRITABLE, send) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                written => {
+                    let bytes = written?;
+                    self.wire.add(bytes as u64 + headers_of(bytes), headers_of(bytes));
+                    return Poll::Ready(Ok(bytes));
+                }
+            }
+        }
     }
 
     fn is_write_vectored(&self) -> bool {

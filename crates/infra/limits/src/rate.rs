@@ -237,6 +237,7 @@ impl RateLimiter {
         for chunk in bytes.chunks(self.quantum()) {
             self.take(chunk.len()).await;
             to.write_all(chunk).await?;
+            to.flush().await?;
         }
         Ok(())
     }

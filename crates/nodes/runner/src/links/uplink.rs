@@ -144,6 +144,8 @@ impl UplinkReply<'_> {
             }
             self.granted_bytes -= length;
             to.write_all(bytes.split_off(..length).expect("it is within the slice")).await?;
+            // Or TLS would collect many quanta for a connection that is stalled, and send them all at once.
+            to.flush().await?;
         }
         to.flush().await
     }
