@@ -28,11 +28,14 @@ const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
 
 impl Store {
     pub(crate) async fn keep_repairing(&self, ledger: &dyn LedgerQueries) {
-        let (mut interval, mut failures) = (INTERVAL_MIN, 0);
+        let (mut interval, mut failures, mut has_been_checked) = (INTERVAL_MIN, 0, false);
         loop {
             let began = Instant::now();
             let survey = self.survey_and_record(ledger).await;
-            let rest = began.elapsed().clamp(REST_MIN, REST_MAX);
+            has_been_checked |= self.health().is_checked;
+            // The others report what a restarted notary has missed during its first survey, so it needs a second, and its
+            // operator is waiting for that.
+            let rest = if has_been_checked { began.elapsed().clamp(REST_MIN, REST_MAX) } else { REST_MIN };
             let pause = if let Err(error) = self.restore(survey, ledger).await {
                 tracing::info!(%error, "some copies are not restored yet");
                 // A failed round spent its time waiting for dead notaries and not on the disk, so it needs no long rest.

@@ -6,7 +6,7 @@ use std::{
     io,
     path::Path,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use anyhow::{Context, bail};
@@ -21,8 +21,6 @@ use tokio::task::JoinSet;
 
 use crate::{Config, NotaryRole, http, notary::Notary};
 
-/// How often the notary's health takes note of whether it has a session.
-const SESSION_CHECK_EVERY: Duration = Duration::from_millis(100);
 /// The most connections of nodes other than notaries.
 const NODE_CONNECTIONS_MAX: usize = 8192;
 /// By itself, TLS would make a system call for every 16 KiB that it reads.
@@ -153,9 +151,12 @@ async fn start_runner(notary: &Notary, role: &Arc<NotaryRole>, config: &Config) 
 }
 
 async fn track_session(notary: &Notary, runner: &Runner) -> Infallible {
+    notary.has_session.store(false, Relaxed);
     loop {
-        notary.has_session.store(runner.status().offline.is_none(), Relaxed);
-        tokio::time::sleep(SESSION_CHECK_EVERY).await;
+        for has_session in [true, false] {
+            runner.until_online_is(has_session).await;
+            notary.has_session.store(has_session, Relaxed);
+        }
     }
 }
 

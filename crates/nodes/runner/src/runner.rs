@@ -122,6 +122,11 @@ impl Runner {
         self.wait_for(|session_state| session_state.refusal.clone()).await
     }
 
+    /// Waits until the runner has a session, or until it has none.
+    pub async fn until_online_is(&self, is_online: bool) {
+        self.wait_for(|session_state| (session_state.offline.is_none() == is_online).then_some(())).await;
+    }
+
     /// While paused it runs no kernel, and gives up those that were under way. It still serves its output store.
     pub fn set_paused(&self, paused: bool) {
         self.node.attempt_table.set_cores(if paused { 0 } else { self.node.limits().cores });
