@@ -74,9 +74,10 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [sources](sources.md) | One job's input from many machines and from public archives, with none of it missing in silence. |
 | [prefetch](prefetch.md) | Idle workers take the input during the upload, and serve it to each other. |
 | [transport-cpu](transport-cpu.md) | What a QUIC connection costs in CPU. |
-| [copies](copies.md) | Two copies of the input, asking its holders, and what moving a byte costs a notary. |
+| [copies](copies.md) | Two copies of the input or three, asking its holders, and what moving a byte costs a notary. |
 | [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |
 | [memory](memory.md) | A notary that seemed to leak, and what each role holds after 5,000 jobs. |
+| [trimming](trimming.md) | More tries at the trusted side's CPU, and why the aim of 0.65 was missed. |
 | [store-over-https](store-over-https.md) | The store as five HTTPS routes, and what it does about a notary that stops answering. |
 | [tunnel-or-https](tunnel-or-https.md) | Replaced. Why notaries once kept a TLS tunnel of their own. |
 | [shuffle](shuffle.md) | Choices about the shuffle: keeping spare copies, pushing pieces, the number of mappers, and auditing every one. |

@@ -65,3 +65,23 @@ An object is lost only if every notary has answered that it has no good copy, an
 not keep a notary from being ready, or nothing would ever be ready again. It is not written to the ledger either: a
 backup can undo it, and the next survey then clears it. Notaries repeat it to every coordinator instead, for `job status` to show.
 They do the same with their readiness, or the dashboard would call any notary with a session ready.
+
+## A restart on a busy grid
+
+Beside 600 small jobs, an independent check saw a notary take 13 to 73 s to be ready after a restart of 2 s. There were three causes.
+
+- The survey asked each other notary about each job and kind in turn: 4,808 requests for 600 jobs. It now asks about 64 jobs at a time, which makes 20.
+- A job that ended meanwhile had its objects deleted, so the copy failed and the whole round began again. Now the ledger is asked whether the object is still needed, and a job that
+  seems to have lost something is surveyed again as what it has become.
+- We found the third only by timing the mended version. The others report a restarted notary's missed writes during its first survey, so it always needs a second. Between the two it
+  rested for as long as the first had taken. It no longer rests until it has been checked once.
+
+700 small jobs were submitted, and each notary in turn was killed and started 2 s later, while eight workers ran them. Release builds, on three cores of a very busy machine, one run each:
+
+| | Seconds until ready (jobs still unfinished) |
+|---|---|
+| 4d8dca2 | 37 (696), 26 (356) |
+| With the first two mended | 8.6 (659), 10 (526), 22 (354) |
+| With all three | 6.8 (624), 11 (393), 3.1 (105) |
+
+What is left is two surveys of about 3 s each, on cores that are full.

@@ -6,7 +6,8 @@
   no witnesses, and touch bulk bytes less often. The TLS tunnel between notaries stays, and is kept open between objects.
 - **Result.** A part crosses between notaries once. CPU outside the seals fell from 2.7 to 2.2 ns a base on tmpfs, and from
   3.2 to 2.2 on ext4. **The aim of 2.0 is missed, and so is a `trusted_share` of 0.5: it is 0.89.**
-- **Status.** Current. [kernel-cpu.md](kernel-cpu.md) has the latest trusted share.
+- **Status.** Current for up to four notaries. [From five there are three copies](#three-copies-from-five-notaries). [HTTPS](store-over-https.md) has replaced the tunnel,
+  and [trimming.md](trimming.md) has the latest trusted share.
 
 In this entry a part's *holders* are the notaries that store it, which the glossary calls its owners.
 
@@ -36,6 +37,31 @@ disks that fail before repair now lose input, where it used to take three. The s
 The third copy had also been hiding a race. A save counts a copy on one notary, whose disk is then swapped, and whose survey ends
 before the other copy lands: one copy exists, and every notary says that all is well. So a notary announces its start to the
 others, and a save that spans such an announcement is done again.
+
+## Three copies from five notaries
+
+Two copies broke a promise that we had not thought of: five hosts are to carry on with any two down. Each pair of five holds both copies of a tenth of the parts, so an
+independent check saw every job stop in its first stage, six times in six.
+
+| Option | Why not, or why |
+|---|---|
+| Correct the documents | Surviving two is the only reason to run five hosts. |
+| A third copy in the background, as results have | Two hosts that fail just after an acknowledgement could still hold the only copies. And a job waits for a table as it does for a part. |
+| Every save waits for three copies, from five notaries (chosen) | Any two may then fail at any moment. Stand-ins take their copies, so three notaries can go on saving. Two of five no longer can, but two of five coordinators cannot either. |
+
+`input_copies = 2` in `grid.toml` brings the old behaviour back, and `assay reconfigure` says what it survives. Clients and workers do not need to know: they
+ask the first two owners either way.
+
+Five notaries, eight workers and 2 Gbases of `natural` reads, which pack to 502 MB. Release build, on three cores of a busy machine, alternately. All six roots were the reference's.
+
+| Three runs each | Two copies | Three copies |
+|---|---|---|
+| On the notaries' disks at the acknowledgement, MB | 1,005 | 1,507 |
+| Between the notaries over the whole job, MB | 666 to 671 | 1,161 to 1,172 |
+| Notaries' CPU-seconds | 14.5, 15.4, 18.3 | 15.6, 18.0, 20.0 |
+| Seconds to the acknowledgement | 4.4, 4.4, 5.4 | 4.7, 5.2, 7.0 |
+
+At 20 TB that is 2.5 TB more on disk and between the notaries, by multiplication. The links to clients and volunteers carry nothing more.
 
 ## CPU
 

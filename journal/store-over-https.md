@@ -31,7 +31,7 @@ from the retry budget. With both other notaries frozen, 50 reads make about 60 r
 
 ## What HTTP made us think about
 
-- **A refusal in mid-body is lost.** A server that answers and closes while the writer still sends makes the writer see a reset, and not "the disk is full". So a failed
+- **A refusal in mid-body can be lost.** If a server answers and closes while the writer still sends, the writer may see a reset, and not "the disk is full". So a failed
   `PUT` reads the rest of its body first.
 - **404 cannot mean "I have no copy".** A release without the route would say the same, and three such answers would add up to "DATA IS LOST". A missing object is 410.
 - **One request at a time on a connection.** HTTP/2 would multiplex, but then one lost packet holds up pings behind a part. So there are at most 64 requests to each
