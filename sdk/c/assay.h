@@ -35,6 +35,17 @@ ASSAY_IMPORT("side_bytes") uint64_t assay_side_bytes(uint32_t side);
 // Reads a side input from any offset, and returns how many bytes: fewer than `bytes` only at its end.
 ASSAY_IMPORT("read_side") uint32_t assay_read_side(uint32_t side, uint64_t offset, void *into, uint32_t bytes);
 
+// How many samples the job has. In a stage with `tasks = "samples"`, task n stands for sample n.
+ASSAY_IMPORT("samples") uint32_t assay_samples(void);
+
+// In the first stage: the sample that an input is a part of.
+ASSAY_IMPORT("sample_of") uint32_t assay_sample_of(uint32_t input);
+
+// Copies as much as fits of a sample's field in one column of the sheet, and returns its whole length. "sample" is its name.
+ASSAY_IMPORT("sample_field")
+uint32_t assay_sample_field(uint32_t sample, const char *column, uint32_t column_bytes, void *into, uint32_t bytes);
+#define SAMPLE_FIELD(sample, literal, into, bytes) assay_sample_field(sample, literal, sizeof literal - 1, into, bytes)
+
 // One line for the author. `assay reference` shows every line; a job that fails on the grid shows the last three.
 ASSAY_IMPORT("log") void assay_log(const char *line, uint32_t bytes);
 #define LOG(literal) assay_log(literal, sizeof literal - 1)

@@ -98,6 +98,27 @@ impl Task {
         BufReader::with_capacity(BUFFER_BYTES, SideInput { number, offset: 0 })
     }
 
+    /// How many samples the job has. In a stage with `tasks = "samples"`, task n stands for sample n.
+    pub fn samples(&self) -> u32 {
+        host::samples()
+    }
+
+    /// In the first stage: the sample that input `number` is a part of.
+    pub fn sample_of(&self, number: u32) -> u32 {
+        host::sample_of(number)
+    }
+
+    /// A sample's field in one column of the sheet. The column `"sample"` has its name.
+    pub fn sample_field(&self, sample: u32, column: &str) -> String {
+        // SAFETY: the host only reads the column's name, and writes no more than the length that it is given.
+        let copy = |into: &mut [u8]| unsafe {
+            host::sample_field(sample, column.as_ptr(), column.len(), into.as_mut_ptr(), into.len())
+        };
+        let mut text = vec![0; copy(&mut [])];
+        copy(&mut text);
+        String::from_utf8(text).expect("a sample sheet is UTF-8")
+    }
+
     /// The stage's `params`.
     pub fn params(&self) -> String {
         // SAFETY: the host writes no more than the length that it is given.
@@ -237,6 +258,15 @@ mod host {
         pub fn params(into: *mut u8, bytes: usize) -> usize;
         pub safe fn side_bytes(side: u32) -> u64;
         pub fn read_side(side: u32, offset: u64, into: *mut u8, bytes: usize) -> usize;
+        pub safe fn samples() -> u32;
+        pub safe fn sample_of(input: u32) -> u32;
+        pub fn sample_field(
+            sample: u32,
+            column: *const u8,
+            length: usize,
+            into: *mut u8,
+            bytes: usize,
+        ) -> usize;
         pub fn log(line: *const u8, bytes: usize);
         pub fn reject(reason: *const u8, bytes: usize) -> !;
         pub fn item(account: u32, item: *const u8, bytes: usize, weight: u64);

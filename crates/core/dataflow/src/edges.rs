@@ -76,6 +76,13 @@ impl Pipeline {
         let (stage, producers) = (self.stage(task.stage), self.producer_count(task.stage));
         match stage.edge {
             Edge::AllToAll => ReadSet { producers: 0..producers, piece: task.index },
+            Edge::FanIn if task.stage == self.input_stage() && !self.input_ends.is_empty() => {
+                let end_of = |index: u32| self.input_ends[index as usize];
+                ReadSet {
+                    producers: task.index.checked_sub(1).map_or(0, end_of)..end_of(task.index),
+                    piece: 0,
+                }
+            }
             Edge::FanIn => ReadSet { producers: share(task.index, stage.tasks, producers), piece: 0 },
             Edge::FanOut => {
                 let producer = owner(task.index, producers, stage.tasks);

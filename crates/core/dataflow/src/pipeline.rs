@@ -12,6 +12,9 @@ pub struct Pipeline {
     pub program: ProgramRef,
     /// How many parts the input was cut into. The first stage reads them.
     pub parts: u32,
+    /// For each task of the first stage, how many parts there are up to its last. If this is empty, they get equal shares.
+    #[serde(default)]
+    pub input_ends: Vec<u32>,
     /// In the order in which data flows through them. Each reads the one before it.
     pub stages: Vec<Stage>,
     /// The terms for the stages that are proven by a full audit.

@@ -12,6 +12,8 @@ const TASKS_MAX: u64 = 4_000_000;
 pub const PARTS_MAX: u32 = 262_144;
 /// The most pieces that a task may read or write. At 40 bytes each, a piece table stays under 2.7 MB.
 pub const PIECES_PER_TASK_MAX: u32 = 65_536;
+/// The most tasks among which the parts may be divided unequally. Every assignment lists the ends, at 3 bytes each.
+const INPUT_ENDS_MAX: usize = 16_384;
 /// Every assignment lists them, at 40 bytes each. In chunks of 64 MiB, this is 64 GiB of side inputs.
 const ATTACHMENTS_MAX: usize = 1024;
 const PARAMS_BYTES_MAX: usize = 16 * 1024;
@@ -36,7 +38,7 @@ impl Pipeline {
     /// Checks the pipeline's limits, edges, proof methods and result paths. It does not look inside the program.
     pub fn validate(&self) -> Result<(), InvalidPipeline> {
         let as_a_whole = |cause| InvalidPipeline { place: "pipeline".into(), cause };
-        self.check_whole().map_err(as_a_whole)?;
+        self.check_whole().and_then(|()| self.check_input_ends()).map_err(as_a_whole)?;
         self.stages.iter().enumerate().try_for_each(|(at, stage)| {
             let checked = self.check_edge(at, stage).and_then(|()| self.check_proof_method(at, stage));
             checked
@@ -71,6 +73,23 @@ impl Pipeline {
         let is_printable = |stage: &Stage| !stage.name.contains(char::is_control);
         require(self.stages.iter().all(is_printable), "a stage's name has control characters")?;
         require(self.stages.last().is_some_and(Stage::writes_result), "the last stage writes no result")
+    }
+
+    fn check_input_ends(&self) -> Result<(), String> {
+        let ends = &self.input_ends;
+        let Some(&last) = ends.last() else { return Ok(()) };
+        require(
+            ends.len() <= INPUT_ENDS_MAX,
+            format!("divides its input unequally among over {INPUT_ENDS_MAX} tasks"),
+        )?;
+        require(
+            ends.len() == self.stages[0].tasks as usize && ends.is_sorted() && last == self.parts,
+            "does not give each part of its input to one task",
+        )?;
+        require(
+            ends.iter().zip([0].iter().chain(ends)).all(|(end, start)| end - start <= PIECES_PER_TASK_MAX),
+            format!("gives a task over {PIECES_PER_TASK_MAX} parts"),
+        )
     }
 
     fn check_result(&self) -> Result<(), String> {

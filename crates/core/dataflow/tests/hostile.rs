@@ -49,7 +49,13 @@ fn pipeline() -> impl Strategy<Value = Pipeline> {
             attachments: Vec::new(),
             seals: Vec::new(),
         };
-        Pipeline { program, parts, stages, risk: Risk { hostile_share, ..Risk::default() } }
+        Pipeline {
+            program,
+            parts,
+            input_ends: Vec::new(),
+            stages,
+            risk: Risk { hostile_share, ..Risk::default() },
+        }
     })
 }
 
@@ -65,7 +71,7 @@ fn writing(name: &str, tasks: u32, paths: &[&str]) -> Pipeline {
         seals: Vec::new(),
     };
     let stages = vec![Stage { name, tasks, edge, extras, output_bytes_max: 0, budget: None, proof_method }];
-    Pipeline { program, parts: 0, stages, risk: Risk::default() }
+    Pipeline { program, parts: 0, input_ends: Vec::new(), stages, risk: Risk::default() }
 }
 
 /// Such a job would be finalized, and then be fetched with a file missing, or not at all.
@@ -94,6 +100,14 @@ fn a_stages_name_is_printable() {
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+    #[test]
+    fn unequal_shares_are_refused_or_give_each_part_to_one_task(tasks in 1..4u32, parts in 0..4u32, input_ends in vec(0..5u32, 0..5)) {
+        let pipeline = Pipeline { parts, input_ends, ..writing("stage", tasks, &["{}"]) };
+        if pipeline.validate().is_ok() {
+            prop_assert!(pipeline.tasks().flat_map(|task| pipeline.reads(task).producers).eq(0..parts));
+        }
+    }
 
     #[test]
     fn a_pipeline_is_refused_or_its_readers_and_writers_agree(pipeline in pipeline(), stage: Index, index: Index, other: Index) {

@@ -41,7 +41,13 @@ impl Grid {
             budget: None,
             proof_method: ProofMethod::NotaryRun,
         };
-        let pipeline = Pipeline { program, parts: 0, stages: vec![stage], risk: Risk::default() };
+        let pipeline = Pipeline {
+            program,
+            parts: 0,
+            input_ends: Vec::new(),
+            stages: vec![stage],
+            risk: Risk::default(),
+        };
         let mut grid = Self { ledger: Ledger::default(), pipeline };
         grid.apply(Command::Admin(Admin::IssueToken {
             token: Hash([1; 32]),

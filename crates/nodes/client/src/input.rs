@@ -57,6 +57,14 @@ impl InputSource {
             }
         }
     }
+
+    /// What messages and the receipt call each file.
+    pub fn names(&self) -> Vec<String> {
+        match self {
+            Self::Files(files) => files.iter().map(|local| local.file.name.clone()).collect(),
+            Self::Bucket(urls) => urls.clone(),
+        }
+    }
 }
 
 /// Naming a file twice doubles its counts. That is seldom meant, but it is allowed.

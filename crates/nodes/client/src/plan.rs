@@ -127,7 +127,7 @@ impl JobPlanner for UserPipeline {
     }
 
     fn finish(&self, _: &Pipeline, _: &[InputSample], _: Fleet, part_sizes: &[u64]) -> Pipeline {
-        Pipeline { parts: part_sizes.len().try_into().unwrap_or(u32::MAX), ..self.draft.clone() }
+        self.with_parts(part_sizes)
     }
 
     fn choices(&self) -> String {

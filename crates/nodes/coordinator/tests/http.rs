@@ -112,7 +112,7 @@ fn pipeline() -> Pipeline {
     let attachments = vec![PieceRef::of(b"module")];
     let program =
         ProgramRef { name: "module".into(), version: 1, params: "{}".into(), attachments, seals: Vec::new() };
-    Pipeline { program, parts: 1, stages: vec![stage], risk: Default::default() }
+    Pipeline { program, parts: 1, input_ends: Vec::new(), stages: vec![stage], risk: Default::default() }
 }
 
 fn submission(id: JobId, part: &[u8]) -> Submission {

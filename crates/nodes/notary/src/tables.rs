@@ -115,7 +115,13 @@ mod tests {
             attachments: vec![],
             seals: Vec::new(),
         };
-        let pipeline = Pipeline { program, parts: 0, stages: vec![stage], risk: Risk::default() };
+        let pipeline = Pipeline {
+            program,
+            parts: 0,
+            input_ends: Vec::new(),
+            stages: vec![stage],
+            risk: Risk::default(),
+        };
         RunningJob::new(JobId(1), pipeline.into(), Arc::default())
     }
 

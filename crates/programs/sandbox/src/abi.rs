@@ -19,8 +19,9 @@
 //!   modulo 2^128, which the module can add to but never read. The host compares it with another tally afterwards:
 //!   that of `tally` with what `implies` gave for the task, or the two accounts of `check` with each other.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
+use assay_commitment::Piece;
 use assay_program::Fault;
 use wasmparser::ValType::{self, I32, I64};
 use wasmtime::{Caller, Engine, Linker, Memory, Module, Result, Trap};
@@ -31,6 +32,7 @@ use crate::{
     interrupt::{FUEL_BETWEEN_CHECKS, Interrupts},
     log::{GuestLog, MESSAGE_BYTES_MAX, printable},
     memory::GuestMemoryLimit,
+    samples::SampleTable,
     streams::{Inputs, Outputs},
     wasi::{self, Process},
 };
@@ -40,7 +42,7 @@ pub const MEMORY: &str = "memory";
 /// A kernel, and each function of a seal, is `f(task, tasks, inputs, consumers)`: the task's index, and the numbers of
 /// tasks in its stage, of its inputs, and of the tasks that read it. Result files and a witness are further outputs.
 pub const KERNEL_PARAMS: usize = 4;
-pub const IMPORTS: [HostFunction; 11] = [
+pub const IMPORTS: [HostFunction; 14] = [
     HostFunction { name: "read", params: &[I32; 3], results: &[I32] },
     HostFunction { name: "write", params: &[I32; 3], results: &[] },
     HostFunction { name: "outputs", params: &[], results: &[I32] },
@@ -49,6 +51,9 @@ pub const IMPORTS: [HostFunction; 11] = [
     HostFunction { name: "log", params: &[I32; 2], results: &[] },
     HostFunction { name: "side_bytes", params: &[I32], results: &[I64] },
     HostFunction { name: "read_side", params: &[I32, I64, I32, I32], results: &[I32] },
+    HostFunction { name: "samples", params: &[], results: &[I32] },
+    HostFunction { name: "sample_of", params: &[I32], results: &[I32] },
+    HostFunction { name: "sample_field", params: &[I32; 5], results: &[I32] },
     HostFunction { name: "item", params: &[I32, I32, I32, I64], results: &[] },
     HostFunction { name: "random", params: &[I64, I32, I32], results: &[] },
     HostFunction { name: "add_products", params: &[I32, I32, I32, I32, I64], results: &[] },
@@ -81,6 +86,9 @@ pub struct HostState {
     pub inputs: Inputs,
     /// The stage's side inputs.
     pub sides: Inputs,
+    pub samples: Option<Arc<SampleTable>>,
+    /// The first of the inputs, if those are parts with labels.
+    pub labelled: Vec<Piece>,
     pub process: Process,
     pub log: GuestLog,
     pub role: GuestRole,
@@ -132,6 +140,9 @@ pub fn linker(engine: &Engine, module: &Module) -> Result<Linker<HostState>> {
     linker.func_wrap(MODULE, "log", log)?;
     linker.func_wrap(MODULE, "side_bytes", side_bytes)?;
     linker.func_wrap(MODULE, "read_side", read_side)?;
+    linker.func_wrap(MODULE, "samples", samples)?;
+    linker.func_wrap(MODULE, "sample_of", sample_of)?;
+    linker.func_wrap(MODULE, "sample_field", sample_field)?;
     linker.func_wrap(MODULE, "item", item)?;
     linker.func_wrap(MODULE, "random", random)?;
     linker.func_wrap(MODULE, "add_products", add_products)?;
@@ -186,6 +197,46 @@ fn params(mut caller: Caller<HostState>, at: u32, bytes: u32) -> Result<u32> {
     let buffer = within(memory, at, bytes)?;
     memory[buffer].copy_from_slice(&host.params.as_bytes()[..bytes as usize]);
     Ok(length)
+}
+
+fn samples(mut caller: Caller<HostState>) -> Result<u32> {
+    Ok(enter(&mut caller, 0)?.1.samples.as_ref().map_or(0, |table| table.samples.len() as u32))
+}
+
+fn sample_of(mut caller: Caller<HostState>, input: u32) -> Result<u32> {
+    let (_, host) = enter(&mut caller, SWITCH_FUEL)?;
+    let unlabelled = || {
+        rejected(format!(
+            "asked for the sample of input {input}, but only a first stage with samples has such"
+        ))
+    };
+    let (table, part) =
+        host.samples.as_ref().zip(host.labelled.get(input as usize)).ok_or_else(unlabelled)?;
+    Ok(table.sample_of(part)?)
+}
+
+/// Copies as much of one field of a sample as fits, and returns its whole length.
+fn sample_field(
+    mut caller: Caller<HostState>,
+    sample: u32,
+    column: u32,
+    column_bytes: u32,
+    at: u32,
+    bytes: u32,
+) -> Result<u32> {
+    let (memory, host) = enter(&mut caller, BYTE_FUEL * (u64::from(column_bytes) + u64::from(bytes)))?;
+    let column = &memory[within(memory, column, column_bytes.into())?];
+    let missing = || {
+        rejected(format!(
+            "asked for \"{}\" of sample {sample}, which the job does not have",
+            printable(column)
+        ))
+    };
+    let field = host.samples.as_ref().and_then(|table| table.field(sample, column)).ok_or_else(missing)?;
+    let copied = &field.as_bytes()[..field.len().min(bytes as usize)];
+    let buffer = within(memory, at, copied.len() as u64)?;
+    memory[buffer].copy_from_slice(copied);
+    Ok(field.len() as u32)
 }
 
 fn reject(mut caller: Caller<HostState>, at: u32, bytes: u32) -> Result<()> {

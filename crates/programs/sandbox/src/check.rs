@@ -261,8 +261,8 @@ impl Trial<'_> {
         else {
             return Ok(None);
         };
-        let split = SandboxParams::of(pipeline).map_err(Fault::Rejected)?.input.split;
-        let record = first_record(split, BufReader::new(part.reader()))?;
+        let input = SandboxParams::of(pipeline).map_err(Fault::Rejected)?.input;
+        let record = first_record(&input, BufReader::new(part.reader()))?;
         match self.seal.tally_part(&self.key, &Piece::from_bytes(record)) {
             Err(Fault::Rejected(cause)) => Ok(Some(cause)),
             tallied => tallied.map(|_| None),

@@ -1,5 +1,7 @@
 //! Cutting files into parts of whole records. The parts depend on the files' bytes and order, and nothing else.
 
+mod pairs;
+
 use std::{
     io::{self, BufRead, Read},
     mem,
@@ -10,69 +12,125 @@ use assay_program::{
     text::{InputContents, Line, Records, SequenceFormat, StopReading, read_records},
 };
 
-use crate::params::{InputSettings, PART_BYTES_MAX, RecordSplit};
+use crate::{
+    params::{InputSettings, PART_BYTES_MAX, RecordSplit},
+    samples::{LABEL_BYTES, SampleTable},
+};
 
-/// A part ends with the first record that brings it to `part_bytes`. Small files share a part.
+/// A part ends with the first record that brings it to `part_bytes`. Small files share a part, but samples do not.
 pub fn cut(
     input: &InputSettings,
+    table: Option<&SampleTable>,
     files: &[InputFile],
     emit: &mut dyn FnMut(Vec<u8>) -> io::Result<()>,
 ) -> Result<Vec<InputSummary>, CutError> {
-    let mut parts = PartCutter { part: Vec::new(), part_bytes: input.part_bytes as usize, emit };
-    let read = |file| {
-        let mut contents =
-            if input.inflate { InputContents::open(file) } else { InputContents::open_verbatim(file) }?;
-        skip_header(file, &mut contents, &input.header)?;
-        match input.split {
-            RecordSplit::Lines => parts.add_lines(file, contents),
-            RecordSplit::RecordBytes(bytes) => parts.add_fixed(file, contents, bytes.into()),
-            RecordSplit::Fasta => parts.add_sequences(contents, SequenceFormat::Fasta),
-            RecordSplit::Fastq => parts.add_sequences(contents, SequenceFormat::Fastq),
-        }
-    };
-    let summaries = files.iter().map(read).collect::<Result<_, _>>()?;
-    if !parts.part.is_empty() {
-        (parts.emit)(parts.part).map_err(CutError::Emit)?;
+    let part_bytes = input.part_bytes as usize;
+    let Some(table) = table else { return PartCutter::new(part_bytes, None, emit).add_all(input, files) };
+    let expected: u64 = table.samples.iter().map(|sample| u64::from(sample.files)).sum();
+    if expected != files.len() as u64 {
+        let cause =
+            format!("they name {expected} files, which stand for {}; give each file's own name", files.len());
+        return Err(CutError::Malformed { file: "the input".into(), place: "its samples".into(), cause });
+    }
+    let (mut summaries, mut rest) = (Vec::new(), files);
+    for (number, sample) in (0..).zip(&table.samples).filter(|_| input.split != RecordSplit::None) {
+        let files = rest.split_off(..sample.files as usize).expect("they were counted");
+        summaries.extend(PartCutter::new(part_bytes, Some(number), emit).add_all(input, files)?);
     }
     Ok(summaries)
 }
 
-/// The first record of a part that [`cut`] made.
-pub fn first_record(split: RecordSplit, mut part: impl BufRead) -> io::Result<Vec<u8>> {
+/// A part that [`cut`] made, up to the end of its first record.
+pub fn first_record(input: &InputSettings, mut part: impl BufRead) -> io::Result<Vec<u8>> {
     let mut record = Vec::new();
-    let lines = match split {
-        RecordSplit::RecordBytes(bytes) => {
-            return part.take(bytes.into()).read_to_end(&mut record).map(|_| record);
-        }
-        RecordSplit::Lines => 1,
-        RecordSplit::Fasta => 2,
-        RecordSplit::Fastq => 4,
+    let (bytes, lines) = match input.split {
+        RecordSplit::None | RecordSplit::File => (1, 0),
+        RecordSplit::RecordBytes(bytes) => (bytes.into(), 0),
+        RecordSplit::Lines => (0, 1),
+        RecordSplit::Fasta => (0, 2),
+        RecordSplit::Fastq => (0, 4),
+        RecordSplit::FastqPairs => (0, 8),
     };
+    let label_bytes = if input.samples { LABEL_BYTES as u64 } else { 0 };
+    part.by_ref().take(label_bytes + bytes).read_to_end(&mut record)?;
     for _ in 0..lines {
         part.read_until(b'\n', &mut record)?;
     }
     Ok(record)
 }
 
-fn skip_header(file: &InputFile, contents: &mut InputContents, header: &[u8]) -> Result<(), CutError> {
-    let mut found = Vec::new();
+/// Opens a file, and reads past its header.
+fn open<'a>(input: &InputSettings, file: &'a InputFile) -> Result<InputContents<'a>, CutError> {
+    let mut contents =
+        if input.inflate { InputContents::open(file) } else { InputContents::open_verbatim(file) }?;
+    let (header, mut found) = (&input.header, Vec::new());
     let read = contents.reader().take(header.len() as u64).read_to_end(&mut found);
     read.map_err(|cause| contents.explain("byte 0".into(), cause))?;
-    if found == header {
-        return Ok(());
+    if found == *header {
+        return Ok(contents);
     }
     Err(file.malformed("byte 0", format!("begins with {found:02x?}, and not with the header {header:02x?}")))
 }
 
+/// Cuts one sample, or all of an input that has none.
 struct PartCutter<'a> {
+    /// What every part begins with.
+    label: Vec<u8>,
     part: Vec<u8>,
+    /// The size of a full part, with its label.
     part_bytes: usize,
     emit: &'a mut dyn FnMut(Vec<u8>) -> io::Result<()>,
 }
 
-impl PartCutter<'_> {
+impl<'a> PartCutter<'a> {
+    fn new(
+        part_bytes: usize,
+        sample: Option<u32>,
+        emit: &'a mut dyn FnMut(Vec<u8>) -> io::Result<()>,
+    ) -> Self {
+        let label: Vec<_> = sample.into_iter().flat_map(u32::to_le_bytes).collect();
+        Self { part: label.clone(), part_bytes: label.len() + part_bytes, label, emit }
+    }
+
+    fn add_all(
+        mut self,
+        input: &InputSettings,
+        mut files: &[InputFile],
+    ) -> Result<Vec<InputSummary>, CutError> {
+        let mut summaries = Vec::new();
+        while let Some(file) = files.first() {
+            let read = match input.split {
+                RecordSplit::None => return Err(file.malformed("byte 0", "the pipeline has no `input`")),
+                RecordSplit::FastqPairs => {
+                    let alone = || file.malformed("line 1", "it has no mate; give the files two by two");
+                    self.add_pairs(input, files.first_chunk().ok_or_else(alone)?)?.into()
+                }
+                RecordSplit::File => {
+                    vec![InputSummary { records: 1, ..self.add_fixed(file, open(input, file)?, 1)? }]
+                }
+                RecordSplit::RecordBytes(bytes) => {
+                    vec![self.add_fixed(file, open(input, file)?, bytes.into())?]
+                }
+                RecordSplit::Lines => vec![self.add_lines(file, open(input, file)?)?],
+                RecordSplit::Fasta => vec![self.add_sequences(open(input, file)?, SequenceFormat::Fasta)?],
+                RecordSplit::Fastq => vec![self.add_sequences(open(input, file)?, SequenceFormat::Fastq)?],
+            };
+            files = &files[read.len()..];
+            summaries.extend(read);
+        }
+        self.finish().map(|()| summaries)
+    }
+
     fn end_record(&mut self) -> io::Result<()> {
-        if self.part.len() >= self.part_bytes { (self.emit)(mem::take(&mut self.part)) } else { Ok(()) }
+        if self.part.len() < self.part_bytes {
+            return Ok(());
+        }
+        (self.emit)(mem::replace(&mut self.part, self.label.clone()))
+    }
+
+    /// A sample always ends in a short part, if only of its label.
+    fn finish(self) -> Result<(), CutError> {
+        if self.part.is_empty() { Ok(()) } else { (self.emit)(self.part).map_err(CutError::Emit) }
     }
 
     fn add_lines(&mut self, file: &InputFile, mut contents: InputContents) -> Result<InputSummary, CutError> {

@@ -18,8 +18,12 @@ use toml::Spanned;
 use crate::{
     admit::{self, Exports},
     params::{
-        CommandLine, EntryPoint, FUEL_PER_SECOND, InputSettings, KernelParams, SandboxParams, SealCode,
-        SealKind,
+        CommandLine, EntryPoint, FUEL_PER_SECOND, InputSettings, KernelParams, RecordSplit, SandboxParams,
+        SealCode, SealKind,
+    },
+    samples::{
+        self, SampleTable,
+        sheet::{SampleSheet, Samples},
     },
     side,
 };
@@ -44,6 +48,10 @@ pub struct UserPipeline {
     pub auditors: u8,
     /// For each stage, the kernels that lie on purpose. Only `assay pipeline check` runs them.
     pub(crate) cheats: Vec<Vec<EntryPoint>>,
+    /// False for a pipeline that reads no files, such as a sweep of parameters.
+    pub has_input: bool,
+    /// Whether each task of the first stage reads one sample's parts.
+    reads_by_sample: bool,
 }
 
 /// A mistake in a pipeline file, or in a module or side input that it names.
@@ -60,8 +68,25 @@ pub struct PipelineFileError {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PipelineDocument {
-    input: Spanned<InputSettings>,
+    input: Option<Spanned<InputSettings>>,
+    /// For the stages that have none of their own.
+    #[serde(default)]
+    params: String,
     stage: Vec<Spanned<StageEntry>>,
+}
+
+/// How many tasks a stage has.
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(untagged, expecting = "expected a number of tasks, or \"samples\"")]
+enum Width {
+    Tasks(u32),
+    OneForEach(Each),
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Each {
+    Samples,
 }
 
 #[derive(Deserialize)]
@@ -71,7 +96,7 @@ struct StageEntry {
     /// The stage that this one reads: by default, the one above it.
     from: Option<String>,
     edge: Option<Edge>,
-    tasks: u32,
+    tasks: Width,
     /// A stage has either this or `command`.
     module: Option<PathBuf>,
     /// A WASI command's module, and then its arguments.
@@ -81,8 +106,7 @@ struct StageEntry {
     blake3: Option<Hash>,
     /// By default, the stage's name.
     function: Option<String>,
-    #[serde(default)]
-    params: String,
+    params: Option<String>,
     #[serde(default)]
     files: Vec<String>,
     fuel: Option<u64>,
@@ -117,9 +141,23 @@ impl UserPipeline {
     /// Reads and checks the pipeline file at `path`, and the modules and side inputs that it names. `risk` decides how
     /// many auditors a stage with no seal gets.
     pub fn read(path: &Path, risk: Risk) -> Result<Self, PipelineFileError> {
+        Self::read_for(path, risk, Samples::Files(&[]))
+    }
+
+    /// As [`read`](Self::read), for a pipeline that may have samples.
+    pub fn read_for(path: &Path, risk: Risk, samples: Samples) -> Result<Self, PipelineFileError> {
         let text =
             fs::read_to_string(path).map_err(|error| PipelineParser { path, text: "" }.refuse(error))?;
-        PipelineParser { path, text: &text }.parse(risk)
+        PipelineParser { path, text: &text }.parse(risk, samples)
+    }
+
+    /// The pipeline for an input that was cut into parts of these sizes.
+    pub fn with_parts(&self, sizes: &[u64]) -> Pipeline {
+        let ends = samples::sample_ends(sizes, self.part_bytes);
+        // If each sample is one part, equal shares say the same, for any number of samples.
+        let is_unequal = self.reads_by_sample && ends.len() < sizes.len();
+        let input_ends = if is_unequal { ends } else { Vec::new() };
+        Pipeline { parts: sizes.len().try_into().unwrap_or(u32::MAX), input_ends, ..self.draft.clone() }
     }
 }
 
@@ -130,34 +168,42 @@ struct PipelineParser<'a> {
 }
 
 impl PipelineParser<'_> {
-    fn parse(&self, risk: Risk) -> Result<UserPipeline, PipelineFileError> {
+    fn parse(&self, risk: Risk, samples: Samples) -> Result<UserPipeline, PipelineFileError> {
         let document: PipelineDocument = toml::from_str(self.text)
             .map_err(|error| self.refuse_at(error.span().unwrap_or_default(), error.message()))?;
-        let input = document.input.get_ref();
-        input.check().map_err(|cause| self.refuse_at(document.input.span(), cause))?;
         let entries = self.chain(&document.stage)?;
+        let (input, table) = &self.input(&document, &entries, samples)?;
+        let sample_count = table.as_ref().map_or(0, |table| table.samples.len() as u32);
 
         let mut attachments = Attachments::default();
         let mut kernel = |entry: &&Spanned<StageEntry>| {
-            self.kernel(entry.get_ref(), input, &mut attachments)
+            self.kernel(entry.get_ref(), (input, &document.params), &mut attachments)
                 .map_err(|cause| self.refuse_stage(entry, cause))
         };
         let (kernels, cheats) = entries.iter().map(&mut kernel).collect::<Result<_, _>>()?;
-        let params = SandboxParams { input: input.clone(), kernels };
-        let Attachments { pieces: attachments, files: program_files, .. } = attachments;
+        let Attachments { pieces: mut attachments, files: program_files, .. } = attachments;
+        let params = SandboxParams {
+            input: input.clone(),
+            samples: table.as_ref().map(|_| attachments.len()),
+            kernels,
+        };
+        attachments
+            .extend(table.as_ref().map(SampleTable::encode).transpose().map_err(|cause| self.refuse(cause))?);
         let program = params.program(attachments.iter().map(Piece::name).collect());
 
         let unsealed = entries.iter().map(|entry| entry.get_ref()).filter(|entry| entry.seal.is_none());
-        let tasks = unsealed.map(|entry| u64::from(entry.tasks)).sum();
+        let tasks = unsealed.map(|entry| u64::from(entry.tasks(sample_count))).sum();
         let too_strict =
             "no number of audits reaches this --risk at this --hostile-share; raise one or lower the other";
         let auditors = risk.auditors(tasks).ok_or_else(|| self.refuse(too_strict))?;
         let stages = entries
             .iter()
             .zip(&params.kernels)
-            .map(|(entry, kernel)| entry.get_ref().stage(kernel.budget(&program.attachments), auditors))
+            .map(|(entry, kernel)| {
+                entry.get_ref().stage(sample_count, kernel.budget(&program.attachments), auditors)
+            })
             .collect();
-        let draft = Pipeline { program, parts: 0, stages, risk };
+        let draft = Pipeline { program, parts: 0, input_ends: Vec::new(), stages, risk };
         draft.validate().map_err(|invalid| {
             let is_named = |name: &str| invalid.place == format!("stage \"{name}\"");
             match entries.iter().find(|entry| is_named(&entry.get_ref().name)) {
@@ -165,6 +211,8 @@ impl PipelineParser<'_> {
                 None => self.refuse(invalid),
             }
         })?;
+        let has_input = input.split != RecordSplit::None;
+        let reads_by_sample = has_input && entries[0].get_ref().is_per_sample();
         for (at, entry) in (0..).zip(entries) {
             params.check_proof_method(&draft, at).map_err(|cause| self.refuse_stage(entry, cause))?;
         }
@@ -175,7 +223,46 @@ impl PipelineParser<'_> {
             part_bytes: input.part_bytes as usize,
             auditors,
             cheats,
+            has_input,
+            reads_by_sample,
         })
+    }
+
+    /// How the files are cut, and the job's samples if it has any.
+    fn input(
+        &self,
+        document: &PipelineDocument,
+        entries: &[&Spanned<StageEntry>],
+        samples: Samples,
+    ) -> Result<(InputSettings, Option<SampleTable>), PipelineFileError> {
+        let refuse =
+            |cause: String| self.refuse_at(document.input.as_ref().map_or(0..0, Spanned::span), cause);
+        let mut input = document.input.clone().map(Spanned::into_inner).unwrap_or_default();
+        input.check().map_err(refuse)?;
+        input.samples |= entries.iter().any(|entry| entry.get_ref().is_per_sample());
+        if input.split == RecordSplit::File
+            && !entries.first().is_some_and(|first| first.get_ref().is_per_sample())
+        {
+            return Err(refuse("split = \"file\" needs tasks = \"samples\" in the first stage".into()));
+        }
+        let is_paired = input.split == RecordSplit::FastqPairs;
+        let sheet = match samples {
+            Samples::Files(_) if !input.samples => return Ok((input, None)),
+            Samples::Sheet(_) if !input.samples => {
+                return Err(refuse(
+                    "it would mix the sheet's samples; add `samples = true` to its input".into(),
+                ));
+            }
+            Samples::Files([]) => {
+                return Err(refuse("it needs samples: give files, or --samples SHEET".into()));
+            }
+            Samples::Files(names) => &SampleSheet::of_files(names, is_paired).map_err(refuse)?,
+            Samples::Sheet(sheet) => sheet,
+        };
+        if let Some(line) = sheet.unpaired_line.filter(|_| is_paired) {
+            return Err(refuse(format!("it reads pairs, but line {line} of the sheet has no mate")));
+        }
+        Ok((input, Some(sheet.table())))
     }
 
     /// Puts the stages in the order that data flows through them.
@@ -215,7 +302,7 @@ impl PipelineParser<'_> {
     fn kernel(
         &self,
         entry: &StageEntry,
-        input: &InputSettings,
+        (input, params): (&InputSettings, &str),
         attachments: &mut Attachments,
     ) -> Result<(KernelParams, Vec<EntryPoint>), String> {
         if entry.seal.is_none() && (entry.seal_module.is_some() || entry.seal_fuel.is_some() || entry.witness)
@@ -227,6 +314,9 @@ impl PipelineParser<'_> {
         }
         if entry.seal == Some(SealKind::Next) && entry.witness {
             return Err("nothing would read its witness".into());
+        }
+        if !entry.is_per_sample() && entry.command.iter().any(|argument| argument.contains("{sample}")) {
+            return Err("{sample} needs tasks = \"samples\"".into());
         }
         let path = match (&entry.module, entry.command.first()) {
             (Some(module), None) => module,
@@ -241,7 +331,7 @@ impl PipelineParser<'_> {
             module,
             function: entry.function.as_ref().unwrap_or(&entry.name).clone(),
             command: entry.command_line().map(Arc::new),
-            params: entry.params.clone(),
+            params: entry.params.as_deref().unwrap_or(params).into(),
             fuel: entry.fuel.unwrap_or(DEFAULT_FUEL),
             memory_bytes: u64::from(entry.memory_mib.unwrap_or(DEFAULT_MEMORY_MIB)) << 20,
             sides: sides.collect::<Result<_, _>>()?,
@@ -334,18 +424,30 @@ fn read_module(path: &Path) -> Result<Vec<u8>, String> {
 }
 
 impl StageEntry {
+    fn is_per_sample(&self) -> bool {
+        self.tasks == Width::OneForEach(Each::Samples)
+    }
+
+    fn tasks(&self, samples: u32) -> u32 {
+        if let Width::Tasks(tasks) = self.tasks { tasks } else { samples }
+    }
+
     fn command_line(&self) -> Option<CommandLine> {
         let (module, rest) = self.command.split_first()?;
         // As a shell would have it. Some programs go by the name under which they are started.
         let name = Path::new(module).file_stem().unwrap_or_default().to_string_lossy().into_owned();
         let side_paths = self.side_inputs.iter().map(|path| path.to_string_lossy().into_owned()).collect();
-        Some(CommandLine { arguments: [&[name], rest].concat(), side_paths })
+        Some(CommandLine {
+            arguments: [&[name], rest].concat(),
+            side_paths,
+            is_per_sample: self.is_per_sample(),
+        })
     }
 
-    fn stage(&self, budget: Budget, auditors: u8) -> Stage {
+    fn stage(&self, samples: u32, budget: Budget, auditors: u8) -> Stage {
         Stage {
             name: self.name.clone(),
-            tasks: self.tasks,
+            tasks: self.tasks(samples),
             edge: self.edge.unwrap_or(Edge::FanIn),
             extras: self
                 .files

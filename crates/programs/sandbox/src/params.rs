@@ -26,6 +26,8 @@ pub const PART_BYTES_MAX: u64 = 32 << 20;
 #[serde(deny_unknown_fields)]
 pub struct SandboxParams {
     pub input: InputSettings,
+    /// Which of the program's attachments is the table of samples, if the job has samples.
+    pub samples: Option<usize>,
     /// One for each stage.
     pub kernels: Vec<KernelParams>,
 }
@@ -43,6 +45,22 @@ pub struct InputSettings {
     /// Whether a file that begins as gzip does is inflated. Binary records may begin so by chance.
     #[serde(default = "yes")]
     pub inflate: bool,
+    /// Whether the files are samples, which share no parts. A stage with a task for each sample implies it.
+    #[serde(default)]
+    pub samples: bool,
+}
+
+impl Default for InputSettings {
+    /// No input at all, as in a sweep of parameters.
+    fn default() -> Self {
+        Self {
+            split: RecordSplit::None,
+            header: Vec::new(),
+            part_bytes: default_part_bytes(),
+            inflate: true,
+            samples: false,
+        }
+    }
 }
 
 fn yes() -> bool {
@@ -54,9 +72,14 @@ fn default_part_bytes() -> u64 {
 }
 
 /// What counts as one record. A part holds whole records.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RecordSplit {
+    None,
+    /// A file is cut anywhere, since one task reads all of its parts.
+    File,
+    #[serde(rename = "fastq-pairs")]
+    FastqPairs,
     Lines,
     RecordBytes(u32),
     Fasta,
@@ -89,6 +112,8 @@ pub struct CommandLine {
     pub arguments: Vec<String>,
     /// The path at which it finds each side input.
     pub side_paths: Vec<String>,
+    /// Whether each task stands for the sample of its own number, whose fields then fill in the arguments.
+    pub is_per_sample: bool,
 }
 
 /// Where a stage's seal is. Its functions are named after the kernel's.
@@ -160,6 +185,9 @@ impl SandboxParams {
         };
         if params.kernels.len() != pipeline.stages.len() || !params.kernels.iter().all(is_attached) {
             return Err("each stage needs its modules and side inputs".into());
+        }
+        if params.samples.is_some_and(|table| table >= attachments.len()) {
+            return Err("the table of samples is not attached".into());
         }
         params.kernels.iter().try_for_each(|kernel| kernel.check(attachments))?;
         if !pipeline

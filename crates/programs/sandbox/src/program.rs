@@ -2,8 +2,8 @@
 
 use std::{
     collections::BTreeMap,
-    io, slice,
-    sync::{Arc, Mutex, mpsc},
+    io,
+    sync::{Arc, Mutex, OnceLock, mpsc},
 };
 
 use assay_commitment::Piece;
@@ -25,7 +25,8 @@ use crate::{
     log::{GuestLog, LogHandler},
     memory::GuestMemoryLimit,
     params::{EntryPoint, KernelParams, NAME, SandboxParams, VERSION},
-    streams::{Inputs, Outputs, total_bytes},
+    samples::{LABEL_BYTES, SampleTable},
+    streams::{Inputs, Outputs, Tail, total_bytes},
     wasi::{self, Process},
 };
 
@@ -68,6 +69,7 @@ impl Sandbox {
             params: Arc::new(params),
             pipeline: Arc::new(pipeline.clone()),
             attachments: attachments.into(),
+            samples: Arc::default(),
             preemptor: None,
         })
     }
@@ -114,6 +116,8 @@ pub struct LoadedPipeline {
     params: Arc<SandboxParams>,
     pub pipeline: Arc<Pipeline>,
     attachments: Arc<[Piece]>,
+    /// Read when it is first needed.
+    samples: Arc<OnceLock<Arc<SampleTable>>>,
     /// `None` where nothing else wants the core, as in a reference run.
     preemptor: Option<Arc<dyn Preemptor>>,
 }
@@ -137,8 +141,15 @@ impl LoadedPipeline {
     }
 
     /// A stage's side inputs, each as the pieces that it is cut into.
-    fn sides(&self, stage: u8) -> impl Iterator<Item = &[Piece]> {
-        self.kernel(stage).sides.iter().map(|side| &self.attachments[side.clone()])
+    fn sides(&self, stage: u8) -> impl Iterator<Item = impl Iterator<Item = Tail>> {
+        self.kernel(stage).sides.iter().map(|side| self.attachments[side.clone()].iter().map(Tail::whole))
+    }
+
+    fn samples(&self) -> Result<Option<Arc<SampleTable>>, Fault> {
+        if let (Some(table), None) = (self.params.samples, self.samples.get()) {
+            _ = self.samples.set(Arc::new(SampleTable::decode(&self.attachments[table])?));
+        }
+        Ok(self.samples.get().cloned())
     }
 
     pub fn compile(&self, entry: &EntryPoint) -> Result<Arc<CompiledModule>, Fault> {
@@ -168,7 +179,7 @@ impl LoadedPipeline {
         let role = GuestRole::Kernel(Outputs::new(self.pipeline.pieces(task), bytes_max, to_sink));
         let (module, arguments) = (&*self.compile(entry)?, self.arguments(task, inputs.len()));
         let guest = Guest { module, function: &entry.function, arguments, fuel: kernel.fuel };
-        let host = self.host(entry, (task, arguments), inputs, role, workspace.memory_bytes);
+        let host = self.host(entry, (task, arguments), inputs, role, workspace.memory_bytes)?;
         let finished = guest.run_kernel(host, batches, output).map_err(|fault| match fault {
             Fault::Rejected(why) if why.contains(OUT_OF_FUEL) => Fault::Rejected(format!(
                 "{why}. Raise `fuel`, or give a task less than its {} bytes of input, with more `tasks` and smaller `part_bytes`",
@@ -189,27 +200,35 @@ impl LoadedPipeline {
     pub fn host(
         &self,
         entry: &EntryPoint,
-        (task, (index, tasks, ..)): (TaskId, (u32, u32, u32, u32)),
+        (task, (index, tasks, own_inputs, _)): (TaskId, (u32, u32, u32, u32)),
         inputs: &[Piece],
         role: GuestRole,
         machine_bytes: usize,
-    ) -> HostState {
+    ) -> Result<HostState, Fault> {
         let kernel = self.kernel(task.stage);
         let command = kernel.command.as_ref().filter(|_| entry.function == wasi::START);
         let name = if command.is_some() { &kernel.function } else { &entry.function };
-        HostState {
+        let samples = self.samples()?;
+        // A seal reads the task's output as further inputs, which have no labels.
+        let has_labels = samples.is_some() && task.stage == self.pipeline.input_stage();
+        let (labelled, plain) = inputs.split_at(if has_labels { own_inputs as usize } else { 0 });
+        let past_label = |part: &Piece| Tail { piece: part.clone(), skipped: LABEL_BYTES as u64 };
+        let tails: Vec<_> = labelled.iter().map(past_label).chain(plain.iter().map(Tail::whole)).collect();
+        Ok(HostState {
             memory: None,
             memory_limit: GuestMemoryLimit { job: entry.memory_bytes, machine: machine_bytes },
             params: kernel.params.clone(),
             output_count: self.pipeline.pieces(task),
-            inputs: Inputs::new("input", inputs.iter().map(slice::from_ref)),
+            inputs: Inputs::new("input", tails.iter().map(|tail| [tail.clone()])),
             sides: Inputs::new("side input", self.sides(task.stage)),
-            process: Process::new(command.cloned(), (index, tasks), inputs),
+            process: Process::new(command.cloned(), (index, tasks), samples.as_deref(), tails),
+            samples,
+            labelled: labelled.into(),
             log: GuestLog::new(self.sandbox.author.as_ref(), || format!("{name} {}", task.index)),
             role,
             interrupts: Interrupts::new(self.preemptor.clone()),
             next_check_at_fuel: u64::MAX,
-        }
+        })
     }
 
     /// The `task`, `tasks`, `inputs` and `consumers` of a function that is given so many inputs.
@@ -231,7 +250,8 @@ impl Program for LoadedPipeline {
         if cutting.share.index > 0 {
             return Ok(files.iter().map(InputSummary::unread).collect());
         }
-        cut::cut(&self.params.input, files, &mut in_order(emit))
+        let samples = self.samples().map_err(|fault| CutError::Emit(io::Error::other(fault)))?;
+        cut::cut(&self.params.input, samples.as_deref(), files, &mut in_order(emit))
     }
 
     fn run(

@@ -7,10 +7,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex},
 };
 
 use assay_commitment::{Extent, Piece};
@@ -89,15 +86,19 @@ impl<'a> LocalRun<'a> {
     /// Cuts the input.
     pub fn start(
         catalog: &dyn Catalog,
-        UserPipeline { draft, attachments, part_bytes, .. }: &UserPipeline,
+        user @ UserPipeline { draft, attachments, part_bytes, .. }: &UserPipeline,
         files: &[InputFile],
         folder: &'a Path,
     ) -> Result<Self, ReferenceError> {
         // A user's input is cut on one thread, so its parts come in order.
-        let (disk, parts) = (PieceFolder(folder), AtomicU32::new(0));
-        let keep = |_, part| fs::write(disk.part(parts.fetch_add(1, Relaxed)), part);
+        let (disk, sizes) = (PieceFolder(folder), Mutex::new(Vec::new()));
+        let keep = |_, part: Vec<u8>| {
+            let mut sizes = sizes.lock().unwrap();
+            sizes.push(part.len() as u64);
+            fs::write(disk.part(sizes.len() as u32 - 1), part)
+        };
         catalog.load(draft, attachments)?.cut(files, &CutOptions::new(*part_bytes), &keep)?;
-        let pipeline = Pipeline { parts: parts.into_inner(), ..draft.clone() };
+        let pipeline = user.with_parts(&sizes.into_inner().unwrap());
         pipeline.validate()?;
         Ok(Self { program: catalog.load(&pipeline, attachments)?, pipeline, disk })
     }

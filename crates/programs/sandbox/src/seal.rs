@@ -189,7 +189,7 @@ impl SealCalls<'_> {
             Fault::Rejected(why) => Fault::Rejected(format!("in {}, {why}", entry.function)),
             local => local,
         };
-        let mut host = modules.host(&entry, (task, arguments), pieces, role, usize::MAX);
+        let mut host = modules.host(&entry, (task, arguments), pieces, role, usize::MAX)?;
         if function == SealFunction::Implies {
             // A part's tally is saved during the upload, and must not depend on what may change before submission.
             host.output_count = 0;

@@ -40,7 +40,9 @@ pub fn self_test_job() -> SelfTestJob {
             part_bytes: PART_BYTES,
             header: Vec::new(),
             inflate: false,
+            samples: false,
         },
+        samples: None,
         kernels: vec![kernel(FUEL), kernel(FUEL - 1)],
     };
     let stage = |name: &str, extras| Stage {
@@ -54,7 +56,7 @@ pub fn self_test_job() -> SelfTestJob {
     };
     let stages = vec![stage("fed", Vec::new()), stage("starved", vec![Extra::File("never".into())])];
     let program = params.program(vec![module.name()]);
-    let pipeline = Pipeline { program, parts: 1, stages, risk: Risk::default() };
+    let pipeline = Pipeline { program, parts: 1, input_ends: Vec::new(), stages, risk: Risk::default() };
     let part = Piece::from_bytes((0..PART_BYTES).map(|at| (at % 251) as u8).collect::<Vec<_>>());
     SelfTestJob { pipeline, module, part }
 }

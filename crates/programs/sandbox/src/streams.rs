@@ -26,14 +26,31 @@ pub struct Inputs {
 /// Pieces that are read as one: an input is a single piece, and a large side input or a standard input is many.
 struct Stream {
     /// Each with the offset at which it begins. None is empty.
-    pieces: Vec<(u64, Piece)>,
+    pieces: Vec<(u64, Tail)>,
     bytes: u64,
     /// Where the last read ended.
     offset: u64,
 }
 
+/// What a module sees of a piece: all of it, or what follows a part's label.
+#[derive(Clone)]
+pub struct Tail {
+    pub piece: Piece,
+    pub skipped: u64,
+}
+
+impl Tail {
+    pub fn whole(piece: &Piece) -> Self {
+        Self { piece: piece.clone(), skipped: 0 }
+    }
+
+    fn bytes(&self) -> u64 {
+        self.piece.name().bytes.saturating_sub(self.skipped)
+    }
+}
+
 impl Inputs {
-    pub fn new<'a>(noun: &'static str, streams: impl Iterator<Item = &'a [Piece]>) -> Self {
+    pub fn new(noun: &'static str, streams: impl Iterator<Item = impl IntoIterator<Item = Tail>>) -> Self {
         Self { noun, streams: streams.map(Stream::new).collect(), open: None }
     }
 
@@ -90,11 +107,12 @@ impl Inputs {
 }
 
 impl Stream {
-    fn new(pieces: &[Piece]) -> Self {
+    fn new(tails: impl IntoIterator<Item = Tail>) -> Self {
         let mut stream = Self { pieces: Vec::new(), bytes: 0, offset: 0 };
-        for piece in pieces.iter().filter(|piece| piece.name().bytes > 0) {
-            stream.pieces.push((stream.bytes, piece.clone()));
-            stream.bytes += piece.name().bytes;
+        for tail in tails.into_iter().filter(|tail| tail.bytes() > 0) {
+            let start = stream.bytes;
+            stream.bytes += tail.bytes();
+            stream.pieces.push((start, tail));
         }
         stream
     }
@@ -106,8 +124,8 @@ impl Stream {
 
     /// Reads the piece in which `offset` lies.
     fn reader(&self) -> PieceReader {
-        let (start, piece) = &self.pieces[self.begun_by(self.offset) - 1];
-        piece.reader_at(self.offset - start)
+        let (start, Tail { piece, skipped }) = &self.pieces[self.begun_by(self.offset) - 1];
+        piece.reader_at(skipped + self.offset - start)
     }
 }
 

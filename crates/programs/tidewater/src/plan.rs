@@ -266,5 +266,5 @@ fn assemble(program: ProgramRef, risk: Risk, widths: [u32; 3], part_sizes: &[u64
     }
     let result = vec![Extra::File(SPECTRUM_FILE.into()), Extra::File(SUMMARY_FILE.into()), Extra::Root];
     stages.push(stage("summarize", 1, Edge::FanIn, result, SUMMARY_BYTES_MAX, ProofMethod::NotaryRun));
-    Pipeline { program, parts, stages, risk }
+    Pipeline { program, parts, input_ends: Vec::new(), stages, risk }
 }

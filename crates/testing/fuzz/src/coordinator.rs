@@ -406,7 +406,7 @@ pub fn pipeline(choice: u8) -> Pipeline {
             stages.map(|stage| Stage { output_bytes_max: u64::MAX, ..stage }).into()
         }
     };
-    Pipeline { program, parts: 2, stages, risk: Risk::default() }
+    Pipeline { program, parts: 2, input_ends: Vec::new(), stages, risk: Risk::default() }
 }
 
 /// Enrols the workers, each with an account of its own, and submits the job.

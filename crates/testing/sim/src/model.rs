@@ -177,6 +177,7 @@ impl JobModel {
                 attachments: modules,
             },
             parts: self.parts,
+            input_ends: Vec::new(),
             stages: self.stages.iter().map(stage).collect(),
             risk: Risk::default(),
         }

@@ -57,7 +57,7 @@ fn pipeline(first: ProofMethod, last: ProofMethod) -> Pipeline {
         seals: Vec::new(),
     };
     let stages = vec![stage(Edge::FanIn, vec![], first), stage(Edge::AllToAll, vec![Extra::Root], last)];
-    Pipeline { program, parts: 0, stages, risk: Risk::default() }
+    Pipeline { program, parts: 0, input_ends: Vec::new(), stages, risk: Risk::default() }
 }
 
 /// A chain of stages, given as each one's width, edge and proof method. Only the last writes a result.

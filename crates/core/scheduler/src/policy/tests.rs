@@ -79,7 +79,7 @@ fn pipeline(width: u32, proof_methods: [ProofMethod; 3]) -> Pipeline {
     let (name, params) = ("test".into(), String::new());
     let program = ProgramRef { name, version: 1, params, attachments: Vec::new(), seals: Vec::new() };
     let stages = shapes.into_iter().zip(proof_methods).map(stage).collect();
-    Pipeline { program, parts: width, stages, risk: Risk::default() }
+    Pipeline { program, parts: width, input_ends: Vec::new(), stages, risk: Risk::default() }
 }
 
 fn upload(pipeline: &Pipeline) -> Upload {

@@ -29,6 +29,7 @@ mod outages;
 mod pipelines;
 mod prefetch;
 mod public;
+mod samples;
 mod scientist;
 mod screen;
 mod self_update;

@@ -1,16 +1,20 @@
 //! `assay pipeline`, and `--pipeline` for `assay job submit` and `assay reference`.
 
-use std::{num::NonZero, path::PathBuf, thread};
+use std::{
+    num::NonZero,
+    path::{Path, PathBuf},
+    thread,
+};
 
 use anyhow::bail;
 use assay_dataflow::{Capacity, Pipeline, ProofMethod, Risk, Stage};
-use assay_sandbox::{Sandbox, SealFlaw, StageReport, UserPipeline};
+use assay_sandbox::{SampleSheet, Samples, Sandbox, SealFlaw, StageReport, UserPipeline};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use serde_json::json;
 
 use super::{UsageError, output::Printer, templates::NewArgs};
-use crate::LocalFile;
+use crate::InputSource;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -25,9 +29,10 @@ pub struct CheckArgs {
     /// The file that describes the pipeline's stages
     #[arg(value_name = "FILE.toml")]
     pipeline: PathBuf,
-    /// A small sample of its input
-    #[arg(required = true)]
+    /// A small input for it
     files: Vec<PathBuf>,
+    #[command(flatten)]
+    sheet: SheetArgs,
     /// How many false outputs to make up for each sealed stage
     #[arg(long, value_name = "N", default_value_t = 1000)]
     mutations: u32,
@@ -49,10 +54,12 @@ impl Command {
 
 impl CheckArgs {
     fn run(self) -> anyhow::Result<()> {
-        let Self { pipeline, files, mutations, seed, output } = self;
-        let user = UserPipeline::read(&pipeline, Risk::default())?;
-        let open = |path: &PathBuf| Ok(LocalFile::inspect(path)?.counted(&ProgressBar::hidden()));
-        let files = files.iter().map(open).collect::<anyhow::Result<Vec<_>>>()?;
+        let Self { pipeline, files, sheet, mutations, seed, output } = self;
+        let given = sheet.or_files(&files)?;
+        let input = InputSource::inspect(&given.names)?;
+        let user = read(&pipeline, Risk::default(), &given, &input)?;
+        let InputSource::Files(files) = input else { bail!("the check reads only local files and pipes") };
+        let files: Vec<_> = files.iter().map(|file| file.counted(&ProgressBar::hidden())).collect();
         let threads = thread::available_parallelism().map_or(1, NonZero::get);
         let stages = assay_sandbox::check(&verbose_sandbox(), &user, &files, (mutations, seed), threads)?;
         let flaw = stages.iter().find_map(|stage| Some((&stage.stage, stage.flaw.as_ref()?)));
@@ -135,8 +142,53 @@ pub(super) struct PipelineFile {
 }
 
 impl PipelineFile {
-    pub fn read(&self, risk: Risk) -> anyhow::Result<Option<UserPipeline>> {
-        Ok(self.pipeline.as_ref().map(|path| UserPipeline::read(path, risk)).transpose()?)
+    /// `input` must be what [`GivenInput::names`] stand for.
+    pub fn read(
+        &self,
+        risk: Risk,
+        given: &GivenInput,
+        input: &InputSource,
+    ) -> anyhow::Result<Option<UserPipeline>> {
+        match &self.pipeline {
+            Some(path) => read(path, risk, given, input).map(Some),
+            None => Ok(None),
+        }
+    }
+}
+
+/// A job's files as the command line has them: by name, or in a sample sheet.
+pub(super) struct GivenInput {
+    pub names: Vec<PathBuf>,
+    sheet: Option<SampleSheet>,
+}
+
+#[derive(clap::Args)]
+pub(super) struct SheetArgs {
+    /// For a pipeline, in place of FILES: a table of samples, with the columns sample, file and perhaps mate. See docs/pipelines.md
+    #[arg(long, value_name = "SHEET", requires = "pipeline", conflicts_with = "files")]
+    samples: Option<PathBuf>,
+}
+
+impl SheetArgs {
+    pub fn or_files(&self, files: &[PathBuf]) -> anyhow::Result<GivenInput> {
+        let sheet = self.samples.as_deref().map(SampleSheet::read).transpose()?;
+        Ok(GivenInput { names: sheet.as_ref().map_or_else(|| files.into(), SampleSheet::files), sheet })
+    }
+}
+
+fn read(path: &Path, risk: Risk, given: &GivenInput, input: &InputSource) -> anyhow::Result<UserPipeline> {
+    let names = input.names();
+    let user = UserPipeline::read_for(
+        path,
+        risk,
+        given.sheet.as_ref().map_or(Samples::Files(&names), Samples::Sheet),
+    )?;
+    match (user.has_input, names.is_empty()) {
+        (true, true) => bail!(UsageError(format!("{} reads input; give it some files", path.display()))),
+        (false, false) => {
+            bail!(UsageError(format!("{} has no `input`, so it takes no files", path.display())))
+        }
+        _ => Ok(user),
     }
 }
 

@@ -18,7 +18,7 @@ use super::{
     connect::GridKeyArgs,
     job::selection,
     output::{Printer, bytes_bar},
-    pipeline::{PipelineFile, verbose_sandbox},
+    pipeline::{PipelineFile, SheetArgs, verbose_sandbox},
     show,
     submit::KmerArgs,
 };
@@ -158,7 +158,7 @@ fn export(format: ExportFormat, dir: PathBuf, memory: ByteSize) -> anyhow::Resul
 #[derive(clap::Args)]
 pub struct Reference {
     /// FASTA or FASTQ, compressed or not, or a pipeline's input: files, pipes, - or @LIST
-    #[arg(required = true)]
+    #[arg(required_unless_present = "pipeline")]
     files: Vec<PathBuf>,
     /// A new or empty folder for the result
     #[arg(long, value_name = "DIR")]
@@ -167,6 +167,8 @@ pub struct Reference {
     kmer_args: KmerArgs,
     #[command(flatten)]
     pipeline: PipelineFile,
+    #[command(flatten)]
+    sheet: SheetArgs,
     /// How many threads to use [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
@@ -179,8 +181,10 @@ pub struct Reference {
 
 impl Reference {
     pub(super) fn run(self) -> anyhow::Result<()> {
-        let (params, user) = (self.kmer_args.params()?, self.pipeline.read(Risk::default())?);
-        let InputSource::Files(files) = InputSource::inspect(&self.files)? else {
+        let (params, given) = (self.kmer_args.params()?, self.sheet.or_files(&self.files)?);
+        let input = InputSource::inspect(&given.names)?;
+        let user = self.pipeline.read(Risk::default(), &given, &input)?;
+        let InputSource::Files(files) = input else {
             bail!("the reference reads only local files and pipes, as in <(aws s3 cp s3://BUCKET/KEY -)");
         };
         let bar = bytes_bar("reading");

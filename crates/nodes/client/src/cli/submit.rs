@@ -18,7 +18,7 @@ use super::{
     connect::GridArgs,
     job,
     output::{Printer, bytes_bar, interruptible},
-    pipeline::{self, PipelineFile, RiskArgs},
+    pipeline::{self, PipelineFile, RiskArgs, SheetArgs},
     show,
 };
 use crate::{
@@ -41,7 +41,7 @@ const WIDTHS: &str =
 #[derive(clap::Args)]
 #[command(mut_arg("pipeline", |arg| arg.conflicts_with_all(["mappers", "reducers", "graph_tasks"])))]
 pub struct Submit {
-    #[arg(required = true, help = FILES_HELP)]
+    #[arg(required_unless_present = "pipeline", help = FILES_HELP)]
     files: Vec<PathBuf>,
     /// What to call the job. Other users see it, and so do the volunteers who work on it
     #[arg(long, value_name = "TEXT", value_parser = parse_name)]
@@ -53,6 +53,8 @@ pub struct Submit {
     kmer_args: KmerArgs,
     #[command(flatten)]
     pipeline: PipelineFile,
+    #[command(flatten)]
+    sheet: SheetArgs,
     #[command(flatten)]
     risk_args: RiskArgs,
     /// Any text. Submitting again with the same key resumes the upload, and never makes a second job
@@ -111,12 +113,14 @@ impl Submit {
         output: Printer,
         catalog: &dyn Catalog,
     ) -> anyhow::Result<()> {
-        let (kmer_args, user) = (self.kmer_planner()?, self.pipeline.read(self.risk_args.risk()?)?);
-        let results = InputSource::names_a_result(&self.files).then(tempfile::tempdir).transpose()?;
+        let (kmer_args, risk) = (self.kmer_planner()?, self.risk_args.risk()?);
+        let given = self.sheet.or_files(&self.files)?;
+        let results = InputSource::names_a_result(&given.names).then(tempfile::tempdir).transpose()?;
         let input = match &results {
-            Some(folder) => fetch_results(grid, &self.files, folder.path()).await?,
-            None => InputSource::inspect(&self.files)?,
+            Some(folder) => fetch_results(grid, &given.names, folder.path()).await?,
+            None => InputSource::inspect(&given.names)?,
         };
+        let user = self.pipeline.read(risk, &given, &input)?;
         let client = grid.connect()?;
         let plan: Box<dyn JobPlanner> = match user {
             Some(user) => {

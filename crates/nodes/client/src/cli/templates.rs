@@ -15,6 +15,8 @@ type Files = &'static [(&'static str, &'static [u8])];
 
 const SDK: Files = embedded!("sdk": "rust/Cargo.toml", "rust/src/lib.rs", "c/assay.h");
 const BARCODES: Files = embedded!("sdk/rust/template": "pipeline.toml", "barcodes.txt", "Cargo.toml", ".cargo/config.toml", "src/lib.rs");
+const DISTANCES: Files = embedded!("examples/distances": "README.md", "pipeline.toml", "distances.wasm", "Cargo.toml",
+    ".cargo/config.toml", "src/lib.rs", "src/sketches.rs", "src/pairs.rs");
 
 #[derive(clap::Args)]
 pub struct NewArgs {
@@ -29,6 +31,8 @@ pub struct NewArgs {
 enum Template {
     /// A small sealed pipeline in Rust, to change into your own
     Barcodes,
+    /// Distances between all samples of FASTQ or FASTA. It is ready to run, and needs no compiler
+    Distances,
 }
 
 impl NewArgs {
@@ -42,6 +46,9 @@ impl NewArgs {
                 "rustup target add wasm32-unknown-unknown\n    cargo build --release\n    \
                  assay pipeline check pipeline.toml READS.fq",
             ),
+            Template::Distances => {
+                (DISTANCES, "assay job submit --pipeline pipeline.toml --samples SHEET.tsv")
+            }
         };
         let sdk = SDK.iter().map(|&(path, bytes)| (self.dir.join("sdk").join(path), bytes));
         for (path, bytes) in files.iter().map(|&(path, bytes)| (self.dir.join(path), bytes)).chain(sdk) {

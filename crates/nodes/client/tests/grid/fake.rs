@@ -243,7 +243,7 @@ impl JobPlanner for Verbatim {
             attachments: vec![],
             seals: Vec::new(),
         };
-        Pipeline { program, parts: 0, stages: vec![stage], risk: Default::default() }
+        Pipeline { program, parts: 0, input_ends: Vec::new(), stages: vec![stage], risk: Default::default() }
     }
 
     fn cutting(&self, _: &Pipeline, _: &[InputSample]) -> CutOptions {

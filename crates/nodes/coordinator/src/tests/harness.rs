@@ -155,7 +155,13 @@ impl Grid {
             attachments: vec![],
             seals: Vec::new(),
         };
-        let pipeline = Pipeline { program, parts: tasks, stages: vec![stage], risk: Risk::default() };
+        let pipeline = Pipeline {
+            program,
+            parts: tasks,
+            input_ends: Vec::new(),
+            stages: vec![stage],
+            risk: Risk::default(),
+        };
         let (draft, fingerprint) = (Arc::new(pipeline.clone()), Hash::of(b""));
         self.commit(Command::Open(
             Upload {

@@ -56,6 +56,7 @@ fn pipeline() -> Pipeline {
             seals: Vec::new(),
         },
         parts: 2000,
+        input_ends: Vec::new(),
         risk: Risk::default(),
         stages: vec![
             stage("count", 2000, Edge::FanIn, ProofMethod::NextSeal, vec![]),

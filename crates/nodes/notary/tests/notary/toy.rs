@@ -52,7 +52,7 @@ pub fn pipeline(parts: u32) -> Pipeline {
         attachments: vec![],
         seals: Vec::new(),
     };
-    Pipeline { program, parts, stages, risk: Risk::default() }
+    Pipeline { program, parts, input_ends: Vec::new(), stages, risk: Risk::default() }
 }
 
 /// Changes an output before it is committed.

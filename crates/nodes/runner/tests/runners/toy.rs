@@ -42,6 +42,7 @@ pub fn pipeline() -> Arc<Pipeline> {
             seals: Vec::new(),
         },
         parts: MAPPERS,
+        input_ends: Vec::new(),
         stages: vec![
             stage("deal", MAPPERS, Edge::FanIn, Vec::new()),
             stage("collect", REDUCERS, Edge::AllToAll, vec![Extra::File("hand-{}".into())]),

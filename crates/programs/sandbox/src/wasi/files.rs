@@ -11,10 +11,12 @@
 
 use std::{iter, sync::Arc};
 
-use assay_commitment::Piece;
-
 use super::Errno;
-use crate::{params::CommandLine, streams::Inputs};
+use crate::{
+    params::CommandLine,
+    samples::SampleTable,
+    streams::{Inputs, Tail},
+};
 
 const OPEN_FILES_MAX: usize = 1024;
 
@@ -49,9 +51,19 @@ pub enum Source {
 
 impl Process {
     /// For task number `task` of `tasks`. A kernel that is not a command has no arguments, and its side inputs no paths.
-    pub fn new(command: Option<Arc<CommandLine>>, (task, tasks): (u32, u32), inputs: &[Piece]) -> Self {
-        let fill_in =
-            |it: &String| it.replace("{task}", &task.to_string()).replace("{tasks}", &tasks.to_string());
+    pub fn new(
+        command: Option<Arc<CommandLine>>,
+        (task, tasks): (u32, u32),
+        samples: Option<&SampleTable>,
+        inputs: Vec<Tail>,
+    ) -> Self {
+        let samples = samples.filter(|_| command.as_ref().is_some_and(|command| command.is_per_sample));
+        let value = |name: &str| match name {
+            "task" => Some(task.to_string()),
+            "tasks" => Some(tasks.to_string()),
+            column => samples?.field(task, column.as_bytes()).map(String::from),
+        };
+        let fill_in = |argument: &String| fill_in(argument, value);
         let at_start = [Source::Inputs, Source::Output(0), Source::Log, Source::Root];
         Self {
             arguments: command.iter().flat_map(|command| &command.arguments).map(fill_in).collect(),
@@ -123,6 +135,17 @@ impl Source {
             Self::Output(output) => 2 << 32 | u64::from(output),
         }
     }
+}
+
+/// Replaces each `{name}` that has a value. What is put in is not searched again, or a few short fields could fill the memory.
+fn fill_in(argument: &str, value: impl Fn(&str) -> Option<String>) -> String {
+    let mut pieces = argument.split('{');
+    let mut filled = pieces.next().unwrap_or_default().to_owned();
+    for piece in pieces {
+        let replaced = piece.split_once('}').and_then(|(name, rest)| Some(value(name)? + rest));
+        filled += &replaced.unwrap_or_else(|| format!("{{{piece}"));
+    }
+    filled
 }
 
 /// The working folder is the root, so `/a/b`, `./a/b` and `a/b` are one path.

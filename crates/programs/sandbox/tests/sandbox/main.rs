@@ -5,6 +5,7 @@ mod cutting;
 mod hostile;
 mod reference;
 mod refusals;
+mod samples;
 mod seals;
 
 use std::{fs, path::PathBuf, sync::Arc};

@@ -66,7 +66,13 @@ pub(super) fn pipeline(tasks: u32) -> Pipeline {
         attachments: Vec::new(),
         seals: Vec::new(),
     };
-    Pipeline { program, parts: 0, stages: widths.map(stage).collect(), risk: Risk::default() }
+    Pipeline {
+        program,
+        parts: 0,
+        input_ends: Vec::new(),
+        stages: widths.map(stage).collect(),
+        risk: Risk::default(),
+    }
 }
 
 pub(super) fn reference_root() -> Hash {

@@ -1,0 +1,141 @@
+//! Which files are which sample: from a sample sheet, or else from the files' names.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+};
+
+use super::{NAME, Sample, SampleTable};
+use crate::PipelineFileError;
+
+/// The second name of each is the one in nf-core's sheets.
+const FILE: [&str; 2] = ["file", "fastq_1"];
+const MATE: [&str; 2] = ["mate", "fastq_2"];
+const COMPRESSIONS: [&str; 5] = ["gz", "bgz", "zst", "xz", "bz2"];
+
+/// A job's samples, each with its fields and its files.
+#[derive(Clone)]
+pub struct SampleSheet {
+    columns: Vec<String>,
+    entries: Vec<Entry>,
+    /// The line of the first row that has a file and no mate.
+    pub(crate) unpaired_line: Option<u64>,
+}
+
+#[derive(Clone)]
+struct Entry {
+    fields: Vec<String>,
+    files: Vec<PathBuf>,
+}
+
+/// What a submitter has said of a job's samples.
+#[derive(Clone, Copy)]
+pub enum Samples<'a> {
+    /// The job's files are [the sheet's](SampleSheet::files).
+    Sheet(&'a SampleSheet),
+    /// Only the names of its files. If the pipeline has samples, each file or pair of files is one.
+    Files(&'a [String]),
+}
+
+impl SampleSheet {
+    /// Reads a table with a header, whose fields are separated by tabs or else by commas. Rows with one name are one
+    /// sample, such as one that was sequenced in several lanes.
+    pub fn read(path: &Path) -> Result<Self, PipelineFileError> {
+        let refuse = |cause: String| PipelineFileError { place: path.display().to_string(), cause };
+        let text = fs::read_to_string(path).map_err(|error| refuse(error.to_string()))?;
+        let has_tabs = text.lines().next().is_some_and(|header| header.contains('\t'));
+        let mut reader = csv::ReaderBuilder::new()
+            .delimiter(if has_tabs { b'\t' } else { b',' })
+            .trim(csv::Trim::All)
+            .from_reader(text.as_bytes());
+        let header = reader.headers().map_err(|error| refuse(error.to_string()))?.clone();
+        let find = |names: &[&str]| header.iter().position(|column| names.contains(&column));
+        let no_name = || refuse(format!("its first line must name the columns, of which one is \"{NAME}\""));
+        let (name, paths) = (find(&[NAME]).ok_or_else(no_name)?, [find(&FILE), find(&MATE)]);
+        let others = (0..header.len()).filter(|&at| at != name && !paths.contains(&Some(at)));
+        let kept: Vec<_> = std::iter::once(name).chain(others).collect();
+        let fields_of =
+            |row: &csv::StringRecord| kept.iter().map(|&at| row[at].to_owned()).collect::<Vec<_>>();
+
+        let mut sheet = Self { columns: fields_of(&header), entries: Vec::new(), unpaired_line: None };
+        let mut places = BTreeMap::new();
+        for row in reader.records() {
+            let row = row.map_err(|error| refuse(error.to_string()))?;
+            let (line, fields) = (row.position().map_or(0, csv::Position::line), fields_of(&row));
+            let refuse = |cause: &str| PipelineFileError {
+                place: format!("{}:{line}", path.display()),
+                cause: cause.into(),
+            };
+            let [file, mate] = paths.map(|at| Some(&row[at?]).filter(|file| !file.is_empty()));
+            if row[name].is_empty() || fields.iter().any(|field| field.contains(char::is_control)) {
+                return Err(refuse("a sample needs a name, and its fields cannot have tabs or line ends"));
+            }
+            if file.is_none() && paths != [None; 2] {
+                return Err(refuse("it names no file"));
+            }
+            if file.is_some() && mate.is_none() {
+                sheet.unpaired_line.get_or_insert(line);
+            }
+            let place = *places.entry(row[name].to_owned()).or_insert(sheet.entries.len());
+            match sheet.entries.get(place) {
+                None => sheet.entries.push(Entry { fields, files: Vec::new() }),
+                Some(earlier) if earlier.fields == fields => {}
+                Some(_) => return Err(refuse("an earlier row has this sample's name, and other fields")),
+            }
+            sheet.entries[place].files.extend(file.into_iter().chain(mate).map(|file| beside(path, file)));
+        }
+        if sheet.entries.is_empty() { Err(refuse("it has no samples".into())) } else { Ok(sheet) }
+    }
+
+    /// Makes a sample of each file, or of each two.
+    pub(crate) fn of_files(names: &[String], is_paired: bool) -> Result<Self, String> {
+        let (mut entries, mut seen) = (Vec::new(), BTreeMap::new());
+        for files in names.chunks(if is_paired { 2 } else { 1 }) {
+            let name = match files {
+                [first, second] => name_of_pair(stem(first), stem(second)),
+                _ => stem(&files[0]),
+            };
+            if let Some(other) = seen.insert(name, &files[0]) {
+                return Err(format!(
+                    "{other} and {} would both be the sample \"{name}\"; name them with --samples",
+                    files[0]
+                ));
+            }
+            let fields = vec![name.replace(char::is_control, " ")];
+            entries.push(Entry { fields, files: files.iter().map(PathBuf::from).collect() });
+        }
+        Ok(Self { columns: vec![NAME.into()], entries, unpaired_line: None })
+    }
+
+    /// Every file, in the order in which the job must read them.
+    pub fn files(&self) -> Vec<PathBuf> {
+        self.entries.iter().flat_map(|entry| entry.files.clone()).collect()
+    }
+
+    pub(crate) fn table(&self) -> SampleTable {
+        let sample = |entry: &Entry| Sample { fields: entry.fields.clone(), files: entry.files.len() as u32 };
+        SampleTable { columns: self.columns.clone(), samples: self.entries.iter().map(sample).collect() }
+    }
+}
+
+/// A sheet's paths start from its own folder.
+fn beside(sheet: &Path, file: &str) -> PathBuf {
+    if file.contains("://") || file.starts_with("job:") { file.into() } else { sheet.with_file_name(file) }
+}
+
+/// `runs/ann.fq.gz` is `ann`.
+fn stem(path: &str) -> &str {
+    let name = Path::new(path).file_name().and_then(|name| name.to_str()).unwrap_or(path);
+    let name =
+        name.rsplit_once('.').filter(|(_, end)| COMPRESSIONS.contains(end)).map_or(name, |(rest, _)| rest);
+    name.rsplit_once('.').filter(|(rest, _)| !rest.is_empty()).map_or(name, |(rest, _)| rest)
+}
+
+/// `ann_R1_001` and `ann_R2_001` are `ann`.
+fn name_of_pair<'a>(first: &'a str, second: &str) -> &'a str {
+    let differs = first.char_indices().zip(second.chars()).find(|&((_, a), b)| a != b);
+    let shared = &first[..differs.map_or(first.len(), |((at, _), _)| at)];
+    let name = ["_R", ".R", "_", ".", "-"].iter().find_map(|end| shared.strip_suffix(end)).unwrap_or(shared);
+    if name.is_empty() { first } else { name }
+}
