@@ -8,7 +8,7 @@
 - **Result.** A job on 40 honest workers now regenerates 13 outputs where it did 566, and a terabyte 166 where it did 6,109. The `pilot` benchmark takes about half
   the time, but misses its aims of 1.4 and 1.65 times the floor. At full size, simulated, 2 to 6% of the outputs are still made twice.
 - **Status.** Current, in [`policy/speculation`](../crates/core/scheduler/src/policy/speculation.rs). It replaces the timeouts of [scheduler.md](scheduler.md) and the
-  extra replicas of [tail.md](tail.md). [fetching.md](fetching.md) has the readers' and holders' side.
+  extra replicas of [tail.md](tail.md). [fetching.md](fetching.md) has the readers' and holders' side. This rule was later fooled twice more, so [a backstop](backstop.md) now bounds every wait.
 
 ## Background
 A task's output stays on the worker that made it, which is its **holder**. The tasks that need it are its **readers**, and fetch it from the holder. In the k-mer job,
