@@ -48,7 +48,8 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [catching-up](catching-up.md) | When a notary is ready, and when a result is lost. |
 | [withdrawal](withdrawal.md) | A notary with a hung disk, or without its peers. |
 | [slowness](slowness.md) | One rule for slow PCs, stallers and slow senders, and the end of the regeneration storm. |
-| [backstop](backstop.md) | A deadline on every wait that no worker can move, and a search by machine for the next stall. |
+| [backstop](backstop.md) | A deadline on every wait that no worker can move, and the mends of the attacks that called for it. |
+| [stall-search](stall-search.md) | Letting a machine look for the next way to hold up a job, and tests that replayed a seed but could not fail. |
 | [liveness](liveness.md) | One failure detector and one retry budget, in place of five rules for a silent worker. |
 | [sessions](sessions.md) | Coordinators over TLS on port 443, and what an idle worker costs. |
 | [silent-workers](silent-workers.md) | How long to wait for a worker that has missed its heartbeats. |

@@ -29,6 +29,8 @@ pub const IDLE_CORE_PRICE: f64 = 0.1;
 /// A slow holder must stay slow for this share of the job's remaining transfer time before its output is copied. The
 /// longer the time over which a rate is projected, the more evidence it needs.
 pub const EVIDENCE_SHARE: f64 = 0.1;
+/// A holder that is this many times slower than another holder of an output has no say in whether that is copied.
+pub const MINOR_HOLDER_FACTOR: f64 = 16.0;
 /// Links count as full while a stage's bytes flow at this share of their best rate.
 pub const CONGESTED_SHARE: f64 = 0.75;
 /// An account whose work had to be redone is passed over for this many times the delay that it caused, within bounds.

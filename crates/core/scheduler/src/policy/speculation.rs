@@ -22,7 +22,7 @@ use assay_protocol::AttemptKind;
 use super::{audits, estimate, reach, silence};
 use crate::{
     params::{
-        EVIDENCE_SHARE, FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, SPECULATION_BUDGET_MIN,
+        EVIDENCE_SHARE, FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, MINOR_HOLDER_FACTOR, SPECULATION_BUDGET_MIN,
         SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN, WORKER_FAILURES_MAX,
     },
     state::{AttemptState, RateSample, RunnerState, SlotPool, State},
@@ -148,7 +148,10 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
             backlog.unsent_bytes / rate - SPECULATION_MARGIN * estimate::transfers_left_s(state, job);
         is_worth_redoing(state, job, id.stage, (backlog.owed_bytes / rate).min(delay_s), make_s, send_s)
     };
-    reach::serving_holders(state, job, id).all(is_slow)
+    // What is owed is shared out by rate, so a holder that is known to be far slower than another owes too little to be judged.
+    let holders = reach::serving_holders(state, job, id);
+    let best_rate = holders.clone().map(|holder| holder.uplink.rate).fold(0.0, f64::max);
+    holders.filter(|holder| holder.uplink.rate * MINOR_HOLDER_FACTOR >= best_rate).all(is_slow)
 }
 
 /// Whether holders that have been slow for `waited` should now be given up on. A line that pauses for a moment must

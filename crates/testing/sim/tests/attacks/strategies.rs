@@ -84,6 +84,26 @@ fn the_only_connectable_workers_cannot_keep_the_reducers_by_claiming_an_outage()
     assert!(outcome.is_kept && outcome.rescues == 0, "{outcome:?}");
 }
 
+/// Found by the search. What an output owes is shared among its holders by their measured rates. The one that was known to be
+/// slow then owed next to nothing, and so kept the output from being copied away from the other.
+#[test]
+fn a_holder_that_is_known_to_be_slow_does_not_shield_a_second_slow_holder() {
+    let rules = vec![Act::Serve(Readers::All, 12.0).into()];
+    let strategy = Strategy {
+        accounts: 3,
+        keys: 2,
+        cores: 1,
+        line_factor: 0.074,
+        reach: Reach::Open,
+        lucky_in: Some(2),
+        rules,
+    };
+    for seed in 660..700 {
+        let outcome = Trial { scenario: Scenario::Small, seed, strategy: strategy.clone() }.run();
+        assert!(outcome.is_kept && outcome.rescues == 0, "seed {seed}: {outcome:?}");
+    }
+}
+
 /// A user's tally cannot see that a mapper has written its true items in another encoding. The mapper lets that be found
 /// while the reducers compute.
 #[test]
