@@ -7,7 +7,8 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, AcmeUpdate, Admin, FinishedSource, Format, Quota, Retention, SignUp, Submission, Upload,
+    AccountId, AcmeUpdate, Admin, FinishedSource, Format, Publication, Quota, Retention, SignUp, Submission,
+    Upload,
 };
 
 /// Seconds since 1970, by the proposer's clock. For people and for expiry; no result depends on it.
@@ -102,6 +103,8 @@ pub enum Command {
     Activate(Format),
     /// Frees all that the store holds for a job that has ended.
     Delete(JobId),
+    /// Gives a finalized job's result a public page, or with `None` takes it away.
+    SetPublication(JobId, Option<Publication>),
     /// Sets how long results are kept. `None` keeps them until they are deleted.
     SetRetention(Option<Retention>),
     /// Moves the retention clock on, and deletes the results that are due.
@@ -219,6 +222,14 @@ pub enum Refusal {
     /// A job can be deleted only after it has ended.
     #[error("the job is still running; wait for it to end, or cancel it")]
     JobRunning,
+    /// Only a result that exists can be published.
+    #[error("the job has no result to publish: it is not finalized, or it was deleted")]
+    NoResult,
+    /// A published result cannot be deleted.
+    #[error(
+        "the result is published, and may have been cited; to delete it, first run `assay job unpublish`"
+    )]
+    Published,
     /// The submitter has as many jobs and uploads as the quota allows.
     #[error(
         "your quota allows {limit} running jobs and unfinished uploads at a time; `assay quota list` shows them, and \

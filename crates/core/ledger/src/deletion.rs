@@ -64,10 +64,12 @@ impl Retention {
         (self.seconds / 10).clamp(1, Self::PERIOD_S_MAX)
     }
 
-    /// When `job`'s result is due to be deleted, if it has one.
+    /// When `job`'s result is due to be deleted, if it has one that is not published.
     pub fn expiry(self, job: &Job) -> Option<UnixTime> {
         match job.ending {
-            Some(Ending::Finalized { at, .. }) if !job.is_deleted => Some(at.saturating_add(self.seconds)),
+            Some(Ending::Finalized { at, .. }) if !job.is_deleted && job.publication.is_none() => {
+                Some(at.saturating_add(self.seconds))
+            }
             _ => None,
         }
     }
@@ -108,6 +110,7 @@ impl Ledger {
         let job = match self.jobs.get_mut(&id) {
             None => return Outcome::Refused(Refusal::UnknownJob),
             Some(job) if job.ending.is_none() => return Outcome::Refused(Refusal::JobRunning),
+            Some(job) if job.publication.is_some() => return Outcome::Refused(Refusal::Published),
             Some(job) if job.is_deleted => return Outcome::Done,
             Some(job) => Arc::make_mut(job),
         };

@@ -10,7 +10,8 @@ use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, OutputStatus, SealState, Submission, Taint, Task, UnixTime, Upload, task::SignedRuns,
+    AccountId, Contribution, OutputStatus, Publication, SealState, Submission, Taint, Task, UnixTime, Upload,
+    task::SignedRuns,
 };
 
 /// An acknowledged job: its pipeline, the state of each task, and how it ended.
@@ -62,6 +63,12 @@ pub struct Job {
     pub(crate) involvements: OrdSet<(AccountId, TaskId)>,
     /// What each account is credited with if the job finalizes as it stands, so that need not visit them either.
     pub(crate) earnings: OrdMap<AccountId, Earned>,
+    /// How many tasks of each stage each account has produced, or audited when drawn. These earn points.
+    pub(crate) vouching_runs: OrdMap<(AccountId, u8), u64>,
+    /// Who earned points for its result, the most first. Empty until it is finalized, and again once it is deleted.
+    pub contributions: Arc<Vec<Contribution>>,
+    /// Its public page, if it has one.
+    pub publication: Option<Arc<Publication>>,
     /// The client's idempotency key.
     pub(crate) key: String,
     /// How many files its input had. `inputs` keeps only the first once the job has no data.
@@ -240,6 +247,9 @@ impl Job {
                 .collect(),
             involvements: OrdSet::new(),
             earnings: OrdMap::new(),
+            vouching_runs: OrdMap::new(),
+            contributions: Arc::default(),
+            publication: None,
             pipeline: Arc::new(pipeline),
         }
     }
@@ -331,8 +341,12 @@ impl Job {
     }
 
     /// Adds a task's runs to their accounts' earnings, or with `-1` takes them away.
-    pub(crate) fn earn(&mut self, (accounts, bytes): &SignedRuns, sign: i64) {
-        for &account in accounts {
+    pub(crate) fn earn(&mut self, stage: u8, (accounts, bytes): &SignedRuns, sign: i64) {
+        for &(account, vouches) in accounts {
+            if vouches {
+                let runs = self.vouching_runs.entry((account, stage)).or_default();
+                *runs = runs.strict_add_signed(sign);
+            }
             let earned = self.earnings.entry(account).or_default();
             earned.tasks = earned.tasks.strict_add_signed(sign);
             earned.bytes = earned.bytes.wrapping_add(bytes.wrapping_mul(sign as u64));
@@ -341,7 +355,7 @@ impl Job {
 
     /// Frees the tasks of a job that has ended. It keeps its counts and its taints, which take a few kilobytes.
     pub(crate) fn drop_tasks(&mut self) {
-        (self.tasks, self.involvements, self.earnings, self.parts) = Default::default();
+        (self.tasks, self.involvements, self.earnings, self.vouching_runs, self.parts) = Default::default();
         if self.phase == Phase::Failed {
             self.drop_data();
         }
@@ -351,7 +365,7 @@ impl Job {
     /// stored.
     pub(crate) fn drop_data(&mut self) -> u64 {
         self.inputs = Arc::new(self.inputs.iter().take(1).cloned().collect());
-        self.program_files = Arc::default();
+        (self.program_files, self.contributions) = Default::default();
         std::mem::take(&mut self.stored_bytes)
     }
 }

@@ -12,11 +12,13 @@
 mod acme;
 mod command;
 mod conviction;
+mod credit;
 mod deletion;
 mod format;
 mod intake;
 mod job;
 mod members;
+mod publication;
 mod quota;
 mod sign_up;
 mod sources;
@@ -33,11 +35,13 @@ use serde::{Deserialize, Serialize};
 pub use acme::{Acme, AcmeAccount, AcmeUpdate, PublicCertificate};
 pub use command::{Change, Command, Outcome, Refusal, Silence, UnixTime};
 pub use conviction::{CaughtBy, Conviction, Taint};
+pub use credit::Contribution;
 pub use deletion::{IDS_KEPT_MAX, Retention, STATUSES_KEPT_MAX};
 pub use format::Format;
 pub use intake::{Submission, Upload};
 pub use job::{AuditPolicy, Ending, Job, JobProgress, Phase, StageCounts};
 pub use members::{Account, AccountId, Admin, InvitationRecord, Members, Scope, Token};
+pub use publication::Publication;
 pub use quota::{Quota, Usage};
 pub use sign_up::{AccountRequest, AccountRequests, SignUp};
 pub use sources::FinishedSource;
@@ -92,6 +96,7 @@ impl Ledger {
                 Outcome::Done
             }
             Command::Delete(job) => self.delete(job),
+            Command::SetPublication(job, publication) => self.set_publication(job, publication),
             Command::SetRetention(retention) => {
                 self.retention = retention;
                 Outcome::Done
@@ -221,7 +226,8 @@ impl Ledger {
         if job.ending.is_some() {
             let has_result = job.phase == Phase::Finalized;
             if has_result {
-                self.members.credit(&job.earnings);
+                job.contributions = Arc::new(job.count_points());
+                self.members.credit(&job.earnings, &job.contributions);
                 self.quotas.add_result(&job.owner, job.stored_bytes);
             }
             job.drop_tasks();

@@ -6,7 +6,7 @@ use assay_commitment::{Hash, NodeId};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Outcome, Refusal, UnixTime, job::Earned};
+use crate::{Change, Contribution, Outcome, Refusal, UnixTime, job::Earned};
 
 /// Keeps one account from filling the ledger with identities: 10,000 take under a megabyte.
 const WORKERS_PER_INVITATION_MAX: u32 = 10_000;
@@ -29,6 +29,8 @@ pub struct Account {
     pub proven_tasks: u64,
     /// The total size of those outputs.
     pub proven_bytes: u64,
+    /// Its credit: what its work on finalized results was worth. Each [`Contribution`] adds to it.
+    pub points: u64,
     /// The team that its credit also counts for, if any.
     pub team: Option<String>,
     /// Whether the public page leaves out its name.
@@ -309,8 +311,11 @@ impl Members {
         account.suspended_by_operator = false;
     }
 
-    pub(crate) fn credit(&mut self, earnings: &OrdMap<AccountId, Earned>) {
+    pub(crate) fn credit(&mut self, earnings: &OrdMap<AccountId, Earned>, contributions: &[Contribution]) {
         let mut accounts = self.accounts.focus_mut();
+        for contribution in contributions {
+            accounts.index_mut(contribution.account.0 as usize).points += contribution.points;
+        }
         for (id, earned) in earnings {
             let account = accounts.index_mut(id.0 as usize);
             account.proven_tasks += earned.tasks;

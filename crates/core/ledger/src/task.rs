@@ -116,8 +116,8 @@ pub struct Signer {
     pub commitment: Signed<Commitment>,
 }
 
-/// The accounts that signed an output, and its size.
-pub(crate) type SignedRuns = (Vec<AccountId>, u64);
+/// The accounts that signed an output, whether each [vouches](Signer::vouches) for it, and its size.
+pub(crate) type SignedRuns = (Vec<(AccountId, bool)>, u64);
 
 impl Task {
     /// The root of the output, if that is [current](OutputStatus::Current).
@@ -146,7 +146,7 @@ impl Task {
     }
 
     pub(crate) fn runs(&self) -> SignedRuns {
-        let accounts = self.signers.iter().map(|signer| signer.account).collect();
+        let accounts = self.signers.iter().map(|signer| (signer.account, signer.vouches)).collect();
         (accounts, self.output.as_ref().map_or(0, |output| output.bytes))
     }
 

@@ -50,8 +50,8 @@ impl Work<'_> {
             }
         }
         if before != after {
-            self.job.earn(&before, -1);
-            self.job.earn(&after, 1);
+            self.job.earn(id.stage, &before, -1);
+            self.job.earn(id.stage, &after, 1);
         }
         self.changes.push(Change::Task(self.job.id, id));
     }

@@ -152,6 +152,8 @@ pub struct PersistedOutput {
 pub struct Credit {
     /// The account's name.
     pub account: String,
+    /// What those runs were worth. Ranks go by this.
+    pub points: u64,
     /// How many such runs it has made.
     pub tasks: u64,
     /// The total size of their outputs.

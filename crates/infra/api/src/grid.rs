@@ -155,7 +155,9 @@ pub struct Account {
     pub workers: u64,
     /// Whether its workers are refused, after a conviction or by the operator's decision.
     pub suspended: bool,
-    /// Credit: runs whose output went into a finalized result.
+    /// Credit: what its work on finalized results was worth.
+    pub points: u64,
+    /// Its runs whose output went into a finalized result.
     pub tasks: u64,
     /// The total size of those runs' outputs.
     pub bytes: u64,

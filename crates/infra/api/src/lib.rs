@@ -14,6 +14,7 @@ mod grid;
 pub mod notary;
 mod problem;
 mod public;
+mod publication;
 mod receipt;
 mod status;
 mod storage;
@@ -35,6 +36,7 @@ pub use public::{
     ApprovedRequest, Download, NewAccountRequest, PendingRequest, PublicProgress, PublicSummary,
     RankedAccount, RankedTeam, RequestSecret, RequestStatus,
 };
+pub use publication::{Contributor, NewPublication, PublicFile, PublicResult, PublishedAt, ResultLink};
 pub use receipt::{
     BadReceipt, Evidence, RECEIPT_FILE, Receipt, Receipt1, RemainingRisk, SignedReceipt, StageProof,
 };

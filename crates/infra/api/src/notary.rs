@@ -38,6 +38,8 @@ pub const HEALTH_PATH: &str = "/v1/health";
 pub const IMPORT_SIZE_PATH: &str = "/v1/imports/size";
 /// Where a notary reports its [`Traffic`].
 pub const TRAFFIC_PATH: &str = "/v1/traffic";
+/// Below this path, a coordinator that connects with its key finds every route of this API.
+pub const FOR_COORDINATORS_PATH: &str = "/api";
 
 /// Where one part of a job's input is uploaded, or asked after.
 pub fn part_path(job: JobId, piece: PieceRef) -> String {

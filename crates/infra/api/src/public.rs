@@ -7,7 +7,9 @@ use assay_protocol::Project;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// All that the public page shows. It has nothing about any one job, and nothing about convictions or suspensions.
+use crate::ResultLink;
+
+/// All that the public page shows. It has nothing about a job that is not published, and nothing about convictions or suspensions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PublicSummary {
     /// The project's `name`, `description`, `website`, `releases` and `sign_up_open`.
@@ -19,6 +21,8 @@ pub struct PublicSummary {
     pub leaderboard: Vec<RankedAccount>,
     /// The teams with the most credit, best first.
     pub teams: Vec<RankedTeam>,
+    /// The latest published results, newest first.
+    pub results: Vec<ResultLink>,
     /// Empty until the operator says where the releases are.
     pub downloads: Vec<Download>,
 }
@@ -34,7 +38,7 @@ pub struct PublicProgress {
     pub cores_online: u64,
     /// Jobs that have ended with a proven result.
     pub jobs_finalized: u64,
-    /// The credit of all accounts together.
+    /// The runs of all accounts whose output went into a finalized result.
     pub tasks_credited: u64,
     /// Jobs that have been accepted and have not ended.
     pub jobs_running: u64,
@@ -53,7 +57,9 @@ pub struct RankedAccount {
     pub name: Option<String>,
     /// Its team, if any.
     pub team: Option<String>,
-    /// Credit: runs whose output went into a finalized result.
+    /// Credit: what its work on finalized results was worth.
+    pub points: u64,
+    /// Its runs whose output went into a finalized result.
     pub tasks: u64,
 }
 
@@ -67,6 +73,8 @@ pub struct RankedTeam {
     /// How many accounts count for it.
     pub members: u64,
     /// The credit of those accounts together.
+    pub points: u64,
+    /// Their runs whose output went into a finalized result.
     pub tasks: u64,
 }
 

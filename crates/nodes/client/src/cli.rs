@@ -8,6 +8,7 @@ mod connect;
 mod job;
 mod output;
 mod pipeline;
+mod publish;
 mod result;
 mod show;
 mod sign_up;

@@ -136,6 +136,20 @@ impl Client {
         self.call(Method::DELETE, &format!("/v1/jobs/{job}"), Bytes::new(), Duration::ZERO).await
     }
 
+    /// Gives a finalized job's result a public page, or edits that page.
+    pub async fn publish(
+        &self,
+        job: JobId,
+        page: &assay_api::NewPublication,
+    ) -> Result<assay_api::PublishedAt, Error> {
+        self.post(&format!("/v1/jobs/{job}/publication"), page).await
+    }
+
+    /// Takes a result's public page away.
+    pub async fn unpublish(&self, job: JobId) -> Result<(), Error> {
+        self.delete(&format!("/v1/jobs/{job}/publication")).await
+    }
+
     /// Each submitter's limits and usage.
     pub async fn quotas(&self) -> Result<Vec<assay_api::QuotaUsage>, Error> {
         self.get("/v1/quotas").await

@@ -131,9 +131,10 @@ fn credit(ledger: &Ledger, ranking: &Ranking, worker: NodeId) -> Credit {
     let Some(account) = members.account_of(worker).map(|id| members.account(id)) else {
         return Credit::default();
     };
-    let rank = ranking.rank(account.proven_tasks);
+    let rank = ranking.rank(account.points);
     Credit {
         account: account.name.clone(),
+        points: account.points,
         tasks: account.proven_tasks,
         bytes: account.proven_bytes,
         rank,

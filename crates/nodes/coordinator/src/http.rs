@@ -12,6 +12,7 @@ mod grid;
 mod intake;
 mod jobs;
 mod public;
+mod publication;
 mod rate_limit;
 mod report;
 mod sources;
@@ -43,10 +44,11 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-pub(crate) use self::dashboard::History;
+pub(crate) use self::{dashboard::History, jobs::signed_receipt};
 use crate::{
     gateway::Gateway,
     public_cache::PublicCache,
+    published::PublishedResults,
     scrape,
     shared::{Shared, unix_time},
 };
@@ -83,6 +85,7 @@ pub(crate) fn router(
     let router =
         router.fallback(unknown).layer(map_response(as_problem)).layer(describe).with_state(shared.clone());
     let router = router.layer(Extension(gateway)).layer(Extension(public)).layer(Extension(history));
+    let router = router.layer(Extension(Arc::new(PublishedResults::new(shared.clone()))));
     rate_limited(router.merge(scrape::router(shared.clone())), shared)
 }
 
@@ -110,6 +113,7 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(jobs::explanation))
         .routes(routes!(jobs::receipt))
         .routes(routes!(jobs::download))
+        .routes(routes!(publication::publish, publication::unpublish))
         .routes(routes!(grid::health))
         .routes(routes!(grid::cluster))
         .routes(routes!(grid::fleet))
@@ -141,6 +145,10 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
 fn public_routes() -> OpenApiRouter<Arc<Shared>> {
     OpenApiRouter::new()
         .routes(routes!(public::summary))
+        .routes(routes!(publication::page))
+        .routes(routes!(publication::receipt))
+        .routes(routes!(publication::archive))
+        .routes(routes!(publication::file))
         .routes(routes!(public::request_account))
         .routes(routes!(public::request_status))
         .layer(DefaultBodyLimit::max(public::BODY_BYTES_MAX))
@@ -207,9 +215,14 @@ fn refused(refusal: Refusal) -> Problem {
     use Refusal::*;
     match refusal {
         UnknownJob | UnknownAccount | UnknownInvitation | UnknownToken => Cause::NotFound.because(refusal),
-        JobEnded | JobRunning | OverJobQuota { .. } | OverByteQuota { .. } | HeavyTasks | KeyReused => {
-            Cause::Conflict.because(refusal)
-        }
+        JobEnded
+        | JobRunning
+        | NoResult
+        | Published
+        | OverJobQuota { .. }
+        | OverByteQuota { .. }
+        | HeavyTasks
+        | KeyReused => Cause::Conflict.because(refusal),
         SourcesUnfinished(_) | SourceDiffers(_) => Cause::Conflict.because(refusal),
         SignUpClosed | TooManyRequestsFromNetwork | TooManyRequests => Cause::Conflict.because(refusal),
         _ => Cause::Invalid.because(refusal),
@@ -220,7 +233,7 @@ fn invalid(why: impl ToString) -> Problem {
     Cause::Invalid.because(why)
 }
 
-fn admission(shared: &Shared, job: JobId, access: Access, submitter: String) -> Admission {
+pub(crate) fn admission(shared: &Shared, job: JobId, access: Access, submitter: String) -> Admission {
     let capability = shared.config.grid_key.sign(ClientCapability {
         job,
         access,

@@ -150,8 +150,13 @@ async fn every_route_asks_for_the_scope_that_it_should() {
     }
     let (document, http) = (openapi(&grid).await, reqwest::Client::new());
     let open = ["/healthz", "/v1/public", "/v1/public/requests", "/v1/public/requests/status"];
-    let paths =
-        document["paths"].as_object().unwrap().iter().filter(|(path, _)| !open.contains(&path.as_str()));
+    let of_results =
+        ["", "/receipt.json", "/result.tar", "/file"].map(|end| format!("/v1/public/results/{{id}}{end}"));
+    let paths = document["paths"]
+        .as_object()
+        .unwrap()
+        .iter()
+        .filter(|(path, _)| !open.contains(&path.as_str()) && !of_results.contains(path));
     let routes: Vec<_> = paths
         .flat_map(|(path, item)| item.as_object().unwrap().iter().map(move |route| (path, route)))
         .collect();

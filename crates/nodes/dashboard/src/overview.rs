@@ -40,6 +40,7 @@ struct JobRow {
 #[derive(Serialize)]
 struct LeaderboardRow {
     account: String,
+    points: u64,
     tasks: u64,
     bytes: u64,
 }
@@ -51,9 +52,9 @@ impl Overview {
             .jobs()
             .k_smallest_relaxed_by_key(JOBS_MAX, |job| (job.ending.is_some(), Reverse(job.number)));
         let accounts = ledger.members().accounts().map(|(_, account)| account);
-        let credited = accounts.filter(|account| account.proven_tasks > 0 && !account.suspended);
+        let credited = accounts.filter(|account| account.points > 0 && !account.suspended);
         let leaders = credited
-            .k_smallest_relaxed_by_key(LEADERS_MAX, |account| (Reverse(account.proven_tasks), &account.name));
+            .k_smallest_relaxed_by_key(LEADERS_MAX, |account| (Reverse(account.points), &account.name));
         let convictions = 0..ledger.convictions().len();
         Self {
             jobs: jobs.map(|job| JobRow::of(job, activities.get(&job.id))).collect(),
@@ -61,6 +62,7 @@ impl Overview {
             leaders: leaders
                 .map(|it| LeaderboardRow {
                     account: it.name.clone(),
+                    points: it.points,
                     tasks: it.proven_tasks,
                     bytes: it.proven_bytes,
                 })

@@ -38,10 +38,10 @@ export function leaders({ leaders }) {
     html(".volunteer", { title: `${plural(leader.tasks, "verified task")}, ${bytes(leader.bytes)} written` },
       html("span.note", place + 1),
       html("span.name", leader.account),
-      bar(["proven", leader.tasks / leaders[0].tasks]),
-      html("span", count(leader.tasks)));
+      bar(["proven", leader.points / leaders[0].points]),
+      html("span", count(leader.points)));
   return [
-    title("Volunteers", "verified tasks"),
+    title("Volunteers", "points"),
     leaders.length ? leaders.map(row) : html("p.note", "Credit is given when a job is finalized."),
   ];
 }

@@ -64,8 +64,10 @@ impl NotaryNode {
         let (role, runner_routes) = NotaryRole::new(own, notary.clone(), config.cores());
         let runner = start_runner(&notary, &role, &config).await.with_context(unusable)?;
 
+        let for_clients = http::router(notary.clone(), roster.clone(), origins);
+        let runner_routes = runner_routes.merge(for_coordinators(for_clients.clone(), &config));
         let server = server.with_nodes(node_routes(notary.store.routes().merge(runner_routes), &config));
-        services.spawn(server.serve(http::router(notary.clone(), roster.clone(), origins)));
+        services.spawn(server.serve(for_clients));
         let kept = notary.clone();
         services.spawn(async move {
             tokio::join!(
@@ -114,6 +116,13 @@ impl NotaryNode {
             ended = services.join_next() => bail!("a part of the notary stopped: {ended:?}"),
         }
     }
+}
+
+/// Coordinators pass published results on to the public. They read them as any client does, but know a notary by its key.
+fn for_coordinators(for_clients: Router, config: &Config) -> Router {
+    let roster = config.roster.clone();
+    let routes = Router::new().nest_service(assay_api::notary::FOR_COORDINATORS_PATH, for_clients);
+    assay_https::only_for(move |key| roster.is_coordinator(key), routes)
 }
 
 /// What other nodes may ask of this notary.

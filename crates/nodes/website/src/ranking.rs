@@ -12,28 +12,23 @@ pub struct Ranking(Vec<u64>);
 impl Ranking {
     /// Ranks every account.
     pub fn of_accounts(members: &Members) -> Self {
-        members.accounts().map(|(_, account)| account.proven_tasks).collect()
+        members.accounts().map(|(_, account)| account.points).collect()
     }
 
     /// The rank that this much credit has, from 1, or `None` for no credit.
-    pub fn rank(&self, tasks: u64) -> Option<u64> {
-        (tasks > 0).then(|| 1 + self.0.partition_point(|&other| other > tasks) as u64)
+    pub fn rank(&self, points: u64) -> Option<u64> {
+        (points > 0).then(|| 1 + self.0.partition_point(|&other| other > points) as u64)
     }
 
     /// How many have a rank.
     pub fn ranked(&self) -> u64 {
         self.0.len() as u64
     }
-
-    /// Their credit in all.
-    pub fn total(&self) -> u64 {
-        self.0.iter().sum()
-    }
 }
 
 impl FromIterator<u64> for Ranking {
     fn from_iter<I: IntoIterator<Item = u64>>(credit: I) -> Self {
-        let mut credit: Vec<_> = credit.into_iter().filter(|&tasks| tasks > 0).collect();
+        let mut credit: Vec<_> = credit.into_iter().filter(|&points| points > 0).collect();
         credit.sort_unstable_by(|a, b| b.cmp(a));
         Self(credit)
     }

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::HashMap};
 
-use assay_api::{Download, Fleet, PublicProgress, PublicSummary, RankedAccount, RankedTeam};
+use assay_api::{Download, Fleet, PublicProgress, PublicSummary, RankedAccount, RankedTeam, ResultLink};
 use assay_ledger::{Ledger, Members, Phase};
 use assay_protocol::Project;
 use itertools::Itertools;
@@ -11,6 +11,7 @@ use crate::Ranking;
 
 const ACCOUNTS_SHOWN_MAX: usize = 100;
 const TEAMS_SHOWN_MAX: usize = 50;
+const RESULTS_SHOWN_MAX: usize = 20;
 
 /// The files for volunteers that `scripts/release` makes, and what each is for.
 const RELEASE_FILES: [(&str, &str); 7] = [
@@ -30,6 +31,7 @@ pub fn summary(ledger: &Ledger, ranking: &Ranking, fleet: Fleet) -> PublicSummar
         progress: progress(ledger, ranking, fleet),
         leaderboard: leaderboard(ledger.members(), ranking),
         teams: teams(ledger.members()),
+        results: results(ledger),
         downloads: downloads(ledger.project()),
     }
 }
@@ -41,7 +43,7 @@ fn progress(ledger: &Ledger, ranking: &Ranking, fleet: Fleet) -> PublicProgress 
         workers_online: fleet.workers,
         cores_online: fleet.cores,
         jobs_finalized: ledger.jobs().filter(|job| job.phase == Phase::Finalized).count() as u64,
-        tasks_credited: ranking.total(),
+        tasks_credited: ledger.members().accounts().map(|(_, account)| account.proven_tasks).sum(),
         jobs_running: running().count() as u64,
         running_tasks: running().map(|job| job.tasks).sum(),
         running_tasks_computed: running().map(|job| job.committed).sum(),
@@ -51,12 +53,13 @@ fn progress(ledger: &Ledger, ranking: &Ranking, fleet: Fleet) -> PublicProgress 
 fn leaderboard(members: &Members, ranking: &Ranking) -> Vec<RankedAccount> {
     let best = members
         .accounts()
-        .k_smallest_relaxed_by_key(ACCOUNTS_SHOWN_MAX, |(id, account)| (Reverse(account.proven_tasks), *id));
+        .k_smallest_relaxed_by_key(ACCOUNTS_SHOWN_MAX, |(id, account)| (Reverse(account.points), *id));
     best.filter_map(|(_, account)| {
         Some(RankedAccount {
-            rank: ranking.rank(account.proven_tasks)?,
+            rank: ranking.rank(account.points)?,
             name: (!account.anonymous).then(|| account.name.clone()),
             team: account.team.clone(),
+            points: account.points,
             tasks: account.proven_tasks,
         })
     })
@@ -67,6 +70,7 @@ fn teams(members: &Members) -> Vec<RankedTeam> {
     #[derive(Default)]
     struct Team {
         members: u64,
+        points: u64,
         tasks: u64,
     }
     let mut teams = HashMap::<&str, Team>::new();
@@ -74,17 +78,27 @@ fn teams(members: &Members) -> Vec<RankedTeam> {
         if let Some(name) = &account.team {
             let team = teams.entry(name).or_default();
             team.members += 1;
+            team.points += account.points;
             team.tasks += account.proven_tasks;
         }
     }
-    let ranking: Ranking = teams.values().map(|team| team.tasks).collect();
+    let ranking: Ranking = teams.values().map(|team| team.points).collect();
     let best = teams
         .into_iter()
-        .k_smallest_relaxed_by_key(TEAMS_SHOWN_MAX, |(name, team)| (Reverse(team.tasks), *name));
-    best.filter_map(|(name, Team { members, tasks })| {
-        Some(RankedTeam { rank: ranking.rank(tasks)?, name: name.to_owned(), members, tasks })
+        .k_smallest_relaxed_by_key(TEAMS_SHOWN_MAX, |(name, team)| (Reverse(team.points), *name));
+    best.filter_map(|(name, Team { members, points, tasks })| {
+        Some(RankedTeam { rank: ranking.rank(points)?, name: name.to_owned(), members, points, tasks })
     })
     .collect()
+}
+
+fn results(ledger: &Ledger) -> Vec<ResultLink> {
+    let published = ledger.jobs().filter_map(|job| Some((job, job.publication.as_deref()?)));
+    let newest =
+        published.k_smallest_relaxed_by_key(RESULTS_SHOWN_MAX, |(job, page)| Reverse((page.at, job.number)));
+    newest
+        .map(|(job, page)| ResultLink { id: job.id, title: page.title.clone(), published_at: page.at })
+        .collect()
 }
 
 fn downloads(project: &Project) -> Vec<Download> {

@@ -10,6 +10,7 @@ use unicode_security::{GeneralSecurityProfile, RestrictionLevel, RestrictionLeve
 const NAME_BYTES_MAX: usize = 48;
 const NOTE_BYTES_MAX: usize = 200;
 const PROJECT_NAME_BYTES_MAX: usize = 100;
+const TITLE_BYTES_MAX: usize = 200;
 const DESCRIPTION_BYTES_MAX: usize = 2000;
 const URL_BYTES_MAX: usize = 300;
 
@@ -65,6 +66,15 @@ pub fn check_project(project: &Project) -> Result<(), BadText> {
     check_line("description", &project.description.replace('\n', " "), DESCRIPTION_BYTES_MAX)?;
     project.website.iter().try_for_each(|url| check_url("website", url))?;
     project.releases.iter().try_for_each(|url| check_url("release folder", url))
+}
+
+/// Checks what a published result's page says.
+pub fn check_publication(title: &str, description: &str) -> Result<(), BadText> {
+    if title.trim().is_empty() {
+        return Err(BadText::Empty("title"));
+    }
+    check_line("title", title, TITLE_BYTES_MAX)?;
+    check_line("description", &description.replace('\n', " "), DESCRIPTION_BYTES_MAX)
 }
 
 fn check_url(field: &'static str, url: &str) -> Result<(), BadText> {

@@ -45,6 +45,7 @@ fn ledger(edit: impl Fn(&mut Value)) -> Ledger {
     let mut json = serde_json::to_value(ledger).unwrap();
     for (account, n) in json["members"]["accounts"].as_array_mut().unwrap().iter_mut().zip(0u64..) {
         account["proven_tasks"] = json!(ACCOUNTS / (n + 1));
+        account["points"] = json!(1000 * (ACCOUNTS / (n + 1)));
         account["team"] = json!((n % 3 > 0).then(|| format!("Team {}", n % 5000)));
         edit(account);
     }
@@ -69,7 +70,7 @@ fn the_summary_is_the_same_whoever_is_suspended_or_convicted() {
 fn equal_credit_has_equal_rank_and_no_credit_has_none() {
     let ranking: Ranking = [5, 0, 9, 5, 1].into_iter().collect();
     assert_eq!([9, 5, 1, 0].map(|tasks| ranking.rank(tasks)), [Some(1), Some(2), Some(4), None]);
-    assert_eq!((ranking.ranked(), ranking.total()), (4, 20));
+    assert_eq!(ranking.ranked(), 4);
 }
 
 #[tokio::test]

@@ -20,6 +20,13 @@ export function show(id, ...children) {
 
 const present = (children) => children.flat().filter((child) => child != null && child !== false);
 
+export const count = (number) => number.toLocaleString("en");
+export const plural = (number, one, many) => (number === 1 ? one : many);
+export const date = (unixTime) => new Date(unixTime * 1000).toLocaleDateString("en-GB", { dateStyle: "long", timeZone: "UTC" });
+
+/** A large number, for a list with the class "figures". */
+export const figure = (value, label) => element("div", {}, element("dt", {}, label), element("dd", {}, value));
+
 export const paragraph = (...children) => element("p", {}, ...children);
 export const note = (...children) => element("p", { className: "note" }, ...children);
 

@@ -1,14 +1,11 @@
 // Draws what /v1/public says, and keeps it fresh.
 
-import { byId, call, element, isolated, note, paragraph, show } from "./common.js";
+import { byId, call, count, date, element, figure, isolated, note, paragraph, plural, show } from "./common.js";
 import { refreshRequest, setSignUpOpen } from "./sign-up.js";
 
 const REFRESH_MS = 30_000;
 const RETRY_MS = 5_000;
 const ROWS_AT_FIRST = 10;
-
-const count = (number) => number.toLocaleString("en");
-const plural = (number, one, many) => (number === 1 ? one : many);
 
 function drawProject({ name, description, website, sign_up_open }) {
   document.title = name;
@@ -19,14 +16,13 @@ function drawProject({ name, description, website, sign_up_open }) {
 }
 
 function drawProgress(progress) {
-  const figure = (value, one, many) =>
-    element("div", {}, element("dt", {}, plural(value, one, many)), element("dd", {}, count(value)));
+  const total = (value, one, many) => figure(count(value), plural(value, one, many));
   show(
     "figures",
-    figure(progress.volunteers, "volunteer has helped", "volunteers have helped"),
-    figure(progress.workers_online, "PC online now", "PCs online now"),
-    figure(progress.tasks_credited, "task verified", "tasks verified"),
-    figure(progress.jobs_finalized, "job finished", "jobs finished"),
+    total(progress.volunteers, "volunteer has helped", "volunteers have helped"),
+    total(progress.workers_online, "PC online now", "PCs online now"),
+    total(progress.tasks_credited, "task verified", "tasks verified"),
+    total(progress.jobs_finalized, "job finished", "jobs finished"),
   );
   const { jobs_running: jobs, running_tasks: max, running_tasks_computed: value } = progress;
   if (jobs === 0) return show("running", note("No job is running at the moment."));
@@ -43,13 +39,13 @@ const expanded = new Set();
 
 /** `describe` gives a row's name, and the small print after it. */
 function drawLeaderboard(id, title, rows, whenEmpty, describe) {
-  const heading = element("h3", {}, title, rows.length > 0 && element("span", { className: "note" }, "tasks"));
+  const heading = element("h3", {}, title, rows.length > 0 && element("span", { className: "note" }, "points"));
   if (rows.length === 0) return show(id, heading, note(whenEmpty));
   const shown = expanded.has(id) ? rows : rows.slice(0, ROWS_AT_FIRST);
   const tableRow = (row) => {
     const [name, detail] = describe(row);
     const who = element("td", { className: "who" }, isolated(name), detail && element("small", {}, isolated(detail)));
-    return element("tr", {}, element("th", { scope: "row" }, count(row.rank)), who, element("td", {}, count(row.tasks)));
+    return element("tr", {}, element("th", { scope: "row" }, count(row.rank)), who, element("td", {}, count(row.points)));
   };
   const expand = () => {
     expanded.add(id);
@@ -61,6 +57,14 @@ function drawLeaderboard(id, title, rows, whenEmpty, describe) {
     element("table", { ariaLabel: title }, element("tbody", {}, shown.map(tableRow))),
     shown.length < rows.length && element("button", { className: "link", onclick: expand }, `Show the top ${rows.length}`),
   );
+}
+
+function drawResults(results) {
+  const row = ({ id, title, published_at }) =>
+    element("tr", {}, element("td", { className: "text" }, element("a", { href: `/results/${id}` }, isolated(title))),
+      element("td", { className: "note" }, date(published_at)));
+  byId("results").hidden = results.length === 0;
+  show("result-rows", results.map(row));
 }
 
 function drawDownloads(downloads) {
@@ -87,6 +91,7 @@ function draw() {
   drawLeaderboard("teams", "Teams", summary.teams, "No team has credit yet. Name one when you join.",
     ({ name, members }) => [name, `${count(members)} ${plural(members, "member", "members")}`]);
   show("known-teams", summary.teams.map(({ name }) => element("option", { value: name })));
+  drawResults(summary.results);
   drawDownloads(summary.downloads);
 }
 

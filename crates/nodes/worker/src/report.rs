@@ -191,17 +191,22 @@ impl fmt::Display for ActiveJob {
 
 impl StatusReport {
     fn write_credit(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Some(Credit { account, tasks, bytes, rank, ranked_accounts, team, project }) = &self.credit
+        let Some(Credit { account, points, tasks, bytes, rank, ranked_accounts, team, project }) =
+            &self.credit
         else {
             return writeln!(f, "credit   unknown until the grid answers");
         };
         let age = if self.is_credit_current { "" } else { ", when the grid last answered" };
-        let tasks = count(*tasks, "task");
+        let (tasks, points) = (count(*tasks, "task"), count(*points, "point"));
         let team = team.as_ref().map_or(String::new(), |team| format!(" of team {team}"));
         writeln!(f, "project  {}", printable(&project.name))?;
         writeln!(f, "         {}", printable(project.description.lines().next().unwrap_or_default()))?;
         let whose = printable(&format!("{account}{team}"));
-        writeln!(f, "credit   {tasks} ({}) in finalized results, for {whose}{age}", size(*bytes))?;
+        writeln!(
+            f,
+            "credit   {tasks} ({}) in finalized results, worth {points}, for {whose}{age}",
+            size(*bytes)
+        )?;
         rank.map_or(Ok(()), |rank| writeln!(f, "rank     {rank} of {ranked_accounts}"))
     }
 }

@@ -100,8 +100,8 @@ function describeJob({ id, name, purpose, tasks }) {
 }
 
 function showCredit(credit) {
-  say("credit", credit ? count(credit.tasks, "task") : "–");
-  say("credit-note", credit ? "Tasks count once their whole job is finished and verified." : "Not heard from the project yet.");
+  say("credit", credit ? count(credit.points, "point") : "–");
+  say("credit-note", credit ? `For ${count(credit.tasks, "task")}. A task counts once its whole job is finished and verified.` : "Not heard from the project yet.");
   say("rank", credit?.rank ? `${number(credit.rank)} of ${number(credit.ranked_accounts)}` : "–");
   const team = credit?.team ? `, in team ${credit.team}` : "";
   say("rank-note", credit ? `Your account is ${credit.account}${team}.${credit.rank ? "" : " A rank comes with your first credit."}` : "");

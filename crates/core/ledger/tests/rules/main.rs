@@ -2,9 +2,11 @@
 
 mod answers;
 mod audits;
+mod credit;
 mod intake;
 mod lineage;
 mod proofs;
+mod publication;
 mod quotas;
 mod verdicts;
 

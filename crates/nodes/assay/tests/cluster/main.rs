@@ -29,6 +29,7 @@ mod outages;
 mod pipelines;
 mod prefetch;
 mod public;
+mod publish;
 mod samples;
 mod scientist;
 mod screen;

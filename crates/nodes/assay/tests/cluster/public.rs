@@ -18,7 +18,7 @@ use crate::{Reads, assay, cluster};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-fn run(cluster: &Cluster, line: &str) -> String {
+pub fn run(cluster: &Cluster, line: &str) -> String {
     cluster.command(line.split(' ')).succeed().unwrap().trim_end().to_owned()
 }
 
@@ -27,18 +27,18 @@ fn run_json<T: DeserializeOwned>(cluster: &Cluster, line: &str) -> T {
 }
 
 /// Runs `script` in a browser with a fresh profile, at a phone's width.
-fn browser(url: &str, script: &str) -> Value {
+pub fn browser(url: &str, script: &str) -> Value {
     let mut drive = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scripts/drive"));
     serde_json::from_str(&drive.args([url, script, "--width=390"]).succeed().unwrap()).unwrap()
 }
 
 /// Somebody with no token, at the loopback address that ends in `host`.
-fn stranger(host: u8) -> reqwest::Client {
+pub fn stranger(host: u8) -> reqwest::Client {
     let address = std::net::IpAddr::from([127, 0, 0, host]);
     reqwest::Client::builder().tls_certs_only([]).no_proxy().local_address(address).build().unwrap()
 }
 
-fn await_summary(api: &str, is_wanted: impl Fn(&PublicSummary) -> bool) -> PublicSummary {
+pub fn await_summary(api: &str, is_wanted: impl Fn(&PublicSummary) -> bool) -> PublicSummary {
     let fetch = async || stranger(1).get(format!("{api}/v1/public")).send().await?.json().await;
     until("the public summary", TIMEOUT, || Ok(block_on(fetch()).ok().filter(&is_wanted))).unwrap()
 }

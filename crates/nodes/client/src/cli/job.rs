@@ -66,6 +66,13 @@ pub enum Command {
         #[arg(long, value_name = "PATTERN")]
         only: Vec<String>,
     },
+    /// Give a result a public page, with its files, receipt, input files' names and contributors. It takes an admin token
+    Publish(super::publish::Publish),
+    /// Take a result's public page away. If the grid has a retention period, the result can expire again
+    Unpublish {
+        #[arg(help = JOB)]
+        job: String,
+    },
     /// Stop a job, and delete its input from the grid
     Cancel {
         #[arg(help = JOB)]
@@ -121,6 +128,8 @@ impl Command {
                     .print(&jobs, if is_filtered_out { "No job matches.".into() } else { show::jobs(&jobs) })
             }
             Self::Fetch { job, out, only } => fetch(grid, &job, &selection(&only)?, &out, output).await,
+            Self::Publish(publish) => publish.run(&grid.connect()?, output).await,
+            Self::Unpublish { job } => super::publish::unpublish(&grid.connect()?, &job, output).await,
             Self::Cancel { job } => {
                 let client = grid.connect()?;
                 let status = client.cancel(client.resolve(&job).await?).await?;

@@ -306,13 +306,14 @@ pub fn invitations(invitations: &[InvitationInfo]) -> String {
 
 pub fn accounts(accounts: &[Account]) -> String {
     let none = "There are no accounts yet. Make one with: assay invitation create ACCOUNT";
-    table("ACCOUNT\tTEAM\tWORKERS\tPROVEN TASKS\tOUTPUT\tSTANDING", accounts, none, |account| {
-        let Account { name, workers, suspended, tasks, bytes, team, anonymous } = account;
+    table("ACCOUNT\tTEAM\tWORKERS\tPOINTS\tPROVEN TASKS\tOUTPUT\tSTANDING", accounts, none, |account| {
+        let Account { name, workers, suspended, points, tasks, bytes, team, anonymous } = account;
         let (team, anonymous) =
             (team.as_deref().unwrap_or("-"), if *anonymous { " (anonymous)" } else { "" });
         let standing = if *suspended { "suspended" } else { "good" };
         format!(
-            "{name}{anonymous}\t{team}\t{workers}\t{}\t{}\t{standing}",
+            "{name}{anonymous}\t{team}\t{workers}\t{}\t{}\t{}\t{standing}",
+            HumanCount(*points),
             HumanCount(*tasks),
             HumanBytes(*bytes)
         )

@@ -111,11 +111,12 @@ pub async fn leaderboard(Reader(ledger): Reader) -> Json<Vec<Account>> {
 
 fn ranked(ledger: &Ledger) -> impl Iterator<Item = Account> {
     let mut accounts: Vec<_> = ledger.members().accounts().map(|(_, account)| account).collect();
-    accounts.sort_by_key(|account| Reverse((account.proven_tasks, account.proven_bytes)));
+    accounts.sort_by_key(|account| Reverse((account.points, account.proven_tasks)));
     accounts.into_iter().map(|account| Account {
         name: account.name.clone(),
         workers: account.workers.into(),
         suspended: account.suspended,
+        points: account.points,
         tasks: account.proven_tasks,
         bytes: account.proven_bytes,
         team: account.team.clone(),

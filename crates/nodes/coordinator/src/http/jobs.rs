@@ -97,11 +97,15 @@ pub async fn receipt(
     Reader(ledger): Reader,
     Path(id): Path<String>,
 ) -> JsonReply<SignedReceipt> {
-    let job = find(&ledger, &id)?;
+    signed_receipt(&shared, &ledger, find(&ledger, &id)?).map(Json)
+}
+
+/// The receipt, without its list of files.
+pub fn signed_receipt(shared: &Shared, ledger: &Ledger, job: &Job) -> Result<SignedReceipt, Problem> {
     let (root, listing) = result(job)?;
-    let signed = SignedReceipt::sign(report::receipt(&ledger, job, root, listing), &shared.config.grid_key);
+    let signed = SignedReceipt::sign(report::receipt(ledger, job, root, listing), &shared.config.grid_key);
     let key_changes = shared.config.roster.changes.key_changes.up_to(signed.grid_key);
-    Ok(Json(SignedReceipt { key_changes, ..signed }))
+    Ok(SignedReceipt { key_changes, ..signed })
 }
 
 /// Get a capability to download a finalized job's result from the notaries.

@@ -1,0 +1,55 @@
+//! What a run is worth on the leaderboard, and on a published result's page.
+//!
+//! Counting tasks would pay as much for a second as for an hour, so credit is in *points*, which stand for work. A
+//! worker can add to its points only by doing more tasks:
+//!
+//! - A run's worth follows from the job's input and pipeline alone. Times, fuel and sizes that workers report play no part.
+//! - Only a task's producer and its drawn auditors earn any. Otherwise a worker could drop its outputs, and be paid again
+//!   for making them again.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use assay_dataflow::{Pipeline, ProofMethod};
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Job};
+
+/// For each second of fuel that a user's stage declares.
+const POINTS_PER_SECOND: u64 = 1000;
+/// A built-in stage declares no fuel, and its work grows with the job's input. A megabyte is worth as much as a second.
+const INPUT_BYTES_PER_POINT: u64 = 1000;
+
+/// One account's part in a finalized result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contribution {
+    /// Who did the work.
+    pub account: AccountId,
+    /// What it was worth.
+    pub points: u64,
+}
+
+impl Job {
+    /// What each account earns if the job finalizes as it stands, the most first.
+    pub(crate) fn count_points(&self) -> Vec<Contribution> {
+        let mut points = BTreeMap::<AccountId, u64>::new();
+        for (&(account, stage), &runs) in self.vouching_runs.iter().filter(|&(_, &runs)| runs > 0) {
+            *points.entry(account).or_default() +=
+                runs * points_per_run(&self.pipeline, self.input.bytes, stage);
+        }
+        let mut all: Vec<_> =
+            points.into_iter().map(|(account, points)| Contribution { account, points }).collect();
+        all.sort_by_key(|contribution| Reverse(contribution.points));
+        all
+    }
+}
+
+fn points_per_run(pipeline: &Pipeline, input_bytes: u64, stage: u8) -> u64 {
+    let stage = pipeline.stage(stage);
+    let points = match stage.budget {
+        Some(budget) => u64::from(budget.kernel_seconds) * POINTS_PER_SECOND,
+        // A built-in stage is left to the notaries only if it is tiny, whatever the input.
+        None if stage.proof_method == ProofMethod::NotaryRun => 0,
+        None => input_bytes / INPUT_BYTES_PER_POINT / u64::from(stage.tasks),
+    };
+    points.max(1)
+}

@@ -1,0 +1,41 @@
+//! Making a finalized job's result public, and taking it back.
+//!
+//! People cite a published result, so it must not vanish by accident: it does not expire, and it cannot be deleted until it
+//! has been unpublished.
+
+use std::sync::Arc;
+
+use assay_dataflow::JobId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Job, Ledger, Outcome, Phase, Refusal, UnixTime};
+
+/// What a result's public page says about it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Publication {
+    /// One line.
+    pub title: String,
+    /// Plain text, with blank lines between paragraphs.
+    pub description: String,
+    /// When it was published. Editing the text does not change this.
+    pub at: UnixTime,
+}
+
+impl Ledger {
+    /// The job, if anybody may see its result.
+    pub fn published(&self, id: JobId) -> Option<(&Job, &Publication)> {
+        let job = self.job(id)?;
+        Some((job, job.publication.as_deref()?))
+    }
+
+    pub(crate) fn set_publication(&mut self, id: JobId, new: Option<Publication>) -> Outcome {
+        let Some(job) = self.jobs.get_mut(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        if new.is_some() && (job.phase != Phase::Finalized || job.is_deleted) {
+            return Outcome::Refused(Refusal::NoResult);
+        }
+        let first_at = job.publication.as_ref().map(|earlier| earlier.at);
+        Arc::make_mut(job).publication =
+            new.map(|new| Arc::new(Publication { at: first_at.unwrap_or(new.at), ..new }));
+        Outcome::Done
+    }
+}

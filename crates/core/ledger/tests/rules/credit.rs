@@ -1,0 +1,28 @@
+//! What work is worth.
+
+use assay_dataflow::Budget;
+
+use super::*;
+
+#[test]
+fn points_go_by_declared_work_and_making_an_output_again_earns_none() {
+    let mut pipeline = pipeline(ProofMethod::NextSeal, ProofMethod::Seal);
+    for (stage, kernel_seconds) in pipeline.stages.iter_mut().zip([2, 300]) {
+        stage.budget = Some(Budget { kernel_seconds, ..Budget::ORDINARY });
+    }
+    let mut grid = Grid::running(pipeline);
+    // Worker 0 makes its output three times, and worker 2 makes it too, without having been drawn to.
+    for worker in [0, 0, 0, 2] {
+        grid.answer(worker, FIRST, TRUTH);
+    }
+    grid.answer(1, LAST, TRUTH);
+    grid.seal(TRUTH, true);
+    assert!(grid.finalizes());
+    let accounts = [0, 1, 2].map(|id| grid.ledger.members().account(AccountId(id)));
+    assert_eq!(accounts.map(|it| (it.proven_tasks, it.points)), [(3, 2_000), (1, 300_000), (1, 0)]);
+    let contributions = grid.ledger.job(JOB).unwrap().contributions.iter();
+    assert_eq!(
+        contributions.map(|it| (it.account.0, it.points)).collect::<Vec<_>>(),
+        [(1, 300_000), (0, 2_000)]
+    );
+}

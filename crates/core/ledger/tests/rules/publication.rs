@@ -1,0 +1,30 @@
+//! What publishing a result means for deleting it.
+
+use assay_ledger::{Publication, Retention};
+
+use super::*;
+
+#[test]
+fn a_published_result_neither_expires_nor_can_be_deleted_until_it_is_unpublished() {
+    let publish = |at| {
+        Command::SetPublication(JOB, Some(Publication { title: "a".into(), description: String::new(), at }))
+    };
+    let mut grid = Grid::new(ProofMethod::NextSeal, ProofMethod::Seal);
+    assert_eq!(grid.apply(publish(1)), Outcome::Refused(Refusal::NoResult));
+    grid.answer(0, FIRST, TRUTH);
+    grid.answer(1, LAST, TRUTH);
+    grid.seal(TRUTH, true);
+    assert!(grid.finalizes());
+    assert_eq!([1, 2].map(|at| grid.apply(publish(at))), [Outcome::Done, Outcome::Done]);
+
+    grid.apply(Command::SetRetention(Some(Retention { seconds: 10, clock: 1000 })));
+    grid.apply(Command::Expire { now: 1000 });
+    assert_eq!(grid.apply(Command::Delete(JOB)), Outcome::Refused(Refusal::Published));
+    let (job, page) = grid.ledger.published(JOB).unwrap();
+    assert_eq!((job.is_deleted, page.at), (false, 1));
+
+    grid.apply(Command::SetPublication(JOB, None));
+    grid.apply(Command::Expire { now: 1000 });
+    assert!(grid.ledger.job(JOB).unwrap().is_deleted);
+    assert_eq!(grid.apply(publish(3)), Outcome::Refused(Refusal::NoResult));
+}

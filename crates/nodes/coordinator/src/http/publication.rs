@@ -1,0 +1,152 @@
+//! Publishing a result, and the routes by which anybody then reads it.
+//!
+//! To a stranger, a job that is not published looks exactly like one that does not exist.
+
+use std::{net::SocketAddr, sync::Arc};
+
+use assay_api::{NewPublication, Problem, PublicResult, PublishedAt, RECEIPT_FILE};
+use assay_dataflow::JobId;
+use assay_ledger::{Command, Ledger, Publication};
+use assay_website::text::check_publication;
+use axum::{
+    Extension, Json,
+    body::Body,
+    extract::{ConnectInfo, Path, Query, State},
+    http::header,
+    response::{IntoResponse, Response},
+};
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::{
+    Api, JsonReply,
+    auth::{self, Operator, Submitter},
+    invalid,
+    jobs::find,
+    propose,
+};
+use crate::{
+    config::WebsiteConfig,
+    published::{PublishedResults, Wanted, not_published},
+    shared::{Shared, unix_time},
+};
+
+type Results = Extension<Arc<PublishedResults>>;
+
+/// Give a finalized job's result a public page, or edit that page. It speaks in the project's name, so this takes an operator.
+#[utoipa::path(post, path = "/v1/jobs/{id}/publication", tag = "admin", params(("id" = String, Path)),
+    responses((status = OK, body = PublishedAt)))]
+pub async fn publish(
+    State(shared): Api,
+    Operator(ledger): Operator,
+    Path(id): Path<String>,
+    Json(new): Json<NewPublication>,
+) -> JsonReply<PublishedAt> {
+    let job = find(&ledger, &id)?;
+    let (id, old) = (job.id, job.publication.as_deref());
+    let title = new.title.or(old.map(|old| old.title.clone())).or(job.name.clone());
+    let title = title.unwrap_or_else(|| format!("Result {id}"));
+    let description = new.description.or(old.map(|old| old.description.clone())).unwrap_or_default();
+    check_publication(&title, &description).map_err(invalid)?;
+    propose(&shared, Command::SetPublication(id, Some(Publication { title, description, at: unix_time() })))
+        .await?;
+    let origin = shared.config.website.as_ref().map(WebsiteConfig::origin);
+    let origin = origin.as_deref().unwrap_or(&shared.config.member().url);
+    Ok(Json(PublishedAt { id, url: format!("{origin}/results/{id}") }))
+}
+
+/// Take the public page of a job of your own away, and cut off its downloads. The result stays.
+#[utoipa::path(delete, path = "/v1/jobs/{id}/publication", tag = "jobs", params(("id" = String, Path)),
+    responses((status = OK)))]
+pub async fn unpublish(State(shared): Api, submitter: Submitter, Path(id): Path<String>) -> JsonReply<()> {
+    let job = find(&submitter.ledger, &id)?.id;
+    submitter.may_change(job)?;
+    propose(&shared, Command::SetPublication(job, None)).await?;
+    Ok(Json(()))
+}
+
+/// Describe a published result.
+#[utoipa::path(get, path = "/v1/public/results/{id}", tag = "public", security(()), params(("id" = String, Path)),
+    responses((status = OK, body = PublicResult)))]
+pub async fn page(
+    State(shared): Api,
+    Extension(results): Results,
+    Path(id): Path<String>,
+) -> Result<impl IntoResponse, Problem> {
+    let (ledger, id) = published(&shared, &id).await?;
+    let (job, publication) = ledger.published(id).ok_or_else(not_published)?;
+    let opened = results.open(&ledger, id).await?;
+    let page = assay_website::result(&opened.contents, job, publication, ledger.members());
+    Ok(([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"), (header::CACHE_CONTROL, "no-store")], Json(page)))
+}
+
+/// Download a published result's signed receipt, which lists every file.
+#[utoipa::path(get, path = "/v1/public/results/{id}/receipt.json", tag = "public", security(()),
+    params(("id" = String, Path)), responses((status = OK)))]
+pub async fn receipt(
+    State(shared): Api,
+    Extension(results): Results,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    Path(id): Path<String>,
+) -> Result<Response, Problem> {
+    let (ledger, id) = published(&shared, &id).await?;
+    Ok(attachment(RECEIPT_FILE, results.download(&ledger, id, Wanted::Receipt, from.ip()).await?))
+}
+
+/// Download a whole published result with its receipt, as a tar archive of the folder that `assay result verify` checks.
+#[utoipa::path(get, path = "/v1/public/results/{id}/result.tar", tag = "public", security(()),
+    params(("id" = String, Path)), responses((status = OK)))]
+pub async fn archive(
+    State(shared): Api,
+    Extension(results): Results,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    Path(id): Path<String>,
+) -> Result<Response, Problem> {
+    let (ledger, id) = published(&shared, &id).await?;
+    Ok(attachment(&format!("{id}.tar"), results.download(&ledger, id, Wanted::Archive, from.ip()).await?))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct FileQuery {
+    /// The file's path, as the receipt gives it.
+    #[serde(default)]
+    path: String,
+}
+
+/// Download one file of a published result.
+#[utoipa::path(get, path = "/v1/public/results/{id}/file", tag = "public", security(()),
+    params(("id" = String, Path), FileQuery), responses((status = OK)))]
+pub async fn file(
+    State(shared): Api,
+    Extension(results): Results,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    Path(id): Path<String>,
+    Query(FileQuery { path }): Query<FileQuery>,
+) -> Result<Response, Problem> {
+    let (ledger, id) = published(&shared, &id).await?;
+    let body = results.download(&ledger, id, Wanted::File(&path), from.ip()).await?;
+    Ok(attachment(path.rsplit('/').next().unwrap_or_default(), body))
+}
+
+/// Takes only a whole id, since a name or a prefix would let a stranger probe for other jobs. The read is linearizable, so
+/// no coordinator serves a result once it has been unpublished.
+async fn published(shared: &Shared, id: &str) -> Result<(Ledger, JobId), Problem> {
+    let (id, ledger) = (JobId::parse_whole(id).ok_or_else(not_published)?, auth::read(shared).await?);
+    ledger.published(id).ok_or_else(not_published)?;
+    Ok((ledger, id))
+}
+
+/// A submitter's kernel chose these bytes, and this origin also has the dashboard's tokens. So a browser must save them,
+/// and never run them.
+fn attachment(name: &str, body: Body) -> Response {
+    let name = name.replace(|c: char| !c.is_ascii_alphanumeric() && !".-_".contains(c), "_");
+    let headers = [
+        (header::CONTENT_TYPE, "application/octet-stream"),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CONTENT_SECURITY_POLICY, "default-src 'none'; sandbox"),
+        (header::CACHE_CONTROL, "no-store"),
+    ];
+    (headers, [(header::CONTENT_DISPOSITION, format!("attachment; filename=\"{name}\""))], body)
+        .into_response()
+}
