@@ -39,6 +39,8 @@ use crate::{
 
 /// The most of a refusal's text that is read.
 const REFUSAL_BYTES_MAX: u64 = 1024;
+/// Left to itself, hyper reads up to 400 kB ahead on each connection, which would be a burst past a download limit.
+const LIMITED_BUFFER_BYTES: usize = 8 << 10;
 
 /// Makes requests under one node's key. Clones share their connections.
 ///
@@ -76,7 +78,11 @@ impl Client {
     }
 
     fn over(dialler: Dialler) -> Self {
-        let http = legacy::Client::builder(TokioExecutor::new())
+        let mut http = legacy::Client::builder(TokioExecutor::new());
+        if dialler.options.receive_window_bytes.is_some() {
+            http.http1_max_buf_size(LIMITED_BUFFER_BYTES);
+        }
+        let http = http
             .set_host(false)
             .pool_timer(TokioTimer::new())
             // We close an idle connection well before the server would, so that no request meets a closing one.
@@ -203,7 +209,7 @@ impl Dialler {
         }
         let socket = socket.connect(address).await?;
         tune(&socket)?;
-        let counted = CountedSocket { socket, wire: self.options.wire.clone() };
+        let counted = CountedSocket::new(socket, self.options.wire.clone());
         let buffered = BufReader::with_capacity(self.options.read_buffer_bytes.max(1), counted);
         let tls = TlsConnector::from(Arc::new(self.identity.client_config_expecting(node, ALPN)));
         Ok(Dialled(TokioIo::new(tls.connect(Ipv4Addr::UNSPECIFIED.into(), buffered).await?)))

@@ -41,8 +41,23 @@ pub(crate) fn tune(socket: &TcpStream) -> io::Result<()> {
 /// No portable call says how many packets a socket has sent, so the headers are estimated. At a home's rates segments
 /// come one by one, and nearly each draws an acknowledgement of its own.
 pub(crate) struct CountedSocket {
-    pub socket: TcpStream,
-    pub wire: Arc<WireBytes>,
+    socket: TcpStream,
+    wire: Arc<WireBytes>,
+    /// Bytes that waited in the kernel at the last read. They have crossed the line, so they are counted already.
+    unread_bytes: usize,
+}
+
+impl CountedSocket {
+    pub fn new(socket: TcpStream, wire: Arc<WireBytes>) -> Self {
+        Self { socket, wire, unread_bytes: 0 }
+    }
+}
+
+fn unread_bytes(_socket: &TcpStream) -> usize {
+    #[cfg(unix)]
+    return rustix::io::ioctl_fionread(_socket).unwrap_or(0) as usize;
+    #[cfg(not(unix))]
+    0
 }
 
 fn headers_of(bytes: usize) -> u64 {
@@ -53,7 +68,9 @@ impl AsyncRead for CountedSocket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
-        let bytes = buffer.filled().len() - before;
+        let unread_bytes = unread_bytes(&self.socket);
+        let counted_bytes = std::mem::replace(&mut self.unread_bytes, unread_bytes);
+        let bytes = (buffer.filled().len() - before + unread_bytes).saturating_sub(counted_bytes);
         self.wire.add(headers_of(bytes), bytes as u64 + headers_of(bytes));
         Poll::Ready(Ok(()))
     }

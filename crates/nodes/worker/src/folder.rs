@@ -244,7 +244,8 @@ fn check_is_roots(path: &Path, links_left: u8) -> io::Result<()> {
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, why));
         }
         if found.is_symlink() {
-            let links_left = links_left.checked_sub(1).ok_or(nix::errno::Errno::ELOOP)?;
+            let links_left =
+                links_left.checked_sub(1).ok_or_else(|| io::Error::other("its links form a loop"))?;
             check_is_roots(&step.with_file_name("").join(fs::read_link(step)?), links_left)?;
         }
     }

@@ -9,9 +9,9 @@ use std::{
 /// An unused entry is dropped after one or two of these. That is long enough for a task's next request to the same
 /// holder, and too short for any keep-alive to be sent.
 pub(crate) const LINGER: Duration = Duration::from_secs(4);
-/// With this many entries, none lingers. So in a small grid every pair dials once, and in a wide shuffle, where a pair
+/// With this many entries, none lingers. So among a few hundred workers every pair dials once, and in a wide shuffle, where a pair
 /// meets only once, each connection is closed when it is done.
-const CROWDED: usize = 64;
+const CROWDED: usize = 512;
 
 /// A value `V` for each peer `K`, which lives while somebody holds it and a little longer.
 pub struct Lingering<K, V>(Mutex<BTreeMap<K, Entry<V>>>);
@@ -87,8 +87,8 @@ mod tests {
         assert!(values.get(&0).is_none());
 
         let _held: Vec<_> = (1..=CROWDED).map(|peer| values.get_or_default(peer)).collect();
-        values.get_or_default(100);
-        values.get_or_default(101);
-        assert!(values.get(&100).is_none() && values.get(&1).is_some());
+        values.get_or_default(CROWDED + 1);
+        values.get_or_default(CROWDED + 2);
+        assert!(values.get(&(CROWDED + 1)).is_none() && values.get(&1).is_some());
     }
 }
