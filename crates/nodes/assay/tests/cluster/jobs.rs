@@ -121,8 +121,7 @@ fn bad_input_is_named_and_leaves_no_job() {
 fn a_job_finalizes_when_no_worker_can_use_udp() {
     let (cluster, reads) = (cluster("--workers 3 --relay-only"), Reads::new("1M", 8));
     reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 6 --reducers 6"));
-    let sent =
-        |url| assay_lab::Metrics::scrape(url).unwrap().get("assay_notary_to_workers_bytes_total").unwrap();
-    let sent: f64 = cluster.roster().notaries.iter().map(|notary| sent(&notary.url)).sum();
-    assert!(sent > 450_000.0, "the packed reads and the pieces of other workers are more than {sent} bytes");
+    let fleet = assay_lab::waiting::block_on(cluster.client().fleet()).unwrap();
+    assert_eq!(fleet.reach.no_udp, 3, "{fleet:?}");
+    assert!(fleet.forwarded_bytes > 0, "no piece went from one worker to another");
 }

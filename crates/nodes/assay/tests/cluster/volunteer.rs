@@ -266,11 +266,12 @@ fn a_worker_computes_only_in_its_hours() {
 
 #[test]
 fn one_ctrl_c_begins_the_hand_over_and_a_second_ends_it() {
-    let (cluster, reads) = (cluster("--workers 0"), Reads::new("8M", 7));
+    let (mut cluster, reads) = (cluster("--workers 0"), Reads::new("8M", 7));
     let mut pc = Pc::join(&cluster, "ann", "worker run --download 1 --hand-over 86400");
-    // It holds outputs, and there is nobody to take them.
     let job = reads.submit(&cluster, "--mappers 100");
     cluster.wait_until(job, |status| status.stages[0].committed >= 2).unwrap();
+    // It holds outputs, and there is nobody to take them, not even a notary.
+    cluster.names(assay_lab::Role::Notary).iter().for_each(|name| cluster.kill(name));
     signal("INT", pc.process.pid());
     pc.await_status(|status| status["state"] == "leaving");
     signal("INT", pc.process.pid());
