@@ -2,7 +2,7 @@
 
 - **Problem.** Our simulated attackers did only what we had thought of, and each independent check then thought of something else. And four tests that replayed a random seed no longer did what their names said.
 - **Decision.** Let a generator put attacks together from parts that mean nothing by themselves, keep those that delay a job most, and hold every job to [the backstop's bound](backstop.md). Tell old stalls as stories, and keep a patch that puts each bug back.
-- **Result.** With the backstop off and the mends undone, the search found both known stalls unaided, in 112 s and 32 s of one core. With everything in place it broke no promise in about a core-hour. It found three new ways to fool the estimates, which are mended, and one that is not.
+- **Result.** With the backstop off and the mends undone, the search found both known stalls unaided, in 112 s and 32 s of one core. With everything in place it broke no promise in 183 searches, which took about two core-hours over several versions of the scheduler. It found three new ways to fool the estimates, which are mended. Where the attackers are a tenth of the accounts or more, it still fools them often.
 - **Status.** Current, in [`sim/search`](../crates/testing/sim/src/search.rs). All figures here are simulated, in a development build on a busy machine.
 
 ## What the generator chooses
@@ -43,9 +43,18 @@ The backstop ended each of these within a few allowances. But that it had to act
 | Claim a huge output, have colluding auditors vouch for it, and send all others slowly | 6 s | 700 s | Nothing is copied while a job seems to have hours of transfers left. A second signer made any size credible, and the fleet's backlog used sizes as claimed. | Sizes are believed as far as the input allows: 10 s. |
 | Be the only connectable workers, and give up every reducer for an "outage" | 6 s | 705 s | Two accounts are believed about an outage, so they were not put on probation, and others may not take reducers. Without the backstop it would not have ended. | After two accounts have failed at a reducer, any worker may take it. |
 | Send everything at 12 bytes a second, and be given the copy too | 10 s | 540 s | What an output owes is shared among its holders by rate. The one that was known to be slow owed next to nothing, so it never looked slow, and all holders must. | Such a holder has no say: 38 s. |
-| Take over a sixteenth of the reducers, report that nothing arrives, and stall | 336 s | Up to 3,733 s | Honest holders look slow, and are put on probation, so that the attackers get the rivals too. | **Not mended.** It took 3 accounts of 23, far more than the sixteenth that readers' reports are built to withstand. |
+| Take over a sixteenth of the reducers, report that nothing arrives, and stall | 336 s | 2,333 s | Honest holders look slow, and are put on probation, so that the attackers get the rivals too. | **Not mended.** It took 3 accounts of 23, far more than the sixteenth that readers' reports are built to withstand. |
 
-With 3 accounts of 103, the worst that it found took 48 s, where the calm job takes 4 s, and none needed the backstop.
+These are the last 121 searches, each of 600 or 1,000 trials, against up to three hostile accounts. We have not looked into most of those that needed the backstop.
+
+| Scenario | Honest accounts | Slowest job | Its bound | Searches whose worst trial needed the backstop |
+|---|---|---|---|---|
+| Uneven stages | 100 | 82 s | 7,398 s | 1 of 20 |
+| Full uplinks | 30 | 1,406 s | 37,101 s | 11 of 20 |
+| A user's tasks of a minute | 20 | 3,733 s | 44,646 s | 16 of 16 |
+| Fully audited | 12 | 144 s | 14,054 s | 0 of 22 |
+| A few friends | 6 | 551 s | 10,226 s | 9 of 22 |
+| Nobody can connect | 5 | 607 s | 11,945 s | 21 of 21 |
 
 Mending the first showed why one seed is not enough: the trial that the search had found was cured by half of the mend, and another seed was not.
 
