@@ -6,7 +6,7 @@
   workers' heartbeat interval by up to four times.
 - **Result.** With the coordinators short of CPU, 95% of 6,000 workers were back in 33 and 68 s in two runs, where before they never were. The price is that a
   dead worker is noticed later for a while.
-- **Status.** The limiter is current. Coordinators [no longer speak QUIC](sessions.md), nor lengthen the heartbeat. The HTTP servers and the relay now use [the same limiter](#one-limiter-for-every-server).
+- **Status.** The limiter is current. Coordinators [no longer speak QUIC](sessions.md), nor lengthen the heartbeat. The HTTP servers now use [the same limiter](#one-limiter-for-every-server).
 
 Below, a *dial* is the opening of a connection, a *place* is a slot for one handshake, and a *beat* is a heartbeat. A dial is *put off* when it is ignored, and *challenged*
 when it is sent a QUIC Retry. A *leg* is one of the runs that a benchmark compares.

@@ -27,6 +27,7 @@ task would be retried for ever. *Edges* are the branches that libFuzzer saw take
 | `piece-stream` | A holder: a piece with its Merkle proofs, and its claimed size | The true piece comes out, or none. | 4 | 2,083 | 531 |
 | `messages` | Any node: frames, piece tables, listings, client capabilities, rosters | Only what the grid signed verifies. | 7 | 7,226 | 3,492 |
 | `peer-request` | A worker: a fetch capability and a query | The same. | 4 | 5,059 | 582 |
+| `signal` | Anybody: a datagram for an introducer or a worker | The introducer never answers with a longer one, or at a stranger's address. It was added later, and has run only on its seeds. | | | |
 | `session` | Three hostile workers: reports and inventories, through validation, the scheduler and the ledger | The honest worker is never convicted. No false sealed output is finalized. | 17 | 177 | 11,918 |
 | `ledger` | Any list of log entries | A job's ending never changes. A snapshot loads as it was. | 8 | 2,899 | 6,739 |
 | `submission` | A submitter: a pipeline as JSON | If it is valid, its edges agree from both ends and its files stay in their folder. | 4 | 4,819 | 5,860 |

@@ -102,7 +102,8 @@ impl Governor {
             let allowed = oldest.bytes_per_second.midpoint(sample.bytes_per_second) as f64;
             let Some(sent) = rate_between(oldest, sample) else { return };
             if self.samples.iter().all(|sample| sample.queue <= QUEUE_MAX) {
-                self.best = self.best.max(sent);
+                // More than was allowed are acknowledgements of a download, which are only estimated.
+                self.best = self.best.max(sent.min(allowed));
             }
             if sent >= allowed * USED_MIN {
                 self.raise();

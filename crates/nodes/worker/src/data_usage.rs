@@ -20,7 +20,7 @@ use crate::{
 const LOW_ONE_IN: u64 = 10;
 /// The last 1/N of the cap is kept for handing over.
 const CLOSING_ONE_IN: u64 = 20;
-/// The margin is what the rate limits pass in this long, which is 37.5 MB by default...
+/// The margin is what the rate limits pass in this long, if there are any...
 const MARGIN_SECONDS: u64 = 5;
 /// ...but at most 1/N of the cap.
 const MARGIN_ONE_IN: u64 = 50;

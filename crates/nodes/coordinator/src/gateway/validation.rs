@@ -189,6 +189,19 @@ mod tests {
     }
 
     #[test]
+    fn a_worker_can_move_only_itself_and_its_new_address_is_kept_short() {
+        assert!(!passes(WORKER, Report::Moved(peer(FRIEND))));
+
+        let address = ([192, 0, 2, 1], 1).into();
+        let handle = assay_protocol::Handle { introducer: address, address, expires: 0, tag: [0; 8] };
+        let mut moved =
+            Report::Moved(Peer { addresses: vec![address; 99], handles: vec![handle; 99], ..peer(WORKER) });
+        validate_report(&roster(), key(WORKER).id(), &mut moved).unwrap();
+        let Report::Moved(kept) = moved else { unreachable!() };
+        assert_eq!((kept.addresses.len(), kept.handles.len()), (ADDRESSES_MAX, INTRODUCERS_MAX));
+    }
+
+    #[test]
     fn only_a_notary_has_findings() {
         let kept = Report::Finding { attempt: ATTEMPT, finding: Finding::Persisted { root: ROOT } };
         assert!(passes(NOTARY, kept.clone()));
