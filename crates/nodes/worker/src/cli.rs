@@ -315,6 +315,11 @@ fn set_thread_priority(priority: CpuPriority) {
 }
 
 async fn open(folder: &WorkerFolder) -> anyhow::Result<()> {
+    // Whoever opens the program after uninstalling it may only want to see that it is gone.
+    if folder.has_flag(FlagFile::Uninstalled) && folder.invitation().is_some() {
+        folder.pause(false)?;
+        eprintln!("You uninstalled assay, so it does no work unless you press Resume on its page.");
+    }
     control::replace_older_release(folder).await?;
     let report = control::start(folder).await?;
     let link: String = folder
@@ -360,6 +365,9 @@ async fn uninstall(folder: &WorkerFolder) -> anyhow::Result<()> {
     autostart::disable(folder).context("cannot stop the worker from starting at login")?;
     control::stop(folder, FlagFile::Leave).await?;
     folder.delete_job_data().context("cannot delete the job data")?;
+    if folder.invitation().is_some() {
+        folder.set_flag(FlagFile::Uninstalled)?;
+    }
     if let Err(error) = autostart::remove_program(folder).and(update::remove_all(folder.path())) {
         eprintln!("The copy of the program could not be deleted: {error}");
     }

@@ -102,7 +102,7 @@ pub async fn run(
     let folder = options.folder.clone();
     let unusable = |cause| Error::Folder { dir: folder.path().to_owned(), cause };
     let _lock = claim(&folder).await.map_err(unusable)?;
-    [FlagFile::Stop, FlagFile::Leave]
+    [FlagFile::Stop, FlagFile::Leave, FlagFile::Uninstalled]
         .into_iter()
         .try_for_each(|flag| folder.clear_flag(flag))
         .map_err(unusable)?;

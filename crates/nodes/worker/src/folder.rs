@@ -57,6 +57,8 @@ pub enum FlagFile {
     Stop,
     /// Stop, and delete the job data.
     Leave,
+    /// Left by uninstalling, until a daemon next starts. Merely opening the program then starts it paused.
+    Uninstalled,
     /// Asks for a fresh [`StateFile::Status`]. The daemon deletes this flag once it has written one.
     StatusWanted,
 }
@@ -222,6 +224,7 @@ impl WorkerFolder {
             FlagFile::PauseNow => "pause-now",
             FlagFile::Stop => "stop",
             FlagFile::Leave => "leave",
+            FlagFile::Uninstalled => "uninstalled",
             FlagFile::StatusWanted => "status-wanted",
         })
     }

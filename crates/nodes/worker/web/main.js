@@ -8,6 +8,7 @@ const byId = (id) => document.getElementById(id);
 const limits = new LimitsForm(byId("limits"));
 const token = takeToken();
 let wantsNewCode = false;
+let isUninstalling = false;
 
 /** Moves the token from the address to this tab's storage, so that copying the address does not give it away. */
 function takeToken() {
@@ -117,7 +118,8 @@ function showMonth({ used_bytes, cap_bytes, resets_on }) {
 
 async function refresh() {
   const status = await request("status").then((response) => response.json()).catch(() => null);
-  showIf("lost", !status);
+  showIf("uninstalled", !status && isUninstalling);
+  showIf("lost", !status && !isUninstalling);
   showIf("main", status);
   if (status) show(status);
 }
@@ -142,7 +144,9 @@ handle("pause-now", "click", "now-error", () => request("pause", { now: true }))
 handle("resume", "click", "now-error", () => request("resume", {}));
 handle("stop", "click", "now-error", () => request("stop", {}));
 handle("uninstall", "click", "now-error", async () => {
-  if (confirm("Stop assay, delete its job data, and no longer start it at login? You keep your credit.")) await request("uninstall", {});
+  if (!confirm("Stop assay, delete its job data, and no longer start it at login? You keep your credit.")) return;
+  await request("uninstall", {});
+  isUninstalling = true;
 });
 
 handle("change-code", "click", "join-error", () => {

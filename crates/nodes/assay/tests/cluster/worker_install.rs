@@ -90,6 +90,11 @@ fn an_installed_worker_starts_at_login_after_the_download_is_deleted_and_uninsta
     user.tells_worker("uninstall");
     user.await_state("stopped");
     assert!([entry, user.dir().join("bin"), user.dir().join("shelf")].iter().all(|path| !path.exists()));
+
+    user.tells_worker("open");
+    user.await_state("paused");
+    user.tells_worker("resume");
+    user.await_state("running");
 }
 
 #[test]
@@ -127,7 +132,7 @@ fn the_page_installs_and_uninstalls_too() {
     fs::create_dir(user.dir().join("shelf")).unwrap();
     drive(
         link.trim(),
-        "await says('Uninstall'); confirm = () => true; uninstall.click(); await says('not connected');",
+        "await says('Uninstall'); confirm = () => true; uninstall.click(); await says('is uninstalled');",
     );
     user.await_state("stopped");
     assert!([entry, user.dir().join("bin"), user.dir().join("shelf")].iter().all(|path| !path.exists()));

@@ -115,6 +115,7 @@ async fn uninstall(State(PageApi { folder, .. }): State<PageApi>) -> Result<(), 
         autostart::disable(&folder)?;
         // On Windows the copy is running, and stays. Nothing will start it again.
         let _ = autostart::remove_program(&folder);
+        folder.set_flag(FlagFile::Uninstalled)?;
         folder.set_flag(FlagFile::Leave)
     })
     .await
