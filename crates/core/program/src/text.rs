@@ -76,6 +76,7 @@ struct Parser<'a, R> {
 
 impl<R: Records> Parser<'_, R> {
     fn all(&mut self, only: Option<SequenceFormat>) -> Result<u64, CutError> {
+        self.refuse_lookalikes()?;
         let unexpected = match only {
             None => "neither FASTA nor FASTQ, which start with '>' and '@' (give a list of files as @LIST)",
             Some(SequenceFormat::Fasta) => "not FASTA, which starts with '>'",
@@ -86,6 +87,23 @@ impl<R: Records> Parser<'_, R> {
             (Some(b'>'), None | Some(SequenceFormat::Fasta)) => self.fasta(),
             (Some(b'@'), None | Some(SequenceFormat::Fastq)) => self.fastq(),
             (Some(_), _) => Err(self.malformed(self.line, unexpected)),
+        }
+    }
+
+    /// Names the files that would otherwise be taken for malformed FASTQ.
+    fn refuse_lookalikes(&mut self) -> Result<(), CutError> {
+        const LOOKALIKES: [(&[u8], &str); 3] = [
+            (b"@HD\tVN:", "is SAM; read it as <(samtools fastq FILE)"),
+            (b"@SQ\tSN:", "is SAM; read it as <(samtools fastq FILE)"),
+            (b"\x1f\x8b\x08", "is compressed twice, as a .bam.gz is; read it as <(gzip -dc FILE)"),
+        ];
+        if !self.contents.is_first() || self.peek()?.is_none() {
+            return Ok(());
+        }
+        let head = self.contents.text.fill_buf().expect("peeking filled the buffer");
+        match LOOKALIKES.iter().find(|(magic, _)| head.starts_with(magic)) {
+            Some((_, advice)) => Err(self.malformed(1, advice)),
+            None => Ok(()),
         }
     }
 

@@ -25,6 +25,10 @@ const UNSUPPORTED: [(&[u8], &str); 5] = [
     (b"NCBI.sra", "is an SRA archive; read it as <(fasterq-dump --fasta-unsorted --stdout FILE)"),
 ];
 
+/// What a tar archive has at byte 257, in its POSIX and GNU forms.
+const TAR_MAGIC: [&[u8]; 2] = [b"ustar\x0000", b"ustar  \0"];
+const TAR_MAGIC_AT: Range<usize> = 257..265;
+
 pub type Text = Box<dyn BufRead + Send>;
 
 /// The cause of an error that lies in a file's bytes, so that reading it again will not help.
@@ -47,11 +51,14 @@ struct ReadFailure(io::Error);
 pub fn decode_file(raw: impl Read + Send + 'static) -> io::Result<Text> {
     let (mut text, mut head) = (decode(raw)?, Vec::new());
     text.by_ref().take(bam::MAGIC.len() as u64).read_to_end(&mut head)?;
-    Ok(if head == bam::MAGIC {
-        verbatim(bam::Fastq::new(text)?)
-    } else {
-        Box::new(Cursor::new(head).chain(text))
-    })
+    if head == bam::MAGIC {
+        return Ok(verbatim(bam::Fastq::new(text)?));
+    }
+    text.by_ref().take((TAR_MAGIC_AT.end - head.len()) as u64).read_to_end(&mut head)?;
+    if head.get(TAR_MAGIC_AT).is_some_and(|magic| TAR_MAGIC.contains(&magic)) {
+        return Err(Damaged("is a tar archive; unpack it, or read it as <(tar -xOf FILE)".into()).into());
+    }
+    Ok(Box::new(Cursor::new(head).chain(text)))
 }
 
 /// What `raw` holds, once it is decompressed.

@@ -129,8 +129,9 @@ fn check(ledger: &Ledger, shared: &Shared, presented: Hash, needed: Scope) -> Re
         return Ok(());
     }
     match ledger.members().tokens().get(&presented) {
-        None => Err(Cause::Unauthorized
-            .because("this grid does not know the token; check ASSAY_TOKEN, or ask its operator for one")),
+        None => Err(Cause::Unauthorized.because(
+            "this grid does not know the token; check that you gave all of it, or ask its operator for one",
+        )),
         Some(token) if token.revoked => {
             Err(Cause::Unauthorized.because("the token was revoked; ask the grid's operator for a new one"))
         }

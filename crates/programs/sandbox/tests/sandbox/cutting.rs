@@ -75,8 +75,20 @@ fn sequences_reach_kernels_whole_and_in_one_form() {
 #[test]
 fn malformed_sequences_are_refused_with_the_file_the_place_and_the_cause() {
     let chromosome = [&b">a\n"[..], &vec![b'A'; 40 << 20]].concat();
+    let tar = gzip(&[&[b'a'; 257][..], b"ustar  \0"].concat());
     for (split, text, message) in [
-        ("fastq", &b"@a\nAC\n+\nII\n@b\nAC\n"[..], "file0: line 5: the file ends within this record"),
+        ("fastq", &tar[..], "file0: line 1: is a tar archive; unpack it, or read it as <(tar -xOf FILE)"),
+        (
+            "fastq",
+            b"@HD\tVN:1.6\n@SQ\tSN:a\n@PG\n",
+            "file0: line 1: is SAM; read it as <(samtools fastq FILE)",
+        ),
+        (
+            "fastq",
+            &gzip(&gzip(b"BAM\x01")),
+            "file0: line 1: is compressed twice, as a .bam.gz is; read it as <(gzip -dc FILE)",
+        ),
+        ("fastq", b"@a\nAC\n+\nII\n@b\nAC\n", "file0: line 5: the file ends within this record"),
         ("fastq", b"@a\nAC\n+\nI\n", "file0: line 4: 1 qualities for 2 bases"),
         ("fastq", b">a\nAC\n", "file0: line 1: not FASTQ, which starts with '@'"),
         ("fasta", b"@a\nAC\n+\nII\n", "file0: line 1: not FASTA, which starts with '>'"),
