@@ -29,6 +29,8 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [third-pipeline](third-pipeline.md) | Writing a sealed pipeline from the guide alone, and why fuel does not bound a hostile seal's time. |
 | [fair-cpu](fair-cpu.md) | Sharing cores by time used, so that a slow seal or kernel delays only its own job. |
 | [sandbox](sandbox.md) | WebAssembly whose outcome is the same everywhere. |
+| [samples](samples.md) | Sample sheets, pairs and one file a task; a sealed pipeline for distances between samples, and why it does not pay. |
+| [cheats](cheats.md) | Why random lies cannot test a witness, and what `pipeline check` asks for instead. |
 | [wasi](wasi.md) | Existing programs as kernels: WASI, floats in integer code, and tasks of an hour. |
 
 **Failure**

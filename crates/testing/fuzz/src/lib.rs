@@ -55,6 +55,7 @@ pub const TARGETS: &[FuzzTarget] = &[
     ledger::COMMANDS,
     pipelines::SUBMISSION,
     pipelines::FILE,
+    pipelines::SAMPLES,
     pipelines::MODULE,
     receipt::RECEIPT,
     volunteers::SIGN_UP,

@@ -9,7 +9,7 @@ use assay_api::{NewUpload, RemainingRisk, StageProof};
 use assay_commitment::{Hash, Piece};
 use assay_dataflow::{Extra, Pipeline, ResultFile, Risk, TaskId};
 use assay_program::{Catalog, TallyKey};
-use assay_sandbox::{Sandbox, UserPipeline};
+use assay_sandbox::{Samples, Sandbox, UserPipeline};
 use assay_tidewater::{
     Params,
     plan::{self, FleetSize, Overrides},
@@ -88,6 +88,32 @@ pub const FILE: FuzzTarget = FuzzTarget {
         user.draft.validate().unwrap();
         Sandbox::default().validate(&user.draft, &user.attachments).unwrap();
         true
+    },
+};
+
+/// A job's table of samples, as a client that bypasses ours might attach it. A command's arguments are filled in from it.
+pub const SAMPLES: FuzzTarget = FuzzTarget {
+    name: "sample-table",
+    seeds: || {
+        vec![br#"{"columns":["sample","heat"],"samples":[{"fields":["ann","{heat}"],"files":1}]}"#.into()]
+    },
+    run: |table| {
+        static SANDBOX: LazyLock<Sandbox> = LazyLock::new(Sandbox::default);
+        let folder = TempFolder::new();
+        folder.write(
+            "m.wasm",
+            &wat::parse_str(r#"(module (memory (export "memory") 1) (func (export "_start")))"#).unwrap(),
+        );
+        let stage = "name = 'run', command = ['m.wasm', '{sample}{heat}'], tasks = 'samples', files = ['{}']";
+        let file = folder
+            .write("pipeline.toml", format!("input.split = 'file'\nstage = [{{ {stage} }}]").as_bytes());
+        let UserPipeline { mut draft, mut attachments, .. } =
+            UserPipeline::read_for(&file, Risk::default(), Samples::Files(&["ann".into()])).unwrap();
+        attachments[1] = piece(table);
+        draft.program.attachments[1] = attachments[1].name();
+        let (program, part) = (SANDBOX.load(&draft, &attachments).unwrap(), piece(b"\0\0\0\0text"));
+        unless_rejected(program.run(TaskId::new(0, 0), &[part], &mut vec![Vec::new()], &workspace(1 << 30)))
+            .is_some()
     },
 };
 
