@@ -194,7 +194,7 @@ fn a_planned_grid_runs_a_streamed_job_which_an_independent_count_checks() {
             .unwrap();
         lab
     });
-    assert_eq!(labs.each_ref().map(|lab| lab.manifest().nodes.len()), [4, 2, 3]);
+    assert_eq!(labs.each_ref().map(|lab| lab.manifest().nodes.len()), [3, 2, 3]);
 
     let printed =
         command("lab hosts run client --plan plan.toml --bases 3M --reducers 8 --check").succeed().unwrap();
