@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Connection, Listener,
     accept::HANDSHAKES_MAX,
-    dial_pacer::DialPacer,
+    dial_pacer::{DialPacer, DialTurn},
     quic::{self, HANDSHAKE_TIMEOUT, STREAM_WINDOW_BYTES},
     rendezvous::Rendezvous,
     shaper::Shaper,
@@ -136,8 +136,18 @@ impl Endpoint {
         self.0.peer.subscribe()
     }
 
-    /// Dials a worker. It gives up on one that does not answer after six seconds. If thousands of new peers are being
-    /// dialled, it first waits for its turn.
+    /// Waits until `peer` may be dialled. It takes time only while many others are being dialled, or just were.
+    pub async fn dial_turn(&self, peer: &Peer) -> DialTurn {
+        self.0.pacer.admit(peer.id).await
+    }
+
+    /// Whether every [turn](Self::dial_turn) is taken.
+    pub fn is_busy_dialling(&self) -> bool {
+        self.0.pacer.is_busy()
+    }
+
+    /// Dials a worker, for which the caller should hold a [turn](Self::dial_turn). It gives up on one that does not answer
+    /// after six seconds.
     pub async fn connect(&self, peer: &Peer) -> io::Result<Connection> {
         let failed = |why: &str| {
             io::Error::new(io::ErrorKind::HostUnreachable, format!("cannot reach {}: {why}", peer.id))
@@ -147,7 +157,6 @@ impl Endpoint {
         if peer.addresses.is_empty() {
             return Err(failed("it has no address"));
         }
-        self.0.pacer.admit(peer.id).await;
         let (address, id) = rendezvous.punch(peer).await.ok_or_else(|| failed("it does not answer"))?;
         let config = quic::client_config(&self.0.identity, peer.id, id, self.0.config.stream_window_bytes);
         let dial = quic.connect_with(config, address, "worker").map_err(|why| failed(&why.to_string()))?;

@@ -29,6 +29,7 @@ mod survey;
 
 pub use accept::Listener;
 pub use connection::{Connection, WiderWindow};
+pub use dial_pacer::DialTurn;
 pub use endpoint::{Config, Endpoint};
 pub use introducer::Introducer;
 pub use quinn::{RecvStream, SendStream};

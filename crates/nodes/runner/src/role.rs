@@ -30,6 +30,16 @@ pub trait Role: Send + Sync {
     /// Whether a request to this worker has a chance.
     fn reaches(&self, worker: &Peer) -> bool;
 
+    /// Waits until a request to this worker may be sent, if that takes a dial. Keep the result until it has been sent.
+    async fn dial_turn(&self, _worker: &Peer) -> Option<assay_p2p::DialTurn> {
+        None
+    }
+
+    /// Whether a request that takes a dial would have to wait for its turn.
+    fn is_busy_dialling(&self) -> bool {
+        false
+    }
+
     /// Sends an encoded request for pieces to a worker. It calls `queued` if the request must wait for our own earlier ones.
     async fn ask_worker(
         &self,

@@ -44,7 +44,7 @@ pub struct FetchDriver<'a> {
     peers: HashMap<NodeId, Peer>,
     requests: HashMap<NodeId, OpenPull>,
     next_request_id: u64,
-    /// The holder whose request is waiting for our own upload limiter, while that has a large deficit. No other request
+    /// The holder whose request is waiting for our own upload limiter or for its turn to dial, while those are backed up. No other request
     /// is opened meanwhile. A request's timeout runs from its opening, so if hundreds waited there, each would time out
     /// just as it was sent.
     unpaid: Option<NodeId>,
@@ -236,7 +236,8 @@ impl<'a> FetchDriver<'a> {
             let bytes = wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum));
             let link = client.node.link_with(holder);
             awaited = Some(link.down.charge_request(bytes));
-            self.unpaid = link.up.has_large_deficit().then_some(holder);
+            self.unpaid =
+                (link.up.has_large_deficit() || client.node.role.is_busy_dialling()).then_some(holder);
         }
         let (id, events) = (self.next_request_id, self.event_sender.clone());
         self.next_request_id += 1;

@@ -91,6 +91,16 @@ impl Role for Peers {
         can_connect(self.endpoint.peer().reach, worker.reach)
     }
 
+    async fn dial_turn(&self, worker: &Peer) -> Option<assay_p2p::DialTurn> {
+        let is_open =
+            self.dialled.get(worker).is_some_and(|shared| shared.get().is_some_and(|it| !it.is_closed()));
+        if is_open { None } else { Some(self.endpoint.dial_turn(worker).await) }
+    }
+
+    fn is_busy_dialling(&self) -> bool {
+        self.endpoint.is_busy_dialling()
+    }
+
     async fn ask_worker(
         &self,
         node: &RunnerNode,

@@ -34,7 +34,7 @@ pub enum PullError {
 
 /// What happens to a request. Pieces are named by their position in it.
 pub enum PullEvent {
-    /// It has passed our own upload limit.
+    /// It has passed our own limits on uploads and on dials.
     Paid,
     /// The holder will serve it in its turn.
     Queued,
@@ -62,14 +62,17 @@ impl PeerClient<'_> {
         let wants: Vec<_> = wants.iter().zip(&arrivals).map(resumed).collect();
 
         let (link, request) = (self.node.link_with(holder.id), self.with_capability(&encode_frame(&wants)));
+        let is_notary = self.node.roster().is_notary(holder.id);
+        let turn = if is_notary { None } else { self.node.role.dial_turn(holder).await };
         link.up.limiter.take(request.len()).await;
         on_event(PullEvent::Paid);
         let queued = || on_event(PullEvent::Queued);
-        let mut reply = if self.node.roster().is_notary(holder.id) {
+        let mut reply = if is_notary {
             self.ask_notary_for_pieces(holder, request, &queued).await?
         } else {
             self.node.role.ask_worker(self.node, holder, &request, &queued).await?
         };
+        drop(turn);
 
         // A request may be queued for minutes, so it has no buffer until its first piece begins.
         let mut status = reply.read_u8().await.map_err(Error::from)?;
