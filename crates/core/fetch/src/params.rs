@@ -21,7 +21,8 @@ pub const OPEN_REQUESTS_MAX: usize = 256;
 pub const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// A holder acknowledges a request that it has not begun to serve in this time. Most in a small job never need it.
 pub const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(250);
-/// A request fails if its holder has not even acknowledged it in this time. After that it has no deadline.
+/// A request fails if its holder has not even acknowledged it in this time, which includes the dial and any wait for
+/// it. Once it is acknowledged, it has no deadline.
 pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A transfer is hedged when a fresh one is expected to finish this many times sooner.

@@ -11,7 +11,7 @@ pub enum HolderKind {
     Worker,
     /// A notary.
     Notary,
-    /// A notary that has lately failed to answer.
+    /// A notary that has lately failed to answer this reader. The failure detector has no part in that.
     SuspectNotary,
 }
 

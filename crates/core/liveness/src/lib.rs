@@ -6,7 +6,7 @@
 //! - [`FailureDetector`]: a short silence makes a peer *suspect*, which only stops new work from going to it. Its work
 //!   ends when its connection is closed, or when it has been silent for a whole [`LEASE`].
 //! - [`RetryBudget`]: retries, hedges and repeated dials together are a bounded share of successes. [`backoff`] spaces
-//!   them out.
+//!   them out. Requests for pieces use only the back-off: `assay_fetch` bounds how many are open instead.
 //!
 //! Both are pure. Time comes in as a `Duration` since any fixed moment, so the simulator runs them too.
 

@@ -23,7 +23,7 @@ pub const ADDRESSES_MAX: usize = 4;
 pub struct Peer {
     /// The node's public key, which every connection to it is checked against.
     pub id: NodeId,
-    /// The UDP addresses at which to try it directly.
+    /// Where to dial it. A server's are TCP addresses. A worker's are UDP: its public one, and then its local one.
     pub addresses: Vec<SocketAddr>,
     /// Who can connect to it: see [`can_connect`](crate::can_connect).
     #[serde(default)]

@@ -20,7 +20,8 @@ const ALPN: &[u8] = b"assay/peer";
 /// How often a worker says hello, and a caller pings over a connection that is waiting. Many NATs forget a flow after
 /// 30 s of silence.
 pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(15);
-/// A handshake may take this long, and so may the answer to a ping.
+/// A handshake may take this long. With `KEEP_ALIVE` it makes the idle timeout, of 25 s. The first packet that is sent
+/// into a silence restarts that timer (RFC 9000, 10.1), so a caller may take 40 s to drop a dead connection.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The most streams that a caller may have open on one connection. Opening another waits.

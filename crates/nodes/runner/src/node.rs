@@ -36,6 +36,7 @@ pub struct RunnerNode {
     pub(crate) session_state: watch::Sender<SessionState>,
     pub(crate) attempt_table: AttemptTable,
     pub(crate) output_store: OutputStore,
+    /// The rate limiters. Connections with other workers are kept by the role.
     pub(crate) peers: PeerLinks,
     pub(crate) programs: ProgramCache,
     pub(crate) cpu: FairCpu,

@@ -2,6 +2,9 @@
 //!
 //! A session's reports go to the link that carried its latest inventory, and to no other. So a new leader always hears
 //! a runner's inventory first, and what was sent to an old leader is dropped with the old link.
+//!
+//! This is where a runner's silence is measured. The leader is told `Suspect` after four missed heartbeats, and `Gone`
+//! when the lease ends or the connection closes. It takes `Away` as a suspicion, and then counts the lease itself.
 
 use std::{
     sync::{Arc, Mutex, OnceLock},

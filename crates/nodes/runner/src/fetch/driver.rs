@@ -218,7 +218,8 @@ impl<'a> FetchDriver<'a> {
         }
     }
 
-    /// A holder at new addresses has restarted, and will never answer what it was asked at the old ones.
+    /// A holder at new addresses has restarted or moved, and will never answer what it was asked at the old ones. Any
+    /// other change in its `Peer`, such as a renewed handle, fails its open request too.
     fn note_addresses(&mut self, holder: &Peer) {
         if self.peers.get(&holder.id) != Some(holder) {
             self.peers.insert(holder.id, holder.clone());

@@ -2,6 +2,22 @@
 //!
 //! A fetch keeps what it has and never polls: the coordinator tells it of new outputs, new holders and replaced
 //! roots, and it acts at once. It ends only when it has every piece of the latest roots that it has heard of.
+//!
+//! `names` learns each piece's hash. A `FetchPlan` says whom to ask, and `driver` runs one `transfer::pull` for each of
+//! its requests. The holder answers in `transfer::serve`.
+//!
+//! A fetch never gives up on a holder that is listed. When one falls silent, these happen:
+//!
+//! | After | What | Decided in |
+//! |---|---|---|
+//! | 1 to 2 s, or more in a long transfer | Another holder is asked too, if there is one. | `assay_fetch` |
+//! | 6 s | A dial fails. | `assay_p2p` |
+//! | 10 s | A request that was never acknowledged fails. | `assay_fetch` |
+//! | 25 to 40 s | QUIC drops the connection, which fails a request that was queued or under way. | `assay_p2p` |
+//! | 30 s | The holder's lease ends, and the leader stops listing it. | `assay_liveness` |
+//!
+//! A failed request is made again after a pause that doubles up to 8 s, and resumes from its last verified chunk. The
+//! leader need not wait for the lease: it has the output made again once the silence has lasted as long as that takes.
 
 mod driver;
 mod names;

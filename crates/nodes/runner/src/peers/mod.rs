@@ -1,7 +1,7 @@
 //! A worker's role: it dials other workers over QUIC, lets them dial it, and uploads to a notary when it is summoned.
 //!
-//! A connection is dialled for a request, shared by any others to the same holder, and closed when they are done. So
-//! what a pair of workers costs follows its bytes, and not the length of the job.
+//! A connection is dialled for a request, shared by any others to the same holder, and closed a few seconds after
+//! the last. So what a pair of workers costs follows its bytes, and not the length of the job.
 
 mod accept;
 mod line;

@@ -1,7 +1,8 @@
 //! One request for pieces, from the reader's side.
 //!
-//! It has no deadline, since a busy holder may honestly keep it queued for many minutes. It says what happens to it,
-//! and the attempt's [`FetchPlan`](assay_fetch::FetchPlan) decides whether to go on waiting.
+//! Nothing here has a deadline, since a busy holder may honestly keep a request queued for many minutes. It says what
+//! happens to it, and the attempt's [`FetchPlan`](assay_fetch::FetchPlan) decides whether to go on waiting. The plan
+//! drops a request that is not acknowledged in time, and the transport fails one whose connection has died.
 
 use std::io;
 
@@ -34,7 +35,7 @@ pub enum PullError {
 
 /// What happens to a request. Pieces are named by their position in it.
 pub enum PullEvent {
-    /// It has passed our own limits on uploads and on dials.
+    /// It has passed our own limits on uploads and on dials. The holder has not seen it yet.
     Paid,
     /// The holder will serve it in its turn.
     Queued,

@@ -24,7 +24,7 @@ use crate::{HeldOutput, RunnerNode, links::UplinkReply};
 
 const CAPABILITY_BYTES_MAX: usize = 256;
 
-/// A caller whose fetch capability has been verified, for the length of one request.
+/// The holder's side of one request. It stands for the caller, whose fetch capability has been verified.
 pub struct Reader {
     pub(super) node: Arc<RunnerNode>,
     pub(super) id: NodeId,
