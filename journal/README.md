@@ -113,5 +113,5 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [publishing](publishing.md) | A page for each published result, how its bytes reach strangers, and credit that goes by work. |
 | [acme](acme.md) | One public certificate for several coordinators. |
 | [libraries](libraries.md) | What is still written by hand, and why. |
-| [readability](readability.md) | Two independent readers explain files drawn at random: what was misread, and what was rewritten. |
+| [readability](readability.md) | Independent readers explain files drawn at random, and the way of one piece: what was misread, and what was rewritten. |
 | [lab](lab.md) | Real clusters and real liars on one machine. |

@@ -68,6 +68,21 @@ a caller or a neighbouring module does, and none was about the file's purpose.
 
 All of these but `limits/failover` now say what had to be guessed. The glossary gained *demoted*, *source*, *implies*, *tally round*, *restore* and *tunnel*, and the second meanings of *slot*, *table* and *holder*. Only comments and documents changed.
 
+## The way of one piece
+
+After the transport was replaced, an independent reader traced two things through the code at commit ea4d42b, and only then opened ARCHITECTURE.md. It ran nothing, and marked its own work.
+
+- **Explained.** How a piece goes from a mapper to a reducer, and what the reader, the coordinator and the scheduler do when its holder falls silent. Both agreed with ARCHITECTURE.md in outline.
+  The first took about twelve files. The second took as many, in seven crates, and no place had its times together.
+- **Misread at first.** That a request has no deadline: it has 10 s to be acknowledged, and dies with its connection. That a dead connection is dropped after 25 s: the reader's ping restarts that timer, so it may take 40 s.
+  That a connection closes with its last request: it lingers. That the retry budget covers requests for pieces. That `node.peers` holds connections: it holds rate limiters.
+- **Mended.** Those comments, and [`runner/fetch`](../crates/nodes/runner/src/fetch/mod.rs) now has a table of the times. ARCHITECTURE.md said that all traffic with servers is TCP, and that a piece's hash always comes from a notary.
+  It also left out what follows from the loss of a worker's coordinator. No guide still spoke of iroh, the relay or tunnels.
+- **Seen in the code, and not reproduced.** A turn to dial is taken by each request, and not by each dial. So many attempts that ask one dead holder can take all 32 turns, and hold up the dials to live ones.
+  And any change in a holder's `Peer`, even a renewed handle, fails the transfer that is under way.
+- **To simplify.** Take the turn inside the shared dial, so that `Role` need not know of turns. Start a request's 10 s when it is sent, which removes the main reason for the driver's `unpaid`.
+  Rename `node.peers` to `links`, and the holder's `Reader` to something like `AdmittedRequest`. Give QUIC's idle timeout a constant of its own. `--relay-only` names a relay that is gone.
+
 ## What is left
 
 The two meanings of *account*, *share* and *bucket* are explained, and not removed. Nor is the stage called *count* renamed, although it does not count. Those names are public. If the
