@@ -30,10 +30,8 @@ pub trait Role: Send + Sync {
     /// Whether a request to this worker has a chance.
     fn reaches(&self, worker: &Peer) -> bool;
 
-    /// Waits until a request to this worker may be sent, if that takes a dial. Keep the result until it has been sent.
-    async fn dial_turn(&self, _worker: &Peer) -> Option<assay_p2p::DialTurn> {
-        None
-    }
+    /// Waits until a request to this worker would not have to wait for its turn to dial.
+    async fn until_free_to_dial(&self, _worker: &Peer) {}
 
     /// Whether a request that takes a dial would have to wait for its turn.
     fn is_busy_dialling(&self) -> bool {

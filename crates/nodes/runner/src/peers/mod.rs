@@ -91,10 +91,10 @@ impl Role for Peers {
         can_connect(self.endpoint.peer().reach, worker.reach)
     }
 
-    async fn dial_turn(&self, worker: &Peer) -> Option<assay_p2p::DialTurn> {
-        let is_open =
-            self.dialled.get(worker).is_some_and(|shared| shared.get().is_some_and(|it| !it.is_closed()));
-        if is_open { None } else { Some(self.endpoint.dial_turn(worker).await) }
+    async fn until_free_to_dial(&self, worker: &Peer) {
+        if self.dialled.get(worker).is_none() {
+            drop(self.endpoint.dial_turn(worker).await);
+        }
     }
 
     fn is_busy_dialling(&self) -> bool {
@@ -113,6 +113,8 @@ impl Role for Peers {
         }
         let shared = self.dialled.get_or_default(worker.clone());
         let dial = async || {
+            // All requests to a worker share this turn, or those to one that is dead could take them all.
+            let _turn = self.endpoint.dial_turn(worker).await;
             // A handshake cannot wait once it has begun, so dozens at once would overflow the line.
             node.link_with(worker.id).up.limiter.take(DIAL_BYTES as usize).await;
             let connection = self.endpoint.connect(worker).await?;

@@ -64,7 +64,9 @@ impl PeerClient<'_> {
 
         let (link, request) = (self.node.link_with(holder.id), self.with_capability(&encode_frame(&wants)));
         let is_notary = self.node.roster().is_notary(holder.id);
-        let turn = if is_notary { None } else { self.node.role.dial_turn(holder).await };
+        if !is_notary {
+            self.node.role.until_free_to_dial(holder).await;
+        }
         link.up.limiter.take(request.len()).await;
         on_event(PullEvent::Paid);
         let queued = || on_event(PullEvent::Queued);
@@ -73,7 +75,6 @@ impl PeerClient<'_> {
         } else {
             self.node.role.ask_worker(self.node, holder, &request, &queued).await?
         };
-        drop(turn);
 
         // A request may be queued for minutes, so it has no buffer until its first piece begins.
         let mut status = reply.read_u8().await.map_err(Error::from)?;
