@@ -6,7 +6,7 @@
 - **Result.** Jobs finalized with the right root in 166 to 216 s. The largest coordinator took 2.6 GB, and work resumed 3.2 to 3.3 s after the leader was
   killed. Pieces were about 64 bytes, so no link was tested.
 - **Status.** Those changes are current. Most figures date from before [the present scheduler](slowness.md#figures) and [fetcher](fetching.md). With those,
-  [one run of each leg](#with-the-present-scheduler) took 167 to 217 s.
+  [one run of each leg](#with-the-present-scheduler) took 167 to 217 s. It later [crawled under churn](#the-crawl-under-churn).
 
 A *leg* is one of the runs that a benchmark compares. A *dial* is the opening of a connection, a *beat* is a heartbeat, and the *crew* is the shuffle group.
 
@@ -170,3 +170,21 @@ no time for the old build's storm leg. The new build is cdf5cc1.
 
 `storm_ratio` was 1.19. In the calm leg the last graph task was committed at 115 s, where it was 142, and sealing is still the job's last 90 s. The busiest second
 is twice as busy, probably because the same graph tasks are committed in less time. Between these two builds, one run [timed out](slowness.md#the-order-of-the-notaries-reads).
+
+## The crawl under churn
+At 4d8dca2 the leg with liars and churn had 78 of its 2,000 reducers after 664 s. The first guess was [the wait for silent workers](silent-workers.md). **That was wrong:** with that rule gone, the crawl was worse.
+
+It needs a wide shuffle, and not a large fleet. At 1,500 workers with the usual widths nothing showed. These runs are on four cores of a busy machine, one each, with `--share-cores`. Only 4d8dca2 is a release build.
+
+| Seconds, calm and rough (dials) | 1,000 workers, 700 by 700, 700 graph tasks | 2,000 workers, 1,200 by 1,200, 30,000 graph tasks |
+|---|---|---|
+| 4d8dca2 | 19 and 62 (4,700 and 19,800) | 118, and **no reducer after 190** |
+| With [one failure detector](liveness.md) | 20, and over 170 | |
+| With plain QUIC, and the new placement too | 18 and 26 (7,100 and 8,400) | 152 and 188 (66,000 and 70,000) |
+
+The leader's log of assignments showed the chain. Once a few workers had left, every mapper was audited, to give it a second holder. Auditors are drawn from the whole fleet, so outputs that had been on 104 workers were soon on about 900.
+A reader that is told of those holders dials each for one piece of 64 bytes. With their cores full, readers reported no progress, the holders were taken for slow, and 2,100 outputs were made again, each on one more holder.
+The smaller run is now a test.
+
+**Still open.** In the larger run, even calm, no reducer ends for a minute, until the backstop steps in. One such minute had 89,000 requests fail because a dial got no answer in six seconds. It seems that a process with
+250 workers and half a core answers that late, and every dial is then made again. A bound on each worker's dials at once is the next thing to try. The full size has not been run since.

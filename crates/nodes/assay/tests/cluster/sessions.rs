@@ -1,4 +1,4 @@
-//! A coordinator at the limit of its sessions.
+//! Many sessions: a coordinator at its limit, and a swarm.
 
 use std::{os::unix::fs::PermissionsExt, time::Duration};
 
@@ -45,6 +45,21 @@ fn a_coordinator_that_is_full_says_so_and_takes_a_waiting_worker_when_one_leaves
     sessions[..2].iter().for_each(|session| session.abort());
     cluster.await_workers(1).unwrap();
     reads.expect_result(&cluster, job);
+}
+
+/// Under churn, a wide shuffle of tiny pieces once spread over the whole fleet. Each reducer then dialled ten times as many
+/// holders, the readers' full cores were taken for slow holders, and at full size the job never ended. At this size it
+/// showed as four times the calm run's dials.
+#[cfg(target_os = "linux")]
+#[test]
+fn liars_churn_and_a_failover_do_not_spread_a_swarms_shuffle_over_the_fleet() {
+    let bench = "lab bench swarm --json --share-cores --legs calm,rough --workers 1000 --mappers 700 --reducers 700 \
+                 --graph-tasks 700";
+    // A desktop's soft limit of 1,024 open files is too few.
+    let script = format!("ulimit -Sn $(ulimit -Hn); exec {:?} {bench}", assay().path());
+    let figures: serde_json::Value = std::process::Command::new("sh").args(["-c", &script]).json().unwrap();
+    let dials = |leg| figures["legs"][leg]["dials"]["between_workers"].as_u64().unwrap();
+    assert!(figures["correct"] == true && 2 * dials("rough") <= 5 * dials("calm"), "{figures}");
 }
 
 /// A session under a new key, which sends only heartbeats. It is `None` if the coordinator says "later".

@@ -37,7 +37,7 @@ const FAILOVER_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The job's widths and its reads are scaled along
+    /// The job's widths and its reads are scaled along. Two coordinators must have an open file for each, and 4,096 more
     #[arg(long, default_value_t = 25_000, value_parser = clap::value_parser!(u32).range(50..))]
     workers: u32,
     #[arg(long, default_value_t = 3)]
