@@ -84,6 +84,8 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [store-over-https](store-over-https.md) | The store as five HTTPS routes, and what it does about a notary that stops answering. |
 | [tunnel-or-https](tunnel-or-https.md) | Replaced. Why notaries once kept a TLS tunnel of their own. |
 | [shuffle](shuffle.md) | Choices about the shuffle: keeping spare copies, pushing pieces, the number of mappers, and auditing every one. |
+| [shares](shares.md) | Timing uplinks, dealing a shuffle in proportion to them, its widths, twins, and the last few tasks. |
+| [unreachable](unreachable.md) | Placing work around PCs that nobody can connect to, and forwarding their outputs through a notary. |
 | [shuffle-group](shuffle-group.md) | How many workers take part in a shuffle, and where the time of the `home` benchmark went. |
 | [tail](tail.md) | Where the bytes of the `home` benchmark go, and why its last ten seconds were idle. |
 | [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |

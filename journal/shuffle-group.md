@@ -4,7 +4,7 @@
 - **Decision.** Give a task to a worker that is already in the job's shuffle, if it would finish before a newcomer had connected to all the others.
 - **Result.** The benchmark of 25,000 workers opened about 300,000 connections instead of four million. The price is that a lost worker takes more tasks with
   it.
-- **Status.** Current, in [`policy/shuffle`](../crates/core/scheduler/src/policy/shuffle.rs). The sections on the `home` benchmark are history: the way in which
+- **Status.** [Replaced](shares.md) by a limit on the workers of each stage, in [`policy/shuffle`](../crates/core/scheduler/src/policy/shuffle.rs). The sections on the `home` benchmark are history: the way in which
   holders share an uplink has been [replaced](fetching.md). Finishing early reducers first failed here, but is [now part of the design](slowness.md).
 
 To *dial* is to open a connection. `T` is a job's time with no checks, liars or churn, and the *price of trust* is its time with all three, over `T`.

@@ -6,8 +6,24 @@ use data_encoding::HEXLOWER_PERMISSIVE as HEX;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 /// A BLAKE3 hash.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Hash(pub [u8; 32]);
+
+/// The order of the bytes. The leader looks runners up by their keys all the time, and a derived order calls `memcmp`.
+impl Ord for Hash {
+    #[inline]
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        let halves = |hash: &Self| [0, 1].map(|at| u128::from_be_bytes(hash.0.as_chunks().0[at]));
+        halves(self).cmp(&halves(other))
+    }
+}
+
+impl PartialOrd for Hash {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 /// The error of parsing a hash or a node's id from text.
 #[derive(Debug, thiserror::Error)]

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, AcmeUpdate, Admin, FinishedSource, Format, Publication, Quota, Retention, SignUp, Submission,
-    Upload,
+    UplinkTiming, Upload,
 };
 
 /// Seconds since 1970, by the proposer's clock. For people and for expiry; no result depends on it.
@@ -126,6 +126,8 @@ pub enum Command {
         /// The part or attachment. Each is charged once, however often it is sent.
         piece: PieceRef,
     },
+    /// Records a notary's timing of a worker's uplink with its account, so that the next leader need not repeat it.
+    Timed(UplinkTiming),
 }
 
 impl Command {

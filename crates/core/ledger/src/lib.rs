@@ -40,7 +40,7 @@ pub use deletion::{IDS_KEPT_MAX, Retention, STATUSES_KEPT_MAX};
 pub use format::Format;
 pub use intake::{Submission, Upload};
 pub use job::{AuditPolicy, Ending, Job, JobProgress, Phase, StageCounts};
-pub use members::{Account, AccountId, Admin, InvitationRecord, Members, Scope, Token};
+pub use members::{Account, AccountId, Admin, InvitationRecord, Members, Scope, Token, UplinkTiming};
 pub use publication::Publication;
 pub use quota::{Quota, Usage};
 pub use sign_up::{AccountRequest, AccountRequests, SignUp};
@@ -104,6 +104,7 @@ impl Ledger {
             Command::Expire { now } => self.expire(now),
             Command::SetQuota { owner, quota } => self.set_quota(owner, quota),
             Command::Charge { upload, piece } => self.charge(upload, piece),
+            Command::Timed(timing) => self.members.record_timing(timing),
             Command::SignUp(command) => self.sign_up(command),
             Command::Acme(update) => {
                 Arc::make_mut(&mut self.acme).apply(*update);

@@ -31,6 +31,8 @@ pub struct Account {
     pub proven_bytes: u64,
     /// Its credit: what its work on finalized results was worth. Each [`Contribution`] adds to it.
     pub points: u64,
+    /// The latest timing of any of its workers.
+    pub uplink: Option<UplinkTiming>,
     /// The team that its credit also counts for, if any.
     pub team: Option<String>,
     /// Whether the public page leaves out its name.
@@ -39,6 +41,17 @@ pub struct Account {
     pub suspensions: u32,
     /// Whether its latest suspension was the operator's, and not a conviction's.
     suspended_by_operator: bool,
+}
+
+/// How fast a worker uploaded to a notary. It steers work, and no result depends on it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct UplinkTiming {
+    /// The worker that was timed.
+    pub worker: NodeId,
+    /// Of payload.
+    pub bytes_per_second: u64,
+    /// When it was timed.
+    pub at: UnixTime,
 }
 
 impl Account {
@@ -303,6 +316,14 @@ impl Members {
             self.accounts.push_back(Account { name, ..Account::default() });
             AccountId(self.accounts.len() as u32 - 1)
         })
+    }
+
+    pub(crate) fn record_timing(&mut self, timing: UplinkTiming) -> Outcome {
+        let Some(account) = self.account_of(timing.worker) else {
+            return Outcome::Refused(Refusal::UnknownWorker);
+        };
+        self.accounts[account.0 as usize].uplink = Some(timing);
+        Outcome::Done
     }
 
     pub(crate) fn suspend(&mut self, id: AccountId, conviction: usize) {

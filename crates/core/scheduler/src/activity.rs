@@ -34,7 +34,7 @@ pub fn jobs_to_wait_for(ledger: &Ledger, job: &Job) -> usize {
 pub struct FleetActivity {
     /// Workers that take work.
     pub workers: u32,
-    /// Their cores, by their own word.
+    /// Their cores, as far as those are believed.
     pub cores: u64,
     /// How many of them have each kind of [`Reach`], from best to worst.
     pub workers_by_reach: [u32; Reach::ALL.len()],
@@ -44,6 +44,10 @@ pub struct FleetActivity {
     pub accounts: u32,
     /// Workers that are paused, leaving, or between coordinators.
     pub resting: u32,
+    /// The median worker's uplink, in bytes a second.
+    pub typical_uplink: u64,
+    /// What the notaries' links carry together, likewise.
+    pub notary_rate: u64,
     /// Notaries that take work.
     pub notaries: u32,
     /// The build of each notary that has a session.
@@ -107,6 +111,8 @@ impl FleetActivity {
         let mut activity = Self {
             accounts: state.fleet.eligible_accounts().len() as u32,
             forwarded_bytes: state.forwarded_bytes,
+            typical_uplink: state.throughput.fleet().typical_rate as u64,
+            notary_rate: state.throughput.fleet().notary_rate as u64,
             jobs,
             ..Self::default()
         };
@@ -120,7 +126,7 @@ impl FleetActivity {
                 (Some(_), true) => {
                     activity.workers += 1;
                     activity.workers_by_reach[runner.peer.reach as usize] += 1;
-                    activity.cores += u64::from(runner.cores);
+                    activity.cores += u64::from(runner.credible_cores());
                 }
             }
         }
@@ -150,7 +156,7 @@ pub(crate) fn renew_forecasts(state: &mut State, ledger: &Ledger) {
 
 fn working_cores(state: &State) -> u64 {
     let workers = state.fleet.iter().filter(|runner| !runner.is_notary() && runner.takes_work());
-    workers.map(|worker| u64::from(worker.cores)).sum()
+    workers.map(|worker| u64::from(worker.credible_cores())).sum()
 }
 
 impl JobActivity {

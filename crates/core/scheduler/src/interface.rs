@@ -96,6 +96,8 @@ pub enum ProposalId {
     EndAudit(JobId, TaskId, AccountId),
     /// The failure of a job.
     Fail(JobId),
+    /// The timing of a worker's uplink.
+    Timing(NodeId),
 }
 
 /// What a new leader starts from, besides the ledger.

@@ -17,7 +17,8 @@
 //! - `step` carries out what the policies decide.
 //! - `policy` holds every decision, as functions that change nothing. Start with `policy::speculation`, the one rule for
 //!   slow and hostile workers, and `policy::placement`, which says who gets a task.
-//! - `state` holds the facts and the measurements, and keeps its own indexes true.
+//! - `throughput` measures links and transfers, and is the only module that can change those figures.
+//! - `state` holds the facts, and keeps its own indexes true.
 //! - `params` holds every number that could be tuned.
 //!
 //! `backstop` guards against all of these being fooled. It gives every wait a deadline that no worker can move, and is
@@ -36,6 +37,7 @@ mod params;
 mod policy;
 mod state;
 mod step;
+mod throughput;
 
 use std::time::Duration;
 

@@ -31,6 +31,9 @@ pub const IDLE_CORE_PRICE: f64 = 0.1;
 pub const EVIDENCE_SHARE: f64 = 0.1;
 /// A holder that is this many times slower than another holder of an output has no say in whether that is copied.
 pub const MINOR_HOLDER_FACTOR: f64 = 16.0;
+/// A holder delays nothing if it will be done within this many times what the job's transfers have left. Shares are fitted to
+/// lines only so well, and those that finish a little late are not worth copying.
+pub const LAG_TOLERATED: f64 = 3.0;
 /// Links count as full while a stage's bytes flow at this share of their best rate.
 pub const CONGESTED_SHARE: f64 = 0.75;
 /// An account whose work had to be redone is passed over for this many times the delay that it caused, within bounds.
@@ -86,6 +89,27 @@ pub const OUTPUT_BYTES_BELIEVED: u64 = 1 << 20;
 /// Until a task has finished, a core is taken to compute on this many bytes a second.
 pub const COMPUTE_RATE_ASSUMED: f64 = 50e6;
 
+// Timing uplinks (`throughput::timing`).
+
+/// An upload is taken to be this many times the least that its client expects.
+pub const UPLOAD_OVER_EXPECTED: u64 = 4;
+/// Timings take at most one part in this many of a notary's link, if the lines are as fast as the fastest third.
+pub const TIMING_LINK_ONE_IN: f64 = 2.0;
+/// A timing that a notary has not reported by then is given up. A shuffle waits no longer for one either.
+pub const TIMING_TIMEOUT: Duration = seconds(10);
+/// A worker is timed again after this long. One that is this many times slower than the median is timed when its
+/// measurement expires, which costs it little, and is its only way back to work.
+pub const RETIMED_IF_SLOWER_BY: f64 = 4.0;
+pub const TIMING_LIFETIME: Duration = seconds(24 * 3600);
+/// The weight of readers' measurement in the record of a worker that has been timed. It is small, because they see less
+/// than the line carries while that is busy with dials, which is just when a shuffle is placed.
+pub const TIMED_RATE_SMOOTHING: f64 = 0.06;
+/// Readers' reports raise a record to at most this many times its timing.
+pub const TIMING_TOLERANCE: f64 = 2.0;
+/// However fast its line is, a worker's share of a stage is at most this many times the median worker's. So 2% of the
+/// workers get at most 6%, and a log-normal fleet loses 1% of its capacity.
+pub const SHARE_OVER_MEDIAN_MAX: f64 = 3.0;
+
 // Placing work (`policy::placement`, `state::fleet`).
 
 /// Attempts for each core, so that a worker fetches and reports while it computes.
@@ -95,19 +119,16 @@ pub const REDUCERS_PER_CORE: u32 = 12;
 /// A notary's attempts mostly wait on home uplinks. It takes 500 of 20 Mbit/s to fill 10 Gbit/s.
 pub const NOTARY_ATTEMPTS_PER_CORE: u32 = 32;
 pub const NOTARY_ATTEMPTS_MIN: u32 = 128;
-/// When notaries read outputs, holders take turns of this length. It is many times what opening a connection takes.
-pub const READ_TURN: Duration = seconds(1);
 /// A worker's core count is its own claim, and must not buy it the whole job.
 pub const CORES_MAX: u32 = 64;
-/// An account may have `WORKERS_OVER_MEDIAN` times as many workers at work as the median account has, and one more
-/// for each `PROVEN_TASKS_PER_WORKER` of its tasks that have been proven. A PC does about that many tasks in a
+/// An account may have `WORKERS_OVER_MEDIAN` times as many workers at work as the median account has, each with as many
+/// times its cores, and one more of either for each `PROVEN_TASKS_PER_WORKER` of its tasks that have been proven.
+/// A PC does about that many tasks in a
 /// full-size job, so a large account's limit doubles with each such job.
 pub const WORKERS_OVER_MEDIAN: usize = 2;
 pub const PROVEN_TASKS_PER_WORKER: u64 = 16;
-/// How many times its usual number of attempts a runner may be given, for each of three reasons: it is already
-/// connected to the shuffle group; others are waiting for the task; or it holds the task's input, and sending that
-/// elsewhere would take longer than running the task.
-pub const OVERCOMMIT_FOR_GROUP: u32 = 4;
+/// How many times its usual number of attempts a runner may be given: if others are waiting for the task, and if
+/// running the task elsewhere would take longer than waiting, because of transfers or dials.
 pub const OVERCOMMIT_FOR_REPAIR: u32 = 8;
 pub const OVERCOMMIT_FOR_LOCALITY: u32 = 64;
 /// A task is placed by comparing the `CANDIDATES_MAX` least busy workers that have room. At most `SCANNED_MAX`
@@ -116,24 +137,21 @@ pub const CANDIDATES_MAX: usize = 64;
 pub const SCANNED_MAX: usize = 1024;
 /// A task whose bytes take less than this to send goes to the least busy worker, without comparing uplinks.
 pub const NEGLIGIBLE_TRANSFER: Duration = millis(10);
-/// How many of a worker's mappers may be running or unsent: one to send while the next is made.
-pub const MAPPERS_AHEAD: u32 = 2;
-/// One reducer is kept fetching for this many holders. A home downlink is about five uplinks wide, so that fills them.
-pub const HOLDERS_PER_REDUCER: u32 = 3;
+/// How many of an apportioned stage's mappers a worker has at a time: one to fetch while another runs.
+pub const MAPPERS_AT_ONCE: usize = 2;
+/// Quotas of reducers are this many times what would just do.
+pub const REDUCER_QUOTA_SLACK: f64 = 1.5;
+/// At least this many reducers are kept fetching.
 pub const REDUCER_WINDOW_MIN: u32 = 16;
-/// When that window of reducers is sized, this many pieces that do not exist yet count as one that does.
-pub const UNMADE_PIECES_PER_PIECE: u64 = 6;
-/// Neighbouring tiny tasks are given to one worker as a batch, but only in a stage with at least so many tasks for
-/// each account, and so many in all.
-pub const BATCH_FROM_TASKS_PER_ACCOUNT: usize = 8;
-pub const BATCH_FROM_TASKS: usize = 4096;
+/// Notaries run at most one in this many of a stage's reducers to end it sooner, once no more than that are left.
+pub const RESCUED_ONE_IN: u32 = 8;
 /// A worker with less than one part in this many of its disk free gives up its redundant copies.
 pub const DISK_RESERVE_ONE_IN: u64 = 4;
 /// A piece this small costs less than the request for it, so reducers wait until they can ask for dozens at once.
 pub const TINY_PIECE_BYTES: u64 = 512;
-/// A shuffle group is not held below this size. Connecting to so many workers takes only a tenth of a second, and a
+/// A shuffle is not crowded onto fewer workers than this. Connecting to so many takes only a tenth of a second, and a
 /// small job needs their cores.
-pub const SHUFFLE_GROUP_MIN: usize = 32;
+pub const SHUFFLE_WORKERS_MIN: usize = 32;
 /// A home downlink is about this many uplinks wide.
 pub const DOWNLINK_WIDTH: u64 = 4;
 
@@ -173,7 +191,7 @@ pub const PREFETCH_DISK_ONE_IN: u64 = 4;
 /// What was prefetched of an upload is deleted once no part has been added to it for this long.
 pub const PREFETCH_IDLE_MAX: Duration = seconds(3600);
 /// With this many workers for each mapper, most uplinks have no part in a shuffle, and are free to serve the input.
-pub const WORKERS_PER_MAPPER_TO_SPARE: usize = 4;
+pub const WORKERS_PER_MAPPER_TO_SPARE: usize = 3;
 
 // Failures (`policy::needs`, `policy::retry`).
 
@@ -195,8 +213,6 @@ pub const AUDIT_RATE: f64 = 0.03;
 /// An account with no proven work has its first commitment audited at this rate. Mappers and reducers are exempt:
 /// auditing one would move a 2,000th of the full-size job again, and a notary is about to check them anyway.
 pub const NEWCOMER_AUDIT_RATE: f64 = 0.25;
-/// A shuffle has churn once one in this many of its workers has gone. Home PCs do that in six minutes, and servers never.
-pub const CHURN_ONE_IN: usize = 100;
 /// An output that awaits a seal is outsized beyond this many times its task's share of the job's input, and this
 /// many bytes. On 30x reads a k-mer table is about 3 shares.
 pub const OUTSIZED_SHARES: u64 = 64;
@@ -239,12 +255,8 @@ const _: () = {
     assert!(SPECULATION_BUDGET_MIN >= ATTEMPTS_PER_CORE);
     // A window must hold two reports from each reader, or a holder would seem to deliver in bursts.
     assert!(RATE_WINDOW_HEARTBEATS >= 4);
-    // Fewer reducers than this could not take all that their holders can send.
-    assert!((HOLDERS_PER_REDUCER as u64) < DOWNLINK_WIDTH);
-    assert!(MAPPERS_AHEAD <= ATTEMPTS_PER_CORE && CANDIDATES_MAX <= SCANNED_MAX);
-    assert!(
-        OVERCOMMIT_FOR_GROUP <= OVERCOMMIT_FOR_REPAIR && OVERCOMMIT_FOR_REPAIR <= OVERCOMMIT_FOR_LOCALITY
-    );
+    assert!(CANDIDATES_MAX <= SCANNED_MAX);
+    assert!(OVERCOMMIT_FOR_REPAIR <= OVERCOMMIT_FOR_LOCALITY);
     assert!(JOBS_WITH_OWN_SHARE_MAX < JOBS_UNDER_WAY_MIN && JOBS_UNDER_WAY_MIN < ACTIVE_JOBS_MAX);
     assert!(LISTENING_MIN.as_millis() <= LISTENING_MAX.as_millis());
 };

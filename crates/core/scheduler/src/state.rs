@@ -25,18 +25,16 @@ use assay_ledger::{Command, Job, Ledger, UnixTime};
 use assay_liveness::HEARTBEATS_MISSED_MAX;
 use assay_protocol::{AttemptId, Missing, Peer, ToRunner};
 
-#[cfg(test)]
-pub(crate) use self::job::SendBacklog;
 pub use self::waits::Awaited;
 pub(crate) use self::{
     attempt::{AttemptCost, AttemptState},
     demand::{Credibility, Demand, ReadProgress},
-    fleet::{FleetState, FleetUplinks, RunnerRank},
-    job::{JobState, Queued, StageState, StageSummary, TaskState, UplinkSharing},
-    meter::RateSample,
+    fleet::{FleetState, RunnerRank},
+    job::{Apportionment, JobState, Queued, StageState, StageSummary, TaskState},
+    meter::{RateMeter, RateSample},
     prefetch::{PrefetchLease, Prefetches},
     read_order::is_ordered_read,
-    runner::{POOLS, Principal, RunnerState, SlotPool, UplinkEstimate},
+    runner::{POOLS, Principal, RunnerState, SlotPool},
     submitters::Submitters,
     takeover::Takeover,
     waits::{RescueStep, Waits},
@@ -44,6 +42,7 @@ pub(crate) use self::{
 use crate::{
     Effect, ProposalId, TermStart,
     params::{NOTARY_FAILURES_MAX, RATE_WINDOW_HEARTBEATS},
+    throughput::Throughput,
 };
 
 /// The whole of the scheduler's soft state. Events and steps change it, and policies read it.
@@ -63,6 +62,7 @@ pub(crate) struct State {
     pub attempts: BTreeMap<AttemptId, AttemptState>,
     /// The latest id that was given out. Its high bits are the term, so two leaders never give out the same.
     pub last_attempt: AttemptId,
+    pub throughput: Throughput,
     pub prefetches: Prefetches,
     /// Tasks whose needs may have changed.
     pub dirty: BTreeSet<(JobId, TaskId)>,
@@ -96,6 +96,7 @@ impl State {
             jobs: BTreeMap::new(),
             attempts: BTreeMap::new(),
             last_attempt: first_attempt,
+            throughput: Throughput::default(),
             prefetches: Prefetches::default(),
             dirty: BTreeSet::new(),
             parked: BTreeSet::new(),
@@ -149,8 +150,9 @@ impl State {
         if !self.submitters.insert(job) && !self.jobs.contains_key(&job.id) {
             return;
         }
-        self.jobs.entry(job.id).or_insert_with(|| JobState::new(job));
+        self.jobs.entry(job.id).or_insert_with(|| JobState::new(job, self.now));
         self.fleet.open_job(job);
+        self.throughput.open_job(job);
         // Later stages are woken by their producers, unless a previous leader has been at work.
         let is_awake = |task: &TaskId| task.stage == job.pipeline.input_stage() || job.progress.committed > 0;
         self.dirty.extend(job.pipeline.tasks().take_while(is_awake).map(|task| (job.id, task)));
@@ -161,6 +163,7 @@ impl State {
         let attempts: Vec<_> = self.attempts.values().filter(|it| it.job == id).map(|it| it.id).collect();
         attempts.into_iter().for_each(|attempt| self.end_attempt(attempt));
         self.jobs.remove(&id);
+        self.throughput.close_job(id);
         self.prefetches.forget_job(id);
         self.proposed.remove(&ProposalId::Fail(id));
         // Any runner may have pieces of it, whether or not it holds an output.

@@ -2,7 +2,6 @@
 
 mod announce;
 pub(crate) mod attempts;
-mod measure;
 pub(crate) mod prefetch;
 pub(crate) mod presence;
 mod reconsider;
@@ -11,6 +10,7 @@ mod tick;
 use assay_ledger::Ledger;
 use rand::Rng;
 
+use crate::throughput::timing;
 use crate::{backstop, state::State};
 
 pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
@@ -20,6 +20,7 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
     if state.now >= state.next_tick {
         let elapsed = state.now - state.last_tick;
         state.active_jobs(ledger).into_iter().for_each(|job| backstop::tick(state, rng, job, elapsed));
+        timing::tick(state, ledger);
         tick::run(state, ledger);
         prefetch::tick(state, ledger);
     }

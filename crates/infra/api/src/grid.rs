@@ -15,13 +15,17 @@ pub const COORDINATORS_HEADER: &str = "assay-coordinators";
 pub struct Fleet {
     /// Workers that have a session.
     pub workers: u64,
-    /// The cores that those workers offer.
+    /// The cores that those workers offer, as far as they are believed.
     pub cores: u64,
     /// Accounts that have a worker online.
     pub accounts: u64,
     /// Notaries that have a session.
     pub notaries: u64,
-    /// How well those workers can reach each other.
+    /// What their links carry together. A notary without a limit is taken to have a gigabit.
+    pub notary_bytes_per_second: u64,
+    /// The median worker's uplink. It is a guess until a large job has had the lines timed.
+    pub uplink_bytes_per_second: u64,
+    /// How well the workers can reach each other.
     pub reach: FleetReach,
     /// The outputs that notaries have forwarded between workers that could not connect, since the leader was elected.
     pub forwarded_bytes: u64,

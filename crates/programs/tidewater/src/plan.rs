@@ -14,17 +14,26 @@ use assay_program::Growth;
 
 use crate::Params;
 
-/// How many mappers, and how many reducers, there are for each core of the fleet. With several, work can be shared out
-/// in proportion to uneven uplinks, and a lost task is cheap. There are more than the minimum only if each piece still
-/// holds `PIECE_BASES_COMFORTABLE`, so that requests stay a small part of the traffic.
+/// How many mappers there are for each worker. With several, they can be shared out in proportion to uneven uplinks, and
+/// a lost one is cheap. There are more than the minimum only if each piece still holds `PIECE_BASES_COMFORTABLE`. A holder
+/// sends a reducer all its pieces in one request, so that need cover only a piece's framing and its line in a table.
 const TASKS_PER_SLOT: RangeInclusive<u64> = 3..=6;
-const PIECE_BASES_COMFORTABLE: u64 = 40_000;
+const PIECE_BASES_COMFORTABLE: u64 = 16_000;
+/// The bases whose table and shards are as long as the 8 kB of a dial. Each reducer costs every holder a dial, and the job
+/// ends with one reducer's output going up one line. The two are least in sum when they are equal, so the best number of
+/// reducers is the square root of the bases over this, however fast the lines are.
+const DIAL_BASES: u64 = 80_000;
 /// Below about a million bases, a task costs more to schedule than to run.
 const TASK_BASES_MIN: u64 = 1_000_000;
 /// A small fleet still gets tasks that sort in memory: 64 million bases are about 160 MB of super-k-mers.
 const TASK_BASES_COMFORTABLE: u64 = 64_000_000;
-/// The most mappers, and the most reducers. There is a piece for each pair, so this makes 4 million.
+/// The most reducers, and the most mappers unless the shuffle needs more lines than that.
 const SHUFFLE_WIDTH_MAX: u64 = 2_000;
+/// There is a piece for each mapper and reducer. The tables of 16 million take 640 MB of each notary's memory.
+const MAPPERS_MAX: u64 = 8_000;
+/// A shuffle is about this many times the tables and shards that notaries read. So with as many times the lines that fill
+/// their links, it keeps up with them. More mappers than that only give a job more holders to lose.
+const SHUFFLE_OVER_TABLES: u64 = 3;
 /// The 9.5 trillion bases of 20 TB of FASTQ make 396,000 graph tasks.
 const GRAPH_TASK_BASES: u64 = 24_000_000;
 const GRAPH_TASKS_MAX: u64 = 1_600_000;
@@ -69,6 +78,8 @@ pub struct FleetSize {
     pub workers: u32,
     /// The cores of all those workers together.
     pub cores: u32,
+    /// How many of their median uplinks it takes to fill the notaries' links.
+    pub lines_per_link: u32,
 }
 
 /// Widths that the user chose. They are used exactly as given, so validate the pipeline that comes of them.
@@ -102,17 +113,22 @@ pub fn estimate_bases(file_bytes: u64, head: &[u8]) -> u64 {
 
 /// Plans a job of about `bases` bases, before its input is cut.
 pub fn draft(params: Params, bases: u64, fleet: FleetSize, overrides: Overrides) -> DraftPlan {
-    let slots = u64::from(fleet.workers.max(fleet.cores));
-    let width = {
-        let affordable = (bases / PIECE_BASES_COMFORTABLE).isqrt() / slots.max(1);
-        let per_slot = affordable.clamp(*TASKS_PER_SLOT.start(), *TASKS_PER_SLOT.end());
-        let (for_fleet, for_memory) = (slots * per_slot, bases.div_ceil(TASK_BASES_COMFORTABLE));
-        // With 80 mappers on 25 workers, the shuffle waits for the five uplinks that have a fourth.
-        let even = for_fleet.max(for_memory).next_multiple_of(slots.max(1));
-        even.min(bases / TASK_BASES_MIN).clamp(1, SHUFFLE_WIDTH_MAX) as u32
-    };
-    let mappers = overrides.mappers.unwrap_or(width);
-    let reducers = overrides.reducers.unwrap_or(width);
+    let (workers, slots) = (u64::from(fleet.workers), u64::from(fleet.workers.max(fleet.cores)));
+    let for_memory = bases.div_ceil(TASK_BASES_COMFORTABLE).min(SHUFFLE_WIDTH_MAX);
+    let within_bounds = |tasks: u64, most| tasks.min(bases / TASK_BASES_MIN).clamp(1, most) as u32;
+    let most_for_fleet = slots * TASKS_PER_SLOT.end();
+
+    let worth_a_dial = (bases / DIAL_BASES).isqrt();
+    let reducers = within_bounds(worth_a_dial.min(most_for_fleet).max(for_memory), SHUFFLE_WIDTH_MAX);
+    let reducers = overrides.reducers.unwrap_or(reducers);
+
+    let affordable = bases / PIECE_BASES_COMFORTABLE / u64::from(reducers.max(1));
+    let for_fleet = affordable.clamp(workers * TASKS_PER_SLOT.start(), most_for_fleet);
+    // With 80 mappers on 25 equal workers, the shuffle waits for the five uplinks that have a fourth.
+    let even = for_fleet.max(for_memory).next_multiple_of(workers.max(1));
+    let most = most_for_fleet.min(u64::from(fleet.lines_per_link) * SHUFFLE_OVER_TABLES);
+    let mappers =
+        overrides.mappers.unwrap_or(within_bounds(even, most.clamp(SHUFFLE_WIDTH_MAX, MAPPERS_MAX)));
     let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases, reducers));
     let pipeline = assemble(params.program(), Risk::default(), [mappers, reducers, graph_tasks], &[]);
     DraftPlan { part_bytes: part_bytes(&pipeline, bases), pipeline }
@@ -174,7 +190,9 @@ pub fn finish_for_pipes(
     let wanted = draft(params, bases_max(part_sizes), fleet, overrides).pipeline;
     let (most, ideal) = (tallied.stage(SHUFFLE).tasks, wanted.stage(SHUFFLE).tasks);
     let reducers = (ideal..most).find(|&reducers| most.is_multiple_of(reducers)).unwrap_or(most);
-    let mappers = overrides.mappers.unwrap_or(wanted.stage(COUNT).tasks.min(part_sizes.len().max(1) as u32));
+    // The parts grew for no more mappers than this, and more would be uneven.
+    let most_mappers = wanted.stage(COUNT).tasks.min(SHUFFLE_WIDTH_MAX as u32);
+    let mappers = overrides.mappers.unwrap_or(most_mappers.min(part_sizes.len().max(1) as u32));
     let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases_max(part_sizes), reducers));
     assemble(tallied.program.clone(), tallied.risk, [mappers, reducers, graph_tasks], part_sizes)
 }

@@ -146,7 +146,7 @@ impl LocalExecutor<'_> {
             sizes.push(0);
             outputs.push(self.run(job, TaskId::new(COUNT, 0), &[], 0)?);
         }
-        let fleet = FleetSize { workers: 1, cores: self.threads as u32 };
+        let fleet = FleetSize { workers: 1, cores: self.threads as u32, ..FleetSize::default() };
         let usual = plan::draft(params, 4 * sizes.iter().sum::<u64>(), fleet, Overrides::default()).pipeline;
         (widths.mappers, widths.graph_tasks) =
             (Some(outputs.len() as u32), Some(usual.stage(plan::GRAPH).tasks));

@@ -23,6 +23,8 @@ pub(crate) enum SimEvent {
     Report { who: NodeIndex, attempt: AttemptId },
     /// An attempt's kernel or check has finished.
     Computed { who: NodeIndex, attempt: AttemptId },
+    /// A notary has timed a worker's uplink.
+    Timed { notary: NodeIndex, worker: NodeIndex },
     /// A runner that was suspended wakes.
     Resume(NodeIndex),
     /// A runner opens a session.

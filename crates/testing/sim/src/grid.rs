@@ -77,6 +77,8 @@ pub struct Totals {
     pub bytes_between_workers: u64,
     /// All that left the workers' lines, with packets' overhead and the cost of connections.
     pub wire_bytes_from_workers: f64,
+    /// The junk that workers uploaded to have their uplinks timed.
+    pub timing_bytes: u64,
     /// Connections that were opened.
     pub dials: u64,
     /// Payload that notaries sent to workers.
@@ -287,6 +289,7 @@ impl Sim {
             SimEvent::Wake { who, attempt } => self.on_wake(who, attempt),
             SimEvent::Report { who, attempt } => self.on_report_due(who, attempt),
             SimEvent::Computed { who, attempt } => self.on_computed(who, attempt),
+            SimEvent::Timed { notary, worker } => self.on_timed(notary, worker),
             SimEvent::Resume(who) => {
                 self.resume_session(who);
                 self.attempt_ids(who).into_iter().for_each(|attempt| self.advance(who, attempt))

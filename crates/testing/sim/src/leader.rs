@@ -218,6 +218,7 @@ impl Sim {
             }
             ToRunner::Discard { job, task } => node.disk.discard((*job, *task)),
             ToRunner::TakeInventory => self.connect(who),
+            ToRunner::TimeUplink(worker) => self.begin_timing(who, index_of(worker.id)),
             ToRunner::Forget(job) => self.forget(who, *job),
             ToRunner::Refused(_) | ToRunner::Incompatible(_) | ToRunner::Released => self.kill(who, true),
             other => unreachable!("the scheduler does not send {other:?}"),

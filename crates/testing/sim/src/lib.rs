@@ -33,6 +33,7 @@ pub mod search;
 mod session;
 pub mod strategy;
 mod timeline;
+mod timing;
 mod upload;
 
 pub use behaviour::{ATTACKS, Behaviour, Spread};

@@ -205,6 +205,11 @@ impl Sim {
         self.nodes[who].uplink.line.reserve(self.now, seconds)
     }
 
+    /// The bytes on the wire for each byte of payload.
+    pub(crate) fn wire_factor(&self) -> f64 {
+        1.0 + self.timing.wire.map_or(0.0, |wire| wire.overhead)
+    }
+
     /// In bytes a second, on the wire.
     pub(crate) fn usable_uplink(&self, who: NodeIndex) -> f64 {
         let wire = self.timing.wire.filter(|_| !self.nodes[who].is_notary);
@@ -308,7 +313,7 @@ impl Sim {
         let transfer = &mut self.network.transfers[id.slot as usize];
         let SimTransfer { holder, reader, .. } = *transfer;
         transfer.in_flight = bytes;
-        let on_the_wire = bytes as f64 * (1.0 + self.timing.wire.map_or(0.0, |wire| wire.overhead));
+        let on_the_wire = bytes as f64 * self.wire_factor();
         self.nodes[holder].uplink.is_sending = true;
         let sent = self.charge_uplink(holder, on_the_wire);
         let to = &mut self.nodes[reader];

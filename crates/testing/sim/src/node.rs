@@ -39,6 +39,8 @@ pub(crate) struct SimNode {
     pub unread: Vec<Effect>,
     pub uplink: SimUplink,
     pub downlink: SimDownlink,
+    /// For a notary, how many uplinks it is timing.
+    pub timings: u32,
     pub cpu: FifoServer,
     pub disk: SimDisk,
     pub attempts: BTreeMap<AttemptId, SimAttempt>,
@@ -101,6 +103,7 @@ impl SimNode {
             uplink: SimUplink::default(),
             suspended_until: Duration::ZERO,
             downlink: SimDownlink::default(),
+            timings: 0,
             cpu: FifoServer::default(),
             disk: SimDisk::default(),
             attempts: BTreeMap::new(),

@@ -178,6 +178,7 @@ impl Profile {
         Self {
             timing: Timing { round_trip, wire, ..like.timing },
             workers: 150,
+            worker: MachineModel { cores: 4, ..like.worker },
             link_spread: 0.5,
             nats: Some(NATS_OF_HOMES),
             notary: MachineModel { cores: 4, ..MachineModel::NOTARY },
@@ -275,8 +276,11 @@ impl Profile {
 
     /// The same fleet with a job of this many bases, as wide as the real planner would make it.
     pub fn planned(self, bases: f64, overrides: Overrides) -> Self {
-        let fleet =
-            FleetSize { workers: self.workers as u32, cores: self.workers as u32 * self.worker.cores };
+        let fleet = FleetSize {
+            workers: self.workers as u32,
+            cores: self.workers as u32 * self.worker.cores,
+            lines_per_link: (self.notaries as f64 * self.notary.down_mbit / self.worker.up_mbit) as u32,
+        };
         let draft = plan::draft(Params::default(), bases as u64, fleet, overrides);
         let parts = (bases * INPUT_BYTES_PER_BASE / draft.part_bytes as f64).ceil() as u32;
         let part_bytes = (bases * INPUT_BYTES_PER_BASE) as u64 / u64::from(parts);

@@ -170,7 +170,7 @@ impl Profile {
     }
 
     fn measure(&self, grid: &Sim, id: JobId, seconds: f64) -> RunReport {
-        let (job, totals) = (grid.job(id), grid.totals());
+        let (job, totals, upload_seconds) = (grid.job(id), grid.totals(), grid.now().as_secs_f64() - seconds);
         let once: f64 = self.job.stages.iter().map(|stage| stage.run_cpu_s).sum();
         let stages = self.job.stages.iter().zip(&job.stages);
         let for_lies: f64 = stages
@@ -180,8 +180,8 @@ impl Profile {
         let payload: u64 = self.job.stages.iter().map(written).sum();
         RunReport {
             correct: grid.is_right(id),
-            seconds: self.upload_seconds() + seconds,
-            upload_seconds: self.upload_seconds(),
+            seconds: upload_seconds + seconds,
+            upload_seconds,
             floor_seconds: 0.0,
             stage_seconds: Vec::new(),
             small_job_seconds: None,
@@ -253,7 +253,7 @@ impl<'a> Running<'a> {
         order.sort_by_key(mix);
         for (count, part) in (1..).zip(order) {
             let due = began + Duration::from_secs_f64(upload_s * f64::from(count) / f64::from(parts));
-            while self.grid.now() + self.profile.timing.tick <= due {
+            while self.grid.now() + self.profile.timing.tick <= due + self.delay_by_timings() {
                 self.grid.step();
                 self.replace_workers((self.grid.now() - began).as_secs_f64());
             }
@@ -261,6 +261,13 @@ impl<'a> Running<'a> {
         }
         self.grid.acknowledge(job);
         job
+    }
+
+    /// How much of the notaries' inbound link the timing of uplinks has taken from the upload.
+    fn delay_by_timings(&self) -> Duration {
+        let link = self.profile.notaries as f64 * self.profile.notary.down_bytes_per_s();
+        let bytes = if self.profile.is_upload_capped { self.grid.totals().timing_bytes } else { 0 };
+        Duration::from_secs_f64(bytes as f64 / link)
     }
 
     /// The churn that is due, this long after the upload began.

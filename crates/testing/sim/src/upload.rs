@@ -54,7 +54,8 @@ impl Sim {
             draft: pipeline.into(),
             owner,
             opened: 0,
-            expected_bytes: 0,
+            // The real client's estimate is as cautious.
+            expected_bytes: model.input_bytes / 3,
             sources: Vec::new(),
         };
         self.leader.append(Command::Open(upload.into()));

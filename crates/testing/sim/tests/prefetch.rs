@@ -73,12 +73,13 @@ fn a_large_fleet_takes_the_input_once_during_the_upload_and_serves_it_to_mappers
 
 #[test]
 fn a_large_fleet_gives_each_prefetched_mapper_a_second_holder_without_the_notaries() {
-    let mut grid = grid(200, MachineModel::HOME);
+    // With fewer, the notaries' links would be wider than all the uplinks, and not worth sparing.
+    let mut grid = grid(400, MachineModel::HOME);
     let job = upload(&mut grid, JobModel { audits: AuditPolicy::Weighted, ..model(10, 4) });
     assert!(run(&mut grid, job) <= 10);
-    assert_eq!(
-        grid.assigned().iter().filter(|it| (it.task.stage, it.kind) == (0, AttemptKind::Audit)).count(),
-        10
+    assert!(
+        grid.assigned().iter().filter(|it| (it.task.stage, it.kind) == (0, AttemptKind::Produce)).count()
+            == 20
     );
 }
 

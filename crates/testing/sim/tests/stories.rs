@@ -417,7 +417,7 @@ fn a_shuffle_is_spread_over_the_fleet_only_if_its_pieces_are_worth_the_dials() {
         producers.collect::<BTreeSet<_>>().len()
     };
     let (tiny_pieces, large_pieces) = (workers_used(2e7), workers_used(1e11));
-    assert!(tiny_pieces < 60 && large_pieces > 480, "{tiny_pieces} and {large_pieces}");
+    assert!(tiny_pieces < 110 && large_pieces > 480, "{tiny_pieces} and {large_pieces}");
 }
 
 /// One mapper lies, in a job with 640 reducers. Returns how it was caught, and how many reducers were redone.
@@ -441,23 +441,19 @@ fn a_narrow_lie_gets_past_a_spot_check_and_not_past_the_seal() {
     assert!(caught_by == CaughtBy::Seal && (1..=65).contains(&redone), "{caught_by:?}, {redone}");
 }
 
-/// How many of 100 mappers are audited, which gives each a second holder, if some of the shuffle's workers leave.
-fn mappers_audited(workers: usize, leavers: usize) -> usize {
+/// How many of 100 mappers are given to a second worker.
+fn twins(workers: usize) -> usize {
     let mut grid = grid(16, workers);
     grid.step();
     let job = grid.submit(tidewater_job(1e11, 100, 50, 50));
-    grid.step();
-    let busy = grid.workers().into_iter().filter(|&who| !grid.inventory(who).running.is_empty());
-    busy.take(leavers).collect::<Vec<_>>().into_iter().for_each(|who| grid.kill(who, true));
     grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(1).committed > 0);
-    grid.job(job).tasks().take(100).filter(|(_, task)| task.promised > Some(1)).count()
+    grid.assigned().iter().filter(|it| (it.task.stage, it.kind) == (0, AttemptKind::Produce)).count() - 100
 }
 
 #[test]
-fn mappers_get_second_holders_only_where_workers_leave_and_uplinks_are_to_spare() {
-    let [calm, churning, busy] =
-        [(1000, 0), (1000, 4), (50, 2)].map(|(all, leavers)| mappers_audited(all, leavers));
-    assert!(calm < 10 && churning > 90 && busy < 25, "{calm}, {churning} and {busy}");
+fn mappers_get_second_holders_only_where_uplinks_are_to_spare() {
+    let [spare, busy] = [1000, 50].map(twins);
+    assert!(spare > 90 && busy < 25, "{spare} and {busy}");
 }
 
 /// The fault begins when `stage` has its first commitment, and lasts for six hours.

@@ -6,7 +6,7 @@
 use std::{thread, time::Duration};
 
 use assay_sim::{
-    ATTACKS,
+    ATTACKS, Behaviour,
     profile::{Liars, Profile, RunReport},
 };
 
@@ -116,4 +116,23 @@ fn two_percent_of_the_workers_cannot_hold_up_a_job_of_a_second() {
 #[test]
 fn two_percent_of_the_workers_cannot_hold_up_a_job_of_ten_minutes() {
     withstands_every_attack(&Profile::ten_minutes(), SEEDS[0]);
+}
+
+/// They claim 64 cores and an open NAT, and are fast for the notary that times them.
+#[test]
+fn two_percent_of_the_workers_cannot_hold_up_a_job_with_fast_lines_and_false_claims() {
+    let calm = Profile { workers: 50, ..Profile::homes().calm() }.planned(1.5e9, Default::default());
+    let limit = 1.5 * calm.run(SEEDS[0]).seconds + 30.0;
+    let attacks = [
+        Behaviour::FeignsOpenNat,
+        Behaviour::Withholds,
+        Behaviour::SendsSlowly(21_000.0),
+        Behaviour::StallsIn(1),
+        Behaviour::ClaimsMissing,
+    ];
+    let attacked =
+        |behaviour| Profile { liars: Liars::Listed(vec![behaviour]), ..calm.clone() }.with_rich_attackers();
+    assert_at_most(limit, &run_all(attacks.map(|behaviour| (attacked(behaviour), SEEDS[0]))), |run| {
+        run.seconds
+    });
 }

@@ -32,15 +32,26 @@ pub(super) fn take(
     };
     state.takeover.hear_inventory(state.now);
     if state.fleet.get(id).is_none() {
-        state.fleet.insert(inventory.peer.clone(), build.clone(), account, rng.random(), state.now);
+        state.fleet.insert(
+            inventory.peer.clone(),
+            build.clone(),
+            account,
+            rng.random(),
+            state.throughput.fleet(),
+            state.now,
+        );
+        let timing = account.and_then(|account| ledger.members().account(account).uplink);
+        if let Some(timing) = timing.filter(|timing| timing.worker == id) {
+            state.fleet.note_timing(id, Some(timing.bytes_per_second), timing.at, state.now);
+        }
         if is_notary {
             retry::forget_back_offs(state);
         }
     }
     state.fleet.set_build(id, build);
+    state.set_peer(inventory.peer);
     state.fleet.update(id, |runner| {
-        (runner.peer, runner.cores, runner.disk_bytes) =
-            (inventory.peer, inventory.cores, inventory.disk_bytes);
+        (runner.cores, runner.disk_bytes) = (inventory.cores, inventory.disk_bytes);
         (runner.offer, runner.suspect_since, runner.leaving) = (inventory.offer, None, false);
     });
     take_holdings(state, ledger, id, inventory.holding);
@@ -66,6 +77,9 @@ fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, holdings: V
         let claimant = holder.account.filter(|_| !state.task(id, task).holders.contains(&(runner, root)));
         if claimant.is_none() || claims::is_holding_plausible(state, job, task, holder, root) {
             state.task_mut(id, task).claims.extend(claimant);
+            if claimant.is_some() && job.feeds_a_shuffle(task.stage) {
+                *state.stage_mut(id, task.stage).given.entry(runner).or_default() += 1;
+            }
             believed.push((id, task, root, job.task(task).output.as_ref().map_or(0, |output| output.bytes)));
         }
     }

@@ -19,7 +19,7 @@ pub(super) fn decided(state: &mut State, ledger: &Ledger, proposal: ProposalId, 
             _ = state.dirty.insert((job, task))
         }
         ProposalId::Outcome(id) => outcome_decided(state, ledger, id, outcome),
-        ProposalId::Fail(_) => {}
+        ProposalId::Fail(_) | ProposalId::Timing(_) => {}
     }
 }
 
@@ -34,6 +34,9 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             // Workers can go on finishing tasks while the store is down, so only a notary ends what a notary reported.
             state.job_mut(job).outage.take_if(|outage| pool == SlotPool::Notary || !outage.is_from_notary);
             ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
+            // Until the next tick finds the output, its worker must not seem to have nothing to send.
+            let made = state.attempts[&id].cost.uplink as f64;
+            state.fleet.update(runner, |runner| runner.uplink.add_unsent(made));
             // An output that is lost again and again ends up on a notary.
             if kind == AttemptKind::Restore {
                 state.count_failure(job, task, runner);
@@ -69,6 +72,8 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
     // A notary may be much faster than any PC, so its time is taken only for want of another.
     let is_typical =
         attempt.pool != SlotPool::Notary || state.stage(job.id, attempt.task.stage).run_time.get().is_none();
+    // A twin that got its input from the first run says nothing of how long a first try takes.
+    let is_typical = is_typical && !(attempt.kind == AttemptKind::Produce && attempt.root.is_some());
     if !attempt.kind.runs_kernel() || attempt.kind.is_background(&job.pipeline, attempt.task) || !is_typical {
         return;
     }

@@ -13,6 +13,7 @@ use crate::{
     Effect, ProposalId,
     state::{AttemptState, SlotPool, State},
     step::{attempts, prefetch},
+    throughput::timing,
 };
 
 pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: Report) {
@@ -60,7 +61,9 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         Report::Summon { worker, id } => state
             .effects
             .push(Effect::Send { to: vec![worker], message: ToRunner::Summoned { notary: runner, id } }),
-        Report::UplinkTimed { .. } => {}
+        Report::UplinkTimed { worker, bytes_per_second } => {
+            timing::finish(state, runner, worker, bytes_per_second)
+        }
         Report::LinkLimit(rate) => state.fleet.update(runner, |notary| notary.link_rate = rate as f64),
         Report::Moved(peer) => state.set_peer(peer),
         Report::Cores(cores) => {

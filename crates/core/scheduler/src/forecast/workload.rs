@@ -50,7 +50,7 @@ pub(crate) struct ResourceNeeds {
 impl ResourceNeeds {
     /// Measures a running job on a fleet with this many `cores`.
     pub fn of(state: &State, job: &Job, cores: u64) -> Self {
-        let mut workload = Self::with_capacities([state.fleet.uplinks.total_rate, 0.0, cores as f64]);
+        let mut workload = Self::with_capacities([state.throughput.fleet().total_rate, 0.0, cores as f64]);
         let mut read = job.input.bytes as f64;
         for stage in (0..job.stages.len() as u8).map(|stage| StageProgress { state, job, stage }) {
             let bytes = stage.bytes(read);
@@ -206,6 +206,6 @@ impl StageProgress<'_> {
             return 0.0;
         }
         let senders = if job.pipeline.shuffled_from(stage).is_some() { DOWNLINK_WIDTH as f64 } else { 1.0 };
-        (read / senders + written) / f64::from(plan.tasks) / state.fleet.uplinks.typical_rate
+        (read / senders + written) / f64::from(plan.tasks) / state.throughput.fleet().typical_rate
     }
 }

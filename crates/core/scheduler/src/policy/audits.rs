@@ -10,7 +10,7 @@ use assay_ledger::{AccountId, AuditPolicy, Job, Ledger, Silence};
 use assay_protocol::AttemptKind;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
-use super::{estimate, needs, prefetch, reach, shuffle};
+use super::{estimate, needs, reach};
 use crate::{
     ProposalId,
     params::{AUDIT_RATE, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS, OUTSIZED_BYTES_MIN, OUTSIZED_SHARES},
@@ -48,10 +48,9 @@ pub(crate) fn newcomer(state: &State, ledger: &Ledger, job: &Job, id: TaskId) ->
 }
 
 /// How many more auditors the job's policy asks for, beyond those that a proof needs.
-pub(crate) fn sample(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, is_newcomer: bool) -> usize {
+pub(crate) fn sample(rng: &mut impl Rng, job: &Job, id: TaskId, is_newcomer: bool) -> usize {
     let rate = match job.audits {
         AuditPolicy::Fixed(rate) => rate,
-        AuditPolicy::Weighted if job.feeds_a_shuffle(id.stage) && wants_second_holder(state, job, id) => 1.0,
         AuditPolicy::Weighted if is_newcomer => NEWCOMER_AUDIT_RATE,
         AuditPolicy::Weighted => AUDIT_RATE,
     };
@@ -59,14 +58,6 @@ pub(crate) fn sample(state: &State, rng: &mut impl Rng, job: &Job, id: TaskId, i
     let (task, wanted) =
         (job.task(id), if is_outsized(job, id) { OUTSIZED_AUDITORS } else { is_drawn.into() });
     wanted.saturating_sub(task.vouchers().saturating_sub(1) + task.auditors.len())
-}
-
-/// Whether to audit a mapper only because an auditor that agrees becomes a second holder of its output. If uplinks
-/// are to spare, that is worth having where workers leave, or where it costs nothing: the shuffle then waits for the
-/// slowest pair of uplinks, and not for the slowest one.
-fn wants_second_holder(state: &State, job: &Job, id: TaskId) -> bool {
-    (shuffle::has_churn(state, job) || prefetch::is_free_to_repeat(state, job, id))
-        && estimate::are_uplinks_to_spare(state, job, id.stage)
 }
 
 /// Up to `count` accounts, uniformly from the eligible ones that have not signed, disputed or been drawn for this output.

@@ -62,7 +62,22 @@ pub(crate) fn reading(
     }
     let mut reading = ReadProgress::new(first.stage, sources, share, kind.runs_kernel(), credibility);
     reading.reach = (!runner.is_notary()).then_some(runner.peer.reach);
+    reading.has_vote = has_vote(state, job, task.stage, runner);
     Some(reading)
+}
+
+/// Whether one more reducer on this worker counts towards a quorum of readers. No account has more votes than an even
+/// share of the reducers, however many of them it has been given.
+fn has_vote(state: &State, job: &Job, stage: u8, worker: &RunnerState) -> bool {
+    let Some(account) = worker.account.filter(|_| job.pipeline.shuffled_from(stage).is_some()) else {
+        return true;
+    };
+    let attempts = state.fleet.of_account(account).flat_map(|it| &it.attempts).map(|id| &state.attempts[id]);
+    let votes = attempts.filter(|it| {
+        (it.job, it.task.stage) == (job.id, stage) && it.reading.as_ref().is_some_and(|it| it.has_vote)
+    });
+    votes.count()
+        < (job.pipeline.stage(stage).tasks as usize).div_ceil(state.fleet.eligible_accounts().len().max(1))
 }
 
 /// The share of a task's output that one piece is. Only short piece tables are in the ledger.

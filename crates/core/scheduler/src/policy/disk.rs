@@ -22,7 +22,7 @@ pub(crate) fn is_redundant(state: &State, job: &Job, id: TaskId, worker: &Runner
         other.id() != worker.id()
             && is_steady
             && (other.is_notary()
-                || other.uplink.rate >= worker.uplink.rate && other.peer.reach <= worker.peer.reach)
+                || other.uplink.rate() >= worker.uplink.rate() && other.peer.reach <= worker.peer.reach)
     };
     let is_read_for_good = || match job.pipeline.shuffled_to(id.stage) {
         Some(reducers) => job.stage_proven(reducers),

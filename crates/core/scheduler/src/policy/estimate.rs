@@ -13,7 +13,8 @@ use crate::{
         ACCOUNTS_PER_SAMPLE, COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH,
         FRESH_ATTEMPT_MIN, GROWTH_ASSUMED, GROWTH_BELIEVED, OUTPUT_BYTES_BELIEVED, SAMPLES_TRUSTED,
     },
-    state::{AttemptCost, JobState, RunnerState, StageState, State},
+    state::{AttemptCost, RunnerState, State},
+    throughput::{JobTraffic, StageTraffic},
 };
 
 /// What one task of a stage reads.
@@ -63,7 +64,7 @@ pub(crate) fn unstarted_share(state: &State, job: &Job, stage: u8) -> f64 {
 
 /// Whether most workers could send all that they hold or are making in less time than one of a stage's tasks takes.
 pub(crate) fn are_uplinks_to_spare(state: &State, job: &Job, stage: u8) -> bool {
-    state.fleet.uplinks.typical_load_s < typical_attempt_s(state, job, stage)
+    state.throughput.fleet().typical_load_s < typical_attempt_s(state, job, stage)
 }
 
 /// What an attempt would take of a worker.
@@ -84,7 +85,7 @@ pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) ->
 
 /// The rate that a fresh worker's uplink is expected to have, in bytes a second.
 pub(crate) fn fresh_uplink(state: &State) -> f64 {
-    state.fleet.uplinks.typical_rate
+    state.throughput.fleet().fresh_rate
 }
 
 /// Whether a worker would start on a new request within about the time that it takes to measure one that does not.
@@ -127,23 +128,23 @@ fn attempt_s(state: &State, job: &Job, stage: u8, run_time: Option<Duration>) ->
     let soft = state.stage(job.id, stage);
     let is_guess = soft.run_time.accounts()
         < (state.fleet.eligible_accounts().len() / ACCOUNTS_PER_SAMPLE).clamp(1, SAMPLES_TRUSTED);
-    let least_s = FRESH_ATTEMPT_MIN.as_secs_f64() * if is_guess { f64::from(soft.late).exp2() } else { 1.0 };
-    let run_s = run_time.unwrap_or_default().as_secs_f64().max(least_s);
-    input_bytes(state, job, stage) as f64 / rate + run_s
+    let fetch_s = input_bytes(state, job, stage) as f64 / rate;
+    let least_s = (fetch_s + FRESH_ATTEMPT_MIN.as_secs_f64())
+        * if is_guess { f64::from(soft.late).exp2() } else { 1.0 };
+    least_s.max(fetch_s + run_time.unwrap_or_default().as_secs_f64())
 }
 
 /// Whether a stage's outputs are flowing about as fast as they ever have, and faster than one poor line would carry them.
 /// Then the readers' own links or all the uplinks are full, and one more holder would help nobody.
 pub(crate) fn is_congested(state: &State, job: &Job, stage: u8) -> bool {
-    let traffic = &state.stage(job.id, stage).traffic;
+    let traffic = state.throughput.stage(job.id, stage);
     traffic.rate.is_some_and(|rate| rate >= CONGESTED_SHARE * traffic.peak_rate.max(fresh_uplink(state)))
 }
 
 /// The seconds for which the job's transfers will go on anyway, even at the best pace that each stage has shown.
 pub(crate) fn transfers_left_s(state: &State, job: &Job) -> f64 {
-    let JobState { stages, sharing, .. } = &state.jobs[&job.id];
-    let alone_s =
-        |stage: &StageState| stage.traffic.unsent_bytes / stage.traffic.peak_rate.max(fresh_uplink(state));
-    let fleet_s = state.fleet.uplinks.unsent_s * sharing.share_of_backlog;
+    let JobTraffic { stages, sharing, .. } = state.throughput.job(job.id);
+    let alone_s = |stage: &StageTraffic| stage.unsent_bytes / stage.peak_rate.max(fresh_uplink(state));
+    let fleet_s = state.throughput.fleet().unsent_s * sharing.share_of_backlog;
     stages.iter().map(|stage| sharing.jobs * alone_s(stage)).fold(fleet_s, f64::max)
 }

@@ -4,7 +4,7 @@ use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::{Job, OutputStatus, SealState};
 use assay_protocol::AttemptKind;
 
-use super::{audits, reach};
+use super::{audits, reach, shuffle};
 use crate::{
     params::{BROKEN_SEALS_TOLERATED, NOTARY_FAILURES_MAX, WORKER_FAILURES_MAX},
     state::{AttemptState, SlotPool, State},
@@ -35,8 +35,9 @@ impl TaskNeeds {
     pub fn of(state: &State, job: &Job, id: TaskId) -> Self {
         let read = need_to_read(job, id);
         let (task, soft) = (job.task(id), state.task(job.id, id));
-        let by_worker =
-            |kind| if soft.failures < WORKER_FAILURES_MAX { kind } else { AttemptKind::Adjudicate };
+        let is_for_notary =
+            || soft.failures >= WORKER_FAILURES_MAX || shuffle::is_among_the_last(state, job, id);
+        let by_worker = |kind| if is_for_notary() { AttemptKind::Adjudicate } else { kind };
         // A false output may be the very reason why notaries fail to read it. So a notary runs the task itself, long
         // before such failures would fail the job.
         let is_unreadable =
@@ -156,7 +157,8 @@ pub(crate) fn is_routine(state: &State, job: &Job, id: TaskId, kind: AttemptKind
 /// Whether some task that reads this one is still to be run.
 pub(crate) fn is_wanted(state: &State, job: &Job, id: TaskId) -> bool {
     match job.pipeline.shuffled_to(id.stage) {
-        Some(reducers) => state.stage(job.id, reducers).wanting > 0,
+        // Any reducer may yet be lost or found false, and would then have to wait for its mappers to be made again.
+        Some(reducers) => state.stage(job.id, reducers).wanting > 0 || !job.stage_proven(reducers),
         None => job.pipeline.consumers(id).any(|reader| state.task(job.id, reader).wants_inputs),
     }
 }

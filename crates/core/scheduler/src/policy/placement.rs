@@ -1,23 +1,21 @@
 //! Which runner gets a queued task.
 //!
 //! A runner that already has the task's input is taken first. Otherwise the task goes where its output would reach its
-//! readers soonest, going by measured uplinks, among the workers that have a slot and disk for it. Mappers are assigned
-//! only as a worker's earlier ones are sent, so each worker ends up with a share of the shuffle in proportion to its
-//! uplink, even though nothing was known of it when the job began.
+//! readers soonest, going by measured uplinks, among the workers that have a slot and disk for it, and have not
+//! had their [share](shares) of its stage.
 
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
-use assay_protocol::{AttemptKind, DIAL_BYTES};
+use assay_protocol::AttemptKind;
 
-use super::{estimate, reach, shuffle};
+use super::{estimate, reach, shares, shuffle};
 use crate::{
     params::{
-        BATCH_FROM_TASKS, BATCH_FROM_TASKS_PER_ACCOUNT, CANDIDATES_MAX, JOBS_WITH_OWN_SHARE_MAX,
-        NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_GROUP, OVERCOMMIT_FOR_LOCALITY, OVERCOMMIT_FOR_REPAIR,
-        SCANNED_MAX, SPECULATION_MARGIN,
+        CANDIDATES_MAX, JOBS_WITH_OWN_SHARE_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY,
+        OVERCOMMIT_FOR_REPAIR, RETIMED_IF_SLOWER_BY, SCANNED_MAX, SPECULATION_MARGIN,
     },
-    state::{AttemptCost, Queued, RunnerState, SlotPool, State},
+    state::{Apportionment, AttemptCost, Queued, RunnerState, SlotPool, State},
 };
 
 /// What to do with the task at the head of a queue.
@@ -44,6 +42,8 @@ struct PlacementSearch<'a> {
     /// Whether the task may go to a runner that has no slot for it.
     ignores_slots: bool,
     cost: AttemptCost,
+    /// For a first try in a stage that is [apportioned](shares).
+    shares: Option<Apportionment>,
 }
 
 /// Finds a runner for a queued task.
@@ -55,6 +55,8 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -
     if kind == AttemptKind::Forward && reach::is_over_cap(state, job, task) {
         return Placement::Escalate;
     }
+    let shares =
+        state.stage(job.id, task.stage).shares.filter(|_| is_routine && kind == AttemptKind::Produce);
     let search = PlacementSearch {
         state,
         job,
@@ -64,6 +66,7 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -
         is_routine,
         ignores_slots: is_crowded_out(state, job, pool),
         cost: estimate::cost(state, job, task, kind),
+        shares,
     };
     if let Some(runner) = search.nearest().or_else(|| search.soonest(search.suits_everybody())) {
         return Placement::Assign(runner.id());
@@ -120,9 +123,11 @@ impl<'a> PlacementSearch<'a> {
         let Self { state, job, task, kind, .. } = *self;
         let is_at_it =
             state.attempts_at(job.id, task).any(|other| (other.runner, other.kind) == (runner.id(), kind));
-        // A restoration or a copy exists to add a holder, so it is no use on a runner that is one already.
-        let adds_nothing = matches!(kind, AttemptKind::Restore | AttemptKind::Copy | AttemptKind::Forward)
-            && state.holders(job, task).any(|holder| holder.id() == runner.id());
+        // A second run or a copy exists to add a holder, so it is no use on a runner that is one already.
+        let adds_nothing = matches!(
+            kind,
+            AttemptKind::Produce | AttemptKind::Restore | AttemptKind::Copy | AttemptKind::Forward
+        ) && state.holders(job, task).any(|holder| holder.id() == runner.id());
         // The few who are connectable may all be hostile, so after two accounts have failed, anybody may try.
         let is_cut_off = reach::is_barred(state, job, self.pool, runner)
             && state.task(job.id, task).avoided.len() < 2
@@ -133,11 +138,16 @@ impl<'a> PlacementSearch<'a> {
     /// Whether a worker that is not connectable is as good as any. Otherwise it gets the task only if no other has room.
     fn suits_everybody(&self) -> bool {
         reach::needs_everybody(self.state, self.job)
-            || self.is_routine && reach::is_forwarding_cheap(self.state)
+            || self.is_routine && self.pool == SlotPool::Narrow && reach::is_forwarding_cheap(self.state)
     }
 
     fn has_failed(&self, runner: &RunnerState) -> bool {
         self.state.task(self.job.id, self.task).avoided.contains(&runner.principal())
+    }
+
+    fn has_quota(&self, runner: &RunnerState) -> bool {
+        self.shares
+            .is_none_or(|shares| shares::has_quota(self.state, self.job, self.task.stage, shares, runner))
     }
 
     fn has_disk(&self, runner: &RunnerState) -> bool {
@@ -145,8 +155,7 @@ impl<'a> PlacementSearch<'a> {
     }
 
     /// A runner for which the task needs fewer transfers or connections. In order of preference: the worker that ran
-    /// the task before, a holder of its only input, the worker that has the neighbouring tiny task, and a member of
-    /// the shuffle group.
+    /// the task before, a holder of its only input, and one of a small shuffle's workers.
     fn nearest(&self) -> Option<&'a RunnerState> {
         let Self { state, job, task, kind, pool, .. } = *self;
         let is_fit = |runner: &RunnerState, overcommit: u32| {
@@ -159,7 +168,7 @@ impl<'a> PlacementSearch<'a> {
                 && !self.has_failed(runner)
         };
         let overcommit_at = |holder: &RunnerState| {
-            let send_s = estimate::input_bytes(state, job, task.stage) as f64 / holder.uplink.rate;
+            let send_s = estimate::input_bytes(state, job, task.stage) as f64 / holder.uplink.rate();
             if send_s > estimate::compute_s(state, job, task.stage) { OVERCOMMIT_FOR_LOCALITY } else { 1 }
         };
         let last = state.task(job.id, task).last_worker.filter(|_| kind.runs_kernel());
@@ -167,11 +176,13 @@ impl<'a> PlacementSearch<'a> {
             .or_else(|| {
                 self.holders_of_only_source(task).find(|holder| is_fit(holder, overcommit_at(holder)))
             })
-            .or_else(|| self.neighbour().filter(|neighbour| is_fit(neighbour, OVERCOMMIT_FOR_GROUP)))
             .or_else(|| {
-                shuffle::least_loaded_member(state, job, task.stage, pool, |it| {
-                    is_fit(it, OVERCOMMIT_FOR_GROUP)
-                })
+                let is_crowded =
+                    pool != SlotPool::Notary && shuffle::has_enough_workers(state, job, task.stage);
+                let given = state.stage(job.id, task.stage).given.iter().take_while(|_| is_crowded);
+                let members = given.filter_map(|(&id, &given)| Some((state.fleet.get(id)?, given)));
+                let fit = members.filter(|(it, _)| is_fit(it, OVERCOMMIT_FOR_REPAIR) && self.has_quota(it));
+                fit.min_by_key(|&(_, given)| given).map(|(member, _)| member)
             })
     }
 
@@ -183,23 +194,6 @@ impl<'a> PlacementSearch<'a> {
             _ => producers.next().filter(|_| producers.next().is_none()),
         };
         source.map(|source| self.state.holders(self.job, source)).into_iter().flatten()
-    }
-
-    /// In a stage of very many tiny tasks: the worker that has the previous task, if both tasks read from the same
-    /// holder. It has the connection already.
-    fn neighbour(&self) -> Option<&'a RunnerState> {
-        let Self { state, job, task, kind, .. } = *self;
-        let tasks = job.pipeline.stage(task.stage).tasks as usize;
-        let are_many = tasks
-            >= BATCH_FROM_TASKS.max(BATCH_FROM_TASKS_PER_ACCOUNT * state.fleet.eligible_accounts().len());
-        if !are_many || estimate::input_bytes(state, job, task.stage) >= 2 * DIAL_BYTES {
-            return None;
-        }
-        let before = TaskId::new(task.stage, task.index.checked_sub(1)?);
-        let attempt = state.attempts_at(job.id, before).find(|it| it.kind == kind && !it.is_late)?;
-        let holder = |task| self.holders_of_only_source(task).next().map(RunnerState::id);
-        let has_same_holder = holder(task)? == holder(before)?;
-        state.fleet.get(attempt.runner).filter(|_| has_same_holder)
     }
 
     /// Of the least busy runners, the one that would deliver the output soonest.
@@ -229,8 +223,8 @@ impl<'a> PlacementSearch<'a> {
         let unfailed = free.clone().filter(|runner| !self.has_failed(runner));
         let with_disk = unfailed.clone().filter(|runner| self.has_disk(runner));
         match self.earliest(with_disk.clone()) {
-            Some(best) if self.is_routine && job.feeds_a_shuffle(task.stage) => {
-                self.about_to_idle(with_disk, best).or(is_stalled.then_some(best))
+            Some(best) if self.shares.is_some() => {
+                self.earliest(with_disk.filter(|it| self.has_quota(it))).or(is_stalled.then_some(best))
             }
             Some(best) => Some(best),
             None if is_stalled => (unfailed.max_by_key(|runner| runner.free_disk_bytes()))
@@ -250,29 +244,18 @@ impl<'a> PlacementSearch<'a> {
 
     fn earliest(&self, mut runners: impl Iterator<Item = &'a RunnerState>) -> Option<&'a RunnerState> {
         let first = runners.next()?;
-        if (self.cost.uplink as f64) < NEGLIGIBLE_TRANSFER.as_secs_f64() * first.uplink.rate {
+        if (self.cost.uplink as f64) < NEGLIGIBLE_TRANSFER.as_secs_f64() * first.uplink.rate() {
             return Some(first);
         }
         let compute_s = estimate::compute_s(self.state, self.job, self.task.stage);
-        let candidates = std::iter::once(first).chain(runners).take(CANDIDATES_MAX);
+        // The least busy workers are often the slowest, and a job ends with its last reducer. So those look further.
+        let is_compared = |(place, runner): &(usize, &RunnerState)| {
+            *place < CANDIDATES_MAX || self.pool == SlotPool::Wide && !runner.is_on_probation
+        };
+        let candidates =
+            std::iter::once(first).chain(runners).enumerate().take_while(is_compared).map(|(_, it)| it);
         let timed = candidates.map(|runner| (self.delivery_s(runner, compute_s), runner));
         timed.min_by(|(one, _), (other, _)| one.total_cmp(other)).map(|(_, runner)| runner)
-    }
-
-    /// For a mapper: a worker whose uplink is about to run out of pieces to send. A very slow one is passed over, if
-    /// `best` would deliver this task sooner even after sending its share of all the queued mappers.
-    fn about_to_idle(
-        &self,
-        runners: impl Iterator<Item = &'a RunnerState>,
-        best: &RunnerState,
-    ) -> Option<&'a RunnerState> {
-        let Self { state, job, task, .. } = *self;
-        let about_to_idle =
-            self.earliest(runners.filter(|runner| shuffle::wants_a_mapper(state, job, task.stage, runner)))?;
-        let queued_bytes = f64::from(state.stage(job.id, task.stage).queued) * self.cost.uplink as f64;
-        let compute_s = estimate::compute_s(state, job, task.stage);
-        let horizon_s = self.delivery_s(best, compute_s) + queued_bytes / state.fleet.uplinks.total_rate;
-        (self.delivery_s(about_to_idle, compute_s) <= horizon_s).then_some(about_to_idle)
     }
 
     /// The seconds until the task's output would have left this runner, behind all that it has already.
@@ -280,10 +263,15 @@ impl<'a> PlacementSearch<'a> {
         let Self { state, job, task, pool, .. } = *self;
         let cores_s = f64::from(runner.load(pool) / runner.credible_cores()) * compute_s;
         // A reducer has nothing to send until the other mappers' holders have sent it theirs, however idle its own uplink is.
-        let shuffle_s = if pool == SlotPool::Wide { state.fleet.uplinks.unsent_s } else { 0.0 };
-        let unsent_s = (runner.uplink.unsent_bytes / runner.uplink.rate).max(shuffle_s);
-        let backlog_s = unsent_s + runner.pending_bytes() / runner.uplink.rate;
-        let send_s = self.cost.uplink as f64 / runner.uplink.rate.min(state.fleet.uplinks.fast_rate);
+        let shuffle_s = if pool == SlotPool::Wide { state.throughput.fleet().unsent_s } else { 0.0 };
+        // A newcomer looks idle, but its line may turn out to be very slow.
+        let doubt = if state.throughput.awaits_timing(runner) { RETIMED_IF_SLOWER_BY } else { 1.0 };
+        let rate = runner.uplink.share_rate() / doubt;
+        let reducers_bytes = f64::from(runner.load(SlotPool::Wide)) * self.cost.uplink as f64;
+        let reducers_s = if pool == SlotPool::Wide { reducers_bytes / rate } else { 0.0 };
+        let backlog_s =
+            ((runner.uplink.unsent_bytes() + runner.pending_bytes()) / rate).max(shuffle_s + reducers_s);
+        let send_s = self.cost.uplink as f64 / rate.min(state.throughput.fleet().fast_rate);
         // Jobs take turns on an uplink, so a job's first task there waits for others' bytes no longer than for its own.
         let is_first = || {
             !runner.holds_any_of(job.id) && runner.attempts.iter().all(|it| state.attempts[it].job != job.id)

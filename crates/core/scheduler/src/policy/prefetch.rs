@@ -121,21 +121,12 @@ pub(crate) fn may_take(state: &State, job: JobId, wanted: &PrefetchOrder, worker
     let bytes = leases.clone().fold(wanted.bytes(), |sum, (_, lease)| lease.bytes.saturating_add(sum));
     worker.serves(SlotPool::Narrow)
         && !worker.is_on_probation
+        && worker.is_connectable()
         && worker.attempts.is_empty()
         && bytes <= worker.free_disk_bytes() / PREFETCH_DISK_ONE_IN
         && leases.clone().count() < PREFETCHES_PER_WORKER
         && leases
             .all(|(id, it)| !state.prefetches.is_under_way(id) && (it.job, it.item) != (job, wanted.item))
-}
-
-/// Whether a second run of a mapper would use only what is idle: the fleet is much larger than the shuffle, and workers
-/// have prefetched most of its parts. The audit policy may then audit the mapper just to give its output a second holder.
-pub(crate) fn is_free_to_repeat(state: &State, job: &Job, id: TaskId) -> bool {
-    let (parts, mappers) = (job.pipeline.reads(id).producers, job.pipeline.stage(id.stage).tasks as usize);
-    let is_held = |&part: &u32| state.prefetches.holder(job.id, job.parts[part as usize]).is_some();
-    id.stage == job.pipeline.input_stage()
-        && state.fleet.ranked(job.id, SlotPool::Narrow).len() >= WORKERS_PER_MAPPER_TO_SPARE * mappers
-        && 2 * parts.clone().filter(is_held).count() > parts.len()
 }
 
 /// The task to give a worker that has been chosen for `head`, the entry of the job's queue that is being placed.

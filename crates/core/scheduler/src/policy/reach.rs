@@ -24,7 +24,7 @@ pub(crate) fn needs_everybody(state: &State, job: &Job) -> bool {
 
 /// Whether the notaries' links have room to forward outputs: they are wider than all the uplinks that fill them.
 pub(crate) fn is_forwarding_cheap(state: &State) -> bool {
-    state.fleet.uplinks.notary_rate >= state.fleet.uplinks.total_rate
+    state.throughput.fleet().notary_rate >= state.throughput.fleet().total_rate
 }
 
 /// Whether a worker is kept from reading across a shuffle. For one reducer that is not connectable, the whole of every

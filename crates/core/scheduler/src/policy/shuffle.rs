@@ -1,43 +1,40 @@
 //! The pace of a shuffle, and how many workers take part in it.
 //!
-//! Both sides are clocked by the bytes that arrive, as a TCP sender is by its acknowledgements. A worker gets its next
-//! mapper when it has nearly sent the last, and a reducer starts when those before it have fetched enough. So uplinks stay
-//! full, while early reducers finish, and their outputs are sealed, long before the shuffle ends.
+//! Reducers are clocked by the bytes that arrive, as a TCP sender is by its acknowledgements: one starts when those before
+//! it have fetched enough. So uplinks stay full, while early reducers finish, and their outputs are sealed, long before the
+//! shuffle ends.
 
-use assay_ledger::Job;
-use assay_protocol::DIAL_BYTES;
+use assay_dataflow::TaskId;
+use assay_ledger::{AuditPolicy, Job};
+use assay_protocol::{AttemptKind, DIAL_BYTES};
 
-use super::estimate;
+use super::{estimate, reach, shares};
 use crate::{
     params::{
-        CHURN_ONE_IN, DOWNLINK_WIDTH, HOLDERS_PER_REDUCER, MAPPERS_AHEAD, REDUCER_WINDOW_MIN,
-        SHUFFLE_GROUP_MIN, TINY_PIECE_BYTES, TYPICAL_UPLINK_MIN, UNMADE_PIECES_PER_PIECE,
+        DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN, REDUCER_WINDOW_MIN, RESCUED_ONE_IN, SHUFFLE_WORKERS_MIN,
+        TINY_PIECE_BYTES,
     },
-    state::{RunnerRank, RunnerState, SlotPool, State},
+    state::{AttemptState, SlotPool, State},
 };
-
-/// Whether a worker could run out of pieces to send before one more mapper would be ready.
-pub(crate) fn wants_a_mapper(state: &State, job: &Job, stage: u8, worker: &RunnerState) -> bool {
-    let soft = state.stage(job.id, stage);
-    let lead_s = estimate::typical_attempt_s(state, job, stage);
-    let rate = worker.uplink.record.map_or(TYPICAL_UPLINK_MIN, |_| worker.uplink.rate);
-    let sent_meanwhile = rate * lead_s / estimate::output_bytes(state, job, stage).max(1) as f64;
-    soft.unsent.get(&worker.id()).map_or(0, |&count| count)
-        < MAPPERS_AHEAD.saturating_add(sent_meanwhile as u32)
-}
 
 /// Whether the reducers that are running have enough left to fetch to keep the mappers' uplinks full.
 pub(crate) fn has_enough_reducers(state: &State, job: &Job, reducers: u8) -> bool {
     let Some(stage) = job.pipeline.shuffled_from(reducers) else { return false };
     let mappers = job.pipeline.stage(stage).tasks;
     let holders = mappers.min(state.fleet.ranked(job.id, SlotPool::Narrow).len() as u32);
-    let window = REDUCER_WINDOW_MIN.max(holders / HOLDERS_PER_REDUCER);
+    // Two reducers for every three holders let fast holders run well ahead of slow ones.
+    let window = REDUCER_WINDOW_MIN.max(holders * 2 / 3);
     let soft = state.stage(job.id, stage);
-    // A piece that does not exist yet keeps no uplink busy. It counts a little all the same, or every reducer would start
-    // with the first mapper, before any uplink has been measured.
+    // While the input is slow to leave the notaries, holders have only part of their shares, and need more readers to stay busy.
+    let links = state.throughput.fleet();
+    let is_input_slow = job.counts(stage).committed < mappers && 2.0 * links.total_rate > links.notary_rate;
+    let window = if is_input_slow { 2 * window } else { window };
+    // A piece that does not exist yet keeps no uplink busy.
     let unmade = u64::from(soft.demand.readers) * u64::from(mappers - soft.available);
-    let lacking = soft.demand.pieces_lacking.saturating_sub(unmade) + unmade / UNMADE_PIECES_PER_PIECE;
-    !has_tiny_pieces(state, job, stage) && lacking >= u64::from(window) * u64::from(mappers)
+    let lacking = soft.demand.pieces_lacking.saturating_sub(unmade);
+    !has_tiny_pieces(state, job, stage)
+        && soft.demand.readers >= window
+        && lacking >= u64::from(window) * u64::from(soft.available)
 }
 
 /// Whether reducers should start. Tiny pieces that are fetched as they are made cost a request or even a dial each.
@@ -47,62 +44,89 @@ pub(crate) fn is_worth_reading(state: &State, job: &Job, stage: u8) -> bool {
     committed == job.pipeline.stage(stage).tasks || committed > 0 && !has_tiny_pieces(state, job, stage)
 }
 
-fn has_tiny_pieces(state: &State, job: &Job, stage: u8) -> bool {
-    let reducers = job.pipeline.shuffled_to(stage).map_or(1, |reducers| job.pipeline.stage(reducers).tasks);
+pub(crate) fn has_tiny_pieces(state: &State, job: &Job, stage: u8) -> bool {
+    let reducers = job.pipeline.shuffled_to(stage).map_or(0, |reducers| job.pipeline.stage(reducers).tasks);
     estimate::output_bytes(state, job, stage) < TINY_PIECE_BYTES * u64::from(reducers)
 }
 
-/// Whether enough of the job's shuffle workers have gone to expect that more will.
-pub(crate) fn has_churn(state: &State, job: &Job) -> bool {
-    let soft = &state.jobs[&job.id];
-    soft.shuffle_workers_lost * CHURN_ONE_IN > soft.shuffle_group.len()
+/// Whether as many workers have the stage's tasks as the shuffle is worth. Beyond the square root of its bytes over those
+/// of a dial, one more would cost each on the other side more in dials than it took over from them.
+///
+/// A user's own modules may compute for hours on a few bytes, and so are never crowded together.
+pub(crate) fn has_enough_workers(state: &State, job: &Job, stage: u8) -> bool {
+    let mappers = job.pipeline.shuffled_from(stage).or(job.feeds_a_shuffle(stage).then_some(stage));
+    let Some(mappers) = mappers.filter(|_| job.pipeline.program.attachments.is_empty()) else { return false };
+    let bytes =
+        estimate::output_bytes(state, job, mappers).saturating_mul(job.pipeline.stage(mappers).tasks.into());
+    state.stage(job.id, stage).given.len()
+        >= SHUFFLE_WORKERS_MIN.max((bytes / (2 * DIAL_BYTES)).isqrt() as usize)
 }
 
-/// The least loaded fit member of the job's shuffle group, if it would finish the task sooner than a worker from
-/// outside.
+/// Whether a notary should run a reducer that has to be run again, because the job has little else to wait for.
+pub(crate) fn is_among_the_last(state: &State, job: &Job, id: TaskId) -> bool {
+    if job.pipeline.shuffled_from(id.stage).is_none() || !state.task(job.id, id).was_tried {
+        return false;
+    }
+    match state.attempts_at(job.id, id).find(|it| it.is_making() || it.kind == AttemptKind::Adjudicate) {
+        Some(attempt) => attempt.kind == AttemptKind::Adjudicate,
+        None => last_resort_s(state, job, id.stage).is_some(),
+    }
+}
+
+/// The seconds that a notary would take over one more of a stage's last reducers, if it should run one.
 ///
-/// A worker that joins a shuffle must connect to (dial) every other member. When pieces are megabytes that cost is
-/// negligible, and this returns `None`. When they are small, the connections cost more than the data. Applied task by
-/// task, this rule stops the group's growth at about the square root of the shuffle's bytes divided by the bytes of
-/// one dial.
-pub(crate) fn least_loaded_member<'a>(
-    state: &'a State,
-    job: &Job,
-    stage: u8,
-    pool: SlotPool,
-    is_fit: impl Fn(&RunnerState) -> bool,
-) -> Option<&'a RunnerState> {
-    if pool == SlotPool::Notary || !dials_outweigh(state, job, stage, 1) {
+/// A worker would fetch its input over a home line, and then send its output up one. A notary fetches faster, and has
+/// nothing to send. It runs only a few tasks of a stage, and only as many at once as it would finish noticeably sooner.
+fn last_resort_s(state: &State, job: &Job, stage: u8) -> Option<f64> {
+    job.pipeline.shuffled_from(stage)?;
+    let (tasks, counts, soft) =
+        (job.pipeline.stage(stage).tasks, job.counts(stage), state.stage(job.id, stage));
+    let few = tasks / RESCUED_ONE_IN;
+    if soft.queued > 0 || tasks - counts.current > few || counts.adjudicated + soft.adjudicating >= few {
         return None;
     }
-    let members = state.jobs[&job.id].shuffle_group.iter().filter_map(|&id| state.fleet.get(id));
-    let weighed = members.filter(|member| is_fit(member)).map(|it| (backlog(job, stage, pool, it), it));
-    let (backlog, least_loaded) =
-        weighed.min_by_key(|&(backlog, member)| (backlog, RunnerRank::of(member, pool)))?;
-    dials_outweigh(state, job, stage, backlog).then_some(least_loaded)
+    let [read, written] =
+        [estimate::input_bytes, estimate::output_bytes].map(|bytes| bytes(state, job, stage) as f64);
+    let on_worker_s = (read / DOWNLINK_WIDTH as f64 + written) / state.throughput.fleet().fast_rate;
+    let ahead = state.throughput.stage(job.id, stage).unsent_bytes + f64::from(soft.adjudicating) * read;
+    let on_notary_s = (ahead + read) / state.throughput.fleet().notary_rate
+        + estimate::compute_s(state, job, stage)
+        + state.rate_window().as_secs_f64();
+    (on_notary_s < on_worker_s).then_some(on_notary_s)
 }
 
-/// Whether joining the shuffle would take longer than moving the bytes of this many of the stage's tasks.
-pub(crate) fn dials_outweigh(state: &State, job: &Job, stage: u8, tasks: u32) -> bool {
-    let group = state.jobs[&job.id].shuffle_group.len();
-    let is_lighter = |each: u64| each.saturating_mul(tasks.into()) < group as u64 * DIAL_BYTES;
-    group >= SHUFFLE_GROUP_MIN && shuffled_bytes(state, job, stage).is_some_and(is_lighter)
-}
-
-/// How many tasks' bytes a member has yet to move. Until the first reducer is done, all that it holds is still to be sent.
-fn backlog(job: &Job, stage: u8, pool: SlotPool, member: &RunnerState) -> u32 {
-    let is_unsent =
-        job.pipeline.shuffled_to(stage).is_some_and(|reducers| job.counts(reducers).committed == 0);
-    member.load(pool) + if is_unsent { member.holdings_in(job.id, stage).count() as u32 } else { 0 }
-}
-
-/// What one task of a stage sends into a shuffle or takes from one, as bytes of an uplink. `None` for other stages,
-/// and for a user's own modules, which may compute for hours on a few bytes and so are never crowded together.
-fn shuffled_bytes(state: &State, job: &Job, stage: u8) -> Option<u64> {
-    match job.pipeline.shuffled_from(stage) {
-        _ if !job.pipeline.program.attachments.is_empty() => None,
-        _ if job.feeds_a_shuffle(stage) => Some(estimate::output_bytes(state, job, stage)),
-        Some(_) => Some(estimate::input_bytes(state, job, stage) / DOWNLINK_WIDTH),
-        None => None,
+/// Whether each of a stage's mappers should be run twice. With one holder, a shuffle waits for its slowest line, and for
+/// every output that is lost and made again. So where most lines would be idle anyway, two workers hold each. A job
+/// with a fixed rate of audits has no more repeated than that.
+pub(crate) fn has_lines_for_twins(state: &State, job: &Job, stage: u8) -> bool {
+    // Towards the end of a shuffle most uplinks are idle too, but only because their bytes have been sent.
+    let counts = job.counts(stage);
+    let is_mostly_sent = counts.committed == job.pipeline.stage(stage).tasks
+        && 2.0 * state.throughput.stage(job.id, stage).unsent_bytes < counts.bytes as f64;
+    if !job.feeds_a_shuffle(stage) || is_mostly_sent {
+        return false;
     }
+    // If mappers spend their time waiting for their input, their cores are idle too, and a lost one is slow to replace.
+    let busy_s = shares::rounds(state, job, stage)
+        * estimate::compute_s(state, job, stage).max(FRESH_ATTEMPT_MIN.as_secs_f64());
+    let is_input_scarce = estimate::typical_attempt_s(state, job, stage) > 2.0 * busy_s;
+    estimate::are_uplinks_to_spare(state, job, stage)
+        && job.audits == AuditPolicy::Weighted
+        && !has_tiny_pieces(state, job, stage)
+        && (is_input_scarce || shares::is_apportioned(state, job, stage))
+}
+
+/// Whether a mapper's second run can start. The two start together if the notaries have room to send the input twice.
+/// Otherwise the second gets it from the first.
+pub(crate) fn wants_twin(state: &State, job: &Job, id: TaskId) -> bool {
+    let soft = state.task(job.id, id);
+    !soft.is_twinned && (soft.is_held || !soft.attempts.is_empty() && reach::is_forwarding_cheap(state))
+}
+
+/// Whether an attempt is the slower of a mapper's two runs, and its copy would still be of use.
+pub(crate) fn is_useful_twin(state: &State, job: &Job, attempt: &AttemptState) -> bool {
+    let is_unread = |reducers| job.counts(reducers).current < job.pipeline.stage(reducers).tasks;
+    state.task(job.id, attempt.task).is_twinned
+        && attempt.is_making()
+        && job.pipeline.shuffled_to(attempt.task.stage).is_some_and(is_unread)
 }

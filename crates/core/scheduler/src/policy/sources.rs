@@ -16,15 +16,12 @@ use crate::{
 pub(crate) fn output(state: &State, job: &Job, id: TaskId) -> Option<Source> {
     let output = job.task(id).output.as_ref().filter(|output| output.root != Root::REJECTED)?;
     let mut holders: Vec<_> = state.holders(job, id).collect();
-    // An auditor that agrees becomes a holder too. But where pieces are small and it is outside the shuffle group,
-    // every reader would have to connect to it. So it is left out while a member can serve.
-    let is_member = |holder: &&RunnerState| state.jobs[&job.id].shuffle_group.contains(&holder.id());
-    let is_sound_member = |holder: &&RunnerState| {
-        is_member(holder) && holder.is_connectable() && !holder.is_on_probation && !holder.leaving
-    };
-    if job.feeds_a_shuffle(id.stage)
-        && shuffle::dials_outweigh(state, job, id.stage, 1)
-        && holders.iter().any(is_sound_member)
+    // An auditor that agrees is a holder too. Where that one piece is not worth every reader's dial, it is only a reserve.
+    let is_member = |holder: &&RunnerState| state.stage(job.id, id.stage).given.contains_key(&holder.id());
+    let is_sound =
+        |holder: &&RunnerState| holder.is_connectable() && !holder.is_on_probation && !holder.leaving;
+    if shuffle::has_tiny_pieces(state, job, id.stage)
+        && holders.iter().any(|it| is_member(it) && is_sound(it))
     {
         holders.retain(|holder| is_member(holder) || holder.is_notary());
     }

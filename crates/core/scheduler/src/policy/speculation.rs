@@ -22,8 +22,8 @@ use assay_protocol::AttemptKind;
 use super::{audits, estimate, reach, silence};
 use crate::{
     params::{
-        EVIDENCE_SHARE, FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, MINOR_HOLDER_FACTOR, SPECULATION_BUDGET_MIN,
-        SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN, WORKER_FAILURES_MAX,
+        EVIDENCE_SHARE, FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, LAG_TOLERATED, MINOR_HOLDER_FACTOR,
+        SPECULATION_BUDGET_MIN, SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN, WORKER_FAILURES_MAX,
     },
     state::{AttemptState, RateSample, RunnerState, SlotPool, State},
 };
@@ -108,7 +108,8 @@ pub(crate) fn unhindered_since(state: &State, job: &Job, attempt: &AttemptState)
 /// holder, so its clock is paused. It is not reset: in a job that mostly computes, each short burst of transfers would then
 /// give a staller its whole time again.
 pub(crate) fn clock_start_after_pause(state: &State, job: &Job, attempt: &AttemptState) -> Duration {
-    let pause = if is_overtaken(state, attempt) { Duration::ZERO } else { state.jobs[&job.id].newly_flowed };
+    let pause =
+        if is_overtaken(state, attempt) { Duration::ZERO } else { state.throughput.job(job.id).newly_flowed };
     unhindered_since(state, job, attempt).map_or(attempt.clock_start, |since| state.now.min(since + pause))
 }
 
@@ -127,13 +128,13 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     // A copy needs a worker that is really idle. While first tries wait, every one that comes free is needed for them.
     if wanted == 0.0
         || stage.queued > 0
-        || state.fleet.uplinks.idle == 0
+        || state.throughput.fleet().idle == 0
         || estimate::is_congested(state, job, id.stage)
     {
         return false;
     }
     // A copy would have to take turns with other jobs, just as the output does.
-    let soft = &state.jobs[&job.id];
+    let soft = state.throughput.job(job.id);
     let fresh_rate = estimate::fresh_uplink(state) / soft.sharing.jobs;
     let send_s = wanted * estimate::credible_bytes(state, job, id) as f64 / fresh_rate;
     let make_s = estimate::quickest_attempt_s(state, job, id.stage) * soft.sharing.jobs;
@@ -144,21 +145,22 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
             return false;
         };
         // A holder that is behind for now, but will be done with all its outputs about when the others are, delays nothing.
-        let delay_s =
-            backlog.unsent_bytes / rate - SPECULATION_MARGIN * estimate::transfers_left_s(state, job);
+        // Shares are fitted for each job alone, so beside another job holders finish further apart.
+        let tolerated = LAG_TOLERATED * if state.jobs.len() > 1 { 2.0 } else { 1.0 };
+        let delay_s = backlog.unsent_bytes / rate - tolerated * estimate::transfers_left_s(state, job);
         is_worth_redoing(state, job, id.stage, (backlog.owed_bytes / rate).min(delay_s), make_s, send_s)
     };
     // What is owed is shared out by rate, so a holder that is known to be far slower than another owes too little to be judged.
     let holders = reach::serving_holders(state, job, id);
-    let best_rate = holders.clone().map(|holder| holder.uplink.rate).fold(0.0, f64::max);
-    holders.filter(|holder| holder.uplink.rate * MINOR_HOLDER_FACTOR >= best_rate).all(is_slow)
+    let best_rate = holders.clone().map(|holder| holder.uplink.rate()).fold(0.0, f64::max);
+    holders.filter(|holder| holder.uplink.rate() * MINOR_HOLDER_FACTOR >= best_rate).all(is_slow)
 }
 
 /// Whether holders that have been slow for `waited` should now be given up on. A line that pauses for a moment must
 /// not cost a task of many minutes. So holders get as long as making the copy would take, and longer while the job
 /// has other transfers left.
 pub(crate) fn has_waited_enough(state: &State, job: &Job, stage: u8, waited: Duration) -> bool {
-    let price = waste_factor(state, job, stage) * state.jobs[&job.id].sharing.jobs;
+    let price = waste_factor(state, job, stage) * state.throughput.job(job.id).sharing.jobs;
     let make_s = estimate::quickest_attempt_s(state, job, stage) * price;
     waited.as_secs_f64() >= make_s + EVIDENCE_SHARE * estimate::transfers_left_s(state, job)
 }

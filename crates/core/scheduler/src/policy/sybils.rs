@@ -1,14 +1,14 @@
-//! How many of an account's workers get work.
+//! How many of an account's workers get work, and how many of their cores are believed.
 //!
 //! Keys cost nothing. An account that could put any number of them to work would take most of a job, and its workers would
 //! then be the majority by which all others are measured. So an account starts with about as many as other accounts have,
 //! and earns more with proven work.
 
 use assay_commitment::NodeId;
-use assay_ledger::Ledger;
+use assay_ledger::{AccountId, Ledger};
 
 use crate::{
-    params::{PROVEN_TASKS_PER_WORKER, WORKERS_OVER_MEDIAN},
+    params::{CORES_MAX, PROVEN_TASKS_PER_WORKER, WORKERS_OVER_MEDIAN},
     state::{RunnerState, State},
 };
 
@@ -36,4 +36,26 @@ pub(crate) fn changes(state: &State, ledger: &Ledger) -> Vec<(NodeId, bool)> {
         }
     }
     changes
+}
+
+/// The workers whose `cores_max` should change, each with its new value. Cores are a worker's own word, and they buy slots
+/// and widen the plans of new jobs.
+pub(crate) fn core_limits(state: &State, ledger: &Ledger) -> Vec<(NodeId, u32)> {
+    let most_cores = |&account: &AccountId| state.fleet.of_account(account).map(|worker| worker.cores).max();
+    let mut cores: Vec<_> = state.fleet.eligible_accounts().iter().filter_map(most_cores).collect();
+    let middle = cores.len() / 2;
+    let usual =
+        if cores.is_empty() { 1 } else { *cores.select_nth_unstable(middle).1 } * WORKERS_OVER_MEDIAN as u32;
+    let change = |worker: &RunnerState| {
+        let account = worker.account?;
+        let earned = || {
+            let proven_tasks =
+                if worker.is_on_probation { 0 } else { ledger.members().account(account).proven_tasks };
+            proven_tasks / PROVEN_TASKS_PER_WORKER / state.fleet.of_account(account).count() as u64
+        };
+        let cores_max = u64::from(usual) + if worker.cores > usual { earned() } else { 0 };
+        let cores_max = cores_max.min(CORES_MAX.into()) as u32;
+        (worker.cores.clamp(1, cores_max) != worker.credible_cores()).then_some((worker.id(), cores_max))
+    };
+    state.fleet.iter().filter_map(change).collect()
 }

@@ -149,7 +149,14 @@ impl Fixture {
 
     fn add_runner(&mut self, runner: u8, account: Option<AccountId>) {
         let peer = Peer::open(node(runner), Vec::new());
-        self.state.fleet.insert(peer, build(1), account, [0; 3], self.state.now);
+        self.state.fleet.insert(
+            peer,
+            build(1),
+            account,
+            [0; 3],
+            self.state.throughput.fleet(),
+            self.state.now,
+        );
         self.change(runner, |runner| (runner.cores, runner.disk_bytes) = (1, DISK_BYTES));
     }
 

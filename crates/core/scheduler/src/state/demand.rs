@@ -34,7 +34,7 @@ pub(crate) struct OutputDemand {
     pub readers: u32,
     /// How many of them are on workers with each kind of [`Reach`].
     readers_by_reach: [u32; Reach::ALL.len()],
-    /// The sum of their weights, however little each lacks.
+    /// The sum of the weights of those that have a vote, however little each lacks.
     waiting: u64,
     /// The sum, over those readers, of weight times the share that each lacks.
     awaited: u64,
@@ -57,8 +57,11 @@ impl OutputDemand {
         // The quorum counts readers and not bytes. Otherwise a holder could keep back the last bytes of every piece,
         // and stay below it.
         let beyond_quorum = self.waiting.saturating_sub(FULL_WEIGHT / u64::from(UNBELIEVED_ONE_IN));
-        let by_quorum =
-            if is_announced && self.readers > 1 { self.awaited / self.waiting * beyond_quorum } else { 0 };
+        let by_quorum = if is_announced && self.readers > 1 && beyond_quorum > 0 {
+            self.awaited / self.waiting * beyond_quorum
+        } else {
+            0
+        };
         by_quorum.max(self.credible) as f64 / WHOLE_OUTPUT as f64
     }
 
@@ -131,6 +134,8 @@ pub(crate) struct ReadProgress {
     least_missing: Option<Missing>,
     /// It was under way before this leader knew of it, so its first report tells of no recent delivery.
     pub is_inherited: bool,
+    /// Whether it counts towards a quorum. An account's readers do so only up to its share.
+    pub has_vote: bool,
     /// `None` for a notary, which reaches everybody.
     pub reach: Option<Reach>,
 }
@@ -172,6 +177,7 @@ impl ReadProgress {
             missing,
             least_missing: None,
             is_inherited,
+            has_vote: true,
             reach: None,
         };
         reading.is_credible = reading.is_credible_now();
@@ -248,7 +254,9 @@ impl ReadProgress {
             let readers = &mut output.readers_by_reach[reach as usize];
             *readers = readers.strict_add_signed(lacking);
         }
-        output.waiting = output.waiting.strict_add_signed(i64::from(lacking) * self.weight as i64);
+        output.waiting = output
+            .waiting
+            .strict_add_signed(i64::from(lacking * i32::from(self.has_vote)) * self.weight as i64);
         output.awaited = output.awaited.strict_add_signed(amount);
         output.credible = output.credible.strict_add_signed(amount * i64::from(self.is_credible));
         demand.pieces_lacking =

@@ -11,15 +11,16 @@ use std::{
 
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
-use assay_ledger::{AccountId, Job};
+use assay_ledger::{AccountId, Job, UnixTime};
 use assay_protocol::{AttemptId, Build, Peer};
 
 use super::{
-    POOLS, RunnerState, SlotPool, UplinkEstimate,
+    POOLS, RunnerState, SlotPool,
     attempt::AttemptCost,
     ranking::{HeadCount, Requirements, RunnerRanking, ranks_of},
 };
-use crate::params::{PROBATION_FACTOR, PROBATION_MAX, PROBATION_MIN, UPLINK_ASSUMED, WORKERS_OVER_MEDIAN};
+use crate::params::{PROBATION_FACTOR, PROBATION_MAX, PROBATION_MIN, WORKERS_OVER_MEDIAN};
+use crate::throughput::{FleetUplinks, UplinkEstimate};
 
 /// Every runner that has a session or is between coordinators, and every account that has had one in this term.
 #[derive(Default)]
@@ -33,42 +34,6 @@ pub(crate) struct FleetState {
     /// Counts assignments, to record when each runner last got one.
     turns: u64,
     arrivals: u64,
-    pub uplinks: FleetUplinks,
-}
-
-/// The workers' uplinks as a whole, as of the last tick. Rates are in bytes a second.
-#[derive(Clone, Copy)]
-pub(crate) struct FleetUplinks {
-    /// The median.
-    pub typical_rate: f64,
-    /// The slowest rate among the fastest third of the workers. Placement counts no uplink as faster than this, or
-    /// attackers with very fast lines would be given the whole of a shuffle. This way, 2% of hostile workers get at
-    /// most 6% of it.
-    pub fast_rate: f64,
-    pub total_rate: f64,
-    /// What the notaries' links carry together.
-    pub notary_rate: f64,
-    /// The seconds that the whole fleet needs for all that it has yet to send.
-    pub unsent_s: f64,
-    /// The seconds that the median worker needs for what it has yet to send, and for what it is making.
-    pub typical_load_s: f64,
-    /// How many workers have an idle uplink, and are not making a copy that will fill it.
-    pub idle: u32,
-}
-
-impl Default for FleetUplinks {
-    fn default() -> Self {
-        let rate = UPLINK_ASSUMED;
-        Self {
-            typical_rate: rate,
-            fast_rate: rate,
-            total_rate: rate,
-            notary_rate: 0.0,
-            unsent_s: 0.0,
-            typical_load_s: 0.0,
-            idle: 0,
-        }
-    }
 }
 
 /// What is remembered of an account, for as long as this leader lasts.
@@ -165,10 +130,13 @@ impl FleetState {
         build: Arc<Build>,
         account: Option<AccountId>,
         tie_breaks: [u32; POOLS.len()],
+        uplinks: FleetUplinks,
         now: Duration,
     ) {
         let mut runner = RunnerState::new(peer, build, account);
-        (runner.turn, runner.uplink.rate) = (tie_breaks.map(u64::from), self.uplinks.typical_rate);
+        runner.turn = tie_breaks.map(u64::from);
+        let record = account.and_then(|account| self.accounts.get(&account)?.uplink);
+        runner.uplink = UplinkEstimate::inherited(record, uplinks);
         self.arrivals += 1;
         runner.arrival = self.arrivals;
         if let Some(account) = account {
@@ -183,9 +151,6 @@ impl FleetState {
             // The next tick says whether the account may have so many.
             runner.is_over_limit = runner.rank_in_account >= WORKERS_OVER_MEDIAN;
             runner.is_on_probation = now < account.probation_until;
-            // A new key may be another PC, so it inherits a slow record but not a fast one.
-            runner.uplink.record = account.uplink.filter(|&(rate, _)| rate < runner.uplink.rate);
-            runner.uplink.rate = runner.uplink.record.map_or(runner.uplink.rate, |(rate, _)| rate);
             account.workers.insert(runner.id());
         }
         self.runners.insert(runner.id(), runner);
@@ -232,10 +197,16 @@ impl FleetState {
     /// Stores new figures for a worker's uplink, and its record with its account.
     pub fn set_uplink(&mut self, id: NodeId, uplink: UplinkEstimate) {
         let Some(runner) = self.get(id) else { return };
-        if let Some(account) = runner.account.filter(|_| uplink.record != runner.uplink.record) {
-            self.account(account).uplink = uplink.record;
+        if let Some(account) = runner.account.filter(|_| uplink.record() != runner.uplink.record()) {
+            self.account(account).uplink = uplink.record();
         }
         self.update(id, |runner| runner.uplink = uplink);
+    }
+
+    pub fn note_timing(&mut self, id: NodeId, bytes_per_second: Option<u64>, at: UnixTime, now: Duration) {
+        if let Some(runner) = self.get(id) {
+            self.set_uplink(id, runner.uplink.with_timing(bytes_per_second, at, now));
+        }
     }
 
     /// Puts a worker's account on probation, for a time in proportion to the delay that it has caused.
@@ -339,7 +310,7 @@ impl RunnerRank {
             fullness: runner.load(pool) * 1024 / runner.slots(pool),
             backlog: (runner.uplink.backlog_s() as u64).saturating_add(1).ilog2() as u8,
             rank_in_account: runner.rank_in_account,
-            slowness: runner.uplink.slowness,
+            slowness: runner.uplink.slowness(),
             turn: runner.turn[pool as usize],
             id: runner.id(),
             is_connectable: runner.is_connectable(),

@@ -9,13 +9,15 @@ use assay_protocol::{AttemptId, AttemptKind, Source};
 
 use super::{
     AttemptState, Demand, POOLS, Principal, SlotPool, Waits,
-    meter::{RateMeter, RateSample, RecentMedian},
+    meter::RecentMedian,
     read_order::{ReadOrder, is_ordered_read},
 };
 use crate::{Outage, forecast::Forecaster, params::SPECULATION_BUDGET_MIN};
 
 /// One running job.
 pub(crate) struct JobState {
+    /// When this leader made it active.
+    pub opened: Duration,
     pub stages: Vec<StageState>,
     /// Whether its submitter wrote its kernels.
     pub has_user_kernels: bool,
@@ -25,9 +27,6 @@ pub(crate) struct JobState {
     pub running: [u32; POOLS.len()],
     /// Once the whole result is proven and stored: whether audits or disputes were still open, when last seen.
     pub closing: Option<bool>,
-    /// The workers that make or read the pieces of its shuffles, and how many such have gone.
-    pub shuffle_group: BTreeSet<NodeId>,
-    pub shuffle_workers_lost: usize,
     /// The size of each account's outputs that notaries have been told to forward.
     pub forwarded_bytes: BTreeMap<AccountId, u64>,
     pub outage: Option<Outage>,
@@ -37,51 +36,7 @@ pub(crate) struct JobState {
     pub outage_claims: BTreeMap<AccountId, Duration>,
     /// The last moment at which the notaries were out. No worker is blamed for the time before it.
     pub notaries_out_at: Duration,
-    /// The last moment at which its outputs were flowing to readers that can be believed.
-    pub flowing_at: Duration,
-    /// How much time of such flow the latest tick has found. Attempts' clocks are paused for that long.
-    pub newly_flowed: Duration,
-    /// The workers that have some of its bytes to send.
-    pub backlogs: BTreeMap<NodeId, SendBacklog>,
-    pub sharing: UplinkSharing,
     pub forecaster: Forecaster,
-}
-
-/// How much a job is slowed because holders share their uplinks evenly among all jobs, from now until this job's last
-/// byte is sent. Both figures are 1 when the job is alone.
-#[derive(Clone, Copy)]
-pub(crate) struct UplinkSharing {
-    /// How many jobs send in that time, on average, and so how much slower each one goes.
-    pub jobs: f64,
-    /// The share of all jobs' unsent bytes that goes in that time.
-    pub share_of_backlog: f64,
-}
-
-impl UplinkSharing {
-    const ALONE: Self = Self { jobs: 1.0, share_of_backlog: 1.0 };
-
-    /// The figures for a job with `own` bytes unsent, given the unsent bytes of `all` jobs, its own included. While
-    /// it lasts, no other job gets more bytes sent than it does.
-    pub fn among(own: f64, all: &[f64]) -> Self {
-        if own <= 0.0 {
-            return Self::ALONE;
-        }
-        let meanwhile: f64 = all.iter().map(|bytes| bytes.min(own)).sum();
-        Self { jobs: meanwhile / own, share_of_backlog: meanwhile / all.iter().sum::<f64>() }
-    }
-}
-
-/// What one worker still has to send for one job, and how fast it is sending. It is kept for each job, because a
-/// holder could otherwise serve a large job well to hide that it withholds from a small one.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct SendBacklog {
-    pub meter: RateMeter,
-    /// The latest window, if the worker had a backlog all through it.
-    pub latest: Option<RateSample>,
-    /// The bytes that running attempts can be believed to wait for.
-    pub owed_bytes: f64,
-    /// All that it has yet to send, to readers that have not started too.
-    pub unsent_bytes: f64,
 }
 
 /// A need that waits for a runner. Repairs go before first tries, and producers before their readers.
@@ -97,6 +52,11 @@ pub(crate) struct Queued {
 }
 
 impl Queued {
+    /// A need that does not wait in a queue.
+    pub fn urgent(task: TaskId, kind: AttemptKind) -> Self {
+        Self { is_routine: false, stage: task.stage, tag: Duration::ZERO, task, kind }
+    }
+
     /// The same need of another task in the same stage.
     pub fn with_task(self, task: TaskId) -> Self {
         Self { task, ..self }
@@ -132,10 +92,11 @@ pub(crate) struct StageState {
     pub finishers_started: RecentMedian<Duration>,
     pub output_bytes: RecentMedian<u64>,
     pub demand: Demand,
-    pub traffic: StageTraffic,
     pub read_order: ReadOrder,
-    /// If it feeds a shuffle: how many of its outputs each worker is making, or has yet to send to most readers.
-    pub unsent: BTreeMap<NodeId, u32>,
+    /// If it writes or reads a shuffle: how many of its outputs each worker has been given to make.
+    pub given: BTreeMap<NodeId, u32>,
+    /// Its quotas, if it is apportioned and one of its first tries has been placed since the last tick.
+    pub shares: Option<Apportionment>,
     /// If it feeds a shuffle: since when each of its tasks has had an output, even if that was later lost.
     pub all_committed: Option<Duration>,
     /// What its readers across a shuffle last saw of it.
@@ -147,15 +108,13 @@ pub(crate) struct StageState {
     pub sources: Option<Arc<Vec<Source>>>,
 }
 
-/// The transfer of a stage's outputs from workers to their readers, taken as a whole.
-#[derive(Default)]
-pub(crate) struct StageTraffic {
-    pub meter: RateMeter,
-    /// What workers have yet to send of it, to readers that have not started too.
-    pub unsent_bytes: f64,
-    /// The bytes a second that it moved in the latest window, and the most that it has ever moved.
-    pub rate: Option<f64>,
-    pub peak_rate: f64,
+/// How many of a stage's first tries each worker may have.
+#[derive(Clone, Copy)]
+pub(crate) struct Apportionment {
+    /// Tasks for each byte a second of its uplink.
+    pub level: f64,
+    /// It gets this many fewer, because that is how many tasks' bytes it costs to be dialled by every reducer.
+    pub dials: f64,
 }
 
 /// All that a reader across a shuffle needs to know of its producers. While this stays the same, a change to one
@@ -180,6 +139,8 @@ pub(crate) struct TaskState {
     pub attempts: Vec<AttemptId>,
     /// This leader has seen an attempt at it, so the next is not a first try.
     pub was_tried: bool,
+    /// It is a mapper, and has been given to a second worker so that it has two holders.
+    pub is_twinned: bool,
     /// Who has failed at this task, and how often workers have. Enough failures send it to a notary.
     pub avoided: Vec<Principal>,
     pub failures: u8,
@@ -230,29 +191,24 @@ impl StageState {
 }
 
 impl JobState {
-    pub fn new(job: &Job) -> Self {
+    pub fn new(job: &Job, now: Duration) -> Self {
         let stage = |tasks: u32| StageState {
             tasks: vec![TaskState::default(); tasks as usize],
             demand: Demand::new(tasks),
             ..StageState::default()
         };
         Self {
+            opened: now,
             stages: job.pipeline.stages.iter().map(|of| stage(of.tasks)).collect(),
             queues: Default::default(),
             running: Default::default(),
             has_user_kernels: job.pipeline.stages.iter().any(|stage| stage.budget.is_some()),
             closing: None,
-            shuffle_group: BTreeSet::new(),
-            shuffle_workers_lost: 0,
             forwarded_bytes: BTreeMap::new(),
             outage: None,
             overdue_accounts: BTreeSet::new(),
             outage_claims: BTreeMap::new(),
             notaries_out_at: Duration::ZERO,
-            flowing_at: Duration::ZERO,
-            newly_flowed: Duration::ZERO,
-            backlogs: BTreeMap::new(),
-            sharing: UplinkSharing::ALONE,
             forecaster: Forecaster::default(),
         }
     }

@@ -3,16 +3,11 @@
 //! One worker often holds hundreds of neighbouring outputs. Read in the order of their tasks, they would fill all the
 //! notaries' slots with waits for a few uplinks, while the notaries' own link stood idle. So holders take turns, each in
 //! proportion to its rate. This is start-time fair queueing (Goyal et al. 1996), with a holder for each flow.
-//!
-//! A turn is at least [`READ_TURN`] of the holder's uplink. Tiny outputs therefore stay in the order of their tasks, in which
-//! neighbours have the same holder. Interleaved, each would cost the notary a dial.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use assay_commitment::NodeId;
 use assay_protocol::AttemptKind;
-
-use crate::params::READ_TURN;
 
 /// The fair queue of one stage's outputs. Each read gets a tag in virtual time, and the least tag goes first.
 #[derive(Default)]
@@ -29,7 +24,7 @@ impl ReadOrder {
         let free_at = self.free_at.entry(holder).or_default();
         let start = self.now.max(*free_at);
         *free_at = start.saturating_add(transfer);
-        start - Duration::from_nanos((start.as_nanos() % READ_TURN.as_nanos()) as u64)
+        start
     }
 
     /// Notes that the read with this tag has left the queue.
@@ -58,11 +53,5 @@ mod tests {
         assert_eq!(tags(&mut order, slow, 4), [0, 4, 8]);
         order.advance_to(Duration::from_secs(4));
         assert_eq!(tags(&mut order, late, 1), [4, 5, 6]);
-    }
-
-    #[test]
-    fn tiny_outputs_share_a_turn() {
-        let (mut order, holder) = (ReadOrder::default(), NodeId::from_bytes([1; 32]));
-        assert!((0..200).all(|_| order.tag(holder, Duration::from_micros(100)).is_zero()));
     }
 }

@@ -11,11 +11,12 @@ use assay_dataflow::{Capacity, JobId, Pipeline, TaskId};
 use assay_ledger::{AccountId, Job};
 use assay_protocol::{AttemptId, AttemptKind, Build, Inventory, Peer, Reach, can_connect};
 
-use super::{attempt::AttemptCost, meter::RateMeter};
+use super::attempt::AttemptCost;
 use crate::params::{
     ATTEMPTS_PER_CORE, CORES_MAX, NOTARY_ATTEMPTS_MIN, NOTARY_ATTEMPTS_PER_CORE, NOTARY_LINK_ASSUMED,
-    REDUCERS_PER_CORE,
+    REDUCERS_PER_CORE, WORKERS_OVER_MEDIAN,
 };
+use crate::throughput::UplinkEstimate;
 
 /// Kinds of work that do not compete for a slot. If they did, tasks waiting for the far side of a shuffle could
 /// fill the fleet and leave no room for their own producers.
@@ -64,6 +65,8 @@ pub(crate) struct RunnerState {
     pub account: Option<AccountId>,
     /// By its own word. Zero while it is paused.
     pub cores: u32,
+    /// How many of them are believed (`policy::sybils`).
+    pub cores_max: u32,
     pub disk_bytes: u64,
     /// The heaviest tasks that it takes.
     pub offer: Capacity,
@@ -94,29 +97,6 @@ pub(crate) struct RunnerState {
     pub(super) turn: [u64; POOLS.len()],
 }
 
-/// A worker's uplink, as its readers have seen it.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct UplinkEstimate {
-    /// What it is expected to carry, in bytes a second: its own record, or else the fleet's typical rate.
-    pub rate: f64,
-    /// How far that is below the rate of the fastest third of the fleet, in steps of the square root of two.
-    pub slowness: u8,
-    /// Its long-run rate, and when that was last measured.
-    pub record: Option<(f64, Duration)>,
-    pub meter: RateMeter,
-    /// The bytes that running attempts say they wait for.
-    pub claimed_bytes: f64,
-    /// All that it has yet to send of what it holds, to readers that have not started too.
-    pub unsent_bytes: f64,
-}
-
-impl UplinkEstimate {
-    /// How long it should take over what it is asked for, in seconds.
-    pub fn backlog_s(&self) -> f64 {
-        self.claimed_bytes / self.rate
-    }
-}
-
 impl RunnerState {
     pub(super) fn new(peer: Peer, build: Arc<Build>, account: Option<AccountId>) -> Self {
         Self {
@@ -124,6 +104,7 @@ impl RunnerState {
             build,
             account,
             cores: 0,
+            cores_max: if account.is_some() { WORKERS_OVER_MEDIAN as u32 } else { CORES_MAX },
             disk_bytes: 0,
             offer: Capacity::default(),
             link_rate: NOTARY_LINK_ASSUMED,
@@ -194,7 +175,7 @@ impl RunnerState {
     }
 
     pub fn credible_cores(&self) -> u32 {
-        self.cores.clamp(1, CORES_MAX)
+        self.cores.clamp(1, self.cores_max)
     }
 
     pub fn slots(&self, pool: SlotPool) -> u32 {
@@ -217,11 +198,6 @@ impl RunnerState {
 
     pub fn holdings(&self) -> impl Iterator<Item = (JobId, TaskId)> {
         self.holdings.keys().copied()
-    }
-
-    pub fn holdings_in(&self, job: JobId, stage: u8) -> impl Iterator<Item = TaskId> {
-        let range = (job, TaskId::new(stage, 0))..=(job, TaskId::new(stage, u32::MAX));
-        self.holdings.range(range).map(|(&(_, task), _)| task)
     }
 
     pub fn holds_anything(&self) -> bool {

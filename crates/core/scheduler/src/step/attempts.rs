@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use assay_commitment::NodeId;
 use assay_dataflow::{JobId, TaskId};
-use assay_ledger::{AccountId, Command, Job, Ledger, SealState, Silence};
+use assay_ledger::{AccountId, Command, Job, Ledger, OutputStatus, SealState, Silence};
 use assay_protocol::{Assignment, AttemptId, AttemptKind, FetchCapability, ToRunner};
 
 use super::announce;
@@ -15,7 +15,7 @@ use crate::{
         batches, claims, estimate,
         needs::{self, Readiness, TaskNeeds},
         placement::{self, Placement},
-        prefetch, sources,
+        prefetch, shares, shuffle, sources,
     },
     state::{AttemptState, POOLS, Queued, SlotPool, State},
 };
@@ -72,6 +72,11 @@ fn shares(state: &State, jobs: &[&Job], pool: SlotPool) -> BTreeSet<Share> {
 fn place_first(state: &mut State, job: &Job, pool: SlotPool) -> bool {
     let Some(&(mut queued)) = state.jobs[&job.id].queues[pool as usize].first() else { return false };
     let Queued { task, kind, .. } = queued;
+    if state.stage(job.id, task.stage).shares.is_none() && queued.is_routine && kind == AttemptKind::Produce {
+        let is_apportioned = shares::is_apportioned(state, job, task.stage);
+        state.stage_mut(job.id, task.stage).shares =
+            is_apportioned.then(|| shares::apportion(state, job, task.stage));
+    }
     let choice = match start(state, job, queued) {
         Readiness::Now => Some(placement::choose(state, job, pool, queued)),
         Readiness::Later => Some(Placement::Skip),
@@ -98,10 +103,27 @@ fn place_first(state: &mut State, job: &Job, pool: SlotPool) -> bool {
     true
 }
 
+/// Gives each of a stage's mappers to a second worker, if there are lines to spare. Nothing waits for those runs.
+pub(super) fn place_twins(state: &mut State, job: &Job, stage: u8) {
+    if !shuffle::has_lines_for_twins(state, job, stage) {
+        return;
+    }
+    for task in (0..job.pipeline.stage(stage).tasks).map(|index| TaskId::new(stage, index)) {
+        if shuffle::wants_twin(state, job, task)
+            && let Placement::Assign(worker) =
+                placement::choose(state, job, SlotPool::Narrow, Queued::urgent(task, AttemptKind::Produce))
+        {
+            state.task_mut(job.id, task).is_twinned = true;
+            assign(state, job, task, AttemptKind::Produce, worker);
+        }
+    }
+}
+
 /// A queue is not kept up to date, so each entry is checked again when its turn comes.
 fn start(state: &State, job: &Job, Queued { task, kind, .. }: Queued) -> Readiness {
     let is_needed = TaskNeeds::of(state, job, task).kinds().any(|needed| needed == kind);
-    if is_needed { needs::start(state, job, task, kind) } else { Readiness::No }
+    // The task may need something else now, and not every change of its needs marks it as dirty.
+    if is_needed { needs::start(state, job, task, kind) } else { Readiness::Later }
 }
 
 pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKind, to: NodeId) -> AttemptId {
@@ -110,8 +132,9 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
     let attempt = state.last_attempt;
     begin(state, job, task, kind, to, attempt);
     let logged = job.task(task);
-    // An auditor must not learn the root that it is checking.
-    let may_replace = matches!(kind, AttemptKind::Produce | AttemptKind::Adjudicate);
+    // An auditor or a twin must not learn the root that it is checking.
+    let may_replace = kind == AttemptKind::Adjudicate
+        || kind == AttemptKind::Produce && logged.status != OutputStatus::Current;
     let assignment = Assignment {
         job: job.id,
         task,
@@ -167,11 +190,8 @@ pub(crate) fn begin(
         is_reported: false,
     };
     let soft = state.job_mut(job.id);
-    if attempt.is_making() && job.feeds_a_shuffle(task.stage) {
-        *soft.stage_mut(task.stage).unsent.entry(runner).or_default() += 1;
-    }
     if attempt.is_making() && (job.feeds_a_shuffle(task.stage) || attempt.pool == SlotPool::Wide) {
-        soft.shuffle_group.insert(runner);
+        *soft.stage_mut(task.stage).given.entry(runner).or_default() += 1;
     }
     if let (AttemptKind::Forward, Some(output), Some(producer)) =
         (kind, &job.task(task).output, job.task(task).signers.first())

@@ -52,9 +52,7 @@ pub(crate) fn copy_overdue_outputs(state: &mut State, ledger: &Ledger, id: NodeI
 pub(crate) fn remove(state: &mut State, ledger: &Ledger, id: NodeId) {
     state.attempts_of(id).into_iter().for_each(|attempt| fail_even_if_reported(state, ledger, attempt));
     forget_outputs(state, id);
-    for job in state.jobs.values_mut() {
-        job.shuffle_workers_lost += usize::from(job.shuffle_group.remove(&id));
-    }
+    state.jobs.values_mut().flat_map(|job| &mut job.stages).for_each(|stage| _ = stage.given.remove(&id));
     state.fleet.remove(id);
 }
 
@@ -70,6 +68,6 @@ fn forget_outputs(state: &mut State, id: NodeId) {
         state.fleet.penalize(id, state.now, Duration::ZERO);
         state.remove_holder(job, task, id);
     }
-    state.jobs.values_mut().for_each(|job| _ = job.backlogs.remove(&id));
+    state.throughput.forget_holder(id);
     prefetch::remove_worker(state, id);
 }

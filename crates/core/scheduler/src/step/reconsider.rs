@@ -49,7 +49,9 @@ fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job,
     for attempt in state.task(job.id, id).attempts.clone() {
         if backstop::is_rescuer(state, &state.attempts[&attempt]) {
             is_rescued = true;
-        } else if !needs.are_served_by(job, &state.attempts[&attempt]) {
+        } else if !shuffle::is_useful_twin(state, job, &state.attempts[&attempt])
+            && !needs.are_served_by(job, &state.attempts[&attempt])
+        {
             state.end_attempt(attempt);
         }
     }
@@ -74,7 +76,7 @@ fn tag_read(state: &mut State, job: &Job, id: TaskId, kind: AttemptKind) {
     if !is_ordered_read(kind) || state.task(job.id, id).read_tag.is_some() {
         return;
     }
-    let first = state.holders(job, id).next().map(|holder| (holder.id(), holder.uplink.rate));
+    let first = state.holders(job, id).next().map(|holder| (holder.id(), holder.uplink.rate()));
     let Some((holder, rate)) = first else { return };
     let transfer_s = estimate::credible_bytes(state, job, id) as f64 / rate.max(TYPICAL_UPLINK_MIN);
     let transfer = Duration::try_from_secs_f64(transfer_s).unwrap_or(Duration::MAX);
@@ -130,7 +132,7 @@ fn draw_auditors(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &J
     }
     if task.promised.is_none() {
         let newcomer = audits::newcomer(state, ledger, job, id);
-        count = count.max(audits::sample(state, rng, job, id, newcomer.is_some()));
+        count = count.max(audits::sample(rng, job, id, newcomer.is_some()));
         newcomer.into_iter().for_each(|account| state.fleet.note_sampled(account));
     }
     let root = task.root().expect("only a current output is owed a draw");

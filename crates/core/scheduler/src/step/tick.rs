@@ -7,12 +7,13 @@ use assay_dataflow::TaskId;
 use assay_ledger::{Job, Ledger};
 use assay_protocol::{AttemptId, AttemptKind, FetchCapability, ToRunner};
 
-use super::{attempts, measure, presence};
+use super::{attempts, presence};
 use crate::{
     Effect,
     params::{TICK_EACH, TICK_MIN},
     policy::{disk, estimate, needs, reach, retry, speculation, sybils},
     state::{AttemptState, ReadProgress, RunnerState, SlotPool, State},
+    throughput::measure,
 };
 
 pub(super) fn run(state: &mut State, ledger: &Ledger) {
@@ -20,7 +21,11 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) {
     state.dirty.append(&mut state.parked);
     let outputs = measure::run(state, ledger);
     for job in state.active_jobs(ledger) {
-        (0..job.stages.len() as u8).for_each(|stage| wake_stranded_outputs(state, job, stage));
+        for stage in 0..job.stages.len() as u8 {
+            wake_stranded_outputs(state, job, stage);
+            state.stage_mut(job.id, stage).shares = None;
+            attempts::place_twins(state, job, stage);
+        }
         if retry::are_notaries_out(state, job.id) {
             state.job_mut(job.id).notaries_out_at = state.now;
         } else {
@@ -57,6 +62,9 @@ fn review_runners(state: &mut State, ledger: &Ledger) {
     state.fleet.end_probations(state.now);
     for (id, is_over_limit) in sybils::changes(state, ledger) {
         state.fleet.update(id, |worker| worker.is_over_limit = is_over_limit);
+    }
+    for (id, cores_max) in sybils::core_limits(state, ledger) {
+        state.fleet.update(id, |worker| worker.cores_max = cores_max);
     }
 }
 
@@ -107,14 +115,8 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
     for holder in reach::serving_holders(state, job, id).map(RunnerState::id).collect::<Vec<_>>() {
         state.avoid(job.id, id, holder);
         state.fleet.penalize(holder, state.now, waited);
-        // Its other outputs are judged by what it still owes, so that no more of them are copied than it takes.
-        state.job_mut(job.id).backlogs.entry(holder).and_modify(|backlog| {
-            backlog.owed_bytes = (backlog.owed_bytes - share * bytes).max(0.0);
-            backlog.unsent_bytes = (backlog.unsent_bytes - unsent * bytes).max(0.0);
-        });
-        state.fleet.update(holder, |RunnerState { uplink, .. }| {
-            uplink.unsent_bytes = (uplink.unsent_bytes - unsent * bytes).max(0.0);
-        });
+        state.throughput.relieve(job.id, holder, share * bytes, unsent * bytes);
+        state.fleet.update(holder, |holder| holder.uplink.add_unsent(-unsent * bytes));
     }
     // A notary that receives nothing may be the one that is cut off, so another tries, and measures the holders afresh.
     let is_starved = |it: &&AttemptState| {
@@ -128,7 +130,7 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
         state.avoid(job.id, id, notary);
         state.end_attempt(attempt);
     }
-    state.fleet.uplinks.idle -= 1;
+    state.throughput.take_idle_worker();
     let (holder, accounts) =
         (state.holders(job, id).find_map(|it| it.account), state.fleet.eligible_accounts().len());
     state.stage_mut(job.id, id.stage).count_speculation(holder, accounts);

@@ -156,6 +156,8 @@ impl Term {
             jobs,
             workers_by_reach,
             forwarded_bytes,
+            notary_rate,
+            typical_uplink,
             ..
         } = self.scheduler.activity();
         let [open, punchable, symmetric, no_udp] = workers_by_reach.map(u64::from);
@@ -167,6 +169,8 @@ impl Term {
                 cores,
                 accounts: accounts.into(),
                 notaries: notaries.into(),
+                notary_bytes_per_second: notary_rate,
+                uplink_bytes_per_second: typical_uplink,
                 reach: FleetReach { open, punchable, symmetric, no_udp },
                 forwarded_bytes,
             },

@@ -265,7 +265,7 @@ fn the_planner_fits_the_input_and_the_fleet() {
         let draft = plan::draft(
             Params::default(),
             bases,
-            FleetSize { workers, cores: workers },
+            FleetSize { workers, cores: workers, lines_per_link: 500 },
             Overrides::default(),
         );
         assert_eq!(plan::part_bytes(&draft.pipeline, bases), draft.part_bytes);
@@ -276,11 +276,27 @@ fn the_planner_fits_the_input_and_the_fleet() {
     };
     assert_eq!(widths(0, 0), [1, 1, 1, 1]);
     assert_eq!(widths(10_000, 25_000), [1, 1, 1, 1]);
-    assert!(widths(1_000_000_000, 200)[..3].iter().all(|tasks| (200..=1000).contains(tasks)));
+    assert_eq!(
+        widths(5_000_000_000, 150)[..2],
+        [873, 250],
+        "many mappers, but no more reducers than are worth a dial"
+    );
     assert_eq!(widths(5_000_000_000, 25)[..2], [146, 150], "never a part more than was planned for");
     let full_size = widths(plan::estimate_bases(20_000_000_000_000, b"@"), 25_000);
     assert_eq!(full_size[..2], [2000, 2000]);
     assert!((390_000..=410_000).contains(&full_size.iter().sum::<u32>()));
+}
+
+#[test]
+fn there_are_more_than_two_thousand_mappers_only_if_the_shuffle_needs_their_lines() {
+    let mappers = [(25_000, 500), (25_000, 5000), (800, 2000)].map(|(workers, lines_per_link)| {
+        let fleet = FleetSize { workers, cores: workers, lines_per_link };
+        plan::draft(Params::default(), 9_500_000_000_000, fleet, Overrides::default())
+            .pipeline
+            .stage(COUNT)
+            .tasks
+    });
+    assert_eq!(mappers, [2000, 8000, 4800]);
 }
 
 #[test]
@@ -312,7 +328,7 @@ fn a_pipe_of_any_size_is_planned_about_as_a_file_of_that_size_would_be() {
     let (params, free) = (Params::default(), plan::Overrides::default());
     for (workers, bases) in [(0, 1e4), (8, 4.5e8), (60, 6e9), (160, 4.8e11), (25_000, 9.5e12), (25_000, 5e13)]
     {
-        let (fleet, bases) = (plan::FleetSize { workers, cores: workers }, bases as u64);
+        let (fleet, bases) = (plan::FleetSize { workers, cores: workers, lines_per_link: 500 }, bases as u64);
         let draft = plan::draft_for_pipes(params, fleet, free);
         let parts = pipe_parts(bases / 4, plan::pipe_growth(&draft, 1));
         let pipeline = plan::finish_for_pipes(&draft, params, fleet, free, &parts);

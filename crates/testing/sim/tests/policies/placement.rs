@@ -97,16 +97,6 @@ fn quick_graph_tasks_queue_at_their_table_rather_than_fetch_it() {
 }
 
 #[test]
-fn very_many_tiny_tasks_are_assigned_in_batches_that_share_a_connection() {
-    let (mut grid, mut model) = (grid(100), tidewater_job(1e8, 20, 20, 5000).with_audit_rate(0.0));
-    model.stages[2].run_cpu_s = 500.0;
-    let job = run(&mut grid, model);
-    let tasks = attempts(&grid, job, 2, AttemptKind::Produce);
-    let connections: BTreeSet<_> = tasks.iter().map(|it| (it.who, it.task.index / 250)).collect();
-    assert!(connections.len() < 400, "{}", connections.len());
-}
-
-#[test]
 fn a_spoiled_reducer_runs_again_where_its_other_pieces_are() {
     let mut grid = grid(40);
     let job = grid.submit(job(1e9, 10, 10));

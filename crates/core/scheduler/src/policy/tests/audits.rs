@@ -69,7 +69,7 @@ fn only_the_draw_for_a_proof_waits_for_workers_to_find_a_new_leader() {
 /// The mean number of sampled auditors, times 100.
 fn audit_percent(fixture: &Fixture, task: TaskId, is_newcomer: bool) -> usize {
     let rng = &mut StdRng::seed_from_u64(1);
-    let sample = |_| audits::sample(&fixture.state, rng, &fixture.job, task, is_newcomer);
+    let sample = |_| audits::sample(rng, &fixture.job, task, is_newcomer);
     (0..DRAWS).map(sample).sum::<usize>() * 100 / DRAWS
 }
 
@@ -91,20 +91,6 @@ fn a_newcomer_is_sampled_more_often_but_only_once_and_outside_the_shuffle() {
     fixture.state.fleet.remove(node(0));
     fixture.add_worker(100, 0);
     assert_eq!(newcomer(&fixture, SHARD), None);
-}
-
-#[test]
-fn every_mapper_is_audited_only_where_workers_leave_and_uplinks_are_to_spare() {
-    let is_audited = |workers_lost, uplinks_busy_s| {
-        let mut fixture = Fixture::sealed(8);
-        fixture.commit(0, MAPPER, MB);
-        fixture.job.audits = AuditPolicy::Weighted;
-        let soft = fixture.state.job_mut(JOB);
-        (soft.shuffle_group, soft.shuffle_workers_lost) = ((0..200).map(node).collect(), workers_lost);
-        fixture.state.fleet.uplinks.typical_load_s = uplinks_busy_s;
-        audit_percent(&fixture, MAPPER, false) == 100
-    };
-    assert!(is_audited(3, 0.0) && !is_audited(2, 0.0) && !is_audited(3, 100.0));
 }
 
 #[test]

@@ -83,7 +83,7 @@ fn readers_are_sent_to_idle_workers_then_to_notaries_and_last_to_those_on_probat
     let mut fixture = Fixture::sealed(1);
     fixture.commit(0, MAPPER, MB);
     [NOTARY, 1, 2].into_iter().for_each(|runner| fixture.hold(runner, MAPPER));
-    fixture.change(1, |worker| worker.uplink.claimed_bytes = 1e9);
+    fixture.change(1, |worker| *worker.uplink.figures_mut().1 = 1e9);
     fixture.state.fleet.penalize(node(2), Duration::ZERO, Duration::ZERO);
     let holders = sources::output(&fixture.state, &fixture.job, MAPPER).unwrap().holders;
     assert!(holders.iter().map(|peer| peer.id).eq([0, NOTARY, 1, 2].map(node)), "{holders:?}");

@@ -28,8 +28,8 @@ fn a_copy_is_given_up_only_for_a_holder_that_is_no_worse() {
         fixture.change(holder, change);
         is_redundant(&fixture, MAPPER)
     };
-    assert!(with_other_holder(1, |_| {}) && with_other_holder(NOTARY, |it| it.uplink.rate = 1.0));
-    assert!(!with_other_holder(1, |it| it.uplink.rate = 1.0));
+    assert!(with_other_holder(1, |_| {}) && with_other_holder(NOTARY, |it| *it.uplink.figures_mut().0 = 1.0));
+    assert!(!with_other_holder(1, |it| *it.uplink.figures_mut().0 = 1.0));
     assert!(!with_other_holder(1, |it| it.is_on_probation = true));
     assert!(!with_other_holder(1, |it| it.leaving = true));
 }

@@ -92,8 +92,8 @@ fn a_users_tasks_are_not_crowded_together_to_save_connections() {
         pipeline.program.attachments = attachments;
         let mut fixture = Fixture::new(pipeline);
         fixture.stage(MAPPER).output_bytes.push(None, 1000);
-        fixture.state.job_mut(JOB).shuffle_group = (0..100).map(node).collect();
-        shuffle::dials_outweigh(&fixture.state, &fixture.job, 0, 1)
+        fixture.stage(MAPPER).given = (0..100).map(|worker| (node(worker), 1)).collect();
+        shuffle::has_enough_workers(&fixture.state, &fixture.job, 0)
     });
     assert_eq!(is_crowded, [true, false]);
 }
@@ -115,7 +115,7 @@ fn a_worker_on_probation_is_used_only_if_waiting_for_another_would_cost_more_tha
     let chosen = [23.0, 24.0].map(|others_backlog_s| {
         let mut fixture = two_workers();
         fixture.state.fleet.penalize(node(0), Duration::ZERO, Duration::ZERO);
-        fixture.change(1, |worker| worker.uplink.unsent_bytes = others_backlog_s * worker.uplink.rate);
+        fixture.change(1, |worker| worker.uplink.add_unsent(others_backlog_s * worker.uplink.rate()));
         place(&mut fixture, AttemptKind::Produce)
     });
     assert_eq!(chosen, [1, 0].map(|worker| Placement::Assign(node(worker))));

@@ -5,7 +5,8 @@
 use super::*;
 use crate::{
     policy::{estimate, speculation},
-    state::{RateSample, SendBacklog, UplinkSharing},
+    state::RateSample,
+    throughput::{SendBacklog, UplinkSharing},
 };
 
 const WIDTH: u32 = 160;
@@ -89,7 +90,7 @@ fn a_fresh_attempt_is_expected_to_fetch_its_input_and_then_to_compute() {
 fn each_open_race_doubles_the_guess_at_a_time_that_nobody_has_measured() {
     let mut fixture = Fixture::sealed(WIDTH);
     fixture.stage(MAPPER).late = 3;
-    assert_eq!(estimate::typical_attempt_s(&fixture.state, &fixture.job, 0), 1.0 + 8.0 * 1.5);
+    assert_eq!(estimate::typical_attempt_s(&fixture.state, &fixture.job, 0), 8.0 * (1.0 + 1.5));
 }
 
 #[test]
@@ -113,7 +114,7 @@ fn flowing_bytes_pause_a_reducers_clock_until_later_reducers_overtake_it() {
         fixture.state.now = seconds(10);
         let attempt = fixture.begin(0, REDUCER, AttemptKind::Produce);
         fixture.stage(REDUCER).finishers_started.push(None, seconds(finishers_started_s));
-        (fixture.state.now, fixture.state.job_mut(JOB).newly_flowed) = (seconds(200), seconds(2));
+        (fixture.state.now, fixture.state.throughput.job_mut(JOB).newly_flowed) = (seconds(200), seconds(2));
         let Fixture { state, job, .. } = &fixture;
         speculation::clock_start_after_pause(state, job, &state.attempts[&attempt]).as_secs()
     };
@@ -141,25 +142,25 @@ fn holder_is_slow_from(change: impl FnOnce(&mut Fixture)) -> Option<u32> {
         (fixture.begin(NOTARY, MAPPER, AttemptKind::Persist), assay_protocol::Missing::all(1));
     missing.set_bytes(0, 10 * MB, 20 * MB);
     fixture.state.note_progress(reader, &missing);
-    fixture.state.fleet.uplinks.idle = 1;
+    fixture.state.throughput.fleet_mut().idle = 1;
     change(&mut fixture);
     let latest = Some(RateSample { since: Duration::ZERO, bytes_per_second: RATE, is_backlogged: true });
     (0..3600).find(|&owed_s| {
         let bytes = (f64::from(owed_s) + 0.5) * RATE;
         let backlog =
             SendBacklog { latest, owed_bytes: bytes, unsent_bytes: bytes, ..SendBacklog::default() };
-        fixture.state.job_mut(JOB).backlogs.insert(node(0), backlog);
+        fixture.state.throughput.job_mut(JOB).backlogs.insert(node(0), backlog);
         speculation::are_holders_slow(&fixture.state, &fixture.job, MAPPER)
     })
 }
 
 fn share_uplinks_among_three_jobs(fixture: &mut Fixture) {
-    fixture.state.job_mut(JOB).sharing = UplinkSharing::among(1.0, &[1.0; 3]);
+    fixture.state.throughput.job_mut(JOB).sharing = UplinkSharing::among(1.0, &[1.0; 3]);
 }
 
 /// The job's other transfers will take 100 s.
 fn leave_transfers(fixture: &mut Fixture) {
-    fixture.stage(REDUCER).traffic.unsent_bytes = 125e6;
+    fixture.state.throughput.job_mut(JOB).stages[usize::from(REDUCER.stage)].unsent_bytes = 125e6;
 }
 
 #[test]
@@ -167,7 +168,7 @@ fn a_holder_is_slow_when_it_needs_twice_as_long_as_a_copy_would() {
     assert_eq!(holder_is_slow_from(|_| {}), Some(2 * (10 + 8)));
     assert_eq!(holder_is_slow_from(|it| it.stage(MAPPER).budget_spent = 20), Some(2 * (3 * 10 + 8)));
     assert_eq!(holder_is_slow_from(share_uplinks_among_three_jobs), Some(2 * 3 * (10 + 8)));
-    assert_eq!(holder_is_slow_from(leave_transfers), Some(2 * 100 + 2 * (10 + 8)));
+    assert_eq!(holder_is_slow_from(leave_transfers), Some(3 * 100 + 2 * (10 + 8)));
 }
 
 #[test]
@@ -175,11 +176,11 @@ fn a_holder_is_not_slow_for_what_nobody_has_asked_of_it_yet() {
     let mut fixture = with_run_time(10);
     fixture.commit(0, MAPPER, 20 * MB);
     fixture.begin(NOTARY, MAPPER, AttemptKind::Persist);
-    fixture.state.fleet.uplinks.idle = 1;
+    fixture.state.throughput.fleet_mut().idle = 1;
     let latest = Some(RateSample { since: Duration::ZERO, bytes_per_second: 1e5, is_backlogged: true });
     let is_slow = [1.05e6, 1e7].map(|owed_bytes| {
         let backlog = SendBacklog { latest, owed_bytes, unsent_bytes: 1e9, ..SendBacklog::default() };
-        fixture.state.job_mut(JOB).backlogs.insert(node(0), backlog);
+        fixture.state.throughput.job_mut(JOB).backlogs.insert(node(0), backlog);
         speculation::are_holders_slow(&fixture.state, &fixture.job, MAPPER)
     });
     assert_eq!(is_slow, [false, true]);
@@ -189,13 +190,13 @@ fn a_holder_is_not_slow_for_what_nobody_has_asked_of_it_yet() {
 fn no_output_is_copied_without_capacity_for_the_copy() {
     let flowing_at = |share: f64| {
         move |it: &mut Fixture| {
-            let traffic = &mut it.stage(MAPPER).traffic;
+            let traffic = &mut it.state.throughput.job_mut(JOB).stages[usize::from(MAPPER.stage)];
             (traffic.rate, traffic.peak_rate) = (Some(share * 1e8), 1e8);
         }
     };
     assert_eq!(holder_is_slow_from(flowing_at(0.8)), None);
     assert!(holder_is_slow_from(flowing_at(0.7)).is_some());
-    assert_eq!(holder_is_slow_from(|it| it.state.fleet.uplinks.idle = 0), None);
+    assert_eq!(holder_is_slow_from(|it| it.state.throughput.fleet_mut().idle = 0), None);
     assert_eq!(holder_is_slow_from(|it| it.stage(MAPPER).queued = 1), None);
 }
 
@@ -219,7 +220,8 @@ fn a_slow_holder_is_given_as_long_as_a_copy_would_take_and_a_tenth_of_the_transf
     assert_eq!(given_s(&[|it| it.stage(MAPPER).budget_spent = 20]), 3 * 10);
     // Of what the whole fleet has yet to send, a quarter goes before this job is done.
     let fleet_is_busy = |it: &mut Fixture| {
-        (it.state.fleet.uplinks.unsent_s, it.state.job_mut(JOB).sharing.share_of_backlog) = (400.0, 0.25);
+        it.state.throughput.fleet_mut().unsent_s = 400.0;
+        it.state.throughput.job_mut(JOB).sharing.share_of_backlog = 0.25;
     };
     assert_eq!(given_s(&[fleet_is_busy]), 10 + 10);
 }

@@ -11,10 +11,14 @@ use assay_dataflow::TaskId;
 use assay_ledger::{Job, Ledger};
 use assay_protocol::AttemptKind;
 
+use super::{FleetUplinks, JobTraffic, UplinkEstimate, UplinkSharing};
 use crate::{
-    params::{MEASUREMENT_LIFETIME, RATE_SMOOTHING, TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX},
+    params::{
+        MEASUREMENT_LIFETIME, RATE_SMOOTHING, SHARE_OVER_MEDIAN_MAX, TIMED_RATE_SMOOTHING, TIMING_TOLERANCE,
+        TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX,
+    },
     policy::{estimate, reach},
-    state::{FleetUplinks, JobState, RunnerState, SlotPool, State, UplinkEstimate, UplinkSharing},
+    state::{RunnerState, SlotPool, State},
 };
 
 /// One worker's bytes, for one job or for all.
@@ -39,14 +43,13 @@ impl HolderBytes {
 }
 
 /// Returns how many outputs it looked at.
-pub(super) fn run(state: &mut State, ledger: &Ledger) -> usize {
+pub(crate) fn run(state: &mut State, ledger: &Ledger) -> usize {
     let (mut sums, mut outputs) = (BTreeMap::<NodeId, HolderBytes>::new(), 0);
     for job in state.active_jobs(ledger) {
         let mut of_job = BTreeMap::new();
-        state.job_mut(job.id).newly_flowed = Duration::ZERO;
+        state.throughput.traffic_mut(job.id).newly_flowed = Duration::ZERO;
         for stage in 0..job.stages.len() as u8 {
             outputs += measure_stage(state, job, stage, &mut of_job);
-            count_unsent_mappers(state, job, stage);
             state.stage_mut(job.id, stage).demand.settle();
         }
         measure_backlogs(state, job, &of_job);
@@ -57,15 +60,20 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) -> usize {
     for (worker, uplink) in workers(state).filter_map(measured).collect::<Vec<_>>() {
         state.fleet.set_uplink(worker, uplink);
     }
-    state.fleet.uplinks = summarize_uplinks(state);
+    state.throughput.fleet = summarize_uplinks(state);
     share_uplinks_among_jobs(state);
     outputs
 }
 
 fn share_uplinks_among_jobs(state: &mut State) {
-    let unsent = |job: &JobState| job.stages.iter().map(|stage| stage.traffic.unsent_bytes).sum();
-    let all: Vec<f64> = state.jobs.values().map(unsent).collect();
-    state.jobs.values_mut().zip(&all).for_each(|(job, &own)| job.sharing = UplinkSharing::among(own, &all));
+    let unsent = |job: &JobTraffic| job.stages.iter().map(|stage| stage.unsent_bytes).sum();
+    let all: Vec<f64> = state.throughput.jobs.values().map(unsent).collect();
+    state
+        .throughput
+        .jobs
+        .values_mut()
+        .zip(&all)
+        .for_each(|(job, &own)| job.sharing = UplinkSharing::among(own, &all));
 }
 
 fn workers(state: &State) -> impl Iterator<Item = &RunnerState> {
@@ -125,8 +133,8 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
     }
 
     let (now, window, half_a_line) = (state.now, state.rate_window(), estimate::fresh_uplink(state) / 2.0);
-    let soft = state.job_mut(job.id);
-    let traffic = &mut soft.stage_mut(stage).traffic;
+    let soft = state.throughput.traffic_mut(job.id);
+    let traffic = &mut soft.stages[usize::from(stage)];
     traffic.unsent_bytes = unsent;
     if let Some(sample) = traffic.meter.observe(now, window, delivered, owed) {
         traffic.rate = Some(sample.bytes_per_second);
@@ -142,7 +150,7 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
 /// Meters each worker's service of this job alone, which is what decides whether it is too slow for the job.
 fn measure_backlogs(state: &mut State, job: &Job, sums: &BTreeMap<NodeId, HolderBytes>) {
     let (now, window) = (state.now, state.rate_window());
-    let backlogs = &mut state.job_mut(job.id).backlogs;
+    let backlogs = &mut state.throughput.traffic_mut(job.id).backlogs;
     sums.keys().for_each(|&worker| _ = backlogs.entry(worker).or_default());
     backlogs.retain(|worker, backlog| {
         let HolderBytes { owed, unsent, delivered, .. } = sums.get(worker).copied().unwrap_or_default();
@@ -154,47 +162,38 @@ fn measure_backlogs(state: &mut State, job: &Job, sums: &BTreeMap<NodeId, Holder
     });
 }
 
-/// Counts, for each worker, the mappers that it is making or that most running reducers still lack.
-fn count_unsent_mappers(state: &mut State, job: &Job, stage: u8) {
-    let soft = state.stage(job.id, stage);
-    if !job.feeds_a_shuffle(stage) || soft.queued == 0 {
-        return;
-    }
-    let mut unsent = BTreeMap::new();
-    for id in (0..job.pipeline.stage(stage).tasks).map(|index| TaskId::new(stage, index)) {
-        let is_unsent = 2 * soft.demand.of(id.index).readers > soft.demand.readers && soft.demand.readers > 0;
-        let holders = state.holders(job, id).filter(|_| is_unsent).map(RunnerState::id);
-        let makers = state
-            .attempts_at(job.id, id)
-            .filter(|it| it.cost.uplink > 0 && !it.is_reported)
-            .map(|it| it.runner);
-        holders.chain(makers).for_each(|worker| *unsent.entry(worker).or_default() += 1);
-    }
-    state.stage_mut(job.id, stage).unsent = unsent;
-}
-
 /// A worker's new figures, or `None` if they are as they were.
 fn measure_uplink(state: &State, worker: &RunnerState, sums: Option<&HolderBytes>) -> Option<UplinkEstimate> {
     let (before, HolderBytes { claimed, owed, owed_alone, unsent, delivered }) =
         (worker.uplink, sums.copied().unwrap_or_default());
     let (mut uplink, fleet) =
-        (UplinkEstimate { claimed_bytes: claimed, unsent_bytes: unsent, ..before }, state.fleet.uplinks);
+        (UplinkEstimate { claimed_bytes: claimed, unsent_bytes: unsent, ..before }, state.throughput.fleet());
     if let Some(sample) = uplink.meter.observe(state.now, state.rate_window(), delivered, owed) {
         // A record is lowered only by outputs that the worker alone holds. The bytes of a shared output are
         // attributed by the records themselves, so they would only confirm an error.
         if sample.is_backlogged && 2.0 * owed_alone > owed || sample.bytes_per_second > uplink.rate {
             let record = uplink.record.map_or(sample.bytes_per_second, |(rate, _)| rate);
-            uplink.record = Some((record + RATE_SMOOTHING * (sample.bytes_per_second - record), state.now));
+            uplink.is_seen_by_readers = true;
+            // Readers may be its friends, or may have got the bytes elsewhere.
+            let most = uplink.timed_rate().map_or(f64::INFINITY, |timed| timed * TIMING_TOLERANCE);
+            let weight = if uplink.timed_rate().is_some() { TIMED_RATE_SMOOTHING } else { RATE_SMOOTHING };
+            let sampled = sample.bytes_per_second.min(most);
+            uplink.record = Some((record + weight * (sampled - record), state.now));
         }
     }
     uplink.rate = match uplink.record {
         Some((rate, measured)) if state.now < measured + MEASUREMENT_LIFETIME => rate.max(1.0),
-        Some((rate, _)) => rate.max(fleet.typical_rate / 2.0),
+        Some((rate, _)) => rate.max(uplink.timed_rate().unwrap_or(fleet.typical_rate / 2.0)),
         None => fleet.typical_rate,
     };
+    // Readers may be friends, so only a notary's timing earns a larger share than the fastest third has.
+    let earned = uplink.timed_rate().unwrap_or(0.0).min(SHARE_OVER_MEDIAN_MAX * fleet.typical_rate);
+    uplink.rate_max = earned.max(fleet.fast_rate);
     uplink.slowness = (2.0 * (fleet.fast_rate / uplink.rate).log2()).ceil() as u8;
     let is_at_rest = sums.is_none() && before.meter.is_idle() && before.unsent_bytes == 0.0;
-    (!is_at_rest || (uplink.rate, uplink.slowness) != (before.rate, before.slowness)).then_some(uplink)
+    (!is_at_rest
+        || (uplink.rate, uplink.rate_max, uplink.slowness) != (before.rate, before.rate_max, before.slowness))
+        .then_some(uplink)
 }
 
 fn summarize_uplinks(state: &State) -> FleetUplinks {
@@ -222,12 +221,18 @@ fn summarize_uplinks(state: &State) -> FleetUplinks {
         |worker: &RunnerState| (worker.uplink.unsent_bytes + worker.pending_bytes()) / worker.uplink.rate;
     // Even a fleet of slow senders must not make a copy, or the rest of the job, seem to take for ever.
     let typical_rate = quantile(&mut rates, 1.0 / 2.0).max(TYPICAL_UPLINK_MIN);
+    // Readers may get less than a timing shows, if their own lines are the limit. Then a copy would get no more.
+    let seen = working().filter(|worker| worker.uplink.is_seen_by_readers && !worker.is_on_probation);
+    let mut seen_rates: Vec<_> =
+        seen.map(|worker| worker.uplink.rate).chain([typical_rate; UPLINKS_ASSUMED_MAX]).collect();
+    let fresh_rate = quantile(&mut seen_rates, 1.0 / 2.0).clamp(TYPICAL_UPLINK_MIN, typical_rate);
     let total_rate = working().map(|worker| worker.uplink.rate.max(TYPICAL_UPLINK_MIN)).sum();
     // A worker's own figure goes by the sizes that it has claimed, so one huge claim could make the whole fleet seem busy.
     let credible =
-        state.jobs.values().flat_map(|job| &job.stages).map(|stage| stage.traffic.unsent_bytes).sum();
+        state.throughput.jobs.values().flat_map(|job| &job.stages).map(|stage| stage.unsent_bytes).sum();
     FleetUplinks {
         typical_rate,
+        fresh_rate,
         fast_rate: quantile(&mut rates, 2.0 / 3.0).max(typical_rate),
         total_rate,
         notary_rate: state.fleet.iter().filter(|it| it.serves(SlotPool::Notary)).map(|it| it.link_rate).sum(),

@@ -1,0 +1,119 @@
+//! How many of a shuffle's mappers, and of its reducers, each worker may have.
+//!
+//! A shuffle ends when its last uplink has sent what it holds. So mappers are apportioned to uplinks as seats are to votes
+//! by D'Hondt's method: there is one *level*, in tasks for each byte a second, and a worker's quota is its rate times that,
+//! rounded down. No other way of dealing whole tasks finishes sooner. Reducers get larger quotas than they need,
+//! so that they can fill the gaps that mappers leave.
+//!
+//! Quotas count tasks and not bytes, so no reader's claim moves them.
+
+use assay_dataflow::TaskId;
+use assay_ledger::Job;
+use assay_protocol::{AttemptKind, DIAL_BYTES};
+
+use super::{estimate, reach};
+use crate::{
+    params::{MAPPERS_AT_ONCE, REDUCER_QUOTA_SLACK, TIMING_TIMEOUT},
+    state::{Apportionment, RunnerState, SlotPool, State},
+};
+
+/// Whether a stage is apportioned. It is if it writes or reads a shuffle, and sending its outputs would keep the
+/// workers that have them busy for a noticeable time, and for longer than computing them.
+pub(crate) fn is_apportioned(state: &State, job: &Job, stage: u8) -> bool {
+    let send_s = estimate::output_bytes(state, job, stage) as f64 / state.throughput.fleet().typical_rate;
+    (job.feeds_a_shuffle(stage) || job.pipeline.shuffled_from(stage).is_some())
+        && send_s * rounds(state, job, stage) > state.rate_window().as_secs_f64()
+        && send_s > estimate::compute_s(state, job, stage)
+}
+
+/// How many of a stage's tasks the busiest worker has, if they are dealt evenly.
+pub(crate) fn rounds(state: &State, job: &Job, stage: u8) -> f64 {
+    let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len().max(1);
+    (job.pipeline.stage(stage).tasks as usize).div_ceil(workers) as f64
+}
+
+/// Whether a worker may have one more of the stage's first tries.
+pub(crate) fn has_quota(
+    state: &State,
+    job: &Job,
+    stage: u8,
+    shares: Apportionment,
+    worker: &RunnerState,
+) -> bool {
+    let is_timing =
+        state.throughput.awaits_timing(worker) && state.now < state.jobs[&job.id].opened + TIMING_TIMEOUT;
+    let at_once = if is_timing {
+        // It may turn out to deserve no more.
+        1
+    } else if job.feeds_a_shuffle(stage) {
+        // Mappers that shared a downlink would all finish late, and leave the uplink idle until then.
+        MAPPERS_AT_ONCE
+    } else {
+        usize::MAX
+    };
+    let attempts = worker.attempts.iter().map(|id| &state.attempts[id]);
+    let making = attempts.filter(|it| (it.job, it.task.stage) == (job.id, stage) && it.is_making());
+    given(state, job, stage, worker) < quota(shares, Line::of(worker)) && making.count() < at_once
+}
+
+/// The quotas for a stage that has first tries queued.
+pub(crate) fn apportion(state: &State, job: &Job, stage: u8) -> Apportionment {
+    let task = TaskId::new(stage, 0);
+    let (pool, cost) = (
+        SlotPool::of(job, task, AttemptKind::Produce),
+        estimate::cost(state, job, task, AttemptKind::Produce),
+    );
+    let takes_everybody =
+        reach::needs_everybody(state, job) || pool == SlotPool::Narrow && reach::is_forwarding_cheap(state);
+    let is_able = |worker: &&RunnerState| {
+        !worker.is_on_probation
+            && worker.free_disk_bytes() >= cost.disk
+            && (takes_everybody || worker.is_connectable())
+    };
+    let able = state.fleet.ranked(job.id, pool).filter(is_able);
+    let workers: Vec<_> = able.map(|worker| (Line::of(worker), given(state, job, stage, worker))).collect();
+    let dialled_by = job.pipeline.shuffled_to(stage).map_or(0, |reducers| job.pipeline.stage(reducers).tasks);
+    // A reducer that starts before a holder has made all its mappers dials it again.
+    let dials = (2 * u64::from(dialled_by) * DIAL_BYTES) as f64 / cost.uplink.max(1) as f64;
+    let Some(&(first, first_given)) = workers.first() else {
+        return Apportionment { level: f64::INFINITY, dials };
+    };
+    let queued = u64::from(state.stage(job.id, stage).queued);
+    let has_room = |level: f64| {
+        let room = |&(line, given): &(Line, u32)| {
+            u64::from(quota(Apportionment { level, dials }, line).saturating_sub(given))
+        };
+        workers.iter().map(room).sum::<u64>() >= queued
+    };
+    // Any of the fastest third may have a task, or attackers could get all of a narrow stage by having the fastest lines.
+    let least = (1.001 + dials) / state.throughput.fleet().fast_rate;
+    let mut low = least;
+    let mut high = (f64::from(first_given) + queued as f64 + 1.0 + dials) / first.rate;
+    while high > low * 1.001 {
+        let middle = (low * high).sqrt();
+        if has_room(middle) { high = middle } else { low = middle }
+    }
+    let slack = if pool == SlotPool::Wide { REDUCER_QUOTA_SLACK } else { 1.0 };
+    Apportionment { level: if high > least * 1.001 { high * slack } else { least }, dials }
+}
+
+/// What a worker's quota depends on.
+#[derive(Clone, Copy)]
+struct Line {
+    rate: f64,
+    is_dialled: bool,
+}
+
+impl Line {
+    fn of(worker: &RunnerState) -> Self {
+        Self { rate: worker.uplink.share_rate(), is_dialled: worker.is_connectable() }
+    }
+}
+
+fn quota(shares: Apportionment, line: Line) -> u32 {
+    (shares.level * line.rate - if line.is_dialled { shares.dials } else { 0.0 }) as u32
+}
+
+fn given(state: &State, job: &Job, stage: u8, worker: &RunnerState) -> u32 {
+    state.stage(job.id, stage).given.get(&worker.id()).copied().unwrap_or(0)
+}

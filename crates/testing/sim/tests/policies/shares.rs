@@ -1,0 +1,45 @@
+//! Timing uplinks, and what a fast line or a claim of many cores buys.
+
+use assay_protocol::UPLINK_TIMING_BYTES_MAX;
+
+use super::*;
+
+#[test]
+fn nobody_is_timed_for_a_small_job_and_nobody_twice_for_large_ones_even_by_a_new_leader() {
+    let mut grid = grid(10);
+    run(&mut grid, job(1e7, 10, 10));
+    assert_eq!(grid.totals().timing_bytes, 0);
+    run(&mut grid, job(1e9, 20, 10));
+    assert_eq!(grid.totals().timing_bytes, 10 * UPLINK_TIMING_BYTES_MAX);
+    grid.fail_over();
+    grid.run_for(MINUTE);
+    run(&mut grid, job(1e9, 20, 10));
+    assert_eq!(grid.totals().timing_bytes, 10 * UPLINK_TIMING_BYTES_MAX);
+}
+
+#[test]
+fn a_line_that_was_timed_during_the_upload_gets_its_share_from_the_start() {
+    let mut grid = grid(10);
+    let slow = add(&mut grid, 2, MachineModel { up_mbit: 1.0, ..MachineModel::HOME });
+    let fast = add(&mut grid, 2, MachineModel::HOME.with_links_times(2.0));
+    let job = grid.open_upload(job(4e9, 70, 20));
+    grid.run_for(Duration::from_secs(10));
+    grid.acknowledge(job);
+    finish(&mut grid, job);
+    let given = [&slow, &fast].map(|workers| mappers_given_to(&grid, job, workers));
+    assert!(given[0] == 0 && (17..=23).contains(&given[1]), "{given:?}");
+}
+
+#[test]
+fn a_huge_line_and_a_thousand_cores_buy_a_few_shares_and_do_not_widen_the_plan() {
+    let mut grid = grid(49);
+    let rich = add(&mut grid, 1, MachineModel { cores: 1000, ..MachineModel::HOME.with_links_times(50.0) });
+    grid.run_for(MINUTE);
+    assert_eq!(grid.activity().cores, 49 * 2 + 4);
+    let job = run(&mut grid, job(2e10, 300, 150));
+    let shares = [0, 1, 2].map(|stage| {
+        let made = attempts(&grid, job, stage, AttemptKind::Produce);
+        100 * made.iter().filter(|it| rich.contains(&it.who)).count() / made.len()
+    });
+    assert!(shares[0] <= 7 && shares[1] <= 10 && shares[2] <= 10, "{shares:?}");
+}
