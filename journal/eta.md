@@ -6,6 +6,7 @@
   would take at full capacity, divided by the recent utilization of the busiest.
 - **Result.** In 8 real legs of `pilot`, the predicted end was never off by more than 24% of the job's time. Measured against the time that was *left*, the aim is
   **missed**: 2 of the legs were off by more than a quarter before the last tenth of the job, the worst by 39%, and every leg is in its last seconds. At full size, simulated, it is off by up to 38% of the job.
+- **Since then,** the time left is also at least [the critical path](#the-last-tasks). That mended the worst errors of a fleet that is mostly idle. **In `homes` the aim is still missed.**
 - **Status.** Current. The code is [`schedule/forecast`](../crates/core/scheduler/src/forecast.rs).
 
 [The glossary](../docs/glossary.md#measuring) defines *leg*.
@@ -88,8 +89,35 @@ These are **simulated**, on seeds that development never saw. Each cell is the w
 
 `tenth` was run again after workers began to fetch input during the upload, and gave 28%, 87% and 39%. Three seeds of the full-size job were off by up to 38%, 33% and 24% of the whole time, and by nearly all of the time left.
 
+## The last tasks
+
+On 800 real workers the ETA said "1 s" for most of the last 75 s, while a few tasks were made again: their bytes were nothing to such a fleet. In the simulator, a job that waits
+for one slow line gave the opposite error too, because a utilization near zero is the divisor. Three changes:
+
+- The time left is at least the critical path: what the slowest lines still owe, then one task of each unfinished stage, then the outputs that wait for those, over the bottleneck.
+- The notaries' inbound link is a resource of its own, whose capacity is its configured limit, or 1 Gbit/s for each notary, until more has been seen. It had shared one figure with the outbound link.
+- A fall in utilization is believed only down to half of its peak.
+
+These are **simulated**, one run each, with the scheduler that times uplinks. Each cell has *of total*, *of remaining* and *within*. All were looked at while the formula was chosen,
+so they flatter it. The last is `profile tenth 1 --bases 3e10 --workers 200`.
+
+| Run | Before | After |
+|---|---|---|
+| `pilot`, calm, seed 101 | 7%, 25%, 85% | 7%, 25%, 85% |
+| `pilot`, liars and churn, 102 | 9%, 16%, 91% | 9%, 16%, 91% |
+| `miniature`, 103 | 6%, 26%, 94% | 5%, 15%, 97% |
+| `homes`, calm, the worse of 11 and 12 | 20%, 165%, 63% | 20%, 165%, 63% |
+| `homes`, liars and churn, the worst of 13 to 16 | 37%, 84%, 12% | 33%, 84%, 6% |
+| A small job on a wide fleet, whose notaries' link is scarce | 1,066%, 2,736%, 25% | 36%, 77%, 23% |
+
+In the last run, the share of ETAs that were under a quarter of the time left fell from 19% to 9%. The full-size job was not run again.
+
+We expected the slowest line to settle it, since in `homes` the job visibly waits for one. Going by the single slowest line did bring calm `homes` from 165% to 33% of the time left. But it made calm `pilot` worse, from 85% within to 70%:
+while every line is busy, the one that looks slowest soon catches up. Weighting it by the share of idle lines made `pilot` with churn worse instead. The present formula is the cautious one.
+With churn, `homes` ends in one or two rounds of repairs that have not yet begun a third of the way through, and no formula that we tried foresaw them.
+
 ## What it cannot see
 
-- **Stragglers and repairs that have not happened yet.** The poor rows above are jobs that end in a long tail. The ETA then sits at a few seconds for minutes, in `tenth`.
+- **Stragglers and repairs that have not happened yet.** The poor rows above are jobs that end in a long tail.
 - **A stage's computing, until one of its tasks has finished.** A pipeline whose last stage is its heaviest gets too low an ETA until then. No such pipeline was measured.
 - **The time before a new leader.** The history is soft state. After a failover there is no ETA for some seconds, and then a noisier one.

@@ -1,10 +1,13 @@
 //! How much of a job's work is done, and when it will end.
 //!
 //! Counting tasks answers neither question: reducers fetch for minutes and then finish in a wave, and one task may move
-//! a hundred times the bytes of another. So a job is measured by what it needs of three resources: the workers' uplinks,
-//! the notaries' links, and the workers' cores. The time left is what the most needed resource would take at its full
-//! capacity, divided by how busy the job has lately kept any of them. Audits, repairs, churn and other jobs are not
-//! modelled. They show as a lower utilization.
+//! a hundred times the bytes of another. So the time left is the longer of two:
+//!
+//! - **The bottleneck.** A job is measured by what it needs of the workers' uplinks and cores, and of the notaries' links in
+//!   each direction. This is what the most needed of those would take at its full capacity, divided by how busy the job keeps
+//!   any of them. Audits, churn and other jobs are not modelled. They show as a lower utilization.
+//! - **The critical path.** Near the end the fleet is idle, and its capacity says nothing. The slowest line must still send
+//!   what it owes, then the tasks that wait for it must run, and their outputs must cross the bottleneck.
 //!
 //! The forecast is for people. No decision rests on it, so a worker that misleads it gains nothing.
 
@@ -45,7 +48,7 @@ pub(crate) struct Forecaster {
     next_due: Duration,
     /// Earlier measurements, the oldest first. Rates are measured from that one.
     history: VecDeque<(Duration, ResourceNeeds)>,
-    /// The highest rate seen on each resource. It is all that is known about the notaries' links.
+    /// The highest rate seen on each resource, which corrects a capacity that the scheduler has too low.
     peak_rates: [f64; Resource::ALL.len()],
     latest: Option<Forecast>,
 }
@@ -55,8 +58,11 @@ struct ResourceUsage {
     resource: Resource,
     done_s: f64,
     left_s: f64,
-    /// The recent rate, as a share of the capacity.
+    /// The part of `left_s` that cannot begin until the slowest line is done.
+    held_up_s: f64,
+    /// The recent rate, and the highest so far, as shares of the capacity.
     utilization: f64,
+    peak_utilization: f64,
 }
 
 impl Forecaster {
@@ -110,7 +116,9 @@ impl Forecaster {
             resource,
             done_s: done(items) / capacity,
             left_s: (total - done(items)) / capacity,
+            held_up_s: items.iter().map(|it| it.size * it.share_held_up).sum::<f64>() / capacity,
             utilization: rate / capacity,
+            peak_utilization: *peak_rate / capacity,
         })
     }
 }
@@ -122,11 +130,20 @@ fn work_done_percent(usages: &[ResourceUsage]) -> u8 {
 }
 
 fn eta_s(usages: &[ResourceUsage], workload: &ResourceNeeds) -> Option<u64> {
-    let bottleneck = usages.iter().max_by(|one, other| one.left_s.total_cmp(&other.left_s))?;
-    let utilization = usages.iter().map(|usage| usage.utilization).fold(0.0, f64::max);
+    let most = |figure: fn(&ResourceUsage) -> f64| usages.iter().map(figure).fold(0.0, f64::max);
+    let left_s = |resource| usages.iter().find(|it| it.resource == resource).map_or(0.0, |it| it.left_s);
+    let (recent, peak) = (most(|it| it.utilization), most(|it| it.peak_utilization));
+    let (uplinks_s, cores_s) = (left_s(Resource::WorkerUplinks), left_s(Resource::WorkerCores));
+    // Little is sealed until the input has gone out, so the notaries' two directions take turns.
+    let notaries_s = left_s(Resource::NotariesOutbound) + left_s(Resource::NotariesInbound);
     // A fleet cannot keep all its uplinks busy to the end: the last task's bytes travel over one line at a time.
-    let tail_s = if bottleneck.resource == Resource::WorkerUplinks { workload.last_task_s } else { 0.0 };
-    (utilization >= UTILIZATION_MIN).then(|| (bottleneck.left_s / utilization + tail_s).ceil() as u64)
+    let tail_s = if uplinks_s >= cores_s.max(notaries_s) { workload.tail_s } else { 0.0 };
+    // A job uses little while it waits for one line, or between the notaries' turns, and then picks up again. So a fall
+    // in its utilization is believed only in part.
+    let workers_s = uplinks_s.max(cores_s) / recent.max(peak / 2.0) + tail_s;
+    let bottleneck_s = workers_s.max(notaries_s / recent.midpoint(peak));
+    let path_s = workload.slowest_line_s + workload.last_task_s + most(|it| it.held_up_s);
+    (recent >= UTILIZATION_MIN).then(|| bottleneck_s.max(path_s).ceil() as u64)
 }
 
 #[cfg(test)]
@@ -138,8 +155,8 @@ mod tests {
     fn forecast_after(seconds: u64, sent: impl Fn(f64) -> f64) -> Forecast {
         let mut forecaster = Forecaster::default();
         for second in 0..=seconds {
-            let mut workload = ResourceNeeds::with_capacities([20.0, 0.0, 0.0]);
-            workload.add(Resource::WorkerUplinks, 1000.0, sent(second as f64) / 1000.0);
+            let mut workload = ResourceNeeds::with_capacities([20.0, 0.0, 0.0, 0.0]);
+            workload.add(Resource::WorkerUplinks, 1000.0, sent(second as f64) / 1000.0, 0.0);
             forecaster.observe(Duration::from_secs(second), workload);
             assert!(forecaster.history.len() <= 2 * SAMPLES_PER_WINDOW as usize);
         }

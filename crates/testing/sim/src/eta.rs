@@ -17,12 +17,14 @@ pub struct EtaErrors {
     pub worst_of_remaining: f64,
     /// The share of all these ETAs, to the very end, that were within a quarter of the time that was really left.
     pub share_within_a_quarter: f64,
+    /// The share of them that were less than a quarter of that time, like "1 s" with a minute to go.
+    pub share_far_too_low: f64,
 }
 
 impl EtaErrors {
     /// `etas` has the time of each look at the job and the ETA that it showed. All times count from its acknowledgement.
     pub fn of(etas: &[(f64, Option<u64>)], total_s: f64) -> Self {
-        let (mut errors, mut judged, mut within) = (Self::default(), 0, 0);
+        let (mut errors, mut judged, mut within, mut too_low) = (Self::default(), 0, 0, 0);
         for &(at_s, eta_s) in etas.iter().filter(|(at_s, _)| (total_s / 3.0..total_s).contains(at_s)) {
             let left_s = total_s - at_s;
             let error_s = (eta_s.unwrap_or(0) as f64 - left_s).abs();
@@ -31,18 +33,26 @@ impl EtaErrors {
                 errors.worst_of_remaining = errors.worst_of_remaining.max(error_s / left_s);
             }
             (judged, within) = (judged + 1, within + u32::from(error_s <= TOLERANCE * left_s));
+            too_low += u32::from((eta_s.unwrap_or(0) as f64) < TOLERANCE * left_s);
         }
-        Self { share_within_a_quarter: f64::from(within) / f64::from(judged.max(1)), ..errors }
+        let share = |count: u32| f64::from(count) / f64::from(judged.max(1));
+        Self { share_within_a_quarter: share(within), share_far_too_low: share(too_low), ..errors }
     }
 }
 
 impl fmt::Display for EtaErrors {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [total, left, within] =
-            [self.worst_of_total, self.worst_of_remaining, self.share_within_a_quarter].map(|it| 100.0 * it);
+        let [total, left, within, too_low] = [
+            self.worst_of_total,
+            self.worst_of_remaining,
+            self.share_within_a_quarter,
+            self.share_far_too_low,
+        ]
+        .map(|it| 100.0 * it);
         write!(
             out,
-            "the ETA was off by at most {total:.0}% of the job and {left:.0}% of the time left, and {within:.0}% were within a quarter of that"
+            "the ETA was off by at most {total:.0}% of the job and {left:.0}% of the time left, and {within:.0}% were within a quarter of that; \
+             {too_low:.0}% were far too low"
         )
     }
 }

@@ -62,6 +62,15 @@ fn the_eta_is_within_a_quarter_from_a_third_of_the_way() {
     assert_at_most(0.25, &runs, |run| 1.0 - run.eta_errors.share_within_a_quarter);
 }
 
+/// Such a fleet is nearly idle while the last few tasks cross their lines, or are made again. Going by its capacity, the
+/// ETA was far too low for a fifth of the time, and at worst was off by ten times the job's length.
+#[test]
+fn the_eta_follows_the_last_tasks_when_most_of_the_fleet_is_idle() {
+    let runs = run_all([(Profile { workers: 200, ..Profile::tenth() }.planned(3e10, Default::default()), 1)]);
+    assert_at_most(0.1, &runs, |run| run.eta_errors.share_far_too_low);
+    assert_at_most(0.5, &runs, |run| run.eta_errors.worst_of_total);
+}
+
 /// The floor allows for the very slow lines, but not for the capacity that is lost in mid-job.
 #[test]
 fn very_slow_lines_and_sleeping_pcs_do_not_hold_up_a_job() {

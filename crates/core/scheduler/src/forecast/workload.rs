@@ -12,20 +12,25 @@ use crate::{
 const TASKS_SAMPLED: u32 = 64;
 /// How it is taken to divide if none of those tells.
 const SHARE_FORWARDED_ASSUMED: f64 = 0.5;
+/// No line is taken to be slower than a typical one by more than this. The outputs of one that is get made again elsewhere.
+const LINE_SLOWER_BY_MAX: f64 = 2.0;
 
 /// Something that a job may have to wait for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Resource {
     /// In bytes: every output that is read by a later stage or by a notary.
     WorkerUplinks,
-    /// In bytes: the input on its way out, and sealed or stored outputs on their way in.
-    NotaryLinks,
+    /// In bytes: the input, on its way to workers.
+    NotariesOutbound,
+    /// In bytes: the outputs that are sealed or stored. This is what a large job waits for.
+    NotariesInbound,
     /// In seconds of one core.
     WorkerCores,
 }
 
 impl Resource {
-    pub const ALL: [Self; 3] = [Self::WorkerUplinks, Self::NotaryLinks, Self::WorkerCores];
+    pub const ALL: [Self; 4] =
+        [Self::WorkerUplinks, Self::NotariesOutbound, Self::NotariesInbound, Self::WorkerCores];
 }
 
 /// One stage's need of one resource for one purpose, such as fetching its inputs.
@@ -34,6 +39,8 @@ pub(super) struct ResourceItem {
     pub size: f64,
     /// From 0 to 1.
     pub share_done: f64,
+    /// The share that cannot begin until the slowest line is done.
+    pub share_held_up: f64,
 }
 
 /// One measurement of a job. Every measurement of the same job has the same items, in the same order.
@@ -42,21 +49,30 @@ pub(crate) struct ResourceNeeds {
     items: [Vec<ResourceItem>; Resource::ALL.len()],
     /// What the scheduler believes that each resource can do in a second, or 0 if it has no idea.
     capacities: [f64; Resource::ALL.len()],
-    /// How long the transfers of one task of each unfinished stage take, one after another, on a typical line.
+    /// How long the worker that is furthest behind needs to send what it holds.
+    pub(super) slowest_line_s: f64,
+    /// How long the last task of each unfinished stage takes, one after another.
     pub(super) last_task_s: f64,
+    /// How long the transfers of one task of each unproven stage take, one after another, on a typical line.
+    pub(super) tail_s: f64,
     pub(super) bytes_moved: f64,
 }
 
 impl ResourceNeeds {
     /// Measures a running job on a fleet with this many `cores`.
     pub fn of(state: &State, job: &Job, cores: u64) -> Self {
-        let mut workload = Self::with_capacities([state.throughput.fleet().total_rate, 0.0, cores as f64]);
-        let mut read = job.input.bytes as f64;
+        let links = state.throughput.fleet();
+        let mut workload = Self::with_capacities([links.total_rate, 0.0, links.notary_rate, cores as f64]);
+        workload.slowest_line_s = slowest_line_s(state, job);
+        let (mut read, mut share_held_up) = (job.input.bytes as f64, 0.0);
         for stage in (0..job.stages.len() as u8).map(|stage| StageProgress { state, job, stage }) {
             let bytes = stage.bytes(read);
-            workload.add_transfers(&stage, bytes);
+            // Whatever holds a task up, holds up its readers too.
+            share_held_up = stage.share_waiting().max(share_held_up);
+            workload.add_transfers(&stage, bytes, share_held_up);
             workload.add_computing(&stage);
-            workload.last_task_s += stage.last_task_s(bytes);
+            workload.last_task_s += stage.last_task_s(bytes.written);
+            workload.tail_s += stage.tail_s(bytes);
             read = bytes.forwarded;
         }
         workload
@@ -74,21 +90,31 @@ impl ResourceNeeds {
         self.capacities[resource as usize]
     }
 
-    pub(super) fn add(&mut self, resource: Resource, size: f64, share_done: f64) {
-        self.items[resource as usize].push(ResourceItem { size, share_done });
+    pub(super) fn add(&mut self, resource: Resource, size: f64, share_done: f64, share_held_up: f64) {
+        self.items[resource as usize].push(ResourceItem { size, share_done, share_held_up });
     }
 
-    fn add_transfers(&mut self, stage: &StageProgress, StageBytes { read, written, forwarded }: StageBytes) {
+    fn add_transfers(
+        &mut self,
+        stage: &StageProgress,
+        StageBytes { read, written, forwarded }: StageBytes,
+        share_held_up: f64,
+    ) {
         let plan = stage.job.pipeline.stage(stage.stage);
-        let mut transfer = |links: &[Resource], bytes: f64, share_done: f64| {
-            links.iter().for_each(|&link| self.add(link, bytes, share_done));
+        let mut transfer = |links: &[Resource], bytes: f64, share_done: f64, share_held_up: f64| {
+            links.iter().for_each(|&link| self.add(link, bytes, share_done, share_held_up));
             self.bytes_moved += bytes * share_done;
         };
         match stage.job.pipeline.producer_stage(stage.stage) {
-            None => {
-                transfer(&[Resource::NotaryLinks], read, stage.share(stage.job.counts(stage.stage).current))
+            None => transfer(
+                &[Resource::NotariesOutbound],
+                read,
+                stage.share(stage.job.counts(stage.stage).current),
+                0.0,
+            ),
+            Some(producers) => {
+                transfer(&[Resource::WorkerUplinks], read, stage.share_fetched(producers), 0.0)
             }
-            Some(producers) => transfer(&[Resource::WorkerUplinks], read, stage.share_fetched(producers)),
         }
         let to_notaries = match plan.proof_method {
             ProofMethod::Seal => written,
@@ -97,7 +123,12 @@ impl ResourceNeeds {
             _ if plan.writes_result() => written - forwarded,
             _ => 0.0,
         };
-        transfer(&[Resource::WorkerUplinks, Resource::NotaryLinks], to_notaries, stage.share_at_notaries());
+        transfer(
+            &[Resource::WorkerUplinks, Resource::NotariesInbound],
+            to_notaries,
+            stage.share_at_notaries(),
+            share_held_up,
+        );
     }
 
     /// A stage's computing is unknown, and left out, until one of its tasks has finished.
@@ -106,9 +137,9 @@ impl ResourceNeeds {
         let (plan, counts) = (job.pipeline.stage(at), job.counts(at));
         let all_s =
             f64::from(plan.tasks) * state.stage(job.id, at).shortest_time.unwrap_or_default().as_secs_f64();
-        self.add(Resource::WorkerCores, all_s, stage.share(counts.current));
+        self.add(Resource::WorkerCores, all_s, stage.share(counts.current), 0.0);
         if let ProofMethod::FullAudit(auditors) = plan.proof_method {
-            self.add(Resource::WorkerCores, all_s * f64::from(auditors), stage.share(counts.proven));
+            self.add(Resource::WorkerCores, all_s * f64::from(auditors), stage.share(counts.proven), 0.0);
         }
     }
 }
@@ -195,7 +226,7 @@ impl StageProgress<'_> {
 
     /// How long one task takes to get its inputs and send its output. It is 0 for the first stage, which is never last to
     /// use the uplinks, and for a stage that is proven or whose size is still a guess.
-    fn last_task_s(&self, StageBytes { read, written, .. }: StageBytes) -> f64 {
+    fn tail_s(&self, StageBytes { read, written, .. }: StageBytes) -> f64 {
         let Self { state, job, stage } = *self;
         let (plan, is_first) = (job.pipeline.stage(stage), job.pipeline.producer_stage(stage).is_none());
         if is_first
@@ -208,4 +239,44 @@ impl StageProgress<'_> {
         let senders = if job.pipeline.shuffled_from(stage).is_some() { DOWNLINK_WIDTH as f64 } else { 1.0 };
         (read / senders + written) / f64::from(plan.tasks) / state.throughput.fleet().typical_rate
     }
+
+    /// The share of its tasks that are running, and waiting for the same slow line. The more have finished, the less likely
+    /// it is that the others all wait for one.
+    fn share_waiting(&self) -> f64 {
+        let Self { state, job, stage } = *self;
+        if job.pipeline.producer_stage(stage).is_none() {
+            return 0.0;
+        }
+        let unmade = job.pipeline.stage(stage).tasks - job.counts(stage).current;
+        self.share(state.stage(job.id, stage).making.min(unmade)) * self.share(unmade)
+    }
+
+    /// How long the last of its tasks needs to finish computing, from half-way, and to send its output over a typical line.
+    /// It is 0 unless some task has yet to be made, or made again.
+    fn last_task_s(&self, written: f64) -> f64 {
+        let Self { state, job, stage } = *self;
+        let (plan, soft) = (job.pipeline.stage(stage), state.stage(job.id, stage));
+        if job.counts(stage).current == plan.tasks && soft.making == 0 {
+            return 0.0;
+        }
+        // The first stage's outputs are among what the slowest line owes, and a notary makes its own.
+        let is_sent =
+            job.pipeline.producer_stage(stage).is_some() && plan.proof_method != ProofMethod::NotaryRun;
+        let sent = if is_sent { written / f64::from(plan.tasks) } else { 0.0 };
+        soft.shortest_time.unwrap_or_default().as_secs_f64() / 2.0
+            + sent / state.throughput.fleet().typical_rate
+    }
+}
+
+/// How long the worker that is furthest behind needs to send what it holds of this job.
+fn slowest_line_s(state: &State, job: &Job) -> f64 {
+    let (soft, rate_min) =
+        (state.throughput.job(job.id), state.throughput.fleet().typical_rate / LINE_SLOWER_BY_MAX);
+    let seconds = soft.backlogs.iter().filter_map(|(&worker, backlog)| {
+        Some(backlog.unsent_bytes / state.fleet.get(worker)?.uplink.rate().max(rate_min))
+    });
+    // Among many busy lines, the rate of the slowest is mostly noise. So all that are about as far behind are averaged.
+    let most = seconds.clone().fold(0.0, f64::max);
+    let behind: Vec<_> = seconds.filter(|&it| it >= most / 2.0).collect();
+    behind.iter().sum::<f64>() / behind.len().max(1) as f64 * soft.sharing.jobs
 }
