@@ -32,6 +32,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [samples](samples.md) | Sample sheets, pairs and one file a task; a sealed pipeline for distances between samples, and why it does not pay. |
 | [cheats](cheats.md) | Why random lies cannot test a witness, and what `pipeline check` asks for instead. |
 | [wasi](wasi.md) | Existing programs as kernels: WASI, floats in integer code, and tasks of an hour. |
+| [newcomer-port](newcomer-port.md) | Porting bwa and Prodigal from the guide alone, and a port that ran cleanly and was wrong. |
 
 **Failure**
 
