@@ -2,15 +2,15 @@
 #pragma once
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/types.h> // It has the types. A pthread_t holds what its thread returned.
 
-typedef void *pthread_t; // What the thread returned.
-typedef int pthread_attr_t, pthread_mutex_t, pthread_mutexattr_t, pthread_cond_t, pthread_condattr_t, pthread_once_t;
-#define PTHREAD_MUTEX_INITIALIZER 0
-#define PTHREAD_COND_INITIALIZER 0
+#define PTHREAD_MUTEX_INITIALIZER {0}
+#define PTHREAD_COND_INITIALIZER {0}
+#define PTHREAD_CREATE_JOINABLE 0
 #define PTHREAD_ONCE_INIT 0
 
 static inline int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*run)(void *), void *with) {
-    *thread = run(with);
+    *thread = (pthread_t)run(with);
     return 0;
 }
 
@@ -18,7 +18,7 @@ static inline int pthread_create(pthread_t *thread, const pthread_attr_t *attrib
 #define pthread_exit(result) return (void *)(result)
 
 static inline int pthread_join(pthread_t thread, void **result) {
-    if (result) *result = thread;
+    if (result) *result = (void *)thread;
     return 0;
 }
 
@@ -28,10 +28,13 @@ static inline int pthread_once(pthread_once_t *is_done, void (*run)(void)) {
 }
 
 static inline int pthread_cond_wait(pthread_cond_t *condition, pthread_mutex_t *mutex) {
-    fputs("a thread waits for another, which can never run: tell the program to use one thread\n", stderr);
+    fputs("a thread waits for another, which can never run: tell the program to use one thread, and none for input or output\n", stderr);
     exit(1);
 }
 
+static inline int pthread_attr_init(pthread_attr_t *attributes) { return 0; }
+static inline int pthread_attr_setdetachstate(pthread_attr_t *attributes, int state) { return 0; }
+static inline int pthread_attr_destroy(pthread_attr_t *attributes) { return 0; }
 static inline int pthread_mutex_init(pthread_mutex_t *mutex, const pthread_mutexattr_t *attributes) { return 0; }
 static inline int pthread_mutex_lock(pthread_mutex_t *mutex) { return 0; }
 static inline int pthread_mutex_unlock(pthread_mutex_t *mutex) { return 0; }

@@ -77,7 +77,10 @@ impl CheckArgs {
                  name it in the stage's `cheats`."
             ),
             None => {
-                eprintln!("No flaw was found. That is no proof: docs/pipelines.md lists what a seal must do.")
+                eprintln!(
+                    "No flaw was found in any seal. That is no proof: docs/pipelines.md lists what a seal must do.\n\
+                     Whether a kernel computes what you meant was not checked: compare `assay reference` with a native run."
+                )
             }
         }
         Ok(())
