@@ -2,7 +2,7 @@
 
 - **Problem.** A shuffle was placed before any line was known, so it ended with its slowest uplink. Five times the volunteers made a terabyte only 1.35 times faster.
 - **Decision.** Notaries time each uplink during a large upload. Mappers are apportioned to the rates, and the planner makes only as many reducers as are worth a dial.
-- **Result.** Simulated, `homes` takes about 2.05 times its floor, where blind placement took 2.9. The 20 TB job takes 1.32 hours, against 2.0. `pilot` and `miniature` gained nothing.
+- **Result.** Simulated, `homes` takes about 2.0 times its floor, where blind placement took 2.9. The 20 TB job takes 1.32 hours, against 2.0. `pilot` and `miniature` gained nothing, and may be 0.05 slower.
 - **Status.** Current, in [`policy/shares`](../crates/core/scheduler/src/policy/shares.rs), [`policy/shuffle`](../crates/core/scheduler/src/policy/shuffle.rs) and
   [`throughput/timing`](../crates/core/scheduler/src/throughput/timing.rs).
 
@@ -11,6 +11,12 @@ so compare only within a sentence. To repeat a run: `cargo run --release -p assa
 
 The simulator now closes a connection a second after its last request, and charges 4 kB to each end for a dial. That alone took `pilot` from 1.63 to 1.69. A timing is taken to be between 20% low and 5% high,
 and a worker in a home to use 90% of its line. Those three are guesses.
+
+The final code, on seeds 31 to 33, which played no part in tuning:
+
+| | `homes` calm | With liars and churn | Half symmetric | No UDP | 400 homes | `pilot` | `miniature` |
+|---|---|---|---|---|---|---|---|
+| Median (worst) | 2.00 (2.01) | 2.31 (2.70) | 2.28 (2.29) | 1.99 (2.03) | 2.55 (2.56) | 1.75 (1.83) | 1.47 (1.49) |
 
 ## Timing
 Nobody is timed on joining, which would cost 25,000 volunteers 100 GB whether or not a job came. Timing starts with an upload that has over 4 MB for each worker, and takes at most half of a notary's link,

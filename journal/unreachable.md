@@ -2,7 +2,7 @@
 
 - **Problem.** About one PC in eight is behind a symmetric NAT or has no UDP. A relay carried their traffic, and on 150 homes the servers sent over nine times the input.
 - **Decision.** Keep reducers off such PCs. Where a reader still cannot connect to any holder of an output, a notary fetches it and becomes one more holder.
-- **Result.** Simulated, `homes` has its servers send 1.35 times the input. A job also ends with no UDP at all, and then takes about a tenth longer.
+- **Result.** Simulated, `homes` has its servers send 1.35 times the input. A job also ends with no UDP at all, and takes no longer if the servers' link has room for three times the input.
 - **Status.** Current, in [`policy/reach`](../crates/core/scheduler/src/policy/reach.rs). All figures here are simulated; [shares](shares.md) has the latest times.
 
 ## Who gets what
