@@ -7,7 +7,7 @@ use std::{
 
 use assay_p2p::{Config, Endpoint};
 use assay_protocol::{Peer, Reach};
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use tokio::{
     net::UdpSocket,
     time::{sleep, timeout},
@@ -89,6 +89,36 @@ async fn a_connection_that_waits_stays_open_for_a_few_bytes_a_second() {
     sleep(Duration::from_secs(28)).await;
     assert!(config.wire.sent() - before < 28 * 20);
     fetch_on(&connection, 1).await.unwrap();
+}
+
+/// How much QUIC takes, in writes of this length, for a reader that offers a large window and acknowledges nothing.
+fn bytes_kept_for_a_frozen_reader(write_bytes: usize, widened_by: usize) -> usize {
+    let holders = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let readers = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let holder = holders.block_on(async { bind(&Config::loopback()) });
+    let listening = holder.clone();
+    let accepting = holders.spawn(async move {
+        let connection = listening.listen(1).accept().await.unwrap();
+        (connection.accept().await.unwrap().0, connection)
+    });
+    // The reader's runtime stands still after this.
+    let (_reader, (mut reply, connection)) = readers.block_on(async {
+        let reader = bind(&Config::loopback());
+        let mut request = reader.connect(&holder.peer()).await.unwrap().open().await.unwrap();
+        request.0.write_all(&[0]).await.unwrap();
+        ((reader, request), accepting.await.unwrap())
+    });
+    drop(connection.widen_send_window(1 << 20));
+    let _wider = connection.widen_send_window(widened_by);
+    let slice = vec![0; write_bytes];
+    std::iter::from_fn(|| reply.write(&slice).now_or_never()).map(Result::unwrap).sum()
+}
+
+#[test]
+fn a_reader_that_acknowledges_nothing_is_sent_no_more_than_there_is_room_for() {
+    for (write_bytes, widened_by) in [(1000, 0), (16 << 10, 0), (1000, 100_000), (1 << 20, 100_000)] {
+        assert_eq!(bytes_kept_for_a_frozen_reader(write_bytes, widened_by), (48 << 10) + widened_by);
+    }
 }
 
 #[tokio::test]
