@@ -39,6 +39,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | | |
 |---|---|
 | [torture](torture.md) | Holding the grid to its promises from outside. |
+| [third-check](third-check.md) | An independent check of release 0.3.0 under faults, and whether the tests that it replaced are as strict. |
 | [fuzzing](fuzzing.md) | Coverage-guided fuzzing of the decoders of untrusted bytes: what it found, and which planted bug it missed. |
 | [outages](outages.md) | Telling an outage, which is waited out, from a failure that ends a job. |
 | [mutation-testing](mutation-testing.md) | Breaking the ledger and the scheduler on purpose, and what no test noticed. |
