@@ -77,8 +77,9 @@ impl Archives {
             status @ (StatusCode::NOT_FOUND | StatusCode::GONE) => return Err(refused(&status.to_string())),
             status => return Err(unavailable(&status)),
         }
-        let bytes = text_of(&response, header::CONTENT_LENGTH).parse();
-        let bytes = bytes.map_err(|_| refused("the server does not say how long it is"))?;
+        // Some servers give every HEAD a length of zero. Such a file would never be asked for, so nothing would show the loss.
+        let bytes = text_of(&response, header::CONTENT_LENGTH).parse().ok().filter(|&bytes| bytes > 0);
+        let bytes = bytes.ok_or_else(|| refused("it is empty, or the server does not say how long it is"))?;
         let version =
             version_of(&response).ok_or_else(|| refused("the server would not say if it changed"))?;
         Ok(ArchivedFile { client: self.client.clone(), url: parsed, bytes, version })
@@ -135,6 +136,17 @@ mod tests {
 
     use super::*;
 
+    /// Serves `routes`, and allows what is under `/reads/`, whose URL it returns.
+    async fn archive(routes: Router) -> (String, Archives) {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let base = format!("http://{}/reads/", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        #[expect(deprecated, reason = "it is the provider that the program uses")]
+        rustls::crypto::ring::default_provider().install_default().ok();
+        let archives = Archives::new(std::slice::from_ref(&base)).unwrap();
+        (base, archives)
+    }
+
     #[tokio::test]
     async fn an_import_follows_no_redirect_off_the_list_and_reads_no_file_that_has_changed() {
         let (version, secrets_read) = (Arc::new(AtomicU32::new(0)), Arc::new(AtomicU32::new(0)));
@@ -146,12 +158,7 @@ mod tests {
             )
             .route("/reads/to/{*path}", get(async |Path(to): Path<String>| Redirect::to(&format!("/{to}"))))
             .route("/secret", get(async move || counter.fetch_add(1, Relaxed).to_string()));
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let base = format!("http://{}/reads/", listener.local_addr().unwrap());
-        tokio::spawn(axum::serve(listener, routes).into_future());
-        #[expect(deprecated, reason = "it is the provider that the program uses")]
-        rustls::crypto::ring::default_provider().install_default().ok();
-        let archives = Archives::new(std::slice::from_ref(&base)).unwrap();
+        let (base, archives) = archive(routes).await;
 
         for url in ["to/secret", "to/reads/to/secret", "../secret"] {
             assert!(archives.find(&format!("{base}{url}")).await.is_err(), "{url}");
@@ -163,6 +170,15 @@ mod tests {
         assert!(file.open(1..4).await.is_err(), "this server sends the whole file for any range");
         version.store(1, Relaxed);
         assert!(file.open(0..4).await.is_err_and(|why| why.to_string().contains("changed")));
+    }
+
+    #[tokio::test]
+    async fn a_file_is_not_left_out_because_its_server_gives_every_head_a_length_of_zero() {
+        let tag = [(header::ETAG, "1")];
+        let with_no_length = [(header::ETAG, "1"), (header::CONTENT_LENGTH, "0")];
+        let routes = Router::new().route("/reads/file", get((tag, "ACGT")).head(with_no_length));
+        let (base, archives) = archive(routes).await;
+        assert!(archives.find(&format!("{base}file")).await.is_err());
     }
 
     #[test]
