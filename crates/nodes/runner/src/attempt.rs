@@ -44,6 +44,8 @@ pub struct Attempt {
     sources: Sources,
     job_outputs: Arc<JobOutputs>,
     input_cache: Arc<InputCache>,
+    /// The root of the output that a fetched one may take the place of.
+    superseded: Option<Root>,
 }
 
 /// A task's inputs, in their producers' order.
@@ -87,6 +89,7 @@ impl Attempt {
             input_cache: node
                 .output_store
                 .input_cache(is_worth_keeping.then_some((assignment.job, assignment.task))),
+            superseded: None,
             assignment: Arc::new(assignment),
             capability,
             node,
@@ -119,6 +122,10 @@ impl Attempt {
 
     async fn perform(&mut self) -> io::Result<Report> {
         let (node, attempt) = (self.node.clone(), self.assignment.attempt);
+        // The scheduler chose this attempt without knowing of any output that is stored later, or whose run is still open.
+        let Assignment { job, task, .. } = *self.assignment;
+        let held = self.job_outputs.get(task).map(|output| output.root());
+        self.superseded = held.filter(|_| !node.attempt_table.has_open_output(job, task));
         #[cfg(feature = "lab")]
         if let Some(fault_hooks) = &node.fault_hooks
             && let Some(outcome) = fault_hooks.perform(self).await
@@ -204,10 +211,14 @@ impl Attempt {
             inputs: inputs.pieces.clone(),
             stopped,
         };
-        match run.earlier_output() {
-            Some(output) => Ok(KernelOutcome::Output(output)),
-            None => self.compute(move |program, workspace| run.execute(program, workspace)).await?,
+        let outcome = match run.earlier_output() {
+            Some(output) => KernelOutcome::Output(output),
+            None => self.compute(move |program, workspace| run.execute(program, workspace)).await??,
+        };
+        if matches!(outcome, KernelOutcome::Output(_)) {
+            self.node.attempt_table.note_output(self.assignment.attempt);
         }
+        Ok(outcome)
     }
 
     /// Waits for a core, and runs `work` with the job's program on a thread that may block. A panic is an error.
@@ -236,7 +247,8 @@ impl Attempt {
         self.node.cpu.run_within(bounds, *job, self.priority, program, work).await
     }
 
-    /// Holds these pieces as the task's output, in place of any other, and serves them.
+    /// Holds these pieces as the task's output, and serves them. It fails rather than displace an output that may be newer,
+    /// since the scheduler would go on sending that one's readers here.
     ///
     /// After a seal, only the next stage's pieces are kept. The witnesses have done their work, and they are most of
     /// what a notary takes in. The result's files are in the store.
@@ -244,8 +256,9 @@ impl Attempt {
         let (node, job_outputs, task) = (self.node.clone(), self.job_outputs.clone(), self.assignment.task);
         let is_sealed = self.assignment.kind == AttemptKind::Seal;
         let omitted = if is_sealed { self.assignment.pipeline.extras(task).count() } else { 0 };
+        let superseded = self.superseded;
         tokio::task::spawn_blocking(move || {
-            node.output_store.put_without_last(omitted, &job_outputs, task, None, pieces)
+            node.output_store.put_fetched(&job_outputs, task, pieces, omitted, superseded)
         })
         .await?
     }
@@ -290,6 +303,12 @@ impl Attempt {
     /// Signs anything at all.
     pub fn claim(&self, manifest: Hash, root: Root, table: TableLocation) -> Answer {
         self.sign(manifest, root, table)
+    }
+
+    /// Holds anything at all as the task's output, in place of what its kernel wrote.
+    pub async fn store_forgery(&self, pieces: Vec<Piece>) -> io::Result<Arc<HeldOutput>> {
+        let (node, job_outputs, task) = (self.node.clone(), self.job_outputs.clone(), self.assignment.task);
+        tokio::task::spawn_blocking(move || node.output_store.put(&job_outputs, task, None, pieces)).await?
     }
 
     /// Says anything at all, at once.

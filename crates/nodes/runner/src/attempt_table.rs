@@ -44,6 +44,8 @@ struct TableState {
 struct AttemptEntry {
     capability: Signed<FetchCapability>,
     phase: AttemptPhase,
+    /// Its kernel has run, and the runner holds the output.
+    has_output: bool,
 }
 
 enum AttemptPhase {
@@ -106,9 +108,7 @@ impl AttemptTable {
             None if state.closed => {}
             None if state.cores == 0 => {
                 state.send(paused(id));
-                state
-                    .entries
-                    .insert(id, AttemptEntry { capability, phase: AttemptPhase::Reported(paused(id)) });
+                state.entries.insert(id, AttemptEntry::new(capability, AttemptPhase::Reported(paused(id))));
             }
             None => {
                 let stage = assignment.pipeline.stage(assignment.task.stage).name.clone();
@@ -124,10 +124,10 @@ impl AttemptTable {
                     AbortOnDropHandle::new(tokio::spawn(run(assignment, capability.clone(), receiver)));
                 state.entries.insert(
                     id,
-                    AttemptEntry {
+                    AttemptEntry::new(
                         capability,
-                        phase: AttemptPhase::Running { program, stage, tracker, updates, _task },
-                    },
+                        AttemptPhase::Running { program, stage, tracker, updates, _task },
+                    ),
                 );
             }
         }
@@ -149,7 +149,7 @@ impl AttemptTable {
         } else {
             AttemptPhase::Prefetching { _task: AbortOnDropHandle::new(tokio::spawn(run())) }
         };
-        state.entries.insert(id, AttemptEntry { capability, phase });
+        state.entries.insert(id, AttemptEntry::new(capability, phase));
     }
 
     /// Replaces an attempt's fetch capability with one that expires later.
@@ -169,7 +169,7 @@ impl AttemptTable {
 
     /// Tells the attempts that read this stage about new outputs or holders of it.
     pub fn update_sources(&self, job: JobId, stage: u8, sources: &Arc<Vec<Source>>) {
-        for AttemptEntry { capability: Signed { body: capability, .. }, phase } in
+        for AttemptEntry { capability: Signed { body: capability, .. }, phase, .. } in
             self.state.lock().unwrap().entries.values()
         {
             if let AttemptPhase::Running { updates, .. } = phase
@@ -178,6 +178,18 @@ impl AttemptTable {
                 let _ = updates.send(sources.clone());
             }
         }
+    }
+
+    /// Records that an attempt's kernel has written its output.
+    pub fn note_output(&self, attempt: AttemptId) {
+        self.state.lock().unwrap().entries.entry(attempt).and_modify(|entry| entry.has_output = true);
+    }
+
+    /// Whether an attempt that no coordinator has ended has written an output of this task.
+    pub fn has_open_output(&self, job: JobId, task: TaskId) -> bool {
+        let is_of_task = |capability: &FetchCapability| (capability.job, capability.task) == (job, task);
+        let state = self.state.lock().unwrap();
+        state.entries.values().any(|entry| entry.has_output && is_of_task(&entry.capability.body))
     }
 
     /// Records and sends an attempt's final report, unless it already has one.
@@ -330,6 +342,10 @@ impl AttemptTable {
 }
 
 impl AttemptEntry {
+    fn new(capability: Signed<FetchCapability>, phase: AttemptPhase) -> Self {
+        Self { capability, phase, has_output: false }
+    }
+
     fn is_running(&self) -> bool {
         !matches!(self.phase, AttemptPhase::Reported(_))
     }

@@ -23,6 +23,8 @@ pub(crate) enum StepError {
     TimeLimit(Duration),
     #[error("the attempt was ended")]
     Cancelled,
+    #[error("a newer output of the task is here")]
+    Overtaken,
     #[error("the attempt panicked")]
     Panicked,
     #[error("this runner cannot make an attempt of the kind {0:?}")]
@@ -39,7 +41,7 @@ impl From<StepError> for AttemptError {
         let kind = match error {
             DiskLimit { .. } => FailureKind::DiskFull,
             NotariesUnavailable { .. } | WrongTable => FailureKind::Unavailable,
-            Paused | TimeLimit(_) | Cancelled => FailureKind::Machine,
+            Paused | TimeLimit(_) | Cancelled | Overtaken => FailureKind::Machine,
             Panicked | UnsupportedKind(_) | UnnamedPart | ShortTable => FailureKind::Program,
         };
         kind.because(error)

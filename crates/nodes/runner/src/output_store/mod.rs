@@ -22,7 +22,7 @@ use std::{
     },
 };
 
-use assay_commitment::{Hash, Piece, PieceRef, PieceTable};
+use assay_commitment::{Hash, Piece, PieceRef, PieceTable, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_protocol::Holding;
 
@@ -247,30 +247,45 @@ impl OutputStore {
         made_from: Option<Hash>,
         pieces: Vec<Piece>,
     ) -> io::Result<Arc<HeldOutput>> {
-        self.put_without_last(0, job_outputs, task, made_from, pieces)
+        let table = Arc::new(PieceTable(pieces.iter().map(Piece::name).collect()));
+        let header = RecordHeader { job: job_outputs.job, task, made_from, table, omitted: 0, layout: None };
+        Ok(job_outputs.insert(self.write_output(job_outputs, header, pieces)?))
     }
 
-    /// Like [`put`](Self::put), but of the last `omitted` pieces it keeps only the names. Asking for one of those is
-    /// like finding it damaged: the output is given up, so that the task is run again if it is needed whole.
-    pub fn put_without_last(
+    /// Holds an output that another runner made, unless the task has a different one here that is not `superseded`. Blocks.
+    ///
+    /// Of the last `omitted` pieces it keeps only the names. Asking for one of those is like finding it damaged: the output
+    /// is given up, so that the task is run again if it is needed whole.
+    pub fn put_fetched(
         &self,
-        omitted: usize,
         job_outputs: &JobOutputs,
         task: TaskId,
-        made_from: Option<Hash>,
-        mut pieces: Vec<Piece>,
+        pieces: Vec<Piece>,
+        omitted: usize,
+        superseded: Option<Root>,
     ) -> io::Result<Arc<HeldOutput>> {
         let table = Arc::new(PieceTable(pieces.iter().map(Piece::name).collect()));
         let suffices = |held: &Arc<HeldOutput>| *held.table() == table && held.omitted() <= omitted;
-        if let Some(held) = job_outputs.get(task).filter(|held| made_from.is_none() && suffices(held)) {
+        if let Some(held) = job_outputs.get(task).filter(suffices) {
             return Ok(held);
         }
-        let header = RecordHeader { job: job_outputs.job, task, made_from, table, omitted, layout: None };
+        let header =
+            RecordHeader { job: job_outputs.job, task, made_from: None, table, omitted, layout: None };
+        let output = self.write_output(job_outputs, header, pieces)?;
+        Ok(job_outputs.insert_over(superseded, output).ok_or(StepError::Overtaken)?)
+    }
+
+    fn write_output(
+        &self,
+        job_outputs: &JobOutputs,
+        header: RecordHeader,
+        mut pieces: Vec<Piece>,
+    ) -> io::Result<HeldOutput> {
         pieces.truncate(header.held().len());
         let (file, offset) =
             self.write(job_outputs, &header, |to| pieces.iter().try_for_each(|piece| copy(piece, to)))?;
         let memory = self.output_memory.allocate(header.held_bytes());
-        Ok(job_outputs.insert(HeldOutput::new(header, file, offset, pieces, memory)))
+        Ok(HeldOutput::new(header, file, offset, pieces, memory))
     }
 
     /// Writes a record, and returns where its pieces begin.

@@ -148,6 +148,24 @@ impl JobOutputs {
         output
     }
 
+    /// Like [`insert`](Self::insert), but it displaces no output with another root than `superseded` or its own.
+    pub(super) fn insert_over(
+        &self,
+        superseded: Option<Root>,
+        output: HeldOutput,
+    ) -> Option<Arc<HeldOutput>> {
+        let (output, mut outputs) = (Arc::new(output), self.outputs.lock().unwrap());
+        let is_kept = |held: &Arc<HeldOutput>| held.root != output.root && Some(held.root) != superseded;
+        if outputs.get(&output.task()).is_some_and(is_kept) {
+            output.retire();
+            return None;
+        }
+        let replaced = outputs.insert(output.task(), output.clone());
+        drop(outputs);
+        replaced.inspect(|replaced| replaced.retire());
+        Some(output)
+    }
+
     pub(super) fn remove(&self, output: &Arc<HeldOutput>) -> bool {
         let mut outputs = self.outputs.lock().unwrap();
         let is_current = outputs.get(&output.task()).is_some_and(|current| Arc::ptr_eq(current, output));

@@ -285,6 +285,41 @@ async fn a_notary_answers_only_what_the_capability_allows() {
     }
 }
 
+/// The scheduler lists a runner as the holder of what it last computed. If a notary silently held a liar's bytes instead,
+/// its readers would wait for ever. The liar decides when the copy's last byte arrives.
+#[tokio::test]
+async fn a_copy_does_not_displace_the_output_of_a_run_that_overlapped_it() {
+    for copy_begins_first in [true, false] {
+        let (mut grid, _notary) = Grid::start().await;
+        let (mut liar, mut both) = (grid.worker().await, grid.worker().await);
+        let lie = grid.map(&mut liar, 0, &part(9)).await;
+        let withheld = [assay_protocol::Source { holders: Vec::new(), ..lie.clone() }];
+        let copy = if copy_begins_first {
+            let copy = grid.assign(&both, MAPPER, AttemptKind::Forward, &withheld);
+            grid.map(&mut both, 0, &part(0)).await;
+            copy
+        } else {
+            grid.assign(&both, MAPPER, AttemptKind::Produce, &[grid.upload(0, &part(0))]);
+            both.answer().await;
+            grid.assign(&both, MAPPER, AttemptKind::Forward, &withheld)
+        };
+        both.tell_sources(&[lie]);
+        assert!(matches!(both.report().await, Report::GaveUp { attempt, .. } if attempt == copy));
+        grid.fail_over(&mut both).await;
+        assert_eq!(both.inventory.holding[0].root, table_of(&part(0)).root());
+    }
+}
+
+#[tokio::test]
+async fn a_copy_displaces_the_output_of_a_run_that_had_ended() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut first, mut second) = (grid.worker().await, grid.worker().await);
+    grid.map(&mut first, 0, &part(9)).await;
+    let newer = grid.map(&mut second, 0, &part(0)).await;
+    let attempt = grid.assign(&first, MAPPER, AttemptKind::Forward, std::slice::from_ref(&newer));
+    assert_eq!(first.report().await, Report::Copied { attempt, root: newer.root });
+}
+
 #[tokio::test]
 async fn an_auditor_computes_for_itself_even_if_it_holds_a_copy() {
     let (mut grid, _notary) = Grid::start().await;

@@ -278,7 +278,7 @@ impl LiarBehaviour {
         let answer = match forgery {
             Forgery::Pieces(pieces) => {
                 let output =
-                    attempt.store_output(pieces.into_iter().map(Piece::from_bytes).collect()).await?;
+                    attempt.store_forgery(pieces.into_iter().map(Piece::from_bytes).collect()).await?;
                 attempt.answer(inputs.manifest, &KernelOutcome::Output(output)).await?
             }
             Forgery::Rejection => attempt.claim(inputs.manifest, Root::REJECTED, TableLocation::Omitted),
