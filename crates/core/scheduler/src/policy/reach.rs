@@ -11,6 +11,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::{AttemptKind, Reach};
 
+use super::audits;
 use crate::{
     params::{CONNECTABLE_ONE_IN_MIN, GROWTH_BELIEVED, OUTSIZED_BYTES_MIN},
     state::{RunnerState, SlotPool, State},
@@ -69,7 +70,12 @@ pub(crate) fn handover(state: &State, job: &Job, id: TaskId) -> AttemptKind {
 /// these bytes, so a liar could otherwise fill a notary's link and disk with them. A notary runs the task instead.
 pub(crate) fn is_over_cap(state: &State, job: &Job, id: TaskId) -> bool {
     let task = job.task(id);
-    let (Some(output), [signer]) = (&task.output, &task.signers[..]) else { return false };
+    if audits::must_come_first(job, id) {
+        return true;
+    }
+    // Only a drawn auditor's signature is a check. Any other may be the producer's friend's, or its own again.
+    let unchecked = task.signers.first().filter(|_| task.vouchers() <= 1);
+    let (Some(output), Some(signer)) = (&task.output, unchecked) else { return false };
     let is_at_work = |worker: &&RunnerState| !worker.is_over_limit;
     let own = state.fleet.of_account(signer.account).filter(is_at_work).count().max(1) as u64;
     let all = (state.fleet.ranked(job.id, SlotPool::Narrow).len() as u64)
