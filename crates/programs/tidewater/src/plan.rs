@@ -212,7 +212,8 @@ pub fn interleave<T>(mut parts: Vec<T>, size: impl Fn(&T) -> u64) -> Vec<T> {
 /// Whether a pipeline is one that [`finish`] could have made, whatever its widths, limits and proof methods.
 pub(crate) fn has_our_shape(pipeline: &Pipeline) -> bool {
     is_like_ours(pipeline, |ours, theirs| {
-        (ours.tasks, ours.edge, &ours.extras) == (theirs.tasks, theirs.edge, &theirs.extras)
+        (ours.tasks, ours.edge, &ours.extras, ours.budget)
+            == (theirs.tasks, theirs.edge, &theirs.extras, theirs.budget)
     })
 }
 

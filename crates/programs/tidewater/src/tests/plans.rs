@@ -312,6 +312,16 @@ fn a_pipeline_of_another_shape_or_version_does_not_load() {
     );
 }
 
+/// A runner sets aside what a stage declares, and lets its kernel take up to all of its memory. Only the sandbox holds a
+/// kernel to what was declared.
+#[test]
+fn a_kmer_stage_cannot_declare_a_budget() {
+    let mut ours = plan::draft(Params::default(), 0, FleetSize::default(), Overrides::default()).pipeline;
+    let budget = assay_dataflow::Budget { kernel_seconds: 600, seal_seconds: 0, memory_bytes: 0 };
+    ours.stages[usize::from(SHUFFLE)].budget = Some(budget);
+    assert!(matches!(KmerJob::new(&ours), Err(Fault::Rejected(_))));
+}
+
 /// The sizes of the parts that a pipe of this many packed bytes is cut into.
 fn pipe_parts(bytes: u64, growth: [assay_program::Growth; 2]) -> Vec<u64> {
     let (mut parts, mut total) = (Vec::new(), 0);
