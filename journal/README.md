@@ -18,6 +18,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 |---|---|
 | [attack](attack.md) | Independent attacks: those that are still open, those that are closed and by which test, and those that failed. |
 | [attack-on-operations](attack-on-operations.md) | A second independent attack, on deletion, rotation, membership, versions, prefetching, self-update and the public page. |
+| [third-attack](third-attack.md) | A third independent attack, on the new transport, sources and archives, WASI, publishing and the backstop. |
 | [buffers](buffers.md) | Replaced. One bound on the memory that peers can take up, under which nobody starves, and why QUIC's own windows are not enough. |
 | [spot-checks](spot-checks.md) | Catching a lying mapper for a twentieth of the bytes of an audit. |
 | [output-limits](output-limits.md) | Leaving a liar no room to pad an output, or to spell it in another way. |
