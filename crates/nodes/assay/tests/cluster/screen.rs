@@ -1,12 +1,12 @@
 //! The screening example, held against the count that its `sample.py` makes in Python.
 
-use std::{collections::BTreeSet, process::Command};
+use std::{collections::BTreeSet, process::Command, time::Duration};
+
+use assay_lab::waiting::until;
 
 use super::*;
 
 const EXAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples/screen");
-/// Which worker gets which task is not ours to choose, so one job may pass a liar by.
-const JOBS_MAX: usize = 50;
 
 #[test]
 fn the_screening_example_gives_pythons_counts_with_liars_in_each_stage_and_no_audits() {
@@ -21,16 +21,17 @@ fn the_screening_example_gives_pythons_counts_with_liars_in_each_stage_and_no_au
     let args = ["--pipeline".into(), here("pipeline.toml"), here("reads.fq.gz")];
     assay().command(["pipeline", "check"]).args(&args[1..]).succeed().unwrap();
 
-    let cluster = cluster("--workers 5 --audit-rate 0 --liars always@screen=2,always@total=2");
-    for _ in 0..JOBS_MAX {
-        let job = cluster.wait(cluster.submit(&args).unwrap()).unwrap().id;
-        let table = fs::read_to_string(fetch(&cluster, job).join("reads.tsv")).unwrap();
-        assert_eq!(table, fs::read_to_string(here("expected.tsv")).unwrap());
-        assert_eq!(cluster.wrongly_convicted().unwrap(), [].into());
-        let stages_lied_in: BTreeSet<_> = cluster.lies().unwrap().into_iter().map(|lie| lie.stage).collect();
-        if stages_lied_in.len() == 2 {
-            return;
-        }
-    }
-    panic!("the liars of one stage were never given a task");
+    // No worker is honest until both stages have had a lie, so no placement can pass the liars by.
+    let mut cluster = cluster("--workers 4 --audit-rate 0 --liars always@screen=2,always@total=2");
+    let job = cluster.submit(&args).unwrap();
+    until("a lie in each stage", Duration::from_secs(300), || {
+        let stages: BTreeSet<_> = cluster.lies()?.into_iter().map(|lie| lie.stage).collect();
+        Ok((stages.len() == 2).then_some(()))
+    })
+    .unwrap();
+    cluster.add_workers(&[None]).unwrap();
+    cluster.wait(job).unwrap();
+    let table = fs::read_to_string(fetch(&cluster, job).join("reads.tsv")).unwrap();
+    assert_eq!(table, fs::read_to_string(here("expected.tsv")).unwrap());
+    assert_eq!(cluster.wrongly_convicted().unwrap(), [].into());
 }
