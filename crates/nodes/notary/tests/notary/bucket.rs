@@ -97,7 +97,13 @@ fn find_or_build() -> PathBuf {
 
 /// All of what is at `url` now. If there is nothing, the request is for what was never there.
 async fn request_for(grid: &Grid, url: &str, part_bytes: u64) -> Import {
-    let measuring = grid.request(0, Method::POST, IMPORT_SIZE_PATH, Access::Measure).json(&[url]).send();
+    let capability =
+        grid.key.sign(ClientCapability { job: assay_dataflow::JobId(0), ..grid.capability(Access::Measure) });
+    let measuring = grid
+        .bare_request(0, Method::POST, IMPORT_SIZE_PATH)
+        .bearer_auth(bearer(&capability))
+        .json(&[url])
+        .send();
     let version =
         measuring.await.unwrap().json().await.map_or(Hash([0; 32]), |found: Measured| found.version);
     Import { urls: vec![url.into()], version, part_bytes, share: InputShare::ALL, checksums: false }
