@@ -98,6 +98,15 @@ impl Scheduler {
         std::mem::take(&mut self.state.rescues)
     }
 
+    /// Says how long the latest step took. If it reviewed the whole grid, the next review waits three times as long. Reviews
+    /// that overran would otherwise follow each other without a gap, and no report would be heard in time.
+    pub fn note_step_time(&mut self, took: Duration) {
+        let state = &mut self.state;
+        if state.last_tick == state.now {
+            state.next_tick = state.next_tick.max(state.now + took * 4);
+        }
+    }
+
     /// Figures for people to watch. It visits every runner, so ask a few times a second rather than at each step.
     pub fn activity(&self) -> FleetActivity {
         FleetActivity::of(&self.state)

@@ -104,6 +104,7 @@ impl Term {
         for effect in self.scheduler.step(&self.ledger, now) {
             self.perform(effect);
         }
+        self.scheduler.note_step_time(busy.elapsed());
         self.shared.metrics.rescues.inc_by(self.scheduler.take_rescues().into());
         self.shared.metrics.scheduling_microseconds.inc_by(busy.elapsed().as_micros() as u64);
         Ok(())
