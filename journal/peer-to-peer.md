@@ -23,6 +23,25 @@ iroh ignores requests for fewer paths or slower pings, so it cannot be tuned fur
 `assay lab bench homes --workers 40 --link 5/1 --bases 400M --legs calm` finished no reducer in six times its floor with iroh and a fixed limit, at 3.4 bytes on the wire for each of payload.
 With quinn and the governor it took 2.8 times the floor, at 1.22. That is one run of a development build, on three cores that were full, and it does not tell the two changes apart, nor from a third: the planner chose half the widths.
 
+### The two commits on `homes`
+
+    assay lab bench homes --legs calm --workers 150 --link 5/1 --bases 1200M --mappers 600 --reducers 120 --graph-tasks 120 --stop-at 5.5 --seed 4201
+
+This is 150 homes and not 400, for lack of time, with about as many bytes for each pair. Release builds ran side by side on 16 cores each, and changed halves between seeds 4201, 4202 and 4203.
+
+| | iroh, 8c30bf3 | quinn, 3519523 |
+|---|---|---|
+| Outcome by 5.5 times the floor, about 165 s | 37%, 35%, 54% done | Finished in 138 s with the right root; 99%, 99% done |
+| Bytes from homes, GB | 1.50, 1.47, 1.64 so far | 1.14, 1.10, 1.08 |
+| Sent by the operator, over the input | 3.3, 3.3, 4.2 so far | 1.9, 2.1, 2.0 |
+| Lost at the uplinks | 2.8%, 2.8%, 2.5% | 0.1% in each |
+| The owner's added delay at p95, ms | 181, 179, 182 | 64, 61, 56 |
+| The workers' CPU, seconds | 881, 884, 962 so far | 446, 441, 419 |
+| Packets that the machine held too long; over 2% means that it was the limit | 1.7%, 1.4%, 3.0% | 3.5%, 5.4%, 4.0% |
+
+quinn stays. Five of the six runs were stopped, so only one answer could be checked. With quinn the shuffle had moved by 80 s, and then the lines stood idle behind one mapper and two or three reducers.
+Neither commit times uplinks or fits shares to them. [The third round](third-round.md) has runs that do.
+
 ## Choices in the protocol
 
 [`signal.rs`](../crates/infra/p2p/src/signal.rs) has the protocol.
