@@ -7,6 +7,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | | |
 |---|---|
 | [why-seals](why-seals.md) | The main decision: why sampling cannot keep the promise, and what does, with a small example. |
+| [wrong-guesses](wrong-guesses.md) | Our four worst guesses, and what they had in common. |
 | [baseline](baseline.md) | The price of trust and the cost against KMC, first version against last. |
 | [second-round](second-round.md) | The benchmarks of the second round of work against those of the first, run alternately. |
 | [third-round](third-round.md) | The third round's aims against what was measured: `homes` finishes, and `miniature` got slower. |

@@ -6,7 +6,7 @@
 - **Result.** Jobs finalized with the right root in 166 to 216 s. The largest coordinator took 2.6 GB, and work resumed 3.2 to 3.3 s after the leader was
   killed. Pieces were about 64 bytes, so no link was tested.
 - **Status.** Those changes are current. Most figures date from before [the present scheduler](slowness.md#figures) and [fetcher](fetching.md). With those,
-  [one run of each leg](#with-the-present-scheduler) took 167 to 217 s. It later [crawled under churn](#the-crawl-under-churn).
+  [one run of each leg](#with-the-present-scheduler) took 167 to 217 s. It later [crawled under churn](#the-crawl-under-churn), and [in 0.3.0 it is slower even when calm](#the-full-size-in-030).
 
 A *leg* is one of the runs that a benchmark compares. A *dial* is the opening of a connection, a *beat* is a heartbeat, and the *crew* is the shuffle group.
 
@@ -186,5 +186,17 @@ The leader's log of assignments showed the chain. Once a few workers had left, e
 A reader that is told of those holders dials each for one piece of 64 bytes. With their cores full, readers reported no progress, the holders were taken for slow, and 2,100 outputs were made again, each on one more holder.
 The smaller run is now a test.
 
-**Still open.** In the larger run, even calm, no reducer ends for a minute, until the backstop steps in. One such minute had 89,000 requests fail because a dial got no answer in six seconds. It seems that a process with
-250 workers and half a core answers that late, and every dial is then made again. A bound on each worker's dials at once is the next thing to try. The full size has not been run since.
+In the larger run, even calm, no reducer ended for a minute, until the backstop stepped in. One such minute had 89,000 requests fail because a dial got no answer in six seconds. It seems that a process with
+250 workers and half a core answers that late, and every dial is then made again. A worker now has 32 dials under way at most. With that, and without the new placement, the first reducer ended at 34 s, and the job at 171 s.
+
+## The full size in 0.3.0
+All runs are calm, of a development build, on 22 cores that were also running the tests. The shuffle is no longer the trouble: in the first two runs all 2,000 tables were proven within 100 s. But the 396,000 shards then got no seals.
+
+| Build | What happened |
+|---|---|
+| 2481477 | Stopped at 302 s, with every shard made and 5,044 proven. The leader's thread was full, mostly with reviewing outputs. |
+| With reviews held to a quarter of the leader's time | Stopped after 131 s, with 3,470 proven. The notary that we looked at had filled its 8,192 connections. |
+| With 16,384 connections (417b2d1) | Stopped at 135 s. The machine was overloaded, and the leader lost every session at 100 s. |
+
+Two choices of this release meet here. A notary reaches a worker only by [a summons through the leader](transfers.md), so a busy leader now holds up seals, which it did not when notaries dialled.
+And [placement](shares.md) no longer gives neighbouring tiny tasks to one worker, so many more workers open connections. An independent check put the removed test of that back, and counted 1,921 connections where it allowed 400.

@@ -47,6 +47,15 @@ Most shared the machine with each other, on separate cores. **Every run of `home
 
 The hostile leg was faster than the calm one on the same lines, so runs differ by more than liars and churn cost. The slower calm run had the busiest neighbours.
 
+Two more calm runs were on another machine, with a development build of 9069991, beside other work. It held almost no packet too long, and the uplinks stayed 88 to 94% full through most of the shuffle.
+
+| Homes | Seed | Over the floor | Wire | Operator | p95, ms | Late packets |
+|---|---|---|---|---|---|---|
+| 30, with 1,200M bases | 1 | 1.60 | 1.15 | 1.51 | 91 | 0% |
+| 150 | 4102 | 2.06 | 1.21 | 1.64 | 83 | 1.1% |
+
+So late packets may well cost time, and they also flatter the owner's delay.
+
 ## Where the time goes
 
 **`homes`, calm, seed 4301.** The input takes 35 s to arrive. From 40 to 100 s the uplinks are 71 to 85% full. Then holders finish one by one, and use falls to 3% at 150 s. No reducer can end before the last holder does,
