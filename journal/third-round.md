@@ -64,4 +64,8 @@ so the tables go up only afterwards, in 20 s, and the last few tasks take 20 s m
 **`miniature`** (seed 4305, 8 cores, 352 s, floor 182). All reducers had committed at 181 s, and at 302 s only 11 were proven. The workers sent the notaries 1.19 GB, where tables and result are 0.42.
 There were 2,544 runs for 1,280 tasks, and 315 outputs were made again, nearly all after the reducers had committed. The cores were 38% busy. We have not found the cause.
 
+The same seed, at 417b2d1 in a development build on the other machine, took 2.05 times its floor and showed a little more. The notaries read all 204 tables at once, with their link full, and sealed none for over two minutes.
+By then the leader had had about as many outputs made again as there are tables. Nothing was forwarded, and the backstop had not acted. Our untested guess is a loop: holders who share the notaries' link look slow, their tables are
+made again, a notary then asks both holders, and each gets less still. Reading fewer tables at once would break it. The simulator, which gives 1.47, does not show this.
+
 **`pilot`** (seed 4304, 4 cores, 319 s, floor 180) used 78% of its uplinks, and made 87 outputs again.
