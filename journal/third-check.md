@@ -34,13 +34,27 @@ As a step begins, it kills or pauses as many hosts as may be down, most often th
 | d4ddcee | Sources, five hosts | 7311 | 48 | 15 | 23 | 0 |
 | d4ddcee | Sources, no UDP | 7312 | 37 | 16 | 25 | 0 |
 | 9069991 | Torture, `--changes` | 7304 | 289 | 166 | 60 | 0 |
+| 9069991 | Torture, jobs of up to 60 Mbases | 7305 | 76 | 182 | 56 | 0 |
+| 9069991 | Sources, five hosts, half without UDP | 7313 | 31 | 13 | 10 | 0 |
+| 2481477 | Torture, 420 s | 7321 | 562 | 581 | 97 | 0 |
+| 2481477 | Torture, `--changes` | 7322 | 245 | 237 | 38 | 0 |
+| 2481477 | Torture, jobs of up to 60 Mbases | 7323 | 69 | 163 | 39 | 0 |
+| 2481477 | Torture, three coordinators | 7324 | 193 | 165 | 28 | 0 |
+| 2481477 | Torture, with stallers and withholders from the start | 7325 | 187 | 209 | 71 | 0 |
+| 2481477 | Sources, five hosts | 7331 | 72 | 23 | 33 | 0 |
+| 2481477 | Sources, no UDP | 7332 | 86 | 28 | 39 | 0 |
+| 2481477 | Sources, five hosts, half without UDP | 7333 | 42 | 14 | 27 | 0 |
+| **417b2d1** | Torture | 7341 | 220 | 273 | 37 | 0 |
+| **417b2d1** | Torture, `--changes` | 7342 | 184 | 213 | 16 | 0 |
+| **417b2d1** | Sources, five hosts, half without UDP | 7343 | 48 | 22 | 31 | 0 |
+| **417b2d1** | Sources, no UDP | 7344 | 64 | 26 | 44 | 0 |
 
-The script's faults are those of hosts. Besides, it replaces a worker about every two seconds.
+417b2d1 was the last change to the product before this check ended. No run failed, and none was repeated. The torture cancels some jobs and makes others trap, so not all of its jobs have a root. The script's faults are those of hosts. Besides, it replaces a worker about every two seconds.
 
 ## Do the cuts cut?
 
-The torture's witness counts with nftables, as its cuts do. So we read the kernel's count of bytes received on every TCP socket (`ss -tinp`) twice, half a second apart, during 41 total cuts of real nodes.
-Of 5,432 readings of a connection that was to be cut, open already or new, **none** had grown. Of 44,894 other readings, 13,057 had. For UDP we rely on the witness and its test.
+The torture's witness counts with nftables, as its cuts do. So we read the kernel's count of bytes received on every TCP socket (`ss -tinp`) twice, half a second apart, during 89 total cuts of real nodes.
+Of 9,857 readings of a connection that was to be cut, open already or new, **none** had grown. Of 102,569 other readings, 27,506 had. For UDP we rely on the witness and its test.
 
 Our first try reported over a thousand leaks. It had misread how nftables prints a mask, and so took every connection to be cut.
 
@@ -65,6 +79,8 @@ Cuts now need the real root, where a user namespace used to do. Without root the
 | `a_job_finalizes_when_no_worker_can_use_udp` | | It asks for any forwarded byte, and no longer for an amount. But the job must end right, and `hosts/nat.sh` keeps an amount. |
 | `one_ctrl_c…`, the quota and the full store, a stranger's acknowledgement, keys for each submitter | | As strict, for behaviour that was changed on purpose. None lets a job be acknowledged. |
 | `hosts/privacy.sh` | | Slightly weaker. It sees that the hidden worker was listed as a holder, and no longer that it was fetched from. |
+| The minimap2 example | | Slightly weaker. It has two accusers more, so the conviction that it demands no longer shows that a forged output was caught. |
+| The screening example | | As strict, and chance no longer decides whether both stages get a lie. |
 | A disk from an older release | | The case with no stamp is now only in a unit test. |
 
 A verdict with nothing broken comes from reading the test.
