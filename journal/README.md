@@ -2,26 +2,32 @@
 
 One file for each design decision: the problem, the options with their numbers, what failed, and the wrong guesses.
 Each opens with a summary, whose **Status** says whether the decision still holds. The rest records what was true when it was written.
-[The glossary](../docs/glossary.md) explains our words. Start with the first entry.
+[The glossary](../docs/glossary.md) explains our words.
 
-| | |
-|---|---|
-| [why-seals](why-seals.md) | The main decision: why sampling cannot keep the promise, and what does, with a small example. |
-| [wrong-guesses](wrong-guesses.md) | Our four worst guesses, and what they had in common. |
-| [baseline](baseline.md) | The price of trust and the cost against KMC, first version against last. |
-| [second-round](second-round.md) | The benchmarks of the second round of work against those of the first, run alternately. |
-| [third-round](third-round.md) | The third round's aims against what was measured: `homes` finishes, and `miniature` got slower. |
-| [lineage](lineage.md) | Redoing only what a lie touched, with no piece in the ledger. |
-| [kmer-seals](kmer-seals.md) | What a seal checks, and why that leaves a liar no room. |
+## The ten decisions that matter
+
+1. [Check every output with a seal](why-seals.md), because no sample of re-runs can find one wrong task in 400,000.
+2. [A k-mer seal](kmer-seals.md) tests that a secret checksum of the input is conserved, which leaves a liar no room.
+3. [Sign an output before anybody reads it](lineage.md), so that a lie convicts its signer, and only what it touched is redone.
+4. [Keep right apart from quick](scheduler.md): the ledger alone decides what is final, and the scheduler's state may be lost or fooled.
+5. [Give every wait a deadline that no worker can move](backstop.md), since every estimate has been fooled sooner or later.
+6. [A server that restarts catches up before it votes](rejoin.md), because a disk from a backup looks valid.
+7. [Use HTTPS with the operator, and QUIC only between workers](transfers.md), who meet through [an introducer, with no relay](peer-to-peer.md).
+8. [Time each uplink, and fit the shuffle to the lines](shares.md), since a shuffle ends with its slowest line.
+9. [Silence only stops new work](liveness.md), and one failure detector decides who is gone.
+10. [Run users' code as WebAssembly whose outcome is the same everywhere](sandbox.md), [floats included](wasi.md), so that two runs can be compared.
+
+[Our worst guesses](wrong-guesses.md) had one thing in common. Logs of runs and checks are in [`runs/`](#runs-and-checks), and designs that we gave up in [`replaced/`](#replaced-designs).
+
+## All decisions
 
 **Trust**
 
 | | |
 |---|---|
-| [attack](attack.md) | Independent attacks: those that are still open, those that are closed and by which test, and those that failed. |
-| [attack-on-operations](attack-on-operations.md) | A second independent attack, on deletion, rotation, membership, versions, prefetching, self-update and the public page. |
-| [third-attack](third-attack.md) | A third independent attack, on the new transport, sources and archives, WASI, publishing and the backstop. |
-| [buffers](buffers.md) | Replaced. One bound on the memory that peers can take up, under which nobody starves, and why QUIC's own windows are not enough. |
+| [why-seals](why-seals.md) | The main decision: why sampling cannot keep the promise, and what does, with a small example. |
+| [kmer-seals](kmer-seals.md) | What a seal checks, and why that leaves a liar no room. |
+| [lineage](lineage.md) | Redoing only what a lie touched, with no piece in the ledger. |
 | [spot-checks](spot-checks.md) | Catching a lying mapper for a twentieth of the bytes of an audit. |
 | [output-limits](output-limits.md) | Leaving a liar no room to pad an output, or to spell it in another way. |
 | [notary](notary.md) | Tallies, their secrecy, and serving the input. |
@@ -42,10 +48,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | | |
 |---|---|
 | [torture](torture.md) | Holding the grid to its promises from outside. |
-| [third-check](third-check.md) | An independent check of release 0.3.0 under faults, and whether the tests that it replaced are as strict. |
-| [fuzzing](fuzzing.md) | Coverage-guided fuzzing of the decoders of untrusted bytes: what it found, and which planted bug it missed. |
 | [outages](outages.md) | Telling an outage, which is waited out, from a failure that ends a job. |
-| [mutation-testing](mutation-testing.md) | Breaking the ledger and the scheduler on purpose, and what no test noticed. |
 | [rejoin](rejoin.md) | A coordinator that comes back with an empty or an old disk, and when five can restart with one dead. |
 | [membership](membership.md) | Growing from one host to five and retiring hosts, when any disk may be a backup from a smaller grid. |
 | [versions](versions.md) | Upgrading host by host, and why auditors who lack a kernel are drawn all the same. |
@@ -59,7 +62,6 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [stall-search](stall-search.md) | Letting a machine look for the next way to hold up a job, and tests that replayed a seed but could not fail. |
 | [liveness](liveness.md) | One failure detector and one retry budget, in place of five rules for a silent worker. |
 | [sessions](sessions.md) | Coordinators over TLS on port 443, and what an idle worker costs. |
-| [silent-workers](silent-workers.md) | How long to wait for a worker that has missed its heartbeats. |
 | [two-jobs](two-jobs.md) | Judging a holder that serves several jobs in turns. |
 | [many-jobs](many-jobs.md) | One submitter whose thousands of jobs stopped everybody else's. |
 | [scheduler](scheduler.md) | One path for every event, and the stalls that the simulator found. |
@@ -87,13 +89,9 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [memory](memory.md) | A notary that seemed to leak, and what each role holds after 5,000 jobs. |
 | [trimming](trimming.md) | More tries at the trusted side's CPU, and why the aim of 0.65 was missed. |
 | [store-over-https](store-over-https.md) | The store as five HTTPS routes, and what it does about a notary that stops answering. |
-| [tunnel-or-https](tunnel-or-https.md) | Replaced. Why notaries once kept a TLS tunnel of their own. |
 | [shuffle](shuffle.md) | Choices about the shuffle: keeping spare copies, pushing pieces, the number of mappers, and auditing every one. |
 | [shares](shares.md) | Timing uplinks, dealing a shuffle in proportion to them, its widths, twins, and the last few tasks. |
 | [unreachable](unreachable.md) | Placing work around PCs that nobody can connect to, and forwarding their outputs through a notary. |
-| [shuffle-group](shuffle-group.md) | How many workers take part in a shuffle, and where the time of the `home` benchmark went. |
-| [tail](tail.md) | Where the bytes of the `home` benchmark go, and why its last ten seconds were idle. |
-| [full-size](full-size.md) | 20 TB on 25,000 PCs, simulated. |
 | [homes](homes.md) | A benchmark behind real NATs, on which version 0.2.0 does not finish, and where its bytes went. |
 | [simulated-network](simulated-network.md) | Running the real reader in the simulator, and how far it agrees with real processes. |
 | [connection-limiter](connection-limiter.md) | Why a coordinator that fell behind stayed behind, who gets a handshake, and the one eviction rule of all our servers. |
@@ -102,8 +100,6 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [swarm](swarm.md) | 25,000 real workers, and how a crowd of them connecting at once cost the grid its leader. |
 | [long-jobs](long-jobs.md) | Benchmarks that keep links full for minutes, and what they showed before and after the new scheduler. |
 | [many-hosts](many-hosts.md) | Starting a grid on many machines, and checking a result that is too large for the reference. |
-| [terabytes](terabytes.md) | One terabyte before and after the storm was ended, how three runs with 400 workers collapsed, and what a wide shuffle costs. |
-| [separate-machines](separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 
 **People**
 
@@ -111,8 +107,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 |---|---|
 | [releases](releases.md) | Static programs for three platforms, and what their allocator costs. |
 | [self-update](self-update.md) | Updating workers without trusting the grid or the download site. |
-| [volunteer](volunteer.md), [nat](nat.md) | The daemon on a volunteer's PC, its limits, a new user's first try, and reaching it. |
-| [new-users](new-users.md) | All three roles tried from the documents alone, and what got in the way. |
+| [volunteer](volunteer.md), [nat](replaced/nat.md) | The daemon on a volunteer's PC, its limits, a new user's first try, and reaching it. |
 | [eta](eta.md) | Estimating a job's time left from its bytes, and how far off that has been. |
 | [worker-settings](worker-settings.md), [worker-page](worker-page.md) | Pauses, limits and a data cap that cost the grid little; a local page that only its owner can use, and starting at login. |
 | [dashboard](dashboard.md) | A job's page that stays the same size however many tasks the job has. |
@@ -120,5 +115,33 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [publishing](publishing.md) | A page for each published result, how its bytes reach strangers, and credit that goes by work. |
 | [acme](acme.md) | One public certificate for several coordinators. |
 | [libraries](libraries.md) | What is still written by hand, and why. |
-| [readability](readability.md) | Independent readers explain files drawn at random, and the way of one piece: what was misread, and what was rewritten. |
 | [lab](lab.md) | Real clusters and real liars on one machine. |
+
+## Runs and checks
+
+| | |
+|---|---|
+| [baseline](runs/baseline.md) | The price of trust and the cost against KMC, first version against last. |
+| [second-round](runs/second-round.md) | The benchmarks of the second round of work against those of the first, run alternately. |
+| [third-round](runs/third-round.md) | The third round's aims against what was measured: `homes` finishes, and `miniature` got slower. |
+| [attack](runs/attack.md) | Independent attacks: those that are still open, those that are closed and by which test, and those that failed. |
+| [attack-on-operations](runs/attack-on-operations.md) | A second independent attack, on deletion, rotation, membership, versions, prefetching, self-update and the public page. |
+| [third-attack](runs/third-attack.md) | A third independent attack, on the new transport, sources and archives, WASI, publishing and the backstop. |
+| [third-check](runs/third-check.md) | An independent check of release 0.3.0 under faults, and whether the tests that it replaced are as strict. |
+| [fuzzing](runs/fuzzing.md) | Coverage-guided fuzzing of the decoders of untrusted bytes: what it found, and which planted bug it missed. |
+| [mutation-testing](runs/mutation-testing.md) | Breaking the ledger and the scheduler on purpose, and what no test noticed. |
+| [terabytes](runs/terabytes.md) | One terabyte before and after the storm was ended, how three runs with 400 workers collapsed, and what a wide shuffle costs. |
+| [separate-machines](runs/separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
+| [new-users](runs/new-users.md) | All three roles tried from the documents alone, and what got in the way. |
+| [readability](runs/readability.md) | Independent readers explain files drawn at random, and the way of one piece: what was misread, and what was rewritten. |
+
+## Replaced designs
+
+| | |
+|---|---|
+| [buffers](replaced/buffers.md) | One bound on the memory that peers can take up, under which nobody starves, and why QUIC's own windows are not enough. |
+| [silent-workers](replaced/silent-workers.md) | How long to wait for a worker that has missed its heartbeats. |
+| [tunnel-or-https](replaced/tunnel-or-https.md) | Why notaries once kept a TLS tunnel of their own. |
+| [shuffle-group](replaced/shuffle-group.md) | How many workers take part in a shuffle, and where the time of the `home` benchmark went. |
+| [tail](replaced/tail.md) | Where the bytes of the `home` benchmark go, and why its last ten seconds were idle. |
+| [full-size](replaced/full-size.md) | 20 TB on 25,000 PCs, simulated. |

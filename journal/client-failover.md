@@ -24,7 +24,7 @@ every request must be safe to run twice, even at the same moment:
 - An upload is named by its key, and a submission by its upload.
 - Invitations and tokens take their secret from the client, so two copies of a request issue one.
 - A pardon was not quite safe at first: a copy stuck in a frozen coordinator could, on waking, lift a later suspension of
-  the same account. It [now names](attack.md) the convictions that the operator saw.
+  the same account. It [now names](runs/attack.md) the convictions that the operator saw.
 
 ## Notaries: probe, and do not hedge
 

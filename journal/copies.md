@@ -103,7 +103,7 @@ three runs each, in a development build with optimised libraries. It compares th
 Both are rustls over TCP, and HTTPS won on small objects only by keeping its connections. So tunnels are now kept for a few
 seconds too. Since the cost is now equal, the tunnel stays because it proves both ends by their node keys. HTTPS would need every notary to
 trust the clients' certificate authority, which an operator may replace with a public one, and a second way to show who is calling.
-HTTPS was [later built in full](tunnel-or-https.md), with the same result.
+HTTPS was [later built in full](replaced/tunnel-or-https.md), with the same result.
 
 ## Tried, or considered, and not kept
 

@@ -84,7 +84,7 @@ Twelve of the reader's rules were broken in turn. Eleven failed a test at once. 
 | Timers | 15: back-off; hedge after 3 s, or 0.7 s; crawl of 120 s; tick; complaint; silence; time per byte; time to send a request; round of a crowd; trickle; audits' handicap; two gaps between queries for names; doubt of a notary | 8: back-off; patience; pacing of requests; delay and timeout of the acknowledgement; interval of reports; gap between queries for names; doubt of a notary |
 | Special cases | 19: who is hopeless; tries by piece; hedges near the end, when stuck, when small, of workers only, and without a permit; a moved holder; tiny pieces in passing, and held back; a gate for parts; places in the queue of parts; its trickle; four rules for crowds; small pieces from notaries; doubted notaries | 9: two notaries at most; a failed holder cancels nobody; unlisting as a failure; a transfer's age; hedges need no slot; a moved holder; having begun lasts for one batch; small pieces from notaries; doubted notaries |
 
-The timers that bound a caller's stay and its buffers ([buffers.md](buffers.md)) are unchanged, and are in neither column.
+The timers that bound a caller's stay and its buffers ([buffers.md](replaced/buffers.md)) are unchanged, and are in neither column.
 
 ## Known gaps
 
@@ -118,7 +118,7 @@ Times show little, and should be taken again on a quiet machine.
 
 - **No deadline on a transfer.** A 2 Mbit/s uplink shared by 200 gives each 1.25 kB/s, honestly. A transfer fails after
   10 s of silence, or below 128 bytes a second. The last few of an attempt are asked of a second holder after 3 s of
-  silence, ([0.7 s](tail.md) if little is owed) or if a worker sends under 20 kB/s. A sole holder that crawls for two minutes draws a complaint.
+  silence, ([0.7 s](replaced/tail.md) if little is owed) or if a worker sends under 20 kB/s. A sole holder that crawls for two minutes draws a complaint.
 - **Complaints wait seven beats.** The coordinator takes up to six to give a dead holder up by itself. Any sooner, each
   death would bring a complaint from every reducer.
 - **A piece is asked for by name**, and not by root. When a lie in 3 pieces is corrected, the other reducers find all

@@ -30,7 +30,7 @@ leader alone were rejected on paper: each failover would cost 25,000 handshakes,
 ## Measured
 `lab bench dispatch`, twice, on 8 cores of a machine whose load was above 100 on 32 cores: 7,283 and 7,556 tasks a
 second, at 206 and 238 µs of coordinator CPU a task. That misses 10,000; the run got under 3 of its 8 cores, and on a quiet
-machine [it is met](baseline.md). Ed25519 was 28% of the leader's samples and 46% of a follower's, and the gateway's own code 1 to 2%.
+machine [it is met](runs/baseline.md). Ed25519 was 28% of the leader's samples and 46% of a follower's, and the gateway's own code 1 to 2%.
 
 ## A wrong guess: closing a silent session
 At first, four missed beats closed the connection. With 2,000 real workers in two starved processes, the fleet fell to

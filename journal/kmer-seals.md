@@ -48,7 +48,7 @@ Histograms, degrees and Merkle hashes are computed again, and compared as bytes.
 
 **The first design is now the tests' reference.** For every table and shard that they judge, the tests run both the direct check and the rewriting, and fail if the two disagree.
 Random damage seldom makes a table that is only subtly wrong. So one property test writes random paths that differ from a run of `A` in a few bases, and therefore
-meet and overlap. A million of those, and over 100,000 damaged outputs, showed no disagreement. [The fuzzers](fuzzing.md) make the same comparison.
+meet and overlap. A million of those, and over 100,000 damaged outputs, showed no disagreement. [The fuzzers](runs/fuzzing.md) make the same comparison.
 Buckets of several slices are too large for either, and have attacks that were made by hand.
 
 ## Breaking each guard

@@ -6,7 +6,7 @@
   It is redone sooner only when the silence has lasted as long as the redoing would. One retry budget bounds extra requests to a tenth of the successes.
 - **Result.** With real processes, a napping worker costs 1.0 to 1.1 times the time. A PC that loses its power costs more than it did: about 5% of a simulated job, if all churn is of that kind.
 - **Status.** Current, in [`liveness`](../crates/core/liveness/src/lib.rs), [`step/presence`](../crates/core/scheduler/src/step/presence.rs) and [`policy/silence`](../crates/core/scheduler/src/policy/silence.rs).
-  It replaces [the earlier rule](silent-workers.md).
+  It replaces [the earlier rule](replaced/silent-workers.md).
 
 ## What made it simple
 Over QUIC, a killed worker and an overloaded one were both just silent, so every rule had to guess. [Over TCP](sessions.md), the system closes a killed process's connections.

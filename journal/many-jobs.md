@@ -1,6 +1,6 @@
 # One submitter with thousands of jobs
 
-- **Problem.** [An independent attack](attack.md#fair-sharing-and-the-shared-limiters) kept 4,000 tiny jobs running behind five slow seals, and that stopped everybody's jobs.
+- **Problem.** [An independent attack](runs/attack.md#fair-sharing-and-the-shared-limiters) kept 4,000 tiny jobs running behind five slow seals, and that stopped everybody's jobs.
 - **Decision.** Only a submitter's oldest 256 jobs are *active*. The rest are acknowledged as before, and wait in order. A submitter with more than four jobs has one share of the runners' slots for all of them.
 - **Result.** Beside 4,000 such jobs, a k-mer job had not finished after 45 s, and now takes 0.45 s.
 - **Status.** Current. The code is [`state/submitters`](../crates/core/scheduler/src/state/submitters.rs), and `place_queued` in [`step/attempts`](../crates/core/scheduler/src/step/attempts.rs).

@@ -6,7 +6,7 @@
 - **Result.** Two jobs each lost a notary with its disk, and gave the right root. The trusted nodes then used 0.47 of the CPU of the k-mer counter KMC, against
   a target of 0.25.
 - **Status.** Partly replaced. The encrypted tallies are current. [fetching.md](fetching.md) replaces the queue for parts, and notaries [no longer keep
-  witnesses](copies.md). Saved tallies proved [unsafe below an audited stage](attack.md#the-k-mer-formats-and-users-seals), and are not used there.
+  witnesses](copies.md). Saved tallies proved [unsafe below an audited stage](runs/attack.md#the-k-mer-formats-and-users-seals), and are not used there.
 
 ## Tallies at rest
 

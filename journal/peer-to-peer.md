@@ -1,10 +1,10 @@
 # Plain QUIC between workers, with an introducer
 
 - **Problem.** iroh's cost follows pairs and time, and not bytes. It punches holes on every connection, answers each probe with 1,200 bytes, and starts on a relay. A pair of workers
-  cost 17 to 58 kB, and a wide shuffle has millions of pairs ([terabytes](terabytes.md), [homes](homes.md)).
+  cost 17 to 58 kB, and a wide shuffle has millions of pairs ([terabytes](runs/terabytes.md), [homes](homes.md)).
 - **Decision.** Workers use quinn. They meet through a stateless *introducer* inside each notary, and learn their kind of NAT from it. Nothing is relayed.
 - **Result.** A pair that moves 30 kB costs 6.8 kB more, for both ends together and with all headers. A connection that waits costs about 10 bytes a second. One service is gone.
-- **Status.** Current. It replaces [the relay](nat.md). It has met only Linux's NATs, and no real router.
+- **Status.** Current. It replaces [the relay](replaced/nat.md). It has met only Linux's NATs, and no real router.
 
 ## The two candidates
 
@@ -40,7 +40,7 @@ This is 150 homes and not 400, for lack of time, with about as many bytes for ea
 | Packets that the machine held too long; over 2% means that it was the limit | 1.7%, 1.4%, 3.0% | 3.5%, 5.4%, 4.0% |
 
 quinn stays. Five of the six runs were stopped, so only one answer could be checked. With quinn the shuffle had moved by 80 s, and then the lines stood idle behind one mapper and two or three reducers.
-Neither commit times uplinks or fits shares to them. [The third round](third-round.md) has runs that do.
+Neither commit times uplinks or fits shares to them. [The third round](runs/third-round.md) has runs that do.
 
 ## Choices in the protocol
 

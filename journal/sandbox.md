@@ -38,16 +38,16 @@ to 1 MiB, functions to 128 KiB, and locals × blocks to 2²⁰, we wrote modules
 The cost grows faster than a function's blocks do, and calls and bulk operations make blocks too. Admission now
 bounds the number of functions, and the sum of blocks × (blocks + 8 × locals). This is a bound on the attacks we
 thought of. Compiling in a child process with limits of its own would be a bound on all of them.
-[A later attack](attack.md#getting-in-the-sandbox-and-the-client) did find more.
+[A later attack](runs/attack.md#getting-in-the-sandbox-and-the-client) did find more.
 
 **What it costs.** `examples/pipeline/overhead` counts the words of 256 MB with the same C kernel. Medians of 9 runs,
 in wall time on a busy machine: 1.104 s with `clang -O2 -march=native`, and 1.131 s in the sandbox, compilation
 included, which is 1.02 times. The outputs are equal. That is one kernel, ruled by branches and a hash table; a tight
 vector loop would pay more for its fuel. Jobs with no module never start wasmtime.
-Making modules [stoppable](attack.md) added a check to every loop. User CPU of the whole process, the least of 9 runs
+Making modules [stoppable](runs/attack.md) added a check to every loop. User CPU of the whole process, the least of 9 runs
 on a very busy machine, was then 0.98 s native, 1.18 s without the check and 1.26 s with it. The medians, 1.11, 1.69 and
 1.27 s, show the noise; one measurement in wall time, at a load of 200 to 300, gave 1.54 times native. On an idle
-machine it is now 0.821 s against 1.055, which is **1.29 times**, and 1.30 on the final code. On an older processor it is [1.68](baseline.md), over the aim of 1.5.
+machine it is now 0.821 s against 1.055, which is **1.29 times**, and 1.30 on the final code. On an older processor it is [1.68](runs/baseline.md), over the aim of 1.5.
 
 **Liars.** `examples/pipeline/liars` ran 100 jobs with a lie in each, on fresh grids where 3 of 15 volunteers
 collude. All 100 had the reference's root and convicted a liar: 287 false answers, 236 convictions, none of an honest

@@ -16,7 +16,7 @@ sizes first assumed (0.9 bytes a base across the shuffle, 0.22 in tables), one s
 since become smaller. Real figures are from `assay lab bench home` on 32 quiet cores, three seeds, sealed, with liars
 and churn.
 
-The model has since gained readers that give up on a slow holder; [full-size.md](full-size.md) has the later figures.
+The model has since gained readers that give up on a slow holder; [full-size.md](replaced/full-size.md) has the later figures.
 Both losing designs are in commit 2ee3c20, and were removed in the next.
 
 ## Regenerate lost output, or keep spare copies?
@@ -30,7 +30,7 @@ Both losing designs are in commit 2ee3c20, and were removed in the next.
 
 A mapper's output is two to three times its input. Copying it takes that much from a home uplink, the one that its
 2,000 readers are queueing for; regenerating it takes the smaller input down a home downlink, five times as fast.
-And the copy is made for every loss, needed or not. A spare that is *regenerated*, and only near the end, [does pay](tail.md).
+And the copy is made for every loss, needed or not. A spare that is *regenerated*, and only near the end, [does pay](replaced/tail.md).
 
 Do not believe the 45 hours. The simulator serves each link strictly in turn, so one copy blocks all readers behind it,
 where a real link is shared; it made `home` 5 to 19 times slower too, against 1.17 measured. It is right only in

@@ -68,7 +68,7 @@ since the real uploads were short of CPU. The overhead of 8% was measured long b
 | `saturated`, seeds 1 to 3 | 442, 445, 452 | 435, 431, 432 | -2, -3, -4% | 7, 6, 15 | 13, 25, 13 |
 
 The simulator is always on the fast side. The real `pilot` ran on cores that were three quarters busy, and on a scheduler
-a few commits older, so its 56 regenerations against 11 are not explained. [The terabyte](terabytes.md#the-simulator-against-it) is
+a few commits older, so its 56 regenerations against 11 are not explained. [The terabyte](runs/terabytes.md#the-simulator-against-it) is
 compared in its own entry.
 
 ## The upload, and what a run costs
@@ -110,7 +110,7 @@ Half of the old scheduler's special cases could be switched off without any test
 were put behind switches, in a scratch copy, and switched off one at a time. `tests/policies` has a story for each
 rule that the other tests did not guard. Of 79 switches, 78 now fail a test. The one that does not keeps a holder from being
 asked to copy its own output, which other rules seem always to prevent first. The switches covered `policy` and the
-accounts' records, and only some of the arithmetic in `step` and `state`. [Mutation testing](mutation-testing.md) later went further.
+accounts' records, and only some of the arithmetic in `step` and `state`. [Mutation testing](runs/mutation-testing.md) later went further.
 
 Writing those stories found more than the profiles had:
 

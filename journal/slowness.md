@@ -8,7 +8,7 @@
 - **Result.** A job on 40 honest workers now regenerates 13 outputs where it did 566, and a terabyte 166 where it did 6,109. The `pilot` benchmark takes about half
   the time, but misses its aims of 1.4 and 1.65 times the floor. At full size, simulated, 2 to 6% of the outputs are still made twice.
 - **Status.** Current, in [`policy/speculation`](../crates/core/scheduler/src/policy/speculation.rs). It replaces the timeouts of [scheduler.md](scheduler.md) and the
-  extra replicas of [tail.md](tail.md). [fetching.md](fetching.md) has the readers' and holders' side. This rule was later fooled twice more, so [a backstop](backstop.md) now bounds every wait.
+  extra replicas of [tail.md](replaced/tail.md). [fetching.md](fetching.md) has the readers' and holders' side. This rule was later fooled twice more, so [a backstop](backstop.md) now bounds every wait.
 
 ## Background
 A task's output stays on the worker that made it, which is its **holder**. The tasks that need it are its **readers**, and fetch it from the holder. In the k-mer job,
@@ -208,7 +208,7 @@ These are of the scheduler with the paused clock, on seeds 1, 2 and 3. Every run
 The full size differs from the earlier 2.00, 1.71 and 1.64 hours by less than its seeds differ from each other. We did not run it with and without the paused clock.
 At that size [the ETA](eta.md) is poor: from a third of the way on, it was off by up to 32%, 32% and 26% of the job's whole time.
 
-With [the rule for silent workers](silent-workers.md), at 23ef60e, the same seeds give 2.01, 1.69 and 1.63 hours at full size, with 17,366, 12,593 and 27,384 regenerated, and the input sent 1.17 to 1.18 times.
+With [the rule for silent workers](replaced/silent-workers.md), at 23ef60e, the same seeds give 2.01, 1.69 and 1.63 hours at full size, with 17,366, 12,593 and 27,384 regenerated, and the input sent 1.17 to 1.18 times.
 `pilot` is unchanged when calm, and takes 1.74, 1.57 and 1.62 times its floor with liars and churn. `miniature` takes 1.41 to 1.42. A full-size seed took 20 to 30 minutes to simulate, on a busy machine.
 
 ## What is left

@@ -32,7 +32,7 @@ We guessed not, and were wrong. An auditor that agrees is a second holder.
 |---|---|---|
 | `home`, real, seconds, three seeds on a quiet machine | 57.3, 52.1, 53.1 | 49.6, 52.1, 50.7 |
 | Its trusted MB | 527 to 544 | 724 to 728 |
-| The same after the [false complaints](shuffle-group.md) were cured, one run each | 48.6 | 45.7 |
+| The same after the [false complaints](replaced/shuffle-group.md) were cured, one run each | 48.6 | 45.7 |
 | A fifth of full size, **simulated**, median minutes of six | 92 | 89 |
 | Its TB from the notaries, scaled up | 3.7 | 6.1 |
 

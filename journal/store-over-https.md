@@ -9,7 +9,7 @@
 
 ## Why the earlier answer changed
 
-[We had kept the tunnel](tunnel-or-https.md) because a certificate cannot say which node is calling. Now that workers reach notaries over HTTPS too, the server
+[We had kept the tunnel](replaced/tunnel-or-https.md) because a certificate cannot say which node is calling. Now that workers reach notaries over HTTPS too, the server
 proves both ends by their node keys anyway. The tunnel had nothing left to offer.
 
 What is lost: a notary's port can no longer sit behind a proxy that ends TLS, since there is no QUIC to fall back on. A proxy that passes TCP through still works.

@@ -172,7 +172,7 @@ no time for the old build's storm leg. The new build is cdf5cc1.
 is twice as busy, probably because the same graph tasks are committed in less time. Between these two builds, one run [timed out](slowness.md#the-order-of-the-notaries-reads).
 
 ## The crawl under churn
-At 4d8dca2 the leg with liars and churn had 78 of its 2,000 reducers after 664 s. The first guess was [the wait for silent workers](silent-workers.md). **That was wrong:** with that rule gone, the crawl was worse.
+At 4d8dca2 the leg with liars and churn had 78 of its 2,000 reducers after 664 s. The first guess was [the wait for silent workers](replaced/silent-workers.md). **That was wrong:** with that rule gone, the crawl was worse.
 
 It needs a wide shuffle, and not a large fleet. At 1,500 workers with the usual widths nothing showed. These runs are on four cores of a busy machine, one each, with `--share-cores`. Only 4d8dca2 is a release build.
 

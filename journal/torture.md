@@ -101,7 +101,7 @@ The script now syncs the files, and that change was checked independently. The p
 so its restored disks may have been empty ones.
 
 It taught us two things. The runbook's backup did not sync either, and now does. And a coordinator whose database is
-damaged stayed down until an operator emptied it. It [now sets it aside](attack.md) and catches up.
+damaged stayed down until an operator emptied it. It [now sets it aside](runs/attack.md) and catches up.
 
 **The second run was not clean either.** Every job ended rightly, through nine power cuts and five partitions, and a
 submission without a majority was refused in 7.0 s. But **stays-up** failed on three machines. On each, the step that
@@ -118,7 +118,7 @@ that had failed it, started the slow transfer afresh every two minutes and never
 transfer, and complains of both after those two minutes, so the fault was the model's. No assertion or limit changed, and
 the seed is now a test. This is from reading: no test gives the real reader that pair. The model was kinder in one way. The
 real reader asked a second holder only when it had at most eight transfers, so with nine that crawled, each with an untried
-second holder, it neither asked nor complained. That is [since mended](attack.md).
+second holder, it neither asked nor complained. That is [since mended](runs/attack.md).
 
 ## On an earlier commit
 
@@ -317,7 +317,7 @@ the planted bugs were run again on 23ef60e. The runs on one machine shared it wi
 **All nine planted bugs were caught,** in development builds of 08be23d with seed 64236. The narrowest catch was `early-finalization`, with two violations. In the campaigns of liars, five pairs of kind and stage never got to lie on 23ef60e, and six on 08be23d.
 
 **The second checker** is a new script, written from the documents, and is not in the repository. Nine clients retry, race, cancel, delete, reuse keys and run into a quota, while nodes of every role are killed, paused,
-cut off, emptied and rolled back. It noticed each of 33 edits to a record. Its jobs have up to 45 Mbases, on lines of 10 and 2 Mbit/s, so that attempts grow old enough for the [rule for silent workers](silent-workers.md) to matter. In its three runs
+cut off, emptied and rolled back. It noticed each of 33 edits to a record. Its jobs have up to 45 Mbases, on lines of 10 and 2 Mbit/s, so that attempts grow old enough for the [rule for silent workers](replaced/silent-workers.md) to matter. In its three runs
 it stopped 119 workers in mid-task, for 5 to 50 s. Every one lost its session, and 53 were still running the same task four seconds after they woke. All 26 new submissions without a majority were refused, within 7.1 s.
 It allows a calm 420 s, since its largest jobs take minutes. Its first trial raised the [false alarm about SIGHUP](#what-was-found) again: three paused workers died when the shell that had started the run ended.
 

@@ -1,7 +1,7 @@
 # How a piece travels: HTTPS with the operator, QUIC between workers
 
 - **Problem.** One transport, iroh, carried everything, and notaries dialled workers. On 800 workers half of the bytes sent were not payload. Under overload a byte cost a
-  notary four times its usual CPU, and a worker behind a strict NAT could be read only through the relay ([terabytes](terabytes.md), [homes](homes.md)).
+  notary four times its usual CPU, and a worker behind a strict NAT could be read only through the relay ([terabytes](runs/terabytes.md), [homes](homes.md)).
 - **Decision.** A request for pieces has one format and three carriers. Workers read from notaries by HTTPS. A notary reads from a worker by *summoning* it through the
   leader, and the worker then calls. Only workers use QUIC, and a connection lives no longer than its requests.
 - **Result.** No job needs UDP, and no server dials a worker. About 700 lines of accounts for buffers became 90. The figures are in [homes](homes.md).
@@ -35,7 +35,7 @@ would fetch it from the one that is overloaded.
 
 - **Two-way connections.** A holder could send its own requests over a reader's connection, to save a dial of 33 kB. That let a holder open streams, and so send what nobody had
   asked for, which needed an estimate of unread bytes and a sweep twice a second. With a dial of 8 kB, only the dialler opens streams, and the whole question is gone.
-- **Reservations that followed a buffer into QUIC, credit, and disconnecting the heaviest** ([buffers](buffers.md)). They existed because iroh fixes a connection's send window at the
+- **Reservations that followed a buffer into QUIC, credit, and disconnecting the heaviest** ([buffers](replaced/buffers.md)). They existed because iroh fixes a connection's send window at the
   handshake. Now each connection has a small allowance of its own, and borrows from one pool when that has room. Readers who never read can empty the pool. Everybody else then gets
   36 kB in flight a connection, which is 3.6 Mbit/s at 80 ms, and a holder has many readers.
 - **The pool of 256 connections, kept for 25 s.** A connection now lingers for 4 to 8 s, and not at all while 64 are open.

@@ -35,7 +35,7 @@ Real volunteers would each pay a few seconds of that. One machine that plays the
 - **Both ends ask over one connection**, which can halve the dials of a dense shuffle. A caller's connection is adopted only
   after a good ticket, and used only if it leads to an address that the coordinator gives for that peer. Notaries share
   none: a worker that reads its parts slowly could fill the window in which the notary's requests travel.
-- **One probe of the path's MTU**, at 1,452 bytes, instead of a search. A narrower path stays at 1,200. Volunteers [later gave up even that](tail.md).
+- **One probe of the path's MTU**, at 1,452 bytes, instead of a search. A narrower path stays at 1,200. Volunteers [later gave up even that](replaced/tail.md).
 - **Turns of three or four packets** on a slow link instead of one. They shrink again when hundreds of readers wait.
 - **A connection remembers its last four good tickets.**
 - **mimalloc, without huge pages.** Allocation fell from about 6% of `home` to 3%. With huge pages, its default, zeroing them took 22%.

@@ -9,7 +9,7 @@
 
 In `lab bench local` the coordinators and notaries should together use a quarter of KMC's CPU. They used 0.44 to 0.50.
 [Cheaper seals](kmer-seals.md) and no longer auditing every mapper did part of the work. This page is about the rest.
-**The sum is 0.23 to 0.24 on one machine, and [0.32 on another](baseline.md), so we count the target as missed.**
+**The sum is 0.23 to 0.24 on one machine, and [0.32 on another](runs/baseline.md), so we count the target as missed.**
 
 ## Where it went
 

@@ -53,7 +53,7 @@ of a notary for every one-byte part. Not bounded: a tiny part still has a tally 
 
 ## A seal's fuel is bounded for the job
 
-[An attack](attack.md) showed that the bound above held for one finding only. Each piece earned 5 million units even if it was empty, so a shuffle of 2,000 by 2,000 bought
+[An attack](runs/attack.md) showed that the bound above held for one finding only. Each piece earned 5 million units even if it was empty, so a shuffle of 2,000 by 2,000 bought
 2.2 core-hours with one byte of input. Nor did cancelling the job stop a seal that had begun.
 
 | Option | Why not |

@@ -5,7 +5,7 @@
 //!
 //! This crate does not depend on a fuzzer. `fuzz/run` links it to libFuzzer, and the ordinary tests run every target on
 //! its seeds, so that none can fall behind the code. Seeds are made by the product's own writers, and are never stored.
-//! `journal/fuzzing.md` says what is covered, and what was found.
+//! `journal/runs/fuzzing.md` says what is covered, and what was found.
 
 #![warn(missing_docs)]
 

@@ -5,11 +5,11 @@
 - **Result.** With liars and churn a job took 1.30 times as long as with no checks, where running every task twice took 2.33 times. The whole grid used 0.81 of
   the CPU of the k-mer counter KMC, down from 1.40. The trusted nodes' CPU (0.32 of KMC's, against 0.25) and the sandbox's time (1.68 times native code's,
   against 1.5) missed their targets.
-- **Status.** Historical: "final" here means commit b384953. These jobs last under a minute, which hid a fault that [longer jobs](long-jobs.md) showed.
-  [second-round.md](second-round.md), [slowness.md](slowness.md#figures), [kernel-cpu.md](kernel-cpu.md) and [sandbox.md](sandbox.md) have later figures.
+- **Status.** Historical: "final" here means commit b384953. These jobs last under a minute, which hid a fault that [longer jobs](../long-jobs.md) showed.
+  [second-round.md](second-round.md), [slowness.md](../slowness.md#figures), [kernel-cpu.md](../kernel-cpu.md) and [sandbox.md](../sandbox.md) have later figures.
 
 `T` is a job's time with no checks, liars or churn. A job's *floor* is the time that its bytes need on the grid's links, with no overhead. A *leg* is one of the
-runs that a benchmark compares. [measuring.md](../docs/measuring.md) describes the benchmarks.
+runs that a benchmark compares. [measuring.md](../../docs/measuring.md) describes the benchmarks.
 
 The baseline is 6bafacd, tagged `baseline`. The final version is b384953. Both ran in turn, as release builds, on a
 32-core AMD EPYC virtual machine that ran nothing else, on seeds 71, 72 and 73. Nothing here is simulated, no run was
@@ -27,7 +27,7 @@ done
 scripts/plot home.jsonl >docs/price.svg
 ```
 
-Those are all the profiles that the baseline has. Its `home` was run without `--kill-leader`. That profile and its script have [since been retired](homes.md).
+Those are all the profiles that the baseline has. Its `home` was run without `--kill-leader`. That profile and its script have [since been retired](../homes.md).
 
 ## Against the targets
 
@@ -52,12 +52,12 @@ Median, and worst in brackets.
 
 **`home` is slower than at the baseline: 44 s sealed, against 39.** The two are not run on the same links. The baseline's
 limits counted only payload, and the final version's count every byte on the wire, which in this job is [nearly twice as
-much](tail.md). We did not run the baseline under the honest limits, so we cannot say that they are the whole cause. But nearly the same
+much](../replaced/tail.md). We did not run the baseline under the honest limits, so we cannot say that they are the whole cause. But nearly the same
 scheduler took 40 and 42 s just before the limits changed, and 50 to 57 s just after.
 
 **`local` takes 44% less CPU, and its trusted nodes half as much.** This machine has no AVX-512. On one that has, two runs of 21b2744 gave a trusted
 share of 0.23 and 0.24. We go by the slower machine, where the comparison was made.
-[What is left](trusted-cpu.md) is about two fifths tallies and form checks, and the rest small items.
+[What is left](../trusted-cpu.md) is about two fifths tallies and form checks, and the rest small items.
 
 **Noise.** The machine's cores waited for their host for 14 and 27 s in all during seed 71's two rounds, and for 330 to 650 s during each of the
 others. The most was in the final version's seed 72, which has the worst `local` figures.
@@ -103,12 +103,12 @@ Each leg: seconds (total CPU seconds; outputs regenerated, spares included). Eve
 | final | 72 | 33.3 (519; 0) | 43.4 (670; 238) | 80.3 (1,087; 470) | 43.7 (668; 452) |
 | final | 73 | 34.2 (534; 0) | 46.6 (738; 244) | 79.7 (1,038; 441) | 44.0 (601; 406) |
 
-![The final version's runs of home](../docs/price.svg)
+![The final version's runs of home](../../docs/price.svg)
 
 `dispatch` gave 24,095, 27,976 and 23,421 tasks a second at the baseline, and 23,267, 20,400 and 17,161 now. That looked like a regression, so we
 ran four more of each, in turn, when the host was calm: 25,265, 24,737, 25,077 and 25,769 against 23,175, 24,804, 24,669 and 24,455. It is one, of about 2%.
 
-`examples/pipeline/overhead` ran beside those. The [sandbox](sandbox.md) took 1.55, 1.63, 1.53 and 1.49 times as long as native code at the baseline, and
+`examples/pipeline/overhead` ran beside those. The [sandbox](../sandbox.md) took 1.55, 1.63, 1.53 and 1.49 times as long as native code at the baseline, and
 1.66, 1.80, 1.64 and 1.70 now. **Both miss the aim of 1.5 on this machine.** On the one with AVX-512, the final version takes 1.30.
 
 The swarm of 2,000 took 9 to 12 s a leg, but for one storm of 22 s, with failovers of 2.8 to 3.1 s. The baseline's tasks were still advancing when
@@ -116,8 +116,8 @@ its time ran out, so it is slower, and perhaps no worse than that.
 
 ## What the baseline has no command for
 
-One run each, of the final version, on another machine that was busy. [The full swarm](swarm.md), [separate machines](separate-machines.md) and
-[the simulated full size](full-size.md) have entries of their own.
+One run each, of the final version, on another machine that was busy. [The full swarm](../swarm.md), [separate machines](separate-machines.md) and
+[the simulated full size](../replaced/full-size.md) have entries of their own.
 
 | Profile | |
 |---|---|
@@ -132,4 +132,4 @@ One run each, of the final version, on another machine that was busy. [The full 
 | dec13db | payload, and 7 kB a connection | 1.39 (1.47) | | 1.04 to 1.15 | 0.44 to 0.50 | 23,900 |
 | 21b2744 | the wire | 1.47 (1.59) | 50 | 0.81 (0.85) | 0.32 (0.33) | 25,300 |
 
-[The tail](tail.md) is what changed after that.
+[The tail](../replaced/tail.md) is what changed after that.

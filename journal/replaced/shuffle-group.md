@@ -4,18 +4,18 @@
 - **Decision.** Give a task to a worker that is already in the job's shuffle, if it would finish before a newcomer had connected to all the others.
 - **Result.** The benchmark of 25,000 workers opened about 300,000 connections instead of four million. The price is that a lost worker takes more tasks with
   it.
-- **Status.** [Replaced](shares.md) by a limit on the workers of each stage, in [`policy/shuffle`](../crates/core/scheduler/src/policy/shuffle.rs). The sections on the `home` benchmark are history: the way in which
-  holders share an uplink has been [replaced](fetching.md). Finishing early reducers first failed here, but is [now part of the design](slowness.md).
+- **Status.** [Replaced](../shares.md) by a limit on the workers of each stage, in [`policy/shuffle`](../../crates/core/scheduler/src/policy/shuffle.rs). The sections on the `home` benchmark are history: the way in which
+  holders share an uplink has been [replaced](../fetching.md). Finishing early reducers first failed here, but is [now part of the design](../slowness.md).
 
 To *dial* is to open a connection. `T` is a job's time with no checks, liars or churn, and the *price of trust* is its time with all three, over `T`.
-`home` is a benchmark of 1 Gbase on 200 workers with uplinks of 2 Mbit/s, a fifth of whom are replaced during the job. [measuring.md](../docs/measuring.md) describes it.
+`home` is a benchmark of 1 Gbase on 200 workers with uplinks of 2 Mbit/s, a fifth of whom are replaced during the job. [measuring.md](../../docs/measuring.md) describes it.
 
 ## The problem
 A dial costs each end 10 kB of uplink and 1.5 ms of CPU, and a shuffle connects every worker to every other. Whether that matters depends on the size of a piece:
 
 - At full size a dial is a hundredth of a piece.
 - In `home` the dials weigh over half as much as the data.
-- In [the swarm](swarm.md), with 25,000 workers and small reads, a piece is a hundred bytes. Four million dials came to 12,000 CPU-seconds.
+- In [the swarm](../swarm.md), with 25,000 workers and small reads, a piece is a hundred bytes. Four million dials came to 12,000 CPU-seconds.
 
 The scheduler made this as bad as it could be. It gave each task to the idlest worker, which is always one that has yet to dial anybody.
 

@@ -5,11 +5,11 @@
 - **Decision.** Near the end of a shuffle, make a second replica of any mapper's output that is down to one holder. Also ask a second holder sooner for small
   pieces, and have holders serve notaries first.
 - **Result.** The median time fell from 48.5 to 44.6 s, for 12% more bytes at the notaries. Only the replicas gained clearly more than the noise.
-- **Status.** Replaced. [slowness.md](slowness.md) removed the replicas. [fetching.md](fetching.md) replaced the timers, and the way in which a holder shares its
+- **Status.** Replaced. [slowness.md](../slowness.md) removed the replicas. [fetching.md](../fetching.md) replaced the timers, and the way in which a holder shares its
   uplink. Holders still serve notaries first.
 
 `home` is a benchmark of 1 Gbase on 200 workers with uplinks of 2 Mbit/s. Its *sealed* run has all checks, liars and churn. Its *unchecked* run has none, and that time is `T`.
-The *price of trust* is the first time over the second. To *dial* is to open a connection. [measuring.md](../docs/measuring.md) has more.
+The *price of trust* is the first time over the second. To *dial* is to open a connection. [measuring.md](../../docs/measuring.md) has more.
 
 ## The problem
 The sealed run took 48 to 50 s against 33 unchecked, so its worst price was over the aim of 1.5. We had [put that down to dials](shuffle-group.md).
@@ -32,7 +32,7 @@ than half idle. The log of attempts showed reducers finishing in bursts, each ju
 
 ## Options
 Each was run four times on an idle 32-core machine, alternately, on seeds 91 to 94. A fifth of the workers were replaced every 32 s. Each row adds to the one above.
-*Trusted bytes* measure the notaries' traffic, as in [the first baseline](baseline.md).
+*Trusted bytes* measure the notaries' traffic, as in [the first baseline](../runs/baseline.md).
 
 | Sealed `home` | Seconds | Median | Trusted bytes |
 |---|---|---|---|
@@ -49,7 +49,7 @@ and only while no output was really lost. It costs 12% more trusted bytes, and e
 At full size, **simulated**, two seeds went from 1.66 and 1.67 hours to 1.53 and 1.65, and the share of work redone from 15% to 22 and 25%.
 
 Serving notaries first had a risk: one large table could leave a holder's other readers without a byte until they timed out. So after the runs above, we limited notaries to half of a worker's uplink.
-[The code of that time](baseline.md) took 43 to 47 s, at a price of 1.30. Half an uplink still doubled the others' waits, so notaries also lost their priority whenever serving every reader once took over 3 s.
+[The code of that time](../runs/baseline.md) took 43 to 47 s, at a price of 1.30. Half an uplink still doubled the others' waits, so notaries also lost their priority whenever serving every reader once took over 3 s.
 
 ## A side effect in the rate limiter
 At that time a holder served its readers in *rounds*, with one short *turn* for each. Its rate limiter also had to charge for the bytes of dials, which it learned of only afterwards. So each turn could be delayed

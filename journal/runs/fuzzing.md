@@ -8,7 +8,7 @@
   Of six planted bugs they found five, one of them only after its target was improved.
 - **Status.** Current. These runs were short, so they show that there are no shallow bugs, and no more.
 
-To repeat it: `fuzz/run 600` gives every target ten minutes. The targets are in [`crates/testing/fuzz`](../crates/testing/fuzz/src/lib.rs).
+To repeat it: `fuzz/run 600` gives every target ten minutes. The targets are in [`crates/testing/fuzz`](../../crates/testing/fuzz/src/lib.rs).
 
 ## The targets
 
@@ -45,7 +45,7 @@ The small formats had stopped gaining edges. `session`, `ledger`, `wasm-module` 
 
 **Not covered.** HTTP, TLS and QUIC themselves, and zstd's C code, which runs without coverage counters or a memory sanitizer. The code that *serves* a peer's request,
 since that needs a live connection. The operator's JSON routes and the worker's local page. Raft's and the store's messages between trusted nodes, which have property
-tests. Inputs over 8 KiB, and so buckets of several slices, which have [tests made by hand](kmer-seals.md).
+tests. Inputs over 8 KiB, and so buckets of several slices, which have [tests made by hand](../kmer-seals.md).
 
 ## What they found
 

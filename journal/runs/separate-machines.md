@@ -5,8 +5,8 @@
   loss when the round trip shows no queue.
 - **Result.** Four times the workers finished a job 2.1 times as fast, and twice the notaries served twice the bytes. With liars and churn, jobs took 1.24 to
   1.62 times as long as with no checks.
-- **Status.** The congestion control is current. The figures date from before [the present scheduler](slowness.md), and [terabyte.md](terabytes.md) has later
-  ones. Workers now [ask the notaries that store a part](copies.md).
+- **Status.** The congestion control is current. The figures date from before [the present scheduler](../slowness.md), and [terabyte.md](terabytes.md) has later
+  ones. Workers now [ask the notaries that store a part](../copies.md).
 
 Four times the workers finish the same job 2.1 times as fast, and 20 Gbases take about 130 s on 100 of them. Links are the limit:
 the workers' uplinks in a small fleet, and the notaries' as well in a large one. All the jobs on this page gave the root of
@@ -103,7 +103,7 @@ input. No run on one machine could have shown it. Pairs of runs, each pair from 
 | Cubic, deaf to stray losses, 25, unchecked | 81.6 | 73.2 | The last mapper committed at 34 s, against 54. No more bytes were sent. |
 
 BBR (commit 7703d57) gained most, but dozens of its connections flood one uplink: in two runs, workers lost their sessions. That is
-no way to treat a volunteer's line. So we kept Cubic, which now [ignores a loss](../crates/infra/p2p/src/congestion.rs) if it is rare
+no way to treat a volunteer's line. So we kept Cubic, which now [ignores a loss](../../crates/infra/p2p/src/congestion.rs) if it is rare
 and the round trip shows no queue. How that shares a line with other traffic was not measured.
 
 **Eighty mappers do not divide among 25 workers.** The five with a fourth sent 121 MB, against a mean of 97, and every reducer
@@ -115,12 +115,12 @@ job went from 73.2 to 59.9 s, though other changes came between those two builds
 We expected 25 workers to wait only for their uplinks, and the notaries' links to take over between 65 and 130 workers. The second
 held. The first held only once the congestion control was mended.
 
-No worker was behind NAT, all had the same line, and no trusted node failed in these runs. [torture.md](torture.md) has the faults.
+No worker was behind NAT, all had the same line, and no trusted node failed in these runs. [torture.md](../torture.md) has the faults.
 
 ## On the final code
 
 Commit b384953, with the same set-up on other machines. Every run is shown. The controls are five runs of a build from before
-[the budget for buffers](buffers.md) and [the work on the tail](tail.md), on these same machines.
+[the budget for buffers](../replaced/buffers.md) and [the work on the tail](../replaced/tail.md), on these same machines.
 
 | Workers | Gbases | Unchecked, s | Sealed, s | Price of trust | Controls, s |
 |---|---|---|---|---|---|

@@ -4,13 +4,13 @@
 - **Decision.** Run the real ledger and scheduler in virtual time, against a model of the workers and their links.
 - **Result.** Simulated, the job took 1.56 to 1.67 hours without its upload, or 1.06 to 1.12 times as long as with no checks. That ratio flatters the design,
   since the unchecked job was itself slow.
-- **Status.** Replaced. [The scheduler](slowness.md) and [the model of the network](simulated-network.md) have both been rewritten, and
-  [slowness.md](slowness.md#figures) has later figures.
+- **Status.** Replaced. [The scheduler](../slowness.md) and [the model of the network](../simulated-network.md) have both been rewritten, and
+  [slowness.md](../slowness.md#figures) has later figures.
 
 `T` is a job's time with no checks, liars or churn. A job's *floor* is the time that its bytes need on the grid's links, with no overhead. A *leg* is one of the
 runs that a benchmark compares.
 
-This records an earlier scheduler and a kinder model of the network, without the upload. [slowness.md](slowness.md#figures) has the present figures.
+This records an earlier scheduler and a kinder model of the network, without the upload. [slowness.md](../slowness.md#figures) has the present figures.
 
 **Every figure here is simulated,** except real time and the ledger's stall. The ledger and the scheduler are the real
 ones; runners, links and bytes are a model.
@@ -35,7 +35,7 @@ ones; runners, links and bytes are a model.
 | Real seconds, on a very busy machine | 150 | 181 | 159 | 168 | 304 | 594 |
 
 No run put a tainted piece under its root. Only the liars that were given a task in their stage could lie, and each tells
-the lie that [spot checks](spot-checks.md) suit least. "In turn" wakes the next liar when the last is convicted or idle. The job
+the lie that [spot checks](../spot-checks.md) suit least. "In turn" wakes the next liar when the last is convicted or idle. The job
 ends long before all 500 have had their turn, so it is one strategy, and not a proven worst.
 
 **Do not take comfort from the price.** `T` waits for the slowest of 2,000 uplinks, and is over twice its floor, while a
@@ -48,7 +48,7 @@ and shards to reach the notaries, with the rounds that churn adds at the end.
 
 ## How far to trust the model
 `assay lab bench home-simulated` gives `T` of 30.0 to 30.5 s and a sealed run of 39.1 to 40.6 s: a price of 1.31 to 1.34.
-[Real processes](baseline.md) take 33 to 34 s and 43 to 47 s: 1.30 to 1.36. So the model is **about 10% too fast** in both legs, and has the
+[Real processes](../runs/baseline.md) take 33 to 34 s and 43 to 47 s: 1.30 to 1.36. So the model is **about 10% too fast** in both legs, and has the
 price about right. The model charges for dials and headers, but has no upload, no requests
 and no loss, and shares a link in turns of 4 MB. Its bytes for each base are those of 1 Gbase; buckets at 20 TB are far
 fuller, and their size and speed were not measured.

@@ -1,10 +1,10 @@
 # Terabytes on separate machines
 
 - **Problem.** The first run of a terabyte was right, but took 2,997 s, made 6,109 outputs again and filled the volunteers' disks. Nothing smaller had shown that.
-- **Decision.** Run the same grid again after [the rule for slowness](slowness.md), [parallel intake](intake.md) and [two copies](copies.md), with [a harness that is kept](many-hosts.md).
+- **Decision.** Run the same grid again after [the rule for slowness](../slowness.md), [parallel intake](../intake.md) and [two copies](../copies.md), with [a harness that is kept](../many-hosts.md).
 - **Result.** 1,296 s with 166 outputs made again, and on uneven lines 1,184 s with 49. The volunteers' uplinks are full from the end of the upload to the last 40 s.
   **Three terabytes have not finished.** Three large runs with 400 workers overloaded their machines, and the grid made the overload worse by discarding the work of workers that fell silent.
-  With [that mended](silent-workers.md), 400 workers have finished a job of 50 GB, rightly and through a killed leader and a lost notary disk, but at 6.9 times its floor.
+  With [that mended](../replaced/silent-workers.md), 400 workers have finished a job of 50 GB, rightly and through a killed leader and a lost notary disk, but at 6.9 times its floor.
   What limits a wide shuffle now is [the cost of each pair of workers](#the-cost-of-each-pair).
 - **Status.** Current. Every figure is from one run. All traffic went through tunnels that use the machines' own cores, so packets cost several times what they would on a real network.
 
@@ -12,7 +12,7 @@
 
 480 Gbases of `natural` reads, which would be a terabyte as FASTQ, are streamed through eight pipes. There are 160 workers with 100/20 Mbit/s and 5.5 GB of disk, four to a machine,
 80 ms from each other and 50 ms from 32 notaries of two cores each. Four workers are set to lie, and 5% are replaced every 1,400 s.
-[measuring.md](../docs/measuring.md) has the commands.
+[measuring.md](../../docs/measuring.md) has the commands.
 
 | | 658607a | e516188 | aa80d72, other reads, uneven lines |
 |---|---|---|---|
@@ -92,7 +92,7 @@ by the bytes copied, about a third of its requests still went to notaries withou
 ## The relay, and notaries' heartbeats
 Two more rehearsals followed, with two cores for each notary, 0.3% loss and a fifth of the workers behind the relay.
 
-**The first** had 160 workers on 16 machines and four notaries, whose sessions with the coordinators now had [a socket of their own](../crates/nodes/notary/src/node.rs).
+**The first** had 160 workers on 16 machines and four notaries, whose sessions with the coordinators now had [a socket of their own](../../crates/nodes/notary/src/node.rs).
 No notary lost its session, although each served 40 workers. But the workers' machines and the relay's were full, the job crawled, and we stopped it.
 
 Reading iroh's code showed one reason. It keeps a path through the relay open beside every direct one, and pings it from both ends every five seconds. So the relay's load grows with the number of
@@ -135,8 +135,8 @@ The start of each was healthy: in the first, notaries sent 2.6 GB/s with 27 of t
 4. Each loss counts as a failure of the task, and after five a notary runs it. Now the notaries are full as well, and serve at a fraction of their earlier rate.
 
 After the first run we blamed step 3's placement. A retry counted as a repair, which may be pressed on a full worker, and some one-core workers had seven mappers.
-[That is mended](../crates/core/scheduler/src/policy/needs.rs), and in the second run the attempts fell instead of doubling. **But it was the wrong guess at the cause:** the run collapsed all the same.
-Step 2 is what turns overload into waste. It was a fixed timeout that overrode [the rule for slowness](slowness.md), and has since [been replaced](silent-workers.md).
+[That is mended](../../crates/core/scheduler/src/policy/needs.rs), and in the second run the attempts fell instead of doubling. **But it was the wrong guess at the cause:** the run collapsed all the same.
+Step 2 is what turns overload into waste. It was a fixed timeout that overrode [the rule for slowness](../slowness.md), and has since [been replaced](../replaced/silent-workers.md).
 
 A volunteer's PC has several times this much CPU and pays far less for a packet, so these machines are harsher than a real fleet. But a congested line at the operator's end would silence many workers in the same way.
 
@@ -160,7 +160,7 @@ Each column is one run, and each gave the root of `assay reference`. Disk was sa
 The input is 1.3 GB, and the scheduler allows six times that until a mapper has finished. But a super-k-mer takes 16 bytes while it is sorted, against about 3 in the input, so the sorted runs came to about 6 GB.
 The sorter then merged the first 32 runs into one, and held both copies until it had finished.
 
-Now [a mapper whose runs would pass four times its kernel's memory scans its input in passes](../crates/programs/tidewater/src/stage/count.rs), each for one range of buckets. This one takes four, and no longer merges twice.
+Now [a mapper whose runs would pass four times its kernel's memory scans its input in passes](../../crates/programs/tidewater/src/stage/count.rs), each for one range of buckets. This one takes four, and no longer merges twice.
 No byte of its output changes. With the default memory, a mapper of under about 1.4 Gbases still makes one pass. The price is about 30% more CPU, on a task whose output takes far longer to send than to make.
 
 These reads repeat so much that the output is only 0.44 GB. In a job of 20 TB it would be about 2.5 GB, and an output is on disk twice while its pieces are put in order. By arithmetic the peak would then be 6.3 GB.

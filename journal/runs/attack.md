@@ -7,10 +7,10 @@
 - **Result.** No way was found to finalize a wrong k-mer result, to have an honest worker convicted, to lose an acknowledged job, to get in without credentials,
   or to leave the sandbox. One was found to [a wrong result of a user's pipeline](#the-k-mer-formats-and-users-seals), and is closed. **What broke again and again was
   progress:** one worker could fail a job, or hold it up for ever, and never be convicted.
-- **Status.** Current. The many separate mends for slowness have since been replaced by [one rule](slowness.md) and [a new fetcher](fetching.md), and are marked † below.
-  [slowness.md](slowness.md#an-independent-attack) has seven later attacks on that rule. [The threat model](../docs/threat-model.md#what-is-not-guaranteed) is the full list of what is not promised.
+- **Status.** Current. The many separate mends for slowness have since been replaced by [one rule](../slowness.md) and [a new fetcher](../fetching.md), and are marked † below.
+  [slowness.md](../slowness.md#an-independent-attack) has seven later attacks on that rule. [The threat model](../../docs/threat-model.md#what-is-not-guaranteed) is the full list of what is not promised.
 
-Besides [the glossary](../docs/glossary.md)'s words, this page uses these. A *staller* takes a task and never answers. A *withholder* commits an output and does not serve it, and a *dripper*
+Besides [the glossary](../../docs/glossary.md)'s words, this page uses these. A *staller* takes a task and never answers. A *withholder* commits an output and does not serve it, and a *dripper*
 serves it as slowly as it can. An *inventory* is a worker's report of what it holds and runs. A *ticket* lets an attempt fetch its inputs. To *restore* an output is to regenerate it.
 In the old design a reader *complained* of a slow holder, which was then *shunned*: not listed to readers for a while.
 
@@ -20,24 +20,24 @@ None of these can change a k-mer result. A cost was not staged unless its row sa
 
 | Attack | Cost | Why it stands |
 |---|---|---|
-| Stall a stage that is one long task for each core. | Simulated, two accounts in a hundred [make the job take 1.85 times as long](slowness.md#stallers-in-a-job-that-is-bound-by-cpu), against an aim of 1.5 times. With two tasks for each core they stay just within the aim. | A stall shows only when the honest tasks have finished. Only running every task twice would avoid that. |
+| Stall a stage that is one long task for each core. | Simulated, two accounts in a hundred [make the job take 1.85 times as long](../slowness.md#stallers-in-a-job-that-is-bound-by-cpu), against an aim of 1.5 times. With two tasks for each core they stay just within the aim. | A stall shows only when the honest tasks have finished. Only running every task twice would avoid that. |
 | Stall the same task from several accounts in turn. | About three times the task's time for each. Five accounts can put any task that they are given on the notaries. | Slowness cannot be proven, so it earns only probation. |
 | Stall as an auditor whose inputs come from workers. | A notary runs the task. By arithmetic, 2% of accounts can put 11% of tasks there at six auditors a task. | A new draw would let the inputs' holder choose the auditor. |
 | Earn many workers by honest work, and then turn them all at once. | They stall as much work as they attract. | They look just like a room full of PCs. |
 | Collude with more than a sixteenth of a stage's readers. | Honest holders look slow, and their outputs are regenerated. | A holder is measured only by its readers' reports. |
 | As an auditor, learn the root by reading that output for another task. | The audit can agree without computing. | The stated risk counts such an auditor as hostile. |
-| Flood a coordinator from many keys or addresses. | Each key has its own allowance of messages, at each coordinator. 128 addresses can keep newcomers out. | Floods are bounded, and not repelled. Handshakes were not [shared by address](connection-limiter.md) until after the first review. |
+| Flood a coordinator from many keys or addresses. | Each key has its own allowance of messages, at each coordinator. 128 addresses can keep newcomers out. | Floods are bounded, and not repelled. Handshakes were not [shared by address](../connection-limiter.md) until after the first review. |
 | Flood the relay as a member, or at its UDP port. | We set no limit on either. | Either limit means [rewriting part of the library](#hogs). |
-| Announce long piece tables to a notary, and send nothing. | A job with over 3,000 reducers can be held up. | Room is [taken when a frame is announced](buffers.md#what-is-left). The planner stops at 2,000 reducers. |
-| Submit a module that is expensive to compile. | An estimated 20 s, on the cores that its own tasks were given. | Admission bounds only [the attacks that we thought of](sandbox.md). |
-| Submit seals that run for as long as their bytes pay for. | Other jobs' checks [take about twice as long](fair-cpu.md). With three tokens, other WebAssembly jobs can be made to wait. | Each submitter gets an equal share of the notaries' cores. Before users' seals could be paused, other jobs' seals [waited for them](user-seals.md#a-seals-fuel-is-bounded-for-the-job). |
-| Take over a coordinator for a while, and stay in after the host is replaced and the secrets are rotated. | The thief's invitations still work ([tokens no longer do](rotation.md#tokens)), and workers that it has sent elsewhere [stay there](#updates-membership-and-silent-workers). | The ledger cannot tell who issued an invitation, and a worker must believe a coordinator about the others. The guide now says to revoke them all. |
+| Announce long piece tables to a notary, and send nothing. | A job with over 3,000 reducers can be held up. | Room is [taken when a frame is announced](../replaced/buffers.md#what-is-left). The planner stops at 2,000 reducers. |
+| Submit a module that is expensive to compile. | An estimated 20 s, on the cores that its own tasks were given. | Admission bounds only [the attacks that we thought of](../sandbox.md). |
+| Submit seals that run for as long as their bytes pay for. | Other jobs' checks [take about twice as long](../fair-cpu.md). With three tokens, other WebAssembly jobs can be made to wait. | Each submitter gets an equal share of the notaries' cores. Before users' seals could be paused, other jobs' seals [waited for them](../user-seals.md#a-seals-fuel-is-bounded-for-the-job). |
+| Take over a coordinator for a while, and stay in after the host is replaced and the secrets are rotated. | The thief's invitations still work ([tokens no longer do](../rotation.md#tokens)), and workers that it has sent elsewhere [stay there](#updates-membership-and-silent-workers). | The ledger cannot tell who issued an invitation, and a worker must believe a coordinator about the others. The guide now says to revoke them all. |
 | No attacker: give a notary the wrong tally secret. | It cannot pass a lie or convict anybody, since its tallies have other names. But it cannot seal shards of tables that the others sealed, nor they of its. | It refuses to start only if the fingerprint beside the secret in its configuration differs. |
 
 ## Closed
 
 Each mend has a test that failed before it, or with it taken out, unless the row says otherwise. **† marks a mend that has since been replaced** by
-[the rule for slowness](slowness.md) or [the new fetcher](fetching.md). Its row records what was done at the time, and names the test that covers the attack today.
+[the rule for slowness](../slowness.md) or [the new fetcher](../fetching.md). Its row records what was done at the time, and names the test that covers the attack today.
 
 ### Stalling or failing a job
 
@@ -53,21 +53,21 @@ These were staged in the simulator or against the ledger alone, and not on real 
 | Answer a restoration, which calls off all others, and hang up before the answer is logged. | No failure was counted, and it was first in line for the retry. **One worker held a job for ever.** | A worker that goes has failed at all its open attempts, answered or not. | `hanging_up_with_an_answer_on_its_way_into_the_log_is_a_failure` |
 | Have mappers caught in turn while a notary judges a reducer. | By reading: its findings go stale, and 29 of them fail the job. | A finding that was overtaken by a replaced output is not a failure. | None was written. |
 | Sign the true root, and attach another piece table. | A dispute, so a notary's run, and no conviction, since the root was true. | Only the root's own table is evidence. Any other makes the answer stale. | `the_true_root_with_another_table_does_not_buy_a_notarys_run` |
-| Bring 1,000 idle identities of one account. | They got 17 of 20 mappers, among 20 accounts. | An account's second worker comes after every other's first, so they get 1. Once all accounts were busy, free identities still attracted more work, until [an account's workers were limited](slowness.md#an-independent-attack). | `a_thousand_idle_identities_attract_one_accounts_share_of_the_mappers`, `many_keys_that_stall_long` |
+| Bring 1,000 idle identities of one account. | They got 17 of 20 mappers, among 20 accounts. | An account's second worker comes after every other's first, so they get 1. Once all accounts were busy, free identities still attracted more work, until [an account's workers were limited](../slowness.md#an-independent-attack). | `a_thousand_idle_identities_attract_one_accounts_share_of_the_mappers`, `many_keys_that_stall_long` |
 | Merely stall a reducer. An attempt's clock started afresh whenever an input was out of reach, and among thousands of mappers one is always being restored. | At a fifth of full size, with 2% stalling: 1,089, 1,212 and 178 minutes. Our large simulated fleets had had liars, but no stallers. | † Once most of its stage was done, a reducer went by its age: 183, 190 and 162 minutes, against 70 to 75 with liars instead. | `churn_among_the_mappers_does_not_hide_a_stalling_reducer` |
 | The same, before three quarters of the stage are done. | Each lost input started the wait afresh: five losses for each mapper. | † Four waits in all, from when every producer first had an output. | `lost_inputs_do_not_hide_a_staller_that_has_no_peers_to_be_compared_with` |
 | As an auditor, complain of one's holders once a minute. | One account held a full audit **for ever**. Two friends did as much for any staller. | † An attempt could have 8 holders shunned. | `an_auditor_cannot_stop_its_own_clock_by_complaining`, `friends_cannot_stop_a_stallers_clock_by_complaining` |
 | Complain of honest holders from two accounts. | By reading: 16 restorations a minute. | This stayed open until the rule for slowness, which does not believe so few readers. | `two_readers_cannot_have_honest_outputs_copied_by_saying_that_they_lack_them` |
 | Stall four restorations whose holders have been forgiven. | They used up the stage's allowance of rivals, so a fifth staller was never late. | † Such a restoration ended when it was late. | `stalled_restorations_that_nobody_waits_for_do_not_use_up_the_hedges` |
-| Stay silent as an auditor. These were the slowest recoveries in [the fault test](torture.md). | One cost a task of milliseconds 40 s, and a second 80. | † Once most had answered, the rest got 10 s and four times the expected time. | `an_auditor_whose_peers_have_answered_is_not_waited_for_long` |
-| Three ways to stall or steer a spot check, of which two were staged. | See [spot-checks.md](spot-checks.md#what-an-independent-attack-did-to-it). | The same page has the mends. | `a_mapper_that_slows_its_spot_check_is_made_anew_once_the_others_have_passed` |
+| Stay silent as an auditor. These were the slowest recoveries in [the fault test](../torture.md). | One cost a task of milliseconds 40 s, and a second 80. | † Once most had answered, the rest got 10 s and four times the expected time. | `an_auditor_whose_peers_have_answered_is_not_waited_for_long` |
+| Three ways to stall or steer a spot check, of which two were staged. | See [spot-checks.md](../spot-checks.md#what-an-independent-attack-did-to-it). | The same page has the mends. | `a_mapper_that_slows_its_spot_check_is_made_anew_once_the_others_have_passed` |
 
 ### Sending slowly
 
 | Attack | What it cost | The mend | The test |
 |---|---|---|---|
 | Commit a table 1,000 times too large, and serve it just too fast to be complained of. | A notary's timeout grew with the claimed size: 1 TB bought 2.5 years. | † Sizes counted up to 4 shares of the job's input, or 64 MiB. Once half a stage was read, the timeout followed those reads. | `claiming_a_huge_output_buys_no_extra_time`, `a_table_that_is_sent_very_slowly_is_made_anew_once_the_others_are_sealed` |
-| Pad most of a mapper's pieces, so that the median is padded too. | With few reducers, a spot check often read none of them. This was shown in the draw alone. | The measure became the pieces that were drawn. Each piece now has [a proven limit](output-limits.md). | `an_output_that_is_too_long_is_refused_without_being_fetched` |
+| Pad most of a mapper's pieces, so that the median is padded too. | With few reducers, a spot check often read none of them. This was shown in the draw alone. | The measure became the pieces that were drawn. Each piece now has [a proven limit](../output-limits.md). | `an_output_that_is_too_long_is_refused_without_being_fetched` |
 | Drip to a reader that has over eight slow transfers, or a third holder that it never asked. | The reader neither hedged nor complained. | † After two minutes it asked the next holder regardless, and complained when none was left. | `no_holders_can_keep_a_reader_from_an_honest_one` |
 | Withhold, and change address every second. | That wiped the readers' record of its failures, so nobody complained. On real processes the job stalled for good. | † Failures outlasted a move. | `a_failing_holder_is_retried_ever_more_rarely_however_often_it_is_listed_anew` |
 | Two holders take turns to send a little and hang up, or five to be listed. By reading, one account with two keys can be both. | One always looked hopeful, so no reader complained, and across a shuffle nothing else helped. This was shown in the reader's plan, and not on real processes. | † Tries were counted for each piece. | `holders_that_take_turns_to_be_listed_get_one_try_each` |
@@ -90,9 +90,9 @@ The withholder that moved was one of two stalls that were staged on real process
 | Show an expired ticket to a new leader. | Simulated: it was adopted and renewed. | The attempt ends. Tickets are renewed with ten minutes left, so running tasks survive a shorter outage. | `a_new_leader_does_not_revive_an_expired_capability` |
 | No attacker: a scratch disk changes a sorted run. | An honest worker would sign a wrong root, or a notary convict one. | Runs are checked as they are read back. What that costs a sort that spills was not measured. | `a_run_comes_back_as_it_was_written_or_not_at_all`, written with the mend |
 | No attacker: a pardon is delayed in a frozen coordinator. | It would lift a later suspension. | It carries the number of convictions that the operator saw. | `a_conviction_suspends_every_identity_of_the_account_until_a_pardon`, written with the mend |
-| No attacker: a coordinator's ledger is damaged. | It would not start. | It sets the files aside, and [rejoins as an empty disk](rejoin.md). Files whose checksums hold are never set aside, or one bad upgrade would empty every member. | `a_member_sets_damaged_files_aside_and_catches_up` |
-| No attacker: every coordinator is restored, from backups of different ages. | With whole members, the ledger forked. | See [rejoin.md](rejoin.md). | `the_newest_backup_stops_instead_of_forking_if_it_is_started_too_late` |
-| No attacker: one bad sector in a [pack](store.md#many-small-shards). | It hid whole files, and ended every round of repair. By reading, after a passing fault pruning dropped what had not been read. | It costs only the objects in it, and such a pack is not rewritten. | `a_bad_sector_costs_only_the_objects_in_it` |
+| No attacker: a coordinator's ledger is damaged. | It would not start. | It sets the files aside, and [rejoins as an empty disk](../rejoin.md). Files whose checksums hold are never set aside, or one bad upgrade would empty every member. | `a_member_sets_damaged_files_aside_and_catches_up` |
+| No attacker: every coordinator is restored, from backups of different ages. | With whole members, the ledger forked. | See [rejoin.md](../rejoin.md). | `the_newest_backup_stops_instead_of_forking_if_it_is_started_too_late` |
+| No attacker: one bad sector in a [pack](../store.md#many-small-shards). | It hid whole files, and ended every round of repair. By reading, after a passing fault pruning dropped what had not been read. | It costs only the objects in it, and such a pack is not rewritten. | `a_bad_sector_costs_only_the_objects_in_it` |
 
 The old bound for a full audit, `tasks × f^(d+1)` for a hostile share `f` and `d` auditors, took the producer for a fair draw, and each task for one try.
 We staged the attack on the real ledger, with `f` = 0.1 and two auditors, over 4,000 jobs of one task:
@@ -102,7 +102,7 @@ We staged the attack on the real ledger, with `f` = 0.1 and two auditors, over 4
 | What the receipt used to say | 0.001 |
 | Measured, under the old rules | 0.170 |
 | Measured, now that every second retry takes one more auditor | 0.065 |
-| What the receipt says now ([`risk.rs`](../crates/core/dataflow/src/risk.rs)) | 0.074 |
+| What the receipt says now ([`risk.rs`](../../crates/core/dataflow/src/risk.rs)) | 0.074 |
 
 The price is one more run a task at the default terms (7 for 1,000 tasks), and three more for 13 tasks at `f` = 0.2.
 
@@ -117,12 +117,12 @@ These use up a server's memory, disk, connections or time.
 | Start HTTP requests and never finish them. | They filled the server. | The address that holds the most connections yields. A quota would have shut out an institute behind one NAT. | `requests_that_never_finish_cannot_keep_another_address_out` |
 | The same, from one IPv6 /48. | It counted as 65,536 parties. | It counts as one. | `all_the_subnets_of_one_ipv6_subscriber_are_one_party` |
 | Commit a huge table. | It could pour 256 times the whole job's packed input onto a notary. | Beyond 64 times its task's share, two auditors must agree first. | `a_lie_the_size_of_a_disk_is_caught_before_a_notary_takes_it_in` |
-| Ask a holder for pieces, and never read them. | Six keys took 885 MB of a real process. | [One bound on all buffers](buffers.md). | `readers_who_never_read_neither_fill_a_holders_memory_nor_keep_others_from_it` |
+| Ask a holder for pieces, and never read them. | Six keys took 885 MB of a real process. | [One bound on all buffers](../replaced/buffers.md). | `readers_who_never_read_neither_fill_a_holders_memory_nor_keep_others_from_it` |
 | Announce long piece tables to a notary, and send nothing. | Every reducer's question waited behind them all: 250 s behind 100, in a test of the budget alone. | Only one long frame waits for the pool at a time, which makes it 5 s. [Long tables still wait](#still-open). | `a_short_frame_does_not_wait_for_all_who_have_announced_long_ones` |
-| Send four uploads very slowly. Two honest clients on slow lines would do the same. | They held all of a notary's memory for uploads. A part of 4 bytes was still waiting after three minutes. | After 5 s an upload gives up the memory and goes on into a file ([`hall.rs`](../crates/nodes/notary/src/http/upload_buffer.rs)). It has 12 hours. What the file costs a crowd of fast clients was not measured. | `slow_uploads_shut_nobody_out` |
+| Send four uploads very slowly. Two honest clients on slow lines would do the same. | They held all of a notary's memory for uploads. A part of 4 bytes was still waiting after three minutes. | After 5 s an upload gives up the memory and goes on into a file ([`hall.rs`](../../crates/nodes/notary/src/http/upload_buffer.rs)). It has 12 hours. What the file costs a crowd of fast clients was not measured. | `slow_uploads_shut_nobody_out` |
 | Start two imports, and never read their progress. | They held both turns, and another submitter was refused. | Each submitter gets one turn. An import waits a minute for its client, and 0.1 s more for each part. | `one_submitter_cannot_take_every_import_slot` |
 | Submit a module that is slow to compile. | One lock was held for every compilation. A task whose module was ready waited behind 20 s for each other core, on a core that a k-mer task could have had. | A lock for each module. | `a_module_that_is_slow_to_compile_holds_up_no_other_and_is_compiled_once` |
-| Submit a module that never ends. | It ran on for up to ten minutes after its attempt. | wasmtime's epochs stopped it, and [now its fuel does](sandbox.md). | `a_silent_module_stops_when_its_attempt_ends_and_no_other_notices` |
+| Submit a module that never ends. | It ran on for up to ten minutes after its attempt. | wasmtime's epochs stopped it, and [now its fuel does](../sandbox.md). | `a_silent_module_stops_when_its_attempt_ends_and_no_other_notices` |
 | Open many connections to the relay as a member. | 12 of 12 were let in. | 8 a key, and 20,000 an invitation, since newcomers' keys are free. | `a_member_gets_only_a_few_connections`, `fresh_keys_get_an_invitation_no_more_connections` |
 
 Two limits are still missing at the relay. iroh-relay's rate limit is one figure for every connection, set before the key is known. It would
@@ -139,9 +139,9 @@ port itself and accepts every handshake: its `accept_conn_limit` is not implemen
 | Fill a module's segments and globals, which wasmtime compiles into one more function, or repeat `memory.grow`. | Admission counted none of these: see below. | Limits on each, and no arithmetic in constants. That made version 2 of the sandbox. | `what_sets_a_module_up_is_bounded_like_its_code` |
 | Open a WebSocket to the relay, and never show a key. | Its library waits for ever. 3,000 strangers took 3.3 GB in the process that held both ends, and were all still there 40 s later. | We accept its connections ourselves, under the HTTP servers' limits. The same crowd took 1.2 GB, and was hung up on. A member from another address still got in. | `a_stranger_that_never_shows_a_key_is_hung_up_on` |
 | Stay connected to the relay after a revocation. | It asked about a member only on connecting, so a revoked one went on using it. | It asks again, with five minutes between rounds. | `a_member_that_never_hangs_up_is_disconnected_once_its_invitation_is_revoked` |
-| Subvert the relay. | It ran as the coordinator's user, and could read every key and the ledger. | It has a user of its own, with one file. This was tried with the stand-in for systemd, and not the real one. | [`runbook.sh`](../crates/nodes/assay/tests/hosts/runbook.sh) |
+| Subvert the relay. | It ran as the coordinator's user, and could read every key and the ledger. | It has a user of its own, with one file. This was tried with the stand-in for systemd, and not the real one. | [`runbook.sh`](../../crates/nodes/assay/tests/hosts/runbook.sh) |
 | Write a pipeline whose files look like the k-mer job's, or whose stages' names steer a terminal. | `result verify` named neither the program nor the risk. The verdicts were shown, but no such module was written. | It names both. Names are printable, and so is the verdict. | `a_stages_name_is_printable`, `the_price_is_told_first_and_the_receipt_states_the_terms` |
-| Name result files that clash: `{}1` and `0{}`, `a` and `a/b`, `Receipt.json`. | They were valid. A fetch would write one over the other, or always fail. | [`paths.rs`](../crates/core/dataflow/src/paths.rs) refuses them. | `no_file_of_a_result_can_take_anothers_place` |
+| Name result files that clash: `{}1` and `0{}`, `a` and `a/b`, `Receipt.json`. | They were valid. A fetch would write one over the other, or always fail. | [`paths.rs`](../../crates/core/dataflow/src/paths.rs) refuses them. | `no_file_of_a_result_can_take_anothers_place` |
 | No attacker: fetch twice into one folder. | The second fetch was let in. It deleted what the first had gathered, and the first could go on to report success. | A lock. | `two_fetches_cannot_share_a_folder` |
 
 These are the costs of compiling, on a busy machine with dependencies at `opt-level = 2`. Every notary that judged such a task would have paid too.
@@ -163,7 +163,7 @@ This review (2027-01-05) attacked the new k-mer formats, the parallel reader of 
 | Attack | What it cost | The mend | The test |
 |---|---|---|---|
 | Put two stages with `seal = "tally"` after an audited one, and fill one audit with colluders. | Both seals held on the lie. After the conviction all three tasks were redone, but the third seal still went by the lie. On a real notary, with the tests' toy program, **the false output passed again and the true one was refused.** | Every seal below an audited stage reads its inputs, as the first one always did. That costs storing those inputs. | `no_seal_below_an_audited_stage_relies_on_saved_tallies` |
-| Earn a seal fuel with empty pieces. | One output of 2,000 held a notary's core for 4.0 s. By arithmetic, a shuffle of 2,000 by 2,000 bought 2.2 core-hours with one byte of input, and nothing limited a job's total. | [One amount for the whole job](user-seals.md#a-seals-fuel-is-bounded-for-the-job). | `widening_a_job_buys_its_seal_no_more_fuel` |
+| Earn a seal fuel with empty pieces. | One output of 2,000 held a notary's core for 4.0 s. By arithmetic, a shuffle of 2,000 by 2,000 bought 2.2 core-hours with one byte of input, and nothing limited a job's total. | [One amount for the whole job](../user-seals.md#a-seals-fuel-is-bounded-for-the-job). | `widening_a_job_buys_its_seal_no_more_fuel` |
 | Cancel a job while its seal runs. | By reading: the seal held its core until its fuel ended. | It is stopped, as a kernel is. | `a_seal_stops_when_it_is_cancelled_and_that_is_no_finding` |
 
 The wrong guess behind the first row was that only one output can ever pass a seal. So the tallies that the second stage implies were saved, and cached, under the task's name alone.
@@ -175,24 +175,24 @@ One review read only what the earlier ones had changed. It found no deadlock amo
 
 | Fault | What it cost | The mend | The test |
 |---|---|---|---|
-| A worker's dial comes both directly and through the relay, and a crowded coordinator challenged both. No test of handshakes had a relay. | **The workers of any grid with a relay were shut out.** On loopback, 39 and 60 of 60 dials failed. | [One challenge a dial](connection-limiter.md#shares). | `a_dial_that_comes_both_directly_and_through_the_relay_can_answer_a_retry` |
-| The headers of an honest reply counted as bytes that nobody had asked for. | They were 0.4 to 0.9% on loopback, so by arithmetic a holder was cut off every 4 to 8 GB. | [An allowance for them](buffers.md). | `a_long_reply_that_has_been_read_leaves_nothing_that_seems_unsolicited` |
-| While a notary read a table, a crowd at the same 2 Mbit/s holder waited past the 10 s at which readers gave up. | In a test of the holder's queue alone: 21 s for 1,500 readers, and 15 s for 600. | † [Notaries went first only while others' turns were on time](tail.md). | `a_reader_waits_in_a_busy_holders_queue_for_longer_than_any_timeout_and_nothing_is_sent_twice` |
+| A worker's dial comes both directly and through the relay, and a crowded coordinator challenged both. No test of handshakes had a relay. | **The workers of any grid with a relay were shut out.** On loopback, 39 and 60 of 60 dials failed. | [One challenge a dial](../connection-limiter.md#shares). | `a_dial_that_comes_both_directly_and_through_the_relay_can_answer_a_retry` |
+| The headers of an honest reply counted as bytes that nobody had asked for. | They were 0.4 to 0.9% on loopback, so by arithmetic a holder was cut off every 4 to 8 GB. | [An allowance for them](../replaced/buffers.md). | `a_long_reply_that_has_been_read_leaves_nothing_that_seems_unsolicited` |
+| While a notary read a table, a crowd at the same 2 Mbit/s holder waited past the 10 s at which readers gave up. | In a test of the holder's queue alone: 21 s for 1,500 readers, and 15 s for 600. | † [Notaries went first only while others' turns were on time](../replaced/tail.md). | `a_reader_waits_in_a_busy_holders_queue_for_longer_than_any_timeout_and_nothing_is_sent_twice` |
 
 ### Fair sharing and the shared limiters
 
-This review attacked the [sharing of a notary's cores](fair-cpu.md), and read the code that had just been merged or renamed. Three attacks worked, and each needs a submitter's token.
+This review attacked the [sharing of a notary's cores](../fair-cpu.md), and read the code that had just been merged or renamed. Three attacks worked, and each needs a submitter's token.
 None changes a result. They ran on real processes, on a busy machine: one coordinator, one notary with one core, and two workers.
 
 | Attack | What it cost | The mend | The test |
 |---|---|---|---|
 | Upload a part whose seal is slow, and then a side input of 64 MiB eight times. | An attachment is vetted on a core, after its own job's paused seals. Meanwhile it held memory outside the half that parts were limited to, so **no other upload got into that notary.** The test was stopped after 120 s. | The limit covers all that is sent for a job with users' seals. The test takes 7 s. | `attachments_that_wait_behind_a_hostile_seal_shut_no_other_upload_out` |
-| Fill one's own slots for paused code with five slow seals. Then submit jobs with two bytes of input, whose seals wait for those slots. Submitting 4,000 took under 30 s. | A k-mer job took 0.5 s beside 500 such jobs, and 3.4 s beside 2,000. Beside 4,000 it had not finished after 45 s, and the leader's scheduler was using a whole core. | [Only 256 of a submitter's jobs are active](many-jobs.md), and they have one share of the workers. Beside 4,000, the k-mer job takes 0.45 s. | `thousands_of_jobs_delay_another_submitters_no_more_than_dozens_do` |
+| Fill one's own slots for paused code with five slow seals. Then submit jobs with two bytes of input, whose seals wait for those slots. Submitting 4,000 took under 30 s. | A k-mer job took 0.5 s beside 500 such jobs, and 3.4 s beside 2,000. Beside 4,000 it had not finished after 45 s, and the leader's scheduler was using a whole core. | [Only 256 of a submitter's jobs are active](../many-jobs.md), and they have one share of the workers. Beside 4,000, the k-mer job takes 0.45 s. | `thousands_of_jobs_delay_another_submitters_no_more_than_dozens_do` |
 | Upload parts for six pipelines whose modules are slow to compile. | Compiling is charged to nobody, so four threads ran beside the notary's one core. With the notary pinned to one processor, a k-mer job took 1.9 to 2.0 s. It took 0.9 to 1.2 s alone, and 1.1 s beside a slow seal. | None. The slots for paused code bound the number of threads. | |
 
 **A mend for the second that failed.** A profile put half of the leader's time in `place_queued`, which searches all waiting jobs once for each of them. With an ordered map in its place, in the tests' build,
 the k-mer job still took 44 s beside 4,000 jobs, and over 45 s beside 8,000. So that was not kept. By reading, two more things stood in the way. Workers were shared between jobs and not between submitters, with the older job first.
-And each job may have one attempt on the notaries beyond their slots, until a notary has 8,192, after which nobody gets any. [The later mend](many-jobs.md) deals with all three.
+And each job may have one attempt on the notaries beyond their slots, until a notary has 8,192, after which nobody gets any. [The later mend](../many-jobs.md) deals with all three.
 
 These attacks failed. Only the first was run.
 
@@ -227,7 +227,7 @@ Starting or installing a worker there could still overwrite root's files. Root n
 Becoming that user would have spared the refusal, but would hand the administrator's terminal to that user's program.
 
 **Recovering from a break-in takes more than the guide said.** On real processes, an operator's token that was made before both secrets were rotated still worked afterwards. By reading, so do invitations,
-and a worker saves whatever list of coordinators it is welcomed with, and asks nobody else while one of those answers. [That stays open](#still-open), and [the guide](../docs/growing.md#if-a-secret-was-stolen) now has the missing steps.
+and a worker saves whatever list of coordinators it is welcomed with, and asks nobody else while one of those answers. [That stays open](#still-open), and [the guide](../../docs/growing.md#if-a-secret-was-stolen) now has the missing steps.
 
 These were run on real processes, from scripts that are not kept.
 
@@ -235,7 +235,7 @@ These were run on real processes, from scripts that are not kept.
 |---|---|
 | During an upload, damage all eight parts that the workers had prefetched: flip a bit, cut them short, swap them, or delete them. | Each of the four jobs gave the reference's root, and nobody was convicted. |
 | Keep pausing four of ten workers for 2 to 4 s, with a staller, a withholder and one that corrupts what it serves among the ten. | Each of three jobs gave the reference's root, and no honest worker was convicted. |
-| Add three hosts, drain all three old ones and begin to rotate both secrets, all in one install, with an upload open. | An earlier result was whole on each new notary, and verified. The upload did not finish, which [has since been mended](long-uploads.md). |
+| Add three hosts, drain all three old ones and begin to rotate both secrets, all in one install, with an upload open. | An earlier result was whole on each new notary, and verified. The upload did not finish, which [has since been mended](../long-uploads.md). |
 | Sign up as a foreign page could, with a form's content type, or after a preflight request. | Refused. |
 | Send 60 requests for accounts at once, each with another `X-Forwarded-For`. | The queue stopped at the address's limit of 20. |
 | Ask for an existing account's name. Use a request's id as its secret, or its secret as a token. Send the request again after its invitation was revoked. | The first got a new account, and the others nothing. |
@@ -270,7 +270,7 @@ These were by reading.
 
 | Attack | What stops it |
 |---|---|
-| Change a byte that no tally covers: a header, padding, a piece boundary, a spectrum, a degree, a hash. | The seal then wrote the output again from what it decoded, and compared every byte. It now [checks the form directly](kmer-seals.md). |
+| Change a byte that no tally covers: a header, padding, a piece boundary, a spectrum, a degree, a hash. | The seal then wrote the output again from what it decoded, and compared every byte. It now [checks the form directly](../kmer-seals.md). |
 | Make a k-mer weak, or move it to another piece or bucket. | The witness is tallied too, the bucket is in the item, and each piece has its own range of buckets. |
 | Give a shard another spectrum. | Its lines are items, implied by the proven table. |
 | Have a lying mapper's piece make honest reducers differ, by way of the secret hash factors or the room. | Ties are broken by the k-mer alone; a collision only ends a stretch early; every overflow is one of a sum, whatever its order. |
@@ -293,7 +293,7 @@ These were run. The last five ran once, from scripts that are not kept.
 
 | Tried | Cases | Found |
 |---|---|---|
-| Every SIMD float opcode without immediates | | None got past admission. Floats are [now rewritten into traps](sandbox.md) instead. |
+| Every SIMD float opcode without immediates | | None got past admission. Floats are [now rewritten into traps](../sandbox.md) instead. |
 | Tables and shards of the earlier formats, with up to three nearby bits flipped, at five values of k. Each table grew from the last that passed, and none had a bucket of several blocks. | 39 million | The 10.5 million that passed were each just what the writer makes of their contents. By reading, too, every field has one spelling. |
 | Segments that no read has, at every k, up to 150,000 in one bucket. Reducer and graph task ran at four sizes of memory and each width of vector. | 3,742 | No two runs differed, and no honest output was refused. |
 | Their tables and shards with bits flipped, or frames dropped, doubled, swapped, emptied or relabelled | Up to 30 each | None passed, and nothing panicked. Graph tasks made the same shard of a false table in every run. |
@@ -344,14 +344,14 @@ Every figure in this section is **simulated**, and is of the scheduler and reade
 |---|---|
 | Three workers misuse their sessions, up to ten times a second each: they rejoin, replay tickets, claim and drop outputs, and complain of everybody (`no_misuse_of_sessions_keeps_a_job_from_finalizing`). | All 3,000 seeds finalized rightly, and 200 ran with the tests. With the limit on claims taken out, seed 123 was the first to stall. |
 | Up to 13 colluders each keep a random set of *steady* habits, since random misuse had never kept anything up for long enough. | The scheduler stalled on 321 seeds before we stopped the search. With the mends all 40,000 finalized, the slowest in 5.7 hours. Drippers were left out, as 14 of 3,000 seeds stalled with them in. |
-| The same with holders that send at 130 B/s, 19 kB/s and 21 kB/s ([`periodic_misuse.rs`](../crates/testing/sim/tests/periodic_misuse.rs)). The test ran the first 300 seeds. | It found four of the attacks above. Then all of 60,000 seeds finalized, but 33 took longer than the day that the test allows, and the slowest 50 hours. |
+| The same with holders that send at 130 B/s, 19 kB/s and 21 kB/s ([`periodic_misuse.rs`](../../crates/testing/sim/tests/periodic_misuse.rs)). The test ran the first 300 seeds. | It found four of the attacks above. Then all of 60,000 seeds finalized, but 33 took longer than the day that the test allows, and the slowest 50 hours. |
 | The real reader's plan, with up to four holders that each have their own rate and their own moment to hang up. | In 20,000 cases the piece came, or a complaint went, within three tries a holder. Under 128 B/s a transfer failed, under 20 kB/s it was complained of after two minutes, and above that it ended. |
 
 Honest runs got no slower: `tidewater` at seeds 11 to 13 took 1.68, 1.71 and 1.74 hours before the mends for drippers, and 1.59, 1.69 and 1.66 after. The reader changed between the two as well.
 
 **The simulator had faults of its own.** It issued every ticket at time 0, and began each leader's clock there too, so none ever expired. Now it keeps the date, and delivers renewals.
 Its reader was weaker than the real one, until it kept failures across updates, counted a holder that keeps leaving the list, and as a notary complained of slow pieces. It then gave up on a holder that had left
-the list three times, where the real one also waited two minutes, so we made both wait. Every older test passed with the old reader as well as the new. The simulator [now runs the real reader](simulated-network.md).
+the list three times, where the real one also waited two minutes, so we made both wait. Every older test passed with the old reader as well as the new. The simulator [now runs the real reader](../simulated-network.md).
 
 ### Waits of hours
 

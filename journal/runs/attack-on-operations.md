@@ -3,7 +3,7 @@
 - **Problem.** Release 0.2.0 added deletion, rotation, membership changes, mixed versions, prefetching, self-update and two web pages. Only their authors had attacked them.
 - **Decision.** An independent check read the changes since `f1e7c51`, and tried what looked weak on real processes.
 - **Result.** Four attacks worked, and are mended. None lets workers alone finalize a wrong result or convict an honest worker, and none loses stored data.
-- **Status.** Current. It was one short review, mostly by reading. What stays open is in [the threat model](../docs/threat-model.md#what-is-not-guaranteed).
+- **Status.** Current. It was one short review, mostly by reading. What stays open is in [the threat model](../../docs/threat-model.md#what-is-not-guaranteed).
 
 ## What worked
 

@@ -20,7 +20,7 @@ The simulator and the tests of real processes were not run, and would have caugh
 | `work`: answers, audits, proofs, verdicts and lineage | 302 | 93 | 6 |
 | All else: jobs, intake, members, quotas, deletion | 260 | 64 | 20 |
 
-These are the worst of the mutants that had survived. Each now fails [a short test](../crates/core/ledger/tests/rules/main.rs).
+These are the worst of the mutants that had survived. Each now fails [a short test](../../crates/core/ledger/tests/rules/main.rs).
 
 | With the mutant | Could have |
 |---|---|
@@ -77,7 +77,7 @@ Afterwards, 35 mutants that take out a whole rule also met the tests of up to a 
 - One old failure of a notary that kept every attempt from ever running late.
 - The brake that makes no copies while links are full, taken out altogether.
 
-None of these was a bug in the code. [The 61 new tests](../crates/core/scheduler/src/policy/tests.rs) call one policy each on a state that is built by hand, and together take a twentieth of a second. Each fails for at least one mutant.
+None of these was a bug in the code. [The 61 new tests](../../crates/core/scheduler/src/policy/tests.rs) call one policy each on a state that is built by hand, and together take a twentieth of a second. Each fails for at least one mutant.
 Two new stories in the simulator cover what needs a finalized job: that proven work earns an account more workers, and ends its time as a newcomer.
 
 **No rule was deleted.** A rule that nothing misses should go, so we looked at the eleven mutants that took out a whole rule and passed every test of up to a second. Eight guard against cases that no benchmark has, such as a job that waits for ever

@@ -6,7 +6,7 @@
   and closed after 2 s of silence.
 - **Result.** Jobs gave the right root behind real NAT routers, directly where hole punching works and through the relay where it does not. The runbook's
   upgrade step fell from 34 s to 10 s.
-- **Status.** Replaced: see [peer-to-peer](peer-to-peer.md). There is no relay any more.
+- **Status.** Replaced: see [peer-to-peer](../peer-to-peer.md). There is no relay any more.
 
 ## Trusting the relay
 Hole punching needs each node to learn its public address, and iroh's relay tells it only over TLS. A public

@@ -5,7 +5,7 @@
 - **Decision.** Give each connection a small quota of its own, and let it reserve anything more from one bounded pool. When the pool runs short, disconnect the peers
   that have held the most of it for over 5 s. We also [built the bound from QUIC's own windows](#quics-own-windows-built-and-measured), and kept one part of that.
 - **Result.** Peers can make a worker buffer 452 MB at most, apart from the gaps listed at the end. Forty hostile keys grew a holder by 153 MB, and 2,000 strangers by 355 MB.
-- **Status.** Replaced by [a simpler bound](transfers.md#what-went), once a connection's send window could change. Its own quota and the one pool remain.
+- **Status.** Replaced by [a simpler bound](../transfers.md#what-went), once a connection's send window could change. Its own quota and the one pool remain.
 
 A *leg* is one of the runs that a benchmark compares. *Unsolicited* bytes are those that a peer has sent although we did not ask for them.
 
@@ -23,7 +23,7 @@ disk window of 64 for every one, and QUIC's windows besides. Six keys with fetch
 
 That is 452 MB for a worker, inside the 500 that its ceiling allows. Replies that we wait for are bounded by our own transfers, and
 notaries are not counted. An ordinary request fits in its connection's own quota, so it neither waits for others nor can be disconnected
-for holding the pool. A notary's pool is small because it also [bounds its bytes in flight](terabytes.md).
+for holding the pool. A notary's pool is small because it also [bounds its bytes in flight](../runs/terabytes.md).
 
 - **QUIC does not say what it holds for sending.** But it keeps a slice of over 1,452 bytes as it was given, so the buffer carries its
   reservation in with it. Shorter writes are copied, and get a reservation of their own until a later slice has arrived. A crowded uplink made

@@ -7,7 +7,7 @@
   and in `home` only the unchecked leg is faster, so **its price of trust rose to 1.46.** **The trusted share is 0.91, against an aim of 0.5.**
 - **Status.** Current.
 
-[measuring.md](../docs/measuring.md) describes the benchmarks, and defines *floor* and *leg*. Both commits were release builds, on a 32-core AMD EPYC virtual machine without AVX-512
+[measuring.md](../../docs/measuring.md) describes the benchmarks, and defines *floor* and *leg*. Both commits were release builds, on a 32-core AMD EPYC virtual machine without AVX-512
 that ran nothing else. The seeds are 201, 202 and 203. Nothing here is simulated, no run was repeated, and every job that finished gave the reference's root.
 
 ## Jobs that last minutes
@@ -32,7 +32,7 @@ Median, and worst in brackets. Jobs were cancelled at 530 s to save time, which 
 | `saturated` | seconds | | over 530, every time | 415 (436) | |
 | | regenerated | nearly 0 | over 550 (613) | 2 (5) | met |
 
-**Against [the figures from the middle of the round](slowness.md#figures),** `pilot` is faster than their medians of 1.60 and 1.83 times the floor, and a little slower than their one undisturbed seed's 1.47 and 1.68.
+**Against [the figures from the middle of the round](../slowness.md#figures),** `pilot` is faster than their medians of 1.60 and 1.83 times the floor, and a little slower than their one undisturbed seed's 1.47 and 1.68.
 That seed had a longer floor, about 197 s. In seconds above the floor it took about 93 and 135, and these three take 82 to 89 and 114 to 135. The seeds differ, so this shows no loss, but cannot rule out one of a few percent.
 
 Each build is held against the floor of its own bytes, and that of 08be23d is about 7% shorter in `pilot`.
@@ -116,7 +116,7 @@ These ran one at a time, on a second machine of the same kind. Median, and worst
 | `swarm` of 2,000 | seconds for all three legs | | over 150 | 53 (53) | 50 (67) | |
 | | a coordinator's memory, MB | | | 290 (293) | 324 (328) | |
 
-**`home` is about a tenth slower than [in the middle of the round](slowness.md#figures),** when its legs took 27.3 and 40.3 s. But 658607a is 3 to 8% slower here than it was then, too, so the machine explains a part.
+**`home` is about a tenth slower than [in the middle of the round](../slowness.md#figures),** when its legs took 27.3 and 40.3 s. But 658607a is 3 to 8% slower here than it was then, too, so the machine explains a part.
 We did not run that commit beside this one, and cannot say whether it explains all. The price of trust was 1.45 then.
 
 **Noise.** The cores waited for their host for 391, 548 and 184 s in the turns of 658607a, and for 1,049, 35 and 184 s in those of 08be23d, whose first turn was twice as long. KMC's own CPU ranged from 20.6 to 27.4 s.
@@ -130,7 +130,7 @@ $BUILD lab bench swarm --workers 2000 --seed $seed --json
 $NEW lab reads --bases 15G --share 0/15 --seed $seed --out low.fq
 ```
 
-The last makes a billion bases at 2x coverage, with 0.5% errors. (Those in [kernel-cpu.md](kernel-cpu.md) had 2%.) No profile uses them, so we submitted them to `lab up --workers 8` on eight cores,
+The last makes a billion bases at 2x coverage, with 0.5% errors. (Those in [kernel-cpu.md](../kernel-cpu.md) had 2%.) No profile uses them, so we submitted them to `lab up --workers 8` on eight cores,
 and divided the CPU of `job submit`, the notaries and the coordinators by that of `assay reference`.
 
 ### Every run
@@ -172,7 +172,7 @@ One run of 08be23d: `assay lab bench attacks --jobs short --parallel 5 --seed 20
 | Worst, s | 0.7 | 0.7 | 0.7 | 1.3 | 2.2 | 4.5 | 5.0 | 5.2 | 8.5 | 9.7 |
 
 ## What was not run
-- **`intake` gave no figures here.** We allowed it 330 s, which was too little: it was stopped in its last part, and prints only at the end. We ran it afterwards on another machine of 32 cores, [without the old build](intake.md#on-32-cores).
+- **`intake` gave no figures here.** We allowed it 330 s, which was too little: it was stopped in its last part, and prints only at the end. We ran it afterwards on another machine of 32 cores, [without the old build](../intake.md#on-32-cores).
   The uploads of `pilot` above, 6 Gbases in eight gzip files, took 4 to 6 s against 26 to 39.
 - For lack of time: the calm leg of `miniature`, `home` with every task run twice or with the leader killed, `local --shape hot`, and `attacks --jobs long`.
 - `examples/kinship/run --bench` needs about 80 GB, and the machine had 79.

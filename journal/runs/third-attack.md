@@ -3,7 +3,7 @@
 - **Problem.** Release 0.3.0 replaced the transport, and added uploads from several machines, imports from archives, WASI, samples, published results and the backstop. Only their authors had attacked them.
 - **Decision.** An independent check read the changes since `4d8dca2`, as a hostile worker, a hostile submitter and a stranger, and wrote a test for what looked weak.
 - **Result.** Four faults were found, and are mended. One lost input in silence, and one could have stopped a job. It found no way to make a wrong result final, to convict an honest worker, or to reach a servers' route.
-- **Status.** Current. It was one short review, mostly by reading, and it ran no whole grid. What stays open is in [the threat model](../docs/threat-model.md#what-is-not-guaranteed).
+- **Status.** Current. It was one short review, mostly by reading, and it ran no whole grid. What stays open is in [the threat model](../../docs/threat-model.md#what-is-not-guaranteed).
 
 ## What worked
 

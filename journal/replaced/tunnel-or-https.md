@@ -5,9 +5,9 @@
 - **Decision.** The tunnel stays. Its verifier and the relay client's, which checked the same thing, are now one.
 - **Result.** The two cost the same within the noise: about 5 CPU-seconds for each GB stored, against 11 to 12 over QUIC. HTTPS was about 35 lines shorter, but it
   still needed a custom verifier, and it left grids without certificates on QUIC.
-- **Status.** Replaced by [store-over-https.md](store-over-https.md). Commit a07b2d1 has the HTTPS design and the benchmark, and 7713cf5 removes them.
+- **Status.** Replaced by [store-over-https.md](../store-over-https.md). Commit a07b2d1 has the HTTPS design and the benchmark, and 7713cf5 removes them.
 
-[An earlier comparison](copies.md#the-tunnel-against-plain-https) timed only the two transports. This time HTTPS was built into the notary.
+[An earlier comparison](../copies.md#the-tunnel-against-plain-https) timed only the two transports. This time HTTPS was built into the notary.
 
 ## What the link must guarantee
 
