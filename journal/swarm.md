@@ -190,13 +190,16 @@ In the larger run, even calm, no reducer ended for a minute, until the backstop 
 250 workers and half a core answers that late, and every dial is then made again. A worker now has 32 dials under way at most. With that, and without the new placement, the first reducer ended at 34 s, and the job at 171 s.
 
 ## The full size in 0.3.0
-All runs are calm, of a development build, on 22 cores that were also running the tests. The shuffle is no longer the trouble: in the first two runs all 2,000 tables were proven within 100 s. But the 396,000 shards then got no seals.
+The first three runs are calm, of a development build, on 22 cores that were also running the tests. The shuffle is no longer the trouble: in the first two runs all 2,000 tables were proven within 100 s. But the 396,000 shards then got no seals.
 
 | Build | What happened |
 |---|---|
 | 2481477 | Stopped at 302 s, with every shard made and 5,044 proven. The leader's thread was full, mostly with reviewing outputs. |
 | With reviews held to a quarter of the leader's time | Stopped after 131 s, with 3,470 proven. The notary that we looked at had filled its 8,192 connections. |
 | With 16,384 connections (417b2d1) | Stopped at 135 s. The machine was overloaded, and the leader lost every session at 100 s. |
+| The same, as a release build on 32 quiet cores | **Finalized with the right root in 246 s,** where 0.2.0 took 167. The largest coordinator took 1.2 GB. There were 775,000 dials, and 19,500 outputs were made again. |
+
+The build and the machine changed together, so these runs do not show how much the two mends gave. Neither has a test of its own.
 
 Two choices of this release meet here. A notary reaches a worker only by [a summons through the leader](transfers.md), so a busy leader now holds up seals, which it did not when notaries dialled.
 And [placement](shares.md) no longer gives neighbouring tiny tasks to one worker, so many more workers open connections. An independent check put the removed test of that back, and counted 1,921 connections where it allowed 400.
