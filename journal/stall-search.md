@@ -58,6 +58,8 @@ These are the last 121 searches, each of 600 or 1,000 trials, against up to thre
 
 Mending the first showed why one seed is not enough: the trial that the search had found was cured by half of the mend, and another seed was not.
 
+After [the new placement](shares.md), 162 more searches of 400 trials broke no promise, in about 1.4 core-hours (`--first 5000 --trials 400`). Some of their worst trials needed the backstop.
+
 ## Seeds that had stopped testing anything
 Four tests each replayed the seed that had once found a bug. What a seed does changes with every change to the scheduler, and an independent check put one of the bugs back and saw its test pass.
 Each is now [a story](../crates/testing/sim/tests/policies/found_by_seeds.rs) that builds its situation by hand. `crates/testing/sim/planted/run` puts each bug back and demands that its test fails, and does the same for the stalls above.
