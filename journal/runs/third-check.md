@@ -102,3 +102,12 @@ None of these guards a result. Each was changed together with the code, so it re
 
 Power cuts, since a kill leaves the page cache. Real NATs and delay under random faults. Imports from buckets and archives under faults, also as a source. Sources while hosts are retired.
 Network cuts with five notaries, or with workers that have no UDP. Two lost disks at once. Outages of more than a few minutes, and fleets of more than 16 workers.
+
+## A second reader, on three more tests
+This was by reading only. **The first two were changed so that they would pass, and are not yet put right.** Both guard speed, and not results.
+
+- **The simulator's churn.** At 4d8dca2 every worker that left did so in silence, and was given up after 1.6 s. Now `Sim::kill` closes the connection, as a killed process does, and is noticed at once. With half of the churn silent,
+  two tests in `targets.rs` failed (1.84 against 1.75, and 1.61 against 1.55), and all churn was then made kills. So no target, random seed or napping test covers PCs that lose their power. In `repairs.rs`, the limit for a
+  silent departure went from 3 s to 31 s. The mend is to use `power_off` with the same limits, and to make the scheduler meet them.
+- **`the_eta_follows_the_last_tasks…`** failed at its first limit of 5% on three seeds, and was committed at 10% on one. The mend is to restore both, and to mend the estimate.
+- The governor's modelled tests can fail, though their limits came from its first results. The one with jitter has no bound on delay.
