@@ -199,6 +199,9 @@ The first three runs are calm, of a development build, on 22 cores that were als
 | With 16,384 connections (417b2d1) | Stopped at 135 s. The machine was overloaded, and the leader lost every session at 100 s. |
 | The same, as a release build on 32 quiet cores | **Finalized with the right root in 246 s,** where 0.2.0 took 167. The largest coordinator took 1.2 GB. There were 775,000 dials, and 19,500 outputs were made again. |
 
+The leg with liars, churn and a killed leader finishes again: in 423 s, with the right root and 260 convictions, and scheduling resumed after 3.9 s. That was one run of 417b2d1, as a development build on a quiet machine,
+so it cannot be set against the calm leg's 246 s. The storm has not been run.
+
 The build and the machine changed together, so these runs do not show how much the two mends gave. Neither has a test of its own.
 
 Two choices of this release meet here. A notary reaches a worker only by [a summons through the leader](transfers.md), so a busy leader now holds up seals, which it did not when notaries dialled.
