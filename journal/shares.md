@@ -3,6 +3,7 @@
 - **Problem.** A shuffle was placed before any line was known, so it ended with its slowest uplink. Five times the volunteers made a terabyte only 1.35 times faster.
 - **Decision.** Notaries time each uplink during a large upload. Mappers are apportioned to the rates, and the planner makes only as many reducers as are worth a dial.
 - **Result.** Simulated, `homes` takes about 2.0 times its floor, where blind placement took 2.9. The 20 TB job takes 1.32 hours, against 2.0. `pilot` and `miniature` gained nothing, and may be 0.05 slower.
+  **With real processes, [`miniature` has since become slower](runs/third-round.md#where-the-time-goes), and so has [the swarm](swarm.md#the-full-size-in-030).** This change may be the cause.
 - **Status.** Current, in [`policy/shares`](../crates/core/scheduler/src/policy/shares.rs), [`policy/shuffle`](../crates/core/scheduler/src/policy/shuffle.rs) and
   [`throughput/timing`](../crates/core/scheduler/src/throughput/timing.rs).
 
