@@ -78,8 +78,8 @@ Cuts now need the real root, where a user namespace used to do. Without root the
 | `a_write_ends_with_a_quantum…` | | Its mechanism is gone. The restored test covers short writes. |
 | `a_job_finalizes_when_no_worker_can_use_udp` | | It asks for any forwarded byte, and no longer for an amount. But the job must end right, and `hosts/nat.sh` keeps an amount. |
 | `one_ctrl_c…`, the quota and the full store, a stranger's acknowledgement, keys for each submitter | | As strict, for behaviour that was changed on purpose. None lets a job be acknowledged. |
-| `hosts/privacy.sh` | | Slightly weaker. It sees that the hidden worker was listed as a holder, and no longer that it was fetched from. |
-| The minimap2 example | | Slightly weaker. It has two accusers more, so the conviction that it demands no longer shows that a forged output was caught. |
+| `hosts/privacy.sh` | | Slightly weaker. It sees that the hidden worker was listed as a holder, and no longer that it was fetched from. It has since been made to demand both. |
+| The minimap2 example | | Slightly weaker. It has two accusers more, so the conviction that it demands no longer shows that a forged output was caught. They have since been taken out again. |
 | The screening example | | As strict, and chance no longer decides whether both stages get a lie. |
 | A disk from an older release | | The case with no stamp is now only in a unit test. |
 

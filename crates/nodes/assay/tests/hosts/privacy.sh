@@ -40,6 +40,11 @@ strays | grep -q $NAME_SERVER || fail "a stray packet would not have been seen"
 
 say "a volunteer's peers learn its address, unless it uses no UDP"
 hidden=$(grep -oP 'worker \K[0-9a-f]{8}(?=[0-9a-f]* will use)' pc103/worker.out)
-grep -q "a holder is listed.*$hidden" pc10[12]/worker.out || fail "nobody read an output of the hidden worker"
+grep -q "a holder is listed.*$hidden" pc10[12]/worker.out || fail "nobody was told of the hidden worker"
+# Its outputs come by way of a notary, so they are known by their tasks: those that no other worker ran.
+tasks() { grep -ohP "$1"'\K\d+/\d+' "${@:2}" | sort -u; }
+ran='finished an attempt task='
+comm -23 <(tasks "$ran" pc103/worker.out) <(tasks "$ran" pc10[12]/worker.out) |
+    comm -12 - <(tasks 'fetched .*Output . task: ' pc10[12]/worker.out) | grep . || fail "nobody fetched an output of the hidden worker"
 grep -q '198\.51\.100\.102' pc101/worker.out || fail "the log would not have shown an address"
 ! grep -m 1 '198\.51\.100\.103' pc10[12]/worker.out || fail "its address came out"
