@@ -1,7 +1,8 @@
-//! `lab worker`: the real worker, with fault hooks. They can make it lie, hold its audits back,
+//! `lab worker`: the real worker, with fault hooks. They can make it lie, hold its audits or answers back,
 //! halve its link's rate, or exceed its memory limit.
 
 use std::{
+    fs,
     future::pending,
     hint::black_box,
     io,
@@ -53,11 +54,13 @@ pub struct Args {
 }
 
 /// All the faults of one lab worker.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Hooks {
     pub behaviour: Option<Arc<LiarBehaviour>>,
     /// Audits wait for as long as this file exists.
     pub audit_hold: Option<PathBuf>,
+    /// While this folder has one with a stage's name, answers in that stage wait. See [`hold_answer`].
+    pub answer_holds: Option<PathBuf>,
     pub exhaust_memory: Option<String>,
     /// The worker's line halves when this file appears.
     pub congestion_file: Option<PathBuf>,
@@ -86,6 +89,23 @@ pub fn audit_hold(lab: &Path) -> PathBuf {
     lab.join("hold-audits")
 }
 
+pub fn answer_holds(lab: &Path) -> PathBuf {
+    lab.join("held-answers")
+}
+
+/// Runs the task, leaves a file called `TASK.ATTEMPT` in the folder, and answers once that has been deleted.
+async fn hold_answer(attempt: &mut Attempt, folder: &Path) -> io::Result<Report> {
+    let answer = attempt.run_and_answer().await?;
+    let Assignment { task, attempt, .. } = attempt.assignment();
+    let file = folder.join(format!("{}.{}", task.index, attempt.0));
+    // The hold may have ended meanwhile.
+    _ = fs::write(&file, "");
+    while file.exists() {
+        sleep(POLL).await;
+    }
+    Ok(answer)
+}
+
 pub fn congestion_file(worker_dir: &Path) -> PathBuf {
     worker_dir.join("congested")
 }
@@ -103,6 +123,7 @@ impl Args {
         let hooks = Hooks {
             behaviour: behaviour.clone(),
             audit_hold: Some(audit_hold(&self.lab)),
+            answer_holds: behaviour.is_none().then(|| answer_holds(&self.lab)),
             exhaust_memory: self.exhaust_memory.clone(),
             congestion_file: Some(congestion_file(&config.dir)),
         };
@@ -155,9 +176,14 @@ impl FaultHooks for Hooks {
         while attempt.assignment().kind == AttemptKind::Audit && is_held() {
             sleep(POLL).await;
         }
-        let Assignment { task, pipeline, .. } = attempt.assignment();
-        if task.index == 0 && self.exhaust_memory.as_ref() == Some(&pipeline.stage(task.stage).name) {
+        let Assignment { task, kind, ref pipeline, .. } = *attempt.assignment();
+        let stage = &pipeline.stage(task.stage).name;
+        if task.index == 0 && self.exhaust_memory.as_ref() == Some(stage) {
             attempt.compute(|_, _| exhaust_memory()).await.ok()?;
+        }
+        let hold = self.answer_holds.as_ref().map(|holds| holds.join(stage));
+        if let Some(folder) = hold.filter(|folder| kind == AttemptKind::Produce && folder.exists()) {
+            return Some(hold_answer(attempt, &folder).await);
         }
         self.behaviour.as_ref()?.perform(attempt).await
     }

@@ -133,8 +133,7 @@ pub async fn run(lab: &Path, attempts_at_once: usize, catalog: Arc<dyn Catalog>)
                     Arc::new(LiarBehaviour::new(liar, key.id(), number as u64, Collusion::of(lab)))
                 });
                 let mut config = Config::new(invitation.parse()?, disk(number));
-                let hooks =
-                    Hooks { behaviour, audit_hold: None, exhaust_memory: None, congestion_file: None };
+                let hooks = Hooks { behaviour, ..Hooks::default() };
                 config.fault_hooks = Some(Arc::new(HostedWorkerHooks {
                     hooks,
                     attempts_at_once: attempts_at_once.clone(),

@@ -7,6 +7,7 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result};
 use assay_client::{Client, ClientSettings};
+use assay_commitment::NodeId;
 use assay_deploy::{Grid, Node, Secret};
 use serde::de::DeserializeOwned;
 
@@ -96,6 +97,11 @@ impl GridChange {
 pub(super) fn save(lab: &Path, grid: &Grid) -> Result<()> {
     let text = toml::to_string(grid)?;
     Ok([GRID, APPLIED].iter().try_for_each(|name| fs::write(config_file(lab, name), &text))?)
+}
+
+/// The key that users pin.
+pub(super) fn grid_key(lab: &Path) -> Result<NodeId> {
+    Ok(read::<Grid>(lab, GRID)?.roster().first_key())
 }
 
 fn read<T: DeserializeOwned>(lab: &Path, name: &str) -> Result<T> {

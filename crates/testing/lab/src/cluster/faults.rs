@@ -1,6 +1,6 @@
 //! Faults that a test injects into one node: kills, pauses, lost disks and other builds.
 
-use std::{fs, time::Duration};
+use std::{fs, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use assay_api::NodeState;
@@ -10,7 +10,7 @@ use super::{Cluster, pid_registry};
 use crate::{
     Assay,
     waiting::{block_on, until},
-    worker::audit_hold,
+    worker::{answer_holds, audit_hold},
 };
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(120);
@@ -68,6 +68,14 @@ impl Cluster {
     pub fn hold_audits(&self, held: bool) -> Result<()> {
         let file = audit_hold(&self.dir);
         Ok(if held { fs::write(file, "") } else { fs::remove_file(file) }?)
+    }
+
+    /// Honest workers that have hooks go on running this stage's tasks, but do not answer. For each answer that is ready, the
+    /// returned folder has a file called `TASK.ATTEMPT`. Deleting that lets the answer go, and deleting the folder ends the hold.
+    pub fn hold_answers(&self, stage: &str) -> Result<PathBuf> {
+        let folder = answer_holds(&self.dir).join(stage);
+        fs::create_dir_all(&folder)?;
+        Ok(folder)
     }
 
     /// The name of the leading coordinator, once there is one.

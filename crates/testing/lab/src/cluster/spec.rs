@@ -29,6 +29,9 @@ pub struct Spec {
     /// How many tasks each worker runs at once
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub cores: u32,
+    /// Workers offer to take the longest and largest tasks, of an hour and 4 GiB
+    #[arg(long)]
+    pub heavy_tasks: bool,
     /// Decides the lies, and who leaves. Keys and audit draws are always fresh
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -83,7 +86,7 @@ pub struct Spec {
     /// Only about this share of the workers do so
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=100))]
     pub relayed: u8,
-    /// Honest workers carry the lab's hooks too, so that their audits can be held.
+    /// Honest workers carry the lab's hooks too, so that their audits and answers can be held.
     #[arg(skip)]
     pub has_hooks: bool,
     /// Coordinators, notaries and workers do not compete for cores.

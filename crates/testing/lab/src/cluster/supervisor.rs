@@ -40,7 +40,8 @@ pub fn up(assay: &Assay, dir: &Path) -> Result<()> {
     }
     let manifest = Manifest::read(&dir)?;
     eprintln!("{} nodes are up. Stop them with `assay lab down {}`.", manifest.nodes.len(), dir.display());
-    println!("export ASSAY_API={} ASSAY_TOKEN={}", manifest.api.join(","), manifest.token);
+    let (api, key) = (manifest.api.join(","), super::changes::grid_key(&dir)?);
+    println!("export ASSAY_API={api} ASSAY_TOKEN={} ASSAY_GRID_KEY={key}", manifest.token);
     Ok(())
 }
 

@@ -9,6 +9,8 @@ use rand::seq::SliceRandom;
 use super::{Cluster, LinkRates, Node, PidRegistry, Role, bytes_per_second, provisioning};
 use crate::{Liar, waiting::block_on};
 
+const BOASTED_CORES: u32 = 64;
+
 impl Cluster {
     /// Starts a worker for each entry, honest or not. It does not wait for them to join.
     pub fn add_workers(&mut self, liars: &[Option<Liar>]) -> Result<()> {
@@ -56,7 +58,7 @@ impl Cluster {
         };
         args.extend(["--dir".into(), (&dir).into(), "--key-file".into(), key_file.into()]);
         args.extend(["--invitation", invitation].map(OsString::from));
-        let link = self.spec.line(number);
+        let link = self.spec.line(number).filter(|_| !liar.as_ref().is_some_and(|liar| liar.boasts));
         args.extend(self.worker_flags(number, liar.as_ref(), link).split_whitespace().map(OsString::from));
         let (argv, id) =
             (provisioning::argv(&self.assay, &self.dir, args)?, SecretKey::from_bytes(secret.0).id());
@@ -67,8 +69,10 @@ impl Cluster {
         let spec = &self.spec;
         let rate = |mbit: Option<f64>| mbit.map_or("unlimited".into(), |mbit| mbit.to_string());
         let (down, up) = (rate(link.map(|link| link.down_mbit)), rate(link.map(|link| link.up_mbit)));
+        let cores = if liar.is_some_and(|liar| liar.boasts) { BOASTED_CORES } else { spec.cores };
         let flags = [
-            Some(format!("--cores {} --download {down} --upload {up} --priority normal", spec.cores)),
+            Some(format!("--cores {cores} --download {down} --upload {up} --priority normal")),
+            spec.heavy_tasks.then(|| "--long-tasks yes --memory 9GB".to_owned()),
             // They must keep working on an unplugged laptop, and hundreds of them must not each serve a web page.
             Some("--pause-on-battery=no --no-page".to_owned()),
             liar.map(|liar| format!("--liar {liar}")),

@@ -79,6 +79,7 @@ impl FaultHooks for LiarBehaviour {
                 self.hold_without_answering(attempt).await
             }
             (LiarKind::Hoard, AttemptKind::Produce) => self.hoard(attempt, is_target).await,
+            (LiarKind::Backdate, AttemptKind::Produce) if is_target => self.backdate(attempt).await,
             (LiarKind::Lazy, AttemptKind::Audit) if is_target => self.guess(attempt).await,
             (LiarKind::Three | LiarKind::Everywhere, AttemptKind::Produce)
                 if self.is_past_target(&assignment) =>
@@ -162,6 +163,20 @@ impl LiarBehaviour {
             self.hoard.hold().await;
         }
         self.hoard.produced.lock().unwrap().insert((*job, *task));
+        Ok(answer)
+    }
+
+    async fn backdate(&self, attempt: &mut Attempt) -> io::Result<Answer> {
+        let inputs = attempt.inputs().await?;
+        let mut outcome = attempt.run(&inputs).await?;
+        if let KernelOutcome::Output(truth) = &outcome
+            && let Some(Forgery::Pieces(pieces)) = self.invent(attempt, truth).await?
+        {
+            let pieces = pieces.into_iter().map(Piece::from_bytes).collect();
+            outcome = KernelOutcome::Output(attempt.store_forgery(pieces).await?);
+        }
+        let answer = attempt.answer(Hash(rand::random()), &outcome).await?;
+        self.log_lie(attempt.assignment().job, attempt.assignment().task, Evidence::Unprovable, Vec::new())?;
         Ok(answer)
     }
 
@@ -252,9 +267,12 @@ impl LiarBehaviour {
             LiarKind::Voucher | LiarKind::Lazy | LiarKind::Corrupt | LiarKind::Withhold | LiarKind::Stall => {
                 false
             }
-            LiarKind::Slow | LiarKind::Silent | LiarKind::Sink | LiarKind::Hoard | LiarKind::Reconnect => {
-                false
-            }
+            LiarKind::Slow
+            | LiarKind::Silent
+            | LiarKind::Sink
+            | LiarKind::Hoard
+            | LiarKind::Reconnect
+            | LiarKind::Backdate => false,
         }
     }
 

@@ -38,6 +38,12 @@ impl Forgery {
                 let room = pipeline.stage(task.stage).output_bytes_max.min(PADDED_BYTES_MAX);
                 piece.resize(piece.len().max(room as usize * 3 / 4), 0);
             }),
+            _ if kind == LiarKind::Respell => Self::with_largest_piece(honest, |piece| {
+                *piece = piece.split_inclusive(|&byte| byte == b'\n').rev().flatten().copied().collect();
+            })
+            .filter(|lie| {
+                !lie.false_pieces(&PieceTable(honest.iter().map(Piece::name).collect())).is_empty()
+            }),
             // The lowest bit of a 32-bit number.
             _ if kind == LiarKind::Nudge => Self::with_largest_piece(honest, |piece| {
                 alter_a_byte(piece, seed.checked_rem(piece.len() as u64).unwrap_or(0) & !3);

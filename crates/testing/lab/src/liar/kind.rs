@@ -6,11 +6,13 @@ use clap::{ValueEnum, builder::PossibleValue};
 use serde::{Deserialize, Serialize};
 
 const SLOW_BYTES_PER_SECOND: u32 = 140;
+const BOAST_SUFFIX: &str = "+boast";
 const RECONNECT_SUFFIX: &str = "+reconnect";
 const SUFFIXES_HELP: &str =
     "A kind may be followed by these, in this order, as in pad@shuffle:21000+reconnect:
   @STAGE      It misbehaves only in that stage
   :RATE       It sends that stage's outputs to each reader at so many bytes a second
+  +boast      It claims 64 cores, and its line has no limit
   +reconnect  It reconnects whenever it has had work and is idle, to clear its record";
 
 /// What a liar does. The comment on each variant is its line in `assay lab worker --help`.
@@ -26,12 +28,14 @@ pub enum LiarKind {
     Three,
     /// Forges one output, in every piece, and produces nothing in later stages.
     Everywhere,
-    /// As a mapper, writes the true k-mers in other segments, so that no seal breaks.
+    /// As a mapper, writes the true k-mers in other segments, or a user's lines in reverse, so that no seal breaks.
     Respell,
     /// Forges one output that is well-formed and many times too long.
     Pad,
     /// Forges one table, which calls a piece empty under the hash of other bytes. A mapper does so with every piece.
     Phantom,
+    /// Forges every output, and signs it for other inputs, as if those had been replaced while it ran.
+    Backdate,
     /// Behaves for its first dozen tasks, then forges one output.
     Sleeper,
     /// Produces honestly, and only repeats its accomplices' lies when it audits them.
@@ -71,10 +75,10 @@ pub enum LiarKind {
 }
 
 impl LiarKind {
-    /// Whether it signs a false root. The others can only delay a job, and nothing can be proven against them.
+    /// Whether it signs a false root for a task's real inputs. The others can only delay a job, and nothing can be proven against them.
     pub fn is_provable(self) -> bool {
-        use LiarKind::{Corrupt, Hoard, Reconnect, Silent, Sink, Slow, Stall, Withhold};
-        !matches!(self, Corrupt | Withhold | Stall | Slow | Silent | Sink | Hoard | Reconnect)
+        use LiarKind::{Backdate, Corrupt, Hoard, Reconnect, Silent, Sink, Slow, Stall, Withhold};
+        !matches!(self, Corrupt | Withhold | Stall | Slow | Silent | Sink | Hoard | Reconnect | Backdate)
     }
 
     pub(crate) fn help() -> String {
@@ -91,7 +95,7 @@ impl LiarKind {
     }
 }
 
-/// How one worker misbehaves. It is written `KIND[@STAGE][:RATE][+reconnect]`.
+/// How one worker misbehaves. It is written `KIND[@STAGE][:RATE][+boast][+reconnect]`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct Liar {
@@ -99,6 +103,8 @@ pub struct Liar {
     pub kind: LiarKind,
     /// The only stage in which it starts a lie.
     pub stage: Option<String>,
+    /// Whether it claims many cores, and has a line far faster than the others'.
+    pub boasts: bool,
     bytes_per_second: Option<u32>,
     reconnects: bool,
 }
@@ -106,7 +112,7 @@ pub struct Liar {
 impl Liar {
     /// A liar of this kind, which sends at full speed and stays connected.
     pub fn new(kind: LiarKind, stage: Option<String>) -> Self {
-        Self { kind, stage, bytes_per_second: None, reconnects: false }
+        Self { kind, stage, boasts: false, bytes_per_second: None, reconnects: false }
     }
 
     /// The rate at which it sends to each reader, if it holds that down.
@@ -137,7 +143,9 @@ impl FromStr for Liar {
             text.split_once(at).map_or((text, None), |(before, after)| (before, Some(after)))
         }
         let reconnects = text.ends_with(RECONNECT_SUFFIX);
-        let (rest, rate) = split(text.trim_end_matches(RECONNECT_SUFFIX), ':');
+        let rest = text.trim_end_matches(RECONNECT_SUFFIX);
+        let boasts = rest.ends_with(BOAST_SUFFIX);
+        let (rest, rate) = split(rest.trim_end_matches(BOAST_SUFFIX), ':');
         let (name, stage) = split(rest, '@');
         let bytes_per_second = rate.map(|rate| rate.parse().map(NonZero::get)).transpose();
         let bytes_per_second = bytes_per_second
@@ -149,7 +157,7 @@ impl FromStr for Liar {
         if stage == Some("") {
             return Err(format!("\"{text}\" lacks a stage, as in {name}@count"));
         }
-        Ok(Self { kind, stage: stage.map(String::from), bytes_per_second, reconnects })
+        Ok(Self { kind, stage: stage.map(String::from), boasts, bytes_per_second, reconnects })
     }
 }
 
@@ -174,6 +182,7 @@ impl fmt::Display for Liar {
         write!(f, "{}", self.kind)?;
         self.stage.iter().try_for_each(|stage| write!(f, "@{stage}"))?;
         self.bytes_per_second.iter().try_for_each(|rate| write!(f, ":{rate}"))?;
+        f.write_str(if self.boasts { BOAST_SUFFIX } else { "" })?;
         f.write_str(if self.reconnects { RECONNECT_SUFFIX } else { "" })
     }
 }
