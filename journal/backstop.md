@@ -58,7 +58,9 @@ Simulated honest jobs got no attempt from the backstop: 40 full uplinks of 1 Mbi
 
 We first stored an audited output only once it was *proven*, which waits for all its inputs' audits as well. That put the whole result's transfer at the end of the job, for no gain: an honest output of a false input is not charged either.
 
-The last mend gives a liar one free false answer for each reducer, once any mapper has been replaced. It costs a seal's read and a second run, as a stall does. The k-mer job does not get this rule: its tallies see the encoding, and a table that
+The last mend at first gave a liar one free false answer for each reducer, once any mapper had been replaced, and the next stage could read it. The ledger cannot tell when an attempt began, but the scheduler can.
+It now refuses an answer for other inputs unless one was replaced during that attempt, and an output that nobody has signed is not read until its seal holds. On real processes, such a liar had 4 reducers of 4 redone, and now has none.
+What is left cannot be punished by any rule: a reducer that really ran across a replacement may have read a false piece, which is gone by the time its seal breaks. That costs a seal's read and a second run, as a stall does. The k-mer job does not get this rule: its tallies see the encoding, and a table that
 is read in vain uses the link that is scarcest.
 
 ## Wrong guesses

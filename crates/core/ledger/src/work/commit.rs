@@ -44,6 +44,7 @@ impl Work<'_> {
 
     /// An answer for inputs that have been replaced is no evidence, but where the task's seal can prove it all the same, it
     /// becomes an output that nobody has signed. Only a task's first answer may, since a false one convicts nobody.
+    /// The scheduler proposes one only if an input was replaced during its attempt.
     fn overtaken_answer(&mut self, id: TaskId, answer: &Answer) -> Outcome {
         let Commitment { job, program, root, .. } = answer.commitment.body;
         let is_overtaken = |mappers| self.job.counts(mappers).recomputed > 0;

@@ -21,8 +21,13 @@ impl Job {
     /// A user's tally may not tell a mapper's pieces from another encoding of the same items. Such a lie passes every check
     /// and changes no reducer's output, but its mapper could have all reducers begin again by letting it be found. Their
     /// seals are held against the job's input, so they need no mapper to be right.
-    pub(super) fn is_left_to_its_seal(&self, id: TaskId) -> bool {
+    pub fn is_left_to_its_seal(&self, id: TaskId) -> bool {
         self.pipeline.has_user_seals() && self.pipeline.is_sealed_against_input(id.stage)
+    }
+
+    /// Whether the output was made from inputs that have been replaced since, so that nobody answers for it.
+    pub(super) fn is_unsigned(&self, id: TaskId) -> bool {
+        self.is_left_to_its_seal(id) && self.task(id).signers.is_empty() && !self.task(id).adjudicated
     }
 }
 
@@ -78,12 +83,10 @@ impl Work<'_> {
         }
     }
 
-    /// Records that a seal is broken. If the output was made from inputs that have been replaced since, then nobody answers
-    /// for it, and a worker simply runs the task again.
+    /// Records that a seal is broken. If nobody answers for the output, a worker simply runs the task again.
     pub(super) fn break_seal(&mut self, id: TaskId, is_oversized: bool) {
-        let task = self.job.task(id);
-        if self.job.is_left_to_its_seal(id) && task.signers.is_empty() && !task.adjudicated {
-            self.invalidate(id, OutputStatus::Stale, task.taint);
+        if self.job.is_unsigned(id) {
+            self.invalidate(id, OutputStatus::Stale, self.job.task(id).taint);
         } else {
             self.update(id, |task| (task.seal, task.is_oversized) = (SealState::Broken, is_oversized));
         }

@@ -9,20 +9,25 @@ use assay_commitment::Root;
 use assay_dataflow::{ProofMethod, TaskId};
 
 use super::Work;
-use crate::{AuditPolicy, Job, Outcome, SpotCheck};
+use crate::{AuditPolicy, Job, Outcome, SealState, SpotCheck};
 
 impl Job {
-    /// Whether the task's readers may be told of its output.
+    /// Whether the task's readers may be told of its output. One that would convict nobody has to be sealed first.
     pub fn is_cleared(&self, id: TaskId) -> bool {
+        let is_in_doubt = self.is_unsigned(id) && self.task(id).seal != SealState::Holds;
+        !self.lacks_spot_check(id) && !is_in_doubt
+    }
+
+    fn lacks_spot_check(&self, id: TaskId) -> bool {
         let task = self.task(id);
         let is_checked = self.audits == AuditPolicy::Weighted
             && self.pipeline.stage(id.stage).proof_method == ProofMethod::NextSeal;
-        !is_checked || task.adjudicated || task.spot_check == SpotCheck::Passed
+        is_checked && !task.adjudicated && task.spot_check != SpotCheck::Passed
     }
 
     /// Whether a notary should spot-check the task's output now.
     pub fn awaits_spot_check(&self, id: TaskId) -> bool {
-        self.task(id).is_readable() && !self.task(id).disputed && !self.is_cleared(id)
+        self.task(id).is_readable() && !self.task(id).disputed && self.lacks_spot_check(id)
     }
 }
 

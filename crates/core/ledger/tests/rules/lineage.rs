@@ -138,7 +138,9 @@ fn mapper_is_replaced_under_its_reducer(answered: bool) -> Grid {
 fn a_reducer_that_read_a_replaced_piece_is_not_redone_if_its_seal_holds() {
     for answered in [false, true] {
         let mut grid = mapper_is_replaced_under_its_reducer(answered);
+        assert!(!grid.job().is_cleared(LAST), "the next stage would read what may be a free lie");
         grid.seal_task(LAST, true);
+        assert!(grid.job().is_cleared(LAST));
         assert_eq!((grid.task(LAST).proven, grid.job().counts(1).recomputed), (true, 0));
     }
 }

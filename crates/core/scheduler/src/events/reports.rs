@@ -11,6 +11,7 @@ use assay_protocol::{
 use super::outcomes;
 use crate::{
     Effect, ProposalId,
+    policy::claims,
     state::{AttemptState, SlotPool, State},
     step::{attempts, prefetch},
     throughput::timing,
@@ -91,7 +92,12 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
 fn take_answer(state: &mut State, ledger: &Ledger, runner: NodeId, answer: Box<Answer>) {
     let (said, id) = (&answer.commitment.body, answer.commitment.body.attempt);
     let Some(&AttemptState { job, task, kind, pool, .. }) = attempts::open(state, runner, id) else { return };
-    if (said.job, said.task) != (job, task) || !kind.runs_kernel() || pool == SlotPool::Notary {
+    let is_backdated = |job| claims::is_backdated(job, &state.attempts[&id], said.manifest);
+    if (said.job, said.task) != (job, task)
+        || !kind.runs_kernel()
+        || pool == SlotPool::Notary
+        || ledger.running_job(job).is_some_and(is_backdated)
+    {
         return attempts::fail(state, ledger, id);
     }
     let bytes = match &answer.table {

@@ -1,13 +1,13 @@
-//! How far a runner is believed: about what it holds, and about what it has not been sent.
+//! How far a runner is believed: about what it holds, what it has read, and about what it has not been sent.
 
-use assay_commitment::Root;
+use assay_commitment::{Hash, Root};
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::{AttemptKind, spot_check_pieces};
 
 use crate::{
     params::CLAIMS_MAX,
-    state::{Credibility, ReadProgress, RunnerState, State},
+    state::{AttemptState, Credibility, ReadProgress, RunnerState, State},
 };
 
 /// Whether to take a worker's word, in an inventory, that it holds an output that it was not known to hold.
@@ -26,6 +26,19 @@ pub(crate) fn is_holding_plausible(
         claims.len() < CLAIMS_MAX && state.holders(job, id).next().is_none()
     };
     has_claims_left && task.output.as_ref().is_some_and(|output| output.root == root)
+}
+
+/// Whether an answer is signed for other inputs than the task's, although none was replaced during its attempt. The ledger
+/// cannot know that, and might let the answer stand unsigned, as a lie that convicts nobody.
+pub(crate) fn is_backdated(job: &Job, attempt: &AttemptState, manifest: Hash) -> bool {
+    job.is_left_to_its_seal(attempt.task)
+        && attempt.producers_recomputed == producers_recomputed(job, attempt.task)
+        && attempt.reading.as_ref().is_none_or(|reading| !reading.is_inherited)
+        && job.manifest(attempt.task) != Some(manifest)
+}
+
+pub(crate) fn producers_recomputed(job: &Job, task: TaskId) -> u32 {
+    job.pipeline.producer_stage(task.stage).map_or(0, |producers| job.counts(producers).recomputed)
 }
 
 /// What a new attempt will wait for from other runners. `None` if that is nothing, or if no job waits for the attempt.

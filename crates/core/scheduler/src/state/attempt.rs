@@ -23,6 +23,8 @@ pub(crate) struct AttemptState {
     pub root: Option<Root>,
     /// How many of the job's outputs had been replaced by then.
     pub recomputed: u64,
+    /// The same for the stage that it reads.
+    pub producers_recomputed: u32,
     pub started: Duration,
     /// For an audit: the seconds of its job's computing that were ahead of it on its worker. A late audit gets no rival, and
     /// goes to a notary, so it is allowed for them.

@@ -176,6 +176,7 @@ pub(crate) fn begin(
         account: on.account,
         root: job.task(task).root(),
         recomputed: job.progress.recomputed,
+        producers_recomputed: claims::producers_recomputed(job, task),
         started: state.now,
         ahead_s: if kind == AttemptKind::Audit { estimate::queued_compute_s(state, job, on) } else { 0.0 },
         fetched: None,

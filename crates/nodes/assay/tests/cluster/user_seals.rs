@@ -1,6 +1,6 @@
 //! Seals that users write: sound ones against liars, and unsound and hostile ones against the grid.
 
-use std::{io::Write, net::TcpStream, process::Command, time::Duration};
+use std::{collections::BTreeSet, io::Write, net::TcpStream, process::Command, time::Duration};
 
 use assay_api::{
     NewUpload,
@@ -8,7 +8,7 @@ use assay_api::{
 };
 use assay_commitment::Piece;
 use assay_lab::{
-    Metrics, Role,
+    Metrics, Role, Spec,
     waiting::{block_on, until},
 };
 use assay_sandbox::UserPipeline;
@@ -167,6 +167,51 @@ fn checks_tallies_and_full_audits_follow_one_another_in_any_order() {
         let cluster = cluster(&format!("--workers 14 --liars {liars} --audit-rate 0"));
         assert!((0..50).any(|_| !words.expect_result(&cluster).convicted.is_empty()));
     }
+}
+
+/// The seal is edited to take a mapper's lines in any order, as an author might leave it. So the liar's output passes every
+/// check until it has to be made again, which the liar brings about by leaving while the reducers run.
+#[test]
+fn a_mapper_that_is_replaced_late_has_no_reducer_begin_again() {
+    let words = Words::with(&[("previous.value && by_key(previous, pair) >= 0", "0")]);
+    let spec: Spec = "--workers 4 --liars respell@count=1 --audit-rate 0".parse().unwrap();
+    let mut cluster = Cluster::start(&assay(), &Spec { has_hooks: true, ..spec }).unwrap();
+    let (held, job) = (cluster.hold_answers("merge").unwrap(), cluster.submit(words.args()).unwrap());
+    let tasks =
+        |answers: &[PathBuf]| BTreeSet::from_iter(answers.iter().map(|it| it.file_stem())).len() as u32;
+    let mut answers = Vec::new();
+    let all_ran = cluster.wait_until(job, |status| {
+        answers = files_in(&held);
+        !answers.is_empty() && tasks(&answers) + status.stages[1].committed >= 4
+    });
+    assert_eq!((all_ran.unwrap().convicted.len(), cluster.lies().unwrap().len()), (0, 1));
+
+    cluster.destroy("worker-3").unwrap();
+    let replaced = cluster.wait_until(job, |status| status.stages[0].recomputed > 0).unwrap();
+    // Only these answers are let go. If the grid did not take them, its notaries would have to run the reducers.
+    answers.iter().for_each(|answer| fs::remove_file(answer).unwrap());
+    let taken = cluster.wait_until(job, |status| status.stages[1].committed == 4).unwrap();
+    assert_eq!((replaced.convicted.len(), taken.progress.notary_runs), (1, 1), "{taken:?}");
+    while fs::remove_dir_all(&held).is_err() {}
+    assert_eq!(cluster.wait(job).unwrap().root, Some(assay().reference(words.args()).unwrap()));
+}
+
+/// A false answer that was taken would break its seal, and be counted as redone.
+#[test]
+fn a_reducer_cannot_pass_a_lie_off_as_an_answer_for_a_mapper_that_was_replaced_before_it_began() {
+    let words = Words::with(&[("tasks = 8", "tasks = 1")]);
+    let mut cluster =
+        cluster("--coordinators 1 --notaries 1 --workers 1 --liars reject@count=1 --audit-rate 0");
+    let job = cluster.submit(words.args()).unwrap();
+    cluster.wait_until(job, |status| status.stages[0].recomputed > 0).unwrap();
+    cluster.add_workers(&[Some("backdate@merge".parse().unwrap())]).unwrap();
+    cluster.wait_until(job, |_| cluster.lies().unwrap().len() > 2).unwrap();
+    cluster.add_workers(&[None]).unwrap();
+    let status = cluster.wait(job).unwrap();
+    assert_eq!(
+        (status.root, status.progress.recomputed),
+        (Some(assay().reference(words.args()).unwrap()), 1)
+    );
 }
 
 const RANK_TALLY: &str = "TALLY(sort) {";
