@@ -104,6 +104,18 @@ fn submissions_that_race_under_one_key_make_one_job() {
 }
 
 #[test]
+fn one_submitter_cannot_take_anothers_key() {
+    let (cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 6));
+    let [eve, ada] = ["eve", "ada"].map(|name| says(&cluster, &format!("token create {name}")));
+    let submit =
+        |token: &str, flags| reads.submit(&cluster, &format!("--token {token} --key nightly {flags}"));
+    let (first, adas) = (submit(&eve, "--k 21"), submit(&ada, ""));
+    assert_ne!(first, adas);
+    assert_eq!([submit(&eve, "--k 21"), submit(&ada, "")], [first, adas]);
+    reads.expect_result(&cluster, adas);
+}
+
+#[test]
 fn a_client_gets_past_a_frozen_leader_and_is_refused_by_a_minority() {
     let (mut cluster, reads) = (cluster("--workers 2"), Reads::new("1M", 3));
     let (names, leader) = (cluster.names(Role::Coordinator), cluster.leader().unwrap());

@@ -1,6 +1,6 @@
 //! Attacks by which one worker once stopped or failed a job, without being convicted.
 
-use assay_lab::Metrics;
+use assay_lab::{Metrics, waiting::block_on};
 
 use super::*;
 use crate::pipelines::Words;
@@ -63,4 +63,17 @@ fn a_padded_output_convicts_its_worker_and_is_not_charged_to_the_submitter() {
     };
     let status = (0..50).map(job).find(|_| !cluster.lies().unwrap().is_empty()).expect("no lie was told");
     assert_eq!(status.convicted.len(), 1);
+}
+
+/// Ten honest workers have one core each, on slow lines. The liar takes every reducer that it is given, and answers none.
+#[test]
+fn a_claim_of_many_cores_on_a_fast_line_neither_widens_the_plan_nor_draws_the_shuffle() {
+    let cluster =
+        cluster("--coordinators 1 --workers 11 --link 40/8 --liars silent@shuffle+boast=1 --audit-rate 0");
+    let reads = Reads::new("10M", 1);
+    let status = reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 22 --reducers 44"));
+    let (believed, taken) =
+        (block_on(cluster.client().fleet()).unwrap().cores, cluster.lies().unwrap().len());
+    assert!(believed <= 10 + 2 + status.progress.tasks / 16, "the planner is told of {believed} cores");
+    assert!((1..=44 / 4).contains(&taken) && rescues(&cluster) == 0.0, "it was given {taken} reducers");
 }
