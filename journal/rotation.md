@@ -65,7 +65,16 @@ A thief on a coordinator can issue tokens and see everybody else's, and those ou
 | Revoke all in one ledger command | It must come after the last host is installed, and nothing would check that it did. |
 | **Hash each token together with the root token** | Chosen. It needs no new secret, and a reason to replace the root token is a reason to doubt all that it could have issued. |
 
-Invitations are left alone: voiding them would send every volunteer away, and a thief's invitation gives only a worker, which is not trusted anyway.
+## Invitations
+
+We first left invitations alone, since a thief's invitation gives only a worker, which is not trusted anyway. That was wrong. Auditors are drawn by account, so a thousand accounts capture the audits of a stage
+with no seal. And the guide's remedy, to revoke them one by one, could not be followed: the list went by name, and a thief can invite to an honest volunteer's account.
+
+| Option | Why not |
+|---|---|
+| Void them with the root token, as tokens are | Every volunteer would be sent away by a routine rotation. |
+| Revoke all since some time | A thief on a coordinator chooses the time that is logged. |
+| **Number them in the ledger, and revoke all after a number** | Chosen. The operator decides how far back to go, and after the theft of a mere token the earlier volunteers stay. |
 
 ## What is left
 

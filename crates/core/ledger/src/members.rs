@@ -68,6 +68,8 @@ impl Account {
 /// What the ledger keeps of an invitation. It never has the secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InvitationRecord {
+    /// Its place among all invitations, from 1. The ledger gives it, so a thief cannot make one look older than it is.
+    pub number: u32,
     /// The account that workers join with it.
     pub account: AccountId,
     /// It admits no new worker after this. Those already enrolled stay.
@@ -303,7 +305,9 @@ impl Members {
     }
 
     fn invite(&mut self, invitation: Hash, account: AccountId, expires: Option<UnixTime>) {
+        let number = self.invitations.len() as u32 + 1;
         self.invitations.entry(invitation).or_insert(InvitationRecord {
+            number,
             account,
             expires,
             revoked: false,

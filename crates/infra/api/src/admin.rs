@@ -42,6 +42,8 @@ pub struct InvitationInfo {
     /// The hash of its secret.
     #[schema(value_type = String)]
     pub id: Hash,
+    /// Its place in the order in which invitations were issued, from 1.
+    pub number: u32,
     /// The account that its workers join.
     pub account: String,
     /// The Unix time after which no new worker can join with it. Null means never.

@@ -125,6 +125,10 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             if secret == Secret::RootToken {
                 advise!("client.toml has the new token. Every other token is then void, so give each user a");
                 advise!("new one from `assay token create`. Under its old name, it has the old one's jobs.");
+                advise!(
+                    "Invitations stay good, a thief's too. After a theft, find the last one of your own in"
+                );
+                advise!("`assay invitation list`, and then run: assay invitation revoke --after NUMBER");
             } else {
                 advise!(
                     "Then run `assay finish-rotation`. Until that is installed too, the old secret is in use."

@@ -12,7 +12,10 @@ use std::{
 use assay_api::{Acknowledged, SignedReceipt};
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
-use assay_lab::{Cluster, GridChange, Role, RunToEnd, Secret, waiting::until};
+use assay_lab::{
+    Cluster, GridChange, Role, RunToEnd, Secret,
+    waiting::{block_on, until},
+};
 use assay_store::{Kind, inventory};
 
 use crate::{Reads, assay, cluster, fetch};
@@ -286,8 +289,31 @@ fn a_new_root_token_voids_every_token_and_a_successor_inherits_its_jobs() {
         let refusal = run(&cluster, &token, "job list").unwrap_err().to_string();
         assert!(refusal.contains("does not know the token"), "{refusal}");
     }
-    let tokens = assay_lab::waiting::block_on(cluster.client().tokens()).unwrap();
+    let tokens = block_on(cluster.client().tokens()).unwrap();
     assert!(tokens.len() == 2 && tokens.iter().all(|token| token.revoked));
     let adas = run(&cluster, &cluster.manifest().token, "token create ada").unwrap();
     run(&cluster, &adas, &format!("job cancel {job}")).unwrap();
+}
+
+#[test]
+fn one_command_turns_away_all_whom_a_thief_invited_and_keeps_the_earlier_volunteers() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 2"), Reads::new("100K", 8));
+    let names = (0..300).map(|at| format!("thief-{at}"));
+    // An invitation to an honest volunteer's account would not stand out by its name.
+    cluster.command(["invitation", "create", "worker-0"]).args(names).succeed().unwrap();
+    cluster.add_workers(&[None]).unwrap();
+    change(&mut cluster, GridChange::Rotate { secret: Secret::RootToken });
+    cluster.await_workers(3).unwrap();
+
+    let said = cluster.command("invitation revoke --after 2".split(' ')).succeed().unwrap();
+    assert_eq!(said, "Revoked 302 invitations.\n");
+    let online =
+        || anyhow::Ok(block_on(cluster.client().workers())?.0.into_iter().map(|worker| worker.account));
+    let mut left = until("the thief's worker to go", TIMEOUT, || {
+        Ok(Some(Vec::from_iter(online()?)).filter(|accounts| accounts.len() < 3))
+    })
+    .unwrap();
+    left.sort();
+    assert_eq!(left, ["worker-0", "worker-1"]);
+    reads.expect_result(&cluster, reads.submit(&cluster, TASKS));
 }

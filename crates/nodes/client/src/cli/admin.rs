@@ -6,10 +6,14 @@ use anyhow::{bail, ensure};
 use assay_api::{AccountEdit, NodeState, Scope};
 use assay_commitment::Hash;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
 use super::{activate, output::Printer, show};
 use crate::Client;
+
+/// Each waits for the log, and a thief may have made tens of thousands.
+const REVOCATIONS_AT_ONCE: usize = 16;
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
@@ -93,12 +97,17 @@ pub enum InvitationCommand {
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         expires_in: Option<Duration>,
     },
-    /// List invitations, without their secrets
+    /// List invitations, the oldest first, without their secrets
     List,
     /// Refuse an invitation from now on, and every worker that joined with it
+    #[command(group = clap::ArgGroup::new("which").required(true))]
     Revoke {
         /// Its id, or the first few digits
-        id: String,
+        #[arg(group = "which")]
+        id: Option<String>,
+        /// After a break-in: every invitation that comes after this one in `invitation list`. With 0, all of them
+        #[arg(long, value_name = "NUMBER", group = "which")]
+        after: Option<u32>,
     },
 }
 
@@ -116,8 +125,20 @@ impl InvitationCommand {
                 let invitations = client.invitations().await?;
                 output.print(&invitations, show::invitations(&invitations))
             }
-            Self::Revoke { id } => {
-                let id = find("invitation", &id, client.invitations().await?.iter().map(|found| found.id))?;
+            Self::Revoke { after: Some(after), .. } => {
+                let mut later = client.invitations().await?;
+                later.retain(|invitation| invitation.number > after && !invitation.revoked);
+                let ids: Vec<_> = later.iter().map(|invitation| invitation.id).collect();
+                let revoke = |&id| client.revoke_invitation(id);
+                stream::iter(&ids).map(Ok).try_for_each_concurrent(REVOCATIONS_AT_ONCE, revoke).await?;
+                output.print(&json!({ "ids": ids }), format!("Revoked {} invitations.", ids.len()))
+            }
+            Self::Revoke { id, .. } => {
+                let id = find(
+                    "invitation",
+                    &id.unwrap_or_default(),
+                    client.invitations().await?.iter().map(|found| found.id),
+                )?;
                 client.revoke_invitation(id).await?;
                 output.print(&json!({ "id": id }), format!("Revoked invitation {id:.12}."))
             }

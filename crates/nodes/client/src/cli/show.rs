@@ -297,10 +297,10 @@ pub fn issued_invitations(issued: &[IssuedInvitation]) -> String {
 
 pub fn invitations(invitations: &[InvitationInfo]) -> String {
     let none = "There are no invitations yet. Make one with: assay invitation create ACCOUNT";
-    table("ID\tACCOUNT\tWORKERS\tEXPIRES", invitations, none, |invitation| {
-        let InvitationInfo { id, account, workers, revoked, expires_at } = invitation;
+    table("NUMBER\tID\tACCOUNT\tWORKERS\tEXPIRES", invitations, none, |invitation| {
+        let InvitationInfo { id, number, account, workers, revoked, expires_at } = invitation;
         let end = if *revoked { "revoked".into() } else { expires_at.map_or("never".into(), time) };
-        format!("{id:.12}\t{account}\t{workers}\t{end}")
+        format!("{number}\t{id:.12}\t{account}\t{workers}\t{end}")
     })
 }
 

@@ -45,19 +45,20 @@ pub async fn invite(
     Ok(Json(issued))
 }
 
-/// List invitations, by account.
+/// List invitations, the oldest first.
 #[utoipa::path(get, path = "/v1/invitations", tag = "admin", responses((status = OK, body = Vec<InvitationInfo>)))]
 pub async fn invitations(Operator(ledger): Operator) -> Json<Vec<InvitationInfo>> {
     let members = ledger.members();
     let invitations = members.invitations().iter().map(|(&id, invitation)| InvitationInfo {
         id,
+        number: invitation.number,
         account: members.account(invitation.account).name.clone(),
         expires_at: invitation.expires,
         workers: invitation.workers,
         revoked: invitation.revoked,
     });
     let mut invitations: Vec<_> = invitations.collect();
-    invitations.sort_by(|a, b| a.account.cmp(&b.account));
+    invitations.sort_by_key(|invitation| invitation.number);
     Json(invitations)
 }
 
