@@ -7,6 +7,8 @@
 #[cfg(target_os = "linux")]
 mod acme;
 mod alerts;
+#[cfg(target_os = "linux")]
+mod archives;
 mod changes;
 mod cheats;
 mod checksums;

@@ -68,7 +68,9 @@ impl Archives {
                 "ask the operator to add its site to the notaries' archives, or use a pipe from curl";
             return Err(refused(advice));
         }
-        let response = self.client.head(parsed.clone()).send().await.map_err(|why| unavailable(&why))?;
+        // Only the error's last cause says what is wrong, such as a certificate.
+        let no_answer = |why| unavailable(&anyhow::Error::new(why).root_cause());
+        let response = self.client.head(parsed.clone()).send().await.map_err(no_answer)?;
         match response.status() {
             StatusCode::OK => {}
             status if status.is_redirection() => {
