@@ -26,6 +26,11 @@ A kernel chooses a result's bytes, and the page's origin is also the dashboard's
 A citation must not rot, so a published result is exempt from retention. If submitters could publish, that would let each of them switch the operator's retention period off, and put their
 words and files under the project's name. So it takes an operator. Withdrawing harms nobody else, so the owner may do that.
 
+## Do the tests guard it?
+
+We broke twelve guards in turn, and a test on real processes failed each time: that a job is published, that only a whole id finds it, that it is finalized, that it is not deleted, that publishing takes an operator,
+that withdrawing takes the owner, the check of the title, the refusal to delete, the exemption from retention, serving files as attachments, the limit on the rate, and cutting downloads off.
+
 ## What work is worth
 
 | Measure | Why not |

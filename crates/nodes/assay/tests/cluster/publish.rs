@@ -1,9 +1,12 @@
 //! Publishing a result, and what somebody with no token can then get.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, time::Duration};
 
 use assay_api::{IssuedToken, PublicResult};
-use assay_lab::{Role, RunToEnd, waiting::block_on};
+use assay_lab::{
+    Role, RunToEnd,
+    waiting::{block_on, until},
+};
 use serde_json::json;
 
 use crate::{
@@ -11,6 +14,7 @@ use crate::{
     public::{await_summary, browser, run, stranger},
 };
 
+const TIMEOUT: Duration = Duration::from_secs(300);
 const MARKUP: &str = "<img src=x onerror=alert(1)>";
 const ROUTES: [&str; 4] = ["", "/receipt.json", "/result.tar", "/file?path=spectrum.histo"];
 
@@ -91,6 +95,30 @@ fn a_stranger_gets_and_verifies_a_published_result_and_learns_nothing_of_other_j
     await_summary(&api[1], |summary| summary.results.is_empty());
     run(&cluster, "job delete estuary");
     assert!(cluster.command(["job", "publish", "estuary"]).succeed().is_err());
+}
+
+#[test]
+fn only_a_finalized_result_is_published_it_outlasts_retention_and_its_owner_may_withdraw_it() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 0"), Reads::new("100K", 2));
+    let (api, token) = (cluster.manifest().api[0].clone(), run(&cluster, "token create ada"));
+    let submit = |name| reads.submit(&cluster, &format!("--name {name} --token {token}"));
+    let (cited, twin) = (submit("cited"), submit("twin"));
+    assert!(cluster.command(["job", "publish", "cited"]).succeed().is_err());
+    cluster.add_workers(&[None]).unwrap();
+    [cited, twin].into_iter().for_each(|job| drop(reads.expect_result(&cluster, job)));
+    assert_eq!(get(&api, cited, "").0, 404, "the refused request took effect later");
+
+    let as_owner = |verb| cluster.command(["job", verb, "cited", "--token", &token]).succeed();
+    assert!(as_owner("publish").is_err());
+    run(&cluster, "job publish cited");
+    run(&cluster, "retention set 1s --delete-older");
+    let await_expiry =
+        |job| until("it to expire", TIMEOUT, || Ok(cluster.status(job)?.deleted.then_some(())));
+    await_expiry(twin).unwrap();
+    assert!(as_owner("delete").is_err());
+    assert!(ROUTES.iter().all(|route| get(&api, cited, route).0 == 200));
+    as_owner("unpublish").unwrap();
+    await_expiry(cited).unwrap();
 }
 
 /// A busy machine only makes the downloads slower. Other systems have only one loopback address.
