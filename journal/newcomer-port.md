@@ -3,7 +3,7 @@
 - **Problem.** Only the engine's authors had ported existing programs. Could a bioinformatician who has not seen its source port another?
 - **Decision.** An independent check ported bwa 0.7.17 and Prodigal 2.6.3 from Debian's sources, with [the guide](../docs/pipelines.md), the examples and the SDK. It then added [what it had lacked](../docs/pipelines.md#porting-one) to the guide.
 - **Result.** bwa's alignments on a grid with liars equal the native program's. Prodigal first ran cleanly and wrote wrong files. Mended, it equals the native program under `assay reference`, but it is too large for a local grid.
-- **Status.** Current. The guide is mended. The last section lists what was still open in the program when this was written.
+- **Status.** Current. The guide is mended, and so is [most of what the check asked of the program](#what-was-mended-afterwards).
 
 All figures are from one run each, on a busy shared machine, with small inputs: the lambda phage and the reads of Debian's `bowtie2-examples`. Neither tool's code is in this repository.
 
@@ -42,11 +42,13 @@ A grid would have proven the wrong files, since every honest worker writes the s
 - The `distances` template on the same sheet, under `assay reference`. Its numbers were not compared with another program's.
 - `assay job publish` on a k-mer job. Its archive downloaded with no token, and passed `assay result verify`.
 
-## Left for the program
+## What was mended afterwards
 
-- The stand-in `pthread.h` should compile beside `<sys/types.h>`, and have the calls for attributes.
-- `sdk/wasi/cc` could link a `sprintf` that appends as glibc's does, or warn of the overlap.
-- `files` should take `{sample}`, or the result should list the samples. Now neither the files' names nor the receipt say which sample is number 1.
-- `pipeline check` should say when a stage is heavy, and should not say `No flaw was found` about seals when there is no seal.
-- `assay lab up` should be able to start workers that take heavy tasks. It also does not print the grid's key, so `result verify` warns that none is pinned.
-- `debian.sh` should work with `sdk/` alone.
+| What the check asked for | Now |
+|---|---|
+| A `pthread.h` that compiles beside `<sys/types.h>`, with the calls for attributes | Done. |
+| A `sprintf` that appends as glibc's does | Done, for C. |
+| `pipeline check` should say when a stage is heavy, and not praise seals that are not there | Done. |
+| Workers for heavy tasks in `assay lab up`, and the grid's key in what it prints | Done. |
+| `{sample}` in `files` | **Not done.** The ledger checks that no two files can coincide, and does not know the samples' names. Files are numbered in the order of the sheet. |
+| `debian.sh` with `sdk/` alone | Not done. It would repeat `scripts/needs.sh`, and the guide says that it needs that file. |

@@ -24,6 +24,30 @@ fn two_stages_of_seqtk_equal_the_native_pipe() {
     assert!(run_example("seqtk").contains("reads equal"));
 }
 
+/// Prodigal appends so. Its first port passed every check, and had lost most of each line.
+#[test]
+fn a_port_that_appends_with_sprintf_writes_what_it_does_with_glibc() {
+    let dir = tempfile::tempdir().unwrap();
+    let source = r#"#include <stdio.h>
+        int main(void) { static char text[9000]; for (int n = 0; n < 999; n++) sprintf(text, "%s%d,", text, n); puts(text); }"#;
+    fs::write(dir.path().join("port.c"), source).unwrap();
+    fs::write(
+        dir.path().join("port.toml"),
+        "stage = [{ name = 'a', command = ['port.wasm'], tasks = 1, files = ['out'] }]",
+    )
+    .unwrap();
+    let build = r#"(. "$0/debian.sh") && "$0/cc" port.c -o port.wasm"#;
+    let sdk = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../sdk/wasi");
+    Command::new("bash").args(["-c", build, sdk]).current_dir(&dir).succeed().unwrap();
+    assay()
+        .command("reference --pipeline port.toml --out result".split(' '))
+        .current_dir(&dir)
+        .succeed()
+        .unwrap();
+    let expected: String = (0..999).map(|n| format!("{n},")).collect();
+    assert_eq!(fs::read_to_string(dir.path().join("result/out")).unwrap(), expected + "\n");
+}
+
 #[test]
 fn a_heavy_job_needs_the_operators_leave_and_waits_for_a_volunteer_who_offers_enough() {
     let (cluster, dir) = (cluster("--workers 2 --audit-rate 0"), tempfile::tempdir().unwrap());

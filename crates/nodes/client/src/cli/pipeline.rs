@@ -66,6 +66,7 @@ impl CheckArgs {
         output.print(&json!({ "flawed": flaw.is_some(), "stages": stages }), table(&stages))?;
         stages.iter().for_each(warn_of_short_parts);
         stages.iter().for_each(warn_of_unreached_refusals);
+        price_of_weight(&user.draft).inspect(|warning| eprintln!("{warning}"));
         match flaw {
             Some((stage, flaw)) => {
                 bail!(
@@ -76,13 +77,18 @@ impl CheckArgs {
                 "No lie passed, but those tests were never tried. Write a kernel that only such a test can catch, and \
                  name it in the stage's `cheats`."
             ),
-            None => {
+            None if user.draft.has_user_seals() => {
                 eprintln!(
-                    "No flaw was found in any seal. That is no proof: docs/pipelines.md lists what a seal must do.\n\
-                     Whether a kernel computes what you meant was not checked: compare `assay reference` with a native run."
+                    "No flaw was found in any seal. That is no proof: docs/pipelines.md lists what a seal must do."
                 )
             }
+            None => eprintln!(
+                "Every task ran. There is no seal to test, so the grid will have each task repeated."
+            ),
         }
+        eprintln!(
+            "Whether a kernel computes what you meant was not checked: compare `assay reference` with a native run."
+        );
         Ok(())
     }
 }
