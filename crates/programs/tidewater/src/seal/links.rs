@@ -21,9 +21,11 @@ use crate::{
 const WEAK: u64 = 1 << Kmer::BITS;
 const LAST_OF_PATH: u64 = WEAK << 1;
 const END: u64 = WEAK << 2;
-const SLOTS_PER_VISIT: usize = 8;
+const SLOTS_PER_VISIT: usize = 4;
 /// These stay in the fastest cache, so fewer would only collide more.
 const SLOTS_MIN: usize = 4096;
+/// These about fill the second cache. A full slice then collides more, which costs less than missing that cache.
+const SLOTS_MAX: usize = 1 << 18;
 
 /// The hash table of visits, which is reused for each slice.
 pub struct LinkChecker {
@@ -40,8 +42,19 @@ pub struct LinkChecker {
     shift: u32,
     /// For each visit, the one before it with the same hash. If there is none, it is out of range.
     earlier: Vec<u32>,
-    /// The visits that have an earlier one.
-    collisions: Vec<u32>,
+    collisions: Vec<Collision>,
+    /// The second visit to each junction that paths of one class visit more than once.
+    meetings: Vec<u32>,
+}
+
+/// A visit that is being compared with the earlier ones that have its hash.
+#[derive(Clone, Copy, Default)]
+struct Collision {
+    visit: u32,
+    /// The next to compare it with.
+    other: u32,
+    /// How many so far were of its class, and to its junction.
+    shared: u32,
 }
 
 /// A bucket's blocks of both classes, and for [`LinkRule::Unbranched`] the k-mers after which no path goes on.
@@ -53,7 +66,7 @@ pub struct SliceBlocks<'a> {
 
 impl LinkChecker {
     pub fn new(geometry: Geometry, rule: LinkRule) -> Self {
-        let (visits, ends, slots, earlier, collisions) = Default::default();
+        let (visits, ends, slots, earlier, collisions, meetings) = Default::default();
         Self {
             geometry,
             rule,
@@ -65,6 +78,7 @@ impl LinkChecker {
             shift: 0,
             earlier,
             collisions,
+            meetings,
         }
     }
 
@@ -73,18 +87,17 @@ impl LinkChecker {
             #[inline(always)]
             || self.list_visits(pair),
         );
-        let collisions = self.chain();
-        let junction = self.junction_mask() | WEAK;
-        for &collision in &self.collisions[..collisions] {
-            let (visit, mut shares_junction) = (self.visits[collision as usize], false);
-            for other in self.chain_from(self.earlier[collision as usize]) {
-                let differs = visit ^ self.visits[other];
-                require(differs & !(WEAK | LAST_OF_PATH) | visit & END != 0, "a k-mer occurs twice")?;
-                shares_junction |= differs & junction == 0;
-            }
-            if shares_junction {
-                require(self.is_linked_by_the_rule(visit, pair), "paths are not joined as they should be")?;
-            }
+        cpu::fastest(
+            #[inline(always)]
+            || self.chain(),
+        );
+        let meetings = cpu::fastest(
+            #[inline(always)]
+            || self.compare_collisions(),
+        )?;
+        for &meeting in &self.meetings[..meetings] {
+            let is_linked = self.is_linked_by_the_rule(self.visits[meeting as usize], pair);
+            require(is_linked, "paths are not joined as they should be")?;
         }
         self.first += self.visits.len() as u32;
         Ok(())
@@ -114,33 +127,65 @@ impl LinkChecker {
         self.ends.truncate(found);
     }
 
-    /// Enters every visit, with no branch on whether it meets another. Returns the number of suspects.
-    fn chain(&mut self) -> usize {
+    /// Enters every visit in the table. No address depends on what an earlier load found, so the processor can wait for
+    /// many loads at once.
+    #[inline(always)]
+    fn chain(&mut self) {
         let visits = self.visits.len();
-        let slots = (SLOTS_PER_VISIT * visits).next_power_of_two().max(SLOTS_MIN);
+        let slots = (SLOTS_PER_VISIT * visits).next_power_of_two().clamp(SLOTS_MIN, SLOTS_MAX);
         if self.slots.len() < slots || self.first > u32::MAX / 2 {
             (self.slots, self.first) = (vec![0; slots.max(self.slots.len())], 1);
         }
         if self.earlier.len() < visits {
             self.earlier.resize(visits, 0);
-            self.collisions.resize(visits, 0);
+            self.collisions.resize(visits, Collision::default());
+            self.meetings.resize(visits, 0);
         }
         self.shift = 64 - slots.ilog2();
-        let (slot_of, first, all) = (self.slot_of(), self.first, &self.visits[..]);
-        let (slots, earlier, collisions) =
-            (&mut self.slots[..], &mut self.earlier[..], &mut self.collisions[..]);
-        cpu::fastest(
-            #[inline(always)]
-            move || {
-                let (earlier, mut found) = (&mut earlier[..all.len()], 0);
-                for (at, &visit) in all.iter().enumerate() {
-                    let latest = std::mem::replace(&mut slots[slot_of(visit)], first + at as u32);
-                    (earlier[at], collisions[found]) = (latest.wrapping_sub(first), at as u32);
-                    found += usize::from(latest >= first);
-                }
-                found
-            },
-        )
+        let (slot_of, first) = (self.slot_of(), self.first);
+        let (slots, earlier) = (&mut self.slots[..], &mut self.earlier[..visits]);
+        for (slot, &visit) in earlier.iter_mut().zip(&self.visits) {
+            *slot = slot_of(visit) as u32;
+        }
+        for (number, entry) in (first..).zip(earlier) {
+            *entry = std::mem::replace(&mut slots[*entry as usize], number).wrapping_sub(first);
+        }
+    }
+
+    /// Compares each visit with all the earlier ones that have its hash, and returns the number of meetings.
+    ///
+    /// Each round takes every collision one step down its chain, so that no branch depends on a chain's length.
+    #[inline(always)]
+    fn compare_collisions(&mut self) -> Result<usize, Fault> {
+        let junction = self.junction_mask() | WEAK;
+        let Self { visits, earlier, collisions, meetings, .. } = self;
+        let (visits, collisions, meetings) = (&visits[..], &mut collisions[..], &mut meetings[..]);
+        let (earlier, is_visit) = (&earlier[..visits.len()], |number: u32| number < visits.len() as u32);
+        let (mut open, mut met) = (0, 0);
+        for (start, earlier) in (0..).step_by(64).zip(earlier.chunks(64)) {
+            let mut collided =
+                (0..).zip(earlier).fold(0, |bits, (at, &it)| bits | u64::from(is_visit(it)) << at);
+            while collided != 0 {
+                let at = collided.trailing_zeros();
+                collisions[open] = Collision { visit: start + at, other: earlier[at as usize], shared: 0 };
+                (open, collided) = (open + 1, collided & (collided - 1));
+            }
+        }
+        while open > 0 {
+            let mut are_distinct = true;
+            for at in 0..std::mem::take(&mut open) {
+                let Collision { visit, other, shared } = collisions[at];
+                let (ours, theirs) = (visits[visit as usize], visits[other as usize]);
+                are_distinct &= (ours ^ theirs) & !(WEAK | LAST_OF_PATH) | ours & END != 0;
+                let (other, shared) =
+                    (earlier[other as usize], shared + u32::from((ours ^ theirs) & junction == 0));
+                (collisions[open], meetings[met]) = (Collision { visit, other, shared }, visit);
+                open += usize::from(is_visit(other));
+                met += usize::from(!is_visit(other) & (shared == 1));
+            }
+            require(are_distinct, "a k-mer occurs twice")?;
+        }
+        Ok(met)
     }
 
     /// Whether the one path that goes through this visit's junction is the one that the rule picks, or else
