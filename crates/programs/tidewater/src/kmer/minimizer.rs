@@ -11,6 +11,8 @@ use super::dna::{mask, reverse_complement};
 /// win, so about a tenth of the buckets get nearly all of the k-mers.
 pub const BUCKETS: u32 = 1 << 21;
 const MINIMIZER_BASES_MAX: u32 = 11;
+/// The most bases that a k-mer has outside its minimizer.
+pub const FLANK_MAX: usize = 20;
 /// The most m-mers in a junction, rounded up to whole vectors.
 const POSITIONS: u32 = 24;
 

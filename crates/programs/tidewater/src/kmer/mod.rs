@@ -31,6 +31,6 @@ mod scan;
 mod super_kmer;
 
 pub use lists::{CountedKmers, Paths, append};
-pub use minimizer::{BUCKETS, Geometry};
+pub use minimizer::{BUCKETS, FLANK_MAX, Geometry};
 pub use scan::Scanner;
 pub use super_kmer::{Kmer, SPREAD, Side, SuperKmer};

@@ -9,7 +9,7 @@ use std::hint::{black_box, select_unpredictable as select};
 use super::{MARGIN, PaddedBases, array_at};
 use crate::{
     format::part::CHUNK_BASES,
-    kmer::{Geometry, minimizer::trimer_score},
+    kmer::{FLANK_MAX, Geometry, minimizer::trimer_score},
 };
 
 const STRIPES: usize = 32;
@@ -21,7 +21,6 @@ const ROWS: usize = STRIPE_BASES + 4 * WORD_BASES;
 /// The positions that are ranked at a time, and how far an m-mer reaches back.
 const BAND: usize = 32;
 const HISTORY: usize = 10;
-const FLANK_MAX: usize = 20;
 /// A minimizer is known by its position modulo 128, which is enough within a junction. The eighth bit marks a tie.
 const POSITION: u16 = 0x7f;
 const TIED: u16 = 0x80;
@@ -33,6 +32,33 @@ pub type RunEnds = [u16; CHUNK_BASES + 8];
 
 /// A word for each stripe.
 type Row = [u16; STRIPES];
+
+/// What is known of one junction.
+#[derive(Clone, Copy, Default)]
+pub struct Mark(u16);
+
+impl Mark {
+    /// Stands before a chunk's first run.
+    pub const END_OF_READ: Self = Self(LAST);
+
+    /// Where the minimizer starts in the junction, unless that [is tied](Self::is_tied).
+    #[inline(always)]
+    pub fn offset(self, junction: u16) -> u16 {
+        self.0.wrapping_sub(junction) & POSITION
+    }
+
+    /// Whether there may be a tie.
+    #[inline(always)]
+    pub fn is_tied(self) -> bool {
+        self.0 & TIED != 0
+    }
+
+    /// Whether a read ends with this junction. Only [`Minimizers::list_runs`] marks those.
+    #[inline(always)]
+    pub fn is_last(self) -> bool {
+        self.0 & LAST != 0
+    }
+}
 
 /// The minimizer of each junction of a chunk. To stay in the fastest cache, most arrays hold one band of positions at a
 /// time, and minimizers overwrite the priorities that they were chosen by.
@@ -56,17 +82,9 @@ impl Minimizers {
         Self { forward: band, backward: band, trimers: band, rows: [[0; _]; _], cuts: [0; _] }
     }
 
-    /// Where a junction's minimizer starts in it, unless there may be a tie.
     #[inline(always)]
-    pub fn offset(&self, junction: usize) -> Option<u32> {
-        let minimizer = self.rows[junction % STRIPE_BASES][junction / STRIPE_BASES % STRIPES];
-        (minimizer & TIED == 0).then_some((minimizer.wrapping_sub(junction as u16) & POSITION).into())
-    }
-
-    /// Whether a read ends with this junction. Only [`list_runs`](Self::list_runs) marks those.
-    #[inline(always)]
-    pub fn is_last(&self, junction: usize) -> bool {
-        self.rows[junction % STRIPE_BASES][junction / STRIPE_BASES % STRIPES] & LAST != 0
+    pub fn mark(&self, junction: usize) -> Mark {
+        Mark(self.rows[junction % STRIPE_BASES][junction / STRIPE_BASES % STRIPES])
     }
 
     /// Lists the last junction of every run: of junctions in one read that have one minimizer, or that are all tied.

@@ -53,12 +53,12 @@ impl Scanner {
     /// The chunk's super-k-mers, each with the number of times that it occurs there.
     #[inline(always)]
     pub fn scan(&mut self, chunk: &ReadChunk) -> impl Iterator<Item = (SuperKmer, u64)> {
-        let runs = self.find_runs(chunk);
-        self.runs.super_kmers(runs)
+        self.find_runs(chunk);
+        self.runs.super_kmers()
     }
 
     #[inline(never)]
-    fn find_runs(&mut self, chunk: &ReadChunk) -> usize {
+    fn find_runs(&mut self, chunk: &ReadChunk) {
         // The usual k gets a copy of the code in which every shift and mask is a constant.
         if self.geometry.k == 31 {
             return cpu::fastest(
@@ -73,77 +73,25 @@ impl Scanner {
     }
 
     #[inline(always)]
-    fn cut_chunk(&mut self, geometry: Geometry, chunk: &ReadChunk) -> usize {
+    fn cut_chunk(&mut self, geometry: Geometry, chunk: &ReadChunk) {
         let Self { bases, minimizers, ends, ties, runs, .. } = self;
         let (bases, minimizers, runs, k) =
             (&mut **bases, &mut **minimizers, &mut **runs, geometry.k as usize);
         bases.0[MARGIN / 4..][..chunk.packed.len()].copy_from_slice(&chunk.packed);
         minimizers.find(bases, geometry);
         let ends = minimizers.list_runs(&chunk.lengths, k, ends);
-        let (mut done, mut found) = (0, 0);
-        loop {
-            let noted = note_until_tied(
-                &ends[done..],
-                start_of_read(ends, done, k),
-                found,
-                minimizers,
-                |at, run| {
-                    runs.note(at, run, bases, geometry);
-                },
-                k,
-            );
-            if done + noted == ends.len() {
-                runs.orient(found + noted, geometry);
-                return found + noted;
-            }
-            // The read with the tie is done again, by the definition.
-            let is_last = |&end: &u16| minimizers.is_last(end.into());
-            let first = ends[..done + noted].iter().rposition(is_last).map_or(0, |at| at + 1);
-            let last = first + ends[first..].iter().position(is_last).expect("every read ends");
-            (found, done) = (found + first - done, last + 1);
-            ties.cut(
-                start_of_read(ends, first, k)..ends[last].into(),
-                minimizers,
-                bases,
-                geometry,
-                &mut |run| {
-                    runs.note(found, run, bases, geometry);
-                    found += 1;
-                },
-            );
+        runs.note_all(ends, minimizers, bases, geometry);
+        // Each read with a tie is done again, by the definition. Going backwards leaves the earlier runs in their places.
+        let mut before = ends.len();
+        while let Some(read) = runs.last_tied_read(before) {
+            let start = read.start.checked_sub(1).map_or(0, |run| usize::from(ends[run]) + k - 1);
+            let kmers = start..ends[read.end - 1].into();
+            before = read.start;
+            runs.remove(read);
+            ties.cut(kmers, minimizers, bases, geometry, &mut |run| runs.note(run, bases, geometry));
         }
+        runs.orient(geometry);
     }
-}
-
-/// Where the read starts whose first run is this one.
-#[inline(always)]
-fn start_of_read(ends: &[u16], run: usize, k: usize) -> usize {
-    run.checked_sub(1).map_or(0, |before| usize::from(ends[before]) + k - 1)
-}
-
-/// Records runs under the numbers from `next` on, and returns how many there were before the first tie. That is the
-/// only branch that depends on the reads.
-///
-/// K-mer `i` lies between junctions `i` and `i + 1`. If those have different minimizers, it ends one run and starts the
-/// next.
-#[inline(always)]
-fn note_until_tied(
-    ends: &[u16],
-    mut start: usize,
-    next: usize,
-    minimizers: &Minimizers,
-    mut note: impl FnMut(usize, KmerRun),
-    k: usize,
-) -> usize {
-    let mut is_entered = false;
-    for (at, end) in ends.iter().map(|&end| usize::from(end)).enumerate() {
-        let Some(offset) = minimizers.offset(end) else { return at };
-        let is_left = !minimizers.is_last(end);
-        let (minimizer, kmers) = (end + offset as usize, start..end + usize::from(is_left));
-        note(next + at, KmerRun { minimizer, kmers, foreign: [is_entered, is_left], weight: 1 });
-        (start, is_entered) = (std::hint::select_unpredictable(is_left, end, end + k - 1), is_left);
-    }
-    ends.len()
 }
 
 #[inline(always)]

@@ -30,9 +30,9 @@ impl Ties {
         geometry: Geometry,
         note: &mut dyn FnMut(KmerRun),
     ) {
-        let mut minimizer_at = |junction: usize| match minimizers.offset(junction) {
-            Some(offset) => Minimizer::At(offset),
-            None => self.settle(bases.word(junction, geometry.k - 1), geometry),
+        let mut minimizer_at = |junction: usize| match minimizers.mark(junction) {
+            mark if !mark.is_tied() => Minimizer::At(mark.offset(junction as u16).into()),
+            _ => self.settle(bases.word(junction, geometry.k - 1), geometry),
         };
         let mut cut = |kmers, weight| cut_by_definition(kmers, weight, geometry, &mut minimizer_at, note);
         let (mut done, mut at) = (kmers.start, kmers.start);
@@ -40,7 +40,7 @@ impl Ties {
             let repeats = bases.repeats(at..kmers.end, geometry.k);
             if repeats > 1 {
                 cut(done..at, 1);
-                cut(at..at + 1, repeats as u64);
+                cut(at..at + 1, repeats as u16);
                 done = at + repeats;
             }
             at += repeats;
@@ -63,7 +63,7 @@ impl Ties {
 
 fn cut_by_definition(
     kmers: Range<usize>,
-    weight: u64,
+    weight: u16,
     geometry: Geometry,
     minimizer_at: &mut impl FnMut(usize) -> Minimizer,
     note: &mut dyn FnMut(KmerRun),
