@@ -5,20 +5,20 @@
 //! are below 2^64, so the difference has at most 63 factors of two, and at least 65 bits of that item's PRF
 //! survive in the difference of the sums. Someone who knows no key and no tally gets them equal once in 2^65 tries.
 
+mod portable;
+#[cfg(target_arch = "x86_64")]
+mod vaes;
+
 use std::{iter::Sum, ops::Add};
 
-use aes::{
-    Aes128Enc, Block,
-    cipher::{BlockCipherEncrypt, KeyInit},
-};
+use self::portable::Portable;
 
-/// How many rows of [`LANES`] items are encrypted in one call: enough to keep the widest AES instructions busy, and few
-/// enough to stay in the fastest cache.
-const ROWS: usize = 8;
-/// The words that are summed at once, in registers.
-const STRIP_WORDS: usize = 32;
-/// The cipher takes this many blocks at once, and any left over singly.
+/// How many runs are summed side by side.
 pub const LANES: usize = 64;
+/// The most items in a run.
+const RUN_ITEMS_MAX: usize = 40;
+/// How many single items are summed at a time: few enough to stay in the fastest cache.
+const ITEMS_AT_ONCE: usize = 512;
 
 /// The secret key of one job's tallies. Whoever knows it can forge an output.
 pub struct TallyKey([u8; 16]);
@@ -116,110 +116,95 @@ impl Sum for Tally {
 ///
 /// An item is two 64-bit words: its kind, such as a bucket, and its name within that kind.
 pub struct Tallier {
-    cipher: Aes128Enc,
-    rows: Box<Rows>,
+    portable: Portable,
+    /// The same sums in half the time, where the processor allows.
+    #[cfg(target_arch = "x86_64")]
+    vaes: Option<vaes::Vaes>,
+    /// A row for each index in a run.
+    names: Box<[Row; RUN_ITEMS_MAX]>,
     accounts: Vec<Tally>,
 }
 
-/// Items, and then their values. No vector of them straddles two cache lines.
+/// A word for each lane. No vector of them straddles two cache lines.
+#[derive(Clone, Copy)]
 #[repr(align(64))]
-struct Rows([[Block; LANES]; ROWS]);
+struct Row([u64; LANES]);
 
-/// Up to [`LANES`] runs of items. The items of a run share an account, a kind and a weight.
-#[derive(Clone)]
-#[repr(C, align(64))]
-pub struct Lanes {
-    kinds: [u64; LANES],
-    weights: [u64; LANES],
-    accounts: [u32; LANES],
-    used: usize,
-}
-
-impl Default for Lanes {
-    fn default() -> Self {
-        Self { kinds: [0; _], weights: [0; _], accounts: [0; _], used: 0 }
-    }
-}
-
-impl Lanes {
-    /// Adds a run, and returns its lane. Panics if all lanes are in use.
+impl Row {
     #[inline(always)]
-    pub fn push(&mut self, account: u32, kind: u64, weight: u64) -> usize {
-        let lane = self.used;
-        (self.accounts[lane], self.kinds[lane], self.weights[lane]) = (account, kind, weight);
-        self.used += 1;
-        lane
+    fn fill(&mut self, word: impl Fn(usize) -> u64) {
+        for (lane, slot) in self.0.iter_mut().enumerate() {
+            *slot = word(lane);
+        }
     }
+}
+
+/// The low and the high word of each lane's sum.
+type RunSums = [Row; 2];
+
+/// Up to [`LANES`] runs of items, side by side. The items of a run share an account, a kind and a weight.
+///
+/// The methods that give an item are also called for unused lanes, whose results are ignored.
+pub trait Lanes {
+    /// The weight of each run. The lanes beyond these are unused.
+    fn weights(&self) -> &[u64];
+    /// How many items each run has, which is at most 40.
+    fn length(&self) -> u32;
+    /// The kind of a run's items.
+    fn kind(&self, lane: usize) -> u64;
+    /// The name of a run's item.
+    fn name(&self, lane: usize, index: u32) -> u64;
+    /// The account that a run goes to.
+    fn account(&self, lane: usize) -> u32;
+    /// The size of a run of some weight, for [`Tally::bits`].
+    fn bits(&self, weight: u64) -> u64;
 }
 
 impl Tallier {
     /// A tallier with this many accounts, all empty.
     pub fn new(key: &TallyKey, accounts: usize) -> Self {
-        let rows = Box::new(Rows([[Block::default(); _]; _]));
-        Self { cipher: Aes128Enc::new(&key.0.into()), rows, accounts: vec![Tally::default(); accounts] }
+        Self {
+            portable: Portable::new(key),
+            #[cfg(target_arch = "x86_64")]
+            vaes: vaes::Vaes::new(key),
+            names: Box::new([Row([0; _]); _]),
+            accounts: vec![Tally::default(); accounts],
+        }
     }
 
     /// Adds many items, each with its own weight.
     #[inline(always)]
     pub fn add_each(&mut self, account: u32, kind: u64, names: &[impl Into<u64> + Copy], weights: &[u64]) {
         assert_eq!(names.len(), weights.len());
-        let (blocks, mut sum) = (self.rows.0.as_flattened_mut(), self.accounts[account as usize]);
-        for (names, weights) in names.chunks(ROWS * LANES).zip(weights.chunks(ROWS * LANES)) {
-            for (block, &name) in blocks.iter_mut().zip(names) {
-                put_item(block, kind, name.into());
-            }
-            self.cipher.encrypt_blocks(&mut blocks[..names.len().next_multiple_of(LANES)]);
-            let values = blocks[..weights.len()].iter().map(|value| u128::from_le_bytes(value.0));
-            sum.sum = if are_ones(weights) {
-                values.fold(sum.sum, u128::wrapping_add)
-            } else {
-                values
-                    .zip(weights)
-                    .fold(sum.sum, |sum, (value, &weight)| sum.wrapping_add(weighed(value, weight)))
-            };
+        let mut sum = self.accounts[account as usize].sum;
+        for (names, weights) in names.chunks(ITEMS_AT_ONCE).zip(weights.chunks(ITEMS_AT_ONCE)) {
+            sum = sum.wrapping_add(self.sum_items(kind, names, weights));
         }
-        self.accounts[account as usize] = sum;
+        self.accounts[account as usize].sum = sum;
     }
 
-    /// Adds the runs in `lanes`, which all have `length` items, and empties it.
-    ///
-    /// `name` gives an item's name from its lane and its index in the run. It is also called for unused lanes, whose
-    /// results are ignored. `bits` gives the size of a run of some weight, for [`Tally::bits`].
+    /// Adds many runs of one length.
     #[inline(always)]
-    pub fn add_lanes(
-        &mut self,
-        lanes: &mut Lanes,
-        length: u32,
-        bits: impl Fn(u64) -> u64,
-        name: impl Fn(usize, u32) -> u64,
-    ) {
-        let mut sums = Sums { wrapped: [0; _], upper: [0; _] };
-        for start in (0..length).step_by(ROWS) {
-            let rows = &mut self.rows.0[..ROWS.min((length - start) as usize)];
-            for (index, row) in (start..).zip(&mut *rows) {
-                let mut names = [0; LANES];
-                for (lane, slot) in names.iter_mut().enumerate() {
-                    *slot = name(lane, index);
-                }
-                for ((block, &kind), name) in row.iter_mut().zip(&lanes.kinds).zip(names) {
-                    put_item(block, kind, name);
-                }
-            }
-            self.cipher.encrypt_blocks(rows.as_flattened_mut());
-            sums.add(rows);
+    pub fn add_lanes(&mut self, lanes: &impl Lanes) {
+        let (mut kinds, length) = (Row([0; _]), lanes.length());
+        kinds.fill(|lane| lanes.kind(lane));
+        for (index, row) in (0..).zip(&mut self.names[..length as usize]) {
+            row.fill(|lane| lanes.name(lane, index));
         }
-        let used = std::mem::take(&mut lanes.used).min(LANES);
-        let mut add = |lane: usize, weight: u64| {
-            let (account, value) = (&mut self.accounts[lanes.accounts[lane] as usize], sums.of(lane));
-            let square = (value as u64).wrapping_mul(value as u64);
+        let [low, high] = &self.sum_runs(&kinds, length as usize);
+        let (accounts, weights) = (&mut self.accounts[..], lanes.weights());
+        let mut add = |lane: usize, weight: u64, bits: u64| {
+            let (account, low) = (&mut accounts[lanes.account(lane) as usize], low.0[lane]);
+            let value = u128::from(high.0[lane]) << 64 | u128::from(low);
             account.sum = account.sum.wrapping_add(weighed(value, weight));
-            account.runs = account.runs.wrapping_add(square.wrapping_mul(weight));
-            account.bits += bits(weight);
+            account.runs = account.runs.wrapping_add(low.wrapping_mul(low).wrapping_mul(weight));
+            account.bits += bits;
         };
-        if are_ones(&lanes.weights[..used]) {
-            (0..used).for_each(|lane| add(lane, 1));
+        if are_ones(weights) {
+            let bits = lanes.bits(1);
+            (0..weights.len().min(LANES)).for_each(|lane| add(lane, 1, bits));
         } else {
-            (0..used).for_each(|lane| add(lane, lanes.weights[lane]));
+            (0..LANES).zip(weights).for_each(|(lane, &weight)| add(lane, weight, lanes.bits(weight)));
         }
     }
 
@@ -227,48 +212,24 @@ impl Tallier {
     pub fn finish(self) -> Vec<Tally> {
         self.accounts
     }
-}
 
-/// Each lane's sum of under 2^32 values. Vectors cannot carry from one word to the next, so every word is summed
-/// twice, whole and its upper half alone, and the carries are worked out afterwards.
-#[repr(C, align(64))]
-struct Sums {
-    wrapped: [u64; 2 * LANES],
-    upper: [u64; 2 * LANES],
-}
-
-impl Sums {
     #[inline(always)]
-    fn add(&mut self, rows: &[[Block; LANES]]) {
-        let strips =
-            self.wrapped.as_chunks_mut::<STRIP_WORDS>().0.iter_mut().zip(self.upper.as_chunks_mut().0);
-        for (strip, (wrapped, upper)) in strips.enumerate() {
-            let mut sums: [[u64; STRIP_WORDS]; 2] = [*wrapped, *upper];
-            for row in rows {
-                let words =
-                    &Block::slice_as_flattened(row).as_chunks().0[strip * STRIP_WORDS..][..STRIP_WORDS];
-                for (at, &word) in words.iter().enumerate() {
-                    let word = u64::from_le_bytes(word);
-                    sums[0][at] = sums[0][at].wrapping_add(word);
-                    sums[1][at] = sums[1][at].wrapping_add(word >> 32);
-                }
-            }
-            [*wrapped, *upper] = sums;
+    fn sum_items(&mut self, kind: u64, names: &[impl Into<u64> + Copy], weights: &[u64]) -> u128 {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(sum) = self.vaes.as_ref().and_then(|vaes| vaes.sum_items(kind, names, weights)) {
+            return sum;
         }
+        self.portable.sum_items(kind, names, weights)
     }
 
     #[inline(always)]
-    fn of(&self, lane: usize) -> u128 {
-        let (low, upper, high) = (self.wrapped[2 * lane], self.upper[2 * lane], self.wrapped[2 * lane + 1]);
-        let carries = (upper >> 32) + u64::from(low < upper << 32);
-        u128::from(high.wrapping_add(carries)) << 64 | u128::from(low)
+    fn sum_runs(&mut self, kinds: &Row, length: usize) -> RunSums {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(vaes) = &self.vaes {
+            return vaes.sum_runs(kinds, &self.names[..length]);
+        }
+        self.portable.sum_runs(kinds, &self.names[..length])
     }
-}
-
-#[inline(always)]
-fn put_item(block: &mut Block, kind: u64, name: u64) {
-    block[..8].copy_from_slice(&name.to_le_bytes());
-    block[8..].copy_from_slice(&kind.to_le_bytes());
 }
 
 #[inline(always)]
@@ -292,6 +253,38 @@ mod tests {
         tallier.finish()[0]
     }
 
+    /// Runs of 35 consecutive names. The last goes to account 0, and the others to 1.
+    struct Numbered {
+        first_run: u64,
+        weights: Vec<u64>,
+    }
+
+    impl Lanes for Numbered {
+        fn weights(&self) -> &[u64] {
+            &self.weights
+        }
+
+        fn length(&self) -> u32 {
+            35
+        }
+
+        fn kind(&self, _: usize) -> u64 {
+            0
+        }
+
+        fn name(&self, lane: usize, index: u32) -> u64 {
+            35 * (self.first_run + lane as u64) + u64::from(index)
+        }
+
+        fn account(&self, lane: usize) -> u32 {
+            u32::from(lane + 1 < self.weights.len())
+        }
+
+        fn bits(&self, _: u64) -> u64 {
+            0
+        }
+    }
+
     #[test]
     fn one_item_tallies_to_its_aes_encryption() {
         // FIPS 197, appendix C.1.
@@ -305,15 +298,8 @@ mod tests {
         let mut tallier = Tallier::new(&TallyKey::new([1; 16]), 2);
         // Runs of 35, which is over a batch. The last lanes are not all used.
         for runs in Vec::from_iter(0..200u64).chunks(LANES - 1).rev() {
-            let mut lanes = Lanes::default();
-            runs.iter().for_each(|_| _ = lanes.push(1, 0, 2));
-            lanes.push(0, 0, 9);
-            tallier.add_lanes(
-                &mut lanes,
-                35,
-                |_| 0,
-                |lane, index| 35 * (runs[0] + lane as u64) + u64::from(index),
-            );
+            let weights = [vec![2; runs.len()], vec![9]].concat();
+            tallier.add_lanes(&Numbered { first_run: runs[0], weights });
         }
         tallier.add_each(1, 0, &Vec::from_iter(0..7000u64), &[1; 7000]);
         let singly: Vec<_> = (0..7000).map(|item| (item, 3)).collect();
@@ -328,17 +314,6 @@ mod tests {
             let mut tallier = Tallier::new(&TallyKey::new([1; 16]), 1);
             tallier.add_each(0, 0, &names, &weights);
             assert!(tallier.finish()[0] == tally(1, &entries));
-        }
-    }
-
-    /// Random values need the last carry once in a billion sums, which is in one job of a few dozen.
-    #[test]
-    fn lanes_carry_as_wide_sums_do() {
-        let edges = [0, 1, u32::MAX.into(), 1 << 32, u128::from(u64::MAX) - 1, 1 << 64, u128::MAX];
-        for values in (0..7usize.pow(3)).map(|pick| [pick, pick / 7, pick / 49].map(|at| edges[at % 7])) {
-            let mut sums = Sums { wrapped: [0; _], upper: [0; _] };
-            sums.add(&values.map(|value| [Block::from(value.to_le_bytes()); LANES]));
-            assert_eq!(sums.of(LANES - 1), values.into_iter().fold(0, u128::wrapping_add));
         }
     }
 

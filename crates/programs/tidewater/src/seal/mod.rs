@@ -37,7 +37,7 @@ use crate::{
         spectrum::Spectrum,
         super_kmers,
     },
-    job::{KmerJob, reducer_of},
+    job::KmerJob,
     kmer::Geometry,
     plan::{GRAPH, SHUFFLE},
     stage::{
@@ -54,13 +54,13 @@ const SPECTRUM_KIND: u64 = u64::MAX;
 impl Seal for KmerJob {
     fn tally_part(&self, key: &TallyKey, part: &Piece) -> Result<Vec<Tally>, Fault> {
         let (reducers, geometry) = (self.reducers(), self.geometry);
-        let mut tallier = SuperKmerTallier::new(key, reducers as usize, geometry);
+        let mut tallier = SuperKmerTallier::new(key, reducers, geometry);
         count::scan(
             part,
             geometry,
             #[inline(always)]
             |super_kmer, weight| {
-                tallier.add(reducer_of(super_kmer.bucket, reducers), super_kmer, weight);
+                tallier.add(super_kmer, weight);
                 Ok(())
             },
         )?;
@@ -74,7 +74,7 @@ impl Seal for KmerJob {
 
     fn tally_input(&self, key: &TallyKey, task: TaskId, piece: &Piece) -> Result<Tally, Fault> {
         let mut tallier = SuperKmerTallier::new(key, 1, self.geometry);
-        let each = |super_kmer, weight| tallier.add(0, super_kmer, weight);
+        let each = |super_kmer, weight| tallier.add(super_kmer, weight);
         super_kmers::read_canonical(piece, self.reducer_buckets(task.index), self.geometry, each)?;
         Ok(tallier.finish()[0])
     }
