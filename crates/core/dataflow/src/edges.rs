@@ -71,7 +71,8 @@ impl Pipeline {
 
 /// Between tasks.
 impl Pipeline {
-    /// Which piece of which producers `task` reads.
+    /// Which piece of which producers `task` reads. For the first stage this is only the plan: the job's
+    /// [`Splits`](crate::Splits) decide.
     pub fn reads(&self, task: TaskId) -> ReadSet {
         let (stage, producers) = (self.stage(task.stage), self.producer_count(task.stage));
         match stage.edge {

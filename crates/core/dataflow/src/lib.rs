@@ -16,6 +16,7 @@ mod listing;
 mod paths;
 mod pipeline;
 mod risk;
+mod splits;
 mod validate;
 
 pub use budget::{Budget, Capacity};
@@ -24,4 +25,5 @@ pub use ids::{JobId, TaskId};
 pub use listing::{Listing, ResultFile};
 pub use pipeline::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Stage};
 pub use risk::Risk;
+pub use splits::Splits;
 pub use validate::{InvalidPipeline, PARTS_MAX, PIECES_PER_TASK_MAX, STAGES_MAX};

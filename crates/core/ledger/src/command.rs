@@ -7,8 +7,8 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, AcmeUpdate, Admin, FinishedSource, Format, Publication, Quota, Retention, SignUp, Submission,
-    UplinkTiming, Upload,
+    AccountId, AcmeUpdate, Admin, Extension, FinishedSource, Format, Publication, Quota, Retention, SignUp,
+    Submission, UplinkTiming, Upload,
 };
 
 /// Seconds since 1970, by the proposer's clock. For people and for expiry; no result depends on it.
@@ -40,6 +40,8 @@ pub enum Command {
         /// What it saved.
         source: Box<FinishedSource>,
     },
+    /// Gives saved parts of an open upload to its early job, which this begins if there is none.
+    Extend(Box<Extension>),
     /// Gives up an upload that is not yet a job, and frees its key.
     Abandon(JobId),
     /// Turns an upload into a job. Once this is committed, the job is acknowledged.
@@ -265,7 +267,7 @@ pub enum Refusal {
 /// Something for the scheduler to look at again. It says where, not what: the ledger has the facts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
-    /// A job began or ended, or an upload was abandoned.
+    /// A job began or ended, its input was closed, or an upload was abandoned.
     Job(JobId),
     /// Something about this task has changed.
     Task(JobId, TaskId),

@@ -1,7 +1,7 @@
 //! From an upload to an acknowledged job.
 //!
 //! An upload has an id, so that notaries can store and tally its parts, but it is not a job: nobody lists it,
-//! and abandoning it leaves only a note that its bytes may be deleted.
+//! and abandoning it leaves only a note that its bytes may be deleted. Work on it may begin all the same: see `early`.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -42,7 +42,7 @@ pub struct Submission {
     pub job: JobId,
     /// The final pipeline. It must have the draft's program, and be able to use the draft's tallies.
     pub pipeline: Pipeline,
-    /// The parts of the input, in the order in which the first stage reads them.
+    /// The parts of the input. The first stage reads them in this order, unless it began during the upload.
     pub parts: Vec<PieceRef>,
     /// The names and sizes of the input files, as the client reports them.
     pub inputs: Vec<InputSummary>,
@@ -80,7 +80,7 @@ impl Ledger {
                 None => StorageState::Running {
                     pipeline: job.pipeline.clone(),
                     draft: job.draft.clone(),
-                    parts: job.parts.clone(),
+                    splits: job.splits.clone(),
                 },
                 Some(Ending::Finalized { listing, .. }) => StorageState::Finalized { listing: *listing },
                 Some(Ending::Failed { .. }) => StorageState::Discarded,
@@ -131,6 +131,8 @@ impl Ledger {
         self.keys.remove(&(upload.owner, upload.key));
         self.quotas.close_upload(id);
         self.tombstones.add_id(id);
+        self.early_jobs.remove(&id);
+        self.running.remove(&id);
         changes.push(Change::Job(id));
         Outcome::Done
     }
@@ -144,7 +146,9 @@ impl Ledger {
         if let Err(refusal) = upload.check_sources(&submission.parts) {
             return Outcome::Refused(refusal);
         }
-        if let Err(cause) = submission.check_against(&upload.draft) {
+        let fits_early =
+            || self.early_job(id).map_or(Ok(()), |early| early.check_closing(&submission.pipeline));
+        if let Err(cause) = submission.check_against(&upload.draft).and_then(|()| fits_early()) {
             return Outcome::Refused(Refusal::InvalidJob(cause));
         }
         // Parts that were saved before the submitter had a quota have not been charged for.
@@ -153,7 +157,10 @@ impl Ledger {
         if let Err(refusal) = allowed.and(self.check_room(&upload.owner, bytes.saturating_sub(charged))) {
             return Outcome::Refused(refusal);
         }
-        let job = Job::new(self.job_count, upload, submission, bytes.max(charged));
+        let mut job = Job::new(self.job_count, upload, submission, bytes.max(charged));
+        if let Some(early) = self.early_jobs.remove(&id) {
+            job.take_over(&early);
+        }
         self.job_count += 1;
         self.quotas.close_upload(id);
         self.uploads.remove(&id);
@@ -171,7 +178,7 @@ impl Submission {
         pieces.into_iter().fold(0, |sum, piece| sum.saturating_add(piece.bytes))
     }
 
-    fn check_against(&self, draft: &Pipeline) -> Result<(), String> {
+    pub(crate) fn check_against(&self, draft: &Pipeline) -> Result<(), String> {
         self.pipeline.validate().map_err(|invalid| invalid.to_string())?;
         if self.parts.len() != self.pipeline.parts as usize {
             return Err("the pipeline and the upload differ in their number of parts".into());

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use assay_commitment::{Hash, PieceRef, PieceTable, Root};
-use assay_dataflow::{JobId, Pipeline, ProofMethod, TaskId};
+use assay_dataflow::{JobId, Pipeline, ProofMethod, Splits, TaskId};
 use assay_program::{InputSummary, ProgramFile};
 use assay_protocol::{PersistedOutput, manifest};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Contribution, OutputStatus, Publication, SealState, Submission, Taint, Task, UnixTime, Upload,
-    task::SignedRuns,
+    AccountId, Contribution, OpenInput, OutputStatus, Publication, SealState, Submission, Taint, Task,
+    UnixTime, Upload, task::SignedRuns,
 };
 
 /// An acknowledged job: its pipeline, the state of each task, and how it ended.
@@ -30,15 +30,19 @@ pub struct Job {
     pub draft: Arc<Pipeline>,
     /// When it was acknowledged.
     pub submitted: UnixTime,
-    /// Its stages and program. They never change.
+    /// Its stages and program. They never change once it is acknowledged.
     pub pipeline: Arc<Pipeline>,
     /// The names and sizes of its input files.
     pub inputs: Arc<Vec<InputSummary>>,
     /// The names of its modules and side inputs.
     pub program_files: Arc<Vec<ProgramFile>>,
-    /// The parts of its input, in order. Empty once the job has ended.
-    pub parts: Arc<Vec<PieceRef>>,
-    /// The hash of the list of parts, and their size in all.
+    /// What each task of its first stage reads. Empty once the job has ended.
+    pub splits: Arc<Splits>,
+    /// For an early job, which is not acknowledged: how far its input has come.
+    pub open: Option<OpenInput>,
+    /// If it had an early job, how many of its mappers had run by the close.
+    pub mapped_early: Option<u32>,
+    /// The hash of the submitted list of parts, and their size in all. An early job has only an estimate of the size.
     pub input: PieceRef,
     /// How its commitments are sampled for audit.
     pub audits: AuditPolicy,
@@ -230,7 +234,9 @@ impl Job {
             inputs: Arc::new(inputs),
             program_files: Arc::new(program_files),
             input: PieceRef { hash: parts.root().0, bytes: parts.bytes() },
-            parts: Arc::new(parts.0),
+            splits: Arc::new(Splits::planned(&pipeline, parts.0)),
+            open: None,
+            mapped_early: None,
             audits,
             phase: Phase::Accepted,
             ending: None,
@@ -305,16 +311,16 @@ impl Job {
 
     /// An input part as a table of one piece, so that the first stage can read it like any task's output.
     pub fn part(&self, index: u32) -> PieceTable {
-        PieceTable(vec![self.parts[index as usize]])
+        PieceTable(vec![self.splits.parts()[index as usize]])
     }
 
     /// The manifest that an answer must have signed. There is none until every producer of the task has a readable
-    /// output.
+    /// output, and none for an early job's mapper that has no split.
     pub fn manifest(&self, task: TaskId) -> Option<Hash> {
-        let producers = self.pipeline.reads(task).producers;
         let Some(stage) = self.pipeline.producer_stage(task.stage) else {
-            return Some(manifest(producers.map(|index| self.part(index).root())));
+            return Some(manifest(self.splits.range(task.index)?.map(|index| self.part(index).root())));
         };
+        let producers = self.pipeline.reads(task).producers;
         let pinned =
             |task: &Arc<Task>| Some(task.output.as_ref()?.root).filter(|&root| root != Root::REJECTED);
         let mut tasks = self.tasks[usize::from(stage)].focus();
@@ -355,7 +361,7 @@ impl Job {
 
     /// Frees the tasks of a job that has ended. It keeps its counts and its taints, which take a few kilobytes.
     pub(crate) fn drop_tasks(&mut self) {
-        (self.tasks, self.involvements, self.earnings, self.vouching_runs, self.parts) = Default::default();
+        (self.tasks, self.involvements, self.earnings, self.vouching_runs, self.splits) = Default::default();
         if self.phase == Phase::Failed {
             self.drop_data();
         }

@@ -14,6 +14,7 @@ mod command;
 mod conviction;
 mod credit;
 mod deletion;
+mod early;
 mod format;
 mod intake;
 mod job;
@@ -37,6 +38,7 @@ pub use command::{Change, Command, Outcome, Refusal, Silence, UnixTime};
 pub use conviction::{CaughtBy, Conviction, Taint};
 pub use credit::Contribution;
 pub use deletion::{IDS_KEPT_MAX, Retention, STATUSES_KEPT_MAX};
+pub use early::{Extension, OpenInput};
 pub use format::Format;
 pub use intake::{Submission, Upload};
 pub use job::{AuditPolicy, Ending, Job, JobProgress, Phase, StageCounts};
@@ -59,12 +61,14 @@ pub struct Ledger {
     /// By owner and idempotency key. One submitter's keys mean nothing to another.
     keys: OrdMap<(String, String), JobId>,
     jobs: OrdMap<JobId, Arc<Job>>,
+    /// Those of open uploads. They are kept apart, so that nothing which looks up a job can find one.
+    early_jobs: OrdMap<JobId, Arc<Job>>,
     running: OrdSet<JobId>,
     convictions: Vector<Conviction>,
     project: Arc<Project>,
     account_requests: AccountRequests,
     acme: Arc<Acme>,
-    /// How many jobs were ever acknowledged.
+    /// The number of the next job to begin or be acknowledged.
     job_count: u64,
     retention: Option<Retention>,
     quotas: quota::Quotas,
@@ -79,6 +83,7 @@ impl Ledger {
             Command::Open(upload) => self.open(*upload),
             Command::Activate(format) => self.activate(format),
             Command::FinishSource { upload, index, source } => self.finish_source(upload, index, *source),
+            Command::Extend(extension) => self.extend(*extension, changes),
             Command::Abandon(job) => self.abandon(job, changes),
             Command::Submit(submission) => self.submit(*submission, changes),
             Command::Fail { job, reason, at } => self.on_job(job, changes, |work| work.fail(reason, at)),
@@ -139,14 +144,14 @@ impl Ledger {
         self.jobs.values().map(Arc::as_ref)
     }
 
-    /// The job, unless it has ended.
+    /// The job, unless it has ended. It may be an [early](Job::is_open) one.
     pub fn running_job(&self, id: JobId) -> Option<&Job> {
-        self.job(id).filter(|job| job.ending.is_none())
+        self.job(id).or_else(|| self.early_job(id)).filter(|job| job.ending.is_none())
     }
 
-    /// Every job that has not ended, in the order of their ids.
+    /// Every job that has not ended, early ones too, in the order of their ids.
     pub fn running_jobs(&self) -> impl Iterator<Item = &Job> {
-        self.running.iter().filter_map(|&id| self.job(id))
+        self.running.iter().filter_map(|&id| self.running_job(id))
     }
 
     /// Every conviction ever made, oldest first.
@@ -218,7 +223,9 @@ impl Ledger {
         changes: &mut Vec<Change>,
         act: impl FnOnce(&mut Work) -> Outcome,
     ) -> Outcome {
-        let Some(job) = self.jobs.get_mut(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        let Some(job) = self.jobs.get_mut(&id).or_else(|| self.early_jobs.get_mut(&id)) else {
+            return Outcome::Refused(Refusal::UnknownJob);
+        };
         if job.ending.is_some() {
             return Outcome::Refused(Refusal::JobEnded);
         }
@@ -232,7 +239,8 @@ impl Ledger {
                 self.quotas.add_result(&job.owner, job.stored_bytes);
             }
             job.drop_tasks();
-            if !has_result {
+            // An early job that fails leaves its upload open. The job that is submitted begins afresh.
+            if !has_result && !job.is_open() {
                 self.add_tombstone(id);
             }
             self.running.remove(&id);

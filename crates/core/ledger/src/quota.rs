@@ -96,7 +96,8 @@ impl Ledger {
     pub fn usage(&self, owner: &str) -> Usage {
         let uploads =
             self.uploads().filter(|upload| upload.owner == owner).map(|it| self.upload_bytes(it.job));
-        let running = self.running_jobs().filter(|job| job.owner == owner).map(Job::charged_bytes);
+        let running =
+            self.running_jobs().filter(|job| job.owner == owner && !job.is_open()).map(Job::charged_bytes);
         let results = Usage { bytes: self.quotas.result_bytes.get(owner).copied().unwrap_or(0), jobs: 0 };
         let add = |sum: Usage, bytes| Usage { bytes: sum.bytes.saturating_add(bytes), jobs: sum.jobs + 1 };
         uploads.chain(running).fold(results, add)

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use assay_commitment::{NodeId, PieceRef, PieceTable, Root, Statement};
-use assay_dataflow::{JobId, Pipeline, TaskId};
+use assay_dataflow::{JobId, Pipeline, Splits, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::Project;
@@ -47,6 +47,13 @@ pub enum Ask {
         upload: JobId,
         /// The part or attachment that is about to be stored.
         piece: PieceRef,
+    },
+    /// Notaries only: what one mapper of an open upload's early job reads. Read linearizably.
+    EarlyMapper {
+        /// The upload.
+        job: JobId,
+        /// The mapper's index.
+        index: u32,
     },
 }
 
@@ -103,6 +110,19 @@ pub enum Reply {
     JobName(Option<String>),
     /// Whether the piece may be stored, and if not, why not.
     Charged(Result<(), String>),
+    /// `None` if the upload is not open, or has no such mapper running.
+    EarlyMapper(Option<EarlyMapper>),
+}
+
+/// All that a notary needs in order to serve and check one mapper, while its job's input is still being uploaded.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EarlyMapper {
+    /// The early job's pipeline.
+    pub pipeline: Arc<Pipeline>,
+    /// The draft for which the parts were tallied.
+    pub draft: Arc<Pipeline>,
+    /// The parts that the mapper reads.
+    pub split: Vec<PieceRef>,
 }
 
 /// What the store should hold for a job.
@@ -124,8 +144,8 @@ pub enum StorageState {
         pipeline: Arc<Pipeline>,
         /// The draft for which the parts were tallied.
         draft: Arc<Pipeline>,
-        /// The parts of its input, in order.
-        parts: Arc<Vec<PieceRef>>,
+        /// The parts of its input, and which task reads each.
+        splits: Arc<Splits>,
     },
     /// Only the listing, and the files that it names, are still needed.
     Finalized {

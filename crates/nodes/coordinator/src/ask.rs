@@ -6,7 +6,7 @@ use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_https::{Caller, Postcard, only_for};
 use assay_ledger::{Command, Ledger, Outcome};
-use assay_protocol::{Ask, Credit, Reply, coordinator_path};
+use assay_protocol::{Ask, Credit, EarlyMapper, Reply, coordinator_path};
 use assay_raft::Unavailable;
 use assay_website::Ranking;
 use axum::{
@@ -73,6 +73,14 @@ async fn answer(
         }
         (Requester::Notary, Ask::Persisted { job, skip }) => {
             replica.read(|ledger| persisted(ledger, job, skip)).await?
+        }
+        (Requester::Notary, Ask::EarlyMapper { job, index }) => {
+            let mapper = |ledger: &Replicated| {
+                let job = ledger.early_job(job)?;
+                let split = job.splits.get(index)?.into();
+                Some(EarlyMapper { pipeline: job.pipeline.clone(), draft: job.draft.clone(), split })
+            };
+            Reply::EarlyMapper(replica.read(mapper).await?)
         }
         (Requester::Notary, Ask::StoredJobs) => {
             Reply::StoredJobs(replica.read(|ledger| ledger.stored_jobs().collect()).await?)

@@ -30,6 +30,11 @@ impl<K: Hash + Eq + Clone + Send + Sync + 'static, V: Clone + Send + Sync + 'sta
         Ok(self.0.try_get_with((job, key), Box::pin(load)).await?)
     }
 
+    /// Returns the entry if there is one.
+    pub async fn peek(&self, job: JobId, key: K) -> Option<V> {
+        self.0.get(&(job, key)).await
+    }
+
     pub async fn insert(&self, job: JobId, key: K, value: V) {
         self.0.insert((job, key), value).await;
     }

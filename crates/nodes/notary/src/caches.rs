@@ -34,7 +34,8 @@ const INPUT_LIFETIME: Duration = Duration::from_secs(60);
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 
 pub(crate) struct Caches {
-    pub jobs: JobCache<(), Arc<RunningJob>>,
+    /// An acknowledged job is under `None`. An early job is cached once for each mapper, under that one's index.
+    pub jobs: JobCache<Option<u32>, Arc<RunningJob>>,
     /// By the digest of the pipeline, since a program is bound to its widths and a draft's may change.
     pub programs: JobCache<Hash, Arc<dyn Program>>,
     pub listings: JobCache<(), Arc<Listing>>,
@@ -54,7 +55,7 @@ pub(crate) enum TallySource {
 impl Caches {
     pub fn new() -> Self {
         Self {
-            jobs: JobCache::new(JOBS_BYTES_MAX, HOUR, |job| 4096 + 2 * size_of_val(&job.parts[..])),
+            jobs: JobCache::new(JOBS_BYTES_MAX, HOUR, |job| job.bytes()),
             programs: JobCache::new(PROGRAMS_MAX, HOUR, |_| 1),
             listings: JobCache::new(LISTINGS_BYTES_MAX, HOUR, |listing| 4096 + 100 * listing.files().len()),
             inputs: JobCache::new(INPUTS_BYTES_MAX, INPUT_LIFETIME, |piece| {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{JobId, Pipeline};
-use assay_protocol::StorageAck;
+use assay_protocol::{StorageAck, is_shared_attachment};
 use assay_store::Kind;
 
 use crate::{error::Error, notary::Notary};
@@ -26,8 +26,10 @@ impl Notary {
     ) -> Result<Signed<StorageAck>, Error> {
         self.tally_at_intake(job, draft, &part).await?;
         let ack = self.save_input(job, draft, &part).await?;
-        // Nobody listens while the notary has withdrawn.
-        let _ = self.saved_parts.send(ack.body.clone());
+        if draft.program.attachments.iter().any(is_shared_attachment) {
+            // Nobody listens while the notary has withdrawn.
+            let _ = self.saved_parts.send(job);
+        }
         Ok(ack)
     }
 

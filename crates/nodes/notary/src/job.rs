@@ -6,8 +6,10 @@ use std::{
 };
 
 use assay_commitment::{PieceRef, Root};
-use assay_dataflow::{JobId, Pipeline, TaskId};
-use assay_protocol::AttemptId;
+use assay_dataflow::{JobId, Pipeline, Splits};
+use assay_protocol::{AttemptId, EarlyMapper};
+
+use crate::error::Error;
 
 /// A job that was running when the notary last asked. The facts that come from the ledger never change, so they are safe
 /// to cache.
@@ -16,30 +18,70 @@ pub(crate) struct RunningJob {
     pub pipeline: Arc<Pipeline>,
     /// The pipeline that its parts were tallied for, as they came.
     pub draft: Arc<Pipeline>,
-    pub parts: Arc<Vec<PieceRef>>,
+    input: KnownInput,
     sorted_parts: Vec<PieceRef>,
     /// The tables that each attempt has brought to this notary.
     pub table_uploads: Mutex<BTreeMap<AttemptId, Vec<Root>>>,
 }
 
+enum KnownInput {
+    /// All of an acknowledged job's.
+    Closed(Arc<Splits>),
+    /// The split of the mapper with this index. That is all that a notary learns of a job whose upload is still open, so
+    /// it cannot take a part of the input for the whole.
+    OneSplit(u32, Vec<PieceRef>),
+}
+
 impl RunningJob {
-    pub fn new(id: JobId, pipeline: Arc<Pipeline>, parts: Arc<Vec<PieceRef>>) -> Self {
-        let mut sorted_parts = parts.to_vec();
+    pub fn new(id: JobId, pipeline: Arc<Pipeline>, draft: Arc<Pipeline>, splits: Arc<Splits>) -> Self {
+        let mut sorted_parts = splits.parts().to_vec();
         sorted_parts.sort();
-        Self { id, draft: pipeline.clone(), pipeline, parts, sorted_parts, table_uploads: Mutex::default() }
+        Self {
+            id,
+            draft,
+            pipeline,
+            input: KnownInput::Closed(splits),
+            sorted_parts,
+            table_uploads: Mutex::default(),
+        }
     }
 
-    pub fn drafted_as(self, draft: Arc<Pipeline>) -> Self {
-        Self { draft, ..self }
+    pub fn early(id: JobId, index: u32, EarlyMapper { pipeline, draft, split }: EarlyMapper) -> Self {
+        let mut sorted_parts = split.clone();
+        sorted_parts.sort();
+        Self {
+            id,
+            draft,
+            pipeline,
+            input: KnownInput::OneSplit(index, split),
+            sorted_parts,
+            table_uploads: Mutex::default(),
+        }
     }
 
-    /// The parts that a task of the first stage reads.
-    pub fn parts_of(&self, task: TaskId) -> &[PieceRef] {
-        let parts = self.pipeline.reads(task).producers;
-        &self.parts[parts.start as usize..parts.end as usize]
+    /// Every part of the input, once there can be no more.
+    pub fn whole_input(&self) -> Result<&[PieceRef], Error> {
+        match &self.input {
+            KnownInput::Closed(splits) => Ok(splits.parts()),
+            KnownInput::OneSplit(..) => Err(Error::Phase { job: self.id, expected: "acknowledged" }),
+        }
+    }
+
+    /// The parts that the first stage's task with this index reads.
+    pub fn split(&self, task: u32) -> Result<&[PieceRef], Error> {
+        let split = match &self.input {
+            KnownInput::Closed(splits) => splits.get(task),
+            KnownInput::OneSplit(index, split) => (*index == task).then_some(&split[..]),
+        };
+        split.ok_or_else(|| Error::Invalid(format!("job {} has no split {task}", self.id)))
     }
 
     pub fn has_part(&self, name: PieceRef) -> bool {
         self.sorted_parts.binary_search(&name).is_ok()
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        4096 + 2 * size_of_val(&self.sorted_parts[..])
     }
 }

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, PieceRef};
-use assay_dataflow::{JobId, Listing, Pipeline};
+use assay_dataflow::{JobId, Listing, Pipeline, TaskId};
 use assay_program::Program;
 use assay_protocol::{Ask, Reply, StorageState};
 use assay_store::{Kind, LedgerQueries, Needed};
@@ -56,15 +56,36 @@ impl Notary {
         }
     }
 
-    /// A running job. The answer is cached, so the job may have ended since.
+    /// A running job that has been acknowledged. The answer is cached, so the job may have ended since.
     pub async fn job(&self, id: JobId) -> Result<Arc<RunningJob>, Error> {
         let load = async {
-            let StorageState::Running { pipeline, draft, parts } = self.storage_state(id).await? else {
+            let StorageState::Running { pipeline, draft, splits } = self.storage_state(id).await? else {
                 return Err(Error::Phase { job: id, expected: "running" });
             };
-            Ok(Arc::new(RunningJob::new(id, pipeline, parts).drafted_as(draft)))
+            Ok(Arc::new(RunningJob::new(id, pipeline, draft, splits)))
         };
-        self.caches.jobs.get(id, (), load).await
+        self.caches.jobs.get(id, None, load).await
+    }
+
+    /// As much of a running job as one of its tasks needs. A mapper's job may be an early one. If that is begun afresh at the
+    /// close, the split that was cached is out of date, and nothing else is.
+    pub async fn job_of(&self, id: JobId, task: TaskId) -> Result<Arc<RunningJob>, Error> {
+        if task.stage > 0 || self.caches.jobs.peek(id, None).await.is_some() {
+            return self.job(id).await;
+        }
+        self.caches.jobs.get(id, Some(task.index), self.job_of_mapper(id, task.index)).await
+    }
+
+    /// Like [`job_of`](Self::job_of), with the split that the mapper has now.
+    pub async fn job_of_mapper(&self, id: JobId, index: u32) -> Result<Arc<RunningJob>, Error> {
+        if let Some(acknowledged) = self.caches.jobs.peek(id, None).await {
+            return Ok(acknowledged);
+        }
+        match self.asker.ask(&Ask::EarlyMapper { job: id, index }).await? {
+            Reply::EarlyMapper(Some(mapper)) => Ok(Arc::new(RunningJob::early(id, index, mapper))),
+            Reply::EarlyMapper(None) => self.job(id).await,
+            _ => Err(unexpected_reply()),
+        }
     }
 
     /// The names and hashes of a finalized job's files. The answer is cached.
@@ -158,8 +179,8 @@ impl LedgerQueries for Notary {
     fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, assay_store::Error>> {
         Box::pin(async move {
             Ok(match self.storage_state(job).await.map_err(store_unavailable)? {
-                StorageState::Running { pipeline, parts, .. } => {
-                    [&parts[..], &pipeline.program.attachments].concat()
+                StorageState::Running { pipeline, splits, .. } => {
+                    [splits.parts(), &pipeline.program.attachments].concat()
                 }
                 _ => Vec::new(),
             })

@@ -11,14 +11,13 @@ use assay_commitment::SecretKey;
 use assay_dataflow::JobId;
 use assay_https::Asker;
 use assay_program::Catalog;
-use assay_protocol::StorageAck;
 use assay_runner::FairCpu;
 use assay_store::Store;
 use tokio::sync::{Semaphore, broadcast};
 
 use crate::{Config, TallySecret, caches::Caches, error::Error, metrics::Metrics, tally_keys::TallyKeys};
 
-/// How many saved parts may wait to be announced. Any beyond that are not prefetched.
+/// How many saved parts may wait to be announced. Any beyond that are left out.
 const UNANNOUNCED_MAX: usize = 1024;
 
 /// Opening an object reads all of it. Only so many are opened at once, so that under a rush of requests the first are
@@ -38,7 +37,7 @@ pub(crate) struct Notary {
     /// Whether its runner is in touch with a coordinator.
     pub has_session: AtomicBool,
     /// Each part as it is saved, for the runner to announce to the leader.
-    pub saved_parts: broadcast::Sender<StorageAck>,
+    pub saved_parts: broadcast::Sender<JobId>,
     /// How many cores it was told to use.
     pub core_count: usize,
     /// The revision of the roster in its configuration.

@@ -40,8 +40,12 @@ impl NotaryService for Notary {
 
 #[async_trait]
 impl LocalStore for Notary {
-    async fn input(&self, job: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
-        let job = self.job(job).await?;
+    async fn input(&self, reader: &FetchCapability, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
+        let mut job = self.job_of(reader.job, reader.task).await?;
+        if kind == UploadKind::Part && !job.has_part(name) {
+            // An early mapper may have been given another split at the close.
+            job = self.job(job.id).await?;
+        }
         let is_listed = match kind {
             UploadKind::Part => job.has_part(name),
             UploadKind::Attachment => job.pipeline.program.attachments.contains(&name),
@@ -53,10 +57,8 @@ impl LocalStore for Notary {
         Ok(self.open_input(job.id, name).await?)
     }
 
-    async fn uploaded(&self, job: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
-        if kind == UploadKind::Attachment
-            && !self.open_upload(job).await?.draft.program.attachments.contains(&name)
-        {
+    async fn uploaded_attachment(&self, job: JobId, name: PieceRef) -> io::Result<Piece> {
+        if !self.open_upload(job).await?.draft.program.attachments.contains(&name) {
             return Err(
                 Error::Invalid(format!("upload {job} has no such attachment as {}", name.hash)).into()
             );
@@ -69,7 +71,7 @@ impl LocalStore for Notary {
     }
 
     async fn pieces_of(&self, capability: &FetchCapability) -> io::Result<u32> {
-        let pipeline = &self.job(capability.job).await?.pipeline;
+        let pipeline = &self.job_of(capability.job, capability.task).await?.pipeline;
         Ok(if pipeline.contains(capability.task) { pipeline.pieces(capability.task) } else { 0 })
     }
 

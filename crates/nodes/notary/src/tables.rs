@@ -29,7 +29,7 @@ impl Notary {
         table: PieceTable,
         replaces: Option<Root>,
     ) -> Result<Signed<TableAck>, Error> {
-        let job = self.job(capability.job).await?;
+        let job = self.job_of(capability.job, capability.task).await?;
         let stored = Piece::from_bytes(table.encode());
         let root = Root(stored.name().hash);
         admit(&job, capability, &table, root)?;
@@ -122,7 +122,7 @@ mod tests {
             stages: vec![stage],
             risk: Risk::default(),
         };
-        RunningJob::new(JobId(1), pipeline.into(), Arc::default())
+        RunningJob::new(JobId(1), pipeline.clone().into(), pipeline.into(), Arc::default())
     }
 
     fn is_admitted(job: &RunningJob, attempt: u64, index: u32, sizes: &[u64]) -> bool {

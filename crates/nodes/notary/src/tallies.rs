@@ -45,12 +45,13 @@ impl Notary {
     /// What `task`'s output must tally to.
     pub async fn expected(&self, job: &RunningJob, keys: &TallyKeys, task: TaskId) -> Result<Tally, Error> {
         if job.pipeline.is_sealed_against_input(task.stage) {
-            let load = async { Ok(self.implied_by_parts(job, keys, &job.parts).await?.into()) };
+            let parts = job.whole_input()?;
+            let load = async { Ok(self.implied_by_parts(job, keys, parts).await?.into()) };
             let sums = self.caches.tallies.get(job.id, (keys.round, TallySource::WholeInput), load).await?;
             return Ok(sums[task.index as usize]);
         }
         if job.pipeline.producer_stage(task.stage).is_none() {
-            return Ok(self.implied_by_parts(job, keys, job.parts_of(task)).await?[0]);
+            return Ok(self.implied_by_parts(job, keys, job.split(task.index)?).await?[0]);
         }
         let piece = job.pipeline.reads(task).piece as usize;
         stream::iter(job.pipeline.producers(task))

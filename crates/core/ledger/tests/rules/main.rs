@@ -3,6 +3,7 @@
 mod answers;
 mod audits;
 mod credit;
+mod early;
 mod intake;
 mod lineage;
 mod proofs;
@@ -156,7 +157,7 @@ impl Grid {
     }
 
     fn job(&self) -> &Job {
-        self.ledger.job(JOB).unwrap()
+        self.ledger.job(JOB).or(self.ledger.early_job(JOB)).unwrap()
     }
 
     fn invite(&mut self, invitation: u8, account: u8, expires: Option<u64>) {

@@ -34,7 +34,7 @@ const OUTLIER_FACTOR: u64 = 4;
 impl Notary {
     pub(super) async fn spot_check(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let Assignment { job, task, tally_round, .. } = *attempt.assignment();
-        let (job, keys) = (self.job(job).await?, self.tally_keys(job, tally_round)?);
+        let (job, keys) = (self.job_of_mapper(job, task.index).await?, self.tally_keys(job, tally_round)?);
         let (expected, program) =
             (self.implied_by_mapper(&job, &keys, task.index).await?, attempt.program().await?);
         let seal = seal_of(&*program)?;
@@ -87,7 +87,7 @@ impl Notary {
         keys: &TallyKeys,
         mapper: u32,
     ) -> Result<Vec<Tally>, Error> {
-        self.implied_by_parts(job, keys, job.parts_of(TaskId::new(job.pipeline.input_stage(), mapper))).await
+        self.implied_by_parts(job, keys, job.split(mapper)?).await
     }
 }
 

@@ -17,7 +17,7 @@ impl Notary {
     pub(super) async fn proven_inputs(&self, job: &RunningJob, task: TaskId) -> Result<Vec<Piece>, Error> {
         if job.pipeline.producer_stage(task.stage).is_none() {
             let open = |name: PieceRef| self.open_input(job.id, name);
-            return stream::iter(job.parts_of(task).to_vec())
+            return stream::iter(job.split(task.index)?.to_vec())
                 .map(open)
                 .buffered(OPENS_AT_ONCE)
                 .try_collect()

@@ -204,7 +204,7 @@ impl Grid {
         self.set_state(StorageState::Running {
             draft: self.pipeline.clone(),
             pipeline: self.pipeline.clone(),
-            parts: self.parts.clone().into(),
+            splits: assay_dataflow::Splits::planned(&self.pipeline, self.parts.clone()).into(),
         });
     }
 

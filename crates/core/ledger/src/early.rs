@@ -1,0 +1,226 @@
+//! A job that begins while its input is still being uploaded.
+//!
+//! An open upload may have an *early job*. The scheduler runs it like any other, but nobody can look it up, and it has no
+//! result. Its pipeline has spare mappers. Each [`Extension`] gives some saved parts to the next of them, and the reducers
+//! collect their pieces. The submission *closes* the input: it brings the final pipeline, and inherits the mappers' work.
+//!
+//! Three rules keep a result what it would have been without any of this:
+//!
+//! 1. **No reducer has a manifest before the close,** because some mapper never gets a split. So no table can be signed or
+//!    sealed that lacks the last parts. The close takes over the first stage alone, and starts all others blank.
+//! 2. **The mappers read exactly the submitted parts,** each as often as it was submitted. The ledger deals them out itself.
+//!    If a mapper has a part that is not submitted after all, nothing is taken over.
+//! 3. **What decides a mapper's output never changes:** its stage, and the number of reducers. Otherwise a worker could be
+//!    convicted for an answer that was right when it was asked for.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use assay_commitment::{PieceRef, PieceTable};
+use assay_dataflow::{JobId, PARTS_MAX, PIECES_PER_TASK_MAX, Pipeline, Splits, Stage, TaskId, share};
+use imbl::{OrdSet, Vector};
+use serde::{Deserialize, Serialize};
+
+use crate::{AuditPolicy, Change, Job, Ledger, Outcome, Phase, Refusal, Submission, UnixTime};
+
+/// The last mappers of an early pipeline get no split before the close. One never does. The others have room for all the parts
+/// that a job may have.
+const MAPPERS_RESERVED: u32 = 1 + PARTS_MAX / PIECES_PER_TASK_MAX;
+
+/// More saved parts for an upload's early job. The proposer has checked their storage acknowledgements.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Extension {
+    /// The upload's id.
+    pub upload: JobId,
+    /// The early pipeline. Only that of an upload's first extension counts.
+    pub pipeline: Pipeline,
+    /// As in [`Submission::audits`].
+    pub audits: AuditPolicy,
+    /// Any of them that an earlier extension had are ignored.
+    pub parts: Vec<PieceRef>,
+    /// About how much each of the next mappers should read.
+    pub split_bytes: u64,
+    /// The submitter's guess of the whole input's size, for the scheduler's estimates.
+    pub expected_bytes: u64,
+    /// By which the scheduler tells that an upload has been left.
+    pub at: UnixTime,
+}
+
+/// What an early job has that an acknowledged one does not.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct OpenInput {
+    /// When it last got a new part.
+    pub extended: UnixTime,
+    /// How many mappers it would have if the submitter's guess were right.
+    expected_mappers: u32,
+    split_bytes: u64,
+    /// Every part that it has got, and their size.
+    known: OrdSet<PieceRef>,
+    known_bytes: u64,
+    /// Those of them that do not yet fill a split, and their size.
+    waiting: Vector<PieceRef>,
+    waiting_bytes: u64,
+}
+
+impl Ledger {
+    /// An open upload's early job, also if that has failed.
+    pub fn early_job(&self, upload: JobId) -> Option<&Job> {
+        self.early_jobs.get(&upload).map(Arc::as_ref)
+    }
+
+    /// Every early job that has not failed.
+    pub fn early_jobs(&self) -> impl Iterator<Item = &Job> {
+        self.early_jobs.values().map(Arc::as_ref).filter(|job| job.ending.is_none())
+    }
+
+    pub(crate) fn extend(&mut self, extension: Extension, changes: &mut Vec<Change>) -> Outcome {
+        let Extension { upload: id, pipeline, audits, parts, split_bytes, expected_bytes, at } = extension;
+        let Some(upload) = self.uploads.get(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        if !self.early_jobs.contains_key(&id) {
+            let (inputs, program_files) = Default::default();
+            let empty = Submission {
+                job: id,
+                pipeline,
+                parts: Vec::new(),
+                inputs,
+                program_files,
+                audits,
+                at,
+                name: None,
+            };
+            if let Err(cause) = empty.check_against(&upload.draft).and_then(|()| check_early(&empty.pipeline))
+            {
+                return Outcome::Refused(Refusal::InvalidJob(cause));
+            }
+            let job = Job::new(self.job_count, upload, empty, 0);
+            let job = Job { splits: Arc::default(), open: Some(OpenInput::default()), ..job };
+            self.job_count += 1;
+            self.early_jobs.insert(id, Arc::new(job));
+            self.running.insert(id);
+            changes.push(Change::Job(id));
+        }
+        if let Some(job) = self.early_jobs.get_mut(&id).filter(|job| job.ending.is_none()) {
+            let (before, job) = (job.splits.count(), Arc::make_mut(job));
+            job.append(parts, split_bytes, expected_bytes, at);
+            changes.extend((before..job.splits.count()).map(|index| Change::Task(id, TaskId::new(0, index))));
+        }
+        Outcome::Done
+    }
+}
+
+fn check_early(pipeline: &Pipeline) -> Result<(), String> {
+    // A submitter's own code could put volunteers' time to any use, and never be acknowledged or charged for its outputs.
+    let is_built_in = pipeline.program.attachments.is_empty();
+    let mappers = pipeline.stage(0);
+    if is_built_in
+        && pipeline.shuffled_to(0).is_some()
+        && mappers.extras.is_empty()
+        && mappers.tasks > MAPPERS_RESERVED
+    {
+        return Ok(());
+    }
+    Err("only the mappers of a built-in program can run during its upload, and some must be spare".into())
+}
+
+impl Job {
+    /// Whether this is an early job, whose input is still being uploaded.
+    pub fn is_open(&self) -> bool {
+        self.open.is_some()
+    }
+
+    /// How many tasks a stage has, or for an early job's mappers, is expected to have. It is for estimates.
+    pub fn expected_tasks(&self, stage: u8) -> u32 {
+        match &self.open {
+            Some(open) if stage == self.pipeline.input_stage() => open.expected_mappers,
+            _ => self.pipeline.stage(stage).tasks,
+        }
+    }
+
+    fn append(&mut self, parts: Vec<PieceRef>, split_bytes: u64, expected_bytes: u64, at: UnixTime) {
+        let usable = self.pipeline.stage(0).tasks - MAPPERS_RESERVED;
+        let open = self.open.as_mut().expect("an early job is open");
+        for part in parts {
+            let room = usable - self.splits.count();
+            if room == 0 || open.known.len() == PARTS_MAX as usize || open.known.insert(part).is_some() {
+                continue;
+            }
+            (open.extended, open.known_bytes) = (at, open.known_bytes.saturating_add(part.bytes));
+            // However wrong the guess of its size was, there is always room for the input to double.
+            open.split_bytes = split_bytes.max(open.known_bytes / u64::from(room));
+            open.waiting.push_back(part);
+            open.waiting_bytes = open.waiting_bytes.saturating_add(part.bytes);
+            let is_full = open.waiting_bytes.saturating_add(part.bytes / 2) >= open.split_bytes;
+            if is_full || open.waiting.len() == PIECES_PER_TASK_MAX as usize {
+                Arc::make_mut(&mut self.splits).push(std::mem::take(&mut open.waiting));
+                open.waiting_bytes = 0;
+            }
+        }
+        let (count, mapped_bytes) = (u64::from(self.splits.count()), open.known_bytes - open.waiting_bytes);
+        let each = mapped_bytes.checked_div(count).unwrap_or(0).max(open.split_bytes).max(1);
+        let expected = (expected_bytes.max(open.known_bytes) / each).clamp(1, usable.into());
+        (open.expected_mappers, self.input.bytes) = (expected as u32, expected.saturating_mul(each));
+    }
+
+    /// Checks that an early job's mappers would write the same under the `submitted` pipeline.
+    pub(crate) fn check_closing(&self, submitted: &Pipeline) -> Result<(), String> {
+        let mappers = |of: &Pipeline| Stage { tasks: 0, output_bytes_max: 0, ..of.stage(0).clone() };
+        let reducers = |of: &Pipeline| of.stages.get(1).map(|it| (it.tasks, it.edge, it.proof_method));
+        if (mappers(&self.pipeline), reducers(&self.pipeline)) == (mappers(submitted), reducers(submitted)) {
+            return Ok(());
+        }
+        Err("its mappers have begun under another plan; run the same command again".into())
+    }
+
+    /// Has a job that is being acknowledged take over from its upload's `early` job.
+    pub(crate) fn take_over(&mut self, early: &Job) {
+        let submitted = self.splits.parts();
+        let rest = early.ending.is_none().then(|| without(submitted, early.splits.parts())).flatten();
+        let (mut splits, is_inherited) = match rest {
+            Some(_) => (Splits::clone(&early.splits), true),
+            None => (Splits::default(), false),
+        };
+        early.deal(rest.as_deref().unwrap_or(submitted), &mut splits);
+
+        let mappers = &mut Arc::make_mut(&mut self.pipeline).stages[0];
+        (mappers.tasks, mappers.output_bytes_max) =
+            (splits.count(), early.pipeline.stage(0).output_bytes_max);
+        Arc::make_mut(&mut self.pipeline).input_ends.clear();
+        self.tasks[0] = std::iter::repeat_n(Arc::default(), splits.count() as usize).collect();
+        if is_inherited {
+            self.tasks[0] = early.tasks[0].take(splits.count() as usize);
+            (self.number, self.stages[0], self.progress) = (early.number, early.stages[0], early.progress);
+            (self.involvements, self.earnings) = (early.involvements.clone(), early.earnings.clone());
+            (self.vouching_runs, self.taints) = (early.vouching_runs.clone(), early.taints.clone());
+            self.taints.iter_mut().for_each(|taint| taint.tainted.resize(self.stages.len(), 0));
+            self.phase = if self.progress.committed > 0 { Phase::Running } else { Phase::Accepted };
+        }
+        (self.progress.tasks, self.splits) = (self.pipeline.task_count(), splits.into());
+        self.mapped_early = Some(self.stages[0].committed);
+    }
+
+    /// Deals the parts that no mapper has among as many more as they fill. The early pipeline's last is left out, so that a
+    /// reducer which never hears of the close cannot finish.
+    fn deal(&self, rest: &[PieceRef], splits: &mut Splits) {
+        let (parts, room) = (rest.len() as u32, self.pipeline.stage(0).tasks - 1 - splits.count());
+        let split_bytes = self.open.as_ref().map_or(0, |open| open.split_bytes).max(1);
+        let filled =
+            PieceTable(rest.to_vec()).bytes().div_ceil(split_bytes).min(parts.min(room).into()) as u32;
+        let ways = filled.max(parts.div_ceil(PIECES_PER_TASK_MAX)).max((splits.count() == 0).into());
+        for range in (0..ways).map(|index| share(index, ways, parts)) {
+            splits.push(rest[range.start as usize..range.end as usize].iter().copied());
+        }
+    }
+}
+
+/// `all` without `some`, counting repeats. `None` unless it has them all.
+fn without(all: &[PieceRef], some: &[PieceRef]) -> Option<Vec<PieceRef>> {
+    let mut owed = BTreeMap::<_, u32>::new();
+    some.iter().for_each(|part| *owed.entry(part).or_default() += 1);
+    let mut rest = Vec::new();
+    for part in all {
+        match owed.get_mut(part) {
+            Some(count @ 1..) => *count -= 1,
+            _ => rest.push(*part),
+        }
+    }
+    owed.values().all(|&count| count == 0).then_some(rest)
+}
