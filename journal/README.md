@@ -82,7 +82,8 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [pieces](pieces.md), [fetching](fetching.md) | Verified bytes, and moving them over home links. |
 | [intake](intake.md) | Reading the input on every core and every notary, and planning a pipe of unknown size. |
 | [sources](sources.md) | One job's input from many machines and from public archives, with none of it missing in silence. |
-| [prefetch](prefetch.md) | Idle workers take the input during the upload, and serve it to each other. |
+| [early-work](early-work.md) | Mappers and the shuffle run during the upload. |
+| [prefetch](prefetch.md) | Side inputs pass from worker to worker during the upload. Parts once did too. |
 | [transport-cpu](transport-cpu.md) | What a QUIC connection costs in CPU. |
 | [copies](copies.md) | Two copies of the input or three, asking its holders, and what moving a byte costs a notary. |
 | [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |

@@ -6,7 +6,7 @@ use assay_commitment::{NodeId, PieceTable, Root, Statement};
 use assay_dataflow::{JobId, Pipeline, ProofMethod, ReadSet, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Peer, PrefetchItem};
+use crate::Peer;
 
 /// Identifies one attempt: one runner's try at one piece of work. It is unique across leaders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -33,7 +33,7 @@ pub enum AttemptKind {
     Persist,
     /// Notaries only: list the whole result and store the listing. Ends in `Finding::Published`.
     Publish,
-    /// Fetch some of an upload, and keep it. It comes as a [`Prefetch`](crate::Prefetch), and never as an
+    /// Fetch an upload's attachments, and keep them. It comes as a [`Prefetch`](crate::Prefetch), and never as an
     /// [`Assignment`].
     Prefetch,
     /// Notaries only: like `Copy`, for workers that cannot connect to the output's holders. The copy is neither
@@ -142,8 +142,8 @@ pub enum Grant {
     },
     /// Every piece of the task's own output.
     Output,
-    /// This much of an upload, and nothing else of it.
-    Prefetch(PrefetchItem),
+    /// An upload's attachments, and none of its parts.
+    Attachments,
 }
 
 impl Statement for FetchCapability {
@@ -199,7 +199,7 @@ impl FetchCapability {
         match self.grant {
             Grant::Inputs { stage, .. } => stage,
             Grant::Output => Some(self.task.stage),
-            Grant::Prefetch(_) => None,
+            Grant::Attachments => None,
         }
     }
 
@@ -207,7 +207,7 @@ impl FetchCapability {
     pub fn allows(&self, producer: TaskId, piece: u32) -> bool {
         match &self.grant {
             Grant::Output => producer == self.task,
-            Grant::Prefetch(_) => false,
+            Grant::Attachments => false,
             Grant::Inputs { stage, reads } => {
                 *stage == Some(producer.stage)
                     && reads.producers.contains(&producer.index)

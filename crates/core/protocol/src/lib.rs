@@ -23,13 +23,14 @@ mod version;
 
 pub use answer::{Answer, Commitment, Finding, INLINE_PIECES_MAX, TableAck, TableLocation, manifest};
 pub use ask::{
-    Access, Ask, ClientCapability, Credit, PersistedOutput, Reply, StorageAck, StorageState, Trouble,
+    Access, Ask, ClientCapability, Credit, EarlyMapper, PersistedOutput, Reply, StorageAck, StorageState,
+    Trouble,
 };
 pub use assignment::{Assignment, AttemptId, AttemptKind, FetchCapability, Grant, Source, spot_check_pieces};
 pub use changes::{KeyChain, KeyChange, RetiredKey, RosterChanges};
 pub use failure::{AttemptError, FailureKind};
 pub use grid::{ADDRESSES_MAX, BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};
-pub use prefetch::{Prefetch, PrefetchItem, is_shared_attachment};
+pub use prefetch::{Prefetch, is_shared_attachment};
 pub use progress::{Missing, Progress};
 pub use project::Project;
 pub use reach::{Handle, INTRODUCERS_MAX, Reach, can_connect};

@@ -1,4 +1,4 @@
-//! Fetching a job's input ahead of its tasks, while the rest of it is still being uploaded.
+//! Fetching a program's large attachments ahead of its tasks, while the job's input is still being uploaded.
 //!
 //! A prefetch is an attempt that stays open for as long as the worker is to keep what it fetched. So its fetch
 //! capability is in every inventory, which proves to a new leader who was given what, and [`End`](crate::ToRunner::End)
@@ -10,28 +10,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AttemptId, AttemptKind, FetchCapability, Grant, Peer};
 
-/// An order to fetch some of an upload, keep it, and serve it to the tasks that read it.
+/// An order to fetch an upload's large attachments, keep them, and serve them to other workers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prefetch {
     /// The id that the upload's job will have.
     pub job: JobId,
     /// Names the prefetch in reports, and when it is ended.
     pub attempt: AttemptId,
-    /// What the capability allows.
-    pub item: PrefetchItem,
-    /// The pieces that the item consists of.
+    /// The attachments. They are mostly side inputs.
     pub names: Vec<PieceRef>,
     /// Workers that have them, best first. The notaries are the last resort.
     pub holders: Vec<Peer>,
-}
-
-/// What one prefetch brings.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum PrefetchItem {
-    /// One part of the input.
-    Part(PieceRef),
-    /// The program's large attachments, which every task needs. They are mostly side inputs.
-    Attachments,
 }
 
 impl Prefetch {
@@ -44,7 +33,7 @@ impl Prefetch {
             attempt: self.attempt,
             kind: AttemptKind::Prefetch,
             bearer,
-            grant: Grant::Prefetch(self.item),
+            grant: Grant::Attachments,
             is_background: true,
             expires: time + FetchCapability::LIFETIME_SECONDS,
         }

@@ -6,12 +6,12 @@
 use std::{sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, NodeId, Root, Signed};
-use assay_dataflow::{Capacity, JobId, TaskId};
+use assay_dataflow::{Capacity, JobId, Pipeline, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Answer, Assignment, AttemptError, AttemptId, Build, FetchCapability, Finding, Incompatible, Peer,
-    Prefetch, Progress, Roster, Source, StorageAck,
+    Prefetch, Progress, Roster, Source,
 };
 
 /// A message from a runner on its session.
@@ -115,8 +115,8 @@ pub enum Report {
     DiskLimit(u64),
     /// Its owner has changed the heaviest tasks that it takes.
     Offer(Capacity),
-    /// Notaries only: a part of an upload has been saved, and can be prefetched. If this is lost, the part is not.
-    Saved(StorageAck),
+    /// Notaries only: a part has been saved for an upload that has large attachments. So those are stored, and worth prefetching.
+    Saved(JobId),
     /// All that a [`Prefetch`] named has arrived.
     Prefetched(AttemptId),
     /// Notaries only: the answer to [`ToRunner::TimeUplink`].
@@ -185,7 +185,7 @@ pub enum ToRunner {
         /// The task that wrote the output.
         task: TaskId,
     },
-    /// Fetch some of an upload, and keep it until the attempt is ended or the room is needed.
+    /// Fetch an upload's attachments, and keep them until the attempt is ended or the room is needed.
     Prefetch {
         /// What to fetch.
         prefetch: Box<Prefetch>,
@@ -201,6 +201,14 @@ pub enum ToRunner {
         notary: NodeId,
         /// As in [`Report::Summon`].
         id: u64,
+    },
+    /// The input of a job that began during its upload is complete. Reducers that are collecting its pieces go on under
+    /// this pipeline, which has fewer mappers than the one that they were assigned with.
+    InputClosed {
+        /// The job.
+        job: JobId,
+        /// Its final pipeline.
+        pipeline: Arc<Pipeline>,
     },
 }
 

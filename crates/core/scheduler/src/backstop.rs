@@ -98,6 +98,9 @@ fn awaited(state: &State, job: &Job, id: TaskId) -> Option<Awaited> {
 
 /// Whether the ledger has all that the task reads. If not, the job is waiting for an earlier task.
 fn has_inputs(job: &Job, id: TaskId) -> bool {
+    if id.stage == job.pipeline.input_stage() {
+        return id.index < job.splits.count();
+    }
     let Some(mappers) = job.pipeline.shuffled_from(id.stage) else {
         return job.pipeline.producers(id).all(|from| job.task(from).is_readable() && job.is_cleared(from));
     };

@@ -32,7 +32,7 @@ pub(crate) fn handle(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, eve
             None => state.close_job(ledger, id),
         },
         SchedulerEvent::Changed(Change::Task(job, task)) => {
-            if let Some(job) = ledger.running_job(job) {
+            if let Some(job) = ledger.running_job(job).filter(|job| job.pipeline.contains(task)) {
                 state.dirty.insert((job.id, task));
                 state.wake_readers(job, task);
             }

@@ -176,6 +176,10 @@ pub const JOBS_WITH_OWN_SHARE_MAX: usize = 4;
 pub const JOBS_UNDER_WAY_PER_CORE: usize = 2;
 pub const JOBS_UNDER_WAY_MIN: usize = 16;
 
+/// What workers keep for an upload is deleted once it has had no new part for this long. An early job's outputs are made
+/// again if it resumes.
+pub const UPLOAD_IDLE_MAX: Duration = seconds(3600);
+
 // Prefetching (`policy::prefetch`).
 
 /// Prefetching starts once an upload has gone on for this long.
@@ -183,15 +187,11 @@ pub const PREFETCH_AFTER: Duration = seconds(2);
 /// This many prefetches may be under way for each notary. They fill 3 Gbit/s at 100 Mbit/s each. Those that are under way
 /// when the job is acknowledged are wasted.
 pub const PREFETCHES_PER_NOTARY: usize = 32;
-/// An older one no longer counts. The largest part takes this long at 9 Mbit/s.
+/// An older one no longer counts. 64 MiB take this long at 9 Mbit/s.
 pub const PREFETCH_ACTIVE_FOR: Duration = seconds(60);
 /// A worker keeps at most this many prefetches, in at most one part in so many of its free disk.
 pub const PREFETCHES_PER_WORKER: usize = 64;
 pub const PREFETCH_DISK_ONE_IN: u64 = 4;
-/// What was prefetched of an upload is deleted once no part has been added to it for this long.
-pub const PREFETCH_IDLE_MAX: Duration = seconds(3600);
-/// With this many workers for each mapper, most uplinks have no part in a shuffle, and are free to serve the input.
-pub const WORKERS_PER_MAPPER_TO_SPARE: usize = 3;
 
 // Failures (`policy::needs`, `policy::retry`).
 

@@ -59,6 +59,8 @@ pub(crate) struct State {
     pub submitters: Submitters,
     /// The active jobs. Those that wait for their turn are only in `submitters`.
     pub jobs: BTreeMap<JobId, JobState>,
+    /// The jobs, active or waiting, whose input was still being uploaded when last seen, and their numbers.
+    pub early_jobs: BTreeMap<JobId, u64>,
     pub attempts: BTreeMap<AttemptId, AttemptState>,
     /// The latest id that was given out. Its high bits are the term, so two leaders never give out the same.
     pub last_attempt: AttemptId,
@@ -94,6 +96,7 @@ impl State {
             fleet: FleetState::default(),
             submitters: Submitters::default(),
             jobs: BTreeMap::new(),
+            early_jobs: BTreeMap::new(),
             attempts: BTreeMap::new(),
             last_attempt: first_attempt,
             throughput: Throughput::default(),
@@ -147,6 +150,7 @@ impl State {
 impl State {
     /// Takes on a running job. If it is active, this marks its tasks as dirty, also when it was open already.
     pub fn open_job(&mut self, job: &Job) {
+        self.early_jobs.extend(job.is_open().then_some((job.id, job.number)));
         if !self.submitters.insert(job) && !self.jobs.contains_key(&job.id) {
             return;
         }
@@ -158,11 +162,23 @@ impl State {
         self.dirty.extend(job.pipeline.tasks().take_while(is_awake).map(|task| (job.id, task)));
     }
 
+    /// An early job has been acknowledged. It loses its spare mappers, and the stages after its reducers are new.
+    pub fn fit_to_final_pipeline(&mut self, job: &Job) {
+        let (mappers, soft) =
+            (job.pipeline.stage(0).tasks, self.jobs.get_mut(&job.id).expect("it is active"));
+        for attempt in self.attempts.values_mut().filter(|it| it.job == job.id && it.task.stage > 0) {
+            attempt.reading.iter_mut().for_each(|it| it.end_at(&mut soft.stages[0].demand, mappers));
+        }
+        soft.fit_to_final_pipeline(job, self.now);
+        self.throughput.open_job(job);
+    }
+
     /// Forgets a job or an upload that has ended, and gives its place to its submitter's next job.
     pub fn close_job(&mut self, ledger: &Ledger, id: JobId) {
         let attempts: Vec<_> = self.attempts.values().filter(|it| it.job == id).map(|it| it.id).collect();
         attempts.into_iter().for_each(|attempt| self.end_attempt(attempt));
         self.jobs.remove(&id);
+        self.early_jobs.remove(&id);
         self.throughput.close_job(id);
         self.prefetches.forget_job(id);
         self.proposed.remove(&ProposalId::Fail(id));

@@ -2,6 +2,7 @@
 
 mod announce;
 pub(crate) mod attempts;
+pub(crate) mod early;
 pub(crate) mod prefetch;
 pub(crate) mod presence;
 mod reconsider;
@@ -18,6 +19,7 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
         return;
     }
     if state.now >= state.next_tick {
+        early::tick(state, ledger);
         let elapsed = state.now - state.last_tick;
         state.active_jobs(ledger).into_iter().for_each(|job| backstop::tick(state, rng, job, elapsed));
         timing::tick(state, ledger);

@@ -51,7 +51,9 @@ impl Throughput {
     }
 
     pub fn open_job(&mut self, job: &Job) {
-        self.jobs.entry(job.id).or_insert_with(|| JobTraffic::new(job.stages.len()));
+        let traffic = self.jobs.entry(job.id).or_insert_with(|| JobTraffic::new(job.stages.len()));
+        // An early job may gain or lose stages when its input is closed.
+        traffic.stages.resize_with(job.stages.len(), Default::default);
     }
 
     pub fn close_job(&mut self, job: JobId) {

@@ -46,6 +46,6 @@ pub use status::{
 };
 pub use storage::{NewRetention, Quota, QuotaUsage, Retention};
 pub use upload::{
-    Acknowledged, Admission, Closing, NewUpload, SourceParts, Submission, Upload, UploadSources,
-    UploadedSource,
+    Acknowledged, Admission, Closing, EarlyWork, Extension, NewUpload, SourceParts, Submission, Upload,
+    UploadSources, UploadedSource,
 };

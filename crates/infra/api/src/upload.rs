@@ -44,8 +44,39 @@ pub struct Upload {
     /// If the key already made a job: the root of the table of its input parts.
     #[schema(value_type = Option<String>)]
     pub submitted_input: Option<Hash>,
+    /// The work that has begun on it, if any.
+    #[serde(default)]
+    pub early: Option<EarlyWork>,
     /// Where to send the parts, and the capability to show there.
     pub admission: Admission,
+}
+
+/// A request to have mappers begin on saved parts of an open upload. It may be repeated.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Extension {
+    /// A pipeline with no parts, and with more mappers than the job will need. Only an upload's first counts. The job that
+    /// is submitted must have as many reducers, and gets as many mappers as its parts have filled.
+    #[schema(value_type = Object)]
+    pub pipeline: Pipeline,
+    /// A notary's storage acknowledgement for each part. If one of them is not submitted in the end, the work begins again.
+    #[schema(value_type = Vec<Object>)]
+    pub parts: Vec<Signed<StorageAck>>,
+    /// About how much each of the next mappers should read.
+    pub split_bytes: u64,
+    /// A guess of the size of all the upload's parts.
+    pub expected_bytes: u64,
+}
+
+/// The work on an upload that is still open.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EarlyWork {
+    /// The pipeline of the upload's first [`Extension`].
+    #[schema(value_type = Object)]
+    pub pipeline: Pipeline,
+    /// How many mappers have been given parts.
+    pub mappers: u32,
+    /// How many of them have run.
+    pub mapped: u32,
 }
 
 /// Where the notaries are, and a short-lived capability that they accept for one job.

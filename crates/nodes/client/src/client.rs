@@ -4,10 +4,10 @@ use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
 
 use assay_api::{
     Account, AccountEdit, Acknowledged, Activation, Admission, ApprovedRequest, COORDINATORS_HEADER, Cause,
-    Closing, ClusterStatus, Conviction, Explanation, Fleet, InvitationInfo, IssuedInvitation, IssuedToken,
-    JobStatus, NewInvitation, NewToken, NewUpload, NodeHealth, NodeState, OnlineWorker, Pardon,
-    PendingRequest, REVISION_HEADER, Scope, SignedReceipt, StoreHealth, Submission, Suspension, TokenInfo,
-    Upload, UploadSources, UploadedSource,
+    Closing, ClusterStatus, Conviction, EarlyWork, Explanation, Extension, Fleet, InvitationInfo,
+    IssuedInvitation, IssuedToken, JobStatus, NewInvitation, NewToken, NewUpload, NodeHealth, NodeState,
+    OnlineWorker, Pardon, PendingRequest, REVISION_HEADER, Scope, SignedReceipt, StoreHealth, Submission,
+    Suspension, TokenInfo, Upload, UploadSources, UploadedSource,
     notary::{HEALTH_PATH, Health},
 };
 use assay_commitment::Hash;
@@ -193,6 +193,11 @@ impl Client {
     /// Turns a complete upload into a job. The reply is the grid's acknowledgement.
     pub async fn submit_upload(&self, submission: &Submission) -> Result<Acknowledged, Error> {
         self.post("/v1/jobs", submission).await
+    }
+
+    /// Has the mappers begin on some saved parts of an open upload.
+    pub async fn extend_upload(&self, job: JobId, extension: &Extension) -> Result<EarlyWork, Error> {
+        self.post(&format!("/v1/uploads/{job}/parts"), extension).await
     }
 
     /// An open upload, and which of its sources have finished.

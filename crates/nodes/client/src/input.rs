@@ -147,7 +147,7 @@ pub(crate) fn set_length(progress: &ProgressBar, sizes: impl Iterator<Item = Opt
         Some(bytes) => progress.set_length(bytes),
         None => {
             progress.unset_length();
-            let style = progress.style().template("{prefix:>10} {bytes}  {bytes_per_sec}");
+            let style = progress.style().template("{prefix:>10} {bytes}  {bytes_per_sec}  {msg}");
             progress.set_style(style.expect("our own template"));
         }
     }

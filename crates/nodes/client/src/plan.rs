@@ -31,6 +31,11 @@ pub trait JobPlanner: Send + Sync {
     /// The pipeline for the parts that were really cut.
     fn finish(&self, draft: &Pipeline, input: &[InputSample], fleet: Fleet, part_sizes: &[u64]) -> Pipeline;
 
+    /// The planner for work during the upload, if this kind of job has any.
+    fn early(&self) -> Option<TidewaterPlanner> {
+        None
+    }
+
     /// The user's choices that the program's parameters do not show. A retry must make the same ones.
     fn choices(&self) -> String;
 
@@ -61,7 +66,19 @@ pub struct TidewaterPlanner {
     pub widths: plan::Overrides,
 }
 
+impl TidewaterPlanner {
+    /// The same, for a job whose reducers have begun under this pipeline.
+    pub(crate) fn with_reducers_of(self, early: &Pipeline) -> Self {
+        let reducers = early.shuffled_to(early.input_stage()).map(|stage| early.stage(stage).tasks);
+        Self { widths: plan::Overrides { reducers, ..self.widths }, ..self }
+    }
+}
+
 impl JobPlanner for TidewaterPlanner {
+    fn early(&self) -> Option<Self> {
+        Some(*self)
+    }
+
     fn draft(&self, input: &[InputSample], fleet: Fleet) -> Pipeline {
         match pipes(input) {
             0 => plan::draft(self.params, bases(input), narrow(fleet), self.widths).pipeline,
@@ -102,14 +119,14 @@ impl JobPlanner for TidewaterPlanner {
     }
 }
 
-fn narrow(fleet: Fleet) -> plan::FleetSize {
+pub(crate) fn narrow(fleet: Fleet) -> plan::FleetSize {
     let narrow = |count: u64| count.try_into().unwrap_or(u32::MAX);
     let lines_per_link = narrow(fleet.notary_bytes_per_second / fleet.uplink_bytes_per_second.max(1));
     plan::FleetSize { workers: narrow(fleet.workers), cores: narrow(fleet.cores), lines_per_link }
 }
 
 /// An estimate of the bases in the files. Pipes count as empty.
-fn bases(input: &[InputSample]) -> u64 {
+pub(crate) fn bases(input: &[InputSample]) -> u64 {
     input.iter().map(|(bytes, head)| plan::estimate_bases(bytes.unwrap_or(0), head)).sum()
 }
 

@@ -12,8 +12,10 @@ use assay_tidewater::Params;
 use indicatif::ProgressBar;
 
 use crate::{
-    Client, Error, InputSource, JobPlanner, TidewaterPlanner, plan::InputSample, submit::ReadOptions,
-    upload::Uploader,
+    Client, Error, InputSource, JobPlanner, TidewaterPlanner,
+    plan::InputSample,
+    submit::ReadOptions,
+    upload::{EarlyWork, Uploader},
 };
 
 /// How the planner is told that the input's size is not known.
@@ -47,7 +49,18 @@ impl Client {
         let cutting = planner(&upload.draft)?.cutting(&upload.draft, &alike.flatten().collect::<Vec<_>>());
 
         let (uploader, program) = (Uploader::new(self, &upload, progress), catalog.load(&upload.draft, &[])?);
-        let (parts, inputs) = uploader.save_input(&input, program, cutting, options).await?;
+        let work = EarlyWork {
+            client: self,
+            upload: &upload,
+            planner: planner(&upload.draft)?,
+            fleet: self.fleet().await?,
+            samples: &input.samples(),
+            sources: Some(sources.len() as u32),
+            saved: &uploader.saved,
+            progress,
+        };
+        let ((parts, inputs), _) =
+            work.during(uploader.save_input(&input, program, cutting, options)).await?;
         // A finished source cannot be added again, and a pipe is most often empty because its writer has failed.
         let is_dry = |((size, _), read): (&InputSample, &InputSummary)| size.is_none() && read.records == 0;
         ensure!(
@@ -90,6 +103,7 @@ impl Client {
             }
         }
         let plan = planner(&upload.draft)?;
+        let plan = upload.early.as_ref().map_or(plan, |early| plan.with_reducers_of(&early.pipeline));
         let parts = plan.arrange(finished.iter().flat_map(|source| source.parts.clone()).collect());
         let sizes: Vec<_> = parts.iter().map(|part| part.bytes).collect();
         let pipeline = plan.finish(&upload.draft, UNKNOWN_SIZE, self.fleet().await?, &sizes);

@@ -20,7 +20,7 @@ use crate::{
     Client, Error, InputSource, JobPlanner, LocalFile,
     input::set_length,
     plan::{InputSample, pipes},
-    upload::{Cutter, Uploader},
+    upload::{Cutter, EarlyWork, Uploader},
 };
 
 /// Everything needed to submit one job.
@@ -156,7 +156,26 @@ impl Client {
 
         let uploader = Uploader::new(self, upload, progress);
         let attachments = uploader.attach(plan.attachments()).await?;
-        let (parts, inputs) = uploader.save_input(input, program, cutting, *options).await?;
+        let saving = uploader.save_input(input, program, cutting, *options);
+        let ((parts, inputs), narrowed) = match plan.early() {
+            Some(planner) => {
+                let saved = &uploader.saved;
+                let work = EarlyWork {
+                    client: self,
+                    upload,
+                    planner,
+                    fleet,
+                    samples,
+                    sources: None,
+                    saved,
+                    progress,
+                };
+                let (saved, begun) = work.during(saving).await?;
+                (saved, begun.map(|begun| planner.with_reducers_of(&begun)))
+            }
+            None => (saving.await?, None),
+        };
+        let plan = narrowed.as_ref().map_or(&**plan, |narrowed| narrowed);
         let acks: BTreeMap<_, _> = parts.iter().map(|ack| (ack.body.piece, ack)).collect();
         let names = plan.arrange(parts.iter().map(|ack| ack.body.piece).collect());
         let parts = names.iter().map(|name| acks[name].clone()).collect();

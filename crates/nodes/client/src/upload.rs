@@ -3,6 +3,7 @@
 //! Every core cuts while several parts travel to each notary. Memory is bounded by the parts being filled and those
 //! in flight, whatever the size of the input.
 
+mod early;
 mod import;
 mod window;
 
@@ -30,7 +31,8 @@ use indicatif::ProgressBar;
 use reqwest::Method;
 use tokio::{sync::mpsc, task::JoinHandle};
 
-use self::window::UploadWindow;
+pub(crate) use self::early::EarlyWork;
+use self::{early::SavedParts, window::UploadWindow};
 use crate::{
     Client, Error, LocalFile,
     error::{RequestFailure, send},
@@ -98,6 +100,7 @@ pub(crate) struct Uploader {
     job: JobId,
     notaries: NotaryPool,
     progress: ProgressBar,
+    pub saved: SavedParts,
     /// Whether any part has been saved. Before that an outage fails the upload at once, and afterwards it is waited
     /// out.
     has_begun: AtomicBool,
@@ -108,8 +111,8 @@ pub(crate) struct Uploader {
 impl Uploader {
     pub fn new(client: &Client, upload: &Upload, progress: &ProgressBar) -> Self {
         let notaries = NotaryPool::new(client, Purpose::Upload(upload.id), upload.admission.clone());
-        let (has_begun, is_waiting) = Default::default();
-        Self { job: upload.id, notaries, progress: progress.clone(), has_begun, is_waiting }
+        let (saved, has_begun, is_waiting) = Default::default();
+        Self { job: upload.id, notaries, progress: progress.clone(), saved, has_begun, is_waiting }
     }
 
     pub async fn attach(&self, attachments: &[Piece]) -> anyhow::Result<Vec<SignedAck>> {
@@ -149,7 +152,7 @@ impl Uploader {
             cutter.parts().then(move |part| window.clone().admit(part.bytes.len()).map(|room| (part, room)));
         let saving = admitted.map(|(CutPart { place, name, bytes }, room)| async move {
             let _room = room;
-            Ok::<_, Error>((place, self.save(name, bytes).await?))
+            Ok::<_, Error>((place, self.save(name, bytes).await.inspect(|ack| self.saved.add(ack))?))
         });
         // Unordered, so that one part stuck at a frozen notary does not hold up the rest.
         let acks: BTreeMap<_, _> = saving.buffer_unordered(usize::MAX).try_collect().await?;

@@ -98,6 +98,7 @@ pub(crate) fn rate_limited(router: Router, shared: Arc<Shared>) -> Router {
 fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
     let (router, mut document) = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(intake::submit))
+        .routes(routes!(intake::extend))
         .routes(routes!(sources::list, sources::finish))
         .routes(routes!(sources::close))
         .layer(DefaultBodyLimit::max(SUBMISSION_BYTES_MAX))

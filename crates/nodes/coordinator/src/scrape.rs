@@ -91,7 +91,7 @@ fn node_figures(shared: &Shared) -> [Figure; 12] {
 fn ledger_figures(shared: &Shared, bytes: u64) -> [Figure; 7] {
     let ledger = shared.replica.peek(Clone::clone);
     let expiry = ledger.acme().certificate.as_ref().map_or(0, |certificate| certificate.not_after);
-    let progress = || ledger.running_jobs().map(|job| job.progress);
+    let progress = || ledger.running_jobs().filter(|job| !job.is_open()).map(|job| job.progress);
     [
         ("ledger_bytes", "The size of a snapshot of the ledger, when last weighed", bytes),
         ("jobs_running", "Jobs that have not ended", progress().count() as u64),

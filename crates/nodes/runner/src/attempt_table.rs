@@ -10,14 +10,14 @@ use std::{
 };
 
 use assay_commitment::Signed;
-use assay_dataflow::{Capacity, JobId, TaskId};
+use assay_dataflow::{Capacity, JobId, Pipeline, TaskId};
 use assay_protocol::{
     Assignment, AttemptId, AttemptKind, FetchCapability, Grant, Inventory, Missing, Peer, Progress, Report,
     Source, ToCoordinator,
 };
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{error::StepError, output_store::OutputStore, progress::ProgressTracker};
@@ -54,12 +54,20 @@ enum AttemptPhase {
         stage: String,
         tracker: Option<ProgressTracker>,
         updates: mpsc::UnboundedSender<Arc<Vec<Source>>>,
+        closing: Option<oneshot::Sender<Arc<Pipeline>>>,
         _task: AbortOnDropHandle<()>,
     },
     Prefetching {
         _task: AbortOnDropHandle<()>,
     },
     Reported(Report),
+}
+
+/// How an attempt hears what the coordinator says after its assignment.
+pub struct AttemptNews {
+    pub sources: mpsc::UnboundedReceiver<Arc<Vec<Source>>>,
+    /// The final pipeline, if the attempt began while its job's input was being uploaded.
+    pub closing: oneshot::Receiver<Arc<Pipeline>>,
 }
 
 /// An attempt under way.
@@ -92,12 +100,12 @@ impl AttemptTable {
         Self { state: Mutex::new(state), started, progressed: Notify::new() }
     }
 
-    /// Starts `run` if the attempt is new, and hands it the channel on which updates of its sources will come.
+    /// Starts `run` if the attempt is new, and hands it the channels on which its news will come.
     pub fn assign<F: Future<Output = ()> + Send + 'static>(
         &self,
         assignment: Assignment,
         capability: Signed<FetchCapability>,
-        run: impl FnOnce(Assignment, Signed<FetchCapability>, mpsc::UnboundedReceiver<Arc<Vec<Source>>>) -> F,
+        run: impl FnOnce(Assignment, Signed<FetchCapability>, AttemptNews) -> F,
     ) {
         let (id, mut state) = (assignment.attempt, self.state.lock().unwrap());
         match state.entries.get(&id).map(|entry| &entry.phase) {
@@ -116,17 +124,27 @@ impl AttemptTable {
                 let is_watched = capability.body.fetched_stage().is_some() && !capability.body.is_background;
                 let sources = match &capability.body.grant {
                     Grant::Inputs { reads, .. } => reads.producers.len() as u32,
-                    Grant::Output | Grant::Prefetch(_) => 1,
+                    Grant::Output | Grant::Attachments => 1,
                 };
                 let tracker = is_watched.then(|| ProgressTracker::new(sources, self.started.elapsed()));
-                let (updates, receiver) = mpsc::unbounded_channel();
-                let _task =
-                    AbortOnDropHandle::new(tokio::spawn(run(assignment, capability.clone(), receiver)));
+                let ((updates, sources), (closer, closing)) = (mpsc::unbounded_channel(), oneshot::channel());
+                let _task = AbortOnDropHandle::new(tokio::spawn(run(
+                    assignment,
+                    capability.clone(),
+                    AttemptNews { sources, closing },
+                )));
                 state.entries.insert(
                     id,
                     AttemptEntry::new(
                         capability,
-                        AttemptPhase::Running { program, stage, tracker, updates, _task },
+                        AttemptPhase::Running {
+                            program,
+                            stage,
+                            tracker,
+                            updates,
+                            closing: Some(closer),
+                            _task,
+                        },
                     ),
                 );
             }
@@ -176,6 +194,19 @@ impl AttemptTable {
                 && (capability.job, capability.fetched_stage()) == (job, Some(stage))
             {
                 let _ = updates.send(sources.clone());
+            }
+        }
+    }
+
+    /// Tells a job's attempts of its final pipeline.
+    pub fn close_input(&self, job: JobId, pipeline: &Arc<Pipeline>) {
+        for entry in
+            self.state.lock().unwrap().entries.values_mut().filter(|it| it.capability.body.job == job)
+        {
+            if let AttemptPhase::Running { closing, .. } = &mut entry.phase
+                && let Some(closing) = closing.take()
+            {
+                let _ = closing.send(pipeline.clone());
             }
         }
     }

@@ -1,9 +1,9 @@
-//! Fetching some of an upload ahead of its tasks. It lies on disk, and is deleted if a task needs the room.
+//! Fetching an upload's attachments ahead of its tasks. They lie on disk, and are deleted if a task needs the room.
 
 use std::sync::Arc;
 
 use assay_commitment::Signed;
-use assay_protocol::{FetchCapability, Prefetch, PrefetchItem, Report};
+use assay_protocol::{FetchCapability, Prefetch, Report};
 
 use crate::{
     fetch::Fetcher,
@@ -19,11 +19,11 @@ pub(crate) async fn run(
     capability: Signed<FetchCapability>,
     input_cache: Arc<InputCache>,
 ) {
-    let Prefetch { job, attempt, item, names, holders } = prefetch;
+    let Prefetch { job, attempt, names, holders } = prefetch;
     let fetcher =
         Fetcher { client: PeerClient { node: &node, capability: &capability }, input_cache: &input_cache };
     let inputs = names.into_iter().map(|name| (name, holders.clone())).collect();
-    let report = match Box::pin(fetcher.uploaded(item.into(), inputs)).await {
+    let report = match Box::pin(fetcher.uploaded(UploadKind::Attachment, inputs)).await {
         Ok(_) => Report::Prefetched(attempt),
         Err(error) => {
             tracing::debug!(%job, %error, "gave up a prefetch");
@@ -31,13 +31,4 @@ pub(crate) async fn run(
         }
     };
     node.attempt_table.finish(attempt, report);
-}
-
-impl From<PrefetchItem> for UploadKind {
-    fn from(item: PrefetchItem) -> Self {
-        match item {
-            PrefetchItem::Part(_) => Self::Part,
-            PrefetchItem::Attachments => Self::Attachment,
-        }
-    }
 }

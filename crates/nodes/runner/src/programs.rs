@@ -19,7 +19,8 @@ type Loaded = Arc<OnceCell<(Arc<dyn Program>, Vec<Piece>)>>;
 /// Each job's program, loaded once for all of its attempts on this runner.
 pub struct ProgramCache {
     catalog: Arc<dyn Catalog>,
-    loaded: Mutex<HashMap<JobId, Loaded>>,
+    /// A program is bound to its pipeline's widths, and a job that begins during its upload has two pipelines.
+    loaded: Mutex<HashMap<JobId, (Arc<Pipeline>, Loaded)>>,
 }
 
 impl ProgramCache {
@@ -34,7 +35,14 @@ impl ProgramCache {
         pipeline: &Arc<Pipeline>,
         attachments: impl FnOnce() -> F,
     ) -> io::Result<Arc<dyn Program>> {
-        let cell = self.loaded.lock().unwrap().entry(job).or_default().clone();
+        let cell = {
+            let (mut loaded, fresh) = (self.loaded.lock().unwrap(), || (pipeline.clone(), Loaded::default()));
+            let entry = loaded.entry(job).or_insert_with(fresh);
+            if entry.0 != *pipeline {
+                *entry = fresh();
+            }
+            entry.1.clone()
+        };
         let load = async || {
             let (catalog, pipeline, attachments) =
                 (self.catalog.clone(), pipeline.clone(), attachments().await?);
@@ -53,7 +61,7 @@ impl ProgramCache {
     /// An attachment of a program that is loaded, for another worker.
     pub fn attachment(&self, job: JobId, name: PieceRef) -> Option<Piece> {
         let loaded = self.loaded.lock().unwrap();
-        loaded.get(&job)?.get()?.1.iter().find(|piece| piece.name() == name).cloned()
+        loaded.get(&job)?.1.get()?.1.iter().find(|piece| piece.name() == name).cloned()
     }
 
     pub fn forget(&self, job: JobId) {

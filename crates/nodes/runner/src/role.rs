@@ -67,11 +67,11 @@ pub trait Role: Send + Sync {
 /// What runners need of the grid's store. Another node's request reaches it only with a fetch capability that allows it.
 #[async_trait]
 pub trait LocalStore: Send + Sync {
-    /// One of the job's input parts or attachments, and nothing else that the store holds.
-    async fn input(&self, job: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece>;
+    /// One of the input parts or attachments of the reader's job, and nothing else that the store holds.
+    async fn input(&self, reader: &FetchCapability, kind: UploadKind, name: PieceRef) -> io::Result<Piece>;
 
-    /// A part or attachment of an upload that may not be a job yet. The name of a part is one that the grid has signed.
-    async fn uploaded(&self, job: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece>;
+    /// An attachment of an upload that is not a job yet.
+    async fn uploaded_attachment(&self, job: JobId, name: PieceRef) -> io::Result<Piece>;
 
     /// A stored table. One request may ask for thousands, so keep them at hand.
     async fn table(&self, job: JobId, root: Root) -> io::Result<Arc<PieceTable>>;

@@ -131,6 +131,7 @@ fn handle_message(
             node.attempt_table.assign(*assignment, *capability, run);
         }
         ToRunner::Sources { job, stage, sources } => node.attempt_table.update_sources(job, stage, &sources),
+        ToRunner::InputClosed { job, pipeline } => node.attempt_table.close_input(job, &pipeline),
         ToRunner::Renewed(capability) => node.attempt_table.renew(*capability),
         ToRunner::Prefetch { prefetch, capability } => {
             node.attempt_table.prefetch(*capability.clone(), || {

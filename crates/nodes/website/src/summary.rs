@@ -37,7 +37,7 @@ pub fn summary(ledger: &Ledger, ranking: &Ranking, fleet: Fleet) -> PublicSummar
 }
 
 fn progress(ledger: &Ledger, ranking: &Ranking, fleet: Fleet) -> PublicProgress {
-    let running = || ledger.running_jobs().map(|job| job.progress);
+    let running = || ledger.running_jobs().filter(|job| !job.is_open()).map(|job| job.progress);
     PublicProgress {
         volunteers: ranking.ranked(),
         workers_online: fleet.workers,

@@ -7,11 +7,14 @@
 //! A pipe has no size to estimate. Its reads are tallied for `PIPE_REDUCERS`, and [`finish_for_pipes`] chooses a
 //! divisor of that: the tallies of neighbouring reducers add up to that of one that has the buckets of them all.
 
+mod early;
+
 use std::ops::RangeInclusive;
 
 use assay_dataflow::{Edge, Extra, PARTS_MAX, Pipeline, ProgramRef, ProofMethod, Risk, Stage};
 use assay_program::Growth;
 
+pub use self::early::{EarlyPlan, InputSize, PIPE_WATCHED_FOR, TIME_LEFT_MAX, early, early_mappers, tapered};
 use crate::Params;
 
 /// How many mappers there are for each worker. With several, they can be shared out in proportion to uneven uplinks, and
@@ -188,13 +191,18 @@ pub fn finish_for_pipes(
     part_sizes: &[u64],
 ) -> Pipeline {
     let wanted = draft(params, bases_max(part_sizes), fleet, overrides).pipeline;
-    let (most, ideal) = (tallied.stage(SHUFFLE).tasks, wanted.stage(SHUFFLE).tasks);
-    let reducers = (ideal..most).find(|&reducers| most.is_multiple_of(reducers)).unwrap_or(most);
+    let reducers = reducers_among(tallied, wanted.stage(SHUFFLE).tasks);
     // The parts grew for no more mappers than this, and more would be uneven.
     let most_mappers = wanted.stage(COUNT).tasks.min(SHUFFLE_WIDTH_MAX as u32);
     let mappers = overrides.mappers.unwrap_or(most_mappers.min(part_sizes.len().max(1) as u32));
     let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases_max(part_sizes), reducers));
     assemble(tallied.program.clone(), tallied.risk, [mappers, reducers, graph_tasks], part_sizes)
+}
+
+/// The number of reducers that is next above `ideal`, among those that can use a draft's tallies.
+fn reducers_among(tallied: &Pipeline, ideal: u32) -> u32 {
+    let most = tallied.stage(SHUFFLE).tasks;
+    (ideal..most).find(|&reducers| most.is_multiple_of(reducers)).unwrap_or(most)
 }
 
 /// Orders parts of uneven sizes so that any run of them, such as a mapper reads, has its share of the large ones.

@@ -8,7 +8,7 @@ use std::{path::PathBuf, time::Duration};
 
 use assay_sim::{
     ATTACKS, Behaviour,
-    profile::{Costs, Liars, Profile},
+    profile::{Costs, Liars, Profile, Start},
 };
 use assay_tidewater::plan::Overrides;
 use clap::{
@@ -63,6 +63,15 @@ struct Options {
     /// Makes the upload last at least this long
     #[arg(long, default_value_t = 0.0)]
     upload_seconds: f64,
+    /// The input comes through pipes, whose size is not known
+    #[arg(long)]
+    pipes: bool,
+    /// No work begins before the upload has ended
+    #[arg(long, conflicts_with = "pipes")]
+    after_upload: bool,
+    /// Each notary's link, in Mbit/s
+    #[arg(long)]
+    notary_mbit: Option<f64>,
     /// Submits a job of 1 MB after this many seconds
     #[arg(long)]
     small_job_at: Option<f64>,
@@ -159,6 +168,15 @@ impl Options {
         profile.nats = self.nats.as_ref().map(|shares| [shares[0], shares[1]]).or(profile.nats);
         profile = if self.rich { profile.with_rich_attackers() } else { profile };
         profile.upload_seconds_min = self.upload_seconds;
+        if self.pipes {
+            (profile.start, profile.job.parts) =
+                (Start::AsForPipes, profile.job.parts.max(8 * profile.job.stages[0].tasks));
+        } else if self.after_upload {
+            profile.start = Start::AfterUpload;
+        }
+        if let Some(mbit) = self.notary_mbit {
+            (profile.notary.down_mbit, profile.notary.up_mbit) = (mbit, mbit);
+        }
         profile.liars_rejoin_every = self.rejoin.then_some(Duration::from_secs(1));
         profile.worker.disk_bytes = self.disk_mb.map_or(profile.worker.disk_bytes, |mb| mb * 1_000_000);
         (profile.has_failing_lines, profile.small_job_at) = (self.failing_lines, self.small_job_at);

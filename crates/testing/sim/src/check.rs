@@ -67,6 +67,12 @@ impl Sim {
             assert!(job.ending.is_none() || job.taints.iter().all(fits), "a taint counted a task twice");
             self.check_proofs(self.job(id));
         }
+        for job in self.ledger().early_jobs() {
+            assert!(
+                job.stages[1..].iter().all(|it| it.committed == 0),
+                "a reducer ended before its input did"
+            );
+        }
         let convictions = self.ledger().convictions();
         for worker in (self.checker.convictions_seen..convictions.len()).map(|at| convictions[at].worker()) {
             assert!(

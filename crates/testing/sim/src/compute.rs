@@ -26,7 +26,8 @@ impl Sim {
             AttemptKind::Seal => stage.seal_cpu_s,
             _ if kind.runs_kernel() => stage.run_cpu_s,
             _ => 0.0,
-        } / f64::from(stage.tasks);
+        } / f64::from(stage.tasks)
+            * self.jobs[&job].scale(task);
         self.totals.cpu_s += seconds;
         self.totals.making_cpu_s +=
             if matches!(kind, AttemptKind::Produce | AttemptKind::Restore) { seconds } else { 0.0 };
@@ -44,10 +45,7 @@ impl Sim {
         if node.behaviour.stalls_at(assignment.task) {
             return;
         }
-        if assignment.kind == AttemptKind::Prefetch {
-            return self.finish_prefetch(who, id, Report::Prefetched(id));
-        }
-        let bytes = self.jobs[&assignment.job].model.output_bytes(assignment.task);
+        let bytes = self.jobs[&assignment.job].output_bytes(assignment.task);
         if !node.has_room_for(bytes) {
             return self.give_up(who, id, FailureKind::DiskFull);
         }
@@ -68,7 +66,7 @@ impl Sim {
             AttemptKind::Copy | AttemptKind::Forward => {
                 Report::Copied { attempt: id, root: self.hold_fetched(who, &attempt) }
             }
-            AttemptKind::Prefetch => unreachable!("it has been finished above"),
+            AttemptKind::Prefetch => unreachable!("no model has large attachments"),
             AttemptKind::Adjudicate => finding(self.adjudicate(who, &attempt)),
             AttemptKind::SpotCheck | AttemptKind::Seal if self.crashes_on(&attempt) => {
                 Report::GaveUp { attempt: id, error: FailureKind::Program.because("it panicked") }
@@ -100,7 +98,7 @@ impl Sim {
     /// Keeps an output, for which there is room.
     fn hold(&mut self, who: NodeIndex, &Assignment { job, task, .. }: &Assignment, root: Root) {
         let node = &mut self.nodes[who];
-        node.disk.put((job, task), root, self.jobs[&job].model.output_bytes(task), node.machine.disk_bytes);
+        node.disk.put((job, task), root, self.jobs[&job].output_bytes(task), node.machine.disk_bytes);
         let used = if node.is_notary { 0 } else { node.disk.claimed_bytes() };
         self.totals.disk_bytes_max = self.totals.disk_bytes_max.max(used);
     }
@@ -125,7 +123,7 @@ impl Sim {
             None => {
                 let earlier = replaces.filter(|&earlier| earlier != Root::REJECTED);
                 let changed = earlier.map(|earlier| (earlier, data.changed(task, earlier, root)));
-                let (pieces, bytes) = (data.pipeline.pieces(task), data.model.output_bytes(task));
+                let (pieces, bytes) = (data.pipeline.pieces(task), data.output_bytes(task));
                 let bytes = if matches!(node.behaviour, Behaviour::InflatesSlowly | Behaviour::Inflates) {
                     bytes * INFLATION
                 } else {

@@ -3,10 +3,10 @@
 //! That is all that the grid can tell of real data too: equal outputs have equal roots, a wrong input gives a wrong
 //! output, and a seal breaks on anything wrong.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use assay_commitment::{Hash, PieceRef, PieceTable, Root};
-use assay_dataflow::{JobId, Pipeline, TaskId};
+use assay_dataflow::{JobId, Pipeline, Splits, TaskId};
 use assay_protocol::INLINE_PIECES_MAX;
 
 use crate::JobModel;
@@ -51,13 +51,32 @@ pub(crate) struct JobData {
     pub model: JobModel,
     pub pipeline: Pipeline,
     pub program: Hash,
+    /// If it began during its upload: the splits that its mappers have, in place of the model's equal ones.
+    pub splits: Option<Arc<Splits>>,
     wrong: BTreeMap<Root, Flaws>,
 }
 
 impl JobData {
     pub fn new(id: JobId, model: JobModel) -> Self {
         let pipeline = model.pipeline();
-        Self { id, program: pipeline.program.digest(), pipeline, model, wrong: BTreeMap::new() }
+        Self { id, program: pipeline.program.digest(), pipeline, model, splits: None, wrong: BTreeMap::new() }
+    }
+
+    /// How many times the size of its stage's tasks in the model this one is.
+    pub fn scale(&self, task: TaskId) -> f64 {
+        let split =
+            self.splits.as_ref().filter(|_| task.stage == 0).and_then(|splits| splits.range(task.index));
+        split.map_or(1.0, |split| {
+            split.len() as f64 * f64::from(self.model.stages[0].tasks) / f64::from(self.model.parts)
+        })
+    }
+
+    pub fn piece_bytes(&self, task: TaskId, piece: u32) -> u64 {
+        (self.model.piece_bytes(&self.pipeline, task, piece) as f64 * self.scale(task)) as u64
+    }
+
+    pub fn output_bytes(&self, task: TaskId) -> u64 {
+        (self.model.output_bytes(task) as f64 * self.scale(task)) as u64
     }
 
     /// An honest run. Each wrong input spoils one piece of the output; `None` is a rejection.
@@ -96,7 +115,7 @@ impl JobData {
 
     /// The length that its table gives a piece.
     fn claimed_bytes(&self, task: TaskId, flaws: &Flaws, piece: u32) -> u64 {
-        let bytes = self.model.piece_bytes(&self.pipeline, task, piece) * padding(flaws);
+        let bytes = self.piece_bytes(task, piece) * padding(flaws);
         match flaws.get(&piece) {
             None => bytes,
             Some(&flaw) if is_unknown(flaw) => bytes.max(1) * (flaw - NAMED_FLAWS),
@@ -107,8 +126,8 @@ impl JobData {
     /// The size that its table gives an output.
     pub fn claimed_output_bytes(&self, task: TaskId, root: Root) -> u64 {
         let unknown = self.flaws(root).filter(|&(_, flaw)| is_unknown(flaw));
-        unknown.fold(self.model.output_bytes(task) * self.padding(root), |sum, (piece, _)| {
-            let true_bytes = self.model.piece_bytes(&self.pipeline, task, piece);
+        unknown.fold(self.output_bytes(task) * self.padding(root), |sum, (piece, _)| {
+            let true_bytes = self.piece_bytes(task, piece);
             (sum + self.claimed_bytes(task, &self.wrong[&root], piece)).saturating_sub(true_bytes)
         })
     }

@@ -10,13 +10,12 @@ use crate::reader::PieceName;
 
 type OutputKey = (JobId, TaskId);
 
-/// Outputs and the inputs of running attempts must fit. The inputs of ended attempts, and prefetched parts, stay only
+/// Outputs and the inputs of running attempts must fit. The inputs of ended attempts stay only
 /// while there is room.
 #[derive(Default)]
 pub(crate) struct SimDisk {
     outputs: BTreeMap<OutputKey, (Root, u64)>,
     kept_inputs: BTreeMap<OutputKey, (Vec<Option<PieceName>>, u64)>,
-    prefetched: BTreeMap<(JobId, u32), u64>,
     claimed_bytes: u64,
     kept_bytes: u64,
 }
@@ -30,7 +29,7 @@ impl SimDisk {
         self.claimed_bytes += bytes;
         while self.claimed_bytes + self.kept_bytes > limit {
             let kept = self.kept_inputs.pop_first().map(|(_, (_, bytes))| bytes);
-            self.kept_bytes -= kept.or_else(|| Some(self.prefetched.pop_first()?.1)).unwrap_or(0);
+            self.kept_bytes -= kept.unwrap_or(0);
         }
         true
     }
@@ -77,28 +76,9 @@ impl SimDisk {
         self.kept_inputs.remove(&key).inspect(|(_, bytes)| self.kept_bytes -= bytes)
     }
 
-    /// Keeps a part that has been prefetched. Its bytes must have just been released.
-    pub fn keep_prefetched(&mut self, part: (JobId, u32), bytes: u64) {
-        self.drop_prefetched(part);
-        self.prefetched.insert(part, bytes);
-        self.kept_bytes += bytes;
-    }
-
-    pub fn has_prefetched(&self, part: (JobId, u32)) -> bool {
-        self.prefetched.contains_key(&part)
-    }
-
-    pub fn prefetched_bytes(&self) -> u64 {
-        self.prefetched.values().sum()
-    }
-
-    pub fn drop_prefetched(&mut self, part: (JobId, u32)) {
-        self.kept_bytes -= self.prefetched.remove(&part).unwrap_or(0);
-    }
-
     /// Kept inputs do not outlive their process.
     pub fn drop_inputs(&mut self) {
-        (self.kept_inputs, self.prefetched, self.kept_bytes) = Default::default();
+        (self.kept_inputs, self.kept_bytes) = Default::default();
     }
 
     pub fn forget(&mut self, job: JobId) {

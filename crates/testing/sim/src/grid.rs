@@ -101,7 +101,7 @@ pub struct Totals {
     pub making_cpu_s: f64,
     /// Inventories and reports. Heartbeats are not modelled.
     pub messages_to_coordinators: u64,
-    /// Messages from the scheduler, other than assignments and prefetches.
+    /// Messages from the scheduler, other than assignments.
     pub messages_to_runners: u64,
     /// The encoded size of the commands that the scheduler proposed.
     pub log_bytes: u64,
@@ -184,7 +184,6 @@ impl Sim {
         let node = &mut self.nodes[who];
         (node.is_up, node.is_connected) = (false, false);
         node.disk.drop_inputs();
-        node.prefetches.clear();
         node.cpu = FifoServer::default();
         if loses_disk {
             node.disk = SimDisk::default();
@@ -212,7 +211,7 @@ impl Sim {
         self.at(self.now + span, SimEvent::Resume(who));
     }
 
-    fn attempt_ids(&self, who: NodeIndex) -> Vec<AttemptId> {
+    pub(crate) fn attempt_ids(&self, who: NodeIndex) -> Vec<AttemptId> {
         self.nodes[who].attempts.keys().copied().collect()
     }
 
@@ -328,9 +327,12 @@ impl Sim {
         &self.leader.ledger
     }
 
-    /// A job that has been acknowledged, as the ledger has it.
+    /// A job that has been acknowledged, or else its upload's early job, as the ledger has it.
     pub fn job(&self, id: JobId) -> &Job {
-        self.ledger().job(id).expect("an acknowledged job is never lost")
+        self.ledger()
+            .job(id)
+            .or_else(|| self.ledger().early_job(id))
+            .expect("an acknowledged job is never lost")
     }
 
     /// What has been counted so far.

@@ -106,8 +106,7 @@ impl Sim {
                 inventory: node.inventory(),
             });
             self.totals.messages_to_coordinators += 1;
-            let of_prefetches = node.prefetches.values().map(|prefetch| &prefetch.report);
-            let reports = node.attempts.values().map(|attempt| &attempt.report).chain(of_prefetches);
+            let reports = node.attempts.values().map(|attempt| &attempt.report);
             let reports: Vec<_> = reports.flatten().cloned().collect();
             reports.into_iter().for_each(|report| self.report(who, report));
             self.report_progress(who, |_| true);
@@ -177,11 +176,7 @@ impl Sim {
                     self.begin(index_of(to), assignment);
                 }
             }
-            Effect::Prefetch { to, prefetch } => {
-                if self.nodes[index_of(to)].is_connected {
-                    self.begin_prefetch(index_of(to), prefetch);
-                }
-            }
+            Effect::Prefetch { .. } => unreachable!("no model has large attachments"),
             Effect::Renew(capability) => self.renew(&capability),
             Effect::Send { to, message } => {
                 to.into_iter().for_each(|to| self.deliver(index_of(to), &message))
@@ -212,14 +207,12 @@ impl Sim {
         match message {
             _ if !node.is_connected => {}
             ToRunner::Sources { job, stage, sources } => self.on_sources(who, *job, Some(*stage), sources),
-            ToRunner::End(attempt) => {
-                self.end(who, *attempt);
-                self.end_prefetch(who, *attempt);
-            }
+            ToRunner::End(attempt) => self.end(who, *attempt),
+            ToRunner::InputClosed { job, pipeline } => self.on_input_closed(who, *job, pipeline),
             ToRunner::Discard { job, task } => node.disk.discard((*job, *task)),
             ToRunner::TakeInventory => self.connect(who),
             ToRunner::TimeUplink(worker) => self.begin_timing(who, index_of(worker.id)),
-            ToRunner::Forget(job) => self.forget(who, *job),
+            ToRunner::Forget(job) => node.disk.forget(*job),
             ToRunner::Refused(_) | ToRunner::Incompatible(_) | ToRunner::Released => self.kill(who, true),
             other => unreachable!("the scheduler does not send {other:?}"),
         }

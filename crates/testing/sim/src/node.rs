@@ -13,7 +13,6 @@ use crate::{
     network::{SimDownlink, SimUplink},
     progress::Reporter,
     reader::Fetch,
-    upload::Prefetching,
 };
 
 /// A runner's place in the simulation.
@@ -44,7 +43,6 @@ pub(crate) struct SimNode {
     pub cpu: FifoServer,
     pub disk: SimDisk,
     pub attempts: BTreeMap<AttemptId, SimAttempt>,
-    pub prefetches: BTreeMap<AttemptId, Prefetching>,
 }
 
 /// An attempt, as its runner sees it.
@@ -107,7 +105,6 @@ impl SimNode {
             cpu: FifoServer::default(),
             disk: SimDisk::default(),
             attempts: BTreeMap::new(),
-            prefetches: BTreeMap::new(),
         }
     }
 
@@ -142,9 +139,7 @@ impl SimNode {
             running: self
                 .attempts
                 .values()
-                .filter(|attempt| !self.prefetches.contains_key(&attempt.assignment.attempt))
                 .map(|attempt| attempt.assignment.capability(self.id, attempt.issued.as_secs()))
-                .chain(self.prefetches.values().map(|prefetch| prefetch.capability.clone()))
                 .map(|capability| self.sign(capability))
                 .collect(),
             holding: self.disk.holdings(),

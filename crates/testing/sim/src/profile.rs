@@ -6,7 +6,7 @@ use assay_dataflow::{Edge, Extra, ProofMethod};
 use assay_ledger::AuditPolicy;
 use assay_tidewater::{
     Params,
-    plan::{self, FleetSize, Overrides},
+    plan::{self, FleetSize, InputSize, Overrides},
 };
 
 pub use crate::run::RunReport;
@@ -66,8 +66,21 @@ pub struct Profile {
     pub is_upload_capped: bool,
     /// The least time that the upload takes, as over a submitter's slow line.
     pub upload_seconds_min: f64,
+    /// When its mappers may begin.
+    pub start: Start,
     /// A job of 1 MB is submitted this many seconds after the large one.
     pub small_job_at: Option<f64>,
+}
+
+/// When a job's mappers may begin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// During the upload, whose size is known.
+    AsForFiles,
+    /// During the upload, whose size has to be guessed. The job should have several parts for each mapper.
+    AsForPipes,
+    /// Once the job is acknowledged.
+    AfterUpload,
 }
 
 /// The hostile workers.
@@ -162,6 +175,7 @@ impl Profile {
             upload_cores: 4,
             is_upload_capped: false,
             upload_seconds_min: 0.0,
+            start: Start::AsForFiles,
             small_job_at: None,
         }
     }
@@ -276,17 +290,51 @@ impl Profile {
 
     /// The same fleet with a job of this many bases, as wide as the real planner would make it.
     pub fn planned(self, bases: f64, overrides: Overrides) -> Self {
-        let fleet = FleetSize {
-            workers: self.workers as u32,
-            cores: self.workers as u32 * self.worker.cores,
-            lines_per_link: (self.notaries as f64 * self.notary.down_mbit / self.worker.up_mbit) as u32,
-        };
-        let draft = plan::draft(Params::default(), bases as u64, fleet, overrides);
+        let draft = plan::draft(Params::default(), bases as u64, self.fleet(), overrides);
         let parts = (bases * INPUT_BYTES_PER_BASE / draft.part_bytes as f64).ceil() as u32;
         let part_bytes = (bases * INPUT_BYTES_PER_BASE) as u64 / u64::from(parts);
         let pipeline = plan::finish(&draft.pipeline, overrides, &vec![part_bytes; parts as usize]);
         let widths = [0, 1, 2].map(|stage| pipeline.stage(stage).tasks);
         Self { job: JobModel { parts, ..job_at(self.costs, bases, widths, SUMMARY_FAN_IN) }, ..self }
+    }
+
+    fn fleet(&self) -> FleetSize {
+        FleetSize {
+            workers: self.workers as u32,
+            cores: self.workers as u32 * self.worker.cores,
+            lines_per_link: (self.notaries as f64 * self.notary.down_mbit / self.worker.up_mbit) as u32,
+        }
+    }
+
+    /// The sizes of a split and of the whole input that the client names, once it has saved so many parts in so many seconds.
+    /// `None` if it does not have the mappers begin yet.
+    pub(crate) fn early_sizes(&self, seconds: f64, saved_parts: u32) -> Option<[u64; 2]> {
+        let (input_bytes, [mappers, reducers]) =
+            (self.job.input_bytes, [0, 1].map(|at| self.job.stages[at].tasks));
+        let saved_bytes = input_bytes / u64::from(self.job.parts) * u64::from(saved_parts);
+        match self.start {
+            Start::AfterUpload => None,
+            Start::AsForFiles => (self.upload_seconds() - seconds <= plan::TIME_LEFT_MAX.as_secs_f64())
+                .then_some([
+                    plan::tapered(input_bytes / u64::from(mappers), 1.0 - seconds / self.upload_seconds()),
+                    input_bytes,
+                ]),
+            Start::AsForPipes => {
+                let elapsed =
+                    Some(Duration::from_secs_f64(seconds)).filter(|&it| it >= plan::PIPE_WATCHED_FOR)?;
+                let (params, widths) =
+                    (Params::default(), Overrides { reducers: Some(reducers), ..Overrides::default() });
+                let tallied = plan::draft_for_pipes(params, self.fleet(), widths);
+                let plan = plan::early(
+                    &tallied,
+                    params,
+                    self.fleet(),
+                    widths,
+                    InputSize::of_pipes(saved_bytes, elapsed),
+                )?;
+                Some([plan.split_bytes, plan.expected_bytes])
+            }
+        }
     }
 
     /// The size of the job.

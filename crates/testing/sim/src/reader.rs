@@ -1,9 +1,9 @@
 //! An attempt's inputs. The real [`FetchPlan`] decides what to ask of whom, and the modelled network carries it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use assay_commitment::Root;
-use assay_dataflow::{JobId, TaskId};
+use assay_dataflow::{JobId, Pipeline, TaskId};
 use assay_fetch::{
     DownlinkLoad, FetchAction, FetchPlan, HolderKind, ListedHolder, rank_input_holders, rank_output_holders,
 };
@@ -88,11 +88,11 @@ impl Fetch {
             (None, _) => model.input_bytes / u64::from(model.parts),
             (_, AttemptKind::SpotCheck) => {
                 let pieces = spot_check_pieces(pipeline.pieces(of.task));
-                model.piece_bytes(pipeline, of.task, 0) * u64::from(pieces)
+                data.piece_bytes(of.task, 0) * u64::from(pieces)
             }
             (_, AttemptKind::Persist) => model.extra_bytes(of.task),
-            (_, kind) if !kind.runs_kernel() => model.output_bytes(of.task),
-            (Some(stage), _) => model.piece_bytes(pipeline, TaskId::new(stage, self.first + input), 0),
+            (_, kind) if !kind.runs_kernel() => data.output_bytes(of.task),
+            (Some(stage), _) => data.piece_bytes(TaskId::new(stage, self.first + input), 0),
         };
         let bytes = bytes.max(unknown_piece(root, of, data).is_some().into());
         SimPiece { input, name: name_in(root, of, data), bytes: bytes * data.padding(root) }
@@ -121,14 +121,18 @@ impl Sim {
         let Assignment { job, task, attempt, kind, ref pipeline, .. } = assignment;
         let (stage, read) = match kind {
             AttemptKind::Publish => (None, 0..0),
-            AttemptKind::Prefetch => (None, assignment.sources[0].index..assignment.sources[0].index + 1),
+            _ if kind.runs_kernel() && task.stage == pipeline.input_stage() => {
+                let first = assignment.sources.first().map_or(0, |part| part.index);
+                (None, first..first + assignment.sources.len() as u32)
+            }
             _ if kind.runs_kernel() => (pipeline.producer_stage(task.stage), pipeline.reads(task).producers),
             _ => (Some(task.stage), task.index..task.index + 1),
         };
         let node = &mut self.nodes[who];
         let kept = kind.runs_kernel().then(|| node.disk.take_inputs((job, task))).flatten();
         let kept = kept.filter(|&(_, bytes)| node.claim_disk(bytes));
-        let (pieces, claimed_bytes) = kept.unwrap_or_else(|| (vec![None; read.len()], 0));
+        let (mut pieces, claimed_bytes) = kept.unwrap_or_default();
+        pieces.resize(read.len(), None);
         let fetch = Fetch {
             stage,
             first: read.start,
@@ -174,6 +178,26 @@ impl Sim {
         let readers: Vec<_> =
             self.nodes[who].attempts.values().filter(reads_it).map(|at| at.assignment.attempt).collect();
         readers.into_iter().for_each(|attempt| self.learn(who, attempt, sources));
+    }
+
+    /// Reducers that began during the upload stop waiting for its spare mappers.
+    pub(crate) fn on_input_closed(&mut self, who: NodeIndex, job: JobId, pipeline: &Arc<Pipeline>) {
+        for id in self.attempt_ids(who) {
+            let Some(SimAttempt { assignment, fetch, reporter, .. }) = self.nodes[who].attempts.get_mut(&id)
+            else {
+                continue;
+            };
+            let is_reducer = assignment.job == job && assignment.task.stage == 1 && fetch.stage == Some(0);
+            if is_reducer && assignment.pipeline != *pipeline {
+                for spare in pipeline.stage(0).tasks..fetch.sources() {
+                    fetch.plan.have(self.now, spare);
+                    reporter.note(spare, true);
+                }
+                fetch.inputs.truncate(pipeline.stage(0).tasks as usize);
+                assignment.pipeline = pipeline.clone();
+                self.advance(who, id);
+            }
+        }
     }
 
     fn learn(&mut self, who: NodeIndex, id: AttemptId, sources: &[Source]) {
@@ -252,13 +276,10 @@ impl Sim {
             || node.attempts.values().any(is_using_it)
     }
 
-    /// Whether the piece is in one of the holder's outputs, was prefetched by it or, for a notary, is in the store.
+    /// Whether the piece is in one of the holder's outputs or, for a notary, is in the store.
     fn has_output(&self, holder: NodeIndex, reader: NodeIndex, id: AttemptId, piece: &SimPiece) -> bool {
         let SimAttempt { assignment, fetch, .. } = &self.nodes[reader].attempts[&id];
-        let Some(stage) = fetch.stage else {
-            let node = &self.nodes[holder];
-            return node.is_notary || node.disk.has_prefetched((assignment.job, fetch.first + piece.input));
-        };
+        let Some(stage) = fetch.stage else { return self.nodes[holder].is_notary };
         let held =
             self.nodes[holder].disk.output((assignment.job, TaskId::new(stage, fetch.first + piece.input)));
         let data = &self.jobs[&assignment.job];

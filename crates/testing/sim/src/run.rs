@@ -9,7 +9,6 @@ use serde::Serialize;
 
 use crate::{
     Behaviour, EtaErrors, NodeIndex, Sim, Spread, StageModel, TimelineRow,
-    data::mix,
     profile::{Liars, Profile, tidewater_job},
 };
 
@@ -96,6 +95,9 @@ impl RunReport {
         self.seconds / self.floor_seconds
     }
 }
+
+/// How often a client tells the coordinators of the parts that it has saved.
+const TOLD_EVERY: Duration = Duration::from_secs(1);
 
 /// A run that is under way.
 struct Running<'a> {
@@ -244,20 +246,25 @@ impl<'a> Running<'a> {
         run
     }
 
-    /// Uploads the job at an even pace, while workers come and go. A task's parts are spread over the whole upload, as
-    /// the real client spreads them.
+    /// Uploads the job at an even pace, while workers come and go. Its client has the mappers begin as the real one does.
     fn upload(&mut self) -> JobId {
         let (job, began) = (self.grid.open_upload(self.profile.job.clone()), self.grid.now());
         let (parts, upload_s) = (self.profile.job.parts, self.profile.upload_seconds());
-        let mut order: Vec<_> = (0..parts).collect();
-        order.sort_by_key(mix);
-        for (count, part) in (1..).zip(order) {
-            let due = began + Duration::from_secs_f64(upload_s * f64::from(count) / f64::from(parts));
+        let (mut told, mut last_told) = (0, began);
+        for saved in 0..parts {
+            let due = began + Duration::from_secs_f64(upload_s * f64::from(saved + 1) / f64::from(parts));
             while self.grid.now() + self.profile.timing.tick <= due + self.delay_by_timings() {
                 self.grid.step();
-                self.replace_workers((self.grid.now() - began).as_secs_f64());
+                let (now, seconds) = (self.grid.now(), (self.grid.now() - began).as_secs_f64());
+                self.replace_workers(seconds);
+                if now >= last_told + TOLD_EVERY
+                    && saved > told
+                    && let Some(sizes) = self.profile.early_sizes(seconds, saved)
+                {
+                    self.grid.extend(job, told..saved, sizes);
+                    (told, last_told) = (saved, now);
+                }
             }
-            self.grid.save_part(job, part);
         }
         self.grid.acknowledge(job);
         job

@@ -36,9 +36,7 @@ impl Sim {
     pub(crate) fn hold_for_sleepers(&mut self, mut effect: Effect) -> Option<Effect> {
         let is_asleep = |node: &crate::node::SimNode| node.is_connected && node.silence.is_some();
         match &mut effect {
-            Effect::Assign { to, .. } | Effect::Prefetch { to, .. }
-                if is_asleep(&self.nodes[index_of(*to)]) =>
-            {
+            Effect::Assign { to, .. } if is_asleep(&self.nodes[index_of(*to)]) => {
                 self.nodes[index_of(*to)].unread.push(effect);
                 return None;
             }

@@ -1,23 +1,11 @@
-//! An upload that takes time, and the workers that prefetch its parts meanwhile.
+//! An upload that takes time, and the work that is done on its parts meanwhile.
 
-use std::sync::Arc;
+use assay_commitment::{Hash, PieceRef};
+use assay_dataflow::{JobId, Pipeline};
+use assay_ledger::{Command, Extension, Submission, Upload};
+use assay_tidewater::plan;
 
-use assay_commitment::{Hash, PieceRef, PieceTable};
-use assay_dataflow::JobId;
-use assay_ledger::{Command, Submission, Upload};
-use assay_protocol::{
-    Assignment, AttemptId, FetchCapability, Prefetch, PrefetchItem, Report, Source, StorageAck,
-};
-
-use crate::{JobModel, NodeIndex, Sim, data::JobData};
-
-/// A prefetch that a worker has been given, and not yet told to end.
-pub(crate) struct Prefetching {
-    pub capability: FetchCapability,
-    pub part: u32,
-    /// How it ended, to be repeated after each inventory.
-    pub report: Option<Report>,
-}
+use crate::{JobModel, Sim, data::JobData};
 
 impl Sim {
     /// Uploads a job in no time, and returns once it is acknowledged.
@@ -63,21 +51,48 @@ impl Sim {
         job
     }
 
-    /// A notary has saved one of an upload's parts, and says so.
-    pub fn save_part(&mut self, job: JobId, part: u32) {
-        let notary = self.notaries[part as usize % self.notaries.len()];
-        self.report(notary, Report::Saved(StorageAck { job, piece: self.part_name(job, part) }));
+    /// Notaries have saved these parts of an upload, and its client has the mappers begin on them, with the splits that its
+    /// model has. The ledger refuses that for some models.
+    pub fn save_parts(&mut self, job: JobId, parts: impl IntoIterator<Item = u32>) {
+        let model = &self.jobs[&job].model;
+        let sizes = [model.input_bytes / u64::from(model.stages[0].tasks), model.input_bytes];
+        self.extend(job, parts, sizes);
+    }
+
+    pub(crate) fn extend(
+        &mut self,
+        job: JobId,
+        parts: impl IntoIterator<Item = u32>,
+        [split_bytes, expected_bytes]: [u64; 2],
+    ) {
+        let JobData { model, pipeline, .. } = &self.jobs[&job];
+        let mut pipeline = Pipeline { parts: 0, ..pipeline.clone() };
+        pipeline.stages[0].tasks = plan::early_mappers(model.stages[0].tasks);
+        let parts = parts.into_iter().map(|part| self.part_name(job, part)).collect();
+        let (audits, at) = (model.audits, self.now.as_secs());
+        let extension = Extension { upload: job, pipeline, audits, parts, split_bytes, expected_bytes, at };
+        self.leader.append(Command::Extend(extension.into()));
+        self.learn_splits(job);
+    }
+
+    /// What an early job's mapper writes depends on how many parts the ledger has given it.
+    fn learn_splits(&mut self, id: JobId) {
+        if let Some(job) =
+            self.leader.ledger.running_job(id).filter(|job| job.is_open() || job.mapped_early.is_some())
+        {
+            self.jobs.get_mut(&id).expect("it was opened").splits = Some(job.splits.clone());
+        }
     }
 
     /// Turns an upload into a job.
     pub fn acknowledge(&mut self, job: JobId) {
         let JobData { model, pipeline, .. } = &self.jobs[&job];
-        let parts = (0..model.parts).map(|part| self.part_name(job, part)).collect();
+        let parts: Vec<_> = (0..model.parts).map(|part| self.part_name(job, part)).collect();
         let submission = Submission {
             program_files: Vec::new(),
             job,
             pipeline: pipeline.clone(),
-            parts,
+            parts: parts.clone(),
             inputs: Vec::new(),
             audits: model.audits,
             at: 0,
@@ -85,6 +100,11 @@ impl Sim {
         };
         self.leader.append(Command::Submit(submission.into()));
         assert!(self.ledger().job(job).is_some(), "the job was refused");
+        let (mut read, mut submitted) = (self.job(job).splits.parts().to_vec(), parts);
+        read.sort();
+        submitted.sort();
+        assert!(read == submitted, "the mappers do not read exactly the input");
+        self.learn_splits(job);
     }
 
     /// The submitter gives an upload up.
@@ -97,76 +117,11 @@ impl Sim {
         self.leader.append(Command::Fail { job, reason: "cancelled".into(), at: self.now.as_secs() });
     }
 
-    /// The bytes of prefetched parts on a worker's disk.
-    pub fn prefetched_bytes(&self, who: NodeIndex) -> u64 {
-        self.nodes[who].disk.prefetched_bytes()
-    }
-
-    /// A part's hash begins with its index, so that a prefetch need not search for it.
     fn part_name(&self, job: JobId, part: u32) -> PieceRef {
-        let (model, mut hash) = (&self.jobs[&job].model, Hash::of_value("part", &(job, part)));
-        hash.0[..4].copy_from_slice(&part.to_le_bytes());
-        PieceRef { hash, bytes: model.input_bytes / u64::from(model.parts) }
-    }
-
-    /// While its bytes are on their way, a prefetch is modelled as an attempt that reads one part.
-    pub(crate) fn begin_prefetch(&mut self, who: NodeIndex, prefetch: Prefetch) {
-        let PrefetchItem::Part(name) = prefetch.item else { unreachable!("no model has attachments") };
-        let part = u32::from_le_bytes(*name.hash.0.first_chunk().expect("a hash is longer"));
-        let capability = prefetch.capability(self.nodes[who].id, self.now.as_secs());
-        let source = Source {
-            index: part,
-            root: PieceTable(vec![name]).root(),
-            table: None,
-            holders: prefetch.holders,
-        };
-        let FetchCapability { job, task, attempt, kind, .. } = capability;
-        let assignment = Assignment {
-            job,
-            task,
-            attempt,
-            kind,
-            pipeline: Arc::new(self.jobs[&job].pipeline.clone()),
-            sources: Arc::new(vec![source]),
-            replaces: None,
-            tally_round: 0,
-            diagnose: false,
-            is_adjudicated: false,
-            attachment_holders: Vec::new(),
-        };
-        self.nodes[who].prefetches.insert(attempt, Prefetching { capability, part, report: None });
-        self.begin(who, assignment);
-    }
-
-    /// A prefetch has its part, or has given up.
-    pub(crate) fn finish_prefetch(&mut self, who: NodeIndex, id: AttemptId, report: Report) {
-        self.end(who, id);
-        let node = &mut self.nodes[who];
-        let prefetch = node.prefetches.get_mut(&id).expect("it has not been ended");
-        let (job, part) = (prefetch.capability.job, prefetch.part);
-        prefetch.report = Some(report.clone());
-        if report == Report::Prefetched(id) {
-            let bytes = self.part_name(job, part).bytes;
-            self.nodes[who].disk.keep_prefetched((job, part), bytes);
+        let model = &self.jobs[&job].model;
+        PieceRef {
+            hash: Hash::of_value("part", &(job, part)),
+            bytes: model.input_bytes / u64::from(model.parts),
         }
-        self.report(who, report);
-    }
-
-    /// Deletes what this attempt prefetched, if it was a prefetch.
-    pub(crate) fn end_prefetch(&mut self, who: NodeIndex, id: AttemptId) {
-        let node = &mut self.nodes[who];
-        if let Some(Prefetching { capability, part, .. }) = node.prefetches.remove(&id) {
-            node.disk.drop_prefetched((capability.job, part));
-        }
-    }
-
-    /// The job is over, or its upload was abandoned.
-    pub(crate) fn forget(&mut self, who: NodeIndex, job: JobId) {
-        let prefetches = self.nodes[who].prefetches.iter().filter(|(_, it)| it.capability.job == job);
-        for id in prefetches.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.end(who, id);
-            self.end_prefetch(who, id);
-        }
-        self.nodes[who].disk.forget(job);
     }
 }

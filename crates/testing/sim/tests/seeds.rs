@@ -17,7 +17,7 @@ fn every_promise_holds_and_every_job_finalizes() {
     common::for_each_seed(SEEDS, run);
 }
 
-/// The same faults strike during uploads, while workers prefetch.
+/// The same faults strike during uploads, while mappers and reducers have begun.
 #[test]
 fn every_promise_holds_when_uploads_take_time() {
     common::for_each_seed(SEEDS / 3, |seed| run_with(seed, true, false));
@@ -129,7 +129,7 @@ fn misbehaviour(rng: &mut StdRng) -> Behaviour {
 fn go_on_uploading(grid: &mut Sim, job: JobId, saved: &mut u32) -> bool {
     let goes_on = *saved < grid.ledger().upload(job).unwrap().draft.parts;
     if goes_on {
-        grid.save_part(job, *saved)
+        grid.save_parts(job, [*saved])
     } else {
         grid.acknowledge(job)
     }

@@ -96,12 +96,16 @@ fn take_attempts(
     runner: NodeId,
     capabilities: impl Iterator<Item = FetchCapability>,
 ) {
-    let mut forgotten = state.attempts_of(runner);
+    let (mut forgotten, mut ended) = (state.attempts_of(runner), BTreeSet::new());
     for capability in capabilities {
         let is_open =
             forgotten.remove(&capability.attempt) || state.attempts.contains_key(&capability.attempt);
         if !is_open && !adopt(state, ledger, runner, &capability) {
             state.send(vec![runner], ToRunner::End(capability.attempt));
+            // The attempt may write its output before it hears of its end, and no later inventory need come.
+            if ledger.running_job(capability.job).is_none() && ended.insert(capability.job) {
+                state.send(vec![runner], ToRunner::Forget(capability.job));
+            }
             continue;
         }
         state
@@ -117,7 +121,10 @@ fn take_attempts(
 /// Takes on an earlier leader's attempt, if it may be.
 fn adopt(state: &mut State, ledger: &Ledger, runner: NodeId, capability: &FetchCapability) -> bool {
     let FetchCapability { job, task, attempt, kind, expires, .. } = *capability;
-    let Some(job) = state.running_job(ledger, job) else { return false };
+    // An early job that was begun afresh at the close may have fewer mappers than it had.
+    let Some(job) = state.running_job(ledger, job).filter(|job| job.pipeline.contains(task)) else {
+        return false;
+    };
     // No leader has counted on an expired one for minutes, and to adopt it would be to renew it.
     let has_expired = expires < state.date();
     let has_failed =

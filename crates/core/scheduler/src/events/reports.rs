@@ -5,7 +5,7 @@ use std::time::Duration;
 use assay_commitment::{NodeId, Root};
 use assay_ledger::{Command, Ledger};
 use assay_protocol::{
-    Answer, AttemptId, AttemptKind, Finding, Missing, Progress, Report, StorageAck, TableLocation, ToRunner,
+    Answer, AttemptId, AttemptKind, Finding, Missing, Progress, Report, TableLocation, ToRunner,
 };
 
 use super::outcomes;
@@ -38,7 +38,7 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
                 state.end_attempt(id);
             }
         }
-        Report::Saved(StorageAck { job, piece }) => prefetch::note_saved(state, ledger, job, piece),
+        Report::Saved(job) => prefetch::note_saved(state, ledger, job),
         Report::Prefetched(id) if prefetch::is_of(state, id, runner) => state.prefetches.complete(id),
         Report::Prefetched(id) => _ = attempts::open(state, runner, id),
         Report::GaveUp { attempt, .. } if prefetch::is_of(state, attempt, runner) => {

@@ -28,7 +28,7 @@ pub(crate) fn admitted<'a>(state: &State, mut jobs: Vec<&'a Job>) -> Vec<&'a Job
         is_between_attempts || soft.running.iter().any(|&attempts| attempts > 0)
     };
     let mut counts = BTreeMap::<_, usize>::new();
-    for job in jobs.iter().filter(|job| is_under_way(job)) {
+    for job in jobs.iter().filter(|job| is_under_way(job) && !job.is_open()) {
         *counts.entry(job.owner_name()).or_default() += 1;
     }
     let mut limits = BTreeMap::new();

@@ -19,7 +19,7 @@ use crate::{
 
 /// What one task of a stage reads.
 pub(crate) fn input_bytes(state: &State, job: &Job, stage: u8) -> u64 {
-    let tasks = |stage| u64::from(job.pipeline.stage(stage).tasks);
+    let tasks = |stage| u64::from(job.expected_tasks(stage));
     let written = |producers| output_bytes(state, job, producers).saturating_mul(tasks(producers));
     job.pipeline.producer_stage(stage).map_or(job.input.bytes, written) / tasks(stage)
 }
@@ -45,7 +45,7 @@ pub(crate) fn credible_bytes(state: &State, job: &Job, id: TaskId) -> u64 {
     if task.signers.len() > 1 {
         return claimed.min(job.input.bytes.saturating_mul(GROWTH_ASSUMED).max(OUTPUT_BYTES_BELIEVED));
     }
-    let share_of_input = job.input.bytes / u64::from(job.pipeline.stage(id.stage).tasks);
+    let share_of_input = job.input.bytes / u64::from(job.expected_tasks(id.stage));
     // With one sample, the median is this very claim.
     let usual = if sizes.accounts() > 1 {
         output_bytes(state, job, id.stage).max(share_of_input)

@@ -96,8 +96,11 @@ fn is_crowded_out(state: &State, job: &Job, pool: SlotPool) -> bool {
     if pool == SlotPool::Notary {
         let slots: u32 = runners.map(|notary| notary.slots(pool)).sum();
         running(job.id) < (slots as usize).div_ceil(submitters * own_jobs)
-    } else if !state.jobs.values().any(|other| other.has_user_kernels && other.running[pool as usize] > 0) {
-        // Built-in kernels soon give their slots back.
+    } else if !state.jobs.iter().any(|(id, other)| {
+        let is_collecting = pool == SlotPool::Wide && *id != job.id && state.early_jobs.contains_key(id);
+        (other.has_user_kernels || is_collecting) && other.running[pool as usize] > 0
+    }) {
+        // Built-in kernels soon give their slots back, unless they wait for the rest of an upload.
         false
     } else if own_jobs <= JOBS_WITH_OWN_SHARE_MAX {
         running(job.id) < runners.len().div_ceil(submitters * own_jobs)

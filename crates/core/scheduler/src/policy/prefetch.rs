@@ -1,39 +1,36 @@
-//! Who fetches a job's input while it is still being uploaded, and how its tasks then find it.
+//! Who fetches a program's large attachments (a user's modules and side inputs) while the job's input is being uploaded.
 //!
-//! During an upload the notaries' outbound link and the whole fleet are idle, and afterwards that link is what every task
-//! waits for. So **each part goes to one idle worker as soon as it is saved,** and the tasks read it from there. Large
-//! attachments (a user's modules and side inputs) go to one worker, and each worker that has them passes them on.
+//! Every task needs them, and the notaries' link would be what all wait for. So **they go to one idle worker, and each worker
+//! that has them passes them on.**
 //!
 //! A prefetch is only a hint. Nothing waits for one, every byte is checked against its hash, and the notaries still have
-//! everything. Holding a part earns a worker no task either: it only decides which task the worker gets in its turn.
+//! everything. It earns a worker no task either.
 //!
 //! A *lease* is the leader's record of one prefetch, from its order until the worker may delete the bytes. It is *under
-//! way* until they have arrived. [`SlotPool::Narrow`] is the workers' pool for tasks that do not read across a shuffle,
-//! which includes all that read the input.
+//! way* until they have arrived. [`SlotPool::Narrow`] is the workers' pool for tasks that do not read across a shuffle.
 //!
 //! These functions only answer questions. `step::prefetch` acts on the answers, and offers each prefetch to the accounts
 //! in turn.
 
-use std::{collections::BTreeMap, ops::Bound};
+use std::ops::Bound;
 
 use assay_commitment::{NodeId, PieceRef};
-use assay_dataflow::{JobId, Pipeline, TaskId};
-use assay_ledger::{Job, Upload};
-use assay_protocol::{AttemptKind, PrefetchItem, is_shared_attachment};
+use assay_dataflow::{JobId, Pipeline};
+use assay_ledger::Upload;
+use assay_protocol::is_shared_attachment;
 
 use crate::{
     params::{
-        CANDIDATES_MAX, PREFETCH_ACTIVE_FOR, PREFETCH_AFTER, PREFETCH_DISK_ONE_IN, PREFETCHES_PER_NOTARY,
-        PREFETCHES_PER_WORKER, WORKERS_PER_MAPPER_TO_SPARE,
+        PREFETCH_ACTIVE_FOR, PREFETCH_AFTER, PREFETCH_DISK_ONE_IN, PREFETCHES_PER_NOTARY,
+        PREFETCHES_PER_WORKER,
     },
-    state::{Queued, RunnerState, SlotPool, State},
+    state::{RunnerState, SlotPool, State},
 };
 
 /// The next thing that a worker should prefetch.
 pub(crate) struct PrefetchOrder {
-    pub item: PrefetchItem,
     pub names: Vec<PieceRef>,
-    /// The worker to fetch it from, if not a notary.
+    /// The worker to fetch them from, if not a notary.
     pub source: Option<NodeId>,
 }
 
@@ -57,33 +54,8 @@ pub(crate) fn total_bytes(names: &[PieceRef]) -> u64 {
 /// longer counts, so workers that stall cannot block the rest.
 pub(crate) fn room(state: &State) -> usize {
     let active = state.prefetches.under_way().filter(|(_, it)| state.now < it.started + PREFETCH_ACTIVE_FOR);
-    (PREFETCHES_PER_NOTARY * serving(state, SlotPool::Notary)).saturating_sub(active.count())
-}
-
-/// How many runners take this kind of work. It visits them all.
-pub(crate) fn serving(state: &State, pool: SlotPool) -> usize {
-    state.fleet.iter().filter(|runner| runner.serves(pool)).count()
-}
-
-/// The upload's next part, if one is worth prefetching in a fleet of this many workers.
-///
-/// A mapper reads a prefetched part either from its own disk or over the holder's uplink. In a fleet that is not much
-/// larger than the shuffle, the shuffle needs every uplink. A part is then of use only to a mapper that runs where
-/// it lies, so no more parts are prefetched than there are mappers. They are simply the first to be saved, and two may
-/// turn out to belong to one mapper: which mapper reads which part is not known until the upload has ended.
-pub(crate) fn next_part(state: &State, upload: &Upload, workers: usize) -> Option<PrefetchOrder> {
-    let (input, stage) = (state.prefetches.inputs.get(&upload.job)?, upload.draft.input_stage());
-    let mappers = upload.draft.stage(stage).tasks as usize;
-    let are_uplinks_scarce =
-        upload.draft.shuffled_to(stage).is_some() && workers < WORKERS_PER_MAPPER_TO_SPARE * mappers;
-    // `waiting` has the saved parts that no worker has been given.
-    let given = input.parts.len().saturating_sub(input.waiting.len());
-    let part = *input.waiting.front().filter(|_| !are_uplinks_scarce || given < mappers)?;
-    has_lasted(state, upload.job).then(|| PrefetchOrder {
-        item: PrefetchItem::Part(part),
-        names: vec![part],
-        source: None,
-    })
+    let notaries = state.fleet.iter().filter(|runner| runner.serves(SlotPool::Notary)).count();
+    (PREFETCHES_PER_NOTARY * notaries).saturating_sub(active.count())
 }
 
 /// The upload's attachments, if more workers will need them and a holder is free to send them. Each holder serves one
@@ -94,20 +66,13 @@ pub(crate) fn next_attachments(state: &State, upload: &Upload) -> Option<Prefetc
         return None;
     }
     let under_way = state.prefetches.under_way().map(|(_, lease)| lease);
-    let mut sending: Vec<_> = under_way
-        .filter(|it| (it.job, it.item) == (upload.job, PrefetchItem::Attachments))
-        .map(|lease| lease.source)
-        .collect();
+    let mut sending: Vec<_> = under_way.filter(|it| it.job == upload.job).map(|lease| lease.source).collect();
     sending.sort();
     let source =
         input.attachment_holders.iter().copied().find(|&it| sending.binary_search(&Some(it)).is_err());
     let copies = input.attachment_holders.len() + sending.len();
     let widest = upload.draft.stages.iter().map(|stage| stage.tasks as usize).max()?;
-    (copies < widest && (source.is_some() || copies == 0)).then_some(PrefetchOrder {
-        item: PrefetchItem::Attachments,
-        names,
-        source,
-    })
+    (copies < widest && (source.is_some() || copies == 0)).then_some(PrefetchOrder { names, source })
 }
 
 /// Whether the upload has gone on long enough to be worth prefetching. One that is over in a moment would gain nothing.
@@ -125,39 +90,7 @@ pub(crate) fn may_take(state: &State, job: JobId, wanted: &PrefetchOrder, worker
         && worker.attempts.is_empty()
         && bytes <= worker.free_disk_bytes() / PREFETCH_DISK_ONE_IN
         && leases.clone().count() < PREFETCHES_PER_WORKER
-        && leases
-            .all(|(id, it)| !state.prefetches.is_under_way(id) && (it.job, it.item) != (job, wanted.item))
-}
-
-/// The task to give a worker that has been chosen for `head`, the entry of the job's queue that is being placed.
-///
-/// First tries in the first stage are interchangeable. So the worker gets the one of which it has prefetched the most, or
-/// failing that, one whose parts nobody has prefetched. Hadoop picks a map task for a free node in the same way. If that
-/// is another task, `head` stays in the queue.
-pub(crate) fn most_local(state: &State, job: &Job, head: Queued, worker: NodeId) -> Queued {
-    let is_like_head = |it: &Queued| {
-        it.is_routine && it.kind == AttemptKind::Produce && it.task.stage == job.pipeline.input_stage()
-    };
-    let input = state.prefetches.inputs.get(&job.id).filter(|it| is_like_head(&head) && !it.parts.is_empty());
-    let Some(input) = input else { return head };
-    let queue = &state.jobs[&job.id].queues[SlotPool::Narrow as usize];
-
-    let mut local_bytes = BTreeMap::<TaskId, u64>::new();
-    for (_, lease) in state.prefetches.of_worker(worker).filter(|(_, lease)| lease.job == job.id) {
-        if let PrefetchItem::Part(part) = lease.item
-            && let Some(&task) =
-                input.readers.get(&part).filter(|&&task| queue.contains(&head.with_task(task)))
-        {
-            *local_bytes.entry(task).or_default() += part.bytes;
-        }
-    }
-    let is_unheld = |it: &&Queued| {
-        let mut parts = job.pipeline.reads(it.task).producers;
-        parts.all(|part| state.prefetches.holder(job.id, job.parts[part as usize]).is_none())
-    };
-    let unheld = || queue.iter().take(CANDIDATES_MAX).filter(|it| is_like_head(it)).find(is_unheld).copied();
-    let local = local_bytes.into_iter().max_by_key(|&(_, bytes)| bytes);
-    local.map(|(task, _)| head.with_task(task)).or_else(unheld).unwrap_or(head)
+        && leases.all(|(id, it)| !state.prefetches.is_under_way(id) && it.job != job)
 }
 
 /// The workers that have a job's attachments, in an order that spreads readers over them. There are none to name if the

@@ -29,7 +29,7 @@ pub(crate) fn is_apportioned(state: &State, job: &Job, stage: u8) -> bool {
 /// How many of a stage's tasks the busiest worker has, if they are dealt evenly.
 pub(crate) fn rounds(state: &State, job: &Job, stage: u8) -> f64 {
     let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len().max(1);
-    (job.pipeline.stage(stage).tasks as usize).div_ceil(workers) as f64
+    (job.expected_tasks(stage) as usize).div_ceil(workers) as f64
 }
 
 /// Whether a worker may have one more of the stage's first tries.

@@ -21,7 +21,7 @@ use crate::{
 pub(crate) fn has_enough_reducers(state: &State, job: &Job, reducers: u8) -> bool {
     let Some(stage) = job.pipeline.shuffled_from(reducers) else { return false };
     let mappers = job.pipeline.stage(stage).tasks;
-    let holders = mappers.min(state.fleet.ranked(job.id, SlotPool::Narrow).len() as u32);
+    let holders = job.expected_tasks(stage).min(state.fleet.ranked(job.id, SlotPool::Narrow).len() as u32);
     // Two reducers for every three holders let fast holders run well ahead of slow ones.
     let window = REDUCER_WINDOW_MIN.max(holders * 2 / 3);
     let soft = state.stage(job.id, stage);
@@ -57,7 +57,7 @@ pub(crate) fn has_enough_workers(state: &State, job: &Job, stage: u8) -> bool {
     let mappers = job.pipeline.shuffled_from(stage).or(job.feeds_a_shuffle(stage).then_some(stage));
     let Some(mappers) = mappers.filter(|_| job.pipeline.program.attachments.is_empty()) else { return false };
     let bytes =
-        estimate::output_bytes(state, job, mappers).saturating_mul(job.pipeline.stage(mappers).tasks.into());
+        estimate::output_bytes(state, job, mappers).saturating_mul(job.expected_tasks(mappers).into());
     state.stage(job.id, stage).given.len()
         >= SHUFFLE_WORKERS_MIN.max((bytes / (2 * DIAL_BYTES)).isqrt() as usize)
 }
@@ -103,7 +103,10 @@ pub(crate) fn has_lines_for_twins(state: &State, job: &Job, stage: u8) -> bool {
     let counts = job.counts(stage);
     let is_mostly_sent = counts.committed == job.pipeline.stage(stage).tasks
         && 2.0 * state.throughput.stage(job.id, stage).unsent_bytes < counts.bytes as f64;
-    if !job.feeds_a_shuffle(stage) || is_mostly_sent {
+    // Mappers that keep up with an upload take the input as fast as it comes, and the notaries have no room to send it twice.
+    let is_paced_by_upload =
+        job.is_open() || job.mapped_early.is_some_and(|early| 2 * early > job.pipeline.stage(stage).tasks);
+    if !job.feeds_a_shuffle(stage) || is_mostly_sent || is_paced_by_upload {
         return false;
     }
     // If mappers spend their time waiting for their input, their cores are idle too, and a lost one is slow to replace.

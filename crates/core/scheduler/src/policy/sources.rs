@@ -38,18 +38,15 @@ pub(crate) fn output(state: &State, job: &Job, id: TaskId) -> Option<Source> {
     Some(Source { index: id.index, root: output.root, table: output.table.clone(), holders: peers(holders) })
 }
 
-/// The input parts of a first-stage task. Each is listed with the worker that prefetched it, and then with those that have
-/// run the task before.
+/// The input parts of a first-stage task. Each is listed with the workers that have run the task before.
 pub(crate) fn parts(state: &State, job: &Job, id: TaskId) -> Vec<Source> {
-    let earlier = state.task(job.id, id).holders.iter().map(|&(holder, _)| holder);
+    let holders =
+        input_holders(state, job, id, state.task(job.id, id).holders.iter().map(|&(holder, _)| holder));
     let source = |index: u32| {
-        let (table, prefetcher) =
-            (job.part(index), state.prefetches.holder(job.id, job.parts[index as usize]));
-        let others = earlier.clone().filter(|&holder| Some(holder) != prefetcher);
-        let holders = input_holders(state, job, id, prefetcher.into_iter().chain(others));
-        Source { index, root: table.root(), table: Some(table), holders }
+        let table = job.part(index);
+        Source { index, root: table.root(), table: Some(table), holders: holders.clone() }
     };
-    job.pipeline.reads(id).producers.map(source).collect()
+    job.splits.range(id.index).into_iter().flatten().map(source).collect()
 }
 
 /// The workers that `reader` may ask for the program's large attachments. A reader on probation is sent to the

@@ -91,6 +91,12 @@ impl Demand {
         Self { outputs: vec![OutputDemand::default(); outputs as usize], ..Self::default() }
     }
 
+    /// Forgets the outputs from this index on, which nobody reads any more.
+    pub(super) fn end_at(&mut self, end: u32) {
+        self.outputs.truncate(end as usize);
+        self.active.split_off(&end);
+    }
+
     pub fn of(&self, index: u32) -> OutputDemand {
         self.outputs[index as usize]
     }
@@ -202,6 +208,15 @@ impl ReadProgress {
     pub fn take_from(&self, demand: &mut Demand) {
         demand.readers -= u32::from(self.runs_kernel);
         self.missing.sources().for_each(|source| self.change(demand, source, self.missing.share(source), 0));
+    }
+
+    /// A reducer reads only this many mappers after all.
+    pub(super) fn end_at(&mut self, demand: &mut Demand, sources: u32) {
+        for source in sources..self.sources {
+            self.change(demand, source, self.missing.share(source), 0);
+            self.missing.set(source, 0);
+        }
+        self.sources = sources;
     }
 
     /// Takes in a report. No byte is credited twice, or a holder could seem fast by sending the same bytes again and again.

@@ -56,11 +56,6 @@ impl Queued {
     pub fn urgent(task: TaskId, kind: AttemptKind) -> Self {
         Self { is_routine: false, stage: task.stage, tag: Duration::ZERO, task, kind }
     }
-
-    /// The same need of another task in the same stage.
-    pub fn with_task(self, task: TaskId) -> Self {
-        Self { task, ..self }
-    }
 }
 
 /// One stage of a running job.
@@ -211,6 +206,18 @@ impl JobState {
             notaries_out_at: Duration::ZERO,
             forecaster: Forecaster::default(),
         }
+    }
+
+    pub(super) fn fit_to_final_pipeline(&mut self, job: &Job, now: Duration) {
+        let (mappers, fresh) = (job.pipeline.stage(0).tasks, Self::new(job, now));
+        self.stages.truncate(2);
+        self.stages.extend(fresh.stages.into_iter().skip(2));
+        let spare = self.stages[0].tasks.split_off(mappers as usize);
+        self.stages[0].wanting -= spare.iter().filter(|task| task.wants_inputs).count() as u32;
+        self.stages[0].demand.end_at(mappers);
+        // In a long upload, honest volunteers come and go. That is no reason to give a reducer to a notary.
+        self.stages[1].tasks.iter_mut().for_each(|reducer| reducer.failures = 0);
+        self.forecaster = fresh.forecaster;
     }
 
     pub fn stage(&self, stage: u8) -> &StageState {

@@ -82,6 +82,12 @@ pub(super) fn to_returned_attempts(state: &mut State, ledger: &Ledger) {
     readers.sort();
     for (job, _, task, kind, runner) in readers {
         let Some(job) = ledger.running_job(job) else { continue };
+        if job.mapped_early.is_some()
+            && kind.runs_kernel()
+            && job.pipeline.shuffled_from(task.stage).is_some()
+        {
+            state.send(vec![runner], ToRunner::InputClosed { job: job.id, pipeline: job.pipeline.clone() });
+        }
         let stage =
             if kind.runs_kernel() { job.pipeline.producer_stage(task.stage) } else { Some(task.stage) };
         let Some(stage) = stage else { continue };

@@ -15,7 +15,7 @@ use crate::{
         batches, claims, estimate,
         needs::{self, Readiness, TaskNeeds},
         placement::{self, Placement},
-        prefetch, shares, shuffle, sources,
+        shares, shuffle, sources,
     },
     state::{AttemptState, POOLS, Queued, SlotPool, State},
 };
@@ -70,7 +70,7 @@ fn shares(state: &State, jobs: &[&Job], pool: SlotPool) -> BTreeSet<Share> {
 
 /// Places the head of a queue. Returns false if there is none, or it has to wait for capacity.
 fn place_first(state: &mut State, job: &Job, pool: SlotPool) -> bool {
-    let Some(&(mut queued)) = state.jobs[&job.id].queues[pool as usize].first() else { return false };
+    let Some(&queued) = state.jobs[&job.id].queues[pool as usize].first() else { return false };
     let Queued { task, kind, .. } = queued;
     if state.stage(job.id, task.stage).shares.is_none() && queued.is_routine && kind == AttemptKind::Produce {
         let is_apportioned = shares::is_apportioned(state, job, task.stage);
@@ -85,11 +85,7 @@ fn place_first(state: &mut State, job: &Job, pool: SlotPool) -> bool {
     match choice {
         Some(Placement::Wait) => return false,
         Some(Placement::Assign(runner)) => {
-            let local = prefetch::most_local(state, job, queued, runner);
-            if local != queued && start(state, job, local) == Readiness::Now {
-                queued = local;
-            }
-            assign(state, job, queued.task, kind, runner);
+            assign(state, job, task, kind, runner);
             state.takeover.assignments += u64::from(pool != SlotPool::Notary);
         }
         Some(Placement::Escalate) => {

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use assay_commitment::{NodeId, PieceRef};
+use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_ledger::{Job, Ledger, Upload};
-use assay_protocol::{AttemptId, FetchCapability, Grant, Prefetch, PrefetchItem, ToRunner};
+use assay_protocol::{AttemptId, FetchCapability, Prefetch, ToRunner};
 
 use crate::{
     Effect,
-    params::{PREFETCH_IDLE_MAX, PREFETCHES_PER_WORKER, SCANNED_MAX},
+    params::{PREFETCHES_PER_WORKER, SCANNED_MAX, UPLOAD_IDLE_MAX},
     policy::prefetch::{self, PrefetchOrder},
-    state::{PrefetchLease, RunnerState, SlotPool, State},
+    state::{PrefetchLease, RunnerState, State},
 };
 
 pub(super) fn tick(state: &mut State, ledger: &Ledger) {
@@ -31,10 +31,10 @@ pub(super) fn tick(state: &mut State, ledger: &Ledger) {
         return;
     }
     // Uploads take turns, for as long as there is room and any of them can start one.
-    let (mut room, workers) = (prefetch::room(state), prefetch::serving(state, SlotPool::Narrow));
+    let mut room = prefetch::room(state);
     while room > 0 && !uploads.is_empty() {
         uploads.retain(|upload| {
-            let has_started = room > 0 && start_one(state, upload, workers);
+            let has_started = room > 0 && start_one(state, upload);
             room -= usize::from(has_started);
             has_started
         });
@@ -42,12 +42,11 @@ pub(super) fn tick(state: &mut State, ledger: &Ledger) {
 }
 
 fn is_idle(state: &State, job: JobId) -> bool {
-    state.now > state.prefetches.inputs[&job].last_saved + PREFETCH_IDLE_MAX
+    state.now > state.prefetches.inputs[&job].last_saved + UPLOAD_IDLE_MAX
 }
 
-fn start_one(state: &mut State, upload: &Upload, workers: usize) -> bool {
+fn start_one(state: &mut State, upload: &Upload) -> bool {
     prefetch::next_attachments(state, upload).is_some_and(|wanted| offer(state, upload, wanted))
-        || prefetch::next_part(state, upload, workers).is_some_and(|wanted| offer(state, upload, wanted))
 }
 
 /// Offers a prefetch to the accounts in turn, so that neither speed nor many workers get an account more than its share.
@@ -68,28 +67,19 @@ fn offer(state: &mut State, upload: &Upload, wanted: PrefetchOrder) -> bool {
 }
 
 fn order(state: &mut State, job: JobId, wanted: PrefetchOrder, worker: NodeId) {
-    let (bytes, PrefetchOrder { item, names, source }) = (wanted.bytes(), wanted);
-    if item != PrefetchItem::Attachments {
-        state.prefetches.input_mut(job, state.now).waiting.pop_front();
-    }
+    let (bytes, PrefetchOrder { names, source }) = (wanted.bytes(), wanted);
     state.last_attempt.0 += 1;
     let attempt = state.last_attempt;
-    state.prefetches.begin(attempt, PrefetchLease { job, item, bytes, worker, source, started: state.now });
+    state.prefetches.begin(attempt, PrefetchLease { job, bytes, worker, source, started: state.now });
     let holders = source.and_then(|id| state.fleet.get(id)).map(|it| it.peer.clone()).into_iter().collect();
-    let prefetch = Prefetch { job, attempt, item, names, holders };
+    let prefetch = Prefetch { job, attempt, names, holders };
     state.effects.push(Effect::Prefetch { to: worker, prefetch });
 }
 
-/// A notary has saved a part.
-pub(crate) fn note_saved(state: &mut State, ledger: &Ledger, job: JobId, part: PieceRef) {
+/// A notary has saved one of an upload's parts, which come after its attachments.
+pub(crate) fn note_saved(state: &mut State, ledger: &Ledger, job: JobId) {
     if ledger.upload(job).is_some() {
-        let input = state.prefetches.input_mut(job, state.now);
-        // A job may have no more parts than this, but an upload can be sent any number.
-        if !input.parts.contains_key(&part) && input.parts.len() < assay_dataflow::PARTS_MAX as usize {
-            input.parts.insert(part, None);
-            input.waiting.push_back(part);
-            input.last_saved = state.now;
-        }
+        state.prefetches.input_mut(job, state.now).last_saved = state.now;
     }
 }
 
@@ -97,7 +87,6 @@ pub(crate) fn note_saved(state: &mut State, ledger: &Ledger, job: JobId, part: P
 pub(crate) fn note_acknowledged(state: &mut State, job: &Job) {
     let unfinished = state.prefetches.under_way().filter(|(_, lease)| lease.job == job.id);
     unfinished.map(|(id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| end(state, id));
-    state.prefetches.inputs.entry(job.id).and_modify(|input| input.learn_readers(job));
 }
 
 /// A worker has run one of the job's tasks, so it has the attachments.
@@ -131,24 +120,17 @@ pub(crate) fn take_inventory(
 }
 
 fn adopt(state: &mut State, ledger: &Ledger, worker: NodeId, capability: &FetchCapability) -> Option<()> {
-    let (Grant::Prefetch(item), running) = (&capability.grant, ledger.running_job(capability.job)) else {
-        return None;
-    };
+    let running = ledger.running_job(capability.job);
     let pipeline =
         running.map(|job| &job.pipeline).or(ledger.upload(capability.job).map(|upload| &upload.draft))?;
     let has_room = state.prefetches.of_worker(worker).count() < PREFETCHES_PER_WORKER;
     (has_room && state.takeover.adopt(capability.attempt)).then_some(())?;
-    let bytes = match item {
-        PrefetchItem::Part(part) => part.bytes,
-        PrefetchItem::Attachments => prefetch::total_bytes(&prefetch::shared_attachments(pipeline)),
-    };
-    let lease =
-        PrefetchLease { job: capability.job, item: *item, bytes, worker, source: None, started: state.now };
+    let bytes = prefetch::total_bytes(&prefetch::shared_attachments(pipeline));
+    let lease = PrefetchLease { job: capability.job, bytes, worker, source: None, started: state.now };
     state.prefetches.begin(capability.attempt, lease);
     let input = state.prefetches.input_mut(capability.job, state.now);
     // The accounts' turns go on from about where the earlier leader left them.
     input.next_account += 1;
-    running.into_iter().for_each(|job| input.learn_readers(job));
     Some(())
 }
 
@@ -159,7 +141,7 @@ pub(crate) fn remove_worker(state: &mut State, worker: NodeId) {
     state.prefetches.inputs.values_mut().for_each(|input| _ = input.attachment_holders.remove(&worker));
 }
 
-/// Ends a prefetch that its worker has lost or given up. The probation keeps it from having a part sent again and again.
+/// Ends a prefetch that its worker has lost or given up. The probation keeps it from having the attachments sent again and again.
 pub(crate) fn fail(state: &mut State, id: AttemptId) {
     if let Some(&PrefetchLease { worker, .. }) = state.prefetches.get(id) {
         state.fleet.penalize(worker, state.now, Duration::ZERO);

@@ -28,7 +28,8 @@ pub(super) fn dirty_tasks(state: &mut State, rng: &mut impl Rng, ledger: &Ledger
             && let Some((job, task)) = state.dirty.pop_first()
         {
             allowed -= 1;
-            if let Some(job) = state.running_job(ledger, job) {
+            // An early job's spare mappers are gone once its input is closed.
+            if let Some(job) = state.running_job(ledger, job).filter(|job| job.pipeline.contains(task)) {
                 reconsider(state, rng, ledger, job, task);
             }
         }

@@ -33,7 +33,8 @@ impl Printer {
 }
 
 pub(super) fn bytes_bar(verb: &'static str) -> ProgressBar {
-    let bar = bar("{prefix:>10} {bar:32.cyan/dim} {bytes}/{total_bytes}  {bytes_per_sec}  {eta} left", 0);
+    let bar =
+        bar("{prefix:>10} {bar:32.cyan/dim} {bytes}/{total_bytes}  {bytes_per_sec}  {eta} left  {msg}", 0);
     bar.enable_steady_tick(Duration::from_millis(200));
     bar.with_prefix(verb)
 }

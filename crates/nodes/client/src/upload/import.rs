@@ -105,6 +105,7 @@ impl Uploader {
                 }
                 Imported::Part(place, ack) => {
                     self.has_begun.store(true, Relaxed);
+                    self.saved.add(&ack);
                     acks.insert(place, ack);
                 }
                 Imported::Done(inputs) => return Ok((acks.into_values().collect(), inputs)),

@@ -111,7 +111,13 @@ fn coordinator(record: Shared) -> Router {
         let mut record = record.lock().unwrap();
         let parts = |job: &Submission| PieceTable(job.parts.iter().map(|ack| ack.body.piece).collect());
         let submitted_input = record.submissions.first().map(|job| parts(job).root().0);
-        Json(Upload { id: JOB, draft: new.draft, submitted_input, admission: record.admission() })
+        Json(Upload {
+            id: JOB,
+            draft: new.draft,
+            submitted_input,
+            early: None,
+            admission: record.admission(),
+        })
     };
     let submit = async |State(record): State<Shared>, Json(submission): Json<Submission>| {
         record.lock().unwrap().submissions.push(submission);

@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use assay_api::{Acknowledged, Admission, Cause, NewUpload, Problem, Submission, Upload};
+use assay_api::{
+    Acknowledged, Admission, Cause, EarlyWork, Extension, NewUpload, Problem, Submission, Upload,
+};
 use assay_commitment::{Hash, PieceRef, PieceTable, Signed};
 use assay_dataflow::{JobId, Pipeline, ProofMethod};
 use assay_ledger::{Command, Ledger, Outcome, Refusal};
@@ -64,15 +66,16 @@ pub async fn open(
     let Outcome::Opened(id) = propose(&shared, Command::Open(Box::new(upload))).await? else {
         return Err(try_again());
     };
-    let (draft, submitted_input) = if id == fresh {
-        (draft, None)
+    let (draft, submitted_input, early) = if id == fresh {
+        (draft, None, None)
     } else {
         let ledger = auth::read(&shared).await?;
-        let job = ledger.job(id).map(|job| (job.draft.clone(), Some(job.input.hash)));
-        job.or_else(|| Some((ledger.upload(id)?.draft.clone(), None))).ok_or_else(try_again)?
+        let job = ledger.job(id).map(|job| (job.draft.clone(), Some(job.input.hash), None));
+        job.or_else(|| Some((ledger.upload(id)?.draft.clone(), None, early_work(&ledger, id))))
+            .ok_or_else(try_again)?
     };
     let admission = admission(&shared, id, Access::Upload, submitter.name);
-    Ok(Json(Upload { id, draft: Arc::unwrap_or_clone(draft), submitted_input, admission }))
+    Ok(Json(Upload { id, draft: Arc::unwrap_or_clone(draft), submitted_input, early, admission }))
 }
 
 /// The number of the tally secret for a new job: the newest that this coordinator's settings or any earlier job name.
@@ -95,6 +98,41 @@ pub async fn renew(State(shared): Api, submitter: Submitter, Path(id): Path<JobI
     submitter.may_change(id)?;
     submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
     Ok(Json(admission(&shared, id, Access::Upload, submitter.name)))
+}
+
+/// Have the mappers begin on parts that are saved, while the rest of the input is still to come. The result is the same
+/// without this.
+#[utoipa::path(post, path = "/v1/uploads/{id}/parts", tag = "submitting", params(("id" = String, Path)),
+    responses((status = OK, body = EarlyWork)))]
+pub async fn extend(
+    State(shared): Api,
+    submitter: Submitter,
+    Path(id): Path<JobId>,
+    Json(Extension { mut pipeline, parts, split_bytes, expected_bytes }): Json<Extension>,
+) -> JsonReply<EarlyWork> {
+    submitter.may_change(id)?;
+    submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
+    check_pipeline(&pipeline, shared.catalog.as_ref())?;
+    let (parts, audits) = (checked(&shared, id, parts).await?, shared.config.apply_assurance(&mut pipeline));
+    if !parts.is_empty() {
+        let extension = assay_ledger::Extension {
+            upload: id,
+            pipeline,
+            audits,
+            parts,
+            split_bytes,
+            expected_bytes,
+            at: unix_time(),
+        };
+        propose(&shared, Command::Extend(Box::new(extension))).await?;
+    }
+    early_work(&auth::read(&shared).await?, id).map(Json).ok_or_else(|| no_upload(id))
+}
+
+pub(super) fn early_work(ledger: &Ledger, id: JobId) -> Option<EarlyWork> {
+    let job = ledger.early_job(id)?;
+    let (mappers, mapped) = (job.splits.count(), job.counts(job.pipeline.input_stage()).committed);
+    Some(EarlyWork { pipeline: Pipeline::clone(&job.pipeline), mappers, mapped })
 }
 
 /// Give up an upload, free its key, and have its parts deleted. It does nothing to a job.
@@ -189,11 +227,18 @@ pub(super) fn check_file_names<'a>(names: impl Iterator<Item = &'a String>) -> R
     Ok(())
 }
 
-pub(super) fn saved(
+/// Like [`saved`], on a thread that may block.
+pub(super) async fn checked(
+    shared: &Arc<Shared>,
     job: JobId,
-    acks: &[Signed<StorageAck>],
-    roster: &Roster,
+    acks: Vec<Signed<StorageAck>>,
 ) -> Result<Vec<PieceRef>, Problem> {
+    let shared = shared.clone();
+    let checking = tokio::task::spawn_blocking(move || saved(job, &acks, &shared.config.roster));
+    checking.await.map_err(|error| Cause::Unavailable.because(error))?
+}
+
+fn saved(job: JobId, acks: &[Signed<StorageAck>], roster: &Roster) -> Result<Vec<PieceRef>, Problem> {
     let piece = |ack: &Signed<StorageAck>| {
         let part = ack.body.piece.hash;
         if ack.verify(ack.signer).is_err() || ack.body.job != job {

@@ -1,6 +1,6 @@
 //! An upload from several machines: each source reports its saved parts, and anybody with the token then closes it.
 
-use assay_api::{Acknowledged, Cause, Closing, SourceParts, UploadSources, UploadedSource};
+use assay_api::{Acknowledged, Closing, SourceParts, UploadSources, UploadedSource};
 use assay_dataflow::JobId;
 use assay_ledger::{Command, FinishedSource, Refusal};
 use assay_protocol::Access;
@@ -13,7 +13,7 @@ use super::{
     Api, JsonReply, admission,
     auth::Submitter,
     check_name,
-    intake::{acknowledge, check_file_names, check_pipeline, no_upload, saved},
+    intake::{acknowledge, check_file_names, check_pipeline, checked, early_work, no_upload},
     propose, refused,
 };
 use crate::shared::unix_time;
@@ -33,7 +33,13 @@ pub async fn list(
     let sources = sources.map(|parts| parts.map(|parts| SourceParts { parts })).collect();
     let admission = admission(&shared, id, Access::Upload, upload.owner.clone());
     Ok(Json(UploadSources {
-        upload: assay_api::Upload { id, draft, submitted_input: None, admission },
+        upload: assay_api::Upload {
+            id,
+            draft,
+            submitted_input: None,
+            early: early_work(&submitter.ledger, id),
+            admission,
+        },
         sources,
     }))
 }
@@ -51,9 +57,7 @@ pub async fn finish(
     let upload = submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
     let others = (0..).zip(&upload.sources).filter(|&(at, _)| at != index).flat_map(|(_, source)| source);
     check_file_names(others.flat_map(|source| &source.inputs).chain(&inputs).map(|file| &file.name))?;
-    let checker = shared.clone();
-    let checking = tokio::task::spawn_blocking(move || saved(id, &parts, &checker.config.roster));
-    let parts = checking.await.map_err(|error| Cause::Unavailable.because(error))??;
+    let parts = checked(&shared, id, parts).await?;
     let source = Box::new(FinishedSource { parts, inputs });
     propose(&shared, Command::FinishSource { upload: id, index, source }).await?;
     Ok(Json(()))

@@ -186,8 +186,8 @@ impl<'a> FetchDriver<'a> {
             let (output_store, job) = (&client.node.output_store, client.capability.body.job);
             let (task, index) = match location {
                 PieceLocation::Output { task, piece } => (task, piece),
-                PieceLocation::Input(kind) => {
-                    return input_cache.borrow_prefetched(output_store.prefetched(job, kind, name)?, name);
+                PieceLocation::Input(_) => {
+                    return input_cache.borrow_prefetched(output_store.prefetched(job, name)?, name);
                 }
             };
             let output = output_store.get(job, task)?;

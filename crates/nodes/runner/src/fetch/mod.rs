@@ -178,9 +178,9 @@ impl Fetcher<'_> {
         kind: UploadKind,
         inputs: Vec<(PieceRef, Vec<Peer>)>,
     ) -> io::Result<Vec<Piece>> {
-        let (node, job) = (self.client.node, self.client.capability.body.job);
+        let (node, reader) = (self.client.node, &self.client.capability.body);
         if let Some(store) = node.role.store() {
-            let reads = stream::iter(inputs).map(|(name, _)| store.input(job, kind, name));
+            let reads = stream::iter(inputs).map(|(name, _)| store.input(reader, kind, name));
             return reads.buffered(STORE_READS_MAX).try_collect().await;
         }
         let mut driver = FetchDriver::new(self, inputs.len(), Reporting::Silent);

@@ -34,11 +34,21 @@ pub struct Sources {
 impl Sources {
     pub fn new(assignment: &Assignment, updates: mpsc::UnboundedReceiver<Arc<Vec<Source>>>) -> Self {
         let Assignment { task, kind, pipeline, sources, .. } = assignment;
-        let indexes =
-            if kind.runs_kernel() { pipeline.reads(*task).producers } else { task.index..task.index + 1 };
+        let indexes = match pipeline.producer_stage(task.stage) {
+            _ if !kind.runs_kernel() => task.index..task.index + 1,
+            Some(_) => pipeline.reads(*task).producers,
+            // Only the assignment says which parts the task's split has.
+            None => sources.first().map_or(0..0, |first| first.index..first.index + sources.len() as u32),
+        };
         let mut this = Self { known: vec![None; indexes.len()], indexes, updates };
         this.learn(sources);
         this
+    }
+
+    /// Stops waiting for the producers from this index on, because the job has turned out not to have them.
+    pub fn end_at(&mut self, end: u32) {
+        self.indexes.end = end.clamp(self.indexes.start, self.indexes.end);
+        self.known.truncate(self.indexes.len());
     }
 
     /// The sources in their producers' order. One is `None` until its task has an output.

@@ -1,4 +1,4 @@
-//! What a worker has prefetched of jobs' inputs. The notaries have all of it, so it gives way to anything that needs the disk.
+//! What a worker has prefetched of jobs' attachments. The notaries have them too, so they give way to anything that needs the disk.
 
 use std::sync::Arc;
 
@@ -7,26 +7,19 @@ use assay_dataflow::JobId;
 use assay_protocol::{AttemptId, Prefetch};
 
 use super::{InputCache, OutputStore};
-use crate::transfer::UploadKind;
 
 /// The pieces of one prefetch.
 pub(super) struct Prefetched {
     pub job: JobId,
     attempt: AttemptId,
-    kind: UploadKind,
     input_cache: Arc<InputCache>,
 }
 
 impl OutputStore {
     /// A place for a prefetch's pieces, which is kept until the prefetch or its job ends.
     pub fn begin_prefetch(&self, prefetch: &Prefetch) -> Arc<InputCache> {
-        let (&Prefetch { job, attempt, item, .. }, input_cache) = (prefetch, Arc::new(InputCache::on_disk()));
-        self.prefetched.lock().unwrap().push(Prefetched {
-            job,
-            attempt,
-            kind: item.into(),
-            input_cache: input_cache.clone(),
-        });
+        let (&Prefetch { job, attempt, .. }, input_cache) = (prefetch, Arc::new(InputCache::on_disk()));
+        self.prefetched.lock().unwrap().push(Prefetched { job, attempt, input_cache: input_cache.clone() });
         input_cache
     }
 
@@ -35,11 +28,10 @@ impl OutputStore {
         self.drop_prefetches(|prefetched| prefetched.attempt == attempt);
     }
 
-    /// The input cache into which this part or attachment was prefetched.
-    pub fn prefetched(&self, job: JobId, kind: UploadKind, name: PieceRef) -> Option<Arc<InputCache>> {
+    /// The input cache into which this attachment was prefetched.
+    pub fn prefetched(&self, job: JobId, name: PieceRef) -> Option<Arc<InputCache>> {
         let all = self.prefetched.lock().unwrap();
-        let found =
-            all.iter().find(|it| (it.job, it.kind) == (job, kind) && it.input_cache.get(name).is_some());
+        let found = all.iter().find(|it| it.job == job && it.input_cache.get(name).is_some());
         found.map(|it| it.input_cache.clone())
     }
 

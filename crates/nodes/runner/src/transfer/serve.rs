@@ -7,7 +7,7 @@ use assay_dataflow::{JobId, TaskId};
 use assay_fetch::{ReaderClass, params::ACKNOWLEDGEMENT_DELAY};
 use assay_https::{Error, decode, read_content, read_frame_bytes, read_length};
 use assay_liveness::LEASE;
-use assay_protocol::{FetchCapability, Grant, PrefetchItem};
+use assay_protocol::{FetchCapability, Grant};
 use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use tokio::{
@@ -209,8 +209,8 @@ impl Reader {
             }
             (PieceLocation::Input(kind), Some(store)) => {
                 let found = match self.capability.grant {
-                    Grant::Prefetch(_) => store.uploaded(job, kind, name).await,
-                    _ => store.input(job, kind, name).await,
+                    Grant::Attachments => store.uploaded_attachment(job, name).await,
+                    _ => store.input(&self.capability, kind, name).await,
                 };
                 (
                     None,
@@ -225,31 +225,28 @@ impl Reader {
     }
 
     /// Whether the caller may read this piece.
-    fn allows(&self, WantedPiece { location, name, .. }: WantedPiece) -> bool {
+    fn allows(&self, WantedPiece { location, .. }: WantedPiece) -> bool {
         let capability = &self.capability;
         self.is_notary
             || match (location, &capability.grant) {
                 (PieceLocation::Output { task, piece }, _) => capability.allows(task, piece),
-                (PieceLocation::Input(UploadKind::Part), Grant::Prefetch(item)) => {
-                    *item == PrefetchItem::Part(name)
-                }
-                (PieceLocation::Input(UploadKind::Attachment), Grant::Prefetch(item)) => {
-                    *item == PrefetchItem::Attachments
-                }
+                (PieceLocation::Input(kind), Grant::Attachments) => kind == UploadKind::Attachment,
                 (PieceLocation::Input(UploadKind::Part), _) => capability.fetched_stage().is_none(),
                 (PieceLocation::Input(UploadKind::Attachment), _) => capability.kind.runs_kernel(),
             }
     }
 
-    /// An uploaded part or attachment that this worker has: one that it prefetched, an attachment of a program that it
+    /// An uploaded part or attachment that this worker has: an attachment that it prefetched or whose program it
     /// runs, or a part that it fetched for the task that the capability names.
     fn kept_input(&self, kind: UploadKind, name: PieceRef) -> Option<Piece> {
         let (node, FetchCapability { job, task, .. }) = (&self.node, &self.capability);
-        let used = match kind {
+        match kind {
             UploadKind::Part => node.output_store.cached_input((*job, *task), name),
-            UploadKind::Attachment => node.programs.attachment(*job, name),
-        };
-        used.or_else(|| node.output_store.prefetched(*job, kind, name)?.get(name))
+            UploadKind::Attachment => node
+                .programs
+                .attachment(*job, name)
+                .or_else(|| node.output_store.prefetched(*job, name)?.get(name)),
+        }
     }
 
     #[cfg(feature = "lab")]

@@ -1,7 +1,7 @@
-//! Parts that a worker fetches ahead of their task: who may read them, and when they go.
+//! Attachments that a worker fetches ahead of their tasks: who may read them, and when they go.
 
 use assay_commitment::{PieceRef, SecretKey, Signed};
-use assay_protocol::{AttemptId, AttemptKind, FetchCapability, Prefetch, PrefetchItem, Report, ToRunner};
+use assay_protocol::{AttemptId, AttemptKind, FetchCapability, Prefetch, Report, ToRunner};
 
 use super::{
     commit_rules::{query, query_notary},
@@ -15,40 +15,40 @@ use assay_runner::{
 
 const PREFETCH: AttemptId = AttemptId(1000);
 
-fn order(grid: &Grid, bearer: &SecretKey, index: u32) -> (Prefetch, Signed<FetchCapability>) {
-    let name = PieceRef::of(&part(index));
-    let (item, names) = (PrefetchItem::Part(name), vec![name]);
-    let prefetch = Prefetch { job: JOB, attempt: PREFETCH, item, names, holders: Vec::new() };
+/// The toy notary keeps attachments and parts alike, so the bytes of a part stand in for one.
+fn order(grid: &Grid, bearer: &SecretKey) -> (Prefetch, Signed<FetchCapability>) {
+    let names = vec![PieceRef::of(&part(0))];
+    let prefetch = Prefetch { job: JOB, attempt: PREFETCH, names, holders: Vec::new() };
     let capability = grid.key.sign(prefetch.capability(bearer.id(), TIME));
     (prefetch, capability)
 }
 
-/// Has the worker prefetch the first part, which the notary then loses. Returns the part as a mapper would be told of it.
-async fn prefetch(grid: &Grid, worker: &mut Node) -> Source {
-    let (source, (prefetch, capability)) = (grid.upload(0, &part(0)), order(grid, &worker.key, 0));
+/// Has the worker prefetch the attachment, which the notary then loses.
+async fn prefetch(grid: &Grid, worker: &mut Node) {
+    grid.upload(0, &part(0));
+    let (prefetch, capability) = order(grid, &worker.key);
     worker.tell(ToRunner::Prefetch { prefetch: prefetch.into(), capability: capability.into() });
     assert_eq!(worker.report().await, Report::Prefetched(PREFETCH));
     grid.notary_service.parts.lock().unwrap().clear();
-    Source { holders: vec![worker.peer()], ..source }
 }
 
 #[tokio::test]
-async fn a_prefetched_part_is_read_in_place_and_by_others_and_is_shown_to_a_new_coordinator() {
+async fn a_prefetched_attachment_is_passed_on_and_is_shown_to_a_new_coordinator() {
     let (mut grid, _notary) = Grid::start().await;
     let (mut holder, mut other) = (grid.worker().await, grid.worker().await);
-    let source = prefetch(&grid, &mut holder).await;
+    prefetch(&grid, &mut holder).await;
     grid.fail_over(&mut holder).await;
-    assert_eq!(holder.inventory.running, [order(&grid, &holder.key, 0).1]);
+    assert_eq!(holder.inventory.running, [order(&grid, &holder.key).1]);
     assert_eq!(holder.report().await, Report::Prefetched(PREFETCH));
 
-    grid.assign(&other, MAPPER, AttemptKind::Produce, std::slice::from_ref(&source));
-    let root = other.answer().await.commitment.body.root;
-    grid.assign(&holder, MAPPER, AttemptKind::Audit, &[source]);
-    assert_eq!(holder.answer().await.commitment.body.root, root);
+    let (prefetch, capability) = order(&grid, &other.key);
+    let prefetch = Prefetch { holders: vec![holder.peer()], ..prefetch };
+    other.tell(ToRunner::Prefetch { prefetch: prefetch.into(), capability: capability.into() });
+    assert_eq!(other.report().await, Report::Prefetched(PREFETCH));
 }
 
 #[tokio::test]
-async fn a_prefetch_capability_is_good_for_its_own_part_only_and_a_reducers_for_none() {
+async fn a_prefetch_capability_is_good_for_attachments_only_and_a_reducers_for_no_part() {
     let (mut grid, notary) = Grid::start().await;
     let (mut holder, me) = (grid.worker().await, new_key());
     prefetch(&grid, &mut holder).await;
@@ -64,16 +64,19 @@ async fn a_prefetch_capability_is_good_for_its_own_part_only_and_a_reducers_for_
         reply.unwrap() != [PIECE_MISSING]
     };
     for from in [&notary, &holder] {
-        assert!(is_served(from, order(&grid, &me, 0).1, UploadKind::Part).await);
-        assert!(!is_served(from, order(&grid, &me, 1).1, UploadKind::Part).await);
-        for kind in [UploadKind::Part, UploadKind::Attachment] {
-            assert!(!is_served(from, grid.capability(&me, REDUCER, AttemptKind::Produce), kind).await);
-        }
+        assert!(is_served(from, order(&grid, &me).1, UploadKind::Attachment).await);
+        assert!(!is_served(from, order(&grid, &me).1, UploadKind::Part).await);
+        assert!(
+            !is_served(from, grid.capability(&me, REDUCER, AttemptKind::Produce), UploadKind::Part).await
+        );
     }
+    // No part passes for an attachment.
+    let reducer = grid.capability(&me, REDUCER, AttemptKind::Produce);
+    assert!(!is_served(&notary, reducer, UploadKind::Attachment).await);
 }
 
 #[tokio::test]
-async fn a_prefetched_part_is_deleted_when_its_prefetch_or_its_job_ends() {
+async fn a_prefetched_attachment_is_deleted_when_its_prefetch_or_its_job_ends() {
     let (mut grid, _notary) = Grid::start().await;
     let mut worker = grid.worker().await;
     for message in [ToRunner::End(PREFETCH), ToRunner::Forget(JOB)] {
@@ -85,7 +88,7 @@ async fn a_prefetched_part_is_deleted_when_its_prefetch_or_its_job_ends() {
 }
 
 #[tokio::test]
-async fn a_prefetched_part_gives_way_to_an_output() {
+async fn a_prefetched_attachment_gives_way_to_an_output() {
     let (mut grid, _notary) = Grid::start().await;
     let mut worker =
         grid.worker_with(Limits { disk_bytes: PART_BYTES as u64 * 3 / 2, ..Limits::worker() }).await;

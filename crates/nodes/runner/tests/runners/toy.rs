@@ -130,13 +130,13 @@ impl NotaryService for MemoryNotary {
 
 #[async_trait]
 impl LocalStore for MemoryNotary {
-    async fn input(&self, _: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
+    async fn input(&self, _: &FetchCapability, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
         let part = self.parts.lock().unwrap().get(&name).filter(|_| kind == UploadKind::Part).cloned();
         part.ok_or(io::ErrorKind::NotFound.into())
     }
 
-    async fn uploaded(&self, job: JobId, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
-        self.input(job, kind, name).await
+    async fn uploaded_attachment(&self, _: JobId, name: PieceRef) -> io::Result<Piece> {
+        self.parts.lock().unwrap().get(&name).cloned().ok_or(io::ErrorKind::NotFound.into())
     }
 
     async fn table(&self, _: JobId, root: Root) -> io::Result<Arc<PieceTable>> {

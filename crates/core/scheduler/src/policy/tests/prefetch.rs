@@ -1,7 +1,5 @@
 //! How much is prefetched at once, and how attachments spread. The simulator does not model attachments.
 
-use assay_protocol::PrefetchItem;
-
 use super::*;
 use crate::{
     params::{PREFETCH_ACTIVE_FOR, PREFETCH_AFTER, PREFETCHES_PER_NOTARY},
@@ -19,8 +17,7 @@ fn with_attachment(width: u32) -> (Fixture, Upload) {
 }
 
 fn begin_prefetch(state: &mut State, worker: u8, source: Option<NodeId>) {
-    let (item, started) = (PrefetchItem::Attachments, state.now);
-    let lease = PrefetchLease { job: JOB, item, bytes: 10 * MB, worker: node(worker), source, started };
+    let lease = PrefetchLease { job: JOB, bytes: 10 * MB, worker: node(worker), source, started: state.now };
     state.prefetches.begin(AttemptId(worker.into()), lease);
 }
 
@@ -51,16 +48,16 @@ fn prefetches_that_stall_do_not_use_up_the_room_for_others() {
     assert_eq!(prefetch::room(&fixture.state), 2 * PREFETCHES_PER_NOTARY);
 }
 
-/// Otherwise one staller could be given a whole upload.
+/// Otherwise one staller could be given every upload's attachments.
 #[test]
 fn a_worker_gets_its_next_prefetch_only_when_it_has_finished_the_last() {
     let (mut fixture, _) = with_attachment(1);
-    let part = fixture.job.parts[0];
-    let order = prefetch::PrefetchOrder { item: PrefetchItem::Part(part), names: vec![part], source: None };
+    let (other, names) = (JobId(JOB.0 + 1), fixture.job.pipeline.program.attachments.clone());
+    let order = prefetch::PrefetchOrder { names, source: None };
     begin_prefetch(&mut fixture.state, 0, None);
-    assert!(!prefetch::may_take(&fixture.state, JOB, &order, fixture.runner(0)));
+    assert!(!prefetch::may_take(&fixture.state, other, &order, fixture.runner(0)));
     fixture.state.prefetches.complete(AttemptId(0));
-    assert!(prefetch::may_take(&fixture.state, JOB, &order, fixture.runner(0)));
+    assert!(prefetch::may_take(&fixture.state, other, &order, fixture.runner(0)));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Workers take the input while it is being uploaded, and pass it to each other.
+//! Work that is done while the input is still being uploaded.
 
 use std::{
     io::Write,
@@ -55,39 +55,84 @@ impl Drop for OpenUpload {
     }
 }
 
-/// Waits until the workers hold all that the notaries have saved, which is most of the reads.
-fn await_prefetch(cluster: &Cluster, bases: u64) -> u64 {
-    until("the workers to hold the input", TIMEOUT, || {
-        let (held, saved) = (fetched_bytes(cluster).iter().sum::<u64>(), notary_bytes(cluster, "input"));
-        Ok((held >= saved && saved > bases / 4 * 3 / 4).then_some(held))
+/// Waits until mappers have fetched most of the reads, and returns how many bytes that took.
+fn await_mappers(cluster: &Cluster, bases: u64) -> u64 {
+    until("mappers to read the input", TIMEOUT, || {
+        Ok(Some(notary_bytes(cluster, "to_workers")).filter(|&sent| sent > bases / 4 * 3 / 4))
     })
     .unwrap()
 }
 
+/// A gauge of the mappers' work that does not depend on the job's being visible.
+fn tables_stored(cluster: &Cluster) -> u64 {
+    let counter = |url| Metrics::scrape(url).unwrap().get("assay_notary_tables_deposited_total").unwrap();
+    cluster.roster().notaries.iter().map(|notary| counter(&notary.url) as u64).sum()
+}
+
 #[test]
-fn the_input_leaves_the_notaries_during_the_upload_and_a_new_leader_finds_it() {
+fn the_input_is_mapped_during_the_upload_and_a_new_leader_finds_that_work() {
     let (mut cluster, reads) = (cluster("--workers 6"), Reads::new("24M", 1));
-    let upload = OpenUpload::begin(&cluster, &["--mappers", "24", "--reducers", "2"], &reads.file);
-    let held = await_prefetch(&cluster, 24_000_000);
+    let upload = OpenUpload::begin(&cluster, &[], &reads.file);
+    let mapped = await_mappers(&cluster, 24_000_000);
+    until("mappers to finish", TIMEOUT, || Ok((tables_stored(&cluster) > 3).then_some(()))).unwrap();
+    assert_eq!(cluster.command(["job", "list", "--json"]).succeed().unwrap().trim(), "[]");
     cluster.kill(&cluster.leader().unwrap());
     cluster.await_workers(6).unwrap();
 
     let before = notary_bytes(&cluster, "to_workers");
     reads.expect_result(&cluster, upload.finish());
     let sent = notary_bytes(&cluster, "to_workers") - before;
-    assert!(sent < held / 2, "the notaries sent {sent} bytes, although the workers held {held}");
+    assert!(sent < mapped / 2, "the notaries sent {sent} bytes, although {mapped} had been mapped");
     until("the workers to delete it", TIMEOUT, || Ok((fetched_bytes(&cluster) == [0; 6]).then_some(())))
         .unwrap();
 }
 
-/// There are more parts than workers, and only two mappers. So most of what the liars hold is read by others.
+#[test]
+fn liars_among_early_mappers_and_reducers_cost_only_time() {
+    let cluster = cluster("--workers 8 --liars always=1,once@count=1,once@shuffle=1,withhold=1");
+    let reads = Reads::new("24M", 3);
+    let upload = OpenUpload::begin(&cluster, &[], &reads.file);
+    await_mappers(&cluster, 24_000_000);
+    reads.expect_result(&cluster, upload.finish());
+    assert!(!cluster.lies().unwrap().is_empty(), "nobody lied, so nothing was tested");
+}
+
+/// The first reads are mapped, and their pieces collected, under the id that the second's job then has.
+#[test]
+fn an_upload_that_is_resumed_with_other_reads_counts_only_those() {
+    let (cluster, [first, second]) = (cluster("--workers 6"), [4, 5].map(|seed| Reads::new("24M", seed)));
+    let broken = OpenUpload::begin(&cluster, &["--key", "same"], &first.file);
+    await_mappers(&cluster, 24_000_000);
+    until("mappers to finish", TIMEOUT, || Ok((tables_stored(&cluster) > 3).then_some(()))).unwrap();
+    drop(broken);
+    let job = OpenUpload::begin(&cluster, &["--key", "same"], &second.file).finish();
+    let status = second.expect_result(&cluster, job);
+    assert_eq!(status.progress.recomputed, 0);
+}
+
+#[test]
+fn one_sources_reads_are_mapped_while_another_has_yet_to_come() {
+    let (cluster, halves) = (cluster("--workers 4"), [6, 7].map(|seed| Reads::new("12M", seed)));
+    let id = cluster.command(["job", "open", "--sources", "2"]).succeed().unwrap();
+    let add = |source: usize| {
+        let mut add = cluster.command(["job", "add", id.trim(), "--source", &source.to_string()]);
+        add.arg(&halves[source].file).succeed().unwrap()
+    };
+    add(0);
+    await_mappers(&cluster, 12_000_000);
+    add(1);
+    add(0);
+    cluster.command(["job", "close", id.trim()]).succeed().unwrap();
+    let root = assay().reference(halves.iter().map(|half| &half.file)).unwrap();
+    assert_eq!(cluster.wait(id.trim().parse().unwrap()).unwrap().root, Some(root));
+}
+
+/// Every mapper is audited, and an auditor reads its parts from the worker that ran it first.
 #[test]
 fn holders_that_withhold_corrupt_stall_or_slowly_send_parts_cost_only_time() {
-    let cluster = cluster("--workers 16 --liars withhold=1,corrupt=1,stall=1,slow=1");
+    let cluster = cluster("--workers 16 --audit-rate 1 --liars withhold=1,corrupt=1,stall=1,slow=1");
     let reads = Reads::new("24M", 2);
-    let upload = OpenUpload::begin(&cluster, &["--mappers", "2", "--reducers", "2"], &reads.file);
-    await_prefetch(&cluster, 24_000_000);
-    reads.expect_result(&cluster, upload.finish());
+    reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 24 --reducers 2"));
     let hostile = cluster.hostile_input_holders();
     println!("asked for a part: {hostile:?}");
     assert!(!hostile.is_empty(), "no liar was asked for a part, so nothing was tested");

@@ -1,0 +1,50 @@
+//! Jobs that begin during their uploads. They are scheduled like any other, and this has only what comes before and after.
+
+use assay_dataflow::TaskId;
+use assay_ledger::{Job, Ledger};
+use assay_protocol::ToRunner;
+
+use crate::{params::UPLOAD_IDLE_MAX, state::State};
+
+/// Sets aside the early jobs whose uploads have been left, and takes up those that have been resumed. A submitter who has gone
+/// away must not keep volunteers' disks, or have lost outputs made again and again.
+pub(super) fn tick(state: &mut State, ledger: &Ledger) {
+    for job in ledger.early_jobs() {
+        match (is_left(state, job), state.submitters.contains(job.id)) {
+            (true, true) => state.close_job(ledger, job.id),
+            (false, false) => state.open_job(job),
+            _ => {}
+        }
+    }
+}
+
+fn is_left(state: &State, job: &Job) -> bool {
+    job.open
+        .as_ref()
+        .is_some_and(|open| state.date() > open.extended.saturating_add(UPLOAD_IDLE_MAX.as_secs()))
+}
+
+/// Brings the state of each early job that has been acknowledged into line with its final pipeline. It comes before any event
+/// is handled, since the ledger is ahead of its events.
+pub(crate) fn follow_closings(state: &mut State, ledger: &Ledger) {
+    let closed = state.early_jobs.iter().filter_map(|(&id, &number)| Some((ledger.job(id)?, number)));
+    for (job, number) in closed.collect::<Vec<_>>() {
+        state.early_jobs.remove(&job.id);
+        // It has the early job's number if it took over that one's work.
+        if job.number != number || job.ending.is_some() {
+            state.close_job(ledger, job.id);
+        } else if state.jobs.contains_key(&job.id) {
+            state.fit_to_final_pipeline(job);
+            tell_reducers(state, job);
+        }
+        ledger.running_job(job.id).into_iter().for_each(|job| state.open_job(job));
+    }
+}
+
+fn tell_reducers(state: &mut State, job: &Job) {
+    let attempts = job.pipeline.consumers(TaskId::new(0, 0)).flat_map(|id| state.attempts_at(job.id, id));
+    let mut runners: Vec<_> = attempts.map(|attempt| attempt.runner).collect();
+    runners.sort();
+    runners.dedup();
+    state.send(runners, ToRunner::InputClosed { job: job.id, pipeline: job.pipeline.clone() });
+}

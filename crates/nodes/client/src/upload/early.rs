@@ -1,0 +1,138 @@
+//! Having the grid work on an upload's parts while the rest are still being sent.
+//!
+//! Nothing depends on this. A part that the coordinators never hear of here is mapped after the acknowledgement.
+
+use std::{
+    pin::pin,
+    sync::Mutex,
+    time::{Duration, Instant},
+};
+
+use assay_api::{Extension, Fleet, Upload};
+use assay_dataflow::Pipeline;
+use assay_tidewater::plan::{self, EarlyPlan, InputSize, PIPE_WATCHED_FOR, TIME_LEFT_MAX};
+use indicatif::ProgressBar;
+use tokio::time::{sleep, timeout};
+
+use super::SignedAck;
+use crate::{
+    Client, TidewaterPlanner,
+    plan::{InputSample, bases, narrow, pipes},
+};
+
+/// How often the coordinators are told of new parts. An upload that ends sooner would gain nothing.
+const TOLD_EVERY: Duration = Duration::from_secs(1);
+/// The most parts that they are told of at once. Checking their signatures takes a fifth of a second.
+const PARTS_AT_ONCE_MAX: usize = 4096;
+
+/// The parts that have been saved, and that the coordinators have yet to be told of.
+#[derive(Default)]
+pub(crate) struct SavedParts(Mutex<(Vec<SignedAck>, u64)>);
+
+impl SavedParts {
+    pub fn add(&self, ack: &SignedAck) {
+        let (untold, bytes) = &mut *self.0.lock().unwrap();
+        untold.push(ack.clone());
+        *bytes += ack.body.piece.bytes;
+    }
+
+    /// The size of all that have been saved.
+    fn bytes(&self) -> u64 {
+        self.0.lock().unwrap().1
+    }
+
+    fn take(&self) -> Vec<SignedAck> {
+        let (untold, _) = &mut *self.0.lock().unwrap();
+        untold.drain(..untold.len().min(PARTS_AT_ONCE_MAX)).collect()
+    }
+}
+
+/// One machine's part in the early work on an upload.
+pub(crate) struct EarlyWork<'a> {
+    pub client: &'a Client,
+    pub upload: &'a Upload,
+    pub planner: TidewaterPlanner,
+    pub fleet: Fleet,
+    /// What this machine reads, and how many machines there are, if the upload has sources. The others are taken to be alike.
+    pub samples: &'a [InputSample],
+    pub sources: Option<u32>,
+    pub saved: &'a SavedParts,
+    pub progress: &'a ProgressBar,
+}
+
+impl EarlyWork<'_> {
+    /// Runs `saving`, and passes on the parts that it saves. Returns with it the pipeline under which work has or may have begun.
+    pub async fn during<T>(
+        &self,
+        saving: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<(T, Option<Pipeline>)> {
+        let (began, mut saving) = (Instant::now(), pin!(saving));
+        let mut begun = self.upload.early.as_ref().map(|early| early.pipeline.clone());
+        let telling = async {
+            let mut untold = Vec::new();
+            loop {
+                sleep(TOLD_EVERY).await;
+                if let Some(plan) = self.plan(begun.as_ref(), began.elapsed(), false) {
+                    self.tell(plan, &mut untold, &mut begun).await;
+                }
+            }
+        };
+        let saved = tokio::select! {
+            saved = &mut saving => saved?,
+            never = telling => never,
+        };
+        // The last parts need not wait while the submission is checked, nor this source's for the other sources.
+        let is_awaited = begun.is_some() || self.sources.is_some_and(|sources| sources > 1);
+        if let Some(plan) = self.plan(begun.as_ref(), began.elapsed(), true).filter(|_| is_awaited) {
+            let _ = timeout(TOLD_EVERY, self.tell(plan, &mut Vec::new(), &mut begun)).await;
+        }
+        Ok((saved, begun))
+    }
+
+    /// `None` if work should not begin yet.
+    fn plan(&self, begun: Option<&Pipeline>, elapsed: Duration, is_complete: bool) -> Option<EarlyPlan> {
+        let machines = u64::from(self.sources.unwrap_or(1));
+        let saved_bytes = self.saved.bytes() * machines;
+        let (is_due, size) = if is_complete && (self.sources.is_some() || pipes(self.samples) > 0) {
+            (true, InputSize::of_saved(saved_bytes))
+        } else if pipes(self.samples) > 0 {
+            (elapsed >= PIPE_WATCHED_FOR, InputSize::of_pipes(saved_bytes, elapsed))
+        } else {
+            let (read, all) = (self.progress.position().max(1), self.progress.length().unwrap_or(0));
+            let left_s = elapsed.as_secs_f64() * all.saturating_sub(read) as f64 / read as f64;
+            let size = match bases(self.samples) * machines {
+                bases if self.sources.is_some() => InputSize::Guessed { bases, saved_bytes },
+                bases => InputSize::Estimated { bases, share_left: 1.0 - read as f64 / all.max(read) as f64 },
+            };
+            (left_s <= TIME_LEFT_MAX.as_secs_f64(), size)
+        };
+        let TidewaterPlanner { params, widths } =
+            begun.map_or(self.planner, |it| self.planner.with_reducers_of(it));
+        plan::early(&self.upload.draft, params, narrow(self.fleet), widths, size)
+            .filter(|_| is_due || begun.is_some())
+    }
+
+    /// Tells the coordinators of the `untold` parts, or of the next. They stay untold if that can be tried again.
+    async fn tell(&self, plan: EarlyPlan, untold: &mut Vec<SignedAck>, begun: &mut Option<Pipeline>) {
+        if untold.is_empty() {
+            *untold = self.saved.take();
+        }
+        if untold.is_empty() && begun.is_none() {
+            return;
+        }
+        let EarlyPlan { pipeline, split_bytes, expected_bytes } = plan;
+        // It may take effect even if no answer comes.
+        let pipeline = begun.get_or_insert(pipeline).clone();
+        let extension = Extension { pipeline, parts: untold.clone(), split_bytes, expected_bytes };
+        match self.client.extend_upload(self.upload.id, &extension).await {
+            Ok(work) => {
+                self.progress
+                    .set_message(format!("mapped {} of {} splits so far", work.mapped, work.mappers));
+                *begun = Some(work.pipeline);
+            }
+            Err(error) if error.is_transient() => return,
+            Err(_) => {}
+        }
+        untold.clear();
+    }
+}

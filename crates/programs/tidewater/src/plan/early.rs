@@ -1,0 +1,139 @@
+//! Planning the mappers and reducers of a job that begins while its input is still being uploaded.
+//!
+//! The number of reducers is then fixed for good, from what is known of the input's size so far. The mappers are as many as
+//! the parts turn out to fill. `journal/early-work.md` has the figures behind these rules.
+
+use std::time::Duration;
+
+use assay_dataflow::Pipeline;
+
+use super::{
+    BASES_PER_BYTE, COUNT, FleetSize, OUTPUT_BYTES_PER_BASE_MAX, Overrides, PIECE_BASES_COMFORTABLE, SHUFFLE,
+    TASK_BASES_MIN, assemble, draft, reducers_among,
+};
+use crate::Params;
+
+/// Work on files begins only once their upload has this long left. What volunteers did before would leave with them.
+pub const TIME_LEFT_MAX: Duration = Duration::from_secs(3600);
+/// A pipe's rate is watched for this long before its job is planned.
+pub const PIPE_WATCHED_FOR: Duration = Duration::from_secs(10);
+/// It is taken to last this long in all, or half as long again as it has lasted.
+const PIPE_LASTS: Duration = Duration::from_secs(240);
+
+/// An early pipeline has this many times the mappers that it is expected to need, within bounds. Each spare one costs a
+/// reducer a bit in its reports. The tables of the most fill a notary's cache.
+const MAPPERS_OVER_EXPECTED: u32 = 6;
+const MAPPERS_MIN: u32 = 1_024;
+const MAPPERS_MAX: u32 = 10_000;
+/// A mapper's limit on output cannot change once it has run, so it is that of the largest split: a 40th of the largest input.
+const SPLIT_BYTES_MAX: u64 = 64 << 30;
+/// A guessed size may be far too low, and too few reducers cannot be mended. So there are this many for each worker, and
+/// no fewer than `REDUCERS_MIN`.
+const REDUCERS_PER_WORKER_MIN: u32 = 2;
+const REDUCERS_MIN: u32 = 8;
+/// It may also be far too high. So splits are as for an input of at most this many times what has come, and one that ends at
+/// once still has mappers for every uplink.
+const GUESS_OVER_SAVED_MAX: u64 = 3;
+/// Splits shrink over this last share of an upload, down to `TAPER_TO` of their size. None is less than a part.
+const TAPER_FROM: f64 = 0.4;
+const TAPER_TO: f64 = 0.25;
+
+/// What is known of an input's size during its upload.
+#[derive(Clone, Copy, Debug)]
+pub enum InputSize {
+    /// It is files.
+    Estimated {
+        /// About how many bases they have.
+        bases: u64,
+        /// The share of them that has yet to be read.
+        share_left: f64,
+    },
+    /// It has pipes, or other machines' files.
+    Guessed {
+        /// The bases that it is taken to have.
+        bases: u64,
+        /// The size of the parts that have been saved so far.
+        saved_bytes: u64,
+    },
+}
+
+impl InputSize {
+    /// The guess for pipes that have brought this much in this time.
+    pub fn of_pipes(saved_bytes: u64, elapsed: Duration) -> Self {
+        let times = PIPE_LASTS.div_duration_f64(elapsed.max(PIPE_WATCHED_FOR)).max(1.5);
+        Self::Guessed { bases: (saved_bytes as f64 * BASES_PER_BYTE as f64 * times) as u64, saved_bytes }
+    }
+
+    /// The guess that no more will come.
+    pub fn of_saved(saved_bytes: u64) -> Self {
+        Self::Guessed { bases: saved_bytes.saturating_mul(BASES_PER_BYTE), saved_bytes }
+    }
+}
+
+/// How to go on with an upload's mappers.
+pub struct EarlyPlan {
+    /// It has spare mappers, and no parts.
+    pub pipeline: Pipeline,
+    /// How much each of the next mappers should read.
+    pub split_bytes: u64,
+    /// The size that all parts together are taken to have.
+    pub expected_bytes: u64,
+}
+
+/// Plans the work on an upload whose parts are `tallied` for this draft. `None` if it should wait for the close, because the
+/// user has fixed the number of mappers, or the input seems small.
+pub fn early(
+    tallied: &Pipeline,
+    params: Params,
+    fleet: FleetSize,
+    overrides: Overrides,
+    size: InputSize,
+) -> Option<EarlyPlan> {
+    let (InputSize::Estimated { bases, .. } | InputSize::Guessed { bases, .. }) = size;
+    let ideal = draft(params, bases, fleet, overrides).pipeline.stage(SHUFFLE).tasks;
+    let least = match size {
+        InputSize::Guessed { .. } if overrides.reducers.is_none() => {
+            fleet.workers.saturating_mul(REDUCERS_PER_WORKER_MIN).max(REDUCERS_MIN)
+        }
+        _ => 0,
+    };
+    let least = least.min(tallied.stage(SHUFFLE).tasks);
+    if overrides.mappers.is_some() || bases < u64::from(least) * TASK_BASES_MIN {
+        return None;
+    }
+    let reducers = match size {
+        InputSize::Estimated { .. } => tallied.stage(SHUFFLE).tasks,
+        InputSize::Guessed { .. } => reducers_among(tallied, ideal.max(least)),
+    };
+    let mappers = draft(params, bases, fleet, Overrides { reducers: Some(reducers), ..overrides });
+    let mappers = mappers.pipeline.stage(COUNT).tasks;
+    let split_bases = match size {
+        InputSize::Estimated { bases, share_left } => tapered(bases / u64::from(mappers), share_left),
+        InputSize::Guessed { bases, saved_bytes } => {
+            let believed = bases.min(saved_bytes.saturating_mul(BASES_PER_BYTE * GUESS_OVER_SAVED_MAX));
+            (believed / u64::from(mappers))
+                .max(PIECE_BASES_COMFORTABLE * u64::from(reducers))
+                .max(TASK_BASES_MIN)
+        }
+    };
+    let widths = [early_mappers(mappers), reducers, reducers];
+    let mut pipeline = assemble(tallied.program.clone(), tallied.risk, widths, &[]);
+    pipeline.stages[usize::from(COUNT)].output_bytes_max =
+        SPLIT_BYTES_MAX * BASES_PER_BYTE * OUTPUT_BYTES_PER_BASE_MAX;
+    Some(EarlyPlan {
+        pipeline,
+        split_bytes: split_bases / BASES_PER_BYTE,
+        expected_bytes: bases / BASES_PER_BYTE,
+    })
+}
+
+/// The size of a split when this share of the upload is left. The reducers wait for the last mapper's output to leave by one
+/// uplink, so the last splits are smaller.
+pub fn tapered(usual: u64, share_left: f64) -> u64 {
+    (usual as f64 * (share_left / TAPER_FROM).clamp(TAPER_TO, 1.0)) as u64
+}
+
+/// How many mappers an early pipeline has, if it is expected to need this many.
+pub fn early_mappers(expected: u32) -> u32 {
+    expected.saturating_mul(MAPPERS_OVER_EXPECTED).clamp(MAPPERS_MIN, MAPPERS_MAX)
+}
