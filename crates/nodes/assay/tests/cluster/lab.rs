@@ -206,6 +206,19 @@ fn a_planned_grid_runs_a_streamed_job_which_an_independent_count_checks() {
     );
     assert!(command("lab hosts timeline . --svg timeline.svg").succeed().unwrap().contains("shuffle"));
 
+    let share = |share: u32| {
+        let line =
+            format!("lab hosts run share-{share} --plan plan.toml --bases 3M --share {share}/2 --key both");
+        command(&line).succeed().unwrap().parse::<serde_json::Value>().unwrap()
+    };
+    let (first, second) = std::thread::scope(|scope| {
+        let first = scope.spawn(|| share(0));
+        let second = share(1);
+        (first.join().unwrap(), second)
+    });
+    assert!(first["job"] == second["job"] && first["job"] != job["job"]);
+    assert_eq!(first["root"], job["root"]);
+
     let result = format!("client/result-{}", job["job"].as_str().unwrap());
     command(&format!("lab check result {result} --one-in 50 --out result.sample")).succeed().unwrap();
     let compare = |seeds: [u64; 2]| {

@@ -20,6 +20,7 @@ mod simulated;
 mod swarm;
 mod timed;
 mod timeline;
+mod upload;
 mod volume;
 mod workload;
 
@@ -30,6 +31,7 @@ pub(crate) use gauges::operator_bytes;
 pub(crate) use leg::Payload;
 use serde_json::Value;
 pub(crate) use timed::{JobToTime, Timed, Widths};
+pub(crate) use upload::Source;
 
 use crate::{Assay, cluster::cores::confine};
 

@@ -7,13 +7,14 @@ use std::{
 };
 
 use anyhow::Result;
-use assay_api::{Acknowledged, JobStatus, Phase};
+use assay_api::{JobStatus, Phase};
 use assay_dataflow::JobId;
 use assay_sim::EtaErrors;
 use serde_json::{Value, json};
 
 use super::{
     timeline::StageTimes,
+    upload::{Source, Upload},
     workload::{Cost, Workload},
 };
 use crate::{
@@ -53,6 +54,8 @@ pub struct JobToTime<'a> {
     pub label: Option<&'a str>,
     pub files: &'a [PathBuf],
     pub widths: &'a Widths,
+    /// Where the files are only this machine's share of the input.
+    pub source: Option<&'a Source>,
 }
 
 pub struct Timed {
@@ -92,29 +95,31 @@ impl Timed {
         widths: &Widths,
         on_poll: impl FnMut(&mut Cluster, Option<&JobStatus>) -> Result<()>,
     ) -> Result<Self> {
-        Self::of(cluster, &JobToTime { label: Some(""), files: &[reads.into()], widths }, on_poll)
+        Self::of(
+            cluster,
+            &JobToTime { label: Some(""), files: &[reads.into()], widths, source: None },
+            on_poll,
+        )
     }
 
     /// Runs the job until it is finalized or has failed. `on_poll` is called often, with the job's status from its
     /// acknowledgement on.
     pub fn of(
         cluster: &mut Cluster,
-        &JobToTime { label, files, widths }: &JobToTime,
+        submission: &JobToTime,
         mut on_poll: impl FnMut(&mut Cluster, Option<&JobStatus>) -> Result<()>,
     ) -> Result<Self> {
         let roles = [Role::Coordinator, Role::Notary, Role::Worker];
-        let pid_registry = PidRegistry::of(cluster.dir()).flag();
-        let (mut submit, mut wait) = (cluster.command(["job", "submit"]), cluster.command(["job", "wait"]));
-        submit.args(widths.flags()).arg("--json").args(files).args(&pid_registry);
-        wait.args(&pid_registry);
+        let (label, upload) = (submission.label, Upload::new(cluster, submission));
+        let mut wait = cluster.command(["job", "wait"]);
+        wait.args(PidRegistry::of(cluster.dir()).flag());
         let (before, dir) = (roles.map(|role| cluster.cpu(role)), cluster.dir().to_owned());
         let mut timeline = StageTimes::begin(label);
 
         // The client has a thread to itself, so that nothing below can delay the reading of the clock.
         let (began, (acknowledge, acknowledged)) = (timeline.began, std::sync::mpsc::channel());
         let client = thread::spawn(move || -> Result<_> {
-            let (upload, printed) = Cost::of(&mut submit, &dir)?;
-            let job = serde_json::from_str::<Acknowledged>(&printed)?.id;
+            let (job, upload) = upload.run(&dir)?;
             acknowledge.send(job)?;
             let waiting = Cost::of(wait.arg(job.to_string()), &dir);
             Ok((job, began.elapsed(), upload, waiting))

@@ -18,10 +18,11 @@ use serde_json::json;
 use super::{HostsPlan, record::unix_time};
 use crate::{
     Assay, Cluster, Process, RunToEnd, ScratchDir,
-    bench::{JobToTime, Payload, Timed, Widths, operator_bytes},
+    bench::{JobToTime, Payload, Source, Timed, Widths, operator_bytes},
     check::{self, Comparison, Sampling},
     cluster::{bytes_per_second, pid_registry::PidRegistry},
     reads::{BaseCount, Recipe, WorkShare},
+    waiting::block_on,
 };
 
 pub const PROGRESS_FILE: &str = "progress.jsonl";
@@ -47,6 +48,8 @@ pub struct Args {
     check: bool,
     #[command(flatten)]
     widths: Widths,
+    #[command(flatten)]
+    source: Option<Source>,
 }
 
 /// One line of [`PROGRESS_FILE`].
@@ -67,7 +70,9 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
     )?;
     let spec = cluster.spec().clone();
     cluster.await_trusted()?;
-    cluster.await_workers(spec.workers)?;
+    // Liars who were convicted in an earlier job stay away.
+    let jobs = block_on(cluster.client().jobs())?;
+    cluster.await_workers(spec.workers.saturating_sub(jobs.iter().map(|job| job.convicted.len()).sum()))?;
     eprintln!("The grid is ready, with {} workers.", spec.workers);
 
     fs::create_dir_all(args.dir.join("logs"))?;
@@ -79,7 +84,8 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
     };
     let (pipes, _generator) = args.stream_reads(assay, scratch.path())?;
     let (mut recorded, mut payload) = (record(None)?, Payload::default());
-    let submission = JobToTime { label: Some(""), files: &pipes, widths: &args.widths };
+    let submission =
+        JobToTime { label: Some(""), files: &pipes, widths: &args.widths, source: args.source.as_ref() };
     let timed = Timed::of(&mut cluster, &submission, |_, status| {
         status.iter().for_each(|status| payload.see(status));
         if status.is_some() && unix_time() - recorded >= RECORD_EVERY.as_secs_f64() {
@@ -126,6 +132,7 @@ impl Args {
         let (bases, seed) = (self.bases.to_string(), self.seed.to_string());
         let mut reads = assay
             .command(["lab", "reads", "--shape", "natural", "--fasta", "--bases", &bases, "--seed", &seed]);
+        reads.args(self.source.iter().map(|it| format!("--share={}/{}", it.share.index, it.share.of)));
         let generator =
             Process::spawn(reads.args(PidRegistry::of(scratch).flag()).arg("--out").args(&pipes))?;
         Ok((pipes, generator))

@@ -40,9 +40,9 @@ pub struct Args {
     /// The workers are shared evenly among these. Liars come last, and collude with those on their own host
     #[arg(long, value_name = "HOST", num_args = 1.., required = true)]
     workers: Vec<String>,
-    /// Does nothing: grids no longer have a relay
-    #[arg(long, value_name = "HOST", hide = true)]
-    relay: Option<String>,
+    /// Keep only two copies of the input, where the notaries' disks are too small for three
+    #[arg(long)]
+    two_copies: bool,
     /// The grid uses TCP and UDP ports from this one to 5,000 above it
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..60_000))]
     port: u16,
@@ -73,7 +73,9 @@ pub fn write(args: Args) -> Result<()> {
         };
         hosts.iter().enumerate().zip(&mut ports).map(node).collect()
     };
-    let grid = Grid::new(nodes(Role::Coordinator, &args.coordinators), nodes(Role::Notary, &args.notaries));
+    let mut grid =
+        Grid::new(nodes(Role::Coordinator, &args.coordinators), nodes(Role::Notary, &args.notaries));
+    grid.input_copies = args.two_copies.then_some(2);
     let is_distinct = args.workers.iter().enumerate().all(|(at, host)| !args.workers[..at].contains(host));
     ensure!(is_distinct, UsageError("--workers names one host twice".into()));
     let first_worker_port = args.port + WORKER_PORTS_OFFSET;

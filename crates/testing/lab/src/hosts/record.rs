@@ -44,6 +44,8 @@ pub struct NodeUsage {
     /// A worker's whole traffic, or a notary's payload with workers.
     #[serde(flatten)]
     pub traffic: NodeTraffic,
+    /// What a coordinator has got from workers and notaries.
+    pub messages: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -107,6 +109,7 @@ fn usage_of(cluster: &Cluster, node: &Node) -> NodeUsage {
         peak_rss_bytes: memory_bytes(node.pid, "VmHWM").unwrap_or(0),
         disk_bytes: files.map(|file| file.len()).sum(),
         traffic: traffic.unwrap_or_default(),
+        messages: coordinator_messages(cluster, node).unwrap_or(0),
     }
 }
 
@@ -116,6 +119,12 @@ fn notary_traffic(cluster: &Cluster, node: &Node) -> Option<NodeTraffic> {
     let bytes =
         |way: &str| metrics.get(&format!("assay_notary_{way}_workers_bytes_total")).ok().map(|it| it as u64);
     Some(NodeTraffic { sent_bytes: bytes("to")?, received_bytes: bytes("from")? })
+}
+
+fn coordinator_messages(cluster: &Cluster, node: &Node) -> Option<u64> {
+    let coordinator =
+        cluster.roster().coordinators.iter().find(|coordinator| coordinator.name == node.name)?;
+    Some(Metrics::scrape(&coordinator.url).ok()?.get("assay_runner_messages_total").ok()? as u64)
 }
 
 fn interfaces_sent_bytes() -> u64 {

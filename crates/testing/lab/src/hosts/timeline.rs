@@ -149,6 +149,10 @@ impl GatheredLogs {
             },
             Panel { title: "Sent, MB/s", series: sent },
             Panel {
+                title: "Messages/s",
+                series: by_role(&[Role::Coordinator], &|role| rate(role, |node| node.messages as f64)),
+            },
+            Panel {
                 title: "Most disk, MB",
                 series: by_role(&ROLES[..2], &|role| {
                     most(&self.of_nodes(role, |node| node.disk_bytes as f64 / 1e6))

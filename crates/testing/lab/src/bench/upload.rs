@@ -1,0 +1,81 @@
+//! The commands that upload a timed job: `job submit`, or one machine's part in `job open`, `add` and `close`.
+
+use std::{
+    path::{Path, PathBuf},
+    process::Command,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use assay_api::Acknowledged;
+use assay_dataflow::JobId;
+
+use super::{timed::JobToTime, workload::Cost};
+use crate::{
+    Cluster,
+    cluster::pid_registry::PidRegistry,
+    reads::WorkShare,
+    waiting::{pause, until},
+};
+
+/// How much longer than this machine another may take over its share.
+const OTHER_SOURCES_TIMEOUT: Duration = Duration::from_secs(3600);
+const CLOSE_EVERY: Duration = Duration::from_millis(500);
+
+/// One of several machines that upload the same job.
+#[derive(Clone, Debug, clap::Args)]
+#[group(requires_all = ["share", "key"], conflicts_with = "Widths")]
+pub struct Source {
+    /// Upload only the Ith of N even shares of the reads. Start the others at the same time, each on its own machine
+    #[arg(long, value_name = "I/N", required = false)]
+    pub share: WorkShare,
+    /// Any text that is new to the grid. The machines that give the same one upload the same job
+    #[arg(long, value_name = "TEXT", required = false)]
+    pub key: String,
+}
+
+pub(super) enum Upload {
+    Whole { submit: Command },
+    Share { open: Command, add: Box<Command>, files: Vec<PathBuf>, close: Box<Command> },
+}
+
+impl Upload {
+    pub fn new(cluster: &Cluster, job: &JobToTime) -> Self {
+        let command = |verb: &str| {
+            let mut command = cluster.command(["job", verb, "--json"]);
+            command.args(PidRegistry::of(cluster.dir()).flag());
+            command
+        };
+        let Some(Source { share, key }) = job.source else {
+            let mut submit = command("submit");
+            submit.args(job.widths.flags()).args(job.files);
+            return Self::Whole { submit };
+        };
+        let (mut open, mut add) = (command("open"), command("add"));
+        open.args(["--key", key, "--sources", &share.of.to_string()]);
+        add.args(["--source", &share.index.to_string()]);
+        Self::Share { open, add: add.into(), files: job.files.into(), close: command("close").into() }
+    }
+
+    /// Returns once the job is acknowledged.
+    pub fn run(self, scratch: &Path) -> Result<(JobId, Cost)> {
+        let id = |printed: String| serde_json::from_str::<Acknowledged>(&printed).map(|it| it.id);
+        match self {
+            Self::Whole { mut submit } => {
+                let (cost, printed) = Cost::of(&mut submit, scratch)?;
+                Ok((id(printed)?, cost))
+            }
+            Self::Share { mut open, mut add, files, mut close } => {
+                let began = Instant::now();
+                let job = id(Cost::of(&mut open, scratch)?.1)?;
+                let (adding, _) = Cost::of(add.arg(job.to_string()).args(files), scratch)?;
+                close.arg(job.to_string());
+                until("the other machines' uploads", OTHER_SOURCES_TIMEOUT, || {
+                    Cost::of(&mut close, scratch)
+                        .map_or_else(|_| pause(CLOSE_EVERY).map(|()| None), |it| Ok(Some(it)))
+                })?;
+                Ok((job, Cost { wall: began.elapsed(), ..adding }))
+            }
+        }
+    }
+}
