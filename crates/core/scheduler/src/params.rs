@@ -119,6 +119,8 @@ pub const REDUCERS_PER_CORE: u32 = 12;
 /// A notary's attempts mostly wait on home uplinks. It takes 500 of 20 Mbit/s to fill 10 Gbit/s.
 pub const NOTARY_ATTEMPTS_PER_CORE: u32 = 32;
 pub const NOTARY_ATTEMPTS_MIN: u32 = 128;
+/// A notary's reads may offer this many times what its link carries (`policy::inflow`). Holders have other readers too.
+pub const INFLOW_OVER_LINK: u64 = 2;
 /// A worker's core count is its own claim, and must not buy it the whole job.
 pub const CORES_MAX: u32 = 64;
 /// An account may have `WORKERS_OVER_MEDIAN` times as many workers at work as the median account has, each with as many

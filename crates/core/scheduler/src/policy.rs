@@ -5,6 +5,7 @@ pub(crate) mod batches;
 pub(crate) mod claims;
 pub(crate) mod disk;
 pub(crate) mod estimate;
+pub(crate) mod inflow;
 pub(crate) mod needs;
 pub(crate) mod placement;
 pub(crate) mod prefetch;

@@ -321,6 +321,13 @@ impl State {
         self.send(vec![attempt.runner], ToRunner::End(id));
     }
 
+    /// Changes how much of its notary's link an attempt counts for.
+    pub fn set_inflow(&mut self, id: AttemptId, inflow: u64) {
+        let Some(attempt) = self.attempts.get_mut(&id).filter(|it| it.cost.inflow != inflow) else { return };
+        let before = std::mem::replace(&mut attempt.cost.inflow, inflow);
+        self.fleet.update(attempt.runner, |it| it.reserved.inflow = it.reserved.inflow - before + inflow);
+    }
+
     /// Takes in what an attempt says that it still lacks.
     pub fn note_progress(&mut self, id: AttemptId, missing: &Missing) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };

@@ -51,6 +51,10 @@ pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
     );
     ensure!(matches!(after.input_copies, None | Some(2 | 3)), "input_copies must be 2 or 3, or left out");
     ensure!(
+        after.notary_link_mbit.is_none_or(|mbit| mbit > 0.0),
+        "notary_link_mbit must be above 0, or left out"
+    );
+    ensure!(
         after.worker_port == before.worker_port,
         "worker_port has changed. Invitations name it, so every volunteer would be locked out"
     );

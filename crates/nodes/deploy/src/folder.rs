@@ -369,6 +369,7 @@ mod tests {
         refuses("notary-1", |grid| grid.notaries[1].key = other_key());
         refuses("[store]", |grid| grid.store = Some(toml::from_str("name = 'bucket'").unwrap()));
         refuses("input_copies", |grid| grid.input_copies = Some(1));
+        refuses("notary_link_mbit", |grid| grid.notary_link_mbit = Some(0.0));
         refuses("coordinator-1", |grid| grid.coordinators[1].key = other_key());
         refuses("coordinator-0", |grid| grid.coordinators.swap(0, 2));
         refuses("worker_port", |grid| grid.worker_port = Some(8443));
@@ -387,10 +388,14 @@ mod tests {
         let five = hosts("192.0.2.1 192.0.2.2 192.0.2.3 192.0.2.4 192.0.2.5");
         assert_eq!(folder.initialize(&five, 7400, 443).unwrap().warning_about_copies(), None);
         folder
-            .write("grid.toml", &format!("input_copies = 2\n{}", folder.read("grid.toml").unwrap()))
+            .write(
+                "grid.toml",
+                &format!("input_copies = 2\nnotary_link_mbit = 200\n{}", folder.read("grid.toml").unwrap()),
+            )
             .unwrap();
         assert!(folder.reconfigure(false).unwrap().warning_about_copies().unwrap().contains("any one host"));
         assert!(folder.read("192.0.2.5/notary.toml").unwrap().contains("input_copies = 2"));
+        assert!(folder.read("192.0.2.5/notary.toml").unwrap().contains("link_mbit = 200"));
     }
 
     #[test]

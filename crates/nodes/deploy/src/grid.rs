@@ -30,6 +30,8 @@ pub struct Grid {
     pub member_ids_used: Option<usize>,
     /// How many notaries keep each part of the input: 2 or 3. By default 3 from five notaries.
     pub input_copies: Option<usize>,
+    /// How much each notary may send to workers, and take from them. The scheduler plans with it.
+    pub notary_link_mbit: Option<f64>,
     /// The port at which workers and notaries reach every coordinator. Without it, they use the clients' port.
     pub worker_port: Option<u16>,
     /// A `NAME:PORT` that invitations carry. Keep it pointed at that port of some coordinator.
@@ -87,6 +89,7 @@ impl Grid {
             worker_port: None,
             permanent_address: None,
             input_copies: None,
+            notary_link_mbit: None,
             coordinators,
             notaries,
             website: None,
@@ -151,6 +154,7 @@ impl Grid {
             tls: node.tls.clone(),
             store: self.store.clone(),
             input_copies: self.input_copies,
+            link_mbit: self.notary_link_mbit,
             imports: self.imports.clone(),
             archives: self.archives.clone(),
             ..config

@@ -65,7 +65,7 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         Report::UplinkTimed { worker, bytes_per_second } => {
             timing::finish(state, runner, worker, bytes_per_second)
         }
-        Report::LinkLimit(rate) => state.fleet.update(runner, |notary| notary.link_rate = rate as f64),
+        Report::LinkLimit(rate) => state.fleet.update(runner, |notary| notary.link_limit = Some(rate)),
         Report::Moved(peer) => state.set_peer(peer),
         Report::Cores(cores) => {
             state.fleet.update(runner, |runner| runner.cores = cores);

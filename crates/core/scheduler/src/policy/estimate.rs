@@ -8,6 +8,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
+use super::inflow;
 use crate::{
     params::{
         ACCOUNTS_PER_SAMPLE, COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH,
@@ -75,11 +76,14 @@ pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) ->
     match kind {
         // A kernel that sorts on disk may write its input once more.
         AttemptKind::Produce | AttemptKind::Restore => {
-            AttemptCost { uplink: written, disk: 2 * read + written }
+            AttemptCost { uplink: written, disk: 2 * read + written, inflow: 0 }
         }
-        AttemptKind::Audit => AttemptCost { uplink: 0, disk: 2 * read + written },
-        AttemptKind::Copy => AttemptCost { uplink: written, disk: written },
-        _ => AttemptCost::default(),
+        AttemptKind::Audit => AttemptCost { uplink: 0, disk: 2 * read + written, inflow: 0 },
+        AttemptKind::Copy => AttemptCost { uplink: written, disk: written, inflow: 0 },
+        _ => AttemptCost {
+            inflow: inflow::of_read(state, job, task, kind, Duration::ZERO),
+            ..AttemptCost::default()
+        },
     }
 }
 

@@ -9,7 +9,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{estimate, reach, shares, shuffle};
+use super::{estimate, inflow, reach, shares, shuffle};
 use crate::{
     params::{
         CANDIDATES_MAX, JOBS_WITH_OWN_SHARE_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY,
@@ -212,7 +212,7 @@ impl<'a> PlacementSearch<'a> {
         let free = trusted.chain(state.fleet.ranked_on_probation(job.id, pool).take_while(has_slot));
         let free =
             free.filter(|runner| self.may_take(runner) && (includes_everybody || runner.is_connectable()));
-        let free = free.take(SCANNED_MAX);
+        let free = free.filter(|runner| self.cost.inflow == 0 || inflow::has_room(runner)).take(SCANNED_MAX);
         if !includes_everybody && free.clone().all(|runner| self.has_failed(runner) || !self.has_disk(runner))
         {
             return self.soonest(true);

@@ -7,6 +7,7 @@ mod audits;
 mod backstop;
 mod claims;
 mod disk;
+mod inflow;
 mod needs;
 mod placement;
 mod prefetch;

@@ -58,6 +58,8 @@ pub(crate) struct AttemptCost {
     pub uplink: u64,
     /// For its inputs, its scratch files and its output.
     pub disk: u64,
+    /// A second, of a notary's link ([`inflow`](crate::policy::inflow)).
+    pub inflow: u64,
 }
 
 impl AttemptState {

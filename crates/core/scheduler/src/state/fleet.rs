@@ -249,6 +249,7 @@ impl FleetState {
             runner.turn[pool as usize] = turn;
             runner.reserved.uplink += cost.uplink;
             runner.reserved.disk += cost.disk;
+            runner.reserved.inflow += cost.inflow;
         });
         if let Some(account) = self.get(id).and_then(|runner| runner.account) {
             self.account(account).turn[pool as usize] = turn;
@@ -261,6 +262,7 @@ impl FleetState {
             runner.load[pool as usize] -= 1;
             runner.reserved.uplink -= cost.uplink;
             runner.reserved.disk -= cost.disk;
+            runner.reserved.inflow -= cost.inflow;
         });
     }
 

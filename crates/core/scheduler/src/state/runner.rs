@@ -70,8 +70,8 @@ pub(crate) struct RunnerState {
     pub disk_bytes: u64,
     /// The heaviest tasks that it takes.
     pub offer: Capacity,
-    /// For a notary, what its link carries, in bytes a second.
-    pub link_rate: f64,
+    /// For a notary whose operator has said so, what its link carries, in bytes a second.
+    pub link_limit: Option<u64>,
     /// It has asked to leave, and is handing over its outputs.
     pub leaving: bool,
     /// Since when it has been silent, or between coordinators. It gets no new work meanwhile (`step::presence`).
@@ -107,7 +107,7 @@ impl RunnerState {
             cores_max: if account.is_some() { WORKERS_OVER_MEDIAN as u32 } else { CORES_MAX },
             disk_bytes: 0,
             offer: Capacity::default(),
-            link_rate: NOTARY_LINK_ASSUMED,
+            link_limit: None,
             leaving: false,
             suspect_since: None,
             is_on_probation: false,
@@ -189,6 +189,16 @@ impl RunnerState {
     /// What is left of its disk, once its attempts have taken what they are expected to.
     pub fn free_disk_bytes(&self) -> u64 {
         self.disk_bytes.saturating_sub(self.held_bytes).saturating_sub(self.reserved.disk)
+    }
+
+    /// For a notary, what its link is taken to carry, in bytes a second.
+    pub fn link_rate(&self) -> f64 {
+        self.link_limit.map_or(NOTARY_LINK_ASSUMED, |limit| limit as f64)
+    }
+
+    /// The bytes a second that its reads could bring, if its own link were no limit.
+    pub fn offered_inflow(&self) -> u64 {
+        self.reserved.inflow
     }
 
     /// The size of the outputs that its attempts are expected to make.

@@ -11,7 +11,7 @@ use super::{attempts, presence};
 use crate::{
     Effect,
     params::{TICK_EACH, TICK_MIN},
-    policy::{disk, estimate, needs, reach, retry, speculation, sybils},
+    policy::{disk, estimate, inflow, needs, reach, retry, speculation, sybils},
     state::{AttemptState, ReadProgress, RunnerState, SlotPool, State},
     throughput::measure,
 };
@@ -142,7 +142,8 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
 fn review_attempt(state: &mut State, ledger: &Ledger, id: AttemptId) {
     let Some(attempt) = state.attempts.get(&id) else { return };
     let Some(job) = ledger.running_job(attempt.job) else { return };
-    let AttemptState { task, kind, runner, capability_expires, .. } = *attempt;
+    let AttemptState { task, kind, runner, capability_expires, started, .. } = *attempt;
+    let inflow = inflow::of_read(state, job, task, kind, state.now - started);
     let has_waited_for_repair = attempt.has_waited_for_repair
         || speculation::unhindered_since(state, job, attempt).is_some()
             && !needs::can_fetch(state, job, task, kind);
@@ -152,6 +153,7 @@ fn review_attempt(state: &mut State, ledger: &Ledger, id: AttemptId) {
         attempt.has_waited_for_repair = has_waited_for_repair;
         (attempt.is_overtaken, attempt.clock_start) = (is_overtaken, clock_start);
     });
+    state.set_inflow(id, inflow);
     if capability_expires < state.date() + FetchCapability::LIFETIME_SECONDS * 2 / 3 {
         let capability = FetchCapability::new(&job.pipeline, (job.id, task), id, kind, runner, state.date());
         state.attempts.entry(id).and_modify(|attempt| attempt.capability_expires = capability.expires);

@@ -235,7 +235,12 @@ fn summarize_uplinks(state: &State) -> FleetUplinks {
         fresh_rate,
         fast_rate: quantile(&mut rates, 2.0 / 3.0).max(typical_rate),
         total_rate,
-        notary_rate: state.fleet.iter().filter(|it| it.serves(SlotPool::Notary)).map(|it| it.link_rate).sum(),
+        notary_rate: state
+            .fleet
+            .iter()
+            .filter(|it| it.serves(SlotPool::Notary))
+            .map(|it| it.link_rate())
+            .sum(),
         unsent_s: working().map(|worker| worker.uplink.unsent_bytes).sum::<f64>().min(credible) / total_rate,
         typical_load_s: quantile(&mut working().map(load_s).collect::<Vec<_>>(), 1.0 / 2.0),
         idle: working().filter(|worker| estimate::is_idle(state, worker) && !is_copying(worker)).count()

@@ -6,12 +6,13 @@
 use std::time::Duration;
 
 use assay_commitment::NodeId;
-use assay_ledger::{AccountId, Command, Ledger, UplinkTiming};
+use assay_ledger::{AccountId, Command, Job, Ledger, UplinkTiming};
 use assay_protocol::{ToRunner, UPLINK_TIMING_BYTES_MAX};
 
 use crate::{
     ProposalId,
     params::{TIMING_LINK_ONE_IN, TIMING_TIMEOUT, UPLOAD_OVER_EXPECTED},
+    policy::inflow,
     state::{RunnerState, SlotPool, State},
 };
 
@@ -63,7 +64,16 @@ fn is_worth_timing(state: &State, ledger: &Ledger) -> bool {
     let uploads = ledger
         .uploads()
         .map(|upload| (&upload.draft, upload.expected_bytes.saturating_mul(UPLOAD_OVER_EXPECTED)));
-    let jobs = state.active_jobs(ledger).into_iter().map(|job| (&job.pipeline, job.input.bytes));
+    // Once the mappers are done, a scarce link is needed for the reducers' outputs.
+    let is_mapping = |job: &Job| {
+        (0..job.stages.len() as u8)
+            .any(|stage| job.feeds_a_shuffle(stage) && state.stage(job.id, stage).all_committed.is_none())
+    };
+    let jobs = state
+        .active_jobs(ledger)
+        .into_iter()
+        .filter(|job| is_mapping(job) || !inflow::is_link_scarce(state))
+        .map(|job| (&job.pipeline, job.input.bytes));
     let least_bytes = UPLINK_TIMING_BYTES_MAX * state.fleet.iter().len() as u64;
     uploads.chain(jobs).any(|(pipeline, bytes)| {
         bytes >= least_bytes
@@ -74,7 +84,7 @@ fn is_worth_timing(state: &State, ledger: &Ledger) -> bool {
 /// Each notary, once for each further timing that it has room for. If they filled its link, they would measure that.
 fn free_places(state: &State) -> Vec<NodeId> {
     let places = |notary: &RunnerState| {
-        let all = (notary.link_rate / TIMING_LINK_ONE_IN / state.throughput.fleet().fast_rate) as usize;
+        let all = (notary.link_rate() / TIMING_LINK_ONE_IN / state.throughput.fleet().fast_rate) as usize;
         let taken = state.throughput.timings.values().filter(|timing| timing.notary == notary.id()).count();
         std::iter::repeat_n(
             notary.id(),

@@ -1,0 +1,39 @@
+//! How many outputs a notary reads at once: enough to fill its link, and no more.
+//!
+//! Thousands of home uplinks can offer many times what the notaries' link carries. If all were read at once, none would
+//! be sealed until the very end. A broken seal would be found late, every holder would have to stay to the last, and
+//! each would look slow. So outputs wait their turn here, where no holder is blamed for the wait.
+
+use std::time::Duration;
+
+use assay_dataflow::TaskId;
+use assay_ledger::Job;
+use assay_protocol::AttemptKind;
+
+use super::estimate;
+use crate::{
+    params::{FRESH_ATTEMPT_MIN, INFLOW_OVER_LINK},
+    state::{RunnerState, State, is_ordered_read},
+};
+
+/// The bytes a second that a notary's attempt of this age counts for. A read that has lasted long cannot have been fast,
+/// so holders who stall soon stand in nobody's way.
+pub(crate) fn of_read(state: &State, job: &Job, task: TaskId, kind: AttemptKind, age: Duration) -> u64 {
+    if !is_ordered_read(kind) || !is_link_scarce(state) {
+        return 0;
+    }
+    let bytes = estimate::credible_bytes(state, job, task) as f64;
+    let least_s = bytes / state.throughput.fleet().fast_rate;
+    (bytes / least_s.max(age.max(FRESH_ATTEMPT_MIN).as_secs_f64())) as u64
+}
+
+/// Whether a notary's link has room for another read. Without a known limit, only its slots bound the reads.
+pub(crate) fn has_room(notary: &RunnerState) -> bool {
+    notary.link_limit.is_none_or(|limit| notary.offered_inflow() < limit.saturating_mul(INFLOW_OVER_LINK))
+}
+
+/// Whether the uplinks could swamp the notaries' links at all. If not, reads share their holders' lines, and their sum would mislead.
+pub(crate) fn is_link_scarce(state: &State) -> bool {
+    let fleet = state.throughput.fleet();
+    fleet.total_rate > INFLOW_OVER_LINK as f64 * fleet.notary_rate
+}

@@ -1,0 +1,54 @@
+//! How many outputs a notary reads at once.
+
+use super::*;
+use crate::{
+    policy::{
+        inflow,
+        placement::{self, Placement},
+    },
+    state::SlotPool,
+};
+
+/// Eight tables of 5 MB wait to be sealed, by a notary whose link carries as much as `lines` good home uplinks.
+fn tables_for_a_link_of(lines: Option<f64>) -> Fixture {
+    let mut fixture = Fixture::sealed(8);
+    fixture.commit_stage(0);
+    (0..8).for_each(|index| fixture.commit(index as u8, TaskId::new(1, index), PART_BYTES));
+    let line = fixture.state.throughput.fleet().fast_rate;
+    let fleet = fixture.state.throughput.fleet_mut();
+    (fleet.total_rate, fleet.notary_rate) = (8.0 * line, lines.unwrap_or(0.0) * line);
+    fixture.change(NOTARY, |notary| notary.link_limit = lines.map(|lines| (lines * line) as u64));
+    fixture
+}
+
+/// Starts the seals of as many of these tables as are given a place.
+fn start_seals(fixture: &mut Fixture, tables: std::ops::Range<u32>) -> Vec<AttemptId> {
+    let start = |task: TaskId| {
+        let soft = fixture.state.job_mut(JOB);
+        soft.enqueue(SlotPool::Notary, task, AttemptKind::Seal, true);
+        let queued = soft.queues[SlotPool::Notary as usize].pop_first().unwrap();
+        let place = placement::choose(&fixture.state, &fixture.job, SlotPool::Notary, queued);
+        (place == Placement::Assign(node(NOTARY))).then(|| fixture.begin(NOTARY, task, AttemptKind::Seal))
+    };
+    tables.map(|index| TaskId::new(1, index)).map_while(start).collect()
+}
+
+#[test]
+fn a_notary_reads_from_twice_as_many_lines_as_fill_its_link() {
+    assert_eq!(start_seals(&mut tables_for_a_link_of(Some(1.4)), 0..8).len(), 3);
+    assert_eq!(start_seals(&mut tables_for_a_link_of(Some(0.01)), 0..8).len(), 1);
+    assert_eq!(start_seals(&mut tables_for_a_link_of(None), 0..8).len(), 8);
+}
+
+#[test]
+fn holders_who_stall_do_not_keep_others_from_being_read() {
+    let mut fixture = tables_for_a_link_of(Some(1.4));
+    let honest_s = PART_BYTES as f64 / fixture.state.throughput.fleet().fast_rate;
+    let age = Duration::from_secs_f64(10.0 * honest_s);
+    for (index, id) in (0..).zip(start_seals(&mut fixture, 0..8)) {
+        let inflow =
+            inflow::of_read(&fixture.state, &fixture.job, TaskId::new(1, index), AttemptKind::Seal, age);
+        fixture.state.set_inflow(id, inflow);
+    }
+    assert_eq!(start_seals(&mut fixture, 3..8).len(), 3);
+}
