@@ -7,7 +7,8 @@
 //! - TLS handshakes beyond the [`RequestLimiter`]'s rate must wait.
 //!
 //! A connection whose first message asks for the grid's protocol moves to [a limit of its own](NodeRoutes), so that
-//! workers and clients cannot crowd each other out. One that then proves a trusted key is under no limit.
+//! workers and clients cannot crowd each other out. That side too closes idle connections once it is two thirds full. A
+//! connection that proves a trusted key is under no limit.
 
 mod nodes;
 mod request_limiter;
@@ -166,7 +167,10 @@ impl Server {
             tokio::select! {
                 biased;
                 Some(handoff) = handed_off.recv() => match handoff {
-                    Handoff::Node(origin, connection) => nodes.spawn(origin, connection),
+                    Handoff::Node(origin, connection) => {
+                        nodes.spawn(origin, connection);
+                        self.acceptor.nodes.iter().for_each(|acceptor| acceptor.note_in_use(nodes.in_use()));
+                    }
                     Handoff::Trusted(connection) => drop(trusted.spawn(connection)),
                 },
                 Some(_) = trusted.join_next() => {}

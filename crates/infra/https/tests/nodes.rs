@@ -107,3 +107,21 @@ async fn streams_and_trusted_nodes_leave_the_limit_to_others() {
         kept.push((trusted, near, far));
     }
 }
+
+/// All callers have one address here, as a campus has, so none would be evicted for another until it was 30 s old.
+#[tokio::test]
+async fn nodes_that_keep_idle_connections_make_room_for_one_that_has_something_to_say() {
+    let (server, _) = start(6).await;
+    let idlers: Vec<_> = (10..16).map(client).collect();
+    for idler in &idlers {
+        ask(idler, &server, "/who").await.unwrap();
+    }
+    let admitted = async {
+        while ask(&client(STRANGER), &server, "/who").await.is_err() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    // The idlers themselves would hang up after 15 s.
+    tokio::time::timeout(Duration::from_secs(12), admitted).await.expect("idle connections keep it out");
+    assert_eq!(ask(&idlers[0], &server, "/who").await.unwrap(), key(10).id());
+}

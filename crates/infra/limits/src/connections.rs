@@ -12,10 +12,15 @@
 //! Otherwise the newcomer is refused. To keep a new address out, an attacker needs as many origins as there are slots.
 //! `journal/connection-limiter.md` has the measurements.
 
-use std::{collections::HashMap, net::IpAddr, time::Duration};
+use std::{
+    collections::{BTreeMap, HashMap},
+    net::IpAddr,
+    time::Duration,
+};
 
 use assay_protocol::network_of;
-use tokio::time::Instant;
+use futures::FutureExt;
+use tokio::{sync::mpsc, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
 /// A connection younger than this is evicted only to make the shares more equal.
@@ -34,22 +39,36 @@ impl From<IpAddr> for Origin {
 /// A fixed number of slots, each of which runs one connection's task. Dropping the limiter aborts them all.
 pub struct ConnectionLimiter {
     capacity: usize,
-    /// Oldest first.
-    slots: Vec<OccupiedSlot>,
+    /// By serial number, and so oldest first.
+    slots: BTreeMap<u64, OccupiedSlot>,
+    last_serial: u64,
     /// How many of `slots` each origin holds. An origin that holds none has no entry.
     held: HashMap<Origin, usize>,
+    /// Tasks say here when they end, so that a new connection costs no visit to thousands of others.
+    ending: mpsc::UnboundedSender<u64>,
+    ended: mpsc::UnboundedReceiver<u64>,
 }
 
 struct OccupiedSlot {
     origin: Origin,
     since: Instant,
-    task: AbortOnDropHandle<()>,
+    _task: AbortOnDropHandle<()>,
+}
+
+/// Reports a task's serial number however the task ends, even by a panic.
+struct EndNotice(u64, mpsc::UnboundedSender<u64>);
+
+impl Drop for EndNotice {
+    fn drop(&mut self) {
+        let _ = self.1.send(self.0);
+    }
 }
 
 impl ConnectionLimiter {
     /// A limiter that runs at most `capacity` connections at once.
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, slots: Vec::new(), held: HashMap::new() }
+        let (ending, ended) = mpsc::unbounded_channel();
+        Self { capacity, slots: BTreeMap::new(), last_serial: 0, held: HashMap::new(), ending, ended }
     }
 
     /// The most connections that run at once.
@@ -74,32 +93,34 @@ impl ConnectionLimiter {
         self.free_finished();
         if self.slots.len() >= self.capacity {
             let Some(victim) = self.victim_for(origin) else { return };
-            let evicted = self.slots.remove(victim);
-            release(&mut self.held, evicted.origin);
+            self.free(victim);
         }
-        let task = AbortOnDropHandle::new(tokio::spawn(connection));
-        self.slots.push(OccupiedSlot { origin, since: Instant::now(), task });
+        self.last_serial += 1;
+        let notice = EndNotice(self.last_serial, self.ending.clone());
+        let _task = AbortOnDropHandle::new(tokio::spawn(connection.map(|()| drop(notice))));
+        self.slots.insert(self.last_serial, OccupiedSlot { origin, since: Instant::now(), _task });
         *self.held.entry(origin).or_default() += 1;
     }
 
-    /// The index of the slot that would be evicted for `newcomer`, by the rule at the top of this file.
-    fn victim_for(&self, newcomer: Origin) -> Option<usize> {
+    /// The serial number of the slot that would be evicted for `newcomer`, by the rule at the top of this file.
+    fn victim_for(&self, newcomer: Origin) -> Option<u64> {
         let most = *self.held.values().max()?;
-        let candidate = self.slots.iter().position(|slot| self.held[&slot.origin] == most)?;
+        let (&serial, candidate) = self.slots.iter().find(|(_, slot)| self.held[&slot.origin] == most)?;
         let evens_shares = most >= self.held.get(&newcomer).unwrap_or(&0) + 2;
-        (evens_shares || self.slots[candidate].since.elapsed() >= MIN_AGE).then_some(candidate)
+        (evens_shares || candidate.since.elapsed() >= MIN_AGE).then_some(serial)
     }
 
     fn free_finished(&mut self) {
-        for finished in self.slots.extract_if(.., |slot| slot.task.is_finished()) {
-            release(&mut self.held, finished.origin);
+        while let Ok(serial) = self.ended.try_recv() {
+            self.free(serial);
         }
     }
-}
 
-fn release(held: &mut HashMap<Origin, usize>, origin: Origin) {
-    if let Some(count @ 2..) = held.remove(&origin) {
-        held.insert(origin, count - 1);
+    fn free(&mut self, serial: u64) {
+        let Some(OccupiedSlot { origin, .. }) = self.slots.remove(&serial) else { return };
+        if let Some(count @ 2..) = self.held.remove(&origin) {
+            self.held.insert(origin, count - 1);
+        }
     }
 }
 

@@ -21,9 +21,8 @@ use tokio::task::JoinSet;
 
 use crate::{Config, NotaryRole, http, notary::Notary};
 
-/// The most connections of nodes other than notaries. Each busy worker keeps one with some notary, so three notaries need
-/// room for a third of 25,000 each, and for the workers that they summon.
-const NODE_CONNECTIONS_MAX: usize = 16_384;
+/// The most connections of nodes other than notaries. Idle ones are closed before it is reached.
+const NODE_CONNECTIONS_MAX: usize = 8192;
 /// By itself, TLS would make a system call for every 16 KiB that it reads.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 

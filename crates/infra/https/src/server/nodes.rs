@@ -11,9 +11,10 @@ use axum::{
     response::IntoResponse,
 };
 use rustls::ServerConfig;
+use tokio::sync::watch;
 use tokio_rustls::StartHandshake;
 
-use super::{HEADER_TIMEOUT, Handoff, Handoffs, Socket, serve_http};
+use super::{HEADER_TIMEOUT, Handoff, Handoffs, Socket, close_requested, serve_http};
 use crate::{
     ALPN,
     socket::tune,
@@ -76,11 +77,24 @@ pub fn only_for(admits: impl Fn(NodeId) -> bool + Clone + Send + Sync + 'static,
 pub(super) struct NodeAcceptor {
     pub routes: NodeRoutes,
     tls: Arc<ServerConfig>,
+    busy: watch::Sender<()>,
 }
 
 impl NodeAcceptor {
     pub fn new(routes: NodeRoutes) -> Self {
-        Self { tls: Identity::new(&routes.key).server_config(ALPN).into(), routes }
+        Self {
+            tls: Identity::new(&routes.key).server_config(ALPN).into(),
+            routes,
+            busy: watch::Sender::new(()),
+        }
+    }
+
+    /// A node keeps a connection for 15 s after its last request. Those of 25,000 workers would leave no room for one that
+    /// has something to say, so a busy server closes them.
+    pub fn note_in_use(&self, connections: usize) {
+        if 3 * connections > 2 * self.routes.connections_max {
+            self.busy.send_replace(());
+        }
     }
 
     /// Takes one node's connection from its first message to its end.
@@ -90,12 +104,12 @@ impl NodeAcceptor {
         let (socket, session) = stream.get_ref();
         let Some(id) = session.peer_certificates().and_then(|keys| node_of(keys.first()?)) else { return };
         let _ = tune(socket.get_ref());
-        let (caller, never) = (Caller { id, address: from }, std::future::pending::<()>());
-        let serving = serve_http(stream, caller, self.routes.router.clone(), never);
+        let (caller, router) = (Caller { id, address: from }, self.routes.router.clone());
         if (self.routes.is_trusted)(id) {
+            let serving = serve_http(stream, caller, router, std::future::pending::<()>());
             let _ = handoffs.send(Handoff::Trusted(Box::pin(serving)));
         } else {
-            serving.await;
+            serve_http(stream, caller, router, close_requested(self.busy.subscribe())).await;
         }
     }
 }
