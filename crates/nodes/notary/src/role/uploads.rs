@@ -3,6 +3,9 @@
 //! The notary sends a *summons* through the leader, and the worker then opens a stream to it. The notary gives its orders
 //! on that stream, one after another, and keeps it for a few seconds in case there are more. A worker thus uploads only
 //! what it is asked for, and only when the notary has room for it.
+//!
+//! One summons to a worker is out at a time. So streams are added one by one while requests wait, and a batch of tiny
+//! outputs is over before it has cost more than a few handshakes.
 
 use std::{
     io,
@@ -24,7 +27,7 @@ use futures::FutureExt;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf},
     sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc},
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 
 /// A worker's uplink serves one request at a time, so a few streams keep it busy. Further requests wait for one.
@@ -36,15 +39,24 @@ pub struct Uploads(Lingering<NodeId, WorkerStreams>);
 
 struct WorkerStreams {
     in_use: Arc<Semaphore>,
-    /// Streams that are new, or whose last order is done.
+    /// Streams that are new, or whose last order is done. The request that is next in line holds the lock.
     idle: Mutex<mpsc::Receiver<Stream>>,
     make_idle: mpsc::Sender<Stream>,
+    unanswered: std::sync::Mutex<Option<Summons>>,
+}
+
+/// A summons is lost with a leader, so it is repeated, under an id that keeps the worker from answering it twice.
+struct Summons {
+    id: u64,
+    repeats: u32,
+    due: Instant,
 }
 
 impl Default for WorkerStreams {
     fn default() -> Self {
         let (make_idle, idle) = mpsc::channel(STREAMS_PER_WORKER_MAX);
-        Self { in_use: Arc::new(Semaphore::new(STREAMS_PER_WORKER_MAX)), idle: idle.into(), make_idle }
+        let in_use = Arc::new(Semaphore::new(STREAMS_PER_WORKER_MAX));
+        Self { in_use, idle: idle.into(), make_idle, unanswered: Default::default() }
     }
 }
 
@@ -53,7 +65,10 @@ impl Uploads {
     pub async fn take_calls(&self, calls: &mut StreamListener) {
         let taking = async {
             while let Some((caller, stream)) = calls.accept().await {
-                self.0.get(&caller.id).inspect(|streams| drop(streams.make_idle.try_send(stream)));
+                if let Some(streams) = self.0.get(&caller.id) {
+                    streams.unanswered.lock().unwrap().take();
+                    let _ = streams.make_idle.try_send(stream);
+                }
             }
         };
         tokio::join!(taking, self.0.sweep());
@@ -100,9 +115,10 @@ impl Uploads {
         (total > bytes_before).then(|| ((total - bytes_before) as f64 / seconds) as u64)
     }
 
-    /// A request to this worker has failed, so its idle streams are probably dead too.
+    /// A request to this worker has failed, so its idle streams are probably dead too, and so is any that it is opening.
     pub fn close_idle(&self, worker: NodeId) {
         let Some(streams) = self.0.get(&worker) else { return };
+        streams.unanswered.lock().unwrap().take();
         if let Ok(mut idle) = streams.idle.try_lock() {
             while idle.try_recv().is_ok() {}
         }
@@ -116,15 +132,11 @@ impl Uploads {
         queued: impl Fn(),
     ) -> Result<Upload, Error> {
         let streams = self.0.get_or_default(worker);
-        if streams.in_use.available_permits() == 0 {
+        if streams.in_use.available_permits() == 0 || streams.idle.try_lock().is_err() {
             queued();
         }
         let _in_use = streams.in_use.clone().acquire_owned().await.expect("nobody closes it");
-        let mut stream = tokio::select! {
-            biased;
-            stream = streams.next_idle() => stream,
-            () = summon(node, worker) => return Err(Error::Timeout(LEASE)),
-        };
+        let mut stream = streams.next(node, worker).await?;
         stream.write_all(frames).await?;
         stream.flush().await?;
         Ok(Upload { stream, streams, _in_use })
@@ -132,25 +144,34 @@ impl Uploads {
 }
 
 impl WorkerStreams {
-    async fn next_idle(&self) -> Stream {
-        let mut idle = self.idle.lock().await;
-        loop {
-            let mut stream = idle.recv().await.expect("the sender is beside it");
-            // Nothing comes on an idle stream but its end.
-            if stream.read_u8().now_or_never().is_none() {
-                return stream;
+    /// Takes an idle stream. While there is none, it summons the worker for one lease.
+    async fn next(&self, node: &RunnerNode, worker: NodeId) -> Result<Stream, Error> {
+        let (mut idle, began) = (self.idle.lock().await, Instant::now());
+        while began.elapsed() < LEASE {
+            tokio::select! {
+                biased;
+                Some(mut stream) = idle.recv() => {
+                    // Nothing comes on an idle stream but its end.
+                    if stream.read_u8().now_or_never().is_none() {
+                        return Ok(stream);
+                    }
+                }
+                () = async { sleep_until(self.summon(node, worker)).await } => {}
             }
         }
+        Err(Error::Timeout(LEASE))
     }
-}
 
-/// Summons a worker for one lease. A summons is lost with a leader, so it is repeated, under an id that keeps the worker
-/// from answering it twice.
-async fn summon(node: &RunnerNode, worker: NodeId) {
-    let (began, id) = (Instant::now(), rand::random());
-    for repeats in (0..).take_while(|_| began.elapsed() < LEASE) {
-        node.report(Report::Summon { worker, id });
-        sleep(HEDGE_DELAY.max(backoff(repeats))).await;
+    /// Sends a summons unless one has just been sent, and returns when the next is due.
+    fn summon(&self, node: &RunnerNode, worker: NodeId) -> Instant {
+        let (now, mut unanswered) = (Instant::now(), self.unanswered.lock().unwrap());
+        let summons = unanswered.get_or_insert_with(|| Summons { id: rand::random(), repeats: 0, due: now });
+        if summons.due <= now {
+            node.report(Report::Summon { worker, id: summons.id });
+            summons.due = now + HEDGE_DELAY.max(backoff(summons.repeats));
+            summons.repeats += 1;
+        }
+        summons.due
     }
 }
 

@@ -17,6 +17,8 @@ pub async fn serve(node: Arc<RunnerNode>, notary: NodeId) -> Result<(), Error> {
     let roster = node.roster();
     let Some(member) = roster.notaries.iter().find(|member| member.peer.id == notary) else { return Ok(()) };
     let (mut from, mut to) = tokio::io::split(node.https.open_stream(&member.peer, UPLOADS_PATH).await?);
+    #[cfg(feature = "lab")]
+    node.fault_hooks.iter().for_each(|fault_hooks| fault_hooks.connected(notary, true));
     loop {
         match read_frame(&mut from, size_of::<UploadOrder>()).await? {
             UploadOrder::Pieces => {
