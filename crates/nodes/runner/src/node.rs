@@ -41,6 +41,8 @@ pub struct RunnerNode {
     pub(crate) programs: ProgramCache,
     pub(crate) cpu: FairCpu,
     pub(crate) memory: MemoryPool,
+    /// Held by the attempt that is asking a notary for pieces' names.
+    pub(crate) column_turn: tokio::sync::Mutex<()>,
     /// Cancelled when the runner is dropped.
     pub(crate) stopped: CancellationToken,
     /// The origin of the times that plans and reports go by.

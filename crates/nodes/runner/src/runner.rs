@@ -77,6 +77,7 @@ impl Runner {
             saved_roster,
             cpu,
             memory: MemoryPool::new(limits.buffer_bytes),
+            column_turn: Default::default(),
             stopped: Default::default(),
             role: setup.role,
             build: Build { release: release(), ..Build::current(setup.catalog.programs()) },

@@ -53,6 +53,9 @@ impl PeerClient<'_> {
     }
 
     /// The name of this piece in each of these tables.
+    ///
+    /// A worker's queries take turns. Each that was under way beside another would need a connection of its own, and a batch of
+    /// tiny tasks would cost a handshake for each.
     pub async fn column(self, piece: u32, roots: Vec<Root>) -> io::Result<Vec<PieceRef>> {
         match self.node.role.store() {
             Some(store) => store.column(self.capability.body.job, piece, roots).await,
@@ -86,6 +89,7 @@ impl PeerClient<'_> {
     async fn ask<R: DeserializeOwned>(self, path: &str, frames: &[u8]) -> io::Result<R> {
         let (began, mut last_cause) = (Instant::now(), "the grid has none".to_owned());
         for round in 0.. {
+            let turn = if path == COLUMN_PATH { Some(self.node.column_turn.lock().await) } else { None };
             for notary in self.notaries() {
                 match self.ask_one(&notary, path, frames, 2 * HEDGE_DELAY + backoff(round)).await {
                     Ok(answer) => return Ok(answer),
@@ -96,6 +100,7 @@ impl PeerClient<'_> {
                     }
                 }
             }
+            drop(turn);
             if began.elapsed() > LEASE {
                 break;
             }
