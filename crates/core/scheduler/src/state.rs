@@ -259,7 +259,10 @@ impl State {
     pub fn add_holder(&mut self, job: JobId, task: TaskId, runner: NodeId, root: Root, bytes: u64) {
         self.remove_holder(job, task, runner);
         self.fleet.update(runner, |runner| runner.hold(job, task, bytes));
-        self.task_mut(job, task).holders.push((runner, root));
+        let holders = &mut self.task_mut(job, task).holders;
+        // Most of 400,000 outputs have two holders, and `push` would make room for four.
+        holders.reserve_exact(1);
+        holders.push((runner, root));
     }
 
     pub fn remove_holder(&mut self, job: JobId, task: TaskId, runner: NodeId) {

@@ -74,5 +74,6 @@ pub fn genesis(members: usize) -> Entry {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_stdvec(value).expect("whatever is replicated can be encoded").into()
+    // The log keeps it for minutes, so it should have no spare capacity.
+    postcard::to_stdvec(value).expect("whatever is replicated can be encoded").into_boxed_slice().into()
 }

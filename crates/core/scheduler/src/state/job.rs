@@ -263,7 +263,9 @@ impl JobState {
 
     pub(super) fn uncount_attempt(&mut self, attempt: &AttemptState) {
         self.count(attempt, -1);
-        self.task_mut(attempt.task).attempts.retain(|&other| other != attempt.id);
+        let attempts = &mut self.task_mut(attempt.task).attempts;
+        attempts.retain(|&other| other != attempt.id);
+        attempts.shrink_to_fit();
         if let Some(reading) = &attempt.reading {
             reading.take_from(&mut self.stage_mut(reading.stage).demand);
         }
