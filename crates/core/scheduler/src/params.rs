@@ -154,6 +154,15 @@ pub const TINY_PIECE_BYTES: u64 = 512;
 /// A shuffle is not crowded onto fewer workers than this. Connecting to so many takes only a tenth of a second, and a
 /// small job needs their cores.
 pub const SHUFFLE_WORKERS_MIN: usize = 32;
+/// Tiny tasks are batched (`policy::tiny`) only in a stage that has this many, and this many for each account. In a smaller one
+/// the dials take no time worth saving, and batches would leave workers idle.
+pub const BATCH_FROM_TASKS: usize = 4096;
+pub const BATCH_FROM_TASKS_PER_ACCOUNT: usize = 8;
+/// The tasks of a batch. A notary reads as many tiny outputs in one turn.
+pub const BATCH_TASKS: u32 = ATTEMPTS_PER_CORE * OVERCOMMIT_FOR_REPAIR;
+/// A stage of batches has at most this many attempts under way. At a second each, that is as many as notaries can seal. More
+/// would only queue for the leader, and the notaries' summonses and findings would wait behind them.
+pub const TINY_ATTEMPTS_MAX: u32 = 4096;
 /// A home downlink is about this many uplinks wide.
 pub const DOWNLINK_WIDTH: u64 = 4;
 

@@ -19,3 +19,4 @@ pub(crate) mod speculation;
 pub(crate) mod sybils;
 #[cfg(test)]
 mod tests;
+pub(crate) mod tiny;

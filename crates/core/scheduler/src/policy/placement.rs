@@ -9,7 +9,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{estimate, inflow, reach, shares, shuffle};
+use super::{estimate, inflow, reach, shares, shuffle, tiny};
 use crate::{
     params::{
         CANDIDATES_MAX, JOBS_WITH_OWN_SHARE_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY,
@@ -50,6 +50,9 @@ struct PlacementSearch<'a> {
 pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -> Placement {
     let Queued { task, kind, is_routine, .. } = queued;
     if is_routine && pool == SlotPool::Wide && shuffle::has_enough_reducers(state, job, task.stage) {
+        return Placement::Wait;
+    }
+    if is_routine && kind == AttemptKind::Produce && tiny::has_enough_attempts(state, job, task.stage) {
         return Placement::Wait;
     }
     if kind == AttemptKind::Forward && reach::is_over_cap(state, job, task) {
@@ -158,7 +161,7 @@ impl<'a> PlacementSearch<'a> {
     }
 
     /// A runner for which the task needs fewer transfers or connections. In order of preference: the worker that ran
-    /// the task before, a holder of its only input, and one of a small shuffle's workers.
+    /// the task before, a holder of its only input, one that is connected to that holder, and one of a small shuffle's workers.
     fn nearest(&self) -> Option<&'a RunnerState> {
         let Self { state, job, task, kind, pool, .. } = *self;
         let is_fit = |runner: &RunnerState, overcommit: u32| {
@@ -178,6 +181,10 @@ impl<'a> PlacementSearch<'a> {
         (last.and_then(|id| state.fleet.get(id)).filter(|last| is_fit(last, 1)))
             .or_else(|| {
                 self.holders_of_only_source(task).find(|holder| is_fit(holder, overcommit_at(holder)))
+            })
+            .or_else(|| {
+                let connected = tiny::connected_runner(state, job, task, kind);
+                connected.filter(|&(runner, overcommit)| is_fit(runner, overcommit)).map(|(runner, _)| runner)
             })
             .or_else(|| {
                 let is_crowded =

@@ -3,28 +3,51 @@
 //! One worker often holds hundreds of neighbouring outputs. Read in the order of their tasks, they would fill all the
 //! notaries' slots with waits for a few uplinks, while the notaries' own link stood idle. So holders take turns, each in
 //! proportion to its rate. This is start-time fair queueing (Goyal et al. 1996), with a holder for each flow.
+//!
+//! Tiny outputs share a turn. If each had its own, the holder's connection would be closed long before its next.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use assay_commitment::NodeId;
 use assay_protocol::AttemptKind;
 
+use crate::params::BATCH_TASKS;
+
 /// The fair queue of one stage's outputs. Each read gets a tag in virtual time, and the least tag goes first.
 #[derive(Default)]
 pub(crate) struct ReadOrder {
     /// The greatest tag of a read that has been started.
     now: Duration,
-    /// When each holder will have sent all that has been tagged so far.
-    free_at: BTreeMap<NodeId, Duration>,
+    flows: BTreeMap<NodeId, Flow>,
+}
+
+/// One holder's reads.
+#[derive(Default)]
+struct Flow {
+    /// When it will have sent all that has been tagged so far.
+    free_at: Duration,
+    /// The tag of its latest turn for tiny outputs, and how many more that has room for.
+    tiny_turn: (Duration, u32),
 }
 
 impl ReadOrder {
     /// Queues a read that will take `transfer` of the holder's uplink, and returns its tag.
     pub fn tag(&mut self, holder: NodeId, transfer: Duration) -> Duration {
-        let free_at = self.free_at.entry(holder).or_default();
+        let free_at = &mut self.flows.entry(holder).or_default().free_at;
         let start = self.now.max(*free_at);
         *free_at = start.saturating_add(transfer);
         start
+    }
+
+    /// Likewise for a tiny output.
+    pub fn tag_tiny(&mut self, holder: NodeId, transfer: Duration) -> Duration {
+        let own_tag = self.tag(holder, transfer);
+        let (tag, room) = &mut self.flows.entry(holder).or_default().tiny_turn;
+        if *room == 0 {
+            (*tag, *room) = (own_tag, BATCH_TASKS);
+        }
+        *room -= 1;
+        *tag
     }
 
     /// Notes that the read with this tag has left the queue.
@@ -53,5 +76,13 @@ mod tests {
         assert_eq!(tags(&mut order, slow, 4), [0, 4, 8]);
         order.advance_to(Duration::from_secs(4));
         assert_eq!(tags(&mut order, late, 1), [4, 5, 6]);
+    }
+
+    #[test]
+    fn a_batch_of_tiny_outputs_shares_a_turn_and_the_next_batch_waits_for_its_own() {
+        let (mut order, holder) = (ReadOrder::default(), NodeId::from_bytes([1; 32]));
+        let mut tag = || order.tag_tiny(holder, Duration::from_millis(1)).as_millis();
+        assert!((0..BATCH_TASKS).all(|_| tag() == 0));
+        assert_eq!(tag(), BATCH_TASKS.into());
     }
 }

@@ -16,7 +16,7 @@ use crate::{
         audits::{self, AuditStep},
         estimate,
         needs::{self, Readiness, TaskNeeds},
-        shuffle,
+        shuffle, tiny,
     },
     state::{SlotPool, StageSummary, State, is_ordered_read},
 };
@@ -81,7 +81,9 @@ fn tag_read(state: &mut State, job: &Job, id: TaskId, kind: AttemptKind) {
     let Some((holder, rate)) = first else { return };
     let transfer_s = estimate::credible_bytes(state, job, id) as f64 / rate.max(TYPICAL_UPLINK_MIN);
     let transfer = Duration::try_from_secs_f64(transfer_s).unwrap_or(Duration::MAX);
-    let tag = state.stage_mut(job.id, id.stage).read_order.tag(holder, transfer);
+    let is_batched = tiny::is_read_in_a_batch(state, job, id);
+    let order = &mut state.stage_mut(job.id, id.stage).read_order;
+    let tag = if is_batched { order.tag_tiny(holder, transfer) } else { order.tag(holder, transfer) };
     state.task_mut(job.id, id).read_tag = Some(tag);
 }
 

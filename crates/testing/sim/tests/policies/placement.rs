@@ -97,6 +97,42 @@ fn quick_graph_tasks_queue_at_their_table_rather_than_fetch_it() {
 }
 
 #[test]
+fn very_many_tiny_tasks_are_assigned_in_batches_that_share_a_connection() {
+    let (mut grid, mut model) = (grid(100), tidewater_job(1e8, 20, 20, 5000).with_audit_rate(0.0));
+    model.stages[2].run_cpu_s = 500.0;
+    let job = run(&mut grid, model);
+    let tasks = attempts(&grid, job, 2, AttemptKind::Produce);
+    let connections: BTreeSet<_> = tasks.iter().map(|it| (it.who, it.task.index / 250)).collect();
+    assert!(connections.len() < 400, "{}", connections.len());
+}
+
+#[test]
+fn one_notary_reads_most_of_a_workers_tiny_outputs() {
+    let (mut grid, mut model) = (grid(200), tidewater_job(1e8, 20, 20, 5000).with_audit_rate(0.0));
+    model.stages[2].run_cpu_s = 500.0;
+    let job = run(&mut grid, model);
+    let makers: BTreeMap<_, _> =
+        attempts(&grid, job, 2, AttemptKind::Produce).iter().map(|it| (it.task, it.who)).collect();
+    let seals = attempts(&grid, job, 2, AttemptKind::Seal);
+    let pairs: BTreeSet<_> = seals.iter().map(|it| (makers[&it.task], it.who)).collect();
+    let workers: BTreeSet<_> = makers.values().collect();
+    assert!(2 * pairs.len() < 3 * workers.len(), "{} pairs for {} workers", pairs.len(), workers.len());
+}
+
+#[test]
+fn a_stage_of_tiny_tasks_does_not_fill_every_slot_of_a_large_fleet() {
+    let (mut grid, mut model) = (grid(500), tidewater_job(1e8, 20, 20, 8000).with_audit_rate(0.0));
+    model.stages[2].run_cpu_s = 8000.0;
+    let (job, mut most) = (grid.submit(model), 0);
+    while attempts(&grid, job, 2, AttemptKind::Produce).len() < 6000 {
+        grid.run_for(Duration::from_millis(200));
+        most = most.max(grid.activity().jobs[&job].stages[2].running);
+    }
+    // Seals are among them.
+    assert!((4096..5000).contains(&most), "{most}");
+}
+
+#[test]
 fn a_spoiled_reducer_runs_again_where_its_other_pieces_are() {
     let mut grid = grid(40);
     let job = grid.submit(job(1e9, 10, 10));
