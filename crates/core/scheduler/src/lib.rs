@@ -114,3 +114,25 @@ impl Scheduler {
         FleetActivity::of(&self.state)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reviews_that_take_long_leave_three_quarters_of_the_time_to_reports() {
+        const REVIEW: Duration = Duration::from_secs(1);
+        const OTHER_STEP: Duration = Duration::from_millis(10);
+        let ledger = Ledger::default();
+        let mut scheduler = Scheduler::new(TermStart { term: 1, seed: [0; 32], unix_time: 0 }, &ledger);
+        let (mut now, mut reviews) = (Duration::ZERO, 0);
+        while now < 40 * REVIEW {
+            scheduler.step(&ledger, now);
+            let has_reviewed = scheduler.state.last_tick == now;
+            let took = if has_reviewed { REVIEW } else { OTHER_STEP };
+            scheduler.note_step_time(took);
+            (now, reviews) = (now + took, reviews + u32::from(has_reviewed));
+        }
+        assert_eq!(reviews, 10);
+    }
+}
