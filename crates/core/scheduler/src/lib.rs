@@ -74,6 +74,11 @@ impl Scheduler {
         self.state.notary_failures_max = failures;
     }
 
+    /// Says how many accounts an earlier leader had, for as long as some may be waiting at a coordinator that is silent.
+    pub fn expect_accounts(&mut self, accounts: u64) {
+        self.state.takeover.accounts_expected = accounts;
+    }
+
     /// Records an event. Its consequences come out of the next [`step`](Self::step).
     pub fn handle(&mut self, ledger: &Ledger, now: Duration, event: SchedulerEvent) {
         self.state.now = now;

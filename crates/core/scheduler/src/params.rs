@@ -224,6 +224,9 @@ pub const AUDIT_RATE: f64 = 0.03;
 /// An account with no proven work has its first commitment audited at this rate. Mappers and reducers are exempt:
 /// auditing one would move a 2,000th of the full-size job again, and a notary is about to check them anyway.
 pub const NEWCOMER_AUDIT_RATE: f64 = 0.25;
+/// A new leader draws for a proof once all but one in this many of the accounts are back. If all the missing ones are honest, 2%
+/// of attackers are then 2.1%.
+pub const MISSING_FROM_DRAW_ONE_IN: u64 = 20;
 /// An output that awaits a seal is outsized beyond this many times its task's share of the job's input, and this
 /// many bytes. On 30x reads a k-mer table is about 3 shares.
 pub const OUTSIZED_SHARES: u64 = 64;

@@ -1,6 +1,6 @@
 //! The heartbeat interval: how often a runner must send something to show that it is alive. It grows with the fleet.
 //!
-//! That is while there is work. A worker that can get none is given [`HEARTBEAT_MAX`], to spare its data cap.
+//! That is while it has work. A worker that has had none of any running job is given [`HEARTBEAT_MAX`], to spare its data cap.
 
 use std::time::Duration;
 

@@ -99,6 +99,7 @@ impl Coordinator {
             build,
             replica,
             view,
+            accounts_last_seen: Default::default(),
             metrics,
             notary_alerts: Default::default(),
         });

@@ -3,7 +3,10 @@
 use std::{
     collections::BTreeMap,
     ops::Deref,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
@@ -32,6 +35,8 @@ pub(crate) struct Shared {
     pub replica: Replica<Replicated>,
     /// The leader's latest summary of the grid, or the default while this node has no link to a leader.
     pub view: watch::Sender<Arc<View>>,
+    /// How many accounts the leader had at work, when it last heard from every gateway. It outlasts that leader.
+    pub accounts_last_seen: AtomicU64,
     pub metrics: Metrics,
     pub notary_alerts: NotaryAlerts,
 }
@@ -39,6 +44,19 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn view(&self) -> Arc<View> {
         self.view.borrow().clone()
+    }
+
+    pub fn set_view(&self, view: Arc<View>) {
+        if self.has_every_gateway(&view) {
+            self.accounts_last_seen.store(view.fleet.accounts, Relaxed);
+        } else {
+            self.accounts_last_seen.fetch_max(view.fleet.accounts, Relaxed);
+        }
+        self.view.send_replace(view);
+    }
+
+    pub fn has_every_gateway(&self, view: &View) -> bool {
+        view.gateways.len() >= self.config.roster.coordinators.len()
     }
 }
 

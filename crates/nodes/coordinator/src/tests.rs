@@ -195,6 +195,26 @@ async fn heartbeats_are_rare_until_there_is_work() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn heartbeats_stay_rare_while_only_others_have_work() {
+    let grid = Grid::start().await;
+    let mut busy = grid.join(grid.follower(), fresh_key(), Some(grid.invite(None).await)).await;
+    grid.submit(1).await;
+    let Some(ToRunner::Assign { capability, .. }) = busy.hear().await else { panic!("no assignment") };
+    // It lacks the job's program, so it is not even given a rival of that task.
+    let join = Join { build: Build::current([]), invitation: Some(grid.invite(None).await) };
+    let mut idle = grid.dial(grid.follower(), fresh_key(), join).await;
+    idle.say(ToCoordinator::Inventory(idle.inventory()));
+    idle.await_heartbeat(|interval| interval == HEARTBEAT_MAX).await;
+
+    // Work that a worker brings from another coordinator counts as well.
+    let mut moved = grid.join(grid.leader(), busy.key.clone(), None).await;
+    moved.say(ToCoordinator::Inventory(Inventory { running: vec![*capability], ..moved.inventory() }));
+    for _ in 0..4 {
+        moved.await_heartbeat(|interval| interval == heartbeat_for(1)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn only_a_coordinators_key_opens_the_routes_for_coordinators_whatever_headers_say() {
     let grid = Grid::start().await;
     let worker = grid.join(0, fresh_key(), Some(grid.invite(None).await)).await;

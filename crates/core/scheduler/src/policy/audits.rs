@@ -7,13 +7,17 @@
 use assay_commitment::NodeId;
 use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::{AccountId, AuditPolicy, Job, Ledger, Silence};
+use assay_liveness::LEASE;
 use assay_protocol::AttemptKind;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
 use super::{estimate, needs, reach};
 use crate::{
     ProposalId,
-    params::{AUDIT_RATE, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS, OUTSIZED_BYTES_MIN, OUTSIZED_SHARES},
+    params::{
+        AUDIT_RATE, MISSING_FROM_DRAW_ONE_IN, NEWCOMER_AUDIT_RATE, OUTSIZED_AUDITORS, OUTSIZED_BYTES_MIN,
+        OUTSIZED_SHARES,
+    },
     state::{RunnerRank, RunnerState, SlotPool, State},
 };
 
@@ -35,8 +39,14 @@ pub(crate) enum AuditStep {
 /// Whether a draw must wait until workers have had time to reconnect to a new leader. Honest workers come back
 /// gradually, but attackers can do so at once. An early draw would pick mostly attackers, and a full audit is a proof
 /// only if its draw is fair.
+///
+/// An idle worker has few heartbeats, and takes up to a lease to leave a coordinator that has frozen. So if a coordinator is
+/// missing, and so are many accounts, the wait is that long.
 pub(crate) fn is_too_early_to_draw(state: &State, job: &Job, id: TaskId) -> bool {
-    is_proof(job, id) && state.is_expecting_runners()
+    let expected = state.takeover.accounts_expected;
+    let missing = expected.saturating_sub(state.fleet.eligible_accounts().len() as u64);
+    let are_many_missing = state.now < LEASE && missing * MISSING_FROM_DRAW_ONE_IN > expected;
+    is_proof(job, id) && (state.is_expecting_runners() || are_many_missing)
 }
 
 /// The producer's account, if this is its first commitment to be sampled and it has no proven work.

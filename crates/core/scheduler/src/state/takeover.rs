@@ -13,6 +13,8 @@ use crate::params::{LISTENING_LULL, LISTENING_MAX, LISTENING_MIN};
 /// What a new leader must remember while it takes over its predecessor's jobs.
 pub(crate) struct Takeover {
     pub has_inherited_jobs: bool,
+    /// How many accounts an earlier leader had, or zero once every coordinator has been heard from.
+    pub accounts_expected: u64,
     listen_until: Duration,
     /// Attempts before this one are earlier leaders', and these are those of them that runners have brought.
     first_attempt: AttemptId,
@@ -25,7 +27,14 @@ impl Takeover {
     pub fn new(ledger: &Ledger, first_attempt: AttemptId) -> Self {
         let has_inherited_jobs = ledger.running_jobs().next().is_some();
         let listen_until = if has_inherited_jobs { LISTENING_MIN } else { Duration::ZERO };
-        Self { has_inherited_jobs, listen_until, first_attempt, adopted: BTreeSet::new(), assignments: 0 }
+        Self {
+            has_inherited_jobs,
+            accounts_expected: 0,
+            listen_until,
+            first_attempt,
+            adopted: BTreeSet::new(),
+            assignments: 0,
+        }
     }
 
     /// Whether the leader is still collecting inventories, and so must not act yet.

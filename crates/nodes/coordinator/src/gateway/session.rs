@@ -7,11 +7,13 @@
 //! when the lease ends or the connection closes. It takes `Away` as a suspicion, and then counts the lease itself.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, Mutex, OnceLock},
     time::Duration,
 };
 
 use assay_commitment::NodeId;
+use assay_dataflow::JobId;
 use assay_https::{
     Error, PeerWatch, Stream, decode, encode_frame, read_content, read_frame_bytes, read_length, write_frame,
 };
@@ -60,6 +62,8 @@ pub(super) struct Session {
     pub connected_at: u64,
     /// What the runner last said that it has. It is unknown before its inventory.
     cores: Mutex<Option<u32>>,
+    /// The jobs that it has had work of. Those that have ended are dropped when another is added.
+    jobs: Mutex<BTreeSet<JobId>>,
     outbox: mpsc::Sender<Outgoing>,
     /// The link that carried its latest inventory.
     uplink: Mutex<Option<mpsc::Sender<Up>>>,
@@ -178,6 +182,7 @@ impl Session {
             terms,
             connected_at: unix_time(),
             cores: Mutex::default(),
+            jobs: Mutex::default(),
             outbox,
             uplink: Mutex::default(),
             peer: PeerWatch::new(gateway.heartbeat()),
@@ -271,6 +276,9 @@ impl Session {
                 ToCoordinator::Inventory(mut inventory) => {
                     validate_inventory(roster, self.runner, &mut inventory).await?;
                     self.set_cores(inventory.cores);
+                    let running = inventory.running.iter().map(|capability| capability.body.job);
+                    let jobs = running.chain(inventory.holding.iter().map(|holding| holding.job));
+                    *self.jobs.lock().unwrap() = jobs.filter(|&job| is_running(gateway, job)).collect();
                     self.uplink.lock().unwrap().clone_from(&gateway.uplink.borrow());
                     self.tell_leader(Up::Inventory(id, Box::new(inventory), self.terms.build.clone())).await;
                 }
@@ -317,7 +325,7 @@ impl Session {
         loop {
             let mut batch = Vec::new();
             let _ = timeout(self.peer.heartbeat(), outbox.recv_many(&mut batch, BATCH_MESSAGES_MAX)).await;
-            let is_idle = batch.is_empty() && self.can_get_no_work(gateway);
+            let is_idle = batch.is_empty() && self.is_idle(gateway);
             let heartbeat = if is_idle { HEARTBEAT_MAX } else { gateway.heartbeat() };
             let mut frames = Vec::new();
             if self.peer.set_heartbeat(heartbeat) || batch.is_empty() {
@@ -332,10 +340,18 @@ impl Session {
         }
     }
 
-    /// Whether nothing would be gained by noticing quickly that this worker, or its coordinator, has died.
-    fn can_get_no_work(&self, gateway: &Gateway) -> bool {
-        let has_jobs = || gateway.shared.replica.peek(|ledger| ledger.running_jobs().next().is_some());
-        !self.is_notary && (self.cores() == Some(0) || !has_jobs())
+    /// Whether no job waits for this worker, so that little is gained by noticing quickly that it, or its coordinator, has died.
+    fn is_idle(&self, gateway: &Gateway) -> bool {
+        let has_work = || self.jobs.lock().unwrap().iter().any(|&job| is_running(gateway, job));
+        !self.is_notary && (self.cores() == Some(0) || !has_work())
+    }
+
+    fn note_work_of(&self, gateway: &Gateway, job: JobId) {
+        let mut jobs = self.jobs.lock().unwrap();
+        if jobs.insert(job) {
+            // Our copy of the ledger may not have the new one yet.
+            jobs.retain(|&other| other == job || is_running(gateway, other));
+        }
     }
 
     fn encode(&self, gateway: &Gateway, message: Outgoing) -> Bytes {
@@ -349,10 +365,15 @@ impl Session {
             }
             Outgoing::Assign(assignment) => {
                 gateway.shared.metrics.assignments.inc();
+                self.note_work_of(gateway, assignment.job);
                 self.rate_limiter.lock().unwrap().reward_assignment();
                 let capability = sign(assignment.capability(self.runner, unix_time()));
                 encode_frame(&ToRunner::Assign { assignment, capability })
             }
         }
     }
+}
+
+fn is_running(gateway: &Gateway, job: JobId) -> bool {
+    gateway.shared.replica.peek(|ledger| ledger.running_job(job).is_some())
 }

@@ -103,7 +103,7 @@ fn deliver(gateway: &Gateway, message: Down) {
                 .for_each(|session| session.send(Outgoing::Frame(frame.clone())));
         }
         Down::Evict(id) => session(id).into_iter().for_each(|session| session.end(CloseReason::Displaced)),
-        Down::View(view) => drop(gateway.shared.view.send_replace(view)),
+        Down::View(view) => gateway.shared.set_view(view),
     }
 }
 

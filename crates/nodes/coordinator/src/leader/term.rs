@@ -4,7 +4,7 @@
 //! waits for a gateway or for the log.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -41,7 +41,8 @@ pub(super) async fn run(shared: Arc<Shared>, term: u64, new_links: mpsc::Receive
     let _stop_when_dropped = stop.clone().drop_guard();
     let thread = tokio::task::spawn_blocking(move || {
         let start = TermStart { term, seed: rand::random(), unix_time: unix_time() };
-        let (scheduler, routes) = (Scheduler::new(start, &ledger), Routes::default());
+        let (mut scheduler, routes) = (Scheduler::new(start, &ledger), Routes::default());
+        scheduler.expect_accounts(ours.accounts_last_seen.load(Relaxed));
         #[cfg(feature = "lab")]
         let scheduler = ours.config.lab.configure(scheduler);
         let term = Term { began: Instant::now(), shared: ours, scheduler, ledger, feed, routes, proposals };
@@ -184,6 +185,9 @@ impl Term {
                 .map(|(at, _)| at)
                 .collect(),
         };
+        if self.shared.has_every_gateway(&view) {
+            self.scheduler.expect_accounts(0);
+        }
         self.routes.publish(&Arc::new(view));
     }
 }

@@ -66,6 +66,17 @@ fn only_the_draw_for_a_proof_waits_for_workers_to_find_a_new_leader() {
     }
 }
 
+#[test]
+fn the_draw_for_a_proof_waits_a_lease_for_idle_workers_that_may_be_at_a_frozen_coordinator() {
+    let mut fixture = Fixture::fully_audited(1);
+    let mut waits = |accounts_expected, now| {
+        (fixture.state.takeover.accounts_expected, fixture.state.now) = (accounts_expected, now);
+        audits::is_too_early_to_draw(&fixture.state, &fixture.job, MAPPER)
+    };
+    assert!(waits(12, seconds(29)));
+    assert!(!waits(12, seconds(30)) && !waits(8, seconds(5)));
+}
+
 /// The mean number of sampled auditors, times 100.
 fn audit_percent(fixture: &Fixture, task: TaskId, is_newcomer: bool) -> usize {
     let rng = &mut StdRng::seed_from_u64(1);
