@@ -53,13 +53,32 @@ fn a_coordinator_that_is_full_says_so_and_takes_a_waiting_worker_when_one_leaves
 #[cfg(target_os = "linux")]
 #[test]
 fn liars_churn_and_a_failover_do_not_spread_a_swarms_shuffle_over_the_fleet() {
-    let bench = "lab bench swarm --json --share-cores --legs calm,rough --workers 1000 --mappers 700 --reducers 700 \
-                 --graph-tasks 700";
-    // A desktop's soft limit of 1,024 open files is too few.
-    let script = format!("ulimit -Sn $(ulimit -Hn); exec {:?} {bench}", assay().path());
-    let figures: serde_json::Value = std::process::Command::new("sh").args(["-c", &script]).json().unwrap();
+    let figures = swarm("--legs calm,rough --workers 1000 --mappers 700 --reducers 700 --graph-tasks 700");
     let dials = |leg| figures["legs"][leg]["dials"]["between_workers"].as_u64().unwrap();
     assert!(figures["correct"] == true && 2 * dials("rough") <= 5 * dials("calm"), "{figures}");
+}
+
+/// Each of a stage's tiny tasks once cost two dials between workers and one to a notary. At full size that stalled the seals.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_swarms_tiny_tasks_share_their_connections() {
+    const TASKS: u64 = 8000;
+    let figures =
+        swarm(&format!("--legs calm --workers 1000 --mappers 20 --reducers 20 --graph-tasks {TASKS}"));
+    let dials = |kind| figures["legs"]["calm"]["dials"][kind].as_u64().unwrap();
+    assert!(figures["correct"] == true, "{figures}");
+    assert!(
+        dials("between_workers") < TASKS / 2 && (1..TASKS / 2).contains(&dials("with_notaries")),
+        "{figures}"
+    );
+}
+
+#[cfg(target_os = "linux")]
+fn swarm(options: &str) -> serde_json::Value {
+    // A desktop's soft limit of 1,024 open files is too few.
+    let bench = format!("lab bench swarm --json --share-cores {options}");
+    let script = format!("ulimit -Sn $(ulimit -Hn); exec {:?} {bench}", assay().path());
+    std::process::Command::new("sh").args(["-c", &script]).json().unwrap()
 }
 
 /// A session under a new key, which sends only heartbeats. It is `None` if the coordinator says "later".
