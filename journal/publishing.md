@@ -3,7 +3,7 @@
 - **Problem.** The public page never showed a result, so there was nothing to cite, and volunteers never saw what they had made. Credit counted tasks: in an independent
   trial a k-mer job gave about 90, and a user's pipeline gave 13 for several times the computing.
 - **Decision.** The ledger records that a job is published. Coordinators pass its files from the notaries to strangers, under one rate limit. Credit is in points that follow from the job's plan.
-- **Status.** Current. The code is [`coordinator/published`](../crates/nodes/coordinator/src/published.rs), [`ledger/publication`](../crates/core/ledger/src/publication.rs) and
+- **Status.** Current. The code is [`coordinator/http/published`](../crates/nodes/coordinator/src/http/published.rs), [`ledger/publication`](../crates/core/ledger/src/publication.rs) and
   [`ledger/credit`](../crates/core/ledger/src/credit.rs). The options below were reasoned about, and not measured. No full-size result has been published.
 
 ## How the bytes reach a stranger

@@ -13,6 +13,7 @@ mod intake;
 mod jobs;
 mod public;
 mod publication;
+mod published;
 mod rate_limit;
 mod report;
 mod sources;
@@ -44,11 +45,11 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-pub(crate) use self::{dashboard::History, jobs::signed_receipt};
+pub(crate) use self::dashboard::History;
+use self::published::PublishedResults;
 use crate::{
     gateway::Gateway,
     public_cache::PublicCache,
-    published::PublishedResults,
     scrape,
     shared::{Shared, unix_time},
 };
@@ -234,7 +235,7 @@ fn invalid(why: impl ToString) -> Problem {
     Cause::Invalid.because(why)
 }
 
-pub(crate) fn admission(shared: &Shared, job: JobId, access: Access, submitter: String) -> Admission {
+fn admission(shared: &Shared, job: JobId, access: Access, submitter: String) -> Admission {
     let capability = shared.config.grid_key.sign(ClientCapability {
         job,
         access,

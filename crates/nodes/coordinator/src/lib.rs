@@ -28,7 +28,6 @@ mod metrics;
 mod notary_alerts;
 mod ports;
 mod public_cache;
-mod published;
 mod scrape;
 mod shared;
 #[cfg(test)]

@@ -24,10 +24,10 @@ use super::{
     invalid,
     jobs::find,
     propose,
+    published::{PublishedResults, Wanted, not_published},
 };
 use crate::{
     config::WebsiteConfig,
-    published::{PublishedResults, Wanted, not_published},
     shared::{Shared, unix_time},
 };
 

@@ -33,7 +33,8 @@ use tokio::{
 };
 
 use self::slots::{Slot, Slots};
-use crate::{http, shared::Shared};
+use super::{admission, jobs::signed_receipt};
+use crate::shared::Shared;
 
 /// For all strangers at one coordinator together: 50 Mbit/s. Five coordinators take 2.5% of a 10 Gbit/s link.
 const BYTES_PER_SECOND: u64 = 6_250_000;
@@ -103,8 +104,7 @@ impl PublishedResults {
         let opening = spawn_blocking(move || {
             let listing = Listing::decode(&bytes).filter(|_| PieceRef::of(&bytes) == name);
             let listing = listing.ok_or_else(|| unreadable("the listing does not match its hash"))?;
-            let mut signed =
-                http::signed_receipt(&shared, &ledger, ledger.job(id).ok_or_else(not_published)?)?;
+            let mut signed = signed_receipt(&shared, &ledger, ledger.job(id).ok_or_else(not_published)?)?;
             signed.files = listing.files().to_vec();
             let result = OpenResult {
                 contents: ResultContents::of(&signed),
@@ -154,7 +154,7 @@ impl PublishedResults {
 
     /// Asks the notaries in a random order, those that have a session first.
     async fn read(&self, job: JobId, piece: PieceRef) -> Result<Body, Problem> {
-        let capability = http::admission(&self.shared, job, Access::Download, String::new()).capability;
+        let capability = admission(&self.shared, job, Access::Download, String::new()).capability;
         let mut notaries: Vec<_> = self.shared.config.roster.notaries.iter().enumerate().collect();
         notaries.shuffle(&mut rand::rng());
         let view = self.shared.view();
