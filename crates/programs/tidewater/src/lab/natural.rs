@@ -9,12 +9,17 @@
 //! A genome is a function of position, computed 32 bases at a time with integers only. So nothing is stored, any
 //! read can be made without the others, and the bytes are the same on every machine.
 
+use std::hint::{black_box, select_unpredictable as select};
+
 use super::reads::{READ_BASES, Random, SyntheticRead};
+use crate::{cpu, kmer::dna::reverse_complement};
 
 const MEAN_COVERAGE: u64 = 50;
 const SPECIES_MAX: u64 = 256;
 const SPECIES_BASES_MIN: u64 = 2_000;
 const WORD_BASES: usize = 32;
+/// The most words that a read touches.
+const WORDS: usize = READ_BASES.div_ceil(WORD_BASES) + 1;
 /// A region is 512 bases of one kind: unique, a member of a repeat family, or a tandem repeat.
 const REGION_WORDS: u64 = 16;
 const REGIONS_PER_FAMILY: u64 = 256;
@@ -58,6 +63,14 @@ impl Community {
     }
 
     pub fn read(&self, index: u64) -> SyntheticRead {
+        cpu::fastest(
+            #[inline(always)]
+            || self.make_read(index),
+        )
+    }
+
+    #[inline(always)]
+    fn make_read(&self, index: u64) -> SyntheticRead {
         let mut random = Random(Random::at(self.read_seed, index));
         let species = random.weighted(&self.abundance);
         let start = species * self.species_bases + random.below(self.species_bases - READ_BASES as u64 + 1);
@@ -65,14 +78,9 @@ impl Community {
             SyntheticRead { bases: self.stretch(start, random.below(2) == 1), quality: [GOOD_QUALITY; _] };
 
         let draw = random.below(1_024);
-        for _ in READS_WITH_ERRORS_UP_TO.iter().filter(|&&reads| reads <= draw) {
+        for _ in 0..READS_WITH_ERRORS_UP_TO.iter().filter(|&&reads| reads <= draw).count() {
             let at = random.below(READ_BASES as u64).max(random.below(READ_BASES as u64)) as usize;
-            let others = match read.bases[at] {
-                b'A' => b"CGT",
-                b'C' => b"AGT",
-                b'G' => b"ACT",
-                _ => b"ACG",
-            };
+            let others = [b"CGT", b"AGT", b"ACG", b"ACT"][usize::from(read.bases[at] >> 1 & 3)];
             (read.bases[at], read.quality[at]) = (others[random.below(3) as usize], POOR_QUALITY);
         }
         if random.below(READS_PER_POLY_G_TAIL) == 0 {
@@ -86,23 +94,34 @@ impl Community {
     }
 
     /// A read's worth of the genome from `start` on, or its reverse complement.
+    #[inline(always)]
     fn stretch(&self, start: u64, is_reversed: bool) -> [u8; READ_BASES] {
-        const WORDS: usize = READ_BASES.div_ceil(WORD_BASES) + 1;
         let (first, offset) = (start / WORD_BASES as u64, start as usize % WORD_BASES);
-        let mut words: [u64; WORDS] = std::array::from_fn(|at| self.word(first + at as u64));
-        let mut skipped = offset;
-        if is_reversed {
-            words.reverse();
-            words = words.map(reverse_complement);
-            skipped = WORDS * WORD_BASES - READ_BASES - offset;
+        let (forward, mut packed) = (self.words(first), [[0; 8]; WORDS]);
+        for (at, bytes) in packed.iter_mut().enumerate() {
+            *bytes = select(is_reversed, reverse_complement(forward[WORDS - 1 - at], 32), forward[at])
+                .to_le_bytes();
         }
-        let mut letters = [[0; 4]; WORDS * WORD_BASES / 4];
-        let bytes = words.map(u64::to_le_bytes);
-        letters
-            .iter_mut()
-            .zip(bytes.as_flattened())
-            .for_each(|(four, &byte)| *four = LETTERS[usize::from(byte)]);
+        let mut letters = [[0; 8]; WORDS * WORD_BASES / 8];
+        for (letters, &bases) in letters.iter_mut().zip(black_box(&packed).as_flattened().as_chunks().0) {
+            *letters = letters_of(u16::from_le_bytes(bases));
+        }
+        let skipped = select(is_reversed, WORDS * WORD_BASES - READ_BASES - offset, offset);
         *letters.as_flattened()[skipped..].first_chunk().expect("there is one word to spare")
+    }
+
+    /// Eight words, of which a read needs six. Most lie in unique regions, and are made by vector code.
+    #[inline(always)]
+    fn words(&self, first: u64) -> [u64; 8] {
+        let mut words = [0; 8];
+        for (at, word) in words.iter_mut().enumerate() {
+            *word = at_rich(self.genome_seed, first + at as u64);
+        }
+        let is_unique = |index: u64| Random::at(self.region_seed, index / REGION_WORDS) % 32 > 4;
+        if !(is_unique(first) & is_unique(first + WORDS as u64 - 1)) {
+            (first..).zip(&mut words[..WORDS]).for_each(|(index, word)| *word = self.word(index));
+        }
+        words
     }
 
     /// The 32 bases from position `32 * index` on, the first in the lowest bits.
@@ -135,26 +154,24 @@ fn tandem_word(mut region: Random, place: u64) -> u64 {
 }
 
 /// 32 random bases, three eighths of them `C` or `G`. Those are the two whose bits differ.
+#[inline(always)]
 fn at_rich(seed: u64, index: u64) -> u64 {
     let (first, second) = (Random::at(seed, 2 * index), Random::at(seed, 2 * index + 1));
     let (high, is_strong) = (first >> 1 & LOW_BITS, first & (second | second >> 1) & LOW_BITS);
     high << 1 | (high ^ is_strong)
 }
 
-fn reverse_complement(word: u64) -> u64 {
-    let reversed = word.reverse_bits();
-    !((reversed & LOW_BITS) << 1 | reversed >> 1 & LOW_BITS)
+/// Eight bases as letters, by arithmetic that becomes vector code.
+#[inline(always)]
+fn letters_of(bases: u16) -> [u8; 8] {
+    const ONES: u64 = u64::from_le_bytes([1; 8]);
+    let fours = (u64::from(bases) | u64::from(bases) << 24) & 0x0000_00ff_0000_00ff;
+    let pairs = (fours | fours << 12) & 0x000f_000f_000f_000f;
+    let singles = pairs | pairs << 6;
+    let (low, high) = (singles & ONES, singles >> 1 & ONES);
+    // `C` is 2 past `A`, `G` is 6 past it, and `T` 19.
+    (u64::from(b'A') * ONES + 2 * low + 6 * high + 11 * (low & high)).to_le_bytes()
 }
-
-/// The four bases that each byte of a word stands for.
-const LETTERS: [[u8; 4]; 256] = {
-    let (mut letters, mut at) = ([[0; 4]; 256], 0);
-    while at < 4 * 256 {
-        letters[at / 4][at % 4] = b"ACGT"[(at / 4) >> (at % 4 * 2) & 3];
-        at += 1;
-    }
-    letters
-};
 
 #[cfg(test)]
 mod tests {

@@ -78,9 +78,13 @@ impl SyntheticReads {
     /// One batch as it goes into the file and, for gzip, the checksum of its text.
     fn encode(&self, batch: Range<u64>, encoding: Encoding) -> (Vec<u8>, Crc) {
         let mut text = Vec::with_capacity(BATCH_READS as usize * (2 * READ_BASES + 24));
+        let mut number = batch.start.to_string().into_bytes();
         for index in batch {
             let read = self.get(index);
-            writeln!(text, "{}r{index}", if encoding.fasta { '>' } else { '@' }).expect("a vector has room");
+            text.extend_from_slice(if encoding.fasta { b">r" } else { b"@r" });
+            text.extend_from_slice(&number);
+            text.push(b'\n');
+            count_on(&mut number);
             text.extend_from_slice(&read.bases);
             if !encoding.fasta {
                 text.extend_from_slice(b"\n+\n");
@@ -99,6 +103,18 @@ impl SyntheticReads {
         assert_eq!(deflater.total_in(), text.len() as u64, "reads shrink when deflated");
         (deflated, crc)
     }
+}
+
+/// Adds one to a decimal number. Formatting each read's afresh took an eighth of the time.
+fn count_on(digits: &mut Vec<u8>) {
+    for digit in digits.iter_mut().rev() {
+        if *digit < b'9' {
+            *digit += 1;
+            return;
+        }
+        *digit = b'0';
+    }
+    digits.insert(0, b'1');
 }
 
 #[cfg(test)]
