@@ -110,6 +110,8 @@ impl<R: Records> Parser<'_, R> {
     fn fasta(&mut self) -> Result<u64, CutError> {
         let mut records = 0;
         while self.peek()?.is_some() {
+            // This always leaves a record: the last, or one that is unusual.
+            records += self.ordinary_fasta_records()?;
             self.read_line(Some(Line::Header))?;
             while self.peek()?.is_some_and(|first| first != b'>') {
                 self.read_line(Some(Line::Sequence))?;
@@ -118,6 +120,23 @@ impl<R: Records> Parser<'_, R> {
             records += 1;
         }
         Ok(records)
+    }
+
+    /// The fast path: takes records for as long as they have two lines, and the next begins in the buffer.
+    fn ordinary_fasta_records(&mut self) -> Result<u64, CutError> {
+        let buffer = self.contents.text.fill_buf().expect("peeking filled the buffer");
+        let (mut rest, mut lines, mut outcome) = (buffer, 0, Ok(()));
+        while outcome.is_ok()
+            && let Some([header, bases]) = split_off_fasta_record(&mut rest)
+        {
+            outcome = (self.records.text(Line::Header, header).map(|()| lines += 1))
+                .and_then(|()| self.records.text(Line::Sequence, bases).map(|()| lines += 1))
+                .and_then(|()| self.records.end_record());
+        }
+        let used = buffer.len() - rest.len();
+        self.contents.text.consume(used);
+        self.line += lines;
+        outcome.map(|()| lines / 2).map_err(|stop| self.stopped(stop))
     }
 
     fn fastq(&mut self) -> Result<u64, CutError> {
@@ -247,14 +266,26 @@ impl<R: Records> Parser<'_, R> {
 #[inline(always)]
 fn split_off_fastq_record<'a>(text: &mut &'a [u8]) -> Option<[&'a [u8]; 4]> {
     let mut rest = *text;
-    let mut line = || {
-        let end = if rest.starts_with(b"+\n") { 1 } else { memchr(b'\n', rest)? };
-        let line = &rest[..end];
-        rest = &rest[end + 1..];
-        Some(line).filter(|line| !line.ends_with(b"\r"))
-    };
-    let lines @ [header, bases, separator, qualities] = [line()?, line()?, line()?, line()?];
+    let (header, bases) = (split_off_line(&mut rest)?, split_off_line(&mut rest)?);
+    let lines @ [.., separator, qualities] =
+        [header, bases, split_off_line(&mut rest)?, split_off_line(&mut rest)?];
     let is_ordinary =
         header.starts_with(b"@") && separator.starts_with(b"+") && bases.len() == qualities.len();
     is_ordinary.then(|| *text = rest).map(|()| lines)
+}
+
+/// The two lines of the record that `text` begins with, if they end in LF alone, and another record follows.
+#[inline(always)]
+fn split_off_fasta_record<'a>(text: &mut &'a [u8]) -> Option<[&'a [u8]; 2]> {
+    let mut rest = *text;
+    let lines @ [_, bases] = [split_off_line(&mut rest)?, split_off_line(&mut rest)?];
+    (!bases.starts_with(b">") && rest.starts_with(b">")).then(|| *text = rest).map(|()| lines)
+}
+
+#[inline(always)]
+fn split_off_line<'a>(text: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let end = if text.starts_with(b"+\n") { 1 } else { memchr(b'\n', text)? };
+    let line = &text[..end];
+    *text = &text[end + 1..];
+    Some(line).filter(|line| !line.ends_with(b"\r"))
 }

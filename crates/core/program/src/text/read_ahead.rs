@@ -47,7 +47,8 @@ fn pump(
         let mut buffer = empties.try_recv().unwrap_or_default();
         buffer.resize(BUFFER_BYTES, 0);
         let (mut length, mut outcome) = (0, Ok(true));
-        while length < BUFFER_BYTES && matches!(outcome, Ok(true)) {
+        // A read into less than a whole buffer goes through another one, so a pipe's short read is not made up for.
+        while length < BUFFER_BYTES / 4 && matches!(outcome, Ok(true)) {
             outcome = match text.read(&mut buffer[length..]) {
                 Err(cause) if cause.kind() == ErrorKind::Interrupted => Ok(true),
                 read => read.inspect(|bytes| length += bytes).map(|bytes| bytes > 0),

@@ -134,6 +134,30 @@ fn a_refused_input_leaves_nothing_behind() {
 }
 
 proptest::proptest! {
+    /// The parser's fast paths take only records that are whole in its buffer.
+    #[test]
+    fn text_is_read_in_the_same_way_whole_and_a_byte_at_a_time(
+        edits in proptest::collection::vec((0..300usize, 0..40usize, "[>@+AN\r\n]{0,3}"), 0..4),
+        is_fasta: bool,
+    ) {
+        let mut text = if is_fasta { format!(">{READ}\n{READ}\n") } else { fastq() }.repeat(5).into_bytes();
+        for (at, length, other) in edits {
+            let at = at.min(text.len());
+            text.splice(at..text.len().min(at + length), other.bytes());
+        }
+        // The start of a file is always gathered, to tell its format.
+        let text = [vec![b'\n'; 300], text].concat();
+        let (bytes, copy) = (text.len() as u64, text.clone());
+        let slow = InputFile::seekable("reads", bytes, move |_| Ok(Box::new(Trickle(Cursor::new(copy.clone())))));
+        let [whole, slow] = [file(&text), slow].map(|file| {
+            let parts = std::sync::Mutex::new(Vec::new());
+            let emit = |_, part: Vec<u8>| parts.lock().unwrap().write_all(&part);
+            let summaries = job::cut(Params::default(), &[file], &CutOptions::new(1000), &emit);
+            (summaries.map_err(|error| error.to_string()), parts.into_inner().unwrap())
+        });
+        assert_eq!(whole, slow);
+    }
+
     #[test]
     fn mangled_text_is_cut_or_refused(
         edits in proptest::collection::vec((0..200usize, 0..40usize, "[>@+ACGTNacgt\r\n \u{0}\u{e9}]{0,3}"), 0..5),
