@@ -47,16 +47,19 @@ pub struct BlockReader<R> {
     upcoming: Option<u32>,
     /// What `block` was decoded from.
     payload: Vec<u8>,
-    decoder: BlockDecoder,
-}
-
-/// Turns a frame's payload into a block.
-struct BlockDecoder {
     geometry: Geometry,
     counts: CountCode,
     /// For whole buckets, and for cut ones.
     shapes: [ShapeCode; 2],
     block: DecodedBlock,
+}
+
+/// Turns a frame's payload into a block.
+struct BlockDecoder<'a> {
+    geometry: Geometry,
+    counts: &'a CountCode,
+    shapes: &'a [ShapeCode; 2],
+    block: &'a mut DecodedBlock,
 }
 
 impl<R: BufRead> BlockReader<R> {
@@ -67,12 +70,10 @@ impl<R: BufRead> BlockReader<R> {
             upcoming: frames.advance()?,
             frames,
             payload: Vec::new(),
-            decoder: BlockDecoder {
-                geometry,
-                counts,
-                shapes: [ShapeCode::whole(), ShapeCode::cut(geometry)],
-                block: DecodedBlock::default(),
-            },
+            geometry,
+            counts,
+            shapes: [ShapeCode::whole(), ShapeCode::cut(geometry)],
+            block: DecodedBlock::default(),
         })
     }
 
@@ -85,9 +86,11 @@ impl<R: BufRead> BlockReader<R> {
     pub fn next(&mut self, solid: &[SuperKmer]) -> Result<Option<&DecodedBlock>, Fault> {
         let Some(bucket) = self.upcoming else { return Ok(None) };
         self.frames.swap_payload(&mut self.payload);
-        cpu::fastest(
+        let Self { counts, shapes, payload, block, .. } = self;
+        cpu::fastest_for(
+            self.geometry,
             #[inline(always)]
-            || self.decoder.decode(bucket, &self.payload, solid),
+            |geometry| BlockDecoder { geometry, counts, shapes, block }.decode(bucket, payload, solid),
         )?;
         self.upcoming = self.frames.advance()?;
         Ok(Some(self.last()))
@@ -95,7 +98,7 @@ impl<R: BufRead> BlockReader<R> {
 
     /// The block that `next` last returned, or an empty one.
     pub fn last(&self) -> &DecodedBlock {
-        &self.decoder.block
+        &self.block
     }
 
     pub fn last_payload(&self) -> &[u8] {
@@ -113,7 +116,7 @@ impl<R: BufRead> BlockReader<R> {
     }
 }
 
-impl BlockDecoder {
+impl BlockDecoder<'_> {
     #[inline(always)]
     fn decode(&mut self, bucket: u32, payload: &[u8], solid: &[SuperKmer]) -> Result<(), Fault> {
         self.block.bucket = bucket;
@@ -130,6 +133,9 @@ impl BlockDecoder {
         require(originals + variants > 0, "a block is empty")?;
         self.get_originals(&mut bits, originals as usize)?;
         self.get_variants(&mut bits, variants as usize, solid)?;
+        if let Some(count) = self.counts.only() {
+            self.block.paths.counts.resize(self.block.kmers.len(), count);
+        }
         require(bits.is_at_padding(), "a block does not end with its last path")
     }
 
@@ -182,12 +188,14 @@ impl BlockDecoder {
 
     #[inline(always)]
     fn finish_path(&mut self, bits: &mut BitReader, path: SuperKmer, model: u32) -> Result<(), Fault> {
-        let DecodedBlock { paths, kmers, models, .. } = &mut self.block;
+        let DecodedBlock { paths, kmers, models, .. } = &mut *self.block;
         paths.paths.push(path);
         models.push(model);
         append(kmers, path.spread(self.geometry), path.len());
-        self.counts.get(bits, path.len(), &mut paths.counts)?;
+        if self.counts.only().is_none() {
+            self.counts.get(bits, path.len(), &mut paths.counts)?;
+        }
         require(!bits.has_overrun(), "a block ends too soon")?;
-        require(paths.counts.len() <= SLICE_KMERS, "a block is too large")
+        require(kmers.len() <= SLICE_KMERS, "a block is too large")
     }
 }
