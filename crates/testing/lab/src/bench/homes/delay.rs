@@ -2,7 +2,8 @@
 //! some kernels lack.
 //!
 //! The kernel forwards a packet in the thread that writes it, so the device has several queues, each with a thread.
-//! A thread wakes once a millisecond, and not for each packet.
+//! A thread wakes once a millisecond, and not for each packet. It has real-time priority where the system allows that,
+//! since a network does not wait for the PCs on it.
 
 use std::{
     collections::VecDeque,
@@ -19,6 +20,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use nix::libc;
+use thread_priority::{RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy, thread_native_id};
 
 use super::namespace::Namespace;
 
@@ -79,6 +81,9 @@ struct HeldPacket {
 }
 
 fn hold_packets(mut queue: File, delay: Duration, shared: &Shared) {
+    let policy = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
+    let _late_packets_are_counted_anyway =
+        thread_priority::set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, policy);
     let (mut held, mut buffer) = (VecDeque::new(), [0; PACKET_BYTES_MAX]);
     let mut last_found_empty = Instant::now();
     while !shared.is_closed.load(Relaxed) {

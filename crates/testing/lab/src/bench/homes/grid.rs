@@ -266,6 +266,12 @@ impl Grid {
         sums
     }
 
+    /// The most memory that any one of the workers that still run has had.
+    pub fn worker_peak_rss_bytes(&self) -> Option<u64> {
+        let workers = self.nodes.iter().filter(|node| node.home.is_some() && !node.has_left);
+        workers.filter_map(|node| node.process.peak_rss_bytes()).max()
+    }
+
     /// The processes in this role that have not been killed.
     pub fn pids(&self, role: &str) -> Vec<u32> {
         let nodes = self.nodes.iter().filter(|node| node.role == role && !node.has_left);

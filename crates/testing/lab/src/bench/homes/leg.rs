@@ -61,9 +61,10 @@ struct Watched {
 impl Leg<'_> {
     pub fn run(mut self, grid: &mut Grid) -> Result<Value> {
         let (traffic_before, cpu_before) = (grid.internet.traffic()?, grid.cpu_seconds());
-        let _before_the_job = grid.owners.take();
-        let watched = self.watch(grid, Timeline::begin(traffic_before.clone()));
-        let (traffic, added_delay) = (grid.internet.traffic()?.since(&traffic_before), grid.owners.take());
+        let pings_before = grid.owners.count();
+        let watched = self.watch(grid, Timeline::begin(traffic_before.clone(), pings_before));
+        let (traffic, added_delay) =
+            (grid.internet.traffic()?.since(&traffic_before), grid.owners.since(pings_before));
         let mut cpu: BTreeMap<_, _> = grid
             .cpu_seconds()
             .into_iter()
@@ -129,6 +130,7 @@ impl Leg<'_> {
             "progress": status.progress,
             "trusted_share": self.dataset.reference_cpu.map(|reference| trusted_cpu / reference.as_secs_f64()),
             "cpu_seconds": cpu,
+            "worker_peak_rss_mb": grid.worker_peak_rss_bytes().map(|bytes| bytes as f64 / 1e6),
             "lies": Collusion::of(grid.dir()).lies()?.len(),
             "convicted": status.convicted.len(),
             "workers_replaced": self.churn.map_or(0, |churn| churn.replaced()),

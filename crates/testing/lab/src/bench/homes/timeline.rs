@@ -6,18 +6,19 @@ use anyhow::Result;
 use assay_api::JobStatus;
 use serde::Serialize;
 
-use super::{grid::Grid, internet::Traffic};
+use super::{grid::Grid, internet::Traffic, owners::AddedDelay};
 use crate::cluster::cores::Ticks;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// A printed row is the mean of so many seconds.
 const ROW_SECONDS: usize = 5;
 const HEADING: &str = "     s  uplinks = TCP + UDP to servers + peers  kpackets/s  operator MB/s  dials/s  cores  \
-                       regenerated  running/current/proven";
+                       p95 ms up/down  regenerated  running/current/proven";
 
 pub struct Timeline {
     began: Instant,
-    last: (Instant, Traffic, Ticks),
+    /// At the last sample. The number is that of the owners' pings.
+    last: (Instant, Traffic, Ticks, usize),
     seconds: Vec<Second>,
 }
 
@@ -38,16 +39,17 @@ pub struct Second {
     pub dials_per_s: f64,
     /// Of the cores that the lab may use, by any process.
     pub cores_used: f64,
+    added_delay_ms: AddedDelay,
     pub regenerated: u64,
     /// For each stage: attempts under way, outputs that are current, and outputs that are proven.
     stages: Vec<[u32; 3]>,
 }
 
 impl Timeline {
-    pub fn begin(traffic: Traffic) -> Self {
+    pub fn begin(traffic: Traffic, pings: usize) -> Self {
         eprintln!("{HEADING}");
         let began = Instant::now();
-        Self { began, last: (began, traffic, Ticks::now()), seconds: Vec::new() }
+        Self { began, last: (began, traffic, Ticks::now(), pings), seconds: Vec::new() }
     }
 
     /// Call it often.
@@ -57,7 +59,7 @@ impl Timeline {
         {
             return Ok(());
         }
-        let now = (Instant::now(), grid.internet.traffic()?, Ticks::now());
+        let now = (Instant::now(), grid.internet.traffic()?, Ticks::now(), grid.owners.count());
         let (interval, traffic) = ((now.0 - self.last.0).as_secs_f64(), now.1.since(&self.last.1));
         let uplinks = grid.uplinks();
         let share = |counter| traffic.get(counter).bytes as f64 / interval / uplinks;
@@ -74,6 +76,7 @@ impl Timeline {
             packets_per_s: packets_per_s("from_homes"),
             dials_per_s: packets_per_s("tcp_syn") + packets_per_s("quic_initial"),
             cores_used: now.2.busy_share_since(self.last.2),
+            added_delay_ms: grid.owners.since(self.last.3).unwrap_or_default(),
             regenerated: status.map_or(0, |status| status.progress.regenerated),
             stages: stages.map(|stage| [stage.running, stage.current, stage.proven]).collect(),
         });
@@ -110,7 +113,7 @@ fn row(seconds: &[Second]) -> String {
     let stages: String =
         last.stages.iter().map(|[a, b, c]| format!("{:>15}", format!("{a}/{b}/{c}"))).collect();
     format!(
-        "{:6.0}{:8.0}%{:5.0}%{:5.0}%{:18.0}%{:12.1}{:15.1}{:9.0}{:6.0}%{:13}{stages}",
+        "{:6.0}{:8.0}%{:5.0}%{:5.0}%{:18.0}%{:12.1}{:15.1}{:9.0}{:6.0}%{:11.0}/{:<4.0}{:13}{stages}",
         last.seconds,
         percent(|it| it.uplinks_used),
         percent(|it| it.tcp_to_servers),
@@ -120,6 +123,8 @@ fn row(seconds: &[Second]) -> String {
         mean(seconds, |it| it.operator_vs_uplinks * it.uplinks) / 1e6,
         mean(seconds, |it| it.dials_per_s),
         percent(|it| it.cores_used),
+        mean(seconds, |it| it.added_delay_ms.up_p95),
+        mean(seconds, |it| it.added_delay_ms.down_p95),
         last.regenerated,
     )
 }
