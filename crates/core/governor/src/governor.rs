@@ -14,6 +14,8 @@ pub const PROBE_PERIOD: Duration = Duration::from_millis(100);
 const FIRST_RATE: f64 = 125_000.0;
 /// 0.1 Mbit/s. A worker that sent nothing would look dead, and lose its work.
 const RATE_MIN: f64 = 12_500.0;
+/// A home's downlink is about five times its uplink, and a task that waits for its input leaves the uplink idle.
+const DOWNLINK_RATE_MIN: f64 = 5.0 * RATE_MIN;
 /// A longer wait than this is a queue. Less may be one burst of our own, or Wi-Fi.
 const QUEUE_MAX: Duration = Duration::from_millis(15);
 /// A cut aims to drain the queue in this time, which must be longer than it takes to see the effect.
@@ -54,6 +56,7 @@ pub struct Sample {
 #[derive(Debug)]
 pub struct Governor {
     rate: f64,
+    rate_min: f64,
     steps_since_cut: u32,
     /// The most that the line has carried with no queue.
     best: f64,
@@ -67,6 +70,7 @@ impl Default for Governor {
     fn default() -> Self {
         Self {
             rate: FIRST_RATE,
+            rate_min: RATE_MIN,
             steps_since_cut: STEPS_TO_FULL_GROWTH,
             best: 0.0,
             samples: Vec::new(),
@@ -76,6 +80,11 @@ impl Default for Governor {
 }
 
 impl Governor {
+    /// For what the worker receives. The default is for what it sends.
+    pub fn for_downlink() -> Self {
+        Self { rate_min: DOWNLINK_RATE_MIN, ..Self::default() }
+    }
+
     /// The rate to keep to, headers included. Without samples it stays as it is.
     pub fn bytes_per_second(&self) -> u64 {
         self.rate as u64
@@ -93,19 +102,26 @@ impl Governor {
         }
         self.medians.push_back(median);
 
+        let allowed = oldest.bytes_per_second.midpoint(sample.bytes_per_second) as f64;
+        let sent = rate_between(oldest, sample);
         if median.queue > QUEUE_MAX {
+            // A worker that is sending little has little to yield, so it can wait to see that this is no hiccup.
+            if sent.is_some_and(|sent| sent < allowed / CUT_FACTOR_MAX) && self.samples[0].queue <= QUEUE_MAX
+            {
+                return;
+            }
             let left_at = |sample: Sample| Sample { at: sample.at + sample.queue, ..sample };
             if let Some(delivered) = rate_between(left_at(self.medians[0]), left_at(median)) {
                 self.cut(median.queue, delivered);
             }
         } else {
-            let allowed = oldest.bytes_per_second.midpoint(sample.bytes_per_second) as f64;
-            let Some(sent) = rate_between(oldest, sample) else { return };
+            let Some(sent) = sent else { return };
             if self.samples.iter().all(|sample| sample.queue <= QUEUE_MAX) {
                 // More than was allowed are acknowledgements of a download, which are only estimated.
                 self.best = self.best.max(sent.min(allowed));
             }
-            if sent >= allowed * USED_MIN {
+            // A rate that was cut while there was little to send need not be used to come back.
+            if sent >= allowed * USED_MIN || self.rate < self.best * NEAR_BEST {
                 self.raise();
             }
         }
@@ -115,7 +131,7 @@ impl Governor {
         // A worker that has had little to send has not measured the line.
         let share = delivered.clamp(self.rate / CUT_FACTOR_MAX, self.rate * CUT_FACTOR_MAX);
         let left = 1.0 - queue.div_duration_f64(DRAIN_TIME);
-        (self.rate, self.steps_since_cut) = (RATE_MIN.max(share * left.max(0.5)), 0);
+        (self.rate, self.steps_since_cut) = (self.rate_min.max(share * left.max(0.5)), 0);
     }
 
     fn raise(&mut self) {

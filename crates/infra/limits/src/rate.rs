@@ -256,8 +256,15 @@ impl RateLimiter {
         let (Some(rate), Some(wire)) = (self.target_bytes_per_second(), &self.0.wire) else { return };
         let mut bucket = self.0.bucket.lock().await;
         let (idle_bytes, counted_bytes) = ((bucket.refill() * rate as f64) as u64, wire.read());
-        let paid_bytes = self.0.paid_bytes.load(Relaxed).saturating_add(idle_bytes);
-        self.0.paid_bytes.store(paid_bytes.min(counted_bytes), Relaxed);
+        // Some of what is paid for still waits for a connection's window, and would be charged again when it leaves.
+        let waiting_bytes = if self.under_ceiling() == Some(rate) {
+            0
+        } else {
+            (rate as f64 * LINE_DEFICIT_MAX.as_secs_f64()) as u64
+        };
+        let paid_bytes = self.0.paid_bytes.load(Relaxed);
+        let settled_bytes = paid_bytes.saturating_add(idle_bytes).min(counted_bytes);
+        self.0.paid_bytes.store(settled_bytes.max(paid_bytes.min(counted_bytes + waiting_bytes)), Relaxed);
         self.write_off_old_deficit(rate);
     }
 

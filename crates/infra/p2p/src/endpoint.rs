@@ -16,7 +16,7 @@ use tokio::{sync::watch, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Connection, Listener,
+    ClockReading, Connection, Listener,
     accept::HANDSHAKES_MAX,
     dial_pacer::{DialPacer, DialTurn},
     quic::{self, HANDSHAKE_TIMEOUT, STREAM_WINDOW_BYTES},
@@ -179,7 +179,7 @@ impl Endpoint {
     }
 
     /// Reads an introducer's clock, with one small datagram each way. Returns `None` if either is lost.
-    pub async fn read_clock(&self, introducer: SocketAddr) -> Option<Duration> {
+    pub async fn read_clock(&self, introducer: SocketAddr) -> Option<ClockReading> {
         survey::read_clock(&self.0.udp.as_ref()?.rendezvous, introducer).await
     }
 

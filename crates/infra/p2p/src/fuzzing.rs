@@ -20,7 +20,7 @@ static WORKERS: LazyLock<[SocketAddr; 2]> =
 
 fn answer(from: SocketAddr, datagram: &[u8]) -> Option<(SocketAddr, Signal)> {
     let now = SystemTime::UNIX_EPOCH + Duration::from_secs(1 << 31);
-    Desk::new(&SecretKey::from_bytes([1; 32])).answer(from, datagram, now)
+    Desk::new(&SecretKey::from_bytes([1; 32])).answer(from, datagram, now, Duration::ZERO)
 }
 
 /// Gives an introducer one datagram, and panics if its answer could hurt a stranger. Returns whether it is a signal.

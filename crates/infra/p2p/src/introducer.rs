@@ -59,12 +59,13 @@ impl Introducer {
             let _context = runtime.enter();
             TokioRuntime.wrap_udp_socket(socket)
         };
+        let plain = [first.try_clone()?, second.try_clone()?];
         let (sockets, checks) = ([wrap(first)?, wrap(second)?], wrap(checks)?);
         let ((stop, stopped), desk) = (oneshot::channel(), Desk::new(key));
         let thread = thread::Builder::new().name("introducer".into()).spawn(move || {
             runtime.block_on(async {
                 tokio::select! {
-                    () = serve(desk, sockets, checks) => {}
+                    () = serve(desk, sockets, plain, checks) => {}
                     _ = stopped => {}
                 }
             })
@@ -101,7 +102,13 @@ fn bind_neighbours(address: SocketAddr) -> io::Result<[std::net::UdpSocket; 2]> 
     (1..tries).fold(bind_both(), |bound, _| bound.or_else(|_| bind_both()))
 }
 
-async fn serve(mut desk: Desk, sockets: [Arc<dyn AsyncUdpSocket>; 2], checks: Arc<dyn AsyncUdpSocket>) {
+/// `plain` are the same two sockets again.
+async fn serve(
+    mut desk: Desk,
+    sockets: [Arc<dyn AsyncUdpSocket>; 2],
+    plain: [std::net::UdpSocket; 2],
+    checks: Arc<dyn AsyncUdpSocket>,
+) {
     let (mut buffer, mut metas) = ([0; 2048], [RecvMeta::default()]);
     for socket in sockets.iter().chain([&checks]) {
         // Until tokio has seen a socket writable, it refuses to send.
@@ -111,15 +118,16 @@ async fn serve(mut desk: Desk, sockets: [Arc<dyn AsyncUdpSocket>; 2], checks: Ar
     for turn in [0, 1].into_iter().cycle() {
         let mut poll = |cx: &mut std::task::Context, socket: usize| {
             let received = sockets[socket].poll_recv(cx, &mut [IoSliceMut::new(&mut buffer)], &mut metas);
-            received.map(|received| received.map(|_| &sockets[socket]))
+            received.map(|received| received.map(|_| socket))
         };
         let either = std::future::poll_fn(|cx| match poll(cx, turn) {
             std::task::Poll::Pending => poll(cx, 1 - turn),
             ready => ready,
         });
-        let (Ok(socket), [meta]) = (either.await, metas) else { continue };
+        let (Ok(asked), [meta]) = (either.await, metas) else { continue };
+        let (socket, held) = (&sockets[asked], socket::time_since_arrival(&plain[asked]));
         for datagram in socket::datagrams(&buffer, &meta) {
-            let Some((destination, reply)) = desk.answer(meta.addr, datagram, SystemTime::now()) else {
+            let Some((destination, reply)) = desk.answer(meta.addr, datagram, SystemTime::now(), held) else {
                 continue;
             };
             let socket = if reply.body == Body::Checked { &checks } else { socket };
@@ -149,12 +157,13 @@ impl Desk {
         }
     }
 
-    /// What to send for this datagram, and where.
+    /// What to send for a datagram that arrived `held` ago, and where.
     pub fn answer(
         &mut self,
         from: SocketAddr,
         datagram: &[u8],
         now: SystemTime,
+        held: Duration,
     ) -> Option<(SocketAddr, Signal)> {
         let Signal { nonce, body } = Signal::decode(datagram)?;
         let minute =
@@ -168,8 +177,9 @@ impl Desk {
         };
         let (to, body) = match body {
             Body::Hello(_) => {
-                let micros = self.started.elapsed().as_micros() as u64;
-                (from, Body::Seen { address: from, pass: self.pass(from, minute), micros })
+                let micros = self.started.elapsed().saturating_sub(held).as_micros() as u64;
+                let held_micros = held.as_micros().try_into().unwrap_or(u32::MAX);
+                (from, Body::Seen { address: from, pass: self.pass(from, minute), micros, held_micros })
             }
             Body::Check(_) if is_proven => (from, Body::Checked),
             Body::Call { callee: Handle { address, expires, tag, .. }, .. }
@@ -238,7 +248,8 @@ mod tests {
         }
 
         fn send(&mut self, from: SocketAddr, body: Body) -> Option<(SocketAddr, Body)> {
-            let (to, reply) = self.desk.answer(from, &Signal { nonce: [7; 8], body }.encode(), self.now)?;
+            let (to, reply) =
+                self.desk.answer(from, &Signal { nonce: [7; 8], body }.encode(), self.now, Duration::ZERO)?;
             Some((to, reply.body))
         }
 
@@ -307,7 +318,9 @@ mod tests {
         let (mut it, from) = (Fixture::new(1), at("[2001:db8::1]:65535"));
         tokio::time::advance(1_000_000 * HOUR).await;
         let hello = Signal { nonce: [7; 8], body: Body::Hello(None) }.encode();
-        assert!(it.desk.answer(from, &hello, it.now + 1_000_000 * HOUR).is_some());
-        assert!((0..hello.len()).all(|length| it.desk.answer(from, &hello[..length], it.now).is_none()));
+        assert!(it.desk.answer(from, &hello, it.now + 1_000_000 * HOUR, HOUR).is_some());
+        assert!(
+            (0..hello.len()).all(|length| it.desk.answer(from, &hello[..length], it.now, HOUR).is_none())
+        );
     }
 }

@@ -33,3 +33,4 @@ pub use dial_pacer::DialTurn;
 pub use endpoint::{Config, Endpoint};
 pub use introducer::Introducer;
 pub use quinn::{RecvStream, SendStream};
+pub use survey::ClockReading;

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use assay_commitment::{NodeId, SecretKey};
 use assay_https::tls::Identity;
 use quinn::{
-    ClientConfig, ConnectionId, EndpointConfig, ServerConfig, TransportConfig,
+    AckFrequencyConfig, ClientConfig, ConnectionId, EndpointConfig, ServerConfig, TransportConfig,
     crypto::{
         CryptoError, HmacKey,
         rustls::{QuicClientConfig, QuicServerConfig},
@@ -34,6 +34,9 @@ const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 const CALLER_WINDOW_BYTES: u32 = 64 << 10;
 /// All that a peer who acknowledges nothing can make us keep for it, unless the window is widened.
 pub(crate) const SEND_WINDOW_BYTES: u64 = 48 << 10;
+/// Fewer than the ten of a first congestion window, which would otherwise wait for the delay.
+const PACKETS_PER_ACKNOWLEDGEMENT: u32 = 7;
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(60);
 
 /// After a restart on the same port, the same keys let a worker tell its old peers at once that their connections are gone.
 pub(crate) fn endpoint_config(key: &SecretKey) -> EndpointConfig {
@@ -49,6 +52,12 @@ pub(crate) fn endpoint_config(key: &SecretKey) -> EndpointConfig {
 pub(crate) fn server_config(identity: &Identity) -> ServerConfig {
     let tls = QuicServerConfig::try_from(identity.server_config(ALPN)).expect("ring has QUIC's first cipher");
     let mut transport = transport();
+    let mut acknowledgements = AckFrequencyConfig::default();
+    // Packets leave a slow line one by one, so by default every second would draw one. QUIC shortens the delay to a round trip.
+    acknowledgements
+        .ack_eliciting_threshold(PACKETS_PER_ACKNOWLEDGEMENT.into())
+        .max_ack_delay(Some(ACKNOWLEDGEMENT_DELAY));
+    transport.ack_frequency_config(Some(acknowledgements));
     transport.max_concurrent_bidi_streams(STREAMS_MAX.into()).receive_window(CALLER_WINDOW_BYTES.into());
     let mut config = ServerConfig::with_crypto(Arc::new(tls));
     // A caller whose address changes would have no hole to come through, and could aim a reply at a stranger.

@@ -10,7 +10,10 @@ use std::{
 use assay_commitment::NodeId;
 use assay_protocol::{Handle, Peer, Reach};
 use quinn::ConnectionId;
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
 
 use crate::{
     mac::{MacKey, Tag, is_same},
@@ -63,6 +66,7 @@ impl Registration {
 pub(crate) struct Answer {
     pub from: SocketAddr,
     pub signal: Signal,
+    pub arrived: Instant,
 }
 
 impl Rendezvous {
@@ -102,7 +106,7 @@ impl Rendezvous {
             }
         };
         match self.ask(PUNCH_TRIES, send).await? {
-            Answer { from, signal: Signal { nonce, body: Body::Here(token) } } => {
+            Answer { from, signal: Signal { nonce, body: Body::Here(token) }, .. } => {
                 Some((from, ConnectionId::new(&[nonce, token].concat())))
             }
             _ => None,
@@ -132,6 +136,11 @@ impl Rendezvous {
         None
     }
 
+    pub fn is_waiting(&self) -> bool {
+        !self.waiting.lock().unwrap().is_empty()
+    }
+
+    /// Takes a signal that has just been read from the socket.
     pub fn receive(&self, from: SocketAddr, signal: Signal) {
         let Signal { nonce, body } = signal;
         let caller = match body {
@@ -139,7 +148,7 @@ impl Rendezvous {
             Body::Called { password, caller } if self.is_password(password) => caller,
             Body::Seen { .. } | Body::Checked | Body::Here(_) => {
                 if let Some(asker) = self.waiting.lock().unwrap().remove(&nonce) {
-                    let _ = asker.send(Answer { from, signal });
+                    let _ = asker.send(Answer { from, signal, arrived: self.socket.last_arrival() });
                 }
                 return;
             }

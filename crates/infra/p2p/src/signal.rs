@@ -41,11 +41,13 @@ pub(crate) struct Signal {
 pub(crate) enum Body {
     /// With a pass, it is answered even while somebody floods the introducer in the sender's name.
     Hello(Option<Pass>),
-    /// `micros` is the introducer's clock, from which a worker tells how long the queues on its line are.
+    /// `micros` is the introducer's clock when the hello arrived, and `held_micros` how much later it answered. From those a
+    /// worker tells how long the queues on its line are.
     Seen {
         address: SocketAddr,
         pass: Pass,
         micros: u64,
+        held_micros: u32,
     },
     Check(Pass),
     Checked,

@@ -6,6 +6,7 @@ use std::{
     pin::Pin,
     sync::{Arc, RwLock},
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use assay_limits::WireBytes;
@@ -14,6 +15,7 @@ use quinn::{
     udp::{RecvMeta, Transmit},
 };
 use socket2::SockRef;
+use tokio::time::Instant;
 
 use crate::{
     rendezvous::Rendezvous,
@@ -84,6 +86,12 @@ impl Socket {
         let _ = set(usual);
     }
 
+    /// When the datagram that was last read arrived.
+    pub fn last_arrival(&self) -> Instant {
+        let (waited, now) = (time_since_arrival(&self.plain.read().unwrap()), Instant::now());
+        now.checked_sub(waited).unwrap_or(now)
+    }
+
     fn send_on(&self, plain: &UdpSocket, to: SocketAddr, signal: Signal) {
         if let Ok(bytes) = plain.send_to(&signal.encode(), to) {
             self.wire.add(self.with_headers(bytes, bytes), 0);
@@ -112,7 +120,9 @@ impl AsyncUdpSocket for QuicSocket {
         metas: &mut [RecvMeta],
     ) -> Poll<io::Result<usize>> {
         let socket = &self.rendezvous.socket;
-        let filled = ready!(socket.quic.poll_recv(cx, buffers, metas))?;
+        // Only the last datagram's time of arrival is known, so they are read singly while an answer is awaited.
+        let at_once = if self.rendezvous.is_waiting() { 1 } else { buffers.len() };
+        let filled = ready!(socket.quic.poll_recv(cx, &mut buffers[..at_once], metas))?;
         for (buffer, meta) in buffers.iter().zip(metas).take(filled) {
             socket.wire.add(0, socket.with_headers(meta.len, meta.stride));
             datagrams(buffer, meta)
@@ -156,4 +166,26 @@ impl AsyncUdpSocket for QuicSocket {
     fn may_fragment(&self) -> bool {
         self.rendezvous.socket.quic.may_fragment()
     }
+}
+
+/// How long ago the datagram that was last read from this socket arrived. Without it, a busy CPU would be taken for a
+/// queue on the line. Only Linux tells, and only from the first call on.
+pub(crate) fn time_since_arrival(_socket: &UdpSocket) -> Duration {
+    #[cfg(target_os = "linux")]
+    {
+        use std::{os::fd::AsRawFd, time::UNIX_EPOCH};
+
+        const SIOCGSTAMP_OLD: libc::Ioctl = 0x8906;
+        let mut stamp: [libc::c_long; 2] = [0; 2];
+        #[expect(
+            unsafe_code,
+            reason = "QUIC reads the socket, and has no room for a timestamp among its messages"
+        )]
+        // SAFETY: the descriptor is open, and the kernel writes two longs, for seconds and microseconds.
+        if unsafe { libc::ioctl(_socket.as_raw_fd(), SIOCGSTAMP_OLD, stamp.as_mut_ptr()) } == 0 {
+            let arrived = Duration::from_secs(stamp[0] as u64) + Duration::from_micros(stamp[1] as u64);
+            return (UNIX_EPOCH + arrived).elapsed().unwrap_or_default();
+        }
+    }
+    Duration::ZERO
 }

@@ -8,7 +8,10 @@ use std::{
 
 use assay_protocol::{Peer, Reach};
 use futures::future::join_all;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use crate::{
     introducer::second_address,
@@ -74,18 +77,30 @@ async fn hello(rendezvous: &Rendezvous, introducer: SocketAddr) -> Option<Regist
     }
 }
 
+/// An introducer's answer to a probe of the line.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockReading {
+    /// When the probe arrived, by the introducer's clock.
+    pub time: Duration,
+    /// The time on the way there and back, without any wait for either end's CPU.
+    pub round_trip: Duration,
+}
+
 /// It is sent only once, or nobody could tell which try was answered.
-pub(crate) async fn read_clock(rendezvous: &Rendezvous, introducer: SocketAddr) -> Option<Duration> {
-    let body = Body::Hello(rendezvous.pass_for(introducer));
+pub(crate) async fn read_clock(rendezvous: &Rendezvous, introducer: SocketAddr) -> Option<ClockReading> {
+    let (body, sent) = (Body::Hello(rendezvous.pass_for(introducer)), Instant::now());
     let send = |nonce, tries| {
         if tries == 0 {
             rendezvous.socket.send(introducer, Signal { nonce, body });
         }
     };
-    match rendezvous.ask(HELLO_TRIES, send).await?.signal.body {
-        Body::Seen { micros, .. } => Some(Duration::from_micros(micros)),
-        _ => None,
-    }
+    let answer = rendezvous.ask(HELLO_TRIES, send).await?;
+    let Body::Seen { micros, held_micros, .. } = answer.signal.body else { return None };
+    let round_trip = answer
+        .arrived
+        .checked_duration_since(sent)?
+        .checked_sub(Duration::from_micros(held_micros.into()))?;
+    Some(ClockReading { time: Duration::from_micros(micros), round_trip })
 }
 
 /// Whether a datagram gets in from a port that this worker has never sent to.

@@ -99,6 +99,7 @@ impl Role for NotaryRole {
                 let (uploads, runner) = (self.uploads.clone(), node.clone());
                 node.spawn(async move {
                     let bytes_per_second = uploads.time_uplink(&runner, worker).await;
+                    tracing::debug!(?worker, ?bytes_per_second, "timed an uplink");
                     runner.report(Report::UplinkTimed { worker, bytes_per_second });
                 });
             }

@@ -4,12 +4,13 @@ use std::{future::ready, io, sync::Arc, time::Duration};
 
 use assay_commitment::{PieceRef, PieceTable, Root};
 use assay_https::{Caller, Later, body_reader, encode_frame};
+use assay_liveness::LEASE;
 use assay_protocol::{AttemptKind, Grant};
 use assay_runner::{
     RunnerNode,
     transfer::{
-        BATCH_MAX, COLUMN_PATH, ColumnQuery, PIECES_PATH, QUERY_BYTES_MAX, Reader, STORE_TABLE_PATH,
-        TABLE_PATH,
+        BATCH_MAX, COLUMN_PATH, ColumnQuery, Credited, PIECES_PATH, QUERY_BYTES_MAX, Reader,
+        STORE_TABLE_PATH, TABLE_PATH,
     },
 };
 use axum::{
@@ -23,7 +24,10 @@ use axum::{
 use bytes::Bytes;
 use futures::{FutureExt, SinkExt, StreamExt, channel::mpsc, stream};
 use serde::Serialize;
-use tokio::io::AsyncRead;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt},
+    time::timeout,
+};
 use tokio_util::io::{CopyToBytes, SinkWriter};
 
 use super::NotaryRole;
@@ -43,21 +47,29 @@ pub fn router() -> Router<Arc<NotaryRole>> {
 /// and a busy notary refuses before it has checked a signature or touched its disk.
 async fn pieces(State(role): State<Arc<NotaryRole>>, request: Request) -> Result<Response, Refusal> {
     if role.waiting_requests.available_permits() == 0 {
-        return Ok(LATER.into_response());
+        return Ok(later(body_reader(request.into_body())));
     }
     let Admitted { node, reader, mut body } = Admitted::from_request(request, &role).await?;
     let wants = reader.read_wants(&mut body, node.quota()).await?;
     let Ok(waiting) = role.waiting_requests.clone().try_acquire_owned() else {
-        return Ok(LATER.into_response());
+        return Ok(later(body));
     };
     let (sink, written) = mpsc::channel::<Bytes>(0);
     let sending = async move {
-        let mut to = SinkWriter::new(CopyToBytes::new(sink.sink_map_err(io::Error::other)));
+        let mut to =
+            Credited::new(SinkWriter::new(CopyToBytes::new(sink.sink_map_err(io::Error::other))), body);
         node.until_stopped(reader.send(&wants, &mut to, |_| drop(waiting))).await;
     };
     // The body drives the sending, so a reader that hangs up ends it. One that is cut short lacks a piece, and knows it.
     let body = stream::select(written, sending.into_stream().filter_map(|()| ready(None)));
     Ok(Body::from_stream(body.map(io::Result::Ok)).into_response())
+}
+
+/// A paced request ends only once it is refused. It is read to that end, or its caller would need a new connection to ask again.
+fn later(request: impl AsyncRead + Send + Unpin + 'static) -> Response {
+    let mut rest = request.take(2 * QUERY_BYTES_MAX as u64);
+    tokio::spawn(async move { timeout(LEASE, tokio::io::copy(&mut rest, &mut tokio::io::sink())).await });
+    LATER.into_response()
 }
 
 async fn column(State(role): State<Arc<NotaryRole>>, mut request: Admitted) -> Result<Bytes, Refusal> {

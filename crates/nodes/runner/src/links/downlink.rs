@@ -19,6 +19,8 @@ use std::{
 use assay_limits::{RateLimiter, TokenBucket};
 use tokio::{sync::Mutex, time::Instant};
 
+use super::download_pacer::DownloadPacer;
+
 /// A request is charged for at most this much of its reply, which is QUIC's window under the lowest limit.
 const UNPACED_BYTES_MAX: u64 = 32 << 10;
 /// How far requests may run ahead of the limit, and the wire ahead of what has been paid for.
@@ -31,6 +33,8 @@ const SLOWDOWN: f64 = 3.0;
 pub struct Downlink {
     /// Everything but pieces passes through it directly.
     pub limiter: RateLimiter,
+    /// Keeps to what the line can spare, as the rest keeps to the limit that a person has set.
+    pub line: DownloadPacer,
     /// Only one transfer of pieces waits at the limiter at a time. The rest wait here, so that peers' requests overtake
     /// them.
     pieces: Mutex<()>,
@@ -46,6 +50,7 @@ impl From<RateLimiter> for Downlink {
         let requests = TokenBucket::of_time(BURST).into();
         Self {
             limiter,
+            line: DownloadPacer::default(),
             pieces: Mutex::default(),
             transfers: 0.into(),
             requests,
@@ -57,12 +62,13 @@ impl From<RateLimiter> for Downlink {
 impl Downlink {
     /// When another request may be sent, or `None` if one may be sent now.
     pub fn requests_held_until(&self) -> Option<Instant> {
-        self.requests.lock().unwrap().debt_ends()
+        self.requests.lock().unwrap().debt_ends().max(self.line.requests_held_until())
     }
 
     /// Counts a request for this many bytes. Keep the result while the request is open, since a holder can stall in
     /// the middle of a reply too.
     pub fn charge_request(&self, bytes: u64) -> AwaitedReply {
+        self.line.charge_request(bytes);
         let bytes = bytes.min(UNPACED_BYTES_MAX);
         let awaited_bytes = self.awaited_bytes.fetch_add(bytes, Relaxed) + bytes;
         if let Some(rate) = self.limiter.target_bytes_per_second() {
@@ -82,8 +88,9 @@ impl Downlink {
 
     /// How busy the link is, for a plan that weighs one more request.
     pub fn load(&self) -> assay_fetch::DownlinkLoad {
-        let (bytes_per_second, transfers) = (self.limiter.bytes_per_second(), self.transfers.load(Relaxed));
-        assay_fetch::DownlinkLoad { bytes_per_second, transfers }
+        let bytes_per_second =
+            self.limiter.bytes_per_second().into_iter().chain(self.line.bytes_per_second()).min();
+        assay_fetch::DownlinkLoad { bytes_per_second, transfers: self.transfers.load(Relaxed) }
     }
 }
 

@@ -1,6 +1,7 @@
 //! How a runner shares its bandwidth among other runners.
 
 mod downlink;
+mod download_pacer;
 mod uplink;
 
 use std::{collections::HashMap, sync::Mutex, time::Instant};

@@ -12,12 +12,12 @@ use std::{
 use assay_commitment::NodeId;
 use assay_https::Error;
 use assay_liveness::LEASE;
-use assay_p2p::{Connection, Listener, SendStream};
+use assay_p2p::{Connection, Listener, RecvStream, SendStream};
 use tokio::{task::JoinSet, time::sleep};
 
 use crate::{
     RunnerNode,
-    transfer::{Reader, Reservation, Wants},
+    transfer::{Credited, Reader, Reservation, Wants},
 };
 
 /// A caller has one connection. It may also have older ones that are still finishing, or that it lost in a crash.
@@ -75,7 +75,7 @@ async fn accept_requests(node: Arc<RunnerNode>, connection: &Connection) -> Resu
         match request.await {
             Ok((wants, reader)) => {
                 is_known = true;
-                replies.spawn(reply(connection.clone(), reader, wants, send));
+                replies.spawn(reply(connection.clone(), reader, wants, send, receive));
             }
             // The caller changed its mind, which is no reason to break its other requests.
             Err(Error::Ended) if is_known => {}
@@ -85,14 +85,22 @@ async fn accept_requests(node: Arc<RunnerNode>, connection: &Connection) -> Resu
     }
 }
 
-async fn reply(connection: Connection, reader: Reader, wants: Wants, mut send: SendStream) {
+async fn reply(
+    connection: Connection,
+    reader: Reader,
+    wants: Wants,
+    mut send: SendStream,
+    credit: RecvStream,
+) {
     let (hung_up, mut _in_flight) = (send.stopped(), None);
     // QUIC may keep as much as the reply has reserved, so the reservation lasts until the reader has all of it.
     let began = |buffer: &Arc<Reservation>| {
         _in_flight = Some((buffer.clone(), connection.widen_send_window(buffer.bytes())));
     };
     let sending = async {
-        if reader.send(&wants, &mut send, began).await.is_ok() && send.finish().is_ok() {
+        if reader.send(&wants, &mut Credited::new(&mut send, credit), began).await.is_ok()
+            && send.finish().is_ok()
+        {
             // The connection must stay open until the reader has all of the reply.
             std::future::pending().await
         }

@@ -1,14 +1,13 @@
-//! Keeps a worker's uploads to what its line can spare: the sockets and the clock around the [`Governor`].
+//! Keeps a worker's uploads and downloads to what its line can spare: the sockets and the clock around two [`Governor`]s.
 //!
-//! While the worker is sending, it reads the notaries' clocks in turn. It asks their introducers by UDP if it can, and
+//! While the worker uses its line, it reads the notaries' clocks in turn. It asks their introducers by UDP if it can, and
 //! otherwise asks by HTTPS, which costs more and is less exact.
 
 use std::time::Duration;
 
 use assay_governor::{Governor, PROBE_PERIOD, Probe, QueueGauge, Sample, TURNS};
 use assay_https::Client;
-use assay_limits::RateLimiter;
-use assay_p2p::Endpoint;
+use assay_p2p::{ClockReading, Endpoint};
 use assay_protocol::Peer;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{
@@ -16,16 +15,18 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
+use crate::links::PeerLink;
+
 /// Where a notary tells any node the time since it started.
 pub const CLOCK_PATH: &str = "/clock";
 
-/// Probes go on for this long after the last upload, so that some of them find the line empty.
+/// Probes go on for this long after the last transfer, so that some of them find the line empty.
 const PROBING_LASTS: Duration = Duration::from_secs(2);
 /// An introducer that can be reached at all has usually answered by this time.
 const INTRODUCTION_TIME: Duration = Duration::from_millis(400);
 
-/// Moves the limiter's rate for ever. `https` must be used for nothing else, so that no probe waits for a connection.
-pub async fn govern(up: &RateLimiter, endpoint: &Endpoint, https: Client, notaries: &[Peer]) {
+/// Moves the link's two rates for ever. `https` must be used for nothing else, so that no probe waits for a connection.
+pub async fn govern(link: &PeerLink, endpoint: &Endpoint, https: Client, notaries: &[Peer]) {
     // A grid on this very machine is reached over no line.
     if notaries.iter().flat_map(|notary| &notary.addresses).all(|address| address.ip().is_loopback()) {
         return std::future::pending().await;
@@ -33,29 +34,36 @@ pub async fn govern(up: &RateLimiter, endpoint: &Endpoint, https: Client, notari
     let clocks: Vec<_> =
         notaries.iter().map(|notary| Clock { notary, answered_at: Mutex::default() }).collect();
     let mut gauges: Vec<_> = clocks.iter().map(|_| QueueGauge::default()).collect();
-    let (mut governor, mut probes, started) = (Governor::default(), FuturesUnordered::new(), Instant::now());
+    let (mut uploads, mut downloads, mut probes) =
+        (Governor::default(), Governor::for_downlink(), FuturesUnordered::new());
+    let (up, down, started) = (&link.up.limiter, &link.down.limiter, Instant::now());
     let (clocks, https) = (&clocks, &https);
     let probe = |turn: usize| async move {
         let (sent, bytes, bytes_per_second) = (Instant::now(), up.wire_bytes(), up.line_bytes_per_second()?);
-        let answered_at = if endpoint.is_introduced() || started.elapsed() < INTRODUCTION_TIME {
+        let ClockReading { time, round_trip } = if endpoint.is_introduced()
+            || started.elapsed() < INTRODUCTION_TIME
+        {
             endpoint.read_clock(*notaries[turn % clocks.len()].addresses.first()?).await?
         } else {
-            clocks[turn % clocks.len()].read(https).await?
+            ClockReading { time: clocks[turn % clocks.len()].read(https).await?, round_trip: sent.elapsed() }
         };
-        let probe = Probe { sent_at: sent - started, answered_at, round_trip: sent.elapsed() };
+        let probe = Probe { sent_at: sent - started, answered_at: time, round_trip };
         Some((turn, probe, bytes, bytes_per_second))
     };
 
     // The first answers should find the line empty, so all are asked for at once.
     probes.extend((0..clocks.len()).map(probe));
-    let (mut turn, mut due, mut used_at, mut passed_bytes) = (0, started + PROBE_PERIOD, started, up.bytes());
+    let passed = || up.bytes() + down.bytes();
+    let (mut turn, mut due, mut used_at, mut passed_bytes) = (0, started + PROBE_PERIOD, started, passed());
     loop {
-        up.set_line_bytes_per_second(governor.bytes_per_second());
+        up.set_line_bytes_per_second(uploads.bytes_per_second());
+        link.down.line.set_bytes_per_second(downloads.bytes_per_second());
         let is_idle = used_at.elapsed() > PROBING_LASTS;
         tokio::select! {
             () = up.used(), if is_idle => used_at = Instant::now(),
+            () = down.used(), if is_idle => used_at = Instant::now(),
             () = sleep_until(due), if !is_idle => {
-                if std::mem::replace(&mut passed_bytes, up.bytes()) != passed_bytes {
+                if std::mem::replace(&mut passed_bytes, passed()) != passed_bytes {
                     used_at = Instant::now();
                 }
                 (turn, due) = ((turn + 1) % TURNS, Instant::now() + PROBE_PERIOD);
@@ -64,8 +72,14 @@ pub async fn govern(up: &RateLimiter, endpoint: &Endpoint, https: Client, notari
             Some(answer) = probes.next() => {
                 let Some((turn, probe, bytes, bytes_per_second)) = answer else { continue };
                 let queues = gauges[turn % clocks.len()].measure(probe);
-                governor.observe(Sample { turn, at: probe.sent_at, bytes, bytes_per_second, queue: queues.up });
-                tracing::trace!(?queues, bytes, rate = governor.bytes_per_second(), "probed the line");
+                let sent = Sample { turn, at: probe.sent_at, bytes, bytes_per_second, queue: queues.up };
+                // All that was ahead of the answer in the line's queue has now been received.
+                let at = probe.sent_at + probe.round_trip - queues.down;
+                let (bytes, bytes_per_second) = (down.wire_bytes(), downloads.bytes_per_second());
+                let received = Sample { turn, at, bytes, bytes_per_second, queue: queues.down };
+                tracing::trace!(?sent, ?received, "probed the line");
+                uploads.observe(sent);
+                downloads.observe(received);
             }
         }
     }

@@ -17,7 +17,7 @@ use std::{
 
 use assay_commitment::NodeId;
 use assay_https::Error;
-use assay_p2p::{Connection, Endpoint, RecvStream};
+use assay_p2p::{Connection, Endpoint, RecvStream, SendStream};
 use assay_protocol::{DIAL_BYTES, INTRODUCERS_MAX, Peer, Report, ToRunner, can_connect};
 use async_trait::async_trait;
 use tokio::{
@@ -28,7 +28,7 @@ use tokio::{
 pub use self::line::CLOCK_PATH;
 use crate::{
     Role, RunnerNode,
-    transfer::{Lingering, Reply},
+    transfer::{CreditWriter, Lingering, Reply},
 };
 
 /// The [`Role`] of a worker.
@@ -67,7 +67,7 @@ impl Peers {
                 }
             };
             tokio::select! {
-                () = line::govern(&node.peers.metered.up.limiter, &self.endpoint, node.https.apart(), &notaries) => {}
+                () = line::govern(&node.peers.metered, &self.endpoint, node.https.apart(), &notaries) => {}
                 () = until_on_another_line => {}
                 _ = roster.changed() => {}
             }
@@ -125,7 +125,7 @@ impl Role for Peers {
         let connection = shared.get_or_try_init(dial).await?;
         let (mut send, stream) = connection.open().await?;
         send.write_all(request).await.map_err(io::Error::from)?;
-        Ok(Box::new(PeerReply { stream, _connection: shared }))
+        Ok(Box::new(PeerReply { stream, request: Some(send), _connection: shared }))
     }
 
     fn start_afresh(&self, worker: &Peer) {
@@ -149,6 +149,7 @@ impl Role for Peers {
 /// A stream from a holder, which keeps its connection open.
 struct PeerReply {
     stream: RecvStream,
+    request: Option<SendStream>,
     _connection: Arc<OnceCell<Connection>>,
 }
 
@@ -158,4 +159,8 @@ impl AsyncRead for PeerReply {
     }
 }
 
-impl Reply for PeerReply {}
+impl Reply for PeerReply {
+    fn take_credit_writer(&mut self) -> Option<CreditWriter> {
+        Some(Box::new(self.request.take()?))
+    }
+}

@@ -8,8 +8,9 @@
 //!
 //! A request is a frame with the attempt's fetch capability, then a frame that lists [`WantedPiece`]s. They come back in
 //! that order, each as one byte that says whether it follows, then its bao encoding. A holder that cannot begin soon
-//! first sends one byte to say that the request is queued.
+//! first sends one byte to say that the request is queued. The reader may keep its request open, to [pace](Credited) the reply.
 
+mod credit;
 mod lingering;
 mod memory;
 mod notaries;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::AsyncRead;
 
 pub use self::{
+    credit::{CreditWriter, Credited, FIRST_CREDIT_BYTES},
     lingering::Lingering,
     memory::{Quota, Reservation},
     serve::{Reader, Wants},
@@ -123,6 +125,11 @@ pub enum UploadOrder {
 
 /// A holder's answer to a request for pieces. Dropping it cancels the request.
 pub trait Reply: AsyncRead + Send + Unpin {
+    /// The rest of the request, if that is still open.
+    fn take_credit_writer(&mut self) -> Option<CreditWriter> {
+        None
+    }
+
     /// All of it has been read, so its connection can carry another request.
     fn finish(self: Box<Self>) {}
 }

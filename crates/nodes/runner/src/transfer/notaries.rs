@@ -20,12 +20,16 @@ use tokio::{
     io::{AsyncRead, ReadBuf},
     time::{Instant, sleep, timeout},
 };
+use tokio_util::io::ReaderStream;
 
-use super::{COLUMN_PATH, ColumnQuery, PIECES_PATH, PeerClient, Reply, STORE_TABLE_PATH, TABLE_PATH};
+use super::{
+    COLUMN_PATH, ColumnQuery, CreditWriter, PIECES_PATH, PeerClient, Reply, STORE_TABLE_PATH, TABLE_PATH,
+};
 use crate::error::StepError;
 
 /// The longest piece table is 2.7 MB.
 const TABLE_BYTES_MAX: usize = 3 << 20;
+const CREDITS_BUFFERED: usize = 64;
 
 impl PeerClient<'_> {
     /// Sends a request for pieces. A notary that says "later" counts as having queued it, so that the reader waits for
@@ -34,15 +38,22 @@ impl PeerClient<'_> {
         self,
         notary: &Peer,
         request: Vec<u8>,
+        is_paced: bool,
         queued: impl Fn(),
     ) -> Result<Box<dyn Reply>, Error> {
         let (request, mut refusals) = (Bytes::from(request), 0);
         loop {
-            match self.node.https.send(notary, post(PIECES_PATH, request.clone().into())).await {
+            let (body, credit) =
+                if is_paced { open_ended(request.clone()) } else { (request.clone().into(), None) };
+            match self.node.https.send(notary, post(PIECES_PATH, body)).await {
                 Ok(response) => {
-                    return Ok(Box::new(NotaryReply(Box::new(body_reader(response.into_body())))));
+                    return Ok(Box::new(NotaryReply {
+                        body: Box::new(body_reader(response.into_body())),
+                        credit,
+                    }));
                 }
                 Err(Error::Later(pause)) => {
+                    drop(credit);
                     queued();
                     sleep(pause + jitter(backoff(refusals))).await;
                     refusals += 1;
@@ -147,7 +158,7 @@ impl PeerClient<'_> {
             let response = self.node.https.send(notary, post(path, Body::from_stream(paced))).await?;
             let mut body = body_reader(response.into_body());
             let answer = read_frame_bytes(&mut body, TABLE_BYTES_MAX).await?;
-            Box::new(NotaryReply(Box::new(body))).finish();
+            Box::new(NotaryReply { body: Box::new(body), credit: None }).finish();
             Ok::<_, Error>(answer)
         };
         let overdue = async {
@@ -173,24 +184,38 @@ fn post(path: &str, body: Body) -> Request<Body> {
     Request::post(path).body(body).expect("our paths are valid")
 }
 
+/// A body that goes on after the request, with whatever is written to it.
+fn open_ended(request: Bytes) -> (Body, Option<CreditWriter>) {
+    let (credit, written) = tokio::io::duplex(CREDITS_BUFFERED);
+    let rest = ReaderStream::with_capacity(written, CREDITS_BUFFERED);
+    (Body::from_stream(stream::iter([Ok(request)]).chain(rest)), Some(Box::new(credit)))
+}
+
 fn jitter(most: Duration) -> Duration {
     most.mul_f64(rand::random())
 }
 
 /// The body of a notary's answer.
-struct NotaryReply(Box<dyn AsyncRead + Send + Unpin>);
+struct NotaryReply {
+    body: Box<dyn AsyncRead + Send + Unpin>,
+    credit: Option<CreditWriter>,
+}
 
 impl AsyncRead for NotaryReply {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(cx, buffer)
+        Pin::new(&mut self.body).poll_read(cx, buffer)
     }
 }
 
 impl Reply for NotaryReply {
+    fn take_credit_writer(&mut self) -> Option<CreditWriter> {
+        self.credit.take()
+    }
+
     /// A connection is kept for the next request only once its body has been read to the very end.
     fn finish(mut self: Box<Self>) {
         tokio::spawn(
-            async move { timeout(LEASE, tokio::io::copy(&mut self.0, &mut tokio::io::sink())).await },
+            async move { timeout(LEASE, tokio::io::copy(&mut self.body, &mut tokio::io::sink())).await },
         );
     }
 }

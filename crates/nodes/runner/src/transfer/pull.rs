@@ -9,9 +9,11 @@ use std::io;
 use assay_commitment::Mismatch;
 use assay_https::{Error, encode_frame};
 use assay_protocol::Peer;
-use tokio::io::AsyncReadExt;
+use tokio::{io::AsyncReadExt, sync::watch};
 
-use super::{PIECE_FOLLOWS, PeerClient, PieceLocation, REQUEST_QUEUED, Reply, WantedPiece};
+use super::{
+    FIRST_CREDIT_BYTES, PIECE_FOLLOWS, PeerClient, PieceLocation, REQUEST_QUEUED, Reply, WantedPiece, credit,
+};
 use crate::{
     links::DownlinkShare,
     output_store::{Arrival, InputCache},
@@ -70,11 +72,15 @@ impl PeerClient<'_> {
         link.up.limiter.take(request.len()).await;
         on_event(PullEvent::Paid);
         let queued = || on_event(PullEvent::Queued);
+        let expected =
+            wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum).saturating_add(1));
+        let is_paced = expected > FIRST_CREDIT_BYTES && link.down.line.bytes_per_second().is_some();
         let mut reply = if is_notary {
-            self.ask_notary_for_pieces(holder, request, &queued).await?
+            self.ask_notary_for_pieces(holder, request, is_paced, &queued).await?
         } else {
             self.node.role.ask_worker(self.node, holder, &request, &queued).await?
         };
+        let credit = reply.take_credit_writer().filter(|_| is_paced);
 
         // A request may be queued for minutes, so it has no buffer until its first piece begins.
         let mut status = reply.read_u8().await.map_err(Error::from)?;
@@ -82,13 +88,34 @@ impl PeerClient<'_> {
             queued();
             status = reply.read_u8().await.map_err(Error::from)?;
         }
-        let expected =
-            wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum).saturating_add(1));
+        link.down.line.note_reply(expected);
         let mut buffer =
             vec![0; expected.min(READ_BYTES_MAX.min(link.down.limiter.quantum()) as u64) as usize];
         buffer[0] = status;
-        let mut reader = ReplyReader { reply, share: link.down.share(), buffer, start: 0, end: 1 };
+        let (received_bytes, watched) = watch::channel(0);
+        let reader =
+            ReplyReader { reply, share: link.down.share(), buffer, start: 0, end: 1, received_bytes };
+        let granting = async {
+            if let Some(credit) = credit {
+                credit::grant(credit, &link.down, expected, watched).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            outcome = self.receive_all(holder, &wants, arrivals, reader, &on_event) => outcome,
+            never = granting => never,
+        }
+    }
 
+    async fn receive_all(
+        self,
+        holder: &Peer,
+        wants: &[WantedPiece],
+        arrivals: Vec<Arrival<'_>>,
+        mut reader: ReplyReader<'_>,
+        on_event: impl Fn(PullEvent),
+    ) -> Result<(), PullError> {
         let mut outcome = Ok(());
         for (at, arrival) in arrivals.into_iter().enumerate() {
             if reader.byte().await? != PIECE_FOLLOWS {
@@ -157,6 +184,7 @@ struct ReplyReader<'a> {
     buffer: Vec<u8>,
     start: usize,
     end: usize,
+    received_bytes: watch::Sender<u64>,
 }
 
 impl ReplyReader<'_> {
@@ -175,6 +203,7 @@ impl ReplyReader<'_> {
         }
         (self.start, self.end) = (0, bytes);
         self.share.pay(bytes).await;
+        self.received_bytes.send_modify(|total| *total += bytes as u64);
         Ok(())
     }
 }

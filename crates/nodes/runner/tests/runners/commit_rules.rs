@@ -149,6 +149,8 @@ pub async fn query(
     send.write_all(&[encode_frame(capability), encode_frame(wants)].concat())
         .await
         .map_err(std::io::Error::from)?;
+    // A request that stays open is one whose reader will give credit.
+    drop(send);
     Ok(receive.read_to_end(usize::MAX).await.map_err(std::io::Error::other)?)
 }
 

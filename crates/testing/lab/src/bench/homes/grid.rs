@@ -28,7 +28,7 @@ use super::{
     owners::Owners,
 };
 use crate::{
-    Assay, Liar, Metrics, Process, RunToEnd, ScratchDir,
+    Assay, Liar, LinkRates, Metrics, Process, RunToEnd, ScratchDir,
     cluster::{bytes_per_second, pid_registry::PidRegistry},
     liar::Collusion,
     waiting::{block_on, until},
@@ -165,6 +165,11 @@ impl Grid {
             command
                 .args(["--invitation", &issued.invitation, "--dir"])
                 .arg(self.dir().join("nodes").join(&name));
+            let (LinkRates { down_mbit, up_mbit }, nat) = (self.homes[number].line, fleet.nat(number));
+            fs::write(
+                self.log(&name),
+                format!("This home has {down_mbit:.3}/{up_mbit:.3} Mbit/s, and {nat:?}.\n"),
+            )?;
             let process = self.spawn(&name, &self.homes[number].pc, &mut command)?;
             let (role, home, is_honest) = ("worker".into(), Some(number), liar.is_none());
             self.nodes.push(Node { name, role, process, home, is_honest, has_left: false });
@@ -183,7 +188,8 @@ impl Grid {
     }
 
     fn spawn(&self, name: &str, machine: &Namespace, command: &mut Command) -> Result<Process> {
-        let (log, registry) = (File::create(self.log(name))?, PidRegistry::of(self.dir()));
+        let log = File::options().create(true).append(true).open(self.log(name))?;
+        let registry = PidRegistry::of(self.dir());
         command
             .args(registry.flag())
             .stdin(Stdio::null())
