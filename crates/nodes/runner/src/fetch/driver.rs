@@ -146,6 +146,7 @@ impl<'a> FetchDriver<'a> {
                 FetchAction::Close(holder) => self.close(holder),
                 // A holder that has restarted ignores its old connections.
                 FetchAction::TimedOut(holder) => {
+                    tracing::debug!(?holder, "a request was not acknowledged in time");
                     self.close(holder);
                     node.role.start_afresh(&self.peers[&holder]);
                 }

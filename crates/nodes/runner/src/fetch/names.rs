@@ -44,11 +44,13 @@ pub struct PieceNames<'a> {
     to_query: Vec<(usize, Root)>,
     query: Option<BoxFuture<'a, Column>>,
     last_query: Option<Instant>,
+    /// Slots that have their names, and wait for the rest of a long list to have theirs.
+    learned: Vec<usize>,
 }
 
 impl<'a> PieceNames<'a> {
     pub fn new(client: PeerClient<'a>, stage: u8, piece: u32, slots: usize) -> Self {
-        let (to_query, query, last_query) = Default::default();
+        let (to_query, query, last_query, learned) = Default::default();
         Self {
             client,
             stage,
@@ -58,6 +60,7 @@ impl<'a> PieceNames<'a> {
             to_query,
             query,
             last_query,
+            learned,
         }
     }
 
@@ -87,14 +90,23 @@ impl<'a> PieceNames<'a> {
 
     /// Waits until some more slots have names, and returns those. If there is nothing to ask it never returns, so
     /// it belongs in a `select!`. It is cancel-safe.
+    ///
+    /// A list that takes several queries is returned whole. Each part would be fetched before the next was known, and a
+    /// holder would be dialled once for each of its outputs.
     pub async fn learn(&mut self) -> io::Result<Vec<usize>> {
+        while self.learn_a_batch().await? == BATCH_MAX && !self.to_query.is_empty() {}
+        Ok(std::mem::take(&mut self.learned))
+    }
+
+    /// Returns how many it asked about.
+    async fn learn_a_batch(&mut self) -> io::Result<usize> {
         let query = match &mut self.query {
             Some(query) => query,
             None if self.to_query.is_empty() => return std::future::pending().await,
             None => {
-                if let Some(last) =
-                    self.last_query.filter(|_| self.unknown_roots > 0 && self.to_query.len() < BATCH_MAX)
-                {
+                let can_wait =
+                    self.unknown_roots > 0 && self.to_query.len() < BATCH_MAX && self.learned.is_empty();
+                if let Some(last) = self.last_query.filter(|_| can_wait) {
                     tokio::time::sleep_until((last + QUERY_GAP).into()).await;
                 }
                 self.last_query = Some(Instant::now());
@@ -116,6 +128,8 @@ impl<'a> PieceNames<'a> {
             }
             _ => None,
         };
-        Ok(asked.into_iter().zip(names).filter_map(note).collect())
+        let count = asked.len();
+        self.learned.extend(asked.into_iter().zip(names).filter_map(note));
+        Ok(count)
     }
 }

@@ -36,6 +36,8 @@ pub struct Peers {
     endpoint: Endpoint,
     /// By the holder's addresses as well as its key, since one that has moved ignores its old connections.
     dialled: Lingering<Peer, OnceCell<Connection>>,
+    /// Dials pay the upload limiter one at a time. Dozens at once would take as many shares of it, and leave one to the pieces.
+    paying_for_dial: tokio::sync::Mutex<()>,
     /// The summonses that are being answered. A notary repeats one until it has a connection.
     summonses: Arc<Mutex<HashSet<(NodeId, u64)>>>,
 }
@@ -43,7 +45,12 @@ pub struct Peers {
 impl Peers {
     /// For a worker that has this socket.
     pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, dialled: Lingering::default(), summonses: Arc::default() }
+        Self {
+            endpoint,
+            dialled: Lingering::default(),
+            paying_for_dial: Default::default(),
+            summonses: Arc::default(),
+        }
     }
 
     /// Follows the notaries, whose introducers and clocks this worker needs, and tells the leader when it has moved.
@@ -94,11 +101,12 @@ impl Role for Peers {
     async fn until_free_to_dial(&self, worker: &Peer) {
         if self.dialled.get(worker).is_none() {
             drop(self.endpoint.dial_turn(worker).await);
+            drop(self.paying_for_dial.lock().await);
         }
     }
 
     fn is_busy_dialling(&self) -> bool {
-        self.endpoint.is_busy_dialling()
+        self.endpoint.is_busy_dialling() || self.paying_for_dial.try_lock().is_err()
     }
 
     async fn ask_worker(
@@ -116,7 +124,10 @@ impl Role for Peers {
             // All requests to a worker share this turn, or those to one that is dead could take them all.
             let _turn = self.endpoint.dial_turn(worker).await;
             // A handshake cannot wait once it has begun, so dozens at once would overflow the line.
+            let paying = self.paying_for_dial.lock().await;
             node.link_with(worker.id).up.limiter.take(DIAL_BYTES as usize).await;
+            drop(paying);
+            tracing::debug!(holder = ?worker.id, "dialling");
             let connection = self.endpoint.connect(worker).await?;
             #[cfg(feature = "lab")]
             node.fault_hooks.iter().for_each(|fault_hooks| fault_hooks.connected(worker.id, true));
