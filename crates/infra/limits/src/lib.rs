@@ -15,6 +15,6 @@ mod token_bucket;
 mod wire;
 
 pub use connections::{ConnectionLimiter, Origin};
-pub use rate::{LinkDirection, RateLimiter};
+pub use rate::{BURST, LinkDirection, RateLimiter};
 pub use token_bucket::TokenBucket;
 pub use wire::WireBytes;

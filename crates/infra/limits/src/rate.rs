@@ -29,7 +29,7 @@ use tokio::{
 use crate::{TokenBucket, WireBytes};
 
 /// How much idle time is saved up. It makes up for timers that fire late, and for nothing more.
-const BURST: Duration = Duration::from_millis(25);
+pub const BURST: Duration = Duration::from_millis(25);
 /// On a fast link a quantum lasts 5 ms, which is 62 kB at 100 Mbit/s.
 const QUANTA_PER_SECOND_MAX: u64 = 200;
 /// Each quantum wakes both ends and draws an acknowledgement, so on a slower link it has 16 packets...
@@ -68,6 +68,8 @@ struct Shared {
     is_used: Notify,
     /// The link's time. The lock is first come, first served, which makes the round-robin.
     bucket: Mutex<TokenBucket>,
+    /// See [`RateLimiter::socket_queue`].
+    socket_queue: Mutex<()>,
     wire: Option<WireCounter>,
     /// How much of the wire's count has been paid for. It changes only under the bucket's lock.
     paid_bytes: AtomicU64,
@@ -121,6 +123,7 @@ impl RateLimiter {
             line: 0.into(),
             is_used: Notify::new(),
             bucket: Mutex::new(TokenBucket::of_time(BURST)),
+            socket_queue: Mutex::default(),
             wire,
             paid_bytes: 0.into(),
             passed_bytes: 0.into(),
@@ -163,6 +166,12 @@ impl RateLimiter {
     /// Says what the line can spare, from the next quantum on.
     pub fn set_line_bytes_per_second(&self, rate: u64) {
         self.0.line.store(encode(Some(rate)), Relaxed);
+    }
+
+    /// Where packets that were not paid for in advance wait for the line, first come, first served. Each quantum passes it too.
+    /// Otherwise streams would lengthen that queue whenever the socket fell behind, until handshakes timed out in it.
+    pub fn socket_queue(&self) -> &Mutex<()> {
+        &self.0.socket_queue
     }
 
     /// Waits until the next call of [`take`](Self::take).
@@ -276,6 +285,7 @@ impl RateLimiter {
 
     async fn pay(&self, bytes: u64, rate: u64) {
         let mut bucket = self.0.bucket.lock().await;
+        drop(self.0.socket_queue.lock().await);
         self.write_off_old_deficit(rate);
         let price = self.price(bytes);
         // Spend from a copy, so that a caller who gives up during the wait has spent nothing.

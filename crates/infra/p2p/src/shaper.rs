@@ -9,16 +9,13 @@ use std::{
     pin::Pin,
     sync::{Arc, Mutex},
     task::{Context, Poll, ready},
-    time::Duration,
 };
 
-use assay_limits::{RateLimiter, TokenBucket};
+use assay_limits::{BURST, RateLimiter, TokenBucket};
 use futures::{FutureExt, future::BoxFuture};
 use quinn::UdpPoller;
 use tokio::time::sleep_until;
 
-/// It makes up for timers that fire late.
-const BURST: Duration = Duration::from_millis(10);
 /// Packets may leave a little faster than the limiter lets bytes in, so that a backlog shrinks.
 const CATCHING_UP: f64 = 1.05;
 
@@ -26,13 +23,11 @@ pub(crate) struct Shaper {
     up: RateLimiter,
     /// The line's time.
     bucket: Mutex<TokenBucket>,
-    /// Connections wait here, first come, first served.
-    turns: tokio::sync::Mutex<()>,
 }
 
 impl Shaper {
     pub fn new(up: RateLimiter) -> Self {
-        Self { up, bucket: TokenBucket::of_time(BURST).into(), turns: Default::default() }
+        Self { up, bucket: TokenBucket::of_time(BURST).into() }
     }
 
     /// The most that one connection should send in its turn.
@@ -47,7 +42,7 @@ impl Shaper {
     }
 
     async fn turn(self: Arc<Self>) {
-        let _first_in_line = self.turns.lock().await;
+        let _first_in_line = self.up.socket_queue().lock().await;
         let debt_ends = || self.bucket.lock().unwrap().debt_ends();
         while let Some(paid_at) = debt_ends() {
             sleep_until(paid_at).await;

@@ -11,13 +11,10 @@ use std::{
     time::Duration,
 };
 
-use assay_limits::{RateLimiter, TokenBucket};
+use assay_limits::{BURST, RateLimiter, TokenBucket};
 use tokio::time::Instant;
 
 use crate::transfer::FIRST_CREDIT_BYTES;
-
-/// It makes up for timers that fire late.
-const BURST: Duration = Duration::from_millis(10);
 
 /// It does nothing until it is told the line's rate.
 pub struct DownloadPacer {
@@ -52,8 +49,8 @@ impl DownloadPacer {
     }
 
     /// How much may arrive in one burst.
-    pub fn quantum_bytes(&self) -> Option<u64> {
-        self.bytes_in(BURST)
+    pub fn quantum_bytes(&self) -> u64 {
+        self.limiter.quantum() as u64
     }
 
     pub(super) fn requests_held_until(&self) -> Option<Instant> {

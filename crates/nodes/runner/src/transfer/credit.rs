@@ -38,7 +38,7 @@ pub(super) async fn grant(
     loop {
         let unused_bytes_max = link.line.bytes_in(UNUSED_CREDIT_MAX)?;
         received_bytes.wait_for(|&bytes| bytes + unused_bytes_max > allowed_bytes).await.ok()?;
-        let units = (link.line.quantum_bytes()? / CREDIT_UNIT_BYTES).clamp(1, u8::MAX.into());
+        let units = (link.line.quantum_bytes() / CREDIT_UNIT_BYTES).clamp(1, u8::MAX.into());
         link.line.take(units * CREDIT_UNIT_BYTES).await;
         allowed_bytes += units * CREDIT_UNIT_BYTES;
         if allowed_bytes >= reply_bytes {
