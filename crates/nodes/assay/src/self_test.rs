@@ -13,7 +13,7 @@ use assay_tidewater::{
 use assay_worker::KnownAnswer;
 
 const TIDEWATER_V5: &str = "219c6ca4104c8edc38564ec77d39a85b96a22591c8218388c517cf114f498c2f";
-const SANDBOX_V5: &str = "4b1711ef6fa3da25719480d4d1059947dd10156eab0ff918a860ad481ad05705";
+const SANDBOX_V6: &str = "52c5ca53009f07e840773e439e4e632f24f708c3d8ea0fb1cde2a9a691ebf2f0";
 
 macro_rules! vector {
     ($name:literal) => {
@@ -51,7 +51,7 @@ fn sandbox() -> anyhow::Result<KnownAnswer> {
         pipeline,
         attachments: vec![module],
         parts: vec![part],
-        fingerprint: SANDBOX_V5.parse()?,
+        fingerprint: SANDBOX_V6.parse()?,
         // It reserves 4 GB of address space and makes code at run time, and some systems allow neither.
         is_optional: true,
     })

@@ -8,7 +8,7 @@ use crate::params::{InputSettings, KernelParams, RecordSplit, SandboxParams};
 const MODULE: &[u8] = include_bytes!("self_test/mix.wasm");
 const PART_BYTES: u64 = 4096;
 /// Exactly how much fuel the module uses.
-const FUEL: u64 = 308_572;
+const FUEL: u64 = 307_810;
 
 /// A job of two tasks that run the same module. The first has exactly enough fuel. The second has one unit less, and is
 /// rejected.

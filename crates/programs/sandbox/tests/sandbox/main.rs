@@ -117,7 +117,7 @@ fn fuel_is_counted_to_the_unit_as_this_version_always_has() {
         (call $write (i32.const 0) (i32.const 0) (i32.const 1))";
     let with = |fuel: u64| run(&format!("fuel = {fuel}"), &module(body, ""), &[&[1; 15], &[2; 100]]);
     const ENOUGH: u64 = 807_653;
-    assert_eq!(assay_sandbox::VERSION, 5);
+    assert_eq!(assay_sandbox::VERSION, 6);
     assert_eq!(with(ENOUGH).unwrap(), [2]);
     assert_rejected(with(ENOUGH - 1), "fuel");
 }
