@@ -1,6 +1,6 @@
 //! Importing from an archive over TLS, as every public one is served.
 
-use std::{os::unix::fs::PermissionsExt, sync::Arc};
+use std::sync::Arc;
 
 use assay_lab::{BucketServer, waiting::block_on};
 use rustls::{ServerConfig, crypto::ring, pki_types::PrivateKeyDer};
@@ -48,12 +48,8 @@ fn an_archive_is_read_over_tls_only_if_the_notarys_host_trusts_its_certificate()
     let refusal = cluster.submit([&file]).unwrap_err().to_string();
     assert!(refusal.contains("certificate"), "{refusal}");
 
-    let (trusted, program) = (cluster.dir().join("trusted.pem"), cluster.dir().join("trusting-assay"));
+    let trusted = cluster.dir().join("trusted.pem");
     fs::write(&trusted, certificate).unwrap();
-    fs::write(&program, format!("#!/bin/sh\nSSL_CERT_FILE={trusted:?} exec {:?} \"$@\"", assay().path()))
-        .unwrap();
-    fs::set_permissions(&program, PermissionsExt::from_mode(0o755)).unwrap();
-    cluster.install("notary-0", &Assay::at(program)).unwrap();
-    cluster.await_trusted().unwrap();
+    restart_after(&mut cluster, "notary-0", &format!("export SSL_CERT_FILE={trusted:?}"));
     reads.expect_result(&cluster, cluster.submit([&file]).unwrap());
 }

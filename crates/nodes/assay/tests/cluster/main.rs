@@ -114,6 +114,16 @@ fn fetch(cluster: &Cluster, job: JobId) -> PathBuf {
     out
 }
 
+/// Restarts a host from a shell that first runs `prelude`, and waits until it is ready.
+#[cfg(unix)]
+fn restart_after(cluster: &mut Cluster, name: &str, prelude: &str) {
+    let script = cluster.dir().join(format!("start-{name}"));
+    fs::write(&script, format!("#!/bin/sh\n{prelude}\nexec {:?} \"$@\"", assay().path())).unwrap();
+    fs::set_permissions(&script, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    cluster.install(name, &Assay::at(script)).unwrap();
+    cluster.await_trusted().unwrap();
+}
+
 /// Every file below `dir`. Those of a running node may be gone by the time they are used.
 fn files_in(dir: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());

@@ -142,3 +142,17 @@ fn five_hosts_finish_a_job_with_two_of_them_down() {
     reads.expect_result(&cluster, job);
     crate::fetch(&cluster, job);
 }
+
+/// An ignored signal is what a container's first process has, unless it sets a handler.
+#[cfg(unix)]
+#[test]
+fn hosts_stop_at_the_signal_that_their_container_sends() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let names = ["notary-0", "coordinator-0"];
+    names.iter().for_each(|name| crate::restart_after(&mut cluster, name, "trap '' INT"));
+    for name in names {
+        let pid = cluster.node(name).unwrap().pid.to_string();
+        std::process::Command::new("kill").args(["-INT", &pid]).succeed().unwrap();
+        until("it to stop", TIMEOUT, || Ok((!cluster.is_running(name)).then_some(()))).unwrap();
+    }
+}
