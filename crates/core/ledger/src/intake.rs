@@ -172,6 +172,20 @@ impl Ledger {
 }
 
 impl Submission {
+    /// One with no name, no account of its files and a time of zero, as tests and simulations make.
+    pub fn bare(job: JobId, pipeline: Pipeline, parts: Vec<PieceRef>, audits: AuditPolicy) -> Self {
+        Self {
+            job,
+            pipeline,
+            parts,
+            inputs: Vec::new(),
+            program_files: Vec::new(),
+            audits,
+            at: 0,
+            name: None,
+        }
+    }
+
     /// What the store holds for it: equal parts are one object.
     fn distinct_bytes(&self) -> u64 {
         let pieces: BTreeSet<_> = self.parts.iter().chain(&self.pipeline.program.attachments).collect();

@@ -98,19 +98,7 @@ impl Grid {
     fn submit(&mut self, job: u64, parts: &[PieceRef]) -> Outcome {
         let pipeline = Pipeline { parts: parts.len() as u32, ..self.pipeline.clone() };
         let (job, parts, audits) = (JobId(job), parts.to_vec(), AuditPolicy::Weighted);
-        self.apply(Command::Submit(
-            Submission {
-                program_files: Vec::new(),
-                job,
-                pipeline,
-                parts,
-                inputs: vec![],
-                audits,
-                at: 0,
-                name: None,
-            }
-            .into(),
-        ))
+        self.apply(Command::Submit(Submission::bare(job, pipeline, parts, audits).into()))
     }
 
     /// A notary runs the task, and stores its output.

@@ -428,16 +428,7 @@ fn opening_commands(choice: u8) -> Vec<Command> {
         expected_bytes: 0,
         sources: Vec::new(),
     };
-    let submission = Submission {
-        program_files: Vec::new(),
-        job: JOB,
-        pipeline,
-        parts,
-        inputs: Vec::new(),
-        audits: AuditPolicy::Weighted,
-        at: 0,
-        name: None,
-    };
+    let submission = Submission::bare(JOB, pipeline, parts, AuditPolicy::Weighted);
     let submit = [Command::Open(upload.into()), Command::Submit(submission.into())];
     (HONEST..=LAST_WORKER).flat_map(enrol).chain(submit).collect()
 }

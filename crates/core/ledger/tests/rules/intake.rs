@@ -17,19 +17,7 @@ fn submit(pipeline: Pipeline, parts: Vec<PieceRef>) -> Grid {
 
 fn submission(pipeline: Pipeline, parts: Vec<PieceRef>) -> Command {
     let audits = AuditPolicy::Weighted;
-    Command::Submit(
-        Submission {
-            program_files: Vec::new(),
-            job: JOB,
-            pipeline,
-            parts,
-            inputs: vec![],
-            audits,
-            at: 0,
-            name: None,
-        }
-        .into(),
-    )
+    Command::Submit(Submission::bare(JOB, pipeline, parts, audits).into())
 }
 
 #[test]

@@ -132,19 +132,7 @@ impl Grid {
             .into(),
         ));
         let audits = AuditPolicy::Weighted;
-        grid.apply(Command::Submit(
-            Submission {
-                program_files: Vec::new(),
-                job: JOB,
-                pipeline,
-                parts: vec![],
-                inputs: vec![],
-                audits,
-                at: 0,
-                name: None,
-            }
-            .into(),
-        ));
+        grid.apply(Command::Submit(Submission::bare(JOB, pipeline, vec![], audits).into()));
         grid
     }
 

@@ -114,16 +114,7 @@ impl Fixture {
         let upload = upload(&pipeline);
         let parts = vec![PieceRef { hash: Hash([0; 32]), bytes: PART_BYTES }; pipeline.parts as usize];
         let audits = AuditPolicy::Fixed(0.0);
-        let submission = Submission {
-            program_files: Vec::new(),
-            job: JOB,
-            pipeline,
-            parts,
-            inputs: Vec::new(),
-            audits,
-            at: 0,
-            name: None,
-        };
+        let submission = Submission::bare(JOB, pipeline, parts, audits);
         for command in [Command::Open(upload.into()), Command::Submit(submission.into())] {
             ledger.apply(command, &mut Vec::new());
         }

@@ -178,20 +178,7 @@ impl Grid {
         ))
         .await;
         let (parts, audits) = (vec![PieceRef::of(b""); tasks as usize], AuditPolicy::Fixed(0.0));
-        self.commit(Command::Submit(
-            Submission {
-                program_files: Vec::new(),
-                job: JOB,
-                pipeline,
-                parts,
-                inputs: vec![],
-                audits,
-                at: 0,
-                name: None,
-            }
-            .into(),
-        ))
-        .await;
+        self.commit(Command::Submit(Submission::bare(JOB, pipeline, parts, audits).into())).await;
     }
 
     pub async fn dial(&self, member_id: usize, key: SecretKey, join: Join) -> Runner {
