@@ -45,7 +45,16 @@ Real processes on loopback, a development build, three busy cores, one run each.
 
 The times include starting the grid. The first run had no spot checks, so no notary was reading the mapper, and it took three allowances: as long as all three steps of a reducer's rescue. In the simulator, `crates/testing/sim/planted/run backstop` puts each cause back and repeats this.
 
-Simulated honest jobs got no attempt from the backstop: 40 full uplinks of 1 Mbit/s, 100 uneven ones of 0.25 Mbit/s, `pilot` with and without failing lines, `miniature`, `homes`, and tasks of an hour on 1, 3 and 20 workers, sealed or fully audited.
+A worker that claims 64 cores and has a line without a limit, among 49 with uneven lines around 5/0.5 Mbit/s, cost a job of 500 Mbases this much. These are real processes on a busy machine, one run each, and every root was right.
+The bound that we aim at is 271 s.
+
+    assay lab bench attacks --jobs long --bases 500M --seed 8123 --attacks silent@shuffle+boast,hoard@graph+boast,withhold@count+boast
+
+| Nobody hostile | It takes reducers in silence | It holds back graph answers | It withholds its mappers' outputs |
+|---|---|---|---|
+| 161 s | 229 s | 209 s | 213 s |
+
+The backstop added nothing to a real job of 250 Mbases on 24 full uplinks of 0.25 Mbit/s. Simulated honest jobs got no attempt from the backstop: 40 full uplinks of 1 Mbit/s, 100 uneven ones of 0.25 Mbit/s, `pilot` with and without failing lines, `miniature`, `homes`, and tasks of an hour on 1, 3 and 20 workers, sealed or fully audited.
 
 ## The causes
 

@@ -77,6 +77,9 @@ would have ended that wait, but takes a grid of one through two voters. The step
 
 Reading found a third wait. One of five members that had been demoted did not get its vote back until the new hosts, which are installed after it, had caught up.
 
+The printed steps were then followed with real processes, from three hosts to five and back, while a job ran. In 25 runs one host crashed at one step of each change, for every host and step. In 6 more, some host crashed at every step.
+All 31 ended, with the right results. `CRASHES="0 0 4" cargo test -p assay --test hosts printed_steps` repeats the one in which host 4 is down during each third step.
+
 ## Breaking it on purpose
 
 | Change | Caught by |

@@ -27,4 +27,4 @@ I took an empty source to be harmless. The first test then fed one an empty pipe
 A failed `tool | assay job add` looks the same, and a finished source cannot be added again. So an empty pipe is now an error, and an empty file is not.
 
 ## Not done
-Mappers still wait for the close. The import from archives is tested against a local server without TLS.
+Mappers still wait for the close. The import from archives is tested against a local server, also over TLS, and against no public one.
