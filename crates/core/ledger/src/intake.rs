@@ -158,9 +158,14 @@ impl Ledger {
             return Outcome::Refused(refusal);
         }
         let mut job = Job::new(self.job_count, upload, submission, bytes.max(charged));
-        if let Some(early) = self.early_jobs.remove(&id) {
-            job.take_over(&early);
+        if let Some(early) = self.early_job(id) {
+            job.take_over(early);
+            // It may have gained mappers. Every runner rejects an invalid pipeline's tasks, also those that were run before.
+            if let Err(invalid) = job.pipeline.validate() {
+                return Outcome::Refused(Refusal::InvalidJob(invalid.to_string()));
+            }
         }
+        self.early_jobs.remove(&id);
         self.job_count += 1;
         self.quotas.close_upload(id);
         self.uploads.remove(&id);

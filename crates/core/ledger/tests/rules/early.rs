@@ -235,3 +235,21 @@ proptest! {
         prop_assert!(grid.job().pipeline.validate().is_ok() && grid.job().pipeline.stage(0).tasks < MAPPERS);
     }
 }
+
+/// The close gives the submitted pipeline the early job's mappers. If that made it invalid, every runner would reject its
+/// tasks, and a notary's rejection would convict the workers who had mapped honestly.
+#[test]
+fn the_mappers_that_are_taken_over_count_towards_a_pipelines_limits() {
+    let with_shards = |mappers, shards| {
+        let (map, reduce) =
+            ((mappers, Edge::FanIn, ProofMethod::NextSeal), (64, Edge::AllToAll, ProofMethod::Seal));
+        chain(&[map, reduce, (shards, Edge::FanOut, ProofMethod::Seal)])
+    };
+    let mut grid = Grid::uploading(with_shards(MAPPERS, 64));
+    grid.extend(parts(0..2), 1);
+    let largest = with_shards(1, 4_000_000 - 65);
+    assert!(largest.validate().is_ok());
+    assert!(matches!(grid.close_under(largest, parts(0..2)), Outcome::Refused(Refusal::InvalidJob(_))));
+    assert_eq!(grid.close_under(with_shards(1, 64), parts(0..2)), Outcome::Done);
+    assert!(grid.job().mapped_early.is_some(), "the refusal took the early job with it");
+}
