@@ -38,8 +38,11 @@ impl Work<'_> {
         changed_pieces: &[u32],
         taint: Option<u32>,
     ) {
-        let consumers = self.job.pipeline.consumers(producer);
-        for reader in changed_pieces.iter().filter_map(|&piece| consumers.clone().nth(piece as usize)) {
+        // They are consecutive. Walking to each of 65,536 would hold up the log for a minute.
+        let mut consumers = self.job.pipeline.consumers(producer);
+        let (count, Some(first)) = (consumers.len(), consumers.next()) else { return };
+        for &piece in changed_pieces.iter().filter(|&&piece| (piece as usize) < count) {
+            let reader = TaskId::new(first.stage, first.index + piece);
             let task = self.job.task(reader);
             // A seal that was held against audited outputs is worth nothing once one of those is overturned.
             let is_spared =
