@@ -154,6 +154,24 @@ fn an_open_upload_does_not_keep_another_job_waiting() {
     assert!(grid.run_until(30 * SECOND, |grid| grid.is_right(other)));
 }
 
+/// Each upload says that it will be thousands of times what it has sent, so one of its reducers would fill a worker's disk.
+#[test]
+fn the_size_that_an_open_upload_claims_keeps_no_other_job_from_the_workers_disks() {
+    let seconds_beside = |uploads| {
+        let mut grid = grid(8, MachineModel { disk_bytes: 2_000_000_000, ..MachineModel::HOME });
+        for _ in 0..uploads {
+            let boastful = grid.open_upload(JobModel { parts: 8000, ..tidewater_job(3.2e10, 8000, 8, 8) });
+            grid.save_parts(boastful, 0..2);
+        }
+        grid.run_for(20 * SECOND);
+        let (began, other) = (grid.now(), grid.submit_as("other", tidewater_job(8e8, 24, 16, 16)));
+        assert!(grid.run_until(HOUR, |grid| grid.is_right(other)));
+        (grid.now() - began).as_secs_f64()
+    };
+    let (alone, beside) = (seconds_beside(0), seconds_beside(8));
+    assert!(beside <= 1.5 * alone, "{beside} s against {alone} s");
+}
+
 #[test]
 fn after_an_upload_as_long_as_the_job_at_most_half_of_that_time_is_left() {
     let pilot = Profile { start: Start::AfterUpload, ..Profile::pilot().calm() };

@@ -11,7 +11,7 @@ use assay_liveness::LEASE;
 use assay_protocol::AttemptKind;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
-use super::{estimate, needs, reach};
+use super::{disk, estimate, needs, reach};
 use crate::{
     ProposalId,
     params::{
@@ -131,7 +131,7 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
     let is_away = || state.fleet.of_account(auditor).any(|runner| runner.suspect_since.is_some());
     let is_overdue = state.task(job.id, id).auditor_due.is_some_and(|due| state.now >= due);
     let lacks_room = |worker: &RunnerState| {
-        worker.free_disk_bytes() < estimate::cost(state, job, id, AttemptKind::Audit).disk
+        disk::room_for(state, job, worker) < estimate::cost(state, job, id, AttemptKind::Audit).disk
     };
     // A sample is not worth forwarding a whole shuffle for. A notary runs that one task, unless a seal makes it needless.
     let is_barred = |worker: &RunnerState| reach::is_barred(state, job, pool, worker) && !is_proof(job, id);

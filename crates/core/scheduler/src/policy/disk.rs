@@ -1,4 +1,5 @@
-//! Which outputs a worker gives up when its disk runs short. It never gives up the only copy of one that may be read.
+//! How much room a worker's disk has, and which outputs it gives up when that runs short. It never gives up the only copy of
+//! one that may be read.
 
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
@@ -8,6 +9,17 @@ use crate::{
     params::DISK_RESERVE_ONE_IN,
     state::{RunnerState, State},
 };
+
+/// How much of a worker's disk the job may count on. What is set aside for an open upload rests on its submitter's guess, and
+/// may stay unused for a week, so it keeps no acknowledged job away.
+pub(crate) fn room_for(state: &State, job: &Job, worker: &RunnerState) -> u64 {
+    if job.is_open() || state.early_jobs.is_empty() {
+        return worker.free_disk_bytes();
+    }
+    let attempts = worker.attempts.iter().map(|id| &state.attempts[id]);
+    let guessed = attempts.filter(|it| state.early_jobs.contains_key(&it.job)).map(|it| it.cost.disk);
+    worker.free_disk_bytes_but_for(guessed.sum())
+}
 
 /// Whether a worker has so little free disk that it should give up its redundant copies.
 pub(crate) fn is_short_of_disk(worker: &RunnerState) -> bool {

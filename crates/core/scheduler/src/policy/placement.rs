@@ -9,7 +9,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{estimate, inflow, reach, shares, shuffle, tiny};
+use super::{disk, estimate, inflow, reach, shares, shuffle, tiny};
 use crate::{
     params::{
         CANDIDATES_MAX, JOBS_WITH_OWN_SHARE_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY,
@@ -157,7 +157,7 @@ impl<'a> PlacementSearch<'a> {
     }
 
     fn has_disk(&self, runner: &RunnerState) -> bool {
-        self.cost.disk <= runner.free_disk_bytes()
+        self.cost.disk <= disk::room_for(self.state, self.job, runner)
     }
 
     /// A runner for which the task needs fewer transfers or connections. In order of preference: the worker that ran

@@ -11,7 +11,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::{AttemptKind, DIAL_BYTES};
 
-use super::{estimate, reach};
+use super::{disk, estimate, reach};
 use crate::{
     params::{MAPPERS_AT_ONCE, REDUCER_QUOTA_SLACK, TIMING_TIMEOUT},
     state::{Apportionment, RunnerState, SlotPool, State},
@@ -67,7 +67,7 @@ pub(crate) fn apportion(state: &State, job: &Job, stage: u8) -> Apportionment {
         reach::needs_everybody(state, job) || pool == SlotPool::Narrow && reach::is_forwarding_cheap(state);
     let is_able = |worker: &&RunnerState| {
         !worker.is_on_probation
-            && worker.free_disk_bytes() >= cost.disk
+            && disk::room_for(state, job, worker) >= cost.disk
             && (takes_everybody || worker.is_connectable())
     };
     let able = state.fleet.ranked(job.id, pool).filter(is_able);

@@ -188,7 +188,12 @@ impl RunnerState {
 
     /// What is left of its disk, once its attempts have taken what they are expected to.
     pub fn free_disk_bytes(&self) -> u64 {
-        self.disk_bytes.saturating_sub(self.held_bytes).saturating_sub(self.reserved.disk)
+        self.free_disk_bytes_but_for(0)
+    }
+
+    /// The same, if they take this much less.
+    pub fn free_disk_bytes_but_for(&self, unused: u64) -> u64 {
+        self.disk_bytes.saturating_sub(self.held_bytes).saturating_sub(self.reserved.disk - unused)
     }
 
     /// For a notary, what its link is taken to carry, in bytes a second.
