@@ -35,7 +35,9 @@ impl Timelines {
     /// Adds the leader's latest figures. Call it about once a second, with the Unix time.
     pub fn record(&mut self, ledger: &Ledger, activities: &BTreeMap<JobId, JobActivity>, now: u64) {
         for (&id, activity) in activities {
-            let (Some(job), Some(forecast)) = (ledger.running_job(id), activity.forecast) else { continue };
+            // Time is counted from the acknowledgement, so points from before it would hide those after it.
+            let job = ledger.running_job(id).filter(|job| !job.is_open());
+            let (Some(job), Some(forecast)) = (job, activity.forecast) else { continue };
             let running = activity.stages.iter().map(|stage| stage.running).collect();
             self.0.entry(id).or_default().add(Point(
                 now.saturating_sub(job.submitted),
