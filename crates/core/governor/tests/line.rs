@@ -223,3 +223,22 @@ fn a_video_call_keeps_a_short_queue_and_the_worker_has_the_rest() {
         record.assert(45..60, |it| it.used > 0.85);
     }
 }
+
+#[test]
+fn a_rate_that_was_cut_while_there_was_nothing_to_send_comes_back_unused() {
+    let (mut governor, mut bytes, mut probes) = (Governor::default(), 0, 0..);
+    let mut probe = |count, is_sending: bool, queue_ms| {
+        for number in probes.by_ref().take(count) {
+            let bytes_per_second = governor.bytes_per_second();
+            bytes += if is_sending { bytes_per_second / 10 } else { 0 };
+            let (at, queue) = (PROBE_PERIOD * number, Duration::from_millis(queue_ms));
+            governor.observe(Sample { turn: number as usize % 3, at, bytes, bytes_per_second, queue });
+        }
+        governor.bytes_per_second()
+    };
+    probe(8, true, 0);
+    let found = probe(3, false, 0);
+    assert_eq!(probe(2, false, 100), found, "two late probes are a hiccup");
+    assert!(probe(10, false, 100) < found / 20);
+    assert!((found / 3..found).contains(&probe(50, false, 0)));
+}

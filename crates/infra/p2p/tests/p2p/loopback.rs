@@ -192,3 +192,17 @@ async fn a_worker_without_udp_says_so_and_neither_dials_nor_is_dialled() {
     assert_eq!((hidden.peer().reach, hidden.peer().addresses), (Reach::None, vec![]));
     assert!(hidden.connect(&other.peer()).await.is_err() && other.connect(&hidden.peer()).await.is_err());
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_worker_that_waits_for_its_cpu_does_not_take_that_for_a_queue() {
+    const STALL: Duration = Duration::from_secs(2);
+    let introducer = assay_p2p::Introducer::start((Ipv4Addr::LOCALHOST, 0).into(), &new_key()).unwrap();
+    let worker = bind(&Config::loopback());
+    // The kernel stamps packets only once it has been asked for a stamp.
+    worker.read_clock(introducer.address()).await.unwrap();
+    sleep(Duration::from_millis(200)).await;
+    let stall = async { std::thread::sleep(STALL) };
+    let (reading, ()) = futures::join!(worker.read_clock(introducer.address()), stall);
+    assert!(reading.unwrap().round_trip < STALL);
+}

@@ -129,8 +129,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn fast_holders_together_fill_the_line_and_never_queue_on_it() {
         let (link, start) = (downlink(), Instant::now());
-        let arrivals = join_all([RATE, RATE, 3 * RATE].map(|bytes| fetch(&link, bytes))).await.concat();
-        for tenth in 1..50 {
+        let arrivals = join_all([RATE, RATE, 4 * RATE].map(|bytes| fetch(&link, bytes))).await.concat();
+        // The first credits come at once, so the last tenth is not full.
+        for tenth in 1..59 {
             let is_then = |at: Instant| (at - start).as_millis() / 100 == tenth;
             let bytes: usize = arrivals.iter().filter(|(at, _)| is_then(*at)).map(|(_, bytes)| bytes).sum();
             assert!((80_000..=110_000).contains(&bytes), "{bytes} in tenth {tenth}");
