@@ -7,8 +7,6 @@
 
 use std::cell::Cell;
 
-use crate::kmer::Geometry;
-
 /// A set of instructions that the code is compiled for.
 #[derive(Clone, Copy)]
 enum Level {
@@ -42,21 +40,6 @@ pub fn fastest<R>(work: impl FnOnce() -> R) -> R {
         // SAFETY: as above.
         Level::Avx512 => unsafe { x86::avx512(work) },
     }
-}
-
-/// Like [`fastest`]. The usual k gets a copy of the code in which every shift and mask is a constant.
-#[inline(always)]
-pub fn fastest_for<R>(geometry: Geometry, work: impl FnOnce(Geometry) -> R) -> R {
-    if geometry.k == 31 {
-        return fastest(
-            #[inline(always)]
-            || work(Geometry::new(31)),
-        );
-    }
-    fastest(
-        #[inline(always)]
-        || work(geometry),
-    )
 }
 
 /// What `work` gives at each level that this processor has.

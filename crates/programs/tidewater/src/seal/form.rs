@@ -41,7 +41,7 @@ pub struct FormChecker {
 impl FormChecker {
     /// A table is linked by [`LinkRule::Heaviest`], and has both classes. A shard has no weak blocks.
     pub fn new(geometry: Geometry, rule: LinkRule, kmers_max: u64) -> Self {
-        let (links, models) = (LinkChecker::new(geometry, rule), ModelChooser::default());
+        let (links, models) = (LinkChecker::new(geometry, rule), ModelChooser::new(geometry));
         Self { geometry, rule, links, models, kmers_left: kmers_max }
     }
 
@@ -95,10 +95,9 @@ impl FormChecker {
         let block = blocks.last();
         require(block.kmers.len() as u64 <= self.kmers_left, "it has more k-mers than the whole input")?;
         self.kmers_left -= block.kmers.len() as u64;
-        let has_its_models = cpu::fastest_for(
-            self.geometry,
+        let has_its_models = cpu::fastest(
             #[inline(always)]
-            |geometry| self.models.choose(&block.paths, &solid.paths.paths, geometry) == block.models,
+            || self.models.choose(&block.paths, &solid.paths.paths) == block.models,
         );
         require(has_its_models, "a path has the wrong model")
     }

@@ -25,15 +25,9 @@ impl CountCode {
         })
     }
 
-    /// The one count that the class has, if it has no other.
-    #[inline(always)]
-    pub fn only(&self) -> Option<u64> {
-        Some(*self.0.start()).filter(|count| count == self.0.end())
-    }
-
     #[inline(always)]
     pub fn put(&self, bits: &mut BitWriter, counts: &[u64]) {
-        if self.only().is_some() {
+        if self.0.start() == self.0.end() {
             return;
         }
         bits.put_number(counts[0] - self.0.start(), 0);
@@ -45,10 +39,14 @@ impl CountCode {
         }
     }
 
-    /// Reads a path's counts, for a class that has more than [one](Self::only).
     #[inline(always)]
     pub fn get(&self, bits: &mut BitReader, kmers: u32, counts: &mut Vec<u64>) -> Result<(), Fault> {
-        let (start, mut count) = (counts.len(), self.0.start().wrapping_add(bits.get_number(0)));
+        let (start, mut count) = (counts.len(), *self.0.start());
+        if self.0.start() == self.0.end() {
+            append(counts, [count; _], kmers);
+            return Ok(());
+        }
+        count = count.wrapping_add(bits.get_number(0));
         append(counts, [count; _], kmers);
         let mut fits = self.0.contains(&count);
         if fits && bits.get(1) == 1 {

@@ -32,8 +32,8 @@ const COUNT_MAX: u64 = (1 << 12) - 2;
 
 /// The buffers for choosing models. Paths are numbered from those of the slice's solid block, if they serve as models,
 /// on to this block's.
-#[derive(Default)]
 pub struct ModelChooser {
+    geometry: Geometry,
     entries: Vec<Candidate>,
     /// One more than the number of each slot's winner. Slot 0 is for sides that are too short, and is never asked.
     winners: Vec<u32>,
@@ -52,14 +52,14 @@ struct Candidate {
 }
 
 impl ModelChooser {
+    pub fn new(geometry: Geometry) -> Self {
+        Self { geometry, entries: Vec::new(), winners: Vec::new(), losers: Vec::new(), chosen: Vec::new() }
+    }
+
     /// The number of each path's model, or [`ORIGINAL`]. No two paths start with the same k-mer.
     #[inline(always)]
-    pub fn choose(&mut self, block: &Paths, solid: &[SuperKmer], geometry: Geometry) -> &[u32] {
-        // Each kind of bucket gets its own copy of the code.
-        match block.is_cut {
-            true => self.compete(block, solid, geometry, true),
-            false => self.compete(block, solid, geometry, false),
-        }
+    pub fn choose(&mut self, block: &Paths, solid: &[SuperKmer]) -> &[u32] {
+        self.compete(block, solid);
         let (winners, entries) = (&self.winners[..], &mut self.entries[..=solid.len() + block.paths.len()]);
         // Only a path that has lost a slot can be a variant.
         self.losers.resize(block.paths.len(), 0);
@@ -92,7 +92,7 @@ impl ModelChooser {
     }
 
     #[inline(always)]
-    fn compete(&mut self, block: &Paths, solid: &[SuperKmer], geometry: Geometry, is_cut: bool) {
+    fn compete(&mut self, block: &Paths, solid: &[SuperKmer]) {
         let paths = solid.len() + block.paths.len();
         let slots = (SLOTS_PER_PATH * paths).next_power_of_two();
         self.winners.clear();
@@ -100,12 +100,15 @@ impl ModelChooser {
         if self.entries.len() <= paths {
             self.entries.resize(paths + 1, Candidate::default());
         }
-        let mut table = SlotTable { geometry, is_cut, shift: 64 - slots.ilog2(), entries: &mut self.entries };
-        // The first wins, so the solid block's originals are preferred to its variants.
-        for (id, &path) in (1..solid.len() as u32 + 1).zip(solid).rev() {
-            for slot in table.enter(id, path, u64::MAX) {
-                self.winners[slot as usize] = id;
-            }
+        let mut table = SlotTable {
+            geometry: self.geometry,
+            is_cut: block.is_cut,
+            shift: 64 - slots.ilog2(),
+            entries: &mut self.entries,
+        };
+        for (id, &path) in (1..).zip(solid) {
+            // The first wins, so the solid block's originals are preferred to its variants.
+            table.enter(id, path, u64::MAX - u64::from(id));
         }
         let mut counts_at = 0;
         for (id, &path) in (solid.len() as u32 + 1..).zip(&block.paths) {
@@ -115,7 +118,7 @@ impl ModelChooser {
         }
         // In a loop of its own, no slot's address is late, so the processor can overlap many.
         let (winners, entries) = (&mut self.winners[..], &self.entries[..=paths]);
-        for (id, entry) in (solid.len() as u32 + 1..).zip(&entries[solid.len() + 1..]) {
+        for (id, entry) in (1..).zip(&entries[1..]) {
             for slot in entry.slots {
                 let winner = &mut winners[slot as usize];
                 *winner = select(entry.score > entries[*winner as usize].score, id, *winner);
@@ -135,7 +138,7 @@ struct SlotTable<'a> {
 
 impl SlotTable<'_> {
     #[inline(always)]
-    fn enter(&mut self, id: u32, path: SuperKmer, score: u64) -> [u32; 2] {
+    fn enter(&mut self, id: u32, path: SuperKmer, score: u64) {
         let (flanks, mut slots) = (Flanks::of(path, self.geometry), [0; 2]);
         let middle = self.geometry.middle();
         let longer_side = usize::from(path.head.place() > middle);
@@ -149,6 +152,5 @@ impl SlotTable<'_> {
         // Every path has enough bases on one side.
         let slots = [select(slots[0] == 0, slots[1], slots[0]), select(slots[1] == 0, slots[0], slots[1])];
         self.entries[id as usize] = Candidate { flanks, score, slots, can_be_model: true };
-        slots
     }
 }

@@ -47,19 +47,16 @@ pub struct BlockReader<R> {
     upcoming: Option<u32>,
     /// What `block` was decoded from.
     payload: Vec<u8>,
+    decoder: BlockDecoder,
+}
+
+/// Turns a frame's payload into a block.
+struct BlockDecoder {
     geometry: Geometry,
     counts: CountCode,
     /// For whole buckets, and for cut ones.
     shapes: [ShapeCode; 2],
     block: DecodedBlock,
-}
-
-/// Turns a frame's payload into a block.
-struct BlockDecoder<'a> {
-    geometry: Geometry,
-    counts: &'a CountCode,
-    shapes: &'a [ShapeCode; 2],
-    block: &'a mut DecodedBlock,
 }
 
 impl<R: BufRead> BlockReader<R> {
@@ -70,10 +67,12 @@ impl<R: BufRead> BlockReader<R> {
             upcoming: frames.advance()?,
             frames,
             payload: Vec::new(),
-            geometry,
-            counts,
-            shapes: [ShapeCode::whole(), ShapeCode::cut(geometry)],
-            block: DecodedBlock::default(),
+            decoder: BlockDecoder {
+                geometry,
+                counts,
+                shapes: [ShapeCode::whole(), ShapeCode::cut(geometry)],
+                block: DecodedBlock::default(),
+            },
         })
     }
 
@@ -86,11 +85,9 @@ impl<R: BufRead> BlockReader<R> {
     pub fn next(&mut self, solid: &[SuperKmer]) -> Result<Option<&DecodedBlock>, Fault> {
         let Some(bucket) = self.upcoming else { return Ok(None) };
         self.frames.swap_payload(&mut self.payload);
-        let Self { counts, shapes, payload, block, .. } = self;
-        cpu::fastest_for(
-            self.geometry,
+        cpu::fastest(
             #[inline(always)]
-            |geometry| BlockDecoder { geometry, counts, shapes, block }.decode(bucket, payload, solid),
+            || self.decoder.decode(bucket, &self.payload, solid),
         )?;
         self.upcoming = self.frames.advance()?;
         Ok(Some(self.last()))
@@ -98,7 +95,7 @@ impl<R: BufRead> BlockReader<R> {
 
     /// The block that `next` last returned, or an empty one.
     pub fn last(&self) -> &DecodedBlock {
-        &self.block
+        &self.decoder.block
     }
 
     pub fn last_payload(&self) -> &[u8] {
@@ -116,7 +113,7 @@ impl<R: BufRead> BlockReader<R> {
     }
 }
 
-impl BlockDecoder<'_> {
+impl BlockDecoder {
     #[inline(always)]
     fn decode(&mut self, bucket: u32, payload: &[u8], solid: &[SuperKmer]) -> Result<(), Fault> {
         self.block.bucket = bucket;
@@ -133,9 +130,6 @@ impl BlockDecoder<'_> {
         require(originals + variants > 0, "a block is empty")?;
         self.get_originals(&mut bits, originals as usize)?;
         self.get_variants(&mut bits, variants as usize, solid)?;
-        if let Some(count) = self.counts.only() {
-            self.block.paths.counts.resize(self.block.kmers.len(), count);
-        }
         require(bits.is_at_padding(), "a block does not end with its last path")
     }
 
@@ -188,14 +182,12 @@ impl BlockDecoder<'_> {
 
     #[inline(always)]
     fn finish_path(&mut self, bits: &mut BitReader, path: SuperKmer, model: u32) -> Result<(), Fault> {
-        let DecodedBlock { paths, kmers, models, .. } = &mut *self.block;
+        let DecodedBlock { paths, kmers, models, .. } = &mut self.block;
         paths.paths.push(path);
         models.push(model);
         append(kmers, path.spread(self.geometry), path.len());
-        if self.counts.only().is_none() {
-            self.counts.get(bits, path.len(), &mut paths.counts)?;
-        }
+        self.counts.get(bits, path.len(), &mut paths.counts)?;
         require(!bits.has_overrun(), "a block ends too soon")?;
-        require(kmers.len() <= SLICE_KMERS, "a block is too large")
+        require(paths.counts.len() <= SLICE_KMERS, "a block is too large")
     }
 }

@@ -51,7 +51,7 @@ impl BlockWriter {
             counts,
             shapes,
             bits,
-            models: ModelChooser::default(),
+            models: ModelChooser::new(geometry),
             entries,
             originals,
             variants,
@@ -68,7 +68,7 @@ impl BlockWriter {
     /// block.
     #[inline(always)]
     pub fn encode(&mut self, block: &Paths, solid: &[SuperKmer]) -> &[u8] {
-        self.models.choose(block, solid, self.geometry);
+        self.models.choose(block, solid);
         self.put_all(block, solid)
     }
 
@@ -80,7 +80,7 @@ impl BlockWriter {
         solid: &[SuperKmer],
         path: Option<usize>,
     ) -> &[u8] {
-        self.models.choose(block, solid, self.geometry);
+        self.models.choose(block, solid);
         path.and_then(|path| self.models.chosen.get_mut(path))
             .into_iter()
             .for_each(|model| *model = ORIGINAL);

@@ -59,11 +59,17 @@ impl Scanner {
 
     #[inline(never)]
     fn find_runs(&mut self, chunk: &ReadChunk) {
-        cpu::fastest_for(
-            self.geometry,
+        // The usual k gets a copy of the code in which every shift and mask is a constant.
+        if self.geometry.k == 31 {
+            return cpu::fastest(
+                #[inline(always)]
+                || self.cut_chunk(Geometry::new(31), chunk),
+            );
+        }
+        cpu::fastest(
             #[inline(always)]
-            |geometry| self.cut_chunk(geometry, chunk),
-        );
+            || self.cut_chunk(self.geometry, chunk),
+        )
     }
 
     #[inline(always)]
