@@ -1,5 +1,7 @@
 //! A tally's sums on any processor: items are written to memory, encrypted there by the `aes` crate, and added up.
 
+use std::hint::black_box;
+
 use aes::{
     Aes128Enc, Block,
     cipher::{BlockCipherEncrypt, KeyInit},
@@ -55,7 +57,8 @@ impl Portable {
                 }
             }
             self.cipher.encrypt_blocks(rows.as_flattened_mut());
-            sums.add(rows);
+            // Otherwise the compiler takes the sums apart into single words, and joins those again for each call.
+            black_box(&mut sums).add(rows);
         }
         let [mut low, mut high] = [Row([0; _]); 2];
         low.fill(|lane| sums.of(lane) as u64);
