@@ -61,7 +61,14 @@ pub(crate) struct Socket {
 impl Socket {
     pub fn bind(address: SocketAddr, wire: Arc<WireBytes>) -> io::Result<Self> {
         let plain = bind(address)?;
-        let (quic, address) = (TokioRuntime.wrap_udp_socket(plain.try_clone()?)?, plain.local_addr()?);
+        let quic = TokioRuntime.wrap_udp_socket(plain.try_clone()?).map_err(|why| {
+            let advice = "With --relay-only, a worker needs no UDP";
+            io::Error::new(
+                why.kind(),
+                format!("this system lacks a socket option that QUIC needs: {why}. {advice}"),
+            )
+        })?;
+        let address = plain.local_addr()?;
         plain.set_nonblocking(true)?;
         Ok(Self { quic, plain: plain.into(), address, wire })
     }
