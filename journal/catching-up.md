@@ -85,3 +85,6 @@ Beside 600 small jobs, an independent check saw a notary take 13 to 73 s to be r
 | With all three | 6.8 (624), 11 (393), 3.1 (105) |
 
 What is left is two surveys of about 3 s each, on cores that are full.
+
+**It is still slow beside thousands of jobs.** With the whole grid on one core and a batch of 2,000 (`scripts/beside-a-batch`, a development build), a restarted notary was ready after 33 s, and a later one after 136 s.
+Its first survey took 122 s of those. A survey reads the listing and the folder of every stored result, so it grows with the jobs that have finished. The notary works meanwhile, and only its operator waits.

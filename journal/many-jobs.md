@@ -51,7 +51,18 @@ three coordinators, three notaries and 24 workers, all on **one core** of a busy
 | Two for each core | 2.7 s, 4.8 s; and again 3.1 s, 7.8 s | about 115 s, both times |
 
 Alone, the other job takes 0.3 s. **We never saw 51 s.** The worst with release 0.2.0 was 27 s, while a restarted notary was not ready and the store reported an outage. So the rest of that wait was probably the slow survey after a restart and the
-back-off of 30 s, which have both been mended since. That is a guess.
+back-off of 30 s, which have both been mended since. That was a guess.
+
+It was reproduced later, by starving the grid further: two such grids on one core of a busy machine, so that a notary got about 4% of a core. `scripts/beside-a-batch` makes these runs, one each here, and says what each slow job waits for.
+
+| | The other's jobs: median, worst | What the worst waited for |
+|---|---|---|
+| 0.2.0, starved | 3.9 s, 39 s | A notary. It retried after outages of the store, since starved notaries stopped answering each other. |
+| Now, starved | 4.5 s, **67 s** | A notary, at each of its last steps. There was no outage and no back-off. |
+| Now, with most of one core | 3.3 s, 8.7 s | |
+
+The starved runs had a core each to themselves for their first half, and were stopped before the batch ended. So a wait of that length needs no unfair queue in the scheduler: a job's last steps all need a notary, and a starved one takes over ten seconds for each.
+**That is not mended.** Nor did we measure how much of a notary's time goes to [its surveys](catching-up.md#a-restart-on-a-busy-grid), which grow with the batch.
 
 The limit has a price in the simulator, where one notary's core is the bottleneck. The jobs move in a convoy, and the notary idles while they all take their other steps.
 

@@ -2,7 +2,7 @@
 
 - **Problem.** Only the engine's authors had ported existing programs. Could a bioinformatician who has not seen its source port another?
 - **Decision.** An independent check ported bwa 0.7.17 and Prodigal 2.6.3 from Debian's sources, with [the guide](../docs/pipelines.md), the examples and the SDK. It then added [what it had lacked](../docs/pipelines.md#porting-one) to the guide.
-- **Result.** bwa's alignments on a grid with liars equal the native program's. Prodigal first ran cleanly and wrote wrong files. Mended, it equals the native program under `assay reference`, but it is too large for a local grid.
+- **Result.** bwa's alignments on a grid with liars equal the native program's. Prodigal first ran cleanly and wrote wrong files. Mended, it equals the native program too.
 - **Status.** Current. The guide is mended, and so is [most of what the check asked of the program](#what-was-mended-afterwards).
 
 All figures are from one run each, on a busy shared machine, with small inputs: the lambda phage and the reads of Debian's `bowtie2-examples`. Neither tool's code is in this repository.
@@ -47,7 +47,7 @@ A grid would have proven the wrong files, since every honest worker writes the s
 | What the check asked for | Now |
 |---|---|
 | A `pthread.h` that compiles beside `<sys/types.h>`, with the calls for attributes | Done. |
-| A `sprintf` that appends as glibc's does | Done, for C. |
+| A `sprintf` that appends as glibc's does | Done, for C. Prodigal then builds unchanged, and on a local grid its 61 genes equal those of Debian's program. |
 | `pipeline check` should say when a stage is heavy, and not praise seals that are not there | Done. |
 | Workers for heavy tasks in `assay lab up`, and the grid's key in what it prints | Done. |
 | `{sample}` in `files` | **Not done.** The ledger checks that no two files can coincide, and does not know the samples' names. Files are numbered in the order of the sheet. |

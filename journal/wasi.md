@@ -3,7 +3,7 @@
 - **Problem.** Hardly any scientific program could be a kernel. An independent check found that 8 of 13 commands of seqtk failed on floats, even the one that turns FASTQ into FASTA. A task could also
   last only minutes, in 1 GiB, from a module of 1 MiB. Yet the grid pays only where a kernel is heavy.
 - **Decision.** A stage may be a WASI command. Floats become integers before a module is compiled, and Berkeley SoftFloat computes on them. An operator may allow an hour, 4 GiB and 64 MiB, and workers say whether they take that.
-- **Result.** minimap2 and seqtk build from Debian's sources unchanged, and equal the native programs byte for byte. One run of minimap2 takes 2.2 to 5.2 times the native CPU, against an aim of 4. Code that is all floats takes 71 times.
+- **Result.** minimap2 and seqtk build from Debian's sources unchanged, and equal the native programs byte for byte. One run of minimap2 takes 2.3 to 3.9 times the native CPU at the median, by input, against an aim of 4. Single runs reach 4.8. Code that is all floats takes 71 times.
 - **Status.** Current. The code is [`sandbox/floats`](../crates/programs/sandbox/src/floats.rs), [`sandbox/wasi`](../crates/programs/sandbox/src/wasi.rs) and [`dataflow/budget`](../crates/core/dataflow/src/budget.rs).
 
 ## Floats
@@ -38,7 +38,24 @@ User CPU in seconds, for one task on one core, compilation included. Three runs 
 
 Compiling minimap2 takes 0.6 to 0.8 s of those, and a worker does it once. So the aim is met for long tasks that align, and missed without `-c`. The grid is no place for work that is mostly floats. With no seal, all of this is then run about seven times.
 
-An ARM build under qemu and a Windows build under Wine pass the suite and the self-test's count of fuel. They gave the same bytes as x86 for minimap2, `seqtk fqchk` and the 64 bodies. That was the sandbox alone, and not a grid. No real ARM processor or Windows was tried.
+A profile of the last kind of input, without `-c`, later showed floats to be 54% of the module's time. We tried two things, with three runs of each:
+
+| | Time in floats, over that of all other code | |
+|---|---|---|
+| As it was | 1.15 to 1.19 | An addition took up to three calls, and each call saves and loads the count of fuel. |
+| SoftFloat's helpers inlined | 0.81 to 0.87 | Kept. That is 15% of the whole. |
+| minimap2 built with `-flto -funroll-loops` besides | 0.82 to 0.98 | No gain that the noise would show. |
+
+Then four runs of each, on a machine whose noise is about a factor of two, gave these times the native CPU. Six of the twenty were over 4.
+
+| | Lambda, `-c` | Five times, `-c` | Five times | Made-up reads, `-c` | Made-up reads |
+|---|---|---|---|---|---|
+| Median | 3.9 | 2.3 | 3.8 | 3.5 | 3.9 |
+| Worst | 4.1 | 3.8 | 4.8 | 4.2 | 4.2 |
+
+Short paths of our own for the commonest operations might gain as much again. We did not write them, since the arithmetic would no longer be that of a well-tested library.
+
+An ARM build under qemu and a Windows build under Wine pass the suite and the self-test's count of fuel. They gave the same bytes as x86 for minimap2, `seqtk fqchk` and the 64 bodies. They have since done so [in one grid](releases.md#release-030). No real ARM processor or Windows was tried.
 
 ## WASI
 
