@@ -56,15 +56,15 @@ The programs take 57 to 65 MB, and the packages 15 to 17. A whole release takes 
 ## Release 0.3.0
 
 The workflow's steps were run by hand on commit d61f2f9, on Debian 12 with only its packages, PyPI and crates.io. So the compiler was Debian's Rust 1.96, which built each target's standard library from source.
-To save time, the Windows programs' last crate was compiled at `opt-level=1`.
+To save time, the last crate of the Windows programs and of the lab was compiled at `opt-level=1`, and the checksums were made without waiting for the script.
 
 | Step | Outcome |
 |---|---|
 | The check of the tag | It refuses another version's tag, and a version whose formats are not recorded. |
-| Six programs for three platforms, the Debian packages, the licences, the x86 wheel, the checksums and their signature | Made. The wheel runs under `pipx`. |
+| Six programs for three platforms, the Debian packages, the licences, three wheels, the checksums and their signature | Made. The x86 wheel runs under `pipx`. |
 | `scripts/try-release` | Passed, once the Windows worker was given `--relay-only`. |
 | Both container images | Built by Buildah, on a base from `debootstrap`. A host and two workers in them ran a k-mer job and minimap2, with the right results. |
-| The program with the lab, and its demo | Not seen. The trial used a development build in its place. |
+| The program with the lab | Its demo passes. It was ready too late for the trial, which used a development build in its place. |
 | `rustup`, the type check for macOS, Docker itself, and the draft on GitHub | Not run. |
 
 One grid of x86-64, ARM (qemu) and Windows (Wine) workers gave the reference's root for the k-mer job, a sealed pipeline, minimap2 and seqtk. Each platform did proven work in each, and nobody was convicted.
