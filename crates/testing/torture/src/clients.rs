@@ -2,6 +2,8 @@
 //!
 //! The k-mer jobs are the operator's. Two more owners run pipelines, and each tries to cancel all jobs but its own.
 
+mod slow_upload;
+
 use std::{cell::RefCell, time::Duration};
 
 use anyhow::{Context, Result};
@@ -37,6 +39,9 @@ pub struct Clients<'a> {
     owners: Vec<String>,
     /// The owners have an RNG of their own, so that a seed's k-mer jobs and faults do not depend on them.
     owners_rng: RefCell<StdRng>,
+    /// So has the client that uploads slowly. It submits the first of these reads, and sometimes begins with the other.
+    slow_rng: RefCell<StdRng>,
+    piped_reads: [JobInput; 2],
     /// Each acknowledged job, oldest first.
     jobs: RefCell<Vec<AcknowledgedJob>>,
 }
@@ -58,6 +63,8 @@ impl<'a> Clients<'a> {
         let mut owners_rng = StdRng::seed_from_u64(!load.seed);
         let reads = inputs::reads(grid, load.bases, rng).await?;
         let pipelines = inputs::pipelines(grid, liars, &mut owners_rng).await?;
+        let mut slow_rng = StdRng::seed_from_u64(load.seed.rotate_left(32) ^ 1);
+        let piped_reads = inputs::piped_reads(grid, &mut slow_rng).await?;
         let owners =
             timeout(grid.recovery_timeout, join_all(OWNERS.map(|name| grid.new_submitter(name)))).await;
         let owners = owners.context("the grid issues no tokens; is ours an admin's?")?;
@@ -66,7 +73,16 @@ impl<'a> Clients<'a> {
         let older = reply.ok().with_context(|| format!("the grid is not ready: {reply:?}"))?;
         let jobs = older.iter().map(|status| status.id.clone()).collect();
         grid.record.note(RecordedEvent::Began { coordinators: grid.coordinators(), jobs });
-        Ok(Self { grid, reads, pipelines, owners, owners_rng: owners_rng.into(), jobs: RefCell::default() })
+        Ok(Self {
+            grid,
+            reads,
+            pipelines,
+            owners,
+            owners_rng: owners_rng.into(),
+            slow_rng: slow_rng.into(),
+            piped_reads,
+            jobs: RefCell::default(),
+        })
     }
 
     fn any_coordinator(&self, rng: &mut StdRng) -> usize {
@@ -121,8 +137,7 @@ impl<'a> Clients<'a> {
 
     pub async fn run_to_end(&self, order: JobOrder, rng: &mut StdRng) {
         let job = self.submit(&order, rng).await;
-        let (token, files) = (order.token.clone(), order.files.clone());
-        self.jobs.borrow_mut().push(AcknowledgedJob { id: job.clone(), token, files });
+        self.note_acknowledged(&job, &order);
 
         let via = self.any_coordinator(rng);
         let (choice, delay) = (rng.random_range(0..10), Duration::from_millis(rng.random_range(0..3_000)));
@@ -144,6 +159,11 @@ impl<'a> Clients<'a> {
             // At once, since an early finalization shows best now. If this fails, the final check fetches it again.
             self.grid.fetch(via, &job, &order.files).await;
         }
+    }
+
+    fn note_acknowledged(&self, job: &str, order: &JobOrder) {
+        let (token, files) = (order.token.clone(), order.files.clone());
+        self.jobs.borrow_mut().push(AcknowledgedJob { id: job.into(), token, files });
     }
 
     /// Tries until acknowledged. Some tries are killed part-way, and some race a twin with the same key.

@@ -14,6 +14,7 @@ use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::{
+    io::AsyncWriteExt,
     process::Command,
     time::{Instant, sleep, timeout},
 };
@@ -57,6 +58,14 @@ pub struct GridClient {
     pub recovery_timeout: Duration,
 }
 
+/// The standard input of a client, which brings all its text at once and then stays open.
+pub struct SlowPipe<'a> {
+    pub text: &'a [u8],
+    pub open_for: Duration,
+    /// The client is then killed, and never sees the end of it.
+    pub is_killed: bool,
+}
+
 /// A command of the executable that we are part of.
 pub fn assay(words: &str) -> Command {
     let mut command = Command::new(std::env::current_exe().expect("a process has an executable"));
@@ -66,7 +75,10 @@ pub fn assay(words: &str) -> Command {
 
 /// Runs a command that must succeed, and returns what it printed.
 pub async fn output(command: &mut Command) -> Result<Vec<u8>> {
-    let output = command.output().await.with_context(|| format!("cannot run {:?}", command.as_std()))?;
+    stdout_of(command.output().await.with_context(|| format!("cannot run {:?}", command.as_std()))?)
+}
+
+fn stdout_of(output: std::process::Output) -> Result<Vec<u8>> {
     if !output.status.success() {
         bail!("{} ({})", String::from_utf8_lossy(&output.stderr).trim(), output.status);
     }
@@ -75,7 +87,15 @@ pub async fn output(command: &mut Command) -> Result<Vec<u8>> {
 
 /// Runs a command that prints JSON, and returns one text field of it.
 pub async fn field(command: &mut Command, name: &str, wait_max: Duration) -> Reply<String> {
-    match timeout(wait_max, output(command)).await {
+    field_of(output(command), name, wait_max).await
+}
+
+async fn field_of(
+    printed: impl Future<Output = Result<Vec<u8>>>,
+    name: &str,
+    wait_max: Duration,
+) -> Reply<String> {
+    match timeout(wait_max, printed).await {
         Ok(Ok(printed)) => parse::<Value>(&printed).and_then(|value| match value[name].as_str() {
             Some(text) => Reply::Ok(text.to_owned()),
             None => Reply::Garbled(format!("no `{name}` in {value}")),
@@ -196,6 +216,33 @@ impl GridClient {
     ) -> Reply<String> {
         let mut command = self.command(token, via, "job submit --json --key");
         let call = field(command.arg(key).args(args), "id", wait_max);
+        self.recorded(call, |reply| RecordedEvent::Submit { key: key.into(), reply }).await
+    }
+
+    pub async fn submit_through(
+        &self,
+        pipe: SlowPipe<'_>,
+        token: &str,
+        via: usize,
+        key: &str,
+        args: &[String],
+    ) -> Reply<String> {
+        let mut command = self.command(token, via, "job submit --json --key");
+        command.arg(key).args(args).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let call = async {
+            let Ok(mut client) = command.spawn() else { return Reply::Error("cannot run the client".into()) };
+            let mut input = client.stdin.take().expect("it is piped");
+            let is_written =
+                matches!(timeout(COMMAND_WAIT_MAX, input.write_all(pipe.text)).await, Ok(Ok(())));
+            tokio::time::sleep(pipe.open_for).await;
+            // It must be dead before the pipe closes, or it would submit what it has.
+            if pipe.is_killed || !is_written {
+                let _ = client.kill().await;
+                return Reply::Abandoned;
+            }
+            drop(input);
+            field_of(async { stdout_of(client.wait_with_output().await?) }, "id", COMMAND_WAIT_MAX).await
+        };
         self.recorded(call, |reply| RecordedEvent::Submit { key: key.into(), reply }).await
     }
 

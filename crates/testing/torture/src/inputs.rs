@@ -5,7 +5,10 @@ mod reads;
 
 use std::rc::Rc;
 
-pub use self::{pipeline::pipelines, reads::reads};
+pub use self::{
+    pipeline::pipelines,
+    reads::{piped_reads, reads},
+};
 use crate::record::Terms;
 
 /// A job's arguments, and what one honest machine makes of them.

@@ -125,7 +125,7 @@ async fn round(
     let (done, drained) = tokio::sync::oneshot::channel();
     let work = join_all((0..load.clients).map(|_| clients.work(end, StdRng::from_rng(rng))));
     let work = async {
-        tokio::join!(work, clients.run_pipelines(end));
+        tokio::join!(work, clients.run_pipelines(end), clients.upload_slowly(end));
         done.send(())
     };
     tokio::select! {
@@ -155,9 +155,14 @@ async fn under_load(
             clients.run_pipelines(end).await;
         }
     };
+    let slow_client = async {
+        for end in intervals() {
+            clients.upload_slowly(end).await;
+        }
+    };
     let work = join_all((0..load.clients).map(|_| client(StdRng::from_rng(rng))));
     let work = async {
-        tokio::join!(work, owners);
+        tokio::join!(work, owners, slow_client);
         done.send(())
     };
     let worker_faults = async {

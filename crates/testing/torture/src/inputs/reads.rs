@@ -19,16 +19,28 @@ const READS: [(&str, f64, u32, u32); 5] = [
 
 pub async fn reads(grid: &GridClient, bases: u64, rng: &mut StdRng) -> Result<Vec<JobInput>> {
     let mut inputs = Vec::new();
-    for index in 0..READS.len() {
-        inputs.push(make(grid, index, bases, rng.random()).await?);
+    for (index, kind) in READS.into_iter().enumerate() {
+        inputs.push(make(grid, &index.to_string(), kind, bases, rng.random()).await?);
     }
     Ok(inputs)
 }
 
-async fn make(grid: &GridClient, index: usize, bases: u64, seed: u64) -> Result<JobInput> {
-    let (shape, share, k, min_count) = READS[index];
-    let reads = grid.scratch.join(format!("reads-{index}.fq"));
-    let reference = grid.scratch.join(format!("reference-{index}"));
+/// Two sets of reads with the same parameters, and with several parts each: a pipe's have a million bases.
+pub async fn piped_reads(grid: &GridClient, rng: &mut StdRng) -> Result<[JobInput; 2]> {
+    let mut one = async |name| make(grid, name, READS[0], 5_500_000, rng.random()).await;
+    Ok([one("piped").await?, one("other").await?])
+}
+
+async fn make(
+    grid: &GridClient,
+    name: &str,
+    kind: (&str, f64, u32, u32),
+    bases: u64,
+    seed: u64,
+) -> Result<JobInput> {
+    let (shape, share, k, min_count) = kind;
+    let reads = grid.scratch.join(format!("reads-{name}.fq"));
+    let reference = grid.scratch.join(format!("reference-{name}"));
     let bases = (bases as f64 * share) as u64;
     output(assay(&format!("lab reads --bases {bases} --seed {seed} --shape {shape} --out")).arg(&reads))
         .await?;
