@@ -160,9 +160,10 @@ pub struct Closing {
     /// The final pipeline.
     #[schema(value_type = Object)]
     pub pipeline: Pipeline,
-    /// Exactly the parts of all the sources, in the order in which the job is to read them.
+    /// A notary's storage acknowledgement for exactly the parts of all the sources, in order. A source may have finished days
+    /// ago, so a client should ask for these afresh.
     #[schema(value_type = Vec<Object>)]
-    pub parts: Vec<PieceRef>,
+    pub parts: Vec<Signed<StorageAck>>,
     /// As in [`Submission::name`].
     #[serde(default)]
     pub name: Option<String>,

@@ -3,6 +3,8 @@
 //! Nobody knows the input's size until the close, so the job is planned as for a pipe. A source resumes as a submission
 //! does, by cutting its files again and skipping the parts that are saved.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, bail, ensure};
 use assay_api::{Cause, Closing, NewUpload, UploadSources, UploadedSource};
 use assay_commitment::Hash;
@@ -104,8 +106,17 @@ impl Client {
         }
         let plan = planner(&upload.draft)?;
         let plan = upload.early.as_ref().map_or(plan, |early| plan.with_reducers_of(&early.pipeline));
-        let parts = plan.arrange(finished.iter().flat_map(|source| source.parts.clone()).collect());
-        let sizes: Vec<_> = parts.iter().map(|part| part.bytes).collect();
+        // The acknowledgement says that all input is stored now, and a source may have finished days ago.
+        let (uploader, mut acks) = (Uploader::new(self, &upload, &ProgressBar::hidden()), BTreeMap::new());
+        for (index, source) in finished.iter().enumerate() {
+            let confirmed = uploader.confirm_all(&source.parts).await.with_context(|| {
+                format!("source {index} is not all stored. If some is lost, run `assay job add {id} --source {index} FILES...` again")
+            })?;
+            acks.extend(confirmed.into_iter().map(|ack| (ack.body.piece, ack)));
+        }
+        let names = plan.arrange(finished.iter().flat_map(|source| source.parts.clone()).collect());
+        let sizes: Vec<_> = names.iter().map(|name| name.bytes).collect();
+        let parts = names.iter().map(|name| acks[name].clone()).collect();
         let pipeline = plan.finish(&upload.draft, UNKNOWN_SIZE, self.fleet().await?, &sizes);
         Ok(self.close_upload(id, &Closing { pipeline, parts, name }).await.map(drop)?)
     }

@@ -188,12 +188,22 @@ impl Uploader {
     }
 
     async fn renew_ack(&self, ack: &mut SignedAck) -> Result<(), Error> {
-        let (path, hash) = (&part_path(self.job, ack.body.piece), ack.body.piece.hash);
+        *ack = self.confirm(ack.body.piece).await?;
+        Ok(())
+    }
+
+    /// Fresh acknowledgements, in order, of parts that were saved earlier.
+    pub async fn confirm_all(&self, parts: &[PieceRef]) -> Result<Vec<SignedAck>, Error> {
+        let confirmations: Vec<_> = parts.iter().map(|&part| self.confirm(part)).collect();
+        stream::iter(confirmations).buffered(RENEWALS_AT_ONCE).try_collect().await
+    }
+
+    async fn confirm(&self, part: PieceRef) -> Result<SignedAck, Error> {
+        let path = &part_path(self.job, part);
         let renew = |notary: NotaryEndpoint| async move {
             Ok(send(notary.request(Method::POST, path)).await?.json().await?)
         };
-        *ack = self.retry_through_outages(|| self.notaries.run_for(Some(hash), renew)).await?;
-        Ok(())
+        self.retry_through_outages(|| self.notaries.run_for(Some(part.hash), renew)).await
     }
 
     /// Repeats `transfer` for as long as the grid is down or full, unless nothing has been saved yet.

@@ -168,6 +168,25 @@ fn an_import_is_resumed_and_repeated_under_a_quota_of_one_job() {
 }
 
 #[test]
+fn a_job_is_not_acknowledged_if_a_finished_sources_part_has_been_lost() {
+    let (cluster, reads) = (cluster("--workers 2 --coordinators 1"), Reads::new("1M", 9));
+    let run = |line: String| cluster.command(line.split(' ')).succeed();
+    let Acknowledged { id } = cluster.command("job open --sources 1 --json".split(' ')).json().unwrap();
+    let add = || run(format!("job add {id} --source 0 {}", reads.file.display())).unwrap();
+    add();
+    let stored = cluster.nodes(Role::Notary).flat_map(|notary| crate::files_in(&notary.dir.join("store")));
+    let parts: Vec<_> = stored.filter(|file| file.iter().any(|folder| folder == "input")).collect();
+    assert!(!parts.is_empty());
+    parts.iter().for_each(|part| fs::remove_file(part).unwrap());
+
+    let refused = run(format!("job close {id}")).unwrap_err().to_string();
+    assert!(refused.contains("--source 0") && cluster.status(id).is_err(), "{refused}");
+    add();
+    run(format!("job close {id}")).unwrap();
+    reads.expect_result(&cluster, id);
+}
+
+#[test]
 fn a_job_from_three_sources_is_acknowledged_only_when_each_has_finished() {
     let (piped, local, archived) = (Reads::new("8M", 6), Reads::new("1M", 7), Reads::new("2M", 8));
     let archive = BucketServer::serve(archived.file.parent().unwrap()).unwrap();

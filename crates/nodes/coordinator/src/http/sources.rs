@@ -76,7 +76,6 @@ pub async fn close(
     if submitter.ledger.job(id).is_some() {
         return Ok(Json(Acknowledged { id }));
     }
-    // These parts come with no storage acknowledgements. They are believed because the ledger holds them to its sources'.
     let upload = submitter.ledger.upload(id).filter(|upload| !upload.sources.is_empty());
     let upload = upload.ok_or_else(|| no_upload(id))?;
     if !upload.unfinished_sources().is_empty() {
@@ -85,6 +84,7 @@ pub async fn close(
     name.iter()
         .try_for_each(|name| check_name("a job's name", name, assay_api::Submission::NAME_BYTES_MAX))?;
     check_pipeline(&pipeline, shared.catalog.as_ref())?;
+    let parts = checked(&shared, id, parts).await?;
     let inputs = upload.sources.iter().flatten().flat_map(|source| source.inputs.clone()).collect();
     let (audits, program_files) = (shared.config.apply_assurance(&mut pipeline), Vec::new());
     let at = unix_time();

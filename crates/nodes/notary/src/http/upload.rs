@@ -31,7 +31,7 @@ pub async fn is_saved(
     ack.map(Json).ok_or_else(|| Cause::NotFound.because("this part has yet to be sent"))
 }
 
-/// Signs for a piece that a notary which has since left the grid had signed for.
+/// Signs again for a piece: one that a notary which has since left the grid had signed for, or that was saved long ago.
 pub async fn renew_ack(
     State(api): State<Arc<NotaryApi>>,
     Uploading { job, .. }: Uploading,
@@ -45,7 +45,7 @@ pub async fn renew_ack(
         Ok(_) => Cause::Unavailable.because("a part's copies are still being restored"),
         // The store says either only when every notary has answered.
         Err(assay_store::Error::Missing(_) | assay_store::Error::Corrupt(_)) => {
-            Cause::Lost.because(format!("part {} was lost with the hosts that held it", name.hash))
+            Cause::Lost.because(format!("part {} was lost with the disks that held it", name.hash))
         }
         Err(other) => Error::from(other).into(),
     })
