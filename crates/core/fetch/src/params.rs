@@ -15,6 +15,9 @@ pub const ACTIVE_REQUESTS_MAX: usize = 32;
 /// An attempt that has this many requests open sends no more, except hedges and retries. A reducer of 2,000 mappers
 /// thus keeps an eighth of their connections open at a time.
 pub const OPEN_REQUESTS_MAX: usize = 256;
+/// One with more pieces may keep as large a share open. During an upload, half of all holders are sending a new output at any time,
+/// oldest reader first. A young reader that could wait at only some of them would fall ever further behind.
+pub const PIECES_PER_OPEN_REQUEST: usize = 8;
 
 /// How long a request may bring nothing before another holder is asked too. It covers a dial and a request across an
 /// ocean. It is also the shortest period over which a transfer's rate is measured.

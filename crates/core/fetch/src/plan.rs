@@ -26,7 +26,7 @@ use self::request::OpenRequest;
 use crate::{
     params::{
         ACTIVE_REQUESTS_MAX, BATCH_BYTES, BATCH_PIECES_MAX, NOTARY_QUEUES_MAX, NOTARY_REQUESTS_MAX,
-        OPEN_REQUESTS_MAX,
+        OPEN_REQUESTS_MAX, PIECES_PER_OPEN_REQUEST,
     },
     pseudo_random,
 };
@@ -407,11 +407,11 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
     }
 
     fn next_request(&mut self, now: Duration) -> Option<FetchAction<H>> {
+        let open_max = OPEN_REQUESTS_MAX.max(self.pieces.len() / PIECES_PER_OPEN_REQUEST);
         while self.active_requests < ACTIVE_REQUESTS_MAX {
             let notary_slots = NOTARY_REQUESTS_MAX.saturating_sub(self.notary_requests);
             let notary = (notary_slots > 0).then(|| self.ready_notaries.pop(notary_slots > 1)).flatten();
-            let holder =
-                notary.or_else(|| self.ready_workers.pop(self.requests.len() < OPEN_REQUESTS_MAX))?;
+            let holder = notary.or_else(|| self.ready_workers.pop(self.requests.len() < open_max))?;
             let is_free = !self.requests.contains_key(&holder) && !self.is_backing_off(holder);
             if is_free && self.backlog_of(holder).next().is_some() {
                 return Some(self.open(now, holder));

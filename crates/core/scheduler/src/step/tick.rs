@@ -28,7 +28,8 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) {
         }
         if retry::are_notaries_out(state, job.id) {
             state.job_mut(job.id).notaries_out_at = state.now;
-        } else {
+        } else if !job.is_open() {
+            // Until an input is closed no holder keeps the job waiting, however far behind it is.
             (0..job.stages.len() as u8).for_each(|stage| copy_slow_outputs(state, job, stage));
         }
     }
