@@ -3,6 +3,8 @@
 - **Problem.** The fleet idled while the input was uploaded. [Prefetching](prefetch.md) used the notaries' outbound link meanwhile, but not the volunteers' uplinks, which the shuffle waits for.
 - **Decision.** An open upload has a hidden job with spare mappers. The client passes on each saved part, the ledger deals it to a mapper, and the reducers collect pieces. The submission
   closes the input, and takes over the mappers' work. Parts are no longer prefetched.
+- **Result.** Simulated: after an upload as long as the whole job otherwise takes, 0.42 of that time is left in `pilot`. Where the notaries' link is the limit, it gains about what prefetching did.
+  The terabyte on 800 workers took 221 s after its upload, against an aim of 160, before the last two changes below.
 - **Status.** Current. The rules are in [`ledger/early`](../crates/core/ledger/src/early.rs), and the widths in [`tidewater/plan/early`](../crates/programs/tidewater/src/plan/early.rs).
 
 ## The design
@@ -19,3 +21,44 @@
 | The splits are in the job, and not in the pipeline. | Each of 400,000 assignments carries the pipeline. |
 | Users' pipelines wait for the acknowledgement. | Their code could use volunteers without ever being charged for its outputs, and their splits are part of their result. |
 | An early job that fails is forgotten. | The submitted job meets the same fault by itself, and reports it in the usual way. |
+
+## Figures
+All are **simulated,** with one seed each: `cargo run --release -p assay-sim --example profile -- ARGUMENTS`. Every result was right.
+
+| Arguments | Seconds in all | After the upload | Times that the input is sent |
+|---|---|---|---|
+| `pilot 11 --leg calm --after-upload` | 283 | 280 | 1.08 |
+| `pilot 11 --leg calm --upload-seconds 283` | 402 | **119** | 1.05 |
+| The same with `--pipes` | 407 | 124 | 1.04 |
+| `tenth 1` | 4,384 | 2,306 | **1.31** (1.20 on a slightly earlier scheduler) |
+| `terabyte 1 --workers 150 --notaries 6 --bases 90e9 --reducers 384 --upload-seconds 245 --pipes --link-spread 0.5` | 377 | 132 | 1.14 |
+| `terabyte 1 --workers 800 --upload-seconds 245 --pipes`, before the last two changes | 466 | **221** | 1.35 |
+
+## What each change gave
+
+| Change | Alone |
+|---|---|
+| No mapper gets a twin if most ran during the upload. | With twins, `tenth` kept the notaries' outbound link full for 800 s after the close, and without them for under 280 s. |
+| No output is copied for slowness while the input is open. | On 800 workers, 1,004 outputs had been made again by the close, and now 25 by 50 s before it. On 150 workers the time after the upload went from 136 s to 132. |
+| A reader of many mappers may wait at an eighth of them, and not only at 256. | On 800 workers the uplinks peak at 68% and not 57%, and 69 s into the upload the median reducer lacks only the pieces that are being sent. Its gain in seconds is not measured. |
+
+## Tried and dropped
+- **Smaller splits towards the end,** down to a quarter over the last 40% of the upload. The first table came 150 s sooner in `tenth`, but then all came at once, and broken seals were found late.
+  It took 4,942 s against 4,310, and 4,792 s with a notary's reads limited. The input was sent 1.5 times.
+- **Placing early mappers by their holders' backlogs, with no quotas:** 139 s against 132, on 150 workers.
+- **Pieces of at least 38 kB from a pipe's first second.** The wire carried 1.31 times the payload and not 1.51, but half the fleet had no mapper, and the shuffle was further behind after 50 s.
+
+## One seal for a table and its shards
+The solid k-mers cross the notaries' link twice. One seal would save 0.43 of the 1.80 TB that come in after the input, which is 370 s on 10 Gbit/s and 250 s on 15. That link is full for most of the time after the upload,
+so nearly all of it is gain: **about 8% at full size, by arithmetic.** Simulated, `tenth 1 --joint-seal` takes 4,107 s against 4,384, which is **6%**, and sends the input 1.14 times. That is over the 5% at which it was to be dropped.
+It is not built. It needs a witness that is cut at the shards' slices, and a proof of a group of tasks in the ledger.
+
+## That the tests can fail
+Each of these was put into the ledger alone, and a test in `crates/core/ledger/tests/rules/early.rs` failed: no mapper held in reserve; the close uses the last mapper; a part is appended twice; a repeated part is left out;
+a mapper keeps a part that was not submitted; the reducers change at the close; the mappers' limit on output changes; a user's code runs early; an abandoned upload keeps its job; a conviction misses an early job; an early job
+counts twice in a quota. The simulator's tests of a failover and an abandonment at every step each found a real fault: a task that the close had removed was looked up, and a worker kept an output of an abandoned upload.
+
+## What is left
+- The full size has not been simulated to its end with this change.
+- A pipe of ten hours begins at once, although most of its first volunteers will leave, and their work is done again.
+- [An independent attack](runs/attack-on-open-uploads.md) found two things that are not mended.

@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 use assay_dataflow::{Edge, Extra, PARTS_MAX, Pipeline, ProgramRef, ProofMethod, Risk, Stage};
 use assay_program::Growth;
 
-pub use self::early::{EarlyPlan, InputSize, PIPE_WATCHED_FOR, TIME_LEFT_MAX, early, early_mappers, tapered};
+pub use self::early::{EarlyPlan, InputSize, PIPE_WATCHED_FOR, TIME_LEFT_MAX, early, early_mappers};
 use crate::Params;
 
 /// How many mappers there are for each worker. With several, they can be shared out in proportion to uneven uplinks, and

@@ -69,6 +69,12 @@ struct Options {
     /// No work begins before the upload has ended
     #[arg(long, conflicts_with = "pipes")]
     after_upload: bool,
+    /// How much workers' lines vary: the standard deviation of their logarithm
+    #[arg(long)]
+    link_spread: Option<f64>,
+    /// Shards take nothing of the notaries' link, as if each table and its shards had one seal
+    #[arg(long)]
+    joint_seal: bool,
     /// Each notary's link, in Mbit/s
     #[arg(long)]
     notary_mbit: Option<f64>,
@@ -176,6 +182,10 @@ impl Options {
         }
         if let Some(mbit) = self.notary_mbit {
             (profile.notary.down_mbit, profile.notary.up_mbit) = (mbit, mbit);
+        }
+        profile.link_spread = self.link_spread.unwrap_or(profile.link_spread);
+        if self.joint_seal {
+            profile.job.stages[2].extra.iter_mut().for_each(|(_, bytes)| *bytes /= 1000);
         }
         profile.liars_rejoin_every = self.rejoin.then_some(Duration::from_secs(1));
         profile.worker.disk_bytes = self.disk_mb.map_or(profile.worker.disk_bytes, |mb| mb * 1_000_000);

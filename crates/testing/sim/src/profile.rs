@@ -315,10 +315,7 @@ impl Profile {
         match self.start {
             Start::AfterUpload => None,
             Start::AsForFiles => (self.upload_seconds() - seconds <= plan::TIME_LEFT_MAX.as_secs_f64())
-                .then_some([
-                    plan::tapered(input_bytes / u64::from(mappers), 1.0 - seconds / self.upload_seconds()),
-                    input_bytes,
-                ]),
+                .then_some([input_bytes / u64::from(mappers), input_bytes]),
             Start::AsForPipes => {
                 let elapsed =
                     Some(Duration::from_secs_f64(seconds)).filter(|&it| it >= plan::PIPE_WATCHED_FOR)?;

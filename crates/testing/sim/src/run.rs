@@ -127,10 +127,10 @@ impl Profile {
         self.watch(seed, |_| {})
     }
 
-    /// Like [`run`](Self::run), and shows how the job stands at regular intervals.
+    /// Like [`run`](Self::run), and shows how the job stands at regular intervals. Times during the upload are negative.
     pub fn watch(&self, seed: u64, mut show: impl FnMut(TimelineRow)) -> RunReport {
         let mut run = Running::new(self, seed);
-        let (job, began, floor) = (run.upload(), run.grid.now(), self.floor_seconds(seed));
+        let (job, began, floor) = (run.upload(&mut show), run.grid.now(), self.floor_seconds(seed));
         let (mut seconds, mut stage_seconds, mut sampled) =
             (0.0, Vec::new(), (0.0, run.grid.totals().clone()));
         let (mut small_job, mut small_job_seconds) = (None, None);
@@ -247,10 +247,12 @@ impl<'a> Running<'a> {
     }
 
     /// Uploads the job at an even pace, while workers come and go. Its client has the mappers begin as the real one does.
-    fn upload(&mut self) -> JobId {
+    fn upload(&mut self, show: &mut impl FnMut(TimelineRow)) -> JobId {
         let (job, began) = (self.grid.open_upload(self.profile.job.clone()), self.grid.now());
         let (parts, upload_s) = (self.profile.job.parts, self.profile.upload_seconds());
         let (mut told, mut last_told) = (0, began);
+        let (interval, mut sampled) =
+            (self.profile.floor_seconds(self.seed) / SAMPLES_PER_FLOOR, (0.0, self.grid.totals().clone()));
         for saved in 0..parts {
             let due = began + Duration::from_secs_f64(upload_s * f64::from(saved + 1) / f64::from(parts));
             while self.grid.now() + self.profile.timing.tick <= due + self.delay_by_timings() {
@@ -263,6 +265,16 @@ impl<'a> Running<'a> {
                 {
                     self.grid.extend(job, told..saved, sizes);
                     (told, last_told) = (saved, now);
+                }
+                if seconds >= sampled.0 + interval && self.grid.ledger().early_job(job).is_some() {
+                    show(TimelineRow::take(
+                        &self.grid,
+                        job,
+                        seconds - upload_s,
+                        seconds - sampled.0,
+                        &sampled.1,
+                    ));
+                    sampled = (seconds, self.grid.totals().clone());
                 }
             }
         }

@@ -102,7 +102,7 @@ impl EarlyWork<'_> {
             let left_s = elapsed.as_secs_f64() * all.saturating_sub(read) as f64 / read as f64;
             let size = match bases(self.samples) * machines {
                 bases if self.sources.is_some() => InputSize::Guessed { bases, saved_bytes },
-                bases => InputSize::Estimated { bases, share_left: 1.0 - read as f64 / all.max(read) as f64 },
+                bases => InputSize::Estimated(bases),
             };
             (left_s <= TIME_LEFT_MAX.as_secs_f64(), size)
         };

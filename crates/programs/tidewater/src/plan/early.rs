@@ -34,20 +34,12 @@ const REDUCERS_MIN: u32 = 8;
 /// It may also be far too high. So splits are as for an input of at most this many times what has come, and one that ends at
 /// once still has mappers for every uplink.
 const GUESS_OVER_SAVED_MAX: u64 = 3;
-/// Splits shrink over this last share of an upload, down to `TAPER_TO` of their size. None is less than a part.
-const TAPER_FROM: f64 = 0.4;
-const TAPER_TO: f64 = 0.25;
 
 /// What is known of an input's size during its upload.
 #[derive(Clone, Copy, Debug)]
 pub enum InputSize {
-    /// It is files.
-    Estimated {
-        /// About how many bases they have.
-        bases: u64,
-        /// The share of them that has yet to be read.
-        share_left: f64,
-    },
+    /// It is files, with about this many bases.
+    Estimated(u64),
     /// It has pipes, or other machines' files.
     Guessed {
         /// The bases that it is taken to have.
@@ -89,7 +81,7 @@ pub fn early(
     overrides: Overrides,
     size: InputSize,
 ) -> Option<EarlyPlan> {
-    let (InputSize::Estimated { bases, .. } | InputSize::Guessed { bases, .. }) = size;
+    let (InputSize::Estimated(bases) | InputSize::Guessed { bases, .. }) = size;
     let ideal = draft(params, bases, fleet, overrides).pipeline.stage(SHUFFLE).tasks;
     let least = match size {
         InputSize::Guessed { .. } if overrides.reducers.is_none() => {
@@ -102,13 +94,13 @@ pub fn early(
         return None;
     }
     let reducers = match size {
-        InputSize::Estimated { .. } => tallied.stage(SHUFFLE).tasks,
+        InputSize::Estimated(_) => tallied.stage(SHUFFLE).tasks,
         InputSize::Guessed { .. } => reducers_among(tallied, ideal.max(least)),
     };
     let mappers = draft(params, bases, fleet, Overrides { reducers: Some(reducers), ..overrides });
     let mappers = mappers.pipeline.stage(COUNT).tasks;
     let split_bases = match size {
-        InputSize::Estimated { bases, share_left } => tapered(bases / u64::from(mappers), share_left),
+        InputSize::Estimated(bases) => bases / u64::from(mappers),
         InputSize::Guessed { bases, saved_bytes } => {
             let believed = bases.min(saved_bytes.saturating_mul(BASES_PER_BYTE * GUESS_OVER_SAVED_MAX));
             (believed / u64::from(mappers))
@@ -125,12 +117,6 @@ pub fn early(
         split_bytes: split_bases / BASES_PER_BYTE,
         expected_bytes: bases / BASES_PER_BYTE,
     })
-}
-
-/// The size of a split when this share of the upload is left. The reducers wait for the last mapper's output to leave by one
-/// uplink, so the last splits are smaller.
-pub fn tapered(usual: u64, share_left: f64) -> u64 {
-    (usual as f64 * (share_left / TAPER_FROM).clamp(TAPER_TO, 1.0)) as u64
 }
 
 /// How many mappers an early pipeline has, if it is expected to need this many.
