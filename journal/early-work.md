@@ -40,7 +40,7 @@ All are **simulated,** with one seed each: `cargo run --release -p assay-sim --e
 |---|---|
 | No mapper gets a twin if most ran during the upload. | With twins, `tenth` kept the notaries' outbound link full for 800 s after the close, and without them for under 280 s. |
 | No output is copied for slowness while the input is open. | On 800 workers, 1,004 outputs had been made again by the close, and now 25 by 50 s before it. On 150 workers the time after the upload went from 136 s to 132. |
-| A reader of many mappers may wait at an eighth of them, and not only at 256. | On 800 workers the uplinks peak at 68% and not 57%, and 69 s into the upload the median reducer lacks only the pieces that are being sent. Its gain in seconds is not measured. |
+| A reader of many mappers may wait at an eighth of them, and not only at 256. | On 800 workers the uplinks stayed about 41% full, where the upload needs 52%. Now, 25 s before its end, 229 GB of the 258 that were due have been collected, and a reducer has 300 to 500 requests open. Its gain in seconds is not measured alone. |
 
 ## Tried and dropped
 - **Smaller splits towards the end,** down to a quarter over the last 40% of the upload. The first table came 150 s sooner in `tenth`, but then all came at once, and broken seals were found late.
