@@ -7,14 +7,14 @@
 
 ## What worked, and is mended
 
-**A submitter could make its job's pipeline invalid after it was checked.** The close adds the early mappers to the submitted pipeline. One with exactly the 4 million tasks that are allowed
+**A submitter could have honest workers convicted,** by making its job's pipeline invalid after it was checked. The close adds the early mappers to the submitted pipeline. One with exactly the 4 million tasks that are allowed
 then had too many, and every runner rejected its tasks. That includes a mapper that had run honestly before the close, and a notary's rejection convicts whoever signed anything else.
-A real grid acknowledged such a job. The conviction was read from the code and not seen, because the next fault stopped that grid first. The ledger now checks the pipeline that the job will really have
+On a real grid, a mapper's holder left just after such a close. Its output was made again and rejected, and an honest worker was convicted. The ledger now checks the pipeline that the job will really have
 (`the_mappers_that_are_taken_over_count_towards_a_pipelines_limits`, which failed before).
 
 **One answer could hold up the log.** To find the reader of each changed piece, the ledger walked to it from the first, and a rejection changes every piece. With 50,000 readers for each reducer, a coordinator
 confirmed nothing for over a minute, and a profile showed over nine tenths of its time in that walk. Every coordinator applies the same entries. The fault is older than the early work, and any submitter could
-cause it. The readers are consecutive, so the ledger now adds. There is no test, since only its speed has changed, and the grid was not run again.
+cause it. The readers are consecutive, so the ledger now adds. The same run, with the grid's start and the upload, then took a minute in all. There is no test, since only speed has changed.
 
 **An upload's guess of its size could keep other jobs off the workers' disks.** Each early reducer has disk set aside for the whole input, by the submitter's word. With 20 MB uploaded and a guess that just filled
 40 disks of 10 GB, another submitter's job took 490 s instead of 42 (simulated). Ten guesses that were not tuned cost it at most 8 s. An acknowledged job now disregards what is set aside for open uploads
