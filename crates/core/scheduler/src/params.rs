@@ -163,6 +163,9 @@ pub const BATCH_TASKS: u32 = ATTEMPTS_PER_CORE * OVERCOMMIT_FOR_REPAIR;
 /// A stage of batches has at most this many attempts under way. At a second each, that is as many as notaries can seal. More
 /// would only queue for the leader, and the notaries' summonses and findings would wait behind them.
 pub const TINY_ATTEMPTS_MAX: u32 = 4096;
+/// The attempts that gather their outputs read at most about this many at once. An assignment lists its sources, and listing all
+/// 396,000 in the same second took 250 MB of the leader's memory.
+pub const TINY_SOURCES_MAX: u32 = 32_768;
 /// A home downlink is about this many uplinks wide.
 pub const DOWNLINK_WIDTH: u64 = 4;
 

@@ -12,7 +12,8 @@ use assay_protocol::{AttemptKind, DIAL_BYTES};
 use super::estimate;
 use crate::{
     params::{
-        BATCH_FROM_TASKS, BATCH_FROM_TASKS_PER_ACCOUNT, BATCH_TASKS, OVERCOMMIT_FOR_REPAIR, TINY_ATTEMPTS_MAX,
+        BATCH_FROM_TASKS, BATCH_FROM_TASKS_PER_ACCOUNT, BATCH_TASKS, OVERCOMMIT_FOR_REPAIR,
+        TINY_ATTEMPTS_MAX, TINY_SOURCES_MAX,
     },
     state::{RunnerState, SlotPool, State, is_ordered_read},
 };
@@ -32,9 +33,19 @@ pub(crate) fn connected_runner<'a>(
     }
 }
 
-/// Whether a stage of tiny tasks has so many under way that more would only queue at the coordinators and the notaries.
+/// Whether a stage of tiny tasks, or the one that gathers their outputs, has so many attempts under way that more would only
+/// queue at the coordinators and the notaries.
 pub(crate) fn has_enough_attempts(state: &State, job: &Job, stage: u8) -> bool {
-    state.stage(job.id, stage).making >= TINY_ATTEMPTS_MAX && is_run_in_batches(state, job, stage)
+    let making = state.stage(job.id, stage).making;
+    let is_gathering = |producers: u8| {
+        let sources_each = job.pipeline.stage(producers).tasks / job.pipeline.stage(stage).tasks;
+        job.pipeline.stage(stage).edge == Edge::FanIn
+            && job.pipeline.stage(stage).budget.is_none()
+            && making.saturating_mul(sources_each) >= TINY_SOURCES_MAX
+            && is_run_in_batches(state, job, producers)
+    };
+    making >= TINY_ATTEMPTS_MAX && is_run_in_batches(state, job, stage)
+        || job.pipeline.producer_stage(stage).is_some_and(is_gathering)
 }
 
 /// Whether a notary should read the task's output together with its holder's others.
