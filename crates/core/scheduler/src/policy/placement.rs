@@ -52,7 +52,7 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -
     if is_routine && pool == SlotPool::Wide && shuffle::has_enough_reducers(state, job, task.stage) {
         return Placement::Wait;
     }
-    if is_routine && kind == AttemptKind::Produce && tiny::has_enough_attempts(state, job, task.stage) {
+    if is_routine && tiny::has_enough_attempts(state, job, task.stage, kind) {
         return Placement::Wait;
     }
     if kind == AttemptKind::Forward && reach::is_over_cap(state, job, task) {

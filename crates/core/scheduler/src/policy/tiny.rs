@@ -35,16 +35,20 @@ pub(crate) fn connected_runner<'a>(
 
 /// Whether a stage of tiny tasks, or the one that gathers their outputs, has so many attempts under way that more would only
 /// queue at the coordinators and the notaries.
-pub(crate) fn has_enough_attempts(state: &State, job: &Job, stage: u8) -> bool {
-    let making = state.stage(job.id, stage).making;
+pub(crate) fn has_enough_attempts(state: &State, job: &Job, stage: u8, kind: AttemptKind) -> bool {
+    let under_way = match kind {
+        AttemptKind::Produce => state.stage(job.id, stage).making,
+        AttemptKind::Adjudicate => state.stage(job.id, stage).adjudicating,
+        _ => return false,
+    };
     let is_gathering = |producers: u8| {
         let sources_each = job.pipeline.stage(producers).tasks / job.pipeline.stage(stage).tasks;
         job.pipeline.stage(stage).edge == Edge::FanIn
             && job.pipeline.stage(stage).budget.is_none()
-            && making.saturating_mul(sources_each) >= TINY_SOURCES_MAX
+            && under_way.saturating_mul(sources_each) >= TINY_SOURCES_MAX
             && is_run_in_batches(state, job, producers)
     };
-    making >= TINY_ATTEMPTS_MAX && is_run_in_batches(state, job, stage)
+    under_way >= TINY_ATTEMPTS_MAX && is_run_in_batches(state, job, stage)
         || job.pipeline.producer_stage(stage).is_some_and(is_gathering)
 }
 

@@ -29,6 +29,24 @@ fn place_as(fixture: &mut Fixture, kind: AttemptKind, is_routine: bool) -> Place
 }
 
 #[test]
+fn the_tasks_that_gather_tiny_outputs_begin_a_few_at_a_time_on_workers_and_on_notaries() {
+    let mut pipeline = pipeline(1, [ProofMethod::NextSeal, ProofMethod::Seal, ProofMethod::Seal]);
+    pipeline.stages[2].tasks = 65_536;
+    let (edge, proof_method) = (Edge::FanIn, ProofMethod::NotaryRun);
+    pipeline.stages.push(Stage { tasks: 64, edge, proof_method, ..pipeline.stages[2].clone() });
+    pipeline.stages[3].extras = vec![Extra::File("summary/{}".into())];
+    let mut fixture = Fixture::new(pipeline);
+    let mut have_enough = |making, adjudicating| {
+        let stage = fixture.state.stage_mut(JOB, 3);
+        (stage.making, stage.adjudicating) = (making, adjudicating);
+        [AttemptKind::Produce, AttemptKind::Adjudicate]
+            .map(|kind| crate::policy::tiny::has_enough_attempts(&fixture.state, &fixture.job, 3, kind))
+    };
+    assert_eq!(have_enough(32, 31), [true, false]);
+    assert_eq!(have_enough(31, 32), [false, true]);
+}
+
+#[test]
 fn a_rival_goes_to_another_worker_and_to_a_notary_once_all_are_late() {
     let mut fixture = two_workers();
     let first = fixture.begin(0, MAPPER, AttemptKind::Produce);
