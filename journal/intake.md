@@ -11,7 +11,7 @@
 An independent run of a terabyte spent 909 s on its upload, with the notaries 94% idle. Six gzip files took as long as one.
 
 ## Figures
-`assay lab bench intake --seed 7 --notaries 4 --against OLD`, on four cores of a busy machine, with natural reads. Each is the median of three runs, and
+The benchmark has since been removed, and commit 4cc601d has it. It was `assay lab bench intake --seed 7 --notaries 4 --against OLD`, on four cores of a busy machine, with natural reads. Each is the median of three runs, and
 the worst is in brackets. Old and new took turns, and each kind of job gave the reference's root. The notaries' CPU also fell by work on the tally and the store.
 
 | | Seconds | Client's CPU | Notaries' CPU |

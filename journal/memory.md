@@ -57,6 +57,6 @@ kept in memory and compacted at 16 MB of entries. From there on it stood at 75 t
 Two things do grow for good. The ledger keeps about 2.5 kB for every job, since a status never goes away. And iroh keeps about 100 bytes for every peer that a
 node has ever met.
 
-`assay lab bench life --jobs 5000 --bases 500k` reports every role's memory at each thousandth job.
+`assay lab bench life --jobs 5000 --bases 500k` reports every role's memory at each thousandth job. (That benchmark has since been removed. Commit 4cc601d has it.)
 It runs one small job at a time, and counts the program's code too. A notary went from 39 MB after the first job to 51 after 1,000, and stood at 53 or 54 from
 job 2,000 to job 5,000. Before the change it stood at 66. A coordinator ended at 69 MB, against 86.

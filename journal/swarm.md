@@ -109,7 +109,7 @@ Quiet, on 8 cores, three coordinators with fsync: **26,131 tasks a second**, and
 the coordinators 158 µs and its worker 121 µs. That was before every change above.
 
 ## One large job, and a long life
-Both on 8 cores of the busy machine, with 8 workers. Every root was the reference's.
+Both on 8 cores of the busy machine, with 8 workers. Every root was the reference's. These two benchmarks have since been removed, and commit 4cc601d has them.
 
 `assay lab bench memory`, 5 Gbases, peak resident MB. No process, the client included, came near 2 GB.
 

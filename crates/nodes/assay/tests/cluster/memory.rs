@@ -1,4 +1,4 @@
-//! What made a notary's memory rise for thousands of jobs. `assay lab bench life` measures the memory itself.
+//! What made a notary's memory rise for thousands of jobs. `journal/memory.md` has the measurements.
 
 use std::{fs, thread::available_parallelism};
 

@@ -8,12 +8,10 @@ mod crowd;
 mod dataset;
 mod dispatch;
 pub mod empty;
-mod footprint;
 mod gauges;
 mod homes;
 pub(crate) mod host;
 mod idle;
-mod intake;
 mod leg;
 mod local;
 mod simulated;
@@ -54,8 +52,6 @@ pub struct Args {
 enum BenchProfile {
     /// The whole checked grid on 8 cores, against KMC on the same 8
     Local(local::Options),
-    /// How fast input gets in: many gzip files, one large one, and an import that notaries share
-    Intake(intake::Options),
     /// Where volunteers live: 5 Gbases on 150 PCs behind NATs, on lines that the kernel shapes. It needs root
     Homes(homes::Options),
     /// A young grid, short of uplink: 6 Gbases on 60 uneven lines, unchecked, calm, and with liars and churn
@@ -72,10 +68,6 @@ enum BenchProfile {
     Swarm(swarm::Options),
     /// What 15,000 workers with no work cost one coordinator, and what each moves in a month
     Idle(idle::Options),
-    /// The most memory that any process takes during one large job, on 8 cores
-    Memory(footprint::Memory),
-    /// Every node's memory and disk, results apart, before and after 100 jobs
-    Life(footprint::Life),
     /// Simulated: 20 TB on 25,000 home PCs, with the real ledger and scheduler
     Tidewater(simulated::Options),
     /// Simulated: four times that
@@ -88,7 +80,6 @@ pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<
     let assay = &binary.map(find).transpose()?.map_or_else(|| assay.clone(), Assay::at);
     let mut figures = match profile {
         BenchProfile::Local(options) => local::run(assay, seed, &options),
-        BenchProfile::Intake(options) => intake::run(assay, seed, &options),
         BenchProfile::Homes(options) => homes::run(assay, seed, &options),
         BenchProfile::Pilot(options) => volume::run(assay, seed, volume::PILOT, &options),
         BenchProfile::Miniature(options) => volume::run(assay, seed, volume::MINIATURE, &options),
@@ -99,8 +90,6 @@ pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<
         BenchProfile::Idle(options) => idle::run(assay, &options),
         BenchProfile::Tidewater(options) => Ok(simulated::tidewater(1, seed, &options)),
         BenchProfile::Tidewater4x(options) => Ok(simulated::tidewater(4, seed, &options)),
-        BenchProfile::Memory(options) => footprint::memory(assay, seed, &options),
-        BenchProfile::Life(options) => footprint::life(assay, seed, &options),
     }?;
     figures["seed"] = seed.into();
     round(&mut figures);
