@@ -58,7 +58,7 @@ Having notaries run the last lost reducers took `tenth` from 2.06 to 2.02. It ma
 - Keeping mappers' outputs until every reducer is proven changed no mean that I could measure. It stays, since it removes a wait from the worst case.
 
 ## What went, and what stays
-The shuffle group, batches of neighbouring tasks, turns of reading, the clocking of mappers and audits for a second holder are gone. Two rules for tiny pieces stay: reducers wait for all mappers, and a stage uses
+The shuffle group, batches of neighbouring tasks ([since put back](swarm.md#tiny-tasks)), turns of reading, the clocking of mappers and audits for a second holder are gone. Two rules for tiny pieces stay: reducers wait for all mappers, and a stage uses
 no more workers than its bytes are worth. Without them a swarm of 2,000 by 2,000 would make four million dials. The scheduler has grown all the same, by timing, quotas and forwarding.
 
 ## What is left

@@ -6,7 +6,8 @@
 - **Result.** Jobs finalized with the right root in 166 to 216 s. The largest coordinator took 2.6 GB, and work resumed 3.2 to 3.3 s after the leader was
   killed. Pieces were about 64 bytes, so no link was tested.
 - **Status.** Those changes are current. Most figures date from before [the present scheduler](slowness.md#figures) and [fetcher](fetching.md). With those,
-  [one run of each leg](#with-the-present-scheduler) took 167 to 217 s. It later [crawled under churn](#the-crawl-under-churn), and [in 0.3.0 it is slower even when calm](#the-full-size-in-030).
+  [one run of each leg](#with-the-present-scheduler) took 167 to 217 s. It later [crawled under churn](#the-crawl-under-churn), and [was slower even when calm](#the-full-size-in-030).
+  **Now [every leg takes 130 to 136 s](#tiny-tasks).**
 
 A *leg* is one of the runs that a benchmark compares. A *dial* is the opening of a connection, a *beat* is a heartbeat, and the *crew* is the shuffle group.
 
@@ -206,3 +207,47 @@ The build and the machine changed together, so these runs do not show how much t
 
 Two choices of this release meet here. A notary reaches a worker only by [a summons through the leader](transfers.md), so a busy leader now holds up seals, which it did not when notaries dialled.
 And [placement](shares.md) no longer gives neighbouring tiny tasks to one worker, so many more workers open connections. An independent check put the removed test of that back, and counted 1,921 connections where it allowed 400.
+
+## Tiny tasks
+**The 396,000 graph tasks each move a few hundred bytes, and each cost three dials:** to fetch its input, to be summoned for its seal, and to be read by a summarizing task. They were also all under way or in line at once,
+so a summons waited for the leader behind thousands of answers. A calm swarm of 4,000 showed both: 111,000 dials between workers and 87,000 TCP connections for 64,000 tasks, and few seals until the last task had committed.
+
+The rules are in [`policy/tiny`](../crates/core/scheduler/src/policy/tiny.rs). These runs are of `swarm --workers 1500 --legs calm --share-cores`, with 24,000 tasks, in a development build, one each.
+The machine was overloaded, so only the counts mean anything.
+
+| | Dials between workers | Summonses answered | All TCP connections |
+|---|---|---|---|
+| Before | 18,500 | not counted | 32,100 |
+| All the changes | 4,500 | 5,100 | 10,700 |
+| Without batches of 32 neighbours for one worker | 18,700 | 11,200 | 19,800 |
+| Without a worker's queries for names taking turns | 4,700 | 5,100 | 25,600 |
+| With eight summonses to a worker at once, and not one (and batches of no fixed size) | 4,300 | 13,700 | 21,800 |
+| Without one notary for all of a worker's tiny outputs | 5,200 | 7,700 | 11,300 |
+| Without a batch sharing one turn of reading | 4,500 | **3,100** | **6,400** |
+
+**The shared turn loses at this size.** A notary keeps idle streams for up to 512 workers, which here is all of its own, and a batch that is read at once opens several. At full size each notary has about 4,000, so by
+reading each read would need a summons. We kept the rule for that reason, and did not measure the full size without it.
+
+At full size, in release builds on a quiet machine of 32 cores. Every job was finalized, and gave the reference's root.
+
+| | Seed | Seconds | Over calm | Largest coordinator, MB | Made again | Failover, s |
+|---|---|---|---|---|---|---|
+| Before, calm | | 246 | | 1,200 | 19,500 | |
+| With 16,384 tiny tasks under way: calm | 5201 | 192 | | 1,163 | 16,400 | |
+| Rough | 5201 | 207 | 1.08 | 1,218 | 34,700 | 3.2 |
+| **With 4,096 (4cc601d): calm** | 5203 | **130** | | 1,173 | 9,400 | |
+| Rough: 113 convictions | 5203 | **136** | 1.05 | 1,186 | 24,600 | 3.3 |
+| Storm: `storm_ratio` 0.97 | 5203 | **131** | 1.00 | 1,041 | 22,400 | |
+| And workers summarize 32 tasks at a time: calm | 5205 | 133 | | 1,115 | 10,500 | |
+
+With 16,384 under way, notaries sealed 550 shards a second until the last task had committed, on half of their cores. With 4,096 they sealed 2,100. Not all of the step from 192 s to 130 is that: it was another
+machine of the same kind, other changes had come in, and sealing alone went from 3,700 to 5,400 a second. The job's second half is now the notaries' six cores, full.
+
+- **Memory misses its aim of 1.0 GB.** The leader stays under 0.9 GB, but for a peak when all 387 summarizing tasks are assigned together, each with a list of 1,024 sources. Limiting that for workers removed one
+  peak, and showed a second in the last seconds, when notaries run the same tasks. Those are now limited too, which **has not been run at full size.**
+- **A calm job still makes 2.5% of its outputs again.** Our guess is that holders look slow while summonses wait for the leader. Swarms of 4,000 or fewer mostly make none again.
+- Only about half of the workers get a batch, so half as many liars are caught as before.
+- Idle connections no longer fill a notary, since a busy one closes them. Its limit is back at 8,192.
+
+**Wrong guesses.** We expected to have to take summonses out of the leader's loop, and to make its reviews cheaper. Neither was needed once the queue in front of it was short. The first limit, 16,384, was chosen to be
+above any rate, and only made that queue two seconds long.
