@@ -57,14 +57,9 @@ impl InputFile {
     pub fn at(path: &Path) -> io::Result<Self> {
         let (name, metadata, path) = (path.display().to_string(), fs::metadata(path)?, path.to_owned());
         if !metadata.is_file() {
-            return Ok(Self::new(name, move || Ok(Box::new(widened(File::open(&path)?)))));
+            return Ok(Self::new(name, move || Ok(Box::new(File::open(&path)?))));
         }
         Ok(Self::seekable(name, metadata.len(), move |range| read_range(File::open(&path)?, range)))
-    }
-
-    /// This process's standard input.
-    pub fn stdin(name: impl Into<String>) -> Self {
-        Self::new(name, || Ok(Box::new(widened(io::stdin()))))
     }
 
     /// A file that is held in memory.
@@ -116,19 +111,6 @@ impl InputFile {
     pub fn unreadable(&self, cause: io::Error) -> CutError {
         CutError::Unreadable { file: self.name.clone(), cause }
     }
-}
-
-/// A pipe holds 64 KiB, unless it is asked to hold more. Its writer and its reader then spend as long on waking each
-/// other as on copying. A MiB is the most that Linux allows by default.
-#[cfg(target_os = "linux")]
-fn widened<P: std::os::fd::AsFd>(pipe: P) -> P {
-    nix::fcntl::fcntl(&pipe, nix::fcntl::F_SETPIPE_SZ(1 << 20)).ok();
-    pipe
-}
-
-#[cfg(not(target_os = "linux"))]
-fn widened<P>(pipe: P) -> P {
-    pipe
 }
 
 fn read_range(

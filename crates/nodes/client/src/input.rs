@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs,
-    io::Read,
+    io::{self, Read},
     path::{Path, PathBuf},
 };
 
@@ -95,7 +95,7 @@ impl LocalFile {
     /// Checks that the file can be read, and notes its size and first byte. Nothing is read from a pipe.
     pub fn inspect(path: &Path) -> anyhow::Result<Self> {
         if path == STDIN {
-            let file = InputFile::stdin(STDIN);
+            let file = InputFile::new(STDIN, || Ok(Box::new(io::stdin())));
             return Ok(Self { file, bytes: None, head: Vec::new() });
         }
         if !path.exists()
