@@ -4,7 +4,7 @@
   cheaper file writes, fewer wake-ups, bulk data off QUIC, and no check of models in the witness.
 - **Decision.** Only the move from QUIC to HTTPS stays, which was made for other reasons. Each of the rest gained too little to measure or to pay for, or was unsound.
 - **Result.** About 0.8, from 0.85. **The aim is missed.** On plain FASTQ the share has not moved, because the client now also computes each file's SHA-256.
-- **Status.** Current.
+- **Status.** [A later round](seal-loops.md) kept two of these after all: the fused cipher, and the check of links in separate loops.
 
 ## Where it stands
 
