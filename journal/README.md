@@ -89,6 +89,8 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [trusted-cpu](trusted-cpu.md) | Tunnels between notaries, fewer commits, and the allocator. |
 | [memory](memory.md) | A notary that seemed to leak, and what each role holds after 5,000 jobs. |
 | [trimming](trimming.md) | More tries at the trusted side's CPU, and why the aim of 0.65 was missed. |
+| [seal-loops](seal-loops.md) | The inner loops of the seals and of the client, against the processor's limits. |
+| [build-time](build-time.md) | A quicker first build, and a smaller program for volunteers. |
 | [store-over-https](store-over-https.md) | The store as five HTTPS routes, and what it does about a notary that stops answering. |
 | [shuffle](shuffle.md) | Choices about the shuffle: keeping spare copies, pushing pieces, the number of mappers, and auditing every one. |
 | [shares](shares.md) | Timing uplinks, dealing a shuffle in proportion to them, its widths, twins, and the last few tasks. |

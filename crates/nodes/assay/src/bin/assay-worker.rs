@@ -1,4 +1,4 @@
-//! The program that volunteers download. It has no server and no client in it, and is about 30 MB.
+//! The program that volunteers download. It has no server and no client in it, and is about 23 MB.
 //!
 //! It takes the same arguments as `assay worker`, that word included, so that either program can be replaced by the other
 //! in a service file or by an update.
