@@ -59,10 +59,10 @@ impl RunningJob {
         }
     }
 
-    /// Every part of the input, once there can be no more.
-    pub fn whole_input(&self) -> Result<&[PieceRef], Error> {
+    /// Every split of the input, once there can be no more.
+    pub fn whole_input(&self) -> Result<&Splits, Error> {
         match &self.input {
-            KnownInput::Closed(splits) => Ok(splits.parts()),
+            KnownInput::Closed(splits) => Ok(splits),
             KnownInput::OneSplit(..) => Err(Error::Phase { job: self.id, expected: "acknowledged" }),
         }
     }

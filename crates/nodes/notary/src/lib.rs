@@ -28,6 +28,7 @@ mod role;
 mod service;
 mod tables;
 mod tallies;
+mod tally_groups;
 mod tally_keys;
 
 pub use config::{Config, TallySecret};

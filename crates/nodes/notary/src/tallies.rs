@@ -29,8 +29,14 @@ pub(crate) fn first_sealed(pipeline: &Pipeline) -> Option<u8> {
 }
 
 /// How many tallies an input part implies: one for each task across the shuffle, or one for the task that reads it.
-fn width(pipeline: &Pipeline) -> u32 {
+pub(crate) fn width(pipeline: &Pipeline) -> u32 {
     first_sealed(pipeline).map_or(1, |stage| pipeline.stage(stage).tasks)
+}
+
+/// Adds one list of tallies to another, place by place.
+pub(crate) fn add(mut sums: Vec<Tally>, more: &[Tally]) -> Vec<Tally> {
+    sums.iter_mut().zip(more).for_each(|(sum, &tally)| *sum = *sum + tally);
+    sums
 }
 
 pub(crate) fn seal_of(program: &dyn Program) -> Result<&dyn Seal, Error> {
@@ -45,13 +51,13 @@ impl Notary {
     /// What `task`'s output must tally to.
     pub async fn expected(&self, job: &RunningJob, keys: &TallyKeys, task: TaskId) -> Result<Tally, Error> {
         if job.pipeline.is_sealed_against_input(task.stage) {
-            let parts = job.whole_input()?;
-            let load = async { Ok(self.implied_by_parts(job, keys, parts).await?.into()) };
+            job.whole_input()?;
+            let load = async { Ok(self.implied_by_input(job, keys).await?.into()) };
             let sums = self.caches.tallies.get(job.id, (keys.round, TallySource::WholeInput), load).await?;
             return Ok(sums[task.index as usize]);
         }
         if job.pipeline.producer_stage(task.stage).is_none() {
-            return Ok(self.implied_by_parts(job, keys, job.split(task.index)?).await?[0]);
+            return Ok(self.implied_by_mapper(job, keys, task.index).await?[0]);
         }
         let piece = job.pipeline.reads(task).piece as usize;
         stream::iter(job.pipeline.producers(task))
@@ -61,21 +67,19 @@ impl Notary {
             .await
     }
 
-    /// What these parts together imply for each task of the first sealed stage.
-    pub async fn implied_by_parts(
+    /// What one split of the input implies for each task of the first sealed stage.
+    pub async fn implied_by_mapper(
         &self,
         job: &RunningJob,
         keys: &TallyKeys,
-        parts: &[PieceRef],
+        mapper: u32,
     ) -> Result<Vec<Tally>, Error> {
+        let parts = job.split(mapper)?;
         let zeros = vec![Tally::default(); width(&job.pipeline) as usize];
         stream::iter(0..parts.len())
             .map(|at| self.implied_by_part(job, keys, parts[at]))
             .buffer_unordered(LOADS_AT_ONCE)
-            .try_fold(zeros, |mut sums, implied| {
-                sums.iter_mut().zip(implied).for_each(|(sum, tally)| *sum = *sum + tally);
-                future::ok(sums)
-            })
+            .try_fold(zeros, |sums, implied| future::ok(add(sums, &implied)))
             .await
     }
 
@@ -89,9 +93,7 @@ impl Notary {
     ) -> Result<Vec<Tally>, Error> {
         let nests = seal_of(&*self.program(job.id, &job.pipeline).await?)?.tallies_nest();
         let tallied_for = if nests { &job.draft } else { &job.pipeline };
-        let subject = subject_of(tallied_for, part);
-        let stored = self.store.find(Kind::Tally.key(job.id, keys.name(subject))).await;
-        let tallies = match stored.and_then(|stored| keys.decrypt(subject, &stored)) {
+        let tallies = match self.find_tallies(keys, subject_of(tallied_for, part)).await {
             Some(tallies) => tallies,
             None => self.tally_part(tallied_for, keys, self.open_input(job.id, part).await?).await?,
         };
@@ -164,7 +166,12 @@ impl Notary {
         self.save_tallies(keys, Subject::Implied(task), implied, job.pipeline.consumers(task).len()).await
     }
 
-    async fn save_tallies(
+    /// Tallies that can be worked out again, if they are at hand.
+    pub async fn find_tallies(&self, keys: &TallyKeys, subject: Subject) -> Option<Vec<Tally>> {
+        keys.decrypt(subject, &self.store.find(Kind::Tally.key(keys.job, keys.name(subject))).await?)
+    }
+
+    pub async fn save_tallies(
         &self,
         keys: &TallyKeys,
         subject: Subject,

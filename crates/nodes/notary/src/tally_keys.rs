@@ -34,6 +34,10 @@ pub(crate) enum Subject {
     Part { part: Hash, program: Hash, width: u32 },
     /// What a task's output, once its seal holds, implies for each of its consumers.
     Implied(TaskId),
+    /// What each split of a [group](crate::tally_groups) implies for each task of the first sealed stage.
+    GroupRows(Hash),
+    /// What they imply together.
+    GroupSum(Hash),
 }
 
 impl TallyKeys {

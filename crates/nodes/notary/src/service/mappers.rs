@@ -12,19 +12,14 @@ use assay_dataflow::TaskId;
 use assay_program::{Fault, Tally};
 use assay_protocol::{Assignment, Finding, spot_check_pieces};
 use assay_runner::{Attempt, FetchedOutput, TaskInputs};
-use futures::{StreamExt, TryStreamExt, stream};
 use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
 
 use crate::{
     error::Error,
-    job::RunningJob,
     notary::Notary,
     tallies::{first_sealed, seal_of},
     tally_keys::TallyKeys,
 };
-
-/// A mapper has few parts, so several mappers' tallies are read at once.
-const MAPPERS_AT_ONCE: usize = 8;
 
 /// A spot check also reads the largest piece, if it is over this many times as large as every piece that was drawn. That
 /// catches padding where the program's own limit on a piece is loose or absent. The comparison is with drawn pieces only,
@@ -70,24 +65,11 @@ impl Notary {
             return Ok(None);
         }
         let (job, keys) = (&self.job(job).await?, &self.tally_keys(job, tally_round)?);
-        let implied_by =
-            |mapper| async move { Ok(self.implied_by_mapper(job, keys, mapper).await?[task.index as usize]) };
         let mappers = pipeline.reads(task).producers;
-        let expected =
-            stream::iter(mappers.clone()).map(implied_by).buffered(MAPPERS_AT_ONCE).try_collect::<Vec<_>>();
+        let expected = self.implied_by_each_mapper(job, keys, task.index);
         let found = tally_each(attempt, keys, vec![task.index; mappers.len()], inputs.pieces.clone());
         let (expected, found) = tokio::try_join!(expected, found)?;
         Ok(Some(mappers.filter(|&at| !matches_expected(found[at as usize], expected[at as usize])).collect()))
-    }
-
-    /// A tally for each reducer.
-    async fn implied_by_mapper(
-        &self,
-        job: &RunningJob,
-        keys: &TallyKeys,
-        mapper: u32,
-    ) -> Result<Vec<Tally>, Error> {
-        self.implied_by_parts(job, keys, job.split(mapper)?).await
     }
 }
 

@@ -41,6 +41,8 @@ pub struct Grid {
     pub configs: Vec<Config>,
     pub coordinator: Arc<Mutex<Coordinator>>,
     pub pipeline: Arc<Pipeline>,
+    /// How many the next job will have.
+    pub mappers: u32,
     pub parts: Vec<PieceRef>,
     pub outputs: BTreeMap<TaskId, Source>,
     pub tally_round: u8,
@@ -111,6 +113,7 @@ impl Grid {
             key,
             configs: identities.into_iter().map(configure).collect(),
             coordinator,
+            mappers: pipeline.stage(0).tasks,
             pipeline,
             parts: Vec::new(),
             outputs: BTreeMap::new(),
@@ -199,7 +202,9 @@ impl Grid {
     }
 
     pub fn begin(&mut self, parts: Vec<PieceRef>) {
-        self.pipeline = Arc::new(toy::pipeline(parts.len() as u32));
+        let mut pipeline = toy::pipeline(parts.len() as u32);
+        pipeline.stages[0].tasks = self.mappers;
+        self.pipeline = Arc::new(pipeline);
         self.parts = parts;
         self.set_state(StorageState::Running {
             draft: self.pipeline.clone(),

@@ -153,6 +153,26 @@ async fn a_lying_mapper_is_named_and_only_its_changed_piece_is_reported() {
 }
 
 #[tokio::test]
+async fn the_tallies_of_many_mappers_are_saved_in_groups_which_still_tell_the_liars() {
+    let mut grid = Grid::start(2).await;
+    grid.mappers = 70;
+    grid.submit(&parts(100, 2_000)).await;
+    let (worker, liar) = (grid.worker(None).await, grid.worker(Some(ONE_BYTE)).await);
+    grid.produce_stage(&worker, 0).await;
+    grid.produce(&worker, REDUCER).await;
+    assert!(grid.seal_holds(0, REDUCER).await);
+    // One for each part, two for each of three groups, and what the table implies.
+    assert_eq!(grid.stored(0, Kind::Tally).len(), 100 + 2 * 3 + 1);
+
+    assert!(grid.seal_holds(1, REDUCER).await);
+    for mapper in [31, 32, 69] {
+        grid.produce(&liar, TaskId::new(0, mapper)).await;
+    }
+    let finding = grid.finding(1, AttemptKind::Adjudicate, REDUCER).await;
+    assert!(matches!(finding, Finding::Ran { blame: Some(blame), .. } if blame == [31, 32, 69]));
+}
+
+#[tokio::test]
 async fn lost_tallies_and_those_of_a_new_round_are_made_again_from_the_parts() {
     let (mut grid, worker) = mapped(1).await;
     grid.files(0, "tally").iter().try_for_each(fs::remove_file).unwrap();
