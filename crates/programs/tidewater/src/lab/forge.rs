@@ -233,7 +233,8 @@ impl DecodedOutput {
 
     /// Writes it in canonical form, with spectra, degrees and hashes to match.
     pub fn encode(mut self, job: &KmerJob, task: TaskId) -> Result<Vec<Vec<u8>>, Fault> {
-        self.kmers.sort_by_key(|&(bucket, kmer, _)| (bucket, slice_order(kmer, job.geometry)));
+        // In place: a table of a terabyte's job, laid open, is already most of a worker's memory.
+        self.kmers.sort_unstable_by_key(|&(bucket, kmer, _)| (bucket, slice_order(kmer, job.geometry)));
         let (mut output, room) =
             (vec![Vec::new(); job.pipeline.pieces(task) as usize], local_workspace(&std::env::temp_dir()));
         if task.stage == SHUFFLE {
