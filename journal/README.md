@@ -97,6 +97,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [inflow](inflow.md) | Notaries read only as many outputs at once as fill their link. |
 | [tally-groups](tally-groups.md) | The notaries add up the input's tallies once between them, and not once each. |
 | [unreachable](unreachable.md) | Placing work around PCs that nobody can connect to, and forwarding their outputs through a notary. |
+| [four-hundred-homes](four-hundred-homes.md) | Why 400 homes did not finish, and the trials of starvation and of a worker's memory. |
 | [homes](homes.md) | A benchmark behind real NATs, on which version 0.2.0 does not finish, and where its bytes went. |
 | [simulated-network](simulated-network.md) | Running the real reader in the simulator, and how far it agrees with real processes. |
 | [connection-limiter](connection-limiter.md) | Why a coordinator that fell behind stayed behind, who gets a handshake, and the one eviction rule of all our servers. |

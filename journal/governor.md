@@ -3,7 +3,7 @@
 - **Problem.** The default upload limit was 10 Mbit/s. On a line of 2 it filled the modem's queue, so the owner waited 200 ms and more, and on a line of 40 it wasted three quarters.
 - **Decision.** There is no default limit. While it sends, a worker reads the notaries' clocks ten times a second, and a *governor* moves its one rate limiter so that the probes hardly wait.
 - **Result.** On a real `tbf` of 3 Mbit/s that can queue a second, the owner's median wait fell from 667 ms to between 1 and 28. When the owner uploads, the worker takes 3 to 4% of the line.
-- **Status.** Current. **Downloads are not governed,** and cause about half of the long waits that are left.
+- **Status.** Current. [Downloads](#downloads) are governed too.
 
 ## The signal
 
@@ -37,10 +37,34 @@ and a whole window in QUIC. Several then catch up at once. Linux's bound on unse
 
 With 40 workers on lines of 5/1 Mbit/s, the last version gave 61 ms, with 0.1% lost and the uplinks about 90% used during the shuffle. The emulator itself held a tenth of that run's packets too long.
 
+## Downloads
+
+On 150 homes the owners waited 160 ms at p95 while the input arrived, and over 100 ms when many holders reached the same late reducer. A second governor now finds the downlink's rate from the same probes. What keeps to it?
+
+| Option | |
+|---|---|
+| Reading slowly | It holds a sender back only once its window is full, and every new reply begins with a whole window. |
+| Windows that follow the rate | A window that has been offered cannot be taken back, and Linux drops packets if a socket's buffer shrinks. Not built. |
+| **[Credit](../crates/nodes/runner/src/transfer/credit.rs) from the reader** | It is the same for TCP and QUIC, on every system, and needs no round-trip time. It costs a small packet for each 10 ms of the line. |
+
+While the input arrives, the owners now wait 30 to 60 ms. A reply may send 12 KiB unasked. With 32 KiB, late reducers kept their owners waiting 180 ms for half a minute, and 0.5% of the packets were lost.
+Over a whole job, p95 of both ways together fell from 76 ms to 54 ([the runs](four-hundred-homes.md#150-homes)).
+
+**A busy CPU looked like a queue.** The first version fetched at a fifth of the old speed. A worker that waited 20 ms for a core read its probe's answer late, and cut its rate to the minimum. Uploads had the same fault with
+a busy notary, and took 15 s to recover, since a rate rose only while it was used. So:
+
+- Both ends take a probe's time of arrival from the kernel, on Linux. With that, the same job fetched at 55 MB/s, against 12 without it and 64 ungoverned.
+- A rate comes back to near its best without being used, and a worker that is sending little cuts only if three probes in a row were late. Asking that of a busy worker too failed the tests of the video call and of distant servers.
+- A downlink is never cut below 0.5 Mbit/s. At 0.1, some workers' first mapper came 14 s late, and the job waited as long for them at its end.
+
+Two smaller changes came with these. Readers acknowledge every eighth packet, which took the packets between peers from 3.7 to 3.4 million. And the limiter used to forget payments for bytes that were still waiting for a window,
+and charge for them again. Mending that seems to have raised a busy holder's use of its line from 89% to 93%, but those two runs were of different fleets.
+
 ## What is left
 
-- **Downloads.** 3% of all probes waited over 60 ms on the way back, and a fifth or more while the input was arriving. The gauge already measures that. But slow reading does not slow a sender until its window is full,
-  so the windows would have to follow the rate too. That was not tried.
+- Holders that reach one reader together still send their first 12 KiB unasked. For about 20 s of a job on 150 homes, the owners' p95 is 65 to 160 ms.
+- On Windows and macOS, and without UDP, a worker that waits for its CPU still downloads more slowly than it could.
+- No test has an owner who downloads.
 - The first climb overshoots once, and fills the queue for about a second.
 - Only Linux bounds unsent TCP bytes, so other systems will send more bursts.
 - If the route to two of the notaries grows longer by 15 ms, that looks like a queue, and the worker is slow for five to ten minutes.

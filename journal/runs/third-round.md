@@ -2,7 +2,7 @@
 
 - **Problem.** Version 0.2.0 did 11% of the job of [`homes`](../homes.md) in seven times its floor. The round rebuilt how bytes travel and who shuffles, and set itself figures to reach.
 - **Result.** At 2481477, `homes` finishes in 2.1 to 2.6 times its floor, with 1.2 to 1.3 bytes on the wire for each of payload. **`miniature` took 1.94 times its floor, where 0.2.0 took 1.38.**
-- **Status.** Current, and thin: no figure rests on more than two runs, and none was run alternately with 0.2.0. We ran out of time.
+- **Status.** Current, and thin: no figure rests on more than two runs, and none was run alternately with 0.2.0. We ran out of time. [Later runs](../four-hundred-homes.md) replace those of `homes`.
 
 All runs are of release builds on a machine of 32 cores. Every job that finished had the reference's root. A job that was stopped has no root to check.
 Most shared the machine with each other, on separate cores. **Every run of `homes` here reports that the machine was the limit:** the cores were seldom full, but over 2% of the packets were held 20 ms too long.
