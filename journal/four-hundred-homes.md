@@ -3,7 +3,7 @@
 - **Problem.** `assay lab bench homes --workers 400 --link 5/1 --bases 10G` had never finished. The aim was 2.8 times its floor.
 - **Cause.** Each reducer dialled each holder about five times, and a worker that was short of CPU let handshakes time out in its own queue.
 - **Result.** 308 s, which is 2.70 times the floor, with the right root. That is one run, on one seed, which was also the seed of the diagnosis.
-- **Status.** Current. None of these runs has the work during the upload, or later changes to the scheduler. Every one reported that the machine was the limit.
+- **Status.** Current. Only one of these runs has the work during the upload, and none has later changes to the scheduler. Nearly all reported that the machine was the limit.
 
 ## The roofline
 
@@ -43,7 +43,7 @@ A worker wakes for nearly every packet, with cold caches, and spends about 200 m
 
 ## 150 homes
 
-Seed 5101, one run each, on 18 cores. All had the right root.
+Seed 5101 but for one row, one run each, on 18 cores. All had the right root.
 
 | | Over the floor | Wire | Operator | Lost | Owner's p95, ms |
 |---|---|---|---|---|---|
@@ -51,7 +51,12 @@ Seed 5101, one run each, on 18 cores. All had the right root.
 | Before, beside a compiler | 2.35 | 1.22 | 1.72 | 0.2% | 76 |
 | Governed downloads, with a first credit of 32 KiB | 2.26 | 1.22 | 1.64 | 0.5% | 69 |
 | All changes, with link-time optimisation | 2.12 | 1.21 | 1.61 | 0.1% | 54 |
-ROWS
+| Seed 5104, with the work during the upload too | **2.23** | 1.21 | 1.52 | 0.1% | 48 |
+| Liars and churn (aim 2.6): 4 convicted, 33 replaced | 2.35 | 1.29 | 1.81 | 0.1% | 49 |
+| Half of the NATs symmetric (aim 2.2) | **2.41** | 1.18 | 2.77 | under 0.1% | 47 |
+| No UDP (aim 2.2) | 2.19 | 1.19 | 3.80 | under 0.1% | 40 |
+
+With seed 5104 the last 25 s waited for three reducers, on idle lines. With half of the NATs symmetric, only the other half's lines carry tables, and twelve reducers ended 30 s after the rest.
 
 ## Starvation
 
