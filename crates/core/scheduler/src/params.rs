@@ -141,8 +141,8 @@ pub const SCANNED_MAX: usize = 1024;
 pub const NEGLIGIBLE_TRANSFER: Duration = millis(10);
 /// How many of an apportioned stage's mappers a worker has at a time: one to fetch while another runs.
 pub const MAPPERS_AT_ONCE: usize = 2;
-/// Quotas of reducers are this many times what would just do.
-pub const REDUCER_QUOTA_SLACK: f64 = 1.5;
+/// Quotas of reducers, and of mappers that run during an upload, are this many times what would just do.
+pub const QUOTA_SLACK: f64 = 1.5;
 /// At least this many reducers are kept fetching.
 pub const REDUCER_WINDOW_MIN: u32 = 16;
 /// Notaries run at most one in this many of a stage's reducers to end it sooner, once no more than that are left.

@@ -11,9 +11,9 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::{AttemptKind, DIAL_BYTES};
 
-use super::{disk, estimate, reach};
+use super::{disk, estimate, reach, shuffle};
 use crate::{
-    params::{MAPPERS_AT_ONCE, REDUCER_QUOTA_SLACK, TIMING_TIMEOUT},
+    params::{MAPPERS_AT_ONCE, QUOTA_SLACK, TIMING_TIMEOUT},
     state::{Apportionment, RunnerState, SlotPool, State},
 };
 
@@ -93,7 +93,14 @@ pub(crate) fn apportion(state: &State, job: &Job, stage: u8) -> Apportionment {
         let middle = (low * high).sqrt();
         if has_room(middle) { high = middle } else { low = middle }
     }
-    let slack = if pool == SlotPool::Wide { REDUCER_QUOTA_SLACK } else { 1.0 };
+    // During an upload, time that a line has left unused is gone. If slow lines and newcomers had to catch up, they would get the
+    // last mappers. So quotas are only ceilings then, below which a mapper goes where its output would leave soonest.
+    if stage == job.pipeline.input_stage() && shuffle::is_paced_by_upload(job) {
+        let given: f64 = workers.iter().map(|&(_, given)| f64::from(given) + dials).sum();
+        let rate: f64 = workers.iter().map(|(line, _)| line.rate).sum();
+        return Apportionment { level: high.max(QUOTA_SLACK * given / rate), dials };
+    }
+    let slack = if pool == SlotPool::Wide { QUOTA_SLACK } else { 1.0 };
     Apportionment { level: if high > least * 1.001 { high * slack } else { least }, dials }
 }
 

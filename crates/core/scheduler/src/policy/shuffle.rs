@@ -95,6 +95,11 @@ fn last_resort_s(state: &State, job: &Job, stage: u8) -> Option<f64> {
     (on_notary_s < on_worker_s).then_some(on_notary_s)
 }
 
+/// Whether a job's mappers come one by one, as their parts do, or did so for the most part.
+pub(crate) fn is_paced_by_upload(job: &Job) -> bool {
+    job.is_open() || job.mapped_early.is_some_and(|early| 2 * early > job.pipeline.stage(0).tasks)
+}
+
 /// Whether each of a stage's mappers should be run twice. With one holder, a shuffle waits for its slowest line, and for
 /// every output that is lost and made again. So where most lines would be idle anyway, two workers hold each. A job
 /// with a fixed rate of audits has no more repeated than that.
@@ -104,9 +109,7 @@ pub(crate) fn has_lines_for_twins(state: &State, job: &Job, stage: u8) -> bool {
     let is_mostly_sent = counts.committed == job.pipeline.stage(stage).tasks
         && 2.0 * state.throughput.stage(job.id, stage).unsent_bytes < counts.bytes as f64;
     // Mappers that keep up with an upload take the input as fast as it comes, and the notaries have no room to send it twice.
-    let is_paced_by_upload =
-        job.is_open() || job.mapped_early.is_some_and(|early| 2 * early > job.pipeline.stage(stage).tasks);
-    if !job.feeds_a_shuffle(stage) || is_mostly_sent || is_paced_by_upload {
+    if !job.feeds_a_shuffle(stage) || is_mostly_sent || is_paced_by_upload(job) {
         return false;
     }
     // If mappers spend their time waiting for their input, their cores are idle too, and a lost one is slow to replace.
