@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::{
     Behaviour, EtaErrors, NodeIndex, Sim, Spread, StageModel, TimelineRow,
-    profile::{Liars, Profile, tidewater_job},
+    profile::{Liars, Profile, Start, tidewater_job},
 };
 
 /// The most harmful lie. A wider one is nearly sure to fail its spot check, and a narrower one spoils fewer reducers.
@@ -248,7 +248,9 @@ impl<'a> Running<'a> {
 
     /// Uploads the job at an even pace, while workers come and go. Its client has the mappers begin as the real one does.
     fn upload(&mut self, show: &mut impl FnMut(TimelineRow)) -> JobId {
-        let (job, began) = (self.grid.open_upload(self.profile.job.clone()), self.grid.now());
+        let has_size = self.profile.start != Start::AsForPipes;
+        let (job, began) =
+            (self.grid.open_upload_as("", self.profile.job.clone(), has_size), self.grid.now());
         let (parts, upload_s) = (self.profile.job.parts, self.profile.upload_seconds());
         let (mut told, mut last_told) = (0, began);
         let (interval, mut sampled) =

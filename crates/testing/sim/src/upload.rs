@@ -17,17 +17,17 @@ impl Sim {
 
     /// Like [`submit`](Self::submit), for the submitter with this name.
     pub fn submit_as(&mut self, submitter: &str, model: JobModel) -> JobId {
-        let job = self.open_upload_as(submitter, model);
+        let job = self.open_upload_as(submitter, model, true);
         self.acknowledge(job);
         job
     }
 
     /// Opens an upload, which has no part yet.
     pub fn open_upload(&mut self, model: JobModel) -> JobId {
-        self.open_upload_as("", model)
+        self.open_upload_as("", model, true)
     }
 
-    fn open_upload_as(&mut self, submitter: &str, model: JobModel) -> JobId {
+    pub(crate) fn open_upload_as(&mut self, submitter: &str, model: JobModel, has_size: bool) -> JobId {
         let (job, pipeline) = (JobId(self.jobs.len() as u64 + 1), model.pipeline());
         assert_eq!(
             pipeline.validate().err().map(|why| why.to_string()),
@@ -43,7 +43,7 @@ impl Sim {
             owner,
             opened: 0,
             // The real client's estimate is as cautious.
-            expected_bytes: model.input_bytes / 3,
+            expected_bytes: if has_size { model.input_bytes / 3 } else { 0 },
             sources: Vec::new(),
         };
         self.leader.append(Command::Open(upload.into()));
