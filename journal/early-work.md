@@ -3,8 +3,8 @@
 - **Problem.** The fleet idled while the input was uploaded. [Prefetching](prefetch.md) used the notaries' outbound link meanwhile, but not the volunteers' uplinks, which the shuffle waits for.
 - **Decision.** An open upload has a hidden job with spare mappers. The client passes on each saved part, the ledger deals it to a mapper, and the reducers collect pieces. The submission
   closes the input, and takes over the mappers' work. Parts are no longer prefetched.
-- **Result.** Simulated: after an upload as long as the whole job otherwise takes, 0.42 of that time is left in `pilot`. Where the notaries' link is the limit, it gains about what prefetching did.
-  The terabyte on 800 workers took 221 s after its upload, against an aim of 160, before the last two changes below.
+- **Result.** Simulated: after an upload as long as the whole job otherwise takes, 0.36 of that time is left in `pilot`. Where the notaries' link is the limit, it gains about what prefetching did.
+  The terabyte on 800 workers ends 143 s after its upload, simulated. A real one took 370 s, before the last three changes below. The aim is 160.
 - **Status.** Current. The rules are in [`ledger/early`](../crates/core/ledger/src/early.rs), and the widths in [`tidewater/plan/early`](../crates/programs/tidewater/src/plan/early.rs).
 
 ## The design
@@ -28,11 +28,12 @@ All are **simulated,** with one seed each: `cargo run --release -p assay-sim --e
 | Arguments | Seconds in all | After the upload | Times that the input is sent |
 |---|---|---|---|
 | `pilot 11 --leg calm --after-upload` | 283 | 280 | 1.08 |
-| `pilot 11 --leg calm --upload-seconds 283` | 402 | **119** | 1.05 |
-| The same with `--pipes` | 407 | 124 | 1.04 |
-| `tenth 1` | 4,384 | 2,306 | **1.31** (1.20 on a slightly earlier scheduler) |
-| `terabyte 1 --workers 150 --notaries 6 --bases 90e9 --reducers 384 --upload-seconds 245 --pipes --link-spread 0.5` | 377 | 132 | 1.14 |
-| `terabyte 1 --workers 800 --upload-seconds 245 --pipes`, before the last two changes | 466 | **221** | 1.35 |
+| `pilot 11 --leg calm --upload-seconds 283` | 384 | **101** | 1.03 |
+| The same with `--pipes`, before the last change | 407 | 124 | 1.04 |
+| `tenth 1`, before the last change | 4,384 | 2,306 | **1.31** (1.20 on a slightly earlier scheduler) |
+| `terabyte 1 --workers 800 --upload-seconds 245 --pipes`, before the last three changes | 466 | 221 | 1.35 |
+| The same with `--reducers 1920 --link-spread 0.5`, before the last change | 404 | 159 | 1.41 |
+| The same, now | 388 | **143** | **1.30** |
 
 ## What each change gave
 
@@ -41,11 +42,13 @@ All are **simulated,** with one seed each: `cargo run --release -p assay-sim --e
 | No mapper gets a twin if most ran during the upload. | With twins, `tenth` kept the notaries' outbound link full for 800 s after the close, and without them for under 280 s. |
 | No output is copied for slowness while the input is open. | On 800 workers, 1,004 outputs had been made again by the close, and now 25 by 50 s before it. On 150 workers the time after the upload went from 136 s to 132. |
 | A reader of many mappers may wait at an eighth of them, and not only at 256. | On 800 workers the uplinks stayed about 41% full, where the upload needs 52%. Now, 25 s before its end, 229 GB of the 258 that were due have been collected, and a reducer has 300 to 500 requests open. Its gain in seconds is not measured alone. |
+| Quotas of mappers are only ceilings during an upload. Before, slow lines and newcomers had to catch up, and got the last mappers. | `pilot` went from 119 s to 101, and the terabyte from 159 s to 143. On 150 workers with no liars it gained nothing: 118, 104 and 117 s against 112, 97 and 120. |
 
 ## Tried and dropped
 - **Smaller splits towards the end,** down to a quarter over the last 40% of the upload. The first table came 150 s sooner in `tenth`, but then all came at once, and broken seals were found late.
   It took 4,942 s against 4,310, and 4,792 s with a notary's reads limited. The input was sent 1.5 times.
 - **Placing early mappers by their holders' backlogs, with no quotas:** 139 s against 132, on 150 workers.
+- **Exact quotas for early reducers, or waiting until a line is timed before it gets one.** Neither gained on 150 workers: 120, 98 and 127 s, and 121, 107 and 100 s against 109, 95 and 111.
 - **Pieces of at least 38 kB from a pipe's first second.** The wire carried 1.31 times the payload and not 1.51, but half the fleet had no mapper, and the shuffle was further behind after 50 s.
 
 ## One seal for a table and its shards

@@ -73,3 +73,21 @@ fn attachments_come_from_the_notaries_once_a_worker_may_have_caused_a_delay() {
     assert_eq!(holders_offered(|state| state.fleet.penalize(node(0), Duration::ZERO, Duration::ZERO)), 0);
     assert_eq!(holders_offered(|state| state.fleet.penalize(node(1), Duration::ZERO, Duration::ZERO)), 0);
 }
+
+#[test]
+fn a_worker_cannot_claim_or_end_the_prefetch_of_another() {
+    use assay_protocol::{FailureKind, Report};
+    use rand::{SeedableRng, rngs::StdRng};
+
+    let (Fixture { mut state, .. }, _) = with_attachment(1);
+    begin_prefetch(&mut state, 0, None);
+    let mut is_under_way_after = |worker, report| {
+        let event = crate::SchedulerEvent::Report { runner: node(worker), report };
+        crate::events::handle(&mut state, &mut StdRng::seed_from_u64(0), &Default::default(), event);
+        state.prefetches.is_under_way(AttemptId(0))
+    };
+    let gave_up =
+        Report::GaveUp { attempt: AttemptId(0), error: FailureKind::DiskFull.because("it says so") };
+    assert!(is_under_way_after(1, Report::Prefetched(AttemptId(0))) && is_under_way_after(1, gave_up));
+    assert!(!is_under_way_after(0, Report::Prefetched(AttemptId(0))));
+}
