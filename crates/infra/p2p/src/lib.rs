@@ -12,6 +12,8 @@
 #![warn(missing_docs)]
 
 mod accept;
+#[cfg(target_os = "linux")]
+mod arrival;
 mod congestion;
 mod connection;
 mod dial_pacer;

@@ -179,20 +179,8 @@ impl AsyncUdpSocket for QuicSocket {
 /// queue on the line. Only Linux tells, and only from the first call on.
 pub(crate) fn time_since_arrival(_socket: &UdpSocket) -> Duration {
     #[cfg(target_os = "linux")]
-    {
-        use std::{os::fd::AsRawFd, time::UNIX_EPOCH};
-
-        const SIOCGSTAMP_OLD: libc::Ioctl = 0x8906;
-        let mut stamp: [libc::c_long; 2] = [0; 2];
-        #[expect(
-            unsafe_code,
-            reason = "QUIC reads the socket, and has no room for a timestamp among its messages"
-        )]
-        // SAFETY: the descriptor is open, and the kernel writes two longs, for seconds and microseconds.
-        if unsafe { libc::ioctl(_socket.as_raw_fd(), SIOCGSTAMP_OLD, stamp.as_mut_ptr()) } == 0 {
-            let arrived = Duration::from_secs(stamp[0] as u64) + Duration::from_micros(stamp[1] as u64);
-            return (UNIX_EPOCH + arrived).elapsed().unwrap_or_default();
-        }
+    if let Some(arrived) = crate::arrival::of_last_datagram(_socket) {
+        return arrived.elapsed().unwrap_or_default();
     }
     Duration::ZERO
 }
