@@ -116,10 +116,19 @@ impl Grid {
     /// Fails unless the drain has ended. Every node must have the newest settings: a notary with old ones still
     /// stores objects on a draining notary, and reports that all copies exist.
     fn check_drained(&self, cluster: &ClusterStatus) -> Result<()> {
-        let staying = cluster.coordinators.iter().filter(|node| !node.draining);
-        for node in staying.chain(&cluster.notaries) {
-            ensure!(matches!(node.state, NodeState::Leader | NodeState::Ready), "{} is not ready", node.name);
-            ensure!(node.revision == Some(self.changes.revision), "{}", has_old_settings(node));
+        let staying = cluster.coordinators.iter().filter(|node| !node.draining).chain(&cluster.notaries);
+        // Old settings are named first, since waiting does not mend them.
+        for node in staying.clone() {
+            ensure!(node.revision.is_none_or(|it| it == self.changes.revision), "{}", has_old_settings(node));
+        }
+        for node in staying {
+            let why = node.detail.as_deref().unwrap_or("it does not say why");
+            ensure!(
+                matches!(node.state, NodeState::Leader | NodeState::Ready),
+                "{} is not ready: {why}",
+                node.name
+            );
+            ensure!(node.revision.is_some(), "{}", has_old_settings(node));
         }
         for node in cluster.coordinators.iter().filter(|node| node.draining) {
             ensure!(node.votes == Some(false), "{} still votes", node.name);
