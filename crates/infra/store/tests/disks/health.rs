@@ -160,6 +160,9 @@ async fn an_object_that_is_deleted_between_the_survey_and_its_copy_is_not_missin
 #[tokio::test]
 async fn a_loss_is_logged_once_however_often_it_is_found() {
     let (cluster, log) = (Cluster::of(1), tempfile::NamedTempFile::new().unwrap());
+    // While there is only one subscriber, `tracing` asks the first thread that reaches a message whether anybody wants it.
+    // That may be another test's thread, which has none.
+    let _second_subscriber = tracing::Dispatch::new(tracing::subscriber::NoSubscriber::new());
     let logger = tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish();
     let _logging = tracing::subscriber::set_default(logger);
     *cluster.world.input.lock().unwrap() = vec![piece(1, 100).name()];
