@@ -13,7 +13,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{PATIENCE, fetch, fetch_on, new_key, serve};
+use crate::{CHILDREN, PATIENCE, fetch, fetch_on, new_key, serve};
 
 fn bind(config: &Config) -> Endpoint {
     Endpoint::bind(config, &new_key()).unwrap()
@@ -135,7 +135,11 @@ async fn a_worker_that_restarts_resets_its_old_connections() {
     let connection = reader.connect(&peer).await.unwrap();
     fetch_on(&connection, 1).await.unwrap();
     // Its tasks end before they can send anything, as in a crash.
-    tokio::task::spawn_blocking(move || drop((first_life, holder))).await.unwrap();
+    let crash = move || {
+        drop((first_life, holder));
+        drop(CHILDREN.write());
+    };
+    tokio::task::spawn_blocking(crash).await.unwrap();
 
     let _holder = Endpoint::bind(&Config::at(peer.addresses[0]), &key).unwrap();
     let why = fetch_on(&connection, 1).await.unwrap_err();

@@ -9,7 +9,7 @@ mod skip;
 #[cfg(target_os = "linux")]
 mod world;
 
-use std::{io, time::Duration};
+use std::{io, sync::RwLock, time::Duration};
 
 use assay_commitment::SecretKey;
 use assay_p2p::{Connection, Endpoint, Listener};
@@ -17,6 +17,10 @@ use assay_protocol::Peer;
 
 /// Far longer than anything here should take, on the busiest machine.
 const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A child process begins with a copy of every test's sockets. So this is held for reading while one runs, and a test that
+/// needs the port of a closed socket waits until it can write.
+static CHILDREN: RwLock<()> = RwLock::new(());
 
 fn new_key() -> SecretKey {
     SecretKey::from_bytes(rand::random())

@@ -19,7 +19,7 @@ use assay_p2p::{Config, Endpoint, Introducer};
 use nix::sched::{CloneFlags, unshare};
 use tokio::{runtime, sync::oneshot};
 
-use crate::{new_key, serve, skip};
+use crate::{CHILDREN, new_key, serve, skip};
 
 /// How a home is connected.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -72,6 +72,7 @@ impl Machine {
     fn try_sh(&self, script: &str) -> Result<String, String> {
         let mut command = Command::new("sh");
         command.args(["-ec", script]);
+        let _child = CHILDREN.read().unwrap();
         let output = self.run(move || command.output().unwrap());
         let text = |bytes| String::from_utf8(bytes).unwrap();
         if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
