@@ -3,7 +3,7 @@
 - **Problem.** The fleet idled while the input was uploaded. [Prefetching](prefetch.md) used the notaries' outbound link meanwhile, but not the volunteers' uplinks, which the shuffle waits for.
 - **Decision.** An open upload has a hidden job with spare mappers. The client passes on each saved part, the ledger deals it to a mapper, and the reducers collect pieces. The submission
   closes the input, and takes over the mappers' work. Parts are no longer prefetched.
-- **Result.** Simulated: after an upload as long as the whole job otherwise takes, 0.36 of that time is left in `pilot`. Where the notaries' link is the limit, it gains about what prefetching did.
+- **Result.** Simulated: after an upload as long as the whole job otherwise takes, 0.36 of that time is left in `pilot`. **At full size it is slower than prefetching was,** because of a tail that is not yet understood.
   The terabyte on 800 workers ends 143 s after its upload, simulated. A real one took 370 s, before the last three changes below. The aim is 160.
 - **Status.** Current. The rules are in [`ledger/early`](../crates/core/ledger/src/early.rs), and the widths in [`tidewater/plan/early`](../crates/programs/tidewater/src/plan/early.rs).
 
@@ -62,6 +62,8 @@ a mapper keeps a part that was not submitted; the reducers change at the close; 
 counts twice in a quota. The simulator's tests of a failover and an abandonment at every step each found a real fault: a task that the close had removed was looked up, and a worker kept an output of an abandoned upload.
 
 ## What is left
-- The full size has not been simulated to its end with this change.
+- **The full size misses its aim, and is worse than it was with prefetching (1.32 hours).** One run of `tidewater 1`, before the last change, had 98% of its tables proven after 1.36 hours. The last 41 then stood still for
+  1,200 s, with the links idle, and the job had not ended after 1.7 hours. The cause is not known. Mappers no longer have twins, and 8,000 outputs were made again. 15 Gbit/s was not simulated to its end.
+- After a long upload the time left is estimated badly: 12 to 19% of the estimates are far too low in `tenth --workers 200 --bases 3e10`.
 - A pipe of ten hours begins at once, although most of its first volunteers will leave, and their work is done again.
 - [An independent attack](runs/attack-on-open-uploads.md) found two things that are not mended.
