@@ -6,7 +6,7 @@
   would take at full capacity, divided by the recent utilization of the busiest.
 - **Result.** In 8 real legs of `pilot`, the predicted end was never off by more than 24% of the job's time. Measured against the time that was *left*, the aim is
   **missed**: 2 of the legs were off by more than a quarter before the last tenth of the job, the worst by 39%, and every leg is in its last seconds. At full size, simulated, it is off by up to 38% of the job.
-- **Since then,** the time left is also at least [the critical path](#the-last-tasks). That mended the worst errors of a fleet that is mostly idle. **In `homes` the aim is still missed.**
+- **Since then,** the time left is also at least [the critical path](#the-last-tasks). That mended the worst errors of a fleet that is mostly idle. With [the last task and its repair](#the-last-task-and-its-repair), calm `homes` is near the aim in the simulator.
 - **Status.** Current. The code is [`schedule/forecast`](../crates/core/scheduler/src/forecast.rs).
 
 [The glossary](../docs/glossary.md#measuring) defines *leg*.
@@ -115,6 +115,16 @@ In the last run, the share of ETAs that were under a quarter of the time left fe
 We expected the slowest line to settle it, since in `homes` the job visibly waits for one. Going by the single slowest line did bring calm `homes` from 165% to 33% of the time left. But it made calm `pilot` worse, from 85% within to 70%:
 while every line is busy, the one that looks slowest soon catches up. Weighting it by the share of idle lines made `pilot` with churn worse instead. The present formula is the cautious one.
 With churn, `homes` ends in one or two rounds of repairs that have not yet begun a third of the way through, and no formula that we tried foresaw them.
+
+## The last task, and its repair
+
+Calm `homes` was off by 150% of the time left, and always near the end. The estimate added the whole way of one reducer, from its first piece to its shard, even when every reducer had finished.
+With churn it was too low instead, by just about that much. So the two are now apart:
+
+- **The tail** is one output of each unproven stage going up a typical line. It is always added.
+- **A repair** is the whole way. It is added with the chance that a worker leaves meanwhile, going by the recent departures.
+
+The notaries' two directions now have one utilization, since they take turns. The form was chosen by replaying seeds 4 to 6 of six profiles. [The figures](balance.md#on-fresh-seeds) are from other seeds.
 
 ## What it cannot see
 

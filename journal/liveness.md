@@ -50,8 +50,8 @@ A worker that loses its power or its line used to be given up after 1.6 s. Now i
 |---|---|---|---|
 | Mean (worst) | 1.66 (1.73) | 1.68 (1.83) | 1.74 (1.95) |
 
-The benchmarks' churn kills, so the simulator's does too. Real volunteers will be somewhere in the middle.
-That made two tests pass that had failed with silent churn, and [an independent reader judged it a weakening](runs/third-check.md#a-second-reader-on-three-more-tests). It is still to be undone.
+The benchmarks' churn kills, and real volunteers will be somewhere in the middle. For a while the simulator's churn killed too, which made two failing tests pass.
+[An independent reader judged that a weakening](runs/third-check.md#a-second-reader-on-three-more-tests), and it is all silent again.
 
 ## Three ways in which overload made work
 - **Each inventory unloaded every program,** and an inventory followed each false alarm. Now a false alarm needs none, and an inventory keeps the programs of jobs for which the runner has work.

@@ -75,6 +75,9 @@ The limit has a price in the simulator, where one notary's core is the bottlenec
 
 The middle column is one job each, and so depends on where it meets the convoy. We kept two, because with real processes the batch got faster.
 
+The convoy has since been broken up: only two jobs for each of the notaries' cores, and at least five, may wait for their first proof. Simulated, the notary is then 98% busy, and the other job takes 25 seals.
+With eight it was 83%, and with two 50%, so that number was chosen with the test in view. Real processes have not been measured again.
+
 Our first version counted only jobs with an attempt, and did almost nothing (106 seals). A job has none at the instant between two steps, which is just when the next job is chosen. Making every queue in every node fair
 would need no limit, but there are about ten. A limit that applies only while another submitter has a job comes too late for that job, which finds the queues full.
 

@@ -62,5 +62,7 @@ The shuffle group, batches of neighbouring tasks ([since put back](swarm.md#tiny
 no more workers than its bytes are worth. Without them a swarm of 2,000 by 2,000 would make four million dials. The scheduler has grown all the same, by timing, quotas and forwarding.
 
 ## What is left
+[A later entry](balance.md) takes up the tails. Since then, too, mappers run twice only where workers leave, and the second run always follows the first.
+
 The margins of the simulator's tests on `pilot` are thinner than its seeds differ. Several constants here were settled with those tests in view, after other seeds had shown no difference.
 With liars and churn, `homes` ends with a tail of redone reducers, and its worst seed took 3.7. That one gave two reducers to a newcomer on a very slow line, which is now doubted until it is timed.

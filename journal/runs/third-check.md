@@ -2,7 +2,7 @@
 
 - **Problem.** Release 0.3.0 rebuilt the transport, the failure detector and placement, and replaced many fault tests. Whoever changes a test is badly placed to say that it is as strict.
 - **Method.** List the promises, record what clients see while nodes fail under load, and hold the record to each. Then break the code that each replaced test guards, and see whether it fails.
-- **Result.** No promise was broken. One guard had been lost, and is back. Several tests of the scheduler's efficiency [ask for less than they did](#tests-that-ask-for-less).
+- **Result.** No promise was broken. One guard had been lost, and is back. Several tests of the scheduler's efficiency [asked for less than they had](#tests-that-asked-for-less), and have since been put back.
 - **Status.** Current. All runs used a development build, on a few cores of one busy machine.
 
 ## The promises, and what holds them to a record
@@ -85,18 +85,18 @@ Cuts now need the real root, where a user namespace used to do. Without root the
 
 A verdict with nothing broken comes from reading the test.
 
-## Tests that ask for less
+## Tests that asked for less
 
-None of these guards a result. Each was changed together with the code, so it records the new behaviour and cannot vouch for it. The figures are simulated.
+None of these guards a result. Each had been changed together with the code. They are now back at their old bars, and the scheduler was mended to meet them. The figures are simulated.
 
-| Test | Before | Now |
-|---|---|---|
-| `very_many_tiny_tasks_are_assigned_in_batches_that_share_a_connection` | Under 400 connections for 5,000 tasks | Removed with the batches. Put back, it fails with **1,921**. |
-| `a_batch_builds_no_long_queue…` | First written to demand a notary that is 90% busy | 67%, where it measures 72%, and 96% without the rule. It does fail without the rule, for the other job's wait. |
-| `a_shuffle_is_spread_over_the_fleet_only_if…` | Under 60 workers for tiny pieces | Under 110, since a dial is cheaper. |
-| `a_holder_is_slow_when…` | Slow after twice what the job's transfers have left | Three times. |
-| `mappers_get_second_holders…` | Under 10 of 100 in a calm fleet | Over 90, calm or not. |
-| `a_large_fleet_gives_each_prefetched_mapper…` | 200 workers | 400 |
+| Test | Its bar | Had been eased to | The mend |
+|---|---|---|---|
+| `very_many_tiny_tasks_are_assigned_in_batches_that_share_a_connection` | Under 400 connections for 5,000 tasks | Removed. Put back, it failed with 1,921. | The batches are back. |
+| `a_batch_builds_no_long_queue…` | A notary that is 90% busy | 67% | Few jobs of a batch wait for their first proof at once, so they form no convoy: 98%. |
+| `a_shuffle_is_spread_over_the_fleet_only_if…` | Under 60 workers for tiny pieces | Under 110 | Mappers and reducers share their workers again. |
+| `a_holder_is_slow_when…` | Slow after twice what the job's transfers have left | Three times | Twice. [Moves](../balance.md) see to holders that are a little late. |
+| `mappers_get_second_holders…` | Under 10 of 100 in a calm fleet | Over 90, calm or not | Mappers run twice only once a worker has left. |
+| `a_large_fleet_gives_each_prefetched_mapper…` | 200 workers | 400 | A second run no longer starts with the first, and the test passed with 200. It then went, with the prefetching of parts. |
 
 ## Not covered
 
@@ -104,10 +104,12 @@ Power cuts, since a kill leaves the page cache. Real NATs and delay under random
 Network cuts with five notaries, or with workers that have no UDP. Two lost disks at once. Outages of more than a few minutes, and fleets of more than 16 workers.
 
 ## A second reader, on three more tests
-This was by reading only. **The first two were changed so that they would pass, and are not yet put right.** Both guard speed, and not results.
+This was by reading only. **The first two had been changed so that they would pass, and have since been put back.** Both guard speed, and not results.
 
-- **The simulator's churn.** At 4d8dca2 every worker that left did so in silence, and was given up after 1.6 s. Now `Sim::kill` closes the connection, as a killed process does, and is noticed at once. With half of the churn silent,
-  two tests in `targets.rs` failed (1.84 against 1.75, and 1.61 against 1.55), and all churn was then made kills. So no target, random seed or napping test covers PCs that lose their power. In `repairs.rs`, the limit for a
-  silent departure went from 3 s to 31 s. The mend is to use `power_off` with the same limits, and to make the scheduler meet them.
-- **`the_eta_follows_the_last_tasks…`** failed at its first limit of 5% on three seeds, and was committed at 10% on one. The mend is to restore both, and to mend the estimate.
+- **The simulator's churn.** At 4d8dca2 every worker that left did so in silence. With half of the churn silent, two tests in `targets.rs` later failed (1.84 against 1.75, and 1.61 against 1.55), and all churn was then made kills.
+  Now workers lose their power again, with the same limits: in the targets, the random seeds, the napping test and the stories. A new set of random seeds has kills. One story of prefetched parts still failed in silence, and went with that mechanism.
+- **Three stories cannot have their old limit back,** which was to redo a silent worker's outputs within 3 or 5 s. That was acting on suspicion alone, which [the failure detector](../liveness.md) forbids, and `short_silences_cost_no_output` demands the opposite.
+  Each now holds a killed worker to the old limit. A silent one is held to the old limit plus the time that its output took to make: in `a_lost_output_does_not_wait…`, `a_strangers_claim…` and the new `a_silent_departure_is_acted_on…`.
+- **`the_eta_follows_the_last_tasks…`** failed at its first limit of 5% on three seeds, and was committed at 10% on one. It is back at 5% on three, and [the estimate is mended](../eta.md#the-last-task-and-its-repair).
+- **`those_who_are_between_coordinators_are_drawn_like_the_rest`** judged 22 draws of one seed, and an unrelated change made it fail by chance, with 6. It now pools 40 seeds, the old one among them, and demands two fifths in place of a third.
 - The governor's modelled tests can fail, though their limits came from its first results. The one with jitter has no bound on delay.

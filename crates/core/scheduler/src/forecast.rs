@@ -5,9 +5,11 @@
 //!
 //! - **The bottleneck.** A job is measured by what it needs of the workers' uplinks and cores, and of the notaries' links in
 //!   each direction. This is what the most needed of those would take at its full capacity, divided by how busy the job keeps
-//!   any of them. Audits, churn and other jobs are not modelled. They show as a lower utilization.
+//!   any of them. Audits, lost work and other jobs are not modelled. They show as a lower utilization.
 //! - **The critical path.** Near the end the fleet is idle, and its capacity says nothing. The slowest line must still send
 //!   what it owes, then the tasks that wait for it must run, and their outputs must cross the bottleneck.
+//!
+//! Both allow for the job's last task, and where workers leave, for doing one of the last again.
 //!
 //! The forecast is for people. No decision rests on it, so a worker that misleads it gains nothing.
 
@@ -82,9 +84,12 @@ impl Forecaster {
             self.history.pop_front();
         }
         let usages: Vec<_> = Resource::ALL.iter().filter_map(|&it| self.usage(it, now, &workload)).collect();
+        // Where workers leave more often than a repair takes, the job will probably end with one.
+        let left = self.history.front().map_or(0, |(_, then)| workload.departures - then.departures);
+        let chance = (left as f64 * workload.repair_s / window.as_secs_f64()).min(1.0);
         self.latest = Some(Forecast {
             work_done_percent: work_done_percent(&usages),
-            eta_s: eta_s(&usages, &workload),
+            eta_s: eta_s(&usages, workload.slowest_line_s, workload.tail_s + chance * workload.repair_s),
             bytes_moved: workload.bytes_moved as u64,
         });
         if self.history.back().is_none_or(|(at, _)| *at + window / SAMPLES_PER_WINDOW <= now) {
@@ -129,21 +134,25 @@ fn work_done_percent(usages: &[ResourceUsage]) -> u8 {
     if done_s > 0.0 { (100.0 * done_s / (done_s + left_s)).min(99.0) as u8 } else { 0 }
 }
 
-fn eta_s(usages: &[ResourceUsage], workload: &ResourceNeeds) -> Option<u64> {
+fn eta_s(usages: &[ResourceUsage], slowest_line_s: f64, tail_s: f64) -> Option<u64> {
     let most = |figure: fn(&ResourceUsage) -> f64| usages.iter().map(figure).fold(0.0, f64::max);
-    let left_s = |resource| usages.iter().find(|it| it.resource == resource).map_or(0.0, |it| it.left_s);
+    let of = |resource, figure: fn(&ResourceUsage) -> f64| {
+        usages.iter().find(|it| it.resource == resource).map_or(0.0, figure)
+    };
     let (recent, peak) = (most(|it| it.utilization), most(|it| it.peak_utilization));
-    let (uplinks_s, cores_s) = (left_s(Resource::WorkerUplinks), left_s(Resource::WorkerCores));
+    // A job uses little while it waits for one line, and then picks up again. So a fall in its utilization is believed only in part.
+    let [uplinks_s, cores_s] =
+        [Resource::WorkerUplinks, Resource::WorkerCores].map(|it| of(it, |it| it.left_s));
+    let workers_s = uplinks_s.max(cores_s) / recent.max(peak / 2.0);
     // Little is sealed until the input has gone out, so the notaries' two directions take turns.
-    let notaries_s = left_s(Resource::NotariesOutbound) + left_s(Resource::NotariesInbound);
-    // A fleet cannot keep all its uplinks busy to the end: the last task's bytes travel over one line at a time.
-    let tail_s = if uplinks_s >= cores_s.max(notaries_s) { workload.tail_s } else { 0.0 };
-    // A job uses little while it waits for one line, or between the notaries' turns, and then picks up again. So a fall
-    // in its utilization is believed only in part.
-    let workers_s = uplinks_s.max(cores_s) / recent.max(peak / 2.0) + tail_s;
-    let bottleneck_s = workers_s.max(notaries_s / recent.midpoint(peak));
-    let path_s = workload.slowest_line_s + workload.last_task_s + most(|it| it.held_up_s);
-    (recent >= UTILIZATION_MIN).then(|| bottleneck_s.max(path_s).ceil() as u64)
+    let both = |figure| of(Resource::NotariesOutbound, figure) + of(Resource::NotariesInbound, figure);
+    let notaries_s =
+        both(|it| it.left_s) / both(|it| it.utilization).clamp(recent, 1.0_f64.max(recent)).midpoint(peak);
+    let path_s = slowest_line_s + most(|it| it.held_up_s);
+    // Uplinks cannot stay full to the end, since the last task's bytes travel over one line at a time. The other two
+    // figures cover some of that task already.
+    let left_s = (workers_s + tail_s).max(notaries_s.max(path_s) + tail_s / 2.0);
+    (recent >= UTILIZATION_MIN).then(|| left_s.ceil() as u64)
 }
 
 #[cfg(test)]

@@ -33,7 +33,7 @@ pub const EVIDENCE_SHARE: f64 = 0.1;
 pub const MINOR_HOLDER_FACTOR: f64 = 16.0;
 /// A holder delays nothing if it will be done within this many times what the job's transfers have left. Shares are fitted to
 /// lines only so well, and those that finish a little late are not worth copying.
-pub const LAG_TOLERATED: f64 = 3.0;
+pub const LAG_TOLERATED: f64 = 2.0;
 /// Links count as full while a stage's bytes flow at this share of their best rate.
 pub const CONGESTED_SHARE: f64 = 0.75;
 /// An account whose work had to be redone is passed over for this many times the delay that it caused, within bounds.
@@ -143,6 +143,12 @@ pub const NEGLIGIBLE_TRANSFER: Duration = millis(10);
 pub const MAPPERS_AT_ONCE: usize = 2;
 /// Quotas of reducers, and of mappers that run during an upload, are this many times what would just do.
 pub const QUOTA_SLACK: f64 = 1.5;
+/// An uplink is relieved of an output once it needs this many times as long as the fleet, for one in so many of a stage's
+/// outputs at most.
+pub const BALANCE_TOLERANCE: f64 = 1.1;
+pub const BALANCE_MOVES_ONE_IN: u32 = 10;
+/// At least this share of that output must be unsent.
+pub const BALANCE_UNSENT_MIN: f64 = 0.2;
 /// At least this many reducers are kept fetching.
 pub const REDUCER_WINDOW_MIN: u32 = 16;
 /// Notaries run at most one in this many of a stage's reducers to end it sooner, once no more than that are left.
@@ -189,6 +195,8 @@ pub const JOBS_WITH_OWN_SHARE_MAX: usize = 4;
 /// job to compute, and one that is being fetched or checked.
 pub const JOBS_UNDER_WAY_PER_CORE: usize = 2;
 pub const JOBS_UNDER_WAY_MIN: usize = 16;
+/// As many for each of the notaries' cores may wait for their first proof, and at least this many.
+pub const JOBS_AWAITING_PROOF_MIN: usize = 5;
 
 /// What workers keep for an upload is deleted once it has had no new part for this long. An early job's outputs are made
 /// again if it resumes.

@@ -1,6 +1,7 @@
 //! Every decision that the scheduler makes. These functions read the state and the ledger, and change neither.
 
 pub(crate) mod audits;
+pub(crate) mod balance;
 pub(crate) mod batches;
 pub(crate) mod claims;
 pub(crate) mod disk;

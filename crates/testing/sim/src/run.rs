@@ -297,7 +297,7 @@ impl<'a> Running<'a> {
         while f64::from(self.replaced + 1) <= churn_per_hour * workers as f64 * seconds / 3600.0 {
             let slot = self.rng.random_range(0..workers);
             let machine = self.profile.machine(self.seed, workers as u64 + u64::from(self.replaced));
-            self.grid.kill(self.workers[slot], true);
+            self.grid.power_off(self.workers[slot], true);
             self.workers[slot] = self.grid.add_worker(machine, Behaviour::Honest);
             self.replaced += 1;
         }

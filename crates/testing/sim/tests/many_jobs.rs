@@ -67,7 +67,7 @@ fn a_batch_builds_no_long_queue_at_a_slow_notary_and_keeps_it_mostly_busy() {
     assert!(grid.run_until(HOUR, |grid| batch.iter().all(|&job| grid.job(job).ending.is_some())));
     let busy_share = batch.len() as f64 * SEAL_S / grid.now().as_secs_f64();
     println!("it took as long as {seals_waited_for:.0} seals; the notary was {busy_share:.2} busy");
-    assert!(seals_waited_for < 64.0 && busy_share > 2.0 / 3.0);
+    assert!(seals_waited_for < 64.0 && busy_share > 0.9);
 }
 
 /// A step visits only the active jobs, so this also bounds the leader's work.

@@ -125,6 +125,6 @@ fn drop_an_output(grid: &mut Sim, who: NodeIndex) {
 }
 
 fn lose_the_disk(grid: &mut Sim, who: NodeIndex) {
-    grid.kill(who, true);
+    grid.power_off(who, true);
     grid.restart(who);
 }

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use assay_dataflow::{Edge, Extra, JobId, ProofMethod, TaskId};
 use assay_protocol::Reach;
-use assay_sim::{Behaviour, JobModel, MachineModel, Sim, Spread, StageModel, Timing, profile::tidewater_job};
+use assay_sim::{
+    Behaviour, JobModel, MachineModel, NodeIndex, Sim, Spread, StageModel, Timing, profile::tidewater_job,
+};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 const SEEDS: u64 = 3000;
@@ -20,13 +22,19 @@ fn every_promise_holds_and_every_job_finalizes() {
 /// The same faults strike during uploads, while mappers and reducers have begun.
 #[test]
 fn every_promise_holds_when_uploads_take_time() {
-    common::for_each_seed(SEEDS / 3, |seed| run_with(seed, true, false));
+    common::for_each_seed(SEEDS / 3, |seed| run_with(seed, true, false, Sim::power_off));
 }
 
 /// The same faults strike a fleet in which many workers cannot connect to each other.
 #[test]
 fn every_promise_holds_behind_any_mix_of_nats() {
-    common::for_each_seed(SEEDS / 3, |seed| run_with(seed, false, true));
+    common::for_each_seed(SEEDS / 3, |seed| run_with(seed, false, true, Sim::power_off));
+}
+
+/// Runners that go are killed, which the leader hears of at once. In the other tests they lose their power.
+#[test]
+fn every_promise_holds_when_departures_are_known_at_once() {
+    common::for_each_seed(SEEDS / 3, |seed| run_with(seed, seed % 2 == 0, seed % 3 == 0, Sim::kill));
 }
 
 #[test]
@@ -36,10 +44,10 @@ fn a_seed_replays_exactly() {
 }
 
 fn run(seed: u64) -> Sim {
-    run_with(seed, false, false)
+    run_with(seed, false, false, Sim::power_off)
 }
 
-fn run_with(seed: u64, uploads_take_time: bool, has_nats: bool) -> Sim {
+fn run_with(seed: u64, uploads_take_time: bool, has_nats: bool, leave: fn(&mut Sim, NodeIndex, bool)) -> Sim {
     let machine = |rng: &mut StdRng| {
         let kinds = &Reach::ALL[seed as usize % Reach::ALL.len()..];
         let reach = if has_nats { *kinds.choose(rng).unwrap() } else { Reach::Open };
@@ -66,14 +74,16 @@ fn run_with(seed: u64, uploads_take_time: bool, has_nats: bool) -> Sim {
         match rng.random_range(0..9) {
             0 => grid.fail_over(),
             1 | 2 => {
-                grid.kill(victim, rng.random());
+                leave(&mut grid, victim, rng.random());
                 down.push(victim);
             }
             3 => down.pop().into_iter().for_each(|who| grid.restart(who)),
             4 => grid.cut_off(victim, Duration::from_millis(rng.random_range(0..8000))),
             5 if !notaries.contains(&worker) => grid.ask_to_leave(worker),
             6 if jobs.len() < 3 => jobs.push(submit(&mut grid, rng, hostile)),
-            7 if rng.random_ratio(1, 4) => grid.workers().into_iter().for_each(|who| grid.kill(who, true)),
+            7 if rng.random_ratio(1, 4) => {
+                grid.workers().into_iter().for_each(|who| leave(&mut grid, who, true))
+            }
             _ => _ = grid.add_worker(machine(rng), Behaviour::Honest),
         }
     }

@@ -304,7 +304,7 @@ fn a_lost_output_is_regenerated_once_however_many_miss_it() {
     let job = grid.submit(tidewater_job(1e10, 50, 50, 50).with_audit_rate(0.0));
     grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(0).current == 50);
     let lost: Vec<NodeIndex> = grid.workers().into_iter().take(20).collect();
-    lost.iter().for_each(|&who| grid.kill(who, true));
+    lost.iter().for_each(|&who| grid.power_off(who, true));
     finish(&mut grid, job);
     assert!(grid.is_right(job));
     assert_eq!(grid.job(job).progress.regenerated, 20);
@@ -417,7 +417,7 @@ fn a_shuffle_is_spread_over_the_fleet_only_if_its_pieces_are_worth_the_dials() {
         producers.collect::<BTreeSet<_>>().len()
     };
     let (tiny_pieces, large_pieces) = (workers_used(2e7), workers_used(1e11));
-    assert!(tiny_pieces < 110 && large_pieces > 480, "{tiny_pieces} and {large_pieces}");
+    assert!(tiny_pieces < 60 && large_pieces > 480, "{tiny_pieces} and {large_pieces}");
 }
 
 /// One mapper lies, in a job with 640 reducers. Returns how it was caught, and how many reducers were redone.
@@ -441,19 +441,24 @@ fn a_narrow_lie_gets_past_a_spot_check_and_not_past_the_seal() {
     assert!(caught_by == CaughtBy::Seal && (1..=65).contains(&redone), "{caught_by:?}, {redone}");
 }
 
-/// How many of 100 mappers are given to a second worker.
-fn twins(workers: usize) -> usize {
+/// How many of 100 mappers are given to a second worker, if some of the shuffle's workers leave.
+fn twins(workers: usize, leavers: usize) -> usize {
     let mut grid = grid(16, workers);
     grid.step();
     let job = grid.submit(tidewater_job(1e11, 100, 50, 50));
+    grid.step();
+    let busy = grid.workers().into_iter().filter(|&who| !grid.inventory(who).running.is_empty());
+    let leavers: Vec<_> = busy.take(leavers).collect();
+    leavers.iter().for_each(|&who| grid.power_off(who, true));
     grid.run_until(LONG_ENOUGH, |grid| grid.job(job).counts(1).committed > 0);
-    grid.assigned().iter().filter(|it| (it.task.stage, it.kind) == (0, AttemptKind::Produce)).count() - 100
+    let made = grid.assigned().iter().filter(|it| (it.task.stage, it.kind) == (0, AttemptKind::Produce));
+    made.filter(|it| !leavers.contains(&it.who)).count() - 100
 }
 
 #[test]
-fn mappers_get_second_holders_only_where_uplinks_are_to_spare() {
-    let [spare, busy] = [1000, 50].map(twins);
-    assert!(spare > 90 && busy < 25, "{spare} and {busy}");
+fn mappers_get_second_holders_only_where_workers_leave_and_uplinks_are_to_spare() {
+    let [calm, churning, busy] = [(1000, 0), (1000, 4), (50, 2)].map(|(all, leavers)| twins(all, leavers));
+    assert!(calm < 10 && churning > 90 && busy < 25, "{calm}, {churning} and {busy}");
 }
 
 /// The fault begins when `stage` has its first commitment, and lasts for six hours.

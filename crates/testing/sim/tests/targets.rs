@@ -66,8 +66,8 @@ fn the_eta_is_within_a_quarter_from_a_third_of_the_way() {
 /// ETA was far too low for a fifth of the time, and at worst was off by ten times the job's length.
 #[test]
 fn the_eta_follows_the_last_tasks_when_most_of_the_fleet_is_idle() {
-    let runs = run_all([(Profile { workers: 200, ..Profile::tenth() }.planned(3e10, Default::default()), 1)]);
-    assert_at_most(0.1, &runs, |run| run.eta_errors.share_far_too_low);
+    let runs = on_every_seed(&Profile { workers: 200, ..Profile::tenth() }.planned(3e10, Default::default()));
+    assert_at_most(0.05, &runs, |run| run.eta_errors.share_far_too_low);
     assert_at_most(0.5, &runs, |run| run.eta_errors.worst_of_total);
 }
 

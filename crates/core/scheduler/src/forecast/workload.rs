@@ -4,7 +4,7 @@ use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::Job;
 
 use crate::{
-    params::{DOWNLINK_WIDTH, GROWTH_ASSUMED},
+    params::{DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN, GROWTH_ASSUMED},
     state::State,
 };
 
@@ -51,10 +51,12 @@ pub(crate) struct ResourceNeeds {
     capacities: [f64; Resource::ALL.len()],
     /// How long the worker that is furthest behind needs to send what it holds.
     pub(super) slowest_line_s: f64,
-    /// How long the last task of each unfinished stage takes, one after another.
-    pub(super) last_task_s: f64,
-    /// How long the transfers of one task of each unproven stage take, one after another, on a typical line.
+    /// How long the last output of each unproven stage takes to leave a typical line, one after another.
     pub(super) tail_s: f64,
+    /// How long it would take to do one of the last tasks again, and all that follows from it.
+    pub(super) repair_s: f64,
+    /// How many workers have left the fleet so far.
+    pub(super) departures: u64,
     pub(super) bytes_moved: f64,
 }
 
@@ -63,7 +65,7 @@ impl ResourceNeeds {
     pub fn of(state: &State, job: &Job, cores: u64) -> Self {
         let links = state.throughput.fleet();
         let mut workload = Self::with_capacities([links.total_rate, 0.0, links.notary_rate, cores as f64]);
-        workload.slowest_line_s = slowest_line_s(state, job);
+        (workload.slowest_line_s, workload.departures) = (slowest_line_s(state, job), state.fleet.departures);
         let (mut read, mut share_held_up) = (job.input.bytes as f64, 0.0);
         for stage in (0..job.stages.len() as u8).map(|stage| StageProgress { state, job, stage }) {
             let bytes = stage.bytes(read);
@@ -71,8 +73,7 @@ impl ResourceNeeds {
             share_held_up = stage.share_waiting().max(share_held_up);
             workload.add_transfers(&stage, bytes, share_held_up);
             workload.add_computing(&stage);
-            workload.last_task_s += stage.last_task_s(bytes.written);
-            workload.tail_s += stage.tail_s(bytes);
+            workload.add_last_task(&stage, bytes);
             read = bytes.forwarded;
         }
         workload
@@ -129,6 +130,28 @@ impl ResourceNeeds {
             stage.share_at_notaries(),
             share_held_up,
         );
+    }
+
+    /// The first stage is left out, since it is never the last to use the uplinks.
+    fn add_last_task(&mut self, stage: &StageProgress, StageBytes { read, written, .. }: StageBytes) {
+        let StageProgress { state, job, stage: at } = *stage;
+        let (plan, counts) = (job.pipeline.stage(at), job.counts(at));
+        if job.pipeline.producer_stage(at).is_none() || job.stage_proven(at) {
+            return;
+        }
+        let compute_s = state.stage(job.id, at).shortest_time.unwrap_or_default().as_secs_f64();
+        if plan.proof_method == ProofMethod::NotaryRun {
+            self.tail_s += compute_s.max(FRESH_ATTEMPT_MIN.as_secs_f64() / 2.0);
+            return;
+        }
+        let each_s = |bytes: f64| bytes / f64::from(plan.tasks) / state.throughput.fleet().typical_rate;
+        // Until the stage has an output, its size is a guess, and one that errs on the large side.
+        self.tail_s += if counts.current > 0 { each_s(written) + compute_s / 2.0 } else { 0.0 };
+        // Even a few unproven tasks are nearly as likely to meet with a loss as many, since each takes longer than the usual.
+        let exposure = stage.share(plan.tasks - counts.proven).powf(0.25);
+        let fetched =
+            if job.pipeline.shuffled_from(at).is_some() { read / DOWNLINK_WIDTH as f64 } else { 0.0 };
+        self.repair_s += exposure * (each_s(fetched + written) + compute_s + FRESH_ATTEMPT_MIN.as_secs_f64());
     }
 
     /// A stage's computing is unknown, and left out, until one of its tasks has finished.
@@ -224,22 +247,6 @@ impl StageProgress<'_> {
         self.share(f64::from(finished) + (f64::from(being_read) - awaited).max(0.0))
     }
 
-    /// How long one task takes to get its inputs and send its output. It is 0 for the first stage, which is never last to
-    /// use the uplinks, and for a stage that is proven or whose size is still a guess.
-    fn tail_s(&self, StageBytes { read, written, .. }: StageBytes) -> f64 {
-        let Self { state, job, stage } = *self;
-        let (plan, is_first) = (job.pipeline.stage(stage), job.pipeline.producer_stage(stage).is_none());
-        if is_first
-            || plan.proof_method == ProofMethod::NotaryRun
-            || job.counts(stage).current == 0
-            || job.stage_proven(stage)
-        {
-            return 0.0;
-        }
-        let senders = if job.pipeline.shuffled_from(stage).is_some() { DOWNLINK_WIDTH as f64 } else { 1.0 };
-        (read / senders + written) / f64::from(plan.tasks) / state.throughput.fleet().typical_rate
-    }
-
     /// The share of its tasks that are running, and waiting for the same slow line. The more have finished, the less likely
     /// it is that the others all wait for one.
     fn share_waiting(&self) -> f64 {
@@ -249,22 +256,6 @@ impl StageProgress<'_> {
         }
         let unmade = job.pipeline.stage(stage).tasks - job.counts(stage).current;
         self.share(state.stage(job.id, stage).making.min(unmade)) * self.share(unmade)
-    }
-
-    /// How long the last of its tasks needs to finish computing, from half-way, and to send its output over a typical line.
-    /// It is 0 unless some task has yet to be made, or made again.
-    fn last_task_s(&self, written: f64) -> f64 {
-        let Self { state, job, stage } = *self;
-        let (plan, soft) = (job.pipeline.stage(stage), state.stage(job.id, stage));
-        if job.counts(stage).current == plan.tasks && soft.making == 0 {
-            return 0.0;
-        }
-        // The first stage's outputs are among what the slowest line owes, and a notary makes its own.
-        let is_sent =
-            job.pipeline.producer_stage(stage).is_some() && plan.proof_method != ProofMethod::NotaryRun;
-        let sent = if is_sent { written / f64::from(plan.tasks) } else { 0.0 };
-        soft.shortest_time.unwrap_or_default().as_secs_f64() / 2.0
-            + sent / state.throughput.fleet().typical_rate
     }
 }
 

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use assay_ledger::Job;
 
 use crate::{
-    params::{ACTIVE_JOBS_MAX, JOBS_UNDER_WAY_MIN, JOBS_UNDER_WAY_PER_CORE},
+    params::{ACTIVE_JOBS_MAX, JOBS_AWAITING_PROOF_MIN, JOBS_UNDER_WAY_MIN, JOBS_UNDER_WAY_PER_CORE},
     state::{RunnerState, SlotPool, State},
 };
 
@@ -27,9 +27,12 @@ pub(crate) fn admitted<'a>(state: &State, mut jobs: Vec<&'a Job>) -> Vec<&'a Job
             job.progress.committed > 0 && soft.queues.iter().any(|queue| !queue.is_empty());
         is_between_attempts || soft.running.iter().any(|&attempts| attempts > 0)
     };
-    let mut counts = BTreeMap::<_, usize>::new();
+    let mut counts = BTreeMap::<_, (usize, usize)>::new();
     for job in jobs.iter().filter(|job| is_under_way(job) && !job.is_open()) {
-        *counts.entry(job.owner_name()).or_default() += 1;
+        let [narrow, wide, _] = state.jobs[&job.id].running;
+        let awaits_first_proof = narrow + wide == 0 && job.stages.iter().all(|stage| stage.proven == 0);
+        let (all, waiting) = counts.entry(job.owner_name()).or_default();
+        (*all, *waiting) = (*all + 1, *waiting + usize::from(awaits_first_proof));
     }
     let mut limits = BTreeMap::new();
     jobs.sort_by_key(|job| job.number);
@@ -38,14 +41,21 @@ pub(crate) fn admitted<'a>(state: &State, mut jobs: Vec<&'a Job>) -> Vec<&'a Job
         if is_under_way(job) || job.progress.committed > 0 || workers.len() == 0 {
             return true;
         }
-        let count = counts.entry(job.owner_name()).or_default();
-        *count += 1;
-        *count <= *limits.entry(workers.len()).or_insert_with(|| limit(workers))
+        let (all, waiting) = counts.entry(job.owner_name()).or_default();
+        (*all, *waiting) = (*all + 1, *waiting + 1);
+        let (all_max, waiting_max) = *limits.entry(workers.len()).or_insert_with(|| limits_for(state, job));
+        // Jobs that all began together would move in a convoy, and leave each resource idle while they use the next.
+        *all <= all_max && *waiting <= waiting_max
     });
     jobs
 }
 
-fn limit<'a>(workers: impl Iterator<Item = &'a RunnerState>) -> usize {
-    let cores: u32 = workers.take(ACTIVE_JOBS_MAX).map(RunnerState::credible_cores).sum();
-    JOBS_UNDER_WAY_MIN.max(JOBS_UNDER_WAY_PER_CORE * cores as usize)
+/// How many jobs may be under way, and how many of those may wait for the notaries to give them their first proof.
+fn limits_for(state: &State, job: &Job) -> (usize, usize) {
+    let cores = |pool| -> u32 {
+        state.fleet.ranked(job.id, pool).take(ACTIVE_JOBS_MAX).map(RunnerState::credible_cores).sum()
+    };
+    let [workers, notaries] =
+        [SlotPool::Narrow, SlotPool::Notary].map(|it| JOBS_UNDER_WAY_PER_CORE * cores(it) as usize);
+    (JOBS_UNDER_WAY_MIN.max(workers), JOBS_AWAITING_PROOF_MIN.max(notaries))
 }

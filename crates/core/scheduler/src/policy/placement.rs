@@ -187,12 +187,15 @@ impl<'a> PlacementSearch<'a> {
                 connected.filter(|&(runner, overcommit)| is_fit(runner, overcommit)).map(|(runner, _)| runner)
             })
             .or_else(|| {
-                let is_crowded =
-                    pool != SlotPool::Notary && shuffle::has_enough_workers(state, job, task.stage);
-                let given = state.stage(job.id, task.stage).given.iter().take_while(|_| is_crowded);
-                let members = given.filter_map(|(&id, &given)| Some((state.fleet.get(id)?, given)));
-                let fit = members.filter(|(it, _)| is_fit(it, OVERCOMMIT_FOR_REPAIR) && self.has_quota(it));
-                fit.min_by_key(|&(_, given)| given).map(|(member, _)| member)
+                // Both sides of the shuffle share its workers.
+                let sides = [Some(task.stage), job.pipeline.shuffled_from(task.stage)].into_iter().flatten();
+                let is_crowded = pool != SlotPool::Notary
+                    && sides.clone().any(|side| shuffle::has_enough_workers(state, job, side));
+                let members =
+                    sides.filter(|_| is_crowded).flat_map(|it| state.stage(job.id, it).given.keys());
+                let members = members.filter_map(|&id| state.fleet.get(id));
+                let fit = members.filter(|it| is_fit(it, OVERCOMMIT_FOR_REPAIR) && self.has_quota(it));
+                fit.min_by_key(|it| state.stage(job.id, task.stage).given.get(&it.id()))
             })
     }
 
@@ -234,7 +237,11 @@ impl<'a> PlacementSearch<'a> {
         let with_disk = unfailed.clone().filter(|runner| self.has_disk(runner));
         match self.earliest(with_disk.clone()) {
             Some(best) if self.shares.is_some() => {
-                self.earliest(with_disk.filter(|it| self.has_quota(it))).or(is_stalled.then_some(best))
+                let with_quota = with_disk.filter(|it| self.has_quota(it));
+                let horizon = self.shares.and_then(|shares| shares.horizon);
+                (horizon.and_then(|it| shares::most_pressed(state, job, task.stage, it, with_quota.clone())))
+                    .or_else(|| self.earliest(with_quota))
+                    .or(is_stalled.then_some(best))
             }
             Some(best) => Some(best),
             None if is_stalled => (unfailed.max_by_key(|runner| runner.free_disk_bytes()))

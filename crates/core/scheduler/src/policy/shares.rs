@@ -7,6 +7,8 @@
 //!
 //! Quotas count tasks and not bytes, so no reader's claim moves them.
 
+use std::ops::Range;
+
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::{AttemptKind, DIAL_BYTES};
@@ -53,7 +55,8 @@ pub(crate) fn has_quota(
     };
     let attempts = worker.attempts.iter().map(|id| &state.attempts[id]);
     let making = attempts.filter(|it| (it.job, it.task.stage) == (job.id, stage) && it.is_making());
-    given(state, job, stage, worker) < quota(shares, Line::of(worker)) && making.count() < at_once
+    let line = Line::of(state, job, stage, worker);
+    line.given < quota(shares, &line) && making.count() < at_once
 }
 
 /// The quotas for a stage that has first tries queued.
@@ -71,56 +74,97 @@ pub(crate) fn apportion(state: &State, job: &Job, stage: u8) -> Apportionment {
             && (takes_everybody || worker.is_connectable())
     };
     let able = state.fleet.ranked(job.id, pool).filter(is_able);
-    let workers: Vec<_> = able.map(|worker| (Line::of(worker), given(state, job, stage, worker))).collect();
+    let workers: Vec<_> = able.map(|worker| Line::of(state, job, stage, worker)).collect();
     let dialled_by = job.pipeline.shuffled_to(stage).map_or(0, |reducers| job.pipeline.stage(reducers).tasks);
     // A reducer that starts before a holder has made all its mappers dials it again.
     let dials = (2 * u64::from(dialled_by) * DIAL_BYTES) as f64 / cost.uplink.max(1) as f64;
-    let Some(&(first, first_given)) = workers.first() else {
-        return Apportionment { level: f64::INFINITY, dials };
-    };
-    let queued = u64::from(state.stage(job.id, stage).queued);
-    let has_room = |level: f64| {
-        let room = |&(line, given): &(Line, u32)| {
-            u64::from(quota(Apportionment { level, dials }, line).saturating_sub(given))
-        };
-        workers.iter().map(room).sum::<u64>() >= queued
-    };
+    let at = |level| Apportionment { level, dials, horizon: None };
+    let Some(first) = workers.first() else { return at(f64::INFINITY) };
+    let queued = state.stage(job.id, stage).queued;
+    let room = |level, line: &Line| f64::from(quota(at(level), line).saturating_sub(line.given));
     // Any of the fastest third may have a task, or attackers could get all of a narrow stage by having the fastest lines.
     let least = (1.001 + dials) / state.throughput.fleet().fast_rate;
-    let mut low = least;
-    let mut high = (f64::from(first_given) + queued as f64 + 1.0 + dials) / first.rate;
-    while high > low * 1.001 {
-        let middle = (low * high).sqrt();
-        if has_room(middle) { high = middle } else { low = middle }
-    }
+    let most = (f64::from(first.given) + f64::from(queued) + 1.0 + dials) / first.rate;
+    let level = least_level(least..most, queued, |level| workers.iter().map(|it| room(level, it)).sum());
     // During an upload, time that a line has left unused is gone. If slow lines and newcomers had to catch up, they would get the
     // last mappers. So quotas are only ceilings then, below which a mapper goes where its output would leave soonest.
     if stage == job.pipeline.input_stage() && shuffle::is_paced_by_upload(job) {
-        let given: f64 = workers.iter().map(|&(_, given)| f64::from(given) + dials).sum();
-        let rate: f64 = workers.iter().map(|(line, _)| line.rate).sum();
-        return Apportionment { level: high.max(QUOTA_SLACK * given / rate), dials };
+        let given: f64 = workers.iter().map(|line| f64::from(line.given) + dials).sum();
+        let rate: f64 = workers.iter().map(|line| line.rate).sum();
+        return at(level.max(QUOTA_SLACK * given / rate));
     }
-    let slack = if pool == SlotPool::Wide { QUOTA_SLACK } else { 1.0 };
-    Apportionment { level: if high > least * 1.001 { high * slack } else { least }, dials }
+    if level <= least * 1.001 {
+        return at(least);
+    } else if pool != SlotPool::Wide {
+        return at(level);
+    }
+    let level = level * QUOTA_SLACK;
+    let places = |horizon| workers.iter().map(|it| it.places(horizon).min(room(level, it))).sum();
+    Apportionment { horizon: Some(least_level(least / 4.0..level * 4.0, queued, places)), ..at(level) }
 }
 
-/// What a worker's quota depends on.
-#[derive(Clone, Copy)]
+/// The least level within a range at which there is room for so many tasks.
+fn least_level(
+    Range { start: mut low, end: mut high }: Range<f64>,
+    tasks: u32,
+    room: impl Fn(f64) -> f64,
+) -> f64 {
+    while high > low * 1.001 {
+        let middle = (low * high).sqrt();
+        if room(middle) >= f64::from(tasks) { high = middle } else { low = middle }
+    }
+    high
+}
+
+/// Of these workers, the one that needs longest for the reducers that are yet to come its way.
+///
+/// Holders serve reducers in order, so the job ends with the last few, each over one downlink and then one uplink. Those must
+/// be fast. So reducers are dealt as in longest-processing-time scheduling: a slow line gets its only one first.
+pub(crate) fn most_pressed<'a>(
+    state: &State,
+    job: &Job,
+    stage: u8,
+    horizon: f64,
+    workers: impl Iterator<Item = &'a RunnerState>,
+) -> Option<&'a RunnerState> {
+    let known = workers.filter(|it| !it.is_on_probation && !state.throughput.awaits_timing(it));
+    let need_s = |worker: &RunnerState| {
+        let line = Line::of(state, job, stage, worker);
+        // A reducer would take the downlink from a mapper, which all reducers wait for. So it goes to an equal who has none.
+        let is_mapping = worker.attempts.iter().map(|id| &state.attempts[id]).any(|it| it.task.stage < stage);
+        line.places(horizon) / line.rate * if is_mapping { 0.75 } else { 1.0 }
+    };
+    let needs = known.map(|it| (need_s(it), it)).filter(|it| it.0 > 0.0);
+    needs.max_by(|one, other| one.0.total_cmp(&other.0)).map(|(_, worker)| worker)
+}
+
+/// What a worker's share of one stage depends on.
 struct Line {
     rate: f64,
     is_dialled: bool,
+    given: u32,
+    /// What it owes beyond its part of the fleet's backlog, in reducers: those under way, and as many as it lags by.
+    owed: f64,
 }
 
 impl Line {
-    fn of(worker: &RunnerState) -> Self {
-        Self { rate: worker.uplink.share_rate(), is_dialled: worker.is_connectable() }
+    fn of(state: &State, job: &Job, stage: u8, worker: &RunnerState) -> Self {
+        let lag = worker.uplink.unsent_bytes() - state.throughput.fleet().unsent_s * worker.uplink.rate();
+        Self {
+            rate: worker.uplink.share_rate(),
+            is_dialled: worker.is_connectable(),
+            given: state.stage(job.id, stage).given.get(&worker.id()).copied().unwrap_or(0),
+            owed: f64::from(worker.load(SlotPool::Wide))
+                + lag.max(0.0) / estimate::output_bytes(state, job, stage).max(1) as f64,
+        }
+    }
+
+    /// How many more reducers it could finish within the horizon.
+    fn places(&self, horizon: f64) -> f64 {
+        (horizon * self.rate - self.owed).floor().max(0.0)
     }
 }
 
-fn quota(shares: Apportionment, line: Line) -> u32 {
+fn quota(shares: Apportionment, line: &Line) -> u32 {
     (shares.level * line.rate - if line.is_dialled { shares.dials } else { 0.0 }) as u32
-}
-
-fn given(state: &State, job: &Job, stage: u8, worker: &RunnerState) -> u32 {
-    state.stage(job.id, stage).given.get(&worker.id()).copied().unwrap_or(0)
 }

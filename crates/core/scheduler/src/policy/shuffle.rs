@@ -8,7 +8,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::{AuditPolicy, Job};
 use assay_protocol::{AttemptKind, DIAL_BYTES};
 
-use super::{estimate, reach, shares};
+use super::{estimate, shares};
 use crate::{
     params::{
         DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN, REDUCER_WINDOW_MIN, RESCUED_ONE_IN, SHUFFLE_WORKERS_MIN,
@@ -77,7 +77,7 @@ pub(crate) fn is_among_the_last(state: &State, job: &Job, id: TaskId) -> bool {
 ///
 /// A worker would fetch its input over a home line, and then send its output up one. A notary fetches faster, and has
 /// nothing to send. It runs only a few tasks of a stage, and only as many at once as it would finish noticeably sooner.
-fn last_resort_s(state: &State, job: &Job, stage: u8) -> Option<f64> {
+pub(super) fn last_resort_s(state: &State, job: &Job, stage: u8) -> Option<f64> {
     job.pipeline.shuffled_from(stage)?;
     let (tasks, counts, soft) =
         (job.pipeline.stage(stage).tasks, job.counts(stage), state.stage(job.id, stage));
@@ -100,8 +100,8 @@ pub(crate) fn is_paced_by_upload(job: &Job) -> bool {
     job.is_open() || job.mapped_early.is_some_and(|early| 2 * early > job.pipeline.stage(0).tasks)
 }
 
-/// Whether each of a stage's mappers should be run twice. With one holder, a shuffle waits for its slowest line, and for
-/// every output that is lost and made again. So where most lines would be idle anyway, two workers hold each. A job
+/// Whether each of a stage's mappers should be run twice. With one holder, a shuffle waits for every output that is
+/// lost and made again. So where workers leave, and most lines would be idle anyway, two workers hold each. A job
 /// with a fixed rate of audits has no more repeated than that.
 pub(crate) fn has_lines_for_twins(state: &State, job: &Job, stage: u8) -> bool {
     // Towards the end of a shuffle most uplinks are idle too, but only because their bytes have been sent.
@@ -109,7 +109,8 @@ pub(crate) fn has_lines_for_twins(state: &State, job: &Job, stage: u8) -> bool {
     let is_mostly_sent = counts.committed == job.pipeline.stage(stage).tasks
         && 2.0 * state.throughput.stage(job.id, stage).unsent_bytes < counts.bytes as f64;
     // Mappers that keep up with an upload take the input as fast as it comes, and the notaries have no room to send it twice.
-    if !job.feeds_a_shuffle(stage) || is_mostly_sent || is_paced_by_upload(job) {
+    if !job.feeds_a_shuffle(stage) || is_mostly_sent || is_paced_by_upload(job) || state.fleet.departures == 0
+    {
         return false;
     }
     // If mappers spend their time waiting for their input, their cores are idle too, and a lost one is slow to replace.
@@ -122,11 +123,10 @@ pub(crate) fn has_lines_for_twins(state: &State, job: &Job, stage: u8) -> bool {
         && (is_input_scarce || shares::is_apportioned(state, job, stage))
 }
 
-/// Whether a mapper's second run can start. The two start together if the notaries have room to send the input twice.
-/// Otherwise the second gets it from the first.
+/// Whether a mapper's second run can start. It gets its input from the first.
 pub(crate) fn wants_twin(state: &State, job: &Job, id: TaskId) -> bool {
     let soft = state.task(job.id, id);
-    !soft.is_twinned && (soft.is_held || !soft.attempts.is_empty() && reach::is_forwarding_cheap(state))
+    !soft.is_twinned && soft.is_held
 }
 
 /// Whether an attempt is the slower of a mapper's two runs, and its copy would still be of use.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
 
-use super::{estimate, needs, speculation::waste_factor};
+use super::{estimate, needs, shuffle, speculation::waste_factor};
 use crate::state::{AttemptState, RunnerState, State};
 
 /// If the attempt should get a rival because its runner is silent, how long that has been waited for.
@@ -22,18 +22,26 @@ pub(crate) fn lateness(state: &State, job: &Job, attempt: &AttemptState) -> Opti
     let stage = state.stage(job.id, attempt.task.stage);
     let queue_factor = 1.0 + f64::from(stage.queued) / f64::from(stage.making.max(1));
     let redo_s = queue_factor * done_s.min(estimate::typical_attempt_s(state, job, attempt.task.stage));
+    let redo_s = redo_s.min(shuffle::last_resort_s(state, job, attempt.task.stage).unwrap_or(f64::INFINITY));
     has_outlasted(state, job, attempt.task.stage, since, redo_s).then(|| state.now - since)
 }
 
 /// Whether an output should be made again because all its holders are silent.
 pub(crate) fn is_copy_due(state: &State, job: &Job, id: TaskId) -> bool {
-    let make_s = estimate::quickest_attempt_s(state, job, id.stage);
+    let by_notary_s = shuffle::last_resort_s(state, job, id.stage).unwrap_or(f64::INFINITY);
+    let make_s = estimate::quickest_attempt_s(state, job, id.stage).min(by_notary_s);
     let is_overdue = |holder: &RunnerState| {
         holder.suspect_since.is_some_and(|since| has_outlasted(state, job, id.stage, since, make_s))
     };
     let soft = state.task(job.id, id);
     let is_needed = needs::need_to_read(job, id).is_some() || needs::is_wanted(state, job, id);
     soft.is_held && !soft.wants_copy && is_needed && state.holders(job, id).all(is_overdue)
+}
+
+/// Whether one of the task's inputs has only silent holders, and so is as good as lost to it.
+pub(crate) fn has_silent_input(state: &State, job: &Job, id: TaskId) -> bool {
+    let is_silent = |holder: &RunnerState| holder.suspect_since.is_some();
+    job.pipeline.producers(id).any(|producer| state.holders(job, producer).all(is_silent))
 }
 
 fn has_outlasted(state: &State, job: &Job, stage: u8, suspect_since: Duration, redo_s: f64) -> bool {

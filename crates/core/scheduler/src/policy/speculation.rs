@@ -19,11 +19,12 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{audits, estimate, reach, silence};
+use super::{audits, estimate, reach, shuffle, silence};
 use crate::{
     params::{
-        EVIDENCE_SHARE, FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, LAG_TOLERATED, MINOR_HOLDER_FACTOR,
-        SPECULATION_BUDGET_MIN, SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN, WORKER_FAILURES_MAX,
+        DOWNLINK_WIDTH, EVIDENCE_SHARE, FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, LAG_TOLERATED,
+        MINOR_HOLDER_FACTOR, SPECULATION_BUDGET_MIN, SPECULATION_BUDGET_ONE_IN, SPECULATION_MARGIN,
+        WORKER_FAILURES_MAX,
     },
     state::{AttemptState, RateSample, RunnerState, SlotPool, State},
 };
@@ -65,7 +66,10 @@ pub(crate) fn lateness(state: &State, job: &Job, attempt: &AttemptState) -> Opti
         + repair.map_or(0.0, |producers| estimate::typical_attempt_s(state, job, producers));
     // While first tries still wait for a worker there is no idle capacity, and a rival would only take a turn from them.
     let fresh_s = due_s * (1.0 + f64::from(soft.queued) / f64::from(soft.making.max(1)));
-    let waste_s = fresh_s - idle_compute_s(state, job, stage);
+    // The rival of one of the last reducers is a notary's, which wastes the uplinks' bytes but no worker's time.
+    let by_notary_s =
+        shuffle::last_resort_s(state, job, stage).map_or(f64::INFINITY, |it| it.max(fresh_s / 2.0));
+    let waste_s = by_notary_s.min(fresh_s - idle_compute_s(state, job, stage));
     is_worth_redoing(state, job, stage, waited.as_secs_f64() - due_s, waste_s, 0.0).then_some(waited)
 }
 
@@ -162,5 +166,11 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
 pub(crate) fn has_waited_enough(state: &State, job: &Job, stage: u8, waited: Duration) -> bool {
     let price = waste_factor(state, job, stage) * state.throughput.job(job.id).sharing.jobs;
     let make_s = estimate::quickest_attempt_s(state, job, stage) * price;
-    waited.as_secs_f64() >= make_s + EVIDENCE_SHARE * estimate::transfers_left_s(state, job)
+    // A reader that is believed by itself, and still lacks much else, may not even have asked them yet.
+    let (demand, pieces) = (&state.stage(job.id, stage).demand, job.pipeline.pieces(TaskId::new(stage, 0)));
+    let others = demand.lacked_by_credible_reader().saturating_sub(1) as f64;
+    let others_s = others * estimate::output_bytes(state, job, stage) as f64
+        / f64::from(pieces)
+        / (estimate::fresh_uplink(state) * DOWNLINK_WIDTH as f64);
+    waited.as_secs_f64() >= make_s + others_s + EVIDENCE_SHARE * estimate::transfers_left_s(state, job)
 }

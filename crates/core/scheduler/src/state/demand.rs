@@ -25,6 +25,9 @@ pub(crate) struct Demand {
     pub readers: u32,
     /// How many pieces those lack in all.
     pub pieces_lacking: u64,
+    /// The same two figures for those of them that are believed without a quorum.
+    credible_readers: u32,
+    credible_lacking: u64,
 }
 
 /// The demand for one output.
@@ -101,6 +104,11 @@ impl Demand {
         self.outputs[index as usize]
     }
 
+    /// How many pieces a reader that is believed by itself lacks, on average.
+    pub fn lacked_by_credible_reader(&self) -> u64 {
+        self.credible_lacking / u64::from(self.credible_readers.max(1))
+    }
+
     pub fn active(&self) -> impl ExactSizeIterator<Item = u32> {
         self.active.iter().copied()
     }
@@ -110,6 +118,8 @@ impl Demand {
         let lacking =
             |it: &OutputDemand| (it.readers, it.readers_by_reach, it.waiting, it.awaited, it.credible);
         (self.readers, self.pieces_lacking) == (other.readers, other.pieces_lacking)
+            && (self.credible_readers, self.credible_lacking)
+                == (other.credible_readers, other.credible_lacking)
             && self.outputs.iter().map(lacking).eq(other.outputs.iter().map(lacking))
             && other.active.is_subset(&self.active)
     }
@@ -202,11 +212,13 @@ impl ReadProgress {
 
     pub fn add_to(&self, demand: &mut Demand) {
         demand.readers += u32::from(self.runs_kernel);
+        demand.credible_readers += u32::from(self.runs_kernel && self.is_credible);
         self.missing.sources().for_each(|source| self.change(demand, source, 0, self.missing.share(source)));
     }
 
     pub fn take_from(&self, demand: &mut Demand) {
         demand.readers -= u32::from(self.runs_kernel);
+        demand.credible_readers -= u32::from(self.runs_kernel && self.is_credible);
         self.missing.sources().for_each(|source| self.change(demand, source, self.missing.share(source), 0));
     }
 
@@ -274,6 +286,8 @@ impl ReadProgress {
             .strict_add_signed(i64::from(lacking * i32::from(self.has_vote)) * self.weight as i64);
         output.awaited = output.awaited.strict_add_signed(amount);
         output.credible = output.credible.strict_add_signed(amount * i64::from(self.is_credible));
+        let credibly = i64::from(lacking) * i64::from(self.runs_kernel && self.is_credible);
+        demand.credible_lacking = demand.credible_lacking.strict_add_signed(credibly);
         demand.pieces_lacking =
             demand.pieces_lacking.strict_add_signed(i64::from(lacking) * i64::from(self.runs_kernel));
     }

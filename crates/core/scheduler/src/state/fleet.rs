@@ -34,6 +34,8 @@ pub(crate) struct FleetState {
     /// Counts assignments, to record when each runner last got one.
     turns: u64,
     arrivals: u64,
+    /// How many workers have left in this term. Home PCs do so all the time, and rented servers never.
+    pub departures: u64,
 }
 
 /// What is remembered of an account, for as long as this leader lasts.
@@ -160,6 +162,7 @@ impl FleetState {
         self.update(id, |runner| runner.cores = 0);
         if let Some(account) = self.runners.remove(&id).and_then(|runner| runner.account) {
             self.account(account).workers.remove(&id);
+            self.departures += 1;
         }
     }
 

@@ -11,7 +11,7 @@ use super::{attempts, presence};
 use crate::{
     Effect,
     params::{TICK_EACH, TICK_MIN},
-    policy::{disk, estimate, inflow, needs, reach, retry, speculation, sybils},
+    policy::{balance, disk, estimate, inflow, needs, reach, retry, silence, speculation, sybils},
     state::{AttemptState, ReadProgress, RunnerState, SlotPool, State},
     throughput::measure,
 };
@@ -25,6 +25,7 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) {
             wake_stranded_outputs(state, job, stage);
             state.stage_mut(job.id, stage).shares = None;
             attempts::place_twins(state, job, stage);
+            balance_uplinks(state, job, stage);
         }
         if retry::are_notaries_out(state, job.id) {
             state.job_mut(job.id).notaries_out_at = state.now;
@@ -88,6 +89,14 @@ fn wake_stranded_outputs(state: &mut State, job: &Job, stage: u8) {
     };
     let stranded: Vec<_> = awaited.filter(is_unserved).collect();
     state.dirty.extend(stranded.into_iter().map(|id| (job.id, id)));
+}
+
+fn balance_uplinks(state: &mut State, job: &Job, stage: u8) {
+    let Some(balance::Move { task, from, to }) = balance::next_move(state, job, stage) else { return };
+    let soft = state.task_mut(job.id, task);
+    (soft.wants_copy, soft.relieved) = (true, Some(from));
+    state.stage_mut(job.id, stage).moved += 1;
+    attempts::assign(state, job, task, AttemptKind::Restore, to);
 }
 
 /// Asks for another copy of each awaited output whose holders have been too slow for too long.
@@ -161,6 +170,10 @@ fn review_attempt(state: &mut State, ledger: &Ledger, id: AttemptId) {
         state.effects.push(Effect::Renew(capability));
     }
     let Some(waited) = speculation::lateness(state, job, &state.attempts[&id]) else { return };
+    if !has_waited_for_repair && silence::has_silent_input(state, job, task) {
+        state.attempts.entry(id).and_modify(|attempt| attempt.has_waited_for_repair = true);
+        return;
+    }
     let (account, accounts) = (state.attempts[&id].account, state.fleet.eligible_accounts().len());
     state.stage_mut(job.id, task.stage).count_speculation(account, accounts);
     if kind == AttemptKind::Audit {

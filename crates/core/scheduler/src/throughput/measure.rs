@@ -17,7 +17,7 @@ use crate::{
         MEASUREMENT_LIFETIME, RATE_SMOOTHING, SHARE_OVER_MEDIAN_MAX, TIMED_RATE_SMOOTHING, TIMING_TOLERANCE,
         TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX,
     },
-    policy::{estimate, reach},
+    policy::{estimate, inflow, reach},
     state::{RunnerState, SlotPool, State},
 };
 
@@ -26,7 +26,7 @@ use crate::{
 struct HolderBytes {
     claimed: f64,
     owed: f64,
-    /// The part of `owed` that no other holder could serve.
+    /// The part of `owed` that no other holder could serve, and that only its uplink holds back.
     owed_alone: f64,
     unsent: f64,
     delivered: f64,
@@ -88,6 +88,8 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
     } else {
         soft.demand.active().collect()
     };
+    // What notaries read over a scarce link says nothing of its holders' lines.
+    let is_held_back = !job.feeds_a_shuffle(stage) && inflow::is_link_scarce(state);
     let (mut owed, mut unsent, mut delivered) = (0.0, 0.0, 0.0);
     for id in outputs.iter().map(|&index| TaskId::new(stage, index)) {
         let (holders, demand) = (reach::serving_holders(state, job, id), soft.demand.of(id.index));
@@ -117,14 +119,16 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
         };
         let rates: f64 = holders.clone().map(|holder| holder.uplink.rate).sum();
         // A copy that is being made will take its share of what is owed.
-        let with_copy =
-            rates + if state.task(job.id, id).wants_copy { estimate::fresh_uplink(state) } else { 0.0 };
+        let task = state.task(job.id, id);
+        let with_copy = rates + if task.wants_copy { estimate::fresh_uplink(state) } else { 0.0 };
         for holder in holders {
             let (sums, rate) = (sums.entry(holder.id()).or_default(), holder.uplink.rate);
             sums.claimed += claimed * bytes * rate / with_copy;
-            sums.owed_alone += if rate == with_copy { believed * bytes } else { 0.0 };
+            sums.owed_alone += if rate == with_copy && !is_held_back { believed * bytes } else { 0.0 };
             sums.owed += believed * bytes * rate / with_copy;
-            sums.unsent += (claimed + unstarted) * bytes * rate / with_copy;
+            if !task.wants_copy || task.relieved != Some(holder.id()) {
+                sums.unsent += (claimed + unstarted) * bytes * rate / with_copy;
+            }
             sums.delivered += demand.delivered() * bytes * rate / rates;
         }
         owed += believed * credible_bytes;

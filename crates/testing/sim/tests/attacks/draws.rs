@@ -59,9 +59,17 @@ fn no_full_audit_is_drawn_from_those_who_are_first_back_after_a_failover() {
 }
 
 /// The honest workers of a dead coordinator reconnect gradually, while colluders are back at once.
+/// Half of the workers are away. One job has only some twenty draws, of which a fair draw often gives them under a third.
 #[test]
 fn those_who_are_between_coordinators_are_drawn_like_the_rest() {
-    let (mut grid, _) = grid(19, Behaviour::Honest);
+    let (of_the_paced, all) =
+        (1..=40).map(draws_while_half_are_away).fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+    assert!(of_the_paced * 5 > all * 2, "{of_the_paced} of {all}");
+}
+
+/// Returns how many of the draws fell on workers that were between coordinators, and how many there were.
+fn draws_while_half_are_away(seed: u64) -> (usize, usize) {
+    let (mut grid, _) = grid_with_seed(seed, 19, Behaviour::Honest);
     let job = grid.submit(
         tidewater_job(1e9, 60, 1, 1).with_proof_method(ProofMethod::FullAudit(2)).with_audit_rate(0.0),
     );
@@ -75,9 +83,10 @@ fn those_who_are_between_coordinators_are_drawn_like_the_rest() {
     let drawn: Vec<_> = undrawn.iter().flat_map(|&id| grid.job(job).task(id).auditors.clone()).collect();
     let accounts = paced.iter().filter_map(|&who| grid.ledger().members().account_of(grid.id_of(who)));
     let of_the_paced: usize = accounts.map(|one| drawn.iter().filter(|&&other| other == one).count()).sum();
-    assert!(drawn.len() >= 10 && of_the_paced * 3 > drawn.len(), "{of_the_paced} of {}", drawn.len());
+    assert!(drawn.len() >= 10, "seed {seed}: {}", drawn.len());
     withstand(&mut grid, job, HOUR, |_| {});
     assert!(grid.job(job).tasks().all(|(_, task)| task.silences == 0), "they are waited for");
+    (of_the_paced, drawn.len())
 }
 
 #[test]

@@ -19,7 +19,11 @@ use assay_sim::{Behaviour, MachineModel, NodeIndex, Sim, Spread, Timing, profile
 const HOUR: Duration = Duration::from_secs(3600);
 
 fn grid(honest: usize, hostile: Behaviour) -> (Sim, NodeIndex) {
-    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    grid_with_seed(1, honest, hostile)
+}
+
+fn grid_with_seed(seed: u64, honest: usize, hostile: Behaviour) -> (Sim, NodeIndex) {
+    let mut grid = Sim::new(seed, Timing { tick: Duration::from_millis(100), ..Timing::default() });
     (0..3).for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));
     let attacker = grid.add_worker(MachineModel::HOME, hostile);
     (0..honest).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));

@@ -119,7 +119,7 @@ fn a_new_leader_does_not_revive_an_expired_capability() {
     let job = grid.submit(tidewater_job(1e9, 1, 1, 1));
     grid.run_until(HOUR, |grid| !grid.inventory(attacker).running.is_empty());
     let hoarded = grid.inventory(attacker);
-    grid.kill(attacker, true);
+    grid.power_off(attacker, true);
     grid.run_for(Duration::from_secs(FetchCapability::LIFETIME_SECONDS + 2));
     grid.fail_over();
     // With no cores, it is given nothing new.

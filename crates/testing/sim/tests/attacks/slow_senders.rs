@@ -84,7 +84,9 @@ fn a_notary_goes_on_making_an_output_anew_though_its_holder_is_forgiven() {
     grid.run_until(5 * HOUR, |grid| grid.job(job).counts(0).current == 1);
     (0..2).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
     withstand(&mut grid, job, 12 * HOUR, |grid| {
-        runners_of(grid, mapper, AttemptKind::Restore).into_iter().for_each(|(_, who)| grid.kill(who, true));
+        runners_of(grid, mapper, AttemptKind::Restore)
+            .into_iter()
+            .for_each(|(_, who)| grid.power_off(who, true));
         if grid.workers().len() < 3 {
             grid.add_worker(MachineModel::HOME, Behaviour::Honest);
         }

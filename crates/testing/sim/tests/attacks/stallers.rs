@@ -77,7 +77,7 @@ fn churn_among_the_mappers_does_not_hide_a_stalling_reducer() {
                 .into_iter()
                 .find(is_only_a_holder)
                 .into_iter()
-                .for_each(|who| grid.kill(who, true));
+                .for_each(|who| grid.power_off(who, true));
             grid.add_worker(MachineModel::HOME, Behaviour::Honest);
         }
     });

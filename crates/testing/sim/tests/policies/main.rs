@@ -68,6 +68,18 @@ fn run(grid: &mut Sim, model: JobModel) -> JobId {
     job
 }
 
+/// Waits for the quickest of a job's mappers, and says how long it took.
+fn time_of_first_mapper(grid: &mut Sim, job: JobId) -> Duration {
+    wait(grid, |grid| grid.job(job).counts(0).current > 0);
+    grid.now() - attempts(grid, job, 0, AttemptKind::Produce)[0].at
+}
+
+/// A way to leave, and for how long the leader may then wait before it acts, given the time that the work took to do.
+type Departure = (fn(&mut Sim, NodeIndex, bool), fn(Duration) -> Duration);
+
+/// A killed worker is known to be gone. One without power is waited for as long as redoing its work would take.
+const DEPARTURES: [Departure; 2] = [(Sim::kill, |_| Duration::ZERO), (Sim::power_off, |redoing| redoing)];
+
 fn attempts(grid: &Sim, job: JobId, stage: u8, kind: AttemptKind) -> Vec<Assigned> {
     grid.assigned()
         .iter()

@@ -24,7 +24,7 @@ fn grid_with_a_measured_laggard() -> (Sim, NodeIndex) {
 #[test]
 fn a_slow_worker_does_not_shed_its_record_with_its_key() {
     let (mut grid, slow) = grid_with_a_measured_laggard();
-    grid.kill(slow, true);
+    grid.power_off(slow, true);
     let again = grid.add_identity("laggard", MachineModel::HOME, Behaviour::Honest);
     grid.run_for(Duration::from_secs(5));
     let job = run(&mut grid, job(1e9, 20, 20));
@@ -159,7 +159,7 @@ fn grid_with_a_staller() -> (Sim, NodeIndex) {
 #[test]
 fn a_staller_is_passed_over_even_under_a_new_key() {
     let (mut grid, staller) = grid_with_a_staller();
-    grid.kill(staller, true);
+    grid.power_off(staller, true);
     let again = grid.add_identity("staller", MachineModel::HOME, Behaviour::Stalls);
     grid.run_for(Duration::from_secs(5));
     let job = run(&mut grid, job(1e7, 10, 10));
@@ -174,7 +174,7 @@ fn a_task_does_not_go_back_to_a_worker_that_failed_at_it() {
     grid.submit(long);
     grid.step();
     // It loses its attempt, so both workers will be on probation, and that cannot choose between them.
-    grid.kill(busy, false);
+    grid.power_off(busy, false);
     grid.restart(busy);
     grid.run_for(Duration::from_secs(5));
     let idle = grid.add_worker(MachineModel::HOME, Behaviour::GivesUp);
@@ -195,16 +195,19 @@ fn probation_ends() {
 
 #[test]
 fn a_lost_output_does_not_wait_for_a_slot_behind_first_tries() {
-    let mut grid = grid_of(3, MachineModel { cores: 1, ..MachineModel::HOME });
-    let job = grid.submit(job(1e10, 3, 3));
-    wait(&mut grid, |grid| grid.job(job).counts(0).current == 3);
-    let mut long = super::job(1e6, 100, 1).with_proof_method(ProofMethod::FullAudit(0));
-    (long.stages[0].run_cpu_s, long.stages[1].edge) = (1e6, Edge::FanIn);
-    grid.submit(long);
-    grid.step();
-    let holder = producer(&mut grid, job, FIRST_MAPPER);
-    grid.kill(holder, true);
-    assert!(grid.run_until(Duration::from_secs(5), |grid| {
-        !attempts(grid, job, 0, AttemptKind::Restore).is_empty()
-    }));
+    for (leave, patience) in DEPARTURES {
+        let mut grid = grid_of(3, MachineModel { cores: 1, ..MachineModel::HOME });
+        let job = grid.submit(job(1e10, 3, 3));
+        let redoing = time_of_first_mapper(&mut grid, job);
+        wait(&mut grid, |grid| grid.job(job).counts(0).current == 3);
+        let mut long = super::job(1e6, 100, 1).with_proof_method(ProofMethod::FullAudit(0));
+        (long.stages[0].run_cpu_s, long.stages[1].edge) = (1e6, Edge::FanIn);
+        grid.submit(long);
+        grid.step();
+        let holder = producer(&mut grid, job, FIRST_MAPPER);
+        leave(&mut grid, holder, true);
+        assert!(grid.run_until(patience(redoing) + Duration::from_secs(5), |grid| {
+            !attempts(grid, job, 0, AttemptKind::Restore).is_empty()
+        }));
+    }
 }

@@ -61,18 +61,21 @@ fn an_outage_is_retried_ever_less_often() {
 
 #[test]
 fn a_strangers_claim_to_hold_an_output_does_not_put_off_its_restoration() {
-    let mut grid = grid(10);
-    let job = grid.submit(job(1e10, 4, 4));
-    let holder = producer(&mut grid, job, FIRST_MAPPER);
-    wait(&mut grid, |grid| grid.job(job).counts(0).current == 4);
-    let stranger = add(&mut grid, 1, MachineModel::HOME)[0];
-    let holding =
-        vec![Holding { job, task: FIRST_MAPPER, root: grid.job(job).task(FIRST_MAPPER).root().unwrap() }];
-    grid.send_inventory(stranger, Inventory { holding, ..grid.inventory(stranger) });
-    grid.kill(holder, true);
-    assert!(grid.run_until(Duration::from_secs(3), |grid| {
-        !attempts(grid, job, 0, AttemptKind::Restore).is_empty()
-    }));
+    for (leave, patience) in DEPARTURES {
+        let mut grid = grid(10);
+        let job = grid.submit(job(1e10, 4, 4));
+        let holder = producer(&mut grid, job, FIRST_MAPPER);
+        let redoing = time_of_first_mapper(&mut grid, job);
+        wait(&mut grid, |grid| grid.job(job).counts(0).current == 4);
+        let stranger = add(&mut grid, 1, MachineModel::HOME)[0];
+        let holding =
+            vec![Holding { job, task: FIRST_MAPPER, root: grid.job(job).task(FIRST_MAPPER).root().unwrap() }];
+        grid.send_inventory(stranger, Inventory { holding, ..grid.inventory(stranger) });
+        leave(&mut grid, holder, true);
+        assert!(grid.run_until(patience(redoing) + Duration::from_secs(3), |grid| {
+            !attempts(grid, job, 0, AttemptKind::Restore).is_empty()
+        }));
+    }
 }
 
 #[test]
@@ -111,22 +114,24 @@ fn the_mappers_of_workers_that_drop_out_are_not_piled_on_the_rest() {
 
 #[test]
 fn a_worker_that_is_silent_for_a_few_seconds_keeps_its_long_attempts_but_one_that_has_left_does_not() {
-    let mut grid = grid(10);
-    let job = grid.submit(job(5e10, 10, 10));
-    grid.run_for(Duration::from_secs(30));
-    let (left, tries) = (producer(&mut grid, job, FIRST_MAPPER), |grid: &Sim| {
-        attempts(grid, job, 0, AttemptKind::Produce).len()
-    });
-    assert_eq!((tries(&grid), grid.job(job).counts(0).current), (10, 0));
+    for (leave, wait_s) in [(Sim::kill as fn(&mut Sim, NodeIndex, bool), 1), (Sim::power_off, 30)] {
+        let mut grid = grid(10);
+        let job = grid.submit(job(5e10, 10, 10));
+        grid.run_for(Duration::from_secs(30));
+        let (left, tries) = (producer(&mut grid, job, FIRST_MAPPER), |grid: &Sim| {
+            attempts(grid, job, 0, AttemptKind::Produce).len()
+        });
+        assert_eq!((tries(&grid), grid.job(job).counts(0).current), (10, 0));
 
-    grid.workers().into_iter().for_each(|who| grid.cut_off(who, Duration::from_secs(10)));
-    grid.run_for(Duration::from_secs(12));
-    assert_eq!(tries(&grid), 10);
+        grid.workers().into_iter().for_each(|who| grid.cut_off(who, Duration::from_secs(10)));
+        grid.run_for(Duration::from_secs(12));
+        assert_eq!(tries(&grid), 10);
 
-    grid.kill(left, true);
-    grid.run_for(Duration::from_secs(1));
-    assert_eq!(tries(&grid), 11);
-    finish(&mut grid, job);
+        leave(&mut grid, left, true);
+        grid.run_for(Duration::from_secs(wait_s));
+        assert_eq!(tries(&grid), 11);
+        finish(&mut grid, job);
+    }
 }
 
 /// Twenty workers in mid-shuffle, of which each holds two mappers' outputs.
@@ -172,6 +177,21 @@ fn a_killed_worker_is_missed_at_once_and_one_without_power_within_a_lease_whatev
     }
 }
 
+/// Twenty workers hold outputs that took a second or two, or half a minute, to make.
+#[test]
+fn a_silent_departure_is_acted_on_within_three_seconds_of_the_time_that_redoing_takes() {
+    for bases in [1e9, 2e10] {
+        let (mut grid, mut model) = (grid(20), job(bases, 20, 20));
+        model.stages[0].forward_bytes = 20_000_000_000;
+        let job = grid.submit(model);
+        let (redoing, holder) =
+            (time_of_first_mapper(&mut grid, job), producer(&mut grid, job, FIRST_MAPPER));
+        wait(&mut grid, |grid| grid.job(job).counts(0).current == 20);
+        grid.power_off(holder, true);
+        assert!(grid.run_until(redoing + Duration::from_secs(3), |grid| restorations(grid, job) > 0));
+    }
+}
+
 #[test]
 fn a_silent_worker_gets_no_new_work_until_it_speaks_again() {
     let mut grid = grid(10);
@@ -200,7 +220,7 @@ fn job_under_churn(seed: u64, naps: Option<(u64, u64)>) -> f64 {
         }
         if second % 2 == 0 {
             let workers = grid.workers();
-            grid.kill(workers[1 + (second * 7) as usize % (workers.len() - 1)], true);
+            grid.power_off(workers[1 + (second * 7) as usize % (workers.len() - 1)], true);
             grid.add_worker(MachineModel::HOME, Behaviour::Honest);
         }
         if grid.run_until(Duration::from_secs(1), |grid| grid.job(job).ending.is_some()) {

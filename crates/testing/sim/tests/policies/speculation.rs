@@ -60,7 +60,7 @@ fn reducers_that_wait_for_a_repair_get_no_rivals() {
     let job = grid.submit(model);
     let holder = producer(&mut grid, job, FIRST_MAPPER);
     wait(&mut grid, |grid| grid.job(job).counts(0).current == 4);
-    grid.kill(holder, true);
+    grid.power_off(holder, true);
     finish(&mut grid, job);
     assert!(attempts(&grid, job, 1, AttemptKind::Produce).iter().filter(|it| it.who != holder).count() <= 8);
 }
@@ -168,7 +168,7 @@ fn a_table_that_claims_to_be_huge_is_copied_though_it_comes_at_full_speed() {
 #[test]
 fn workers_that_wait_for_absent_notaries_get_no_rivals() {
     let mut grid = grid(10);
-    (0..3).for_each(|notary| grid.kill(notary, false));
+    (0..3).for_each(|notary| grid.power_off(notary, false));
     grid.run_for(Duration::from_secs(5));
     let job = grid.submit(job(1e7, 4, 4));
     grid.run_for(10 * MINUTE);

@@ -168,7 +168,7 @@ fn a_holder_is_slow_when_it_needs_twice_as_long_as_a_copy_would() {
     assert_eq!(holder_is_slow_from(|_| {}), Some(2 * (10 + 8)));
     assert_eq!(holder_is_slow_from(|it| it.stage(MAPPER).budget_spent = 20), Some(2 * (3 * 10 + 8)));
     assert_eq!(holder_is_slow_from(share_uplinks_among_three_jobs), Some(2 * 3 * (10 + 8)));
-    assert_eq!(holder_is_slow_from(leave_transfers), Some(3 * 100 + 2 * (10 + 8)));
+    assert_eq!(holder_is_slow_from(leave_transfers), Some(2 * 100 + 2 * (10 + 8)));
 }
 
 #[test]
