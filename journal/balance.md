@@ -2,7 +2,7 @@
 
 - **Problem.** `homes` took twice its floor, and `pilot` 1.7 times. In both, the uplinks were full for most of the job, and then emptied slowly for a quarter of it.
 - **Decision.** Move outputs off the uplinks that fall behind, early, by running their tasks again elsewhere. Give slow lines their reducers first, and fast lines the last ones.
-- **Result.** Simulated, `homes` with liars and churn takes 2.25 times its floor, where other seeds took 2.6. Calm `homes` (2.0) and `pilot` (1.65) gained little, and **`pilot` misses its aim of 1.6.** No real run has been made yet.
+- **Result.** Simulated, calm `homes` went from 2.11 times its floor to 1.98. `pilot` and 400 homes gained nothing. **400 homes take 3.5, where they took 2.5 before other recent changes.** No real run has been made yet.
 - **Status.** Current, in [`policy/balance`](../crates/core/scheduler/src/policy/balance.rs) and [`policy/shares`](../crates/core/scheduler/src/policy/shares.rs).
 
 **Every figure here is simulated,** as a multiple of the floor, with churn that is all silent. To repeat a run: `cargo run --release -p assay-sim --example profile -- homes 21 --leg calm`.
@@ -56,7 +56,17 @@ Seeds 31 to 33, which played no part in any choice. They were run before the las
 | The ETA's worst error over the time left: median (worst) | 24% (46%) | 66% (74%) | 36% (42%) | 39% (49%) | 14% (17%) | 35% (35%) |
 | ETAs within a quarter of it | 89% | 64% | 44% | 58% | 92% | 91% |
 
-No UDP is slower than the 1.99 of [an earlier entry](shares.md), and we have not found which change did that. 400 homes, the terabyte and the full size were not run again.
+No UDP is slower than the 1.99 of [an earlier entry](shares.md), and we have not found which change did that. The terabyte and the full size were not run again.
+
+The final code against the commit before it, on seeds 41 to 43:
+
+| | `homes` calm | 400 homes | `pilot`, whose churn was kills before and is silent after |
+|---|---|---|---|
+| Before | 2.27, 2.02, 2.11 | 3.55, 3.47, 2.87 | 1.50, 1.65, 1.63 |
+| After | 2.09, 1.98, 1.97 | 3.64, 3.55, 2.98 | 1.52, 1.66, 1.51; and on three more, 1.53, 1.56, 1.68 |
+
+**400 homes had already become much slower.** In the one timeline that we read, nearly all reducers start in the first seconds, dials fill the uplinks for 30 s, and all moves are spent while rates look low for that reason.
+The job then ends with 70 s on a few lines. We suspect the start of work during the upload, and have not shown it.
 
 ## What did not help
 - **Deleting four older rules:** the allowance for dials in a quota, the wider window of reducers while the input is slow, the longer search for a reducer's worker, and the separate rate of a fresh holder.
