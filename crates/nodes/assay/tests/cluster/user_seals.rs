@@ -173,7 +173,9 @@ fn checks_tallies_and_full_audits_follow_one_another_in_any_order() {
 /// check until it has to be made again, which the liar brings about by leaving while the reducers run.
 #[test]
 fn a_mapper_that_is_replaced_late_has_no_reducer_begin_again() {
-    let words = Words::with(&[("previous.value && by_key(previous, pair) >= 0", "0")]);
+    // A mapper without a part would leave the liar no lines to reorder.
+    let a_part_each = ("part_bytes = 65536", "part_bytes = 16384");
+    let words = Words::with(&[("previous.value && by_key(previous, pair) >= 0", "0"), a_part_each]);
     let spec: Spec = "--workers 4 --liars respell@count=1 --audit-rate 0".parse().unwrap();
     let mut cluster = Cluster::start(&assay(), &Spec { has_hooks: true, ..spec }).unwrap();
     let (held, job) = (cluster.hold_answers("merge").unwrap(), cluster.submit(words.args()).unwrap());
