@@ -135,6 +135,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [attack-on-operations](runs/attack-on-operations.md) | A second independent attack, on deletion, rotation, membership, versions, prefetching, self-update and the public page. |
 | [third-attack](runs/third-attack.md) | A third independent attack, on the new transport, sources and archives, WASI, publishing and the backstop. |
 | [third-check](runs/third-check.md) | An independent check of release 0.3.0 under faults, and whether the tests that it replaced are as strict. |
+| [fourth-check](runs/fourth-check.md) | An independent check of the work during an upload, the shared tallies, and the tests that were put back. |
 | [fuzzing](runs/fuzzing.md) | Coverage-guided fuzzing of the decoders of untrusted bytes: what it found, and which planted bug it missed. |
 | [mutation-testing](runs/mutation-testing.md) | Breaking the ledger and the scheduler on purpose, and what no test noticed. |
 | [terabytes](runs/terabytes.md) | One terabyte before and after the storm was ended, how three runs with 400 workers collapsed, and what a wide shuffle costs. |
