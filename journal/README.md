@@ -138,7 +138,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [fourth-check](runs/fourth-check.md) | An independent check of the work during an upload, the shared tallies, and the tests that were put back. |
 | [fuzzing](runs/fuzzing.md) | Coverage-guided fuzzing of the decoders of untrusted bytes: what it found, and which planted bug it missed. |
 | [mutation-testing](runs/mutation-testing.md) | Breaking the ledger and the scheduler on purpose, and what no test noticed. |
-| [terabytes](runs/terabytes.md) | One terabyte before and after the storm was ended, how three runs with 400 workers collapsed, and what a wide shuffle costs. |
+| [terabytes](runs/terabytes.md) | A terabyte on 800 workers, with and without faults; how three runs with 400 workers collapsed, and what a wide shuffle costs. |
 | [separate-machines](runs/separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 | [attack-on-open-uploads](runs/attack-on-open-uploads.md) | An independent attack on the work that is done during an upload: what held, four mends, and what stays open. |
 | [new-users](runs/new-users.md) | All three roles tried from the documents alone, and what got in the way. |

@@ -1,12 +1,77 @@
 # Terabytes on separate machines
 
-- **Problem.** The first run of a terabyte was right, but took 2,997 s, made 6,109 outputs again and filled the volunteers' disks. Nothing smaller had shown that.
-- **Decision.** Run the same grid again after [the rule for slowness](../slowness.md), [parallel intake](../intake.md) and [two copies](../copies.md), with [a harness that is kept](../many-hosts.md).
-- **Result.** 1,296 s with 166 outputs made again, and on uneven lines 1,184 s with 49. The volunteers' uplinks are full from the end of the upload to the last 40 s.
-  **Three terabytes have not finished.** Three large runs with 400 workers overloaded their machines, and the grid made the overload worse by discarding the work of workers that fell silent.
-  With [that mended](../replaced/silent-workers.md), 400 workers have finished a job of 50 GB, rightly and through a killed leader and a lost notary disk, but at 6.9 times its floor.
-  What limits a wide shuffle now is [the cost of each pair of workers](#the-cost-of-each-pair).
-- **Status.** Current. Every figure is from one run. All traffic went through tunnels that use the machines' own cores, so packets cost several times what they would on a real network.
+- **Problem.** Each time that the grid has grown tenfold, it has shown faults that nothing smaller had.
+- **Result.** A terabyte on 800 workers takes 497 s, of which 338 are the upload. Release 0.2.0 took 878 s there, and 1,184 s on 160 workers. **Nothing larger than a terabyte has finished.**
+- **Status.** The first section is current. The others are of 0.2.0 and before. Every figure is from one run, with [a harness that is kept](../many-hosts.md).
+  All traffic went through tunnels that use the machines' own cores, so packets cost several times what they would on a real network.
+
+## 800 workers
+The terabyte is the same in every column: seed 303, through eight pipes from one machine of 8 cores. The workers' lines are 100/20 Mbit/s with a spread of 0.5, 80 ms from each other and 50 ms from 40 notaries of two cores, on 10 Gbit/s in all.
+Sixteen workers are set to lie, and 10% leave each hour. No loss was added, and there was no NAT. Every run gave the root 78c2806f…, and 383,841,090,085 k-mers, of which 50,717,429,654 are distinct and 14,750,215,786 solid.
+
+```sh
+assay lab hosts plan --out plan.toml --coordinators c{1..3} --notaries n{1..40} --workers w{1..80} -- --seed 303 --workers 800 --link 100/20 \
+    --link-spread 0.5 --disk 5500MB --notary-link 10000 --liars always=4,once@count=4,once@shuffle=4,once@graph=4 --churn 10/3600
+assay lab hosts run DIR --plan plan.toml --bases 480G --seed 303
+```
+
+| | 4d8dca2, no checks | 4d8dca2 | 0.3.0, first run | 0.3.0, 0e1fb6fa | Aim |
+|---|---|---|---|---|---|
+| Workers on each machine of 4 cores | 4 | 4 | 10 | 10 | |
+| Whole time, s; the floor is 125 to 131 | 781 | 878 | 663 | **497** | |
+| The upload | 236 | 245 | 293 | **338, missed** | 245 |
+| After the upload | 545 | 633 | 370 | 159 | 160 |
+| Sent by workers, GB; their payload is 309 to 322 | 577 | 703 | 430 | **433, missed** | 400 |
+| Notaries' CPU, s | 6,200 | 13,600 | 13,200 | 8,540 | 9,000 |
+| Workers' CPU, s | 83,000 | 96,900 | 52,200 | 39,500 | |
+| Regenerated; run by notaries | 143; 0 | 567; 34 | 2,380; 57 | 1,228; 134 | |
+| Times that the input was sent | | | 1.52 | 1.21 | |
+| Liars convicted | | 11, of 11 that lied | 16 | 13, of 13 that lied | |
+
+The runs of 4d8dca2 were made by an independent review. The first run of 0.3.0 had the work during the upload, as it first landed.
+**The slow upload flatters the 159 s,** since the shuffle had 93 s more in which to keep up. Processors differ between machines by up to a factor of two, so the two uploads of 0.3.0 may differ for that reason alone.
+In the first, the client's machine was 90% busy. SHA-256 for the receipt, which is new, is about 43 s of it by estimate.
+
+![Time against the number of workers](workers.svg)
+
+### What the first run showed
+| Seconds | What was wrong | Mend |
+|---|---|---|
+| 313 to 359 | No table was sealed, because each notary loaded the tallies of every part. | [They are added up once](../tally-groups.md). The wait is now 9 s. |
+| To 500 | Reducers finished at a steady ten a second. Each could wait at only 256 holders, and slow lines got mappers late. | [Both are mended](../early-work.md). |
+| 376 to 398, 486 to 530 | A few redone reducers began to read everything, their holders were blamed, and 1,000 mappers were made again each time. | [A lone reader gets time](../balance.md). It only halved the count. |
+| 510 to 660 | Mappers' lies that only a seal could find were repaired one after another. | Diagnoses load a thirteenth as much. |
+
+Two workers restarted at their limit of memory. Both were liars, whose forging took a second copy of a table.
+
+### What is left in the second
+![The second run](terabyte-800.svg)
+
+- The links would allow about 60 s after the upload, for 58 GB of tables and shards. It took 159 s, during which the workers sent about 135 GB: the rest of the shuffle, and repairs.
+- Over 1,100 outputs were made again in the last 80 s, and notaries ran 134 tasks.
+- A profile of a worker's machine during the upload is flat: allocation, QUIC's handshakes and the kernel. The k-mer kernels are a small part of it.
+- The ETA was within a quarter of the time left for only 36% of the run.
+- The simulator gave 143 s after an upload of 245 s. It has not been held to this run's upload or timeline.
+
+### The same with faults
+On the same machines and code, all during the upload, while the shuffle ran:
+
+| Second | Fault | What followed |
+|---|---|---|
+| 150 | The leader is killed, and starts again after 10 s. | Another led 1.3 s later. |
+| 170 | A notary is killed and its disk wiped. | It came back after 11 s, and set about restoring 5 GB. |
+| 190 to 250 | A third of the workers are cut off. | About 1,800 mappers were made again by the close, for this and the next. |
+| 280 | A tenth of the workers are destroyed. | |
+
+**It took 546 s, with the same root.** The aim was the calm time and a third more, plus the outages, which is over 720 s. The upload took 311 s, and the input was sent 1.57 times.
+The status took 24 ms at p99 after the acknowledgement, against 19 without faults. The coordinators got about 2,200 messages a second before the faults, and no more during them,
+though the restarted one's share is undercounted. The most was 3,100, near the end, where the run without faults had 4,500.
+
+Fourteen workers signed a lie, and **thirteen were convicted.** The other forged a table. The ends of the notaries' logs show no broken seal for that task, so probably another run's answer won, and nobody read the lie. We did not confirm that.
+
+### A rehearsal
+Before these, 80 workers on lines of 50/10 Mbit/s counted 30 Gbases on 14 machines, with 80 ms, 0.1% loss, two liars and an eighth of the workers without UDP. That was d61f2f9, which did no work during the upload.
+It took 304 s, of which the upload was 51, or 2.2 times its floor. An independent count passed, and both liars were convicted.
 
 ## One terabyte
 
@@ -204,7 +269,7 @@ An independent count found the exact total of 19,192,051,555 k-mers, 30,564 samp
 That run is slow for another reason. With only 100 reducers, three quarters of the lines have nothing to send once the shuffle is over, and most of the time went in waiting for the rest to send their tables and shards.
 The input was sent 1.9 times. The ETA was off by up to half of the job's time. We have not held the simulator to this run.
 
-## What stands between us and 20 TB
+## What stood between 0.2.0 and 20 TB
 1. **Three terabytes have to finish.** The mends for silent workers came after the last large run, so we do not know whether they are enough. The simulator has not been held to such a run.
 2. **The cost of each pair has to fall.** At full size a piece is about a megabyte, so it matters less there than above. But a young grid of some hundred slow lines is exactly this case. We would try, in this order:
    a planner that makes fewer and larger pieces, closing a connection as soon as nothing more is wanted from it, and a shuffle in two levels.
