@@ -67,3 +67,4 @@ counts twice in a quota. The simulator's tests of a failover and an abandonment 
 - After a long upload the time left is estimated badly: 12 to 19% of the estimates are far too low in `tenth --workers 200 --bases 3e10`.
 - A pipe of ten hours begins at once, although most of its first volunteers will leave, and their work is done again.
 - [An independent attack](runs/attack-on-open-uploads.md) found two things that are not mended.
+- On 0e1fb6fa the full size ends after 1.80 h (simulated, seed 1), and sends the input 1.38 times. Without the work during the upload, and with twins, it took 1.32 h.

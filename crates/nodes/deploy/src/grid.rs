@@ -31,6 +31,9 @@ pub struct Grid {
     /// How many notaries keep each part of the input: 2 or 3. By default 3 from five notaries.
     pub input_copies: Option<usize>,
     /// How much each notary may send to workers, and take from them. The scheduler plans with it.
+    ///
+    /// It is unset by default, since only the operator knows the link. Set it where the volunteers' uplinks together are
+    /// faster: reads are then fitted to the link, which saved 6% of a job's time (`journal/inflow.md`).
     pub notary_link_mbit: Option<f64>,
     /// The port at which workers and notaries reach every coordinator. Without it, they use the clients' port.
     pub worker_port: Option<u16>,

@@ -73,6 +73,8 @@ struct Options {
     #[arg(long)]
     link_spread: Option<f64>,
     /// Shards take nothing of the notaries' link, as if each table and its shards had one seal
+    // It gains 6% at a tenth of the full size. It is off because that seal is not built, and serves only to size the gain
+    // (`journal/early-work.md`).
     #[arg(long)]
     joint_seal: bool,
     /// Each notary's link, in Mbit/s

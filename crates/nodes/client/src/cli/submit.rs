@@ -79,6 +79,8 @@ pub struct ReadArgs {
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
     /// Leave the files' SHA-256 out of the receipt. That is faster for one huge file, which only one core can hash
+    // It saves about 0.7 ns a base, for an upload that the client's CPU limits. It is off because a receipt without checksums
+    // cannot be matched to its files (`journal/seal-loops.md`).
     #[arg(long)]
     no_checksums: bool,
 }
