@@ -2,7 +2,7 @@
 
 - **Problem.** `homes` took twice its floor, and `pilot` 1.7 times. In both, the uplinks were full for most of the job, and then emptied slowly for a quarter of it.
 - **Decision.** Move outputs off the uplinks that fall behind, early, by running their tasks again elsewhere. Give slow lines their reducers first, and fast lines the last ones.
-- **Result.** Simulated, calm `homes` went from 2.11 times its floor to 1.98. `pilot` and 400 homes gained nothing. **400 homes take 3.5, where they took 2.5 before other recent changes.** No real run has been made yet.
+- **Result.** Simulated, calm `homes` went from 2.11 times its floor to 1.98. `pilot` and 400 homes gained nothing. **400 homes take 3.5, where they took 2.5 before other recent changes.** Its only real runs are [two of a terabyte](runs/terabytes.md#800-workers).
 - **Status.** Current, in [`policy/balance`](../crates/core/scheduler/src/policy/balance.rs) and [`policy/shares`](../crates/core/scheduler/src/policy/shares.rs).
 
 **Every figure here is simulated,** as a multiple of the floor, with churn that is all silent. To repeat a run: `cargo run --release -p assay-sim --example profile -- homes 21 --leg calm`.

@@ -63,8 +63,15 @@ counts twice in a quota. The simulator's tests of a failover and an abandonment 
 
 ## What is left
 - **The full size misses its aim, and is worse than it was with prefetching (1.32 hours).** One run of `tidewater 1`, before the last change, had 98% of its tables proven after 1.36 hours. The last 41 then stood still for
-  1,200 s, with the links idle, and the job had not ended after 1.7 hours. The cause is not known. Mappers no longer have twins, and 8,000 outputs were made again. 15 Gbit/s was not simulated to its end.
+  1,200 s, with the links idle, and the job had not ended after 1.7 hours. The likely cause is below. Mappers no longer have twins, and 8,000 outputs were made again. 15 Gbit/s was not simulated to its end.
 - After a long upload the time left is estimated badly: 12 to 19% of the estimates are far too low in `tenth --workers 200 --bases 3e10`.
 - A pipe of ten hours begins at once, although most of its first volunteers will leave, and their work is done again.
 - [An independent attack](runs/attack-on-open-uploads.md) found two things that are not mended.
 - On 0e1fb6fa the full size ends after 1.80 h (simulated, seed 1), and sends the input 1.38 times. Without the work during the upload, and with twins, it took 1.32 h.
+
+### Faults at full size that are not yet mended
+All were seen in the simulator. Trial mends of the first three took `tidewater 1` from 1.80 to 1.47 hours, but have not been through the whole suite or an independent check.
+- A mapper whose only holder left is an auditor behind a strict NAT is forwarded whole, over one home line, and every late reducer waits for it. Twins used to hide this. It fits the run that stood still, which was not repeated.
+- If more seals break than hold, notaries stop sealing. If fewer do, they run every broken reducer.
+- If none of the 1,024 least busy workers has a share left, mappers run one at a time.
+- **With 500 liars among 8,000 workers, no further table was proven for over 2,000 s.** That run was stopped, so we have not seen it end.
