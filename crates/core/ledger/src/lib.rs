@@ -39,7 +39,7 @@ pub use conviction::{CaughtBy, Conviction, Taint};
 pub use credit::Contribution;
 pub use deletion::{IDS_KEPT_MAX, Retention, STATUSES_KEPT_MAX};
 pub use early::{Extension, OpenInput};
-pub use format::Format;
+pub use format::{Format, Tables};
 pub use intake::{Submission, Upload};
 pub use job::{AuditPolicy, Ending, Job, JobProgress, Phase, StageCounts};
 pub use members::{Account, AccountId, Admin, InvitationRecord, Members, Scope, Token, UplinkTiming};

@@ -39,7 +39,8 @@ pub use session::{
     Welcome,
 };
 pub use version::{
-    Build, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, PROTOCOLS, ProgramVersion, RELEASE, Versions,
+    Build, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, OLDEST_WRITTEN_FORMAT, PROTOCOLS, ProgramVersion,
+    RELEASE, Versions,
 };
 
 /// The paths at which a coordinator answers nodes.

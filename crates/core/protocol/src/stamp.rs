@@ -3,7 +3,7 @@
 //! Our encoding does not describe itself, so data of another format can be misread rather than rejected. A node
 //! therefore reads this one line of text before anything else, and does not touch data that it may not understand.
 
-use crate::{FORMATS, OLDEST_SUPPORTED_RELEASE, RELEASE};
+use crate::{FORMATS, OLDEST_WRITTEN_FORMAT, RELEASE};
 
 /// The name of the file.
 pub const FILE_NAME: &str = "FORMAT";
@@ -26,7 +26,7 @@ pub enum Unsupported {
     TooNew(u32),
     /// It is from before the first release that can be upgraded.
     #[error(
-        "it is in format {0}, from a release before {OLDEST_SUPPORTED_RELEASE}, and cannot be migrated. Fetch its \
+        "it is in format {0}, from a release before 0.3.0, and cannot be migrated. Fetch its \
          results with that release, and then create the grid again. This release verifies those results too"
     )]
     TooOld(u32),
@@ -39,15 +39,15 @@ pub fn encode(format: u32) -> String {
 
 /// The format of some stored data, given its stamp if it has one.
 ///
-/// `None` means that the caller should stamp it with the oldest format: it is empty, or its stamp is damaged. A
-/// damaged stamp must not keep a node down, and a migration can always be run again.
+/// `None` means that the caller should stamp it with [`OLDEST_WRITTEN_FORMAT`]: it is empty, or older than that, or its
+/// stamp is damaged. A damaged stamp must not keep a node down, and a migration can always be run again.
 pub fn check(stamp: Option<&[u8]>, holds_data: bool) -> Result<Option<u32>, Unsupported> {
     let parse = |stamp| str::from_utf8(stamp).ok()?.strip_prefix(PREFIX)?.trim().parse().ok();
     match stamp.map(parse) {
         None if holds_data => Err(Unsupported::Unstamped),
         Some(Some(format)) if format > FORMATS.newest => Err(Unsupported::TooNew(format)),
         Some(Some(format)) if format < FORMATS.oldest => Err(Unsupported::TooOld(format)),
-        parsed => Ok(parsed.flatten()),
+        parsed => Ok(parsed.flatten().filter(|&format| format >= OLDEST_WRITTEN_FORMAT)),
     }
 }
 
@@ -60,6 +60,7 @@ mod tests {
         let stamped = |format| check(Some(encode(format).as_bytes()), true);
         let (oldest, newest) = (FORMATS.oldest, FORMATS.newest);
         assert_eq!(stamped(newest), Ok(Some(newest)));
+        assert_eq!(stamped(oldest), Ok(None));
         assert_eq!(stamped(newest + 1), Err(Unsupported::TooNew(newest + 1)));
         assert_eq!(stamped(oldest - 1), Err(Unsupported::TooOld(oldest - 1)));
         assert_eq!(check(None, true), Err(Unsupported::Unstamped));

@@ -1,11 +1,20 @@
 //! The real transport: an HTTPS request for each call, between members that know each other's keys.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
 
 use assay_commitment::{NodeId, SecretKey};
 use assay_https::{Caller, Client, ClientOptions, Error, Postcard, only_for};
 use assay_protocol::Peer;
-use axum::{Router, extract::DefaultBodyLimit, http::StatusCode, routing::post};
+use axum::{
+    Router,
+    extract::DefaultBodyLimit,
+    http::StatusCode,
+    routing::{MethodRouter, post},
+};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
@@ -18,7 +27,10 @@ use crate::{
     wire::{FRAME_BYTES_MAX, Reply, Request},
 };
 
-const PATH: &str = "/raft";
+const PATH: &str = "/raft/3";
+/// Where release 0.3.0 calls. It cannot follow this release, and neither may misread the other.
+const PATH_OF_FORMAT_2: &str = "/raft";
+const OLD_MEMBER_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
 /// The [`Transport`] of a real cluster.
@@ -63,7 +75,8 @@ impl Https {
             serving.await.ok().flatten().map(Postcard).ok_or(StatusCode::SERVICE_UNAVAILABLE)
         };
         let route = post(answer).layer(DefaultBodyLimit::max(FRAME_BYTES_MAX));
-        only_for(move |key| members.member_with(key).is_some(), Router::new().route(PATH, route))
+        let routes = Router::new().route(PATH, route).route(PATH_OF_FORMAT_2, refuse_old_member());
+        only_for(move |key| members.member_with(key).is_some(), routes)
     }
 
     fn member_with(&self, key: NodeId) -> Option<MemberId> {
@@ -81,6 +94,20 @@ impl Https {
             }
         })
     }
+}
+
+fn refuse_old_member() -> MethodRouter {
+    const WHY: &str =
+        "a coordinator still runs assay 0.3.0, which does not mix with this release: upgrade every host";
+    let warned = Arc::new(Mutex::new(None::<Instant>));
+    post(async move |caller: Caller| {
+        let mut warned = warned.lock().unwrap();
+        if warned.is_none_or(|at| at.elapsed() >= OLD_MEMBER_WARNING_INTERVAL) {
+            *warned = Some(Instant::now());
+            tracing::error!(host = %caller.address.ip(), "{WHY}");
+        }
+        (StatusCode::UPGRADE_REQUIRED, WHY)
+    })
 }
 
 impl Transport for Https {
@@ -106,10 +133,12 @@ mod tests {
         Schema::default()
             .with::<Envelope>("request")
             .with::<Reply>("reply")
+            .check("raft", VersionedBy::Format);
+        Schema::default()
             .with::<Entry>("entry")
             .with::<Vote>("vote")
             .with::<LogId>("purged")
             .with::<SnapshotMeta>("snapshot-header")
-            .check("raft", VersionedBy::Format);
+            .check("raft-files", VersionedBy::Format);
     }
 }

@@ -68,4 +68,10 @@ pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + 
     /// Applies one command, and appends what it changed to `changes`. It must be deterministic and must never panic,
     /// since every member replays every command.
     fn apply(&mut self, command: Self::Command, changes: &mut Vec<Self::Change>) -> Self::Outcome;
+
+    /// A command that must be applied before any other that this member proposes. It is logged in front of each batch
+    /// for as long as this member's machine names it, so applying it again must be harmless.
+    fn preamble(&self) -> Option<Self::Command> {
+        None
+    }
 }

@@ -145,10 +145,12 @@ impl<M: StateMachine> Replica<M> {
     /// Like [`propose`](Self::propose). The commands are applied in order, with no other between them, and all or
     /// none. Calls that overlap in time are applied in any order.
     pub async fn propose_many(&self, commands: Vec<M::Command>) -> Result<Vec<M::Outcome>, ProposeError> {
-        let commands = EncodedBatch(commands.into_iter().map(|command| encode(&command)).collect());
-        if commands.0.is_empty() {
+        if commands.is_empty() {
             return Ok(Vec::new());
         }
+        let preamble = self.peek(M::preamble);
+        let skipped = usize::from(preamble.is_some());
+        let commands = EncodedBatch(preamble.into_iter().chain(commands).map(|it| encode(&it)).collect());
         if commands.bytes() > ENTRY_BYTES_MAX {
             return Err(ProposeError::TooLarge);
         }
@@ -163,6 +165,7 @@ impl<M: StateMachine> Replica<M> {
         outcomes
             .0
             .iter()
+            .skip(skipped)
             .map(|outcome| postcard::from_bytes(outcome).map_err(|_| ProposeError::Unknown))
             .collect()
     }

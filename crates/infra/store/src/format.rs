@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use assay_protocol::{FORMATS, stamp};
+use assay_protocol::{OLDEST_WRITTEN_FORMAT, stamp};
 use object_store::ObjectStoreExt;
 
 use crate::{Error, Store};
@@ -28,7 +28,7 @@ impl Store {
         let holds_data = !self.volume.jobs().await?.is_empty();
         match stamp::check(self.read_stamp().await?.as_deref(), holds_data)? {
             Some(format) => self.format.store(format, Relaxed),
-            None => self.write_stamp(FORMATS.oldest).await?,
+            None => self.write_stamp(OLDEST_WRITTEN_FORMAT).await?,
         }
         Ok(())
     }

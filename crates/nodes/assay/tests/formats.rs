@@ -90,10 +90,10 @@ fn the_grid_that_each_release_left_behind_goes_on_under_this_one() -> Result<()>
     if is_recording() {
         record(&Path::new(FIXTURES).join(RELEASE))?;
     } else if is_before_first_release() {
-        // With no release to resume, this build stands in for one.
+        // This release is not recorded yet, so this build stands in for it.
         let release = tempfile::tempdir()?;
         record(release.path())?;
-        return resume(&release.path().join(GRID_ARCHIVE));
+        resume(&release.path().join(GRID_ARCHIVE))?;
     }
     let archives = recorded_releases().into_iter().map(|release| release.join(GRID_ARCHIVE));
     archives.filter(|archive| archive.exists()).try_for_each(|archive| resume(&archive))

@@ -8,14 +8,17 @@ use std::{
     io::{self, Write},
     path::Path,
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::Context;
-use assay_protocol::{FORMATS, stamp};
+use assay_ledger::Ledger;
+use assay_protocol::{OLDEST_WRITTEN_FORMAT, stamp};
 
 use crate::shared::Shared;
 
 const DRAFT_NAME: &str = "FORMAT.draft";
+const MIGRATION_RETRY: Duration = Duration::from_millis(250);
 
 /// Makes sure that this release can read the folder, and returns its format. An empty folder is stamped.
 pub(crate) fn check(dir: &Path) -> anyhow::Result<u32> {
@@ -26,7 +29,7 @@ pub(crate) fn check(dir: &Path) -> anyhow::Result<u32> {
         };
         match stamp::check(found.as_deref(), assay_raft::holds_data(dir))? {
             Some(format) => anyhow::Ok(format),
-            None => Ok(write(dir, FORMATS.oldest).map(|()| FORMATS.oldest)?),
+            None => Ok(write(dir, OLDEST_WRITTEN_FORMAT).map(|()| OLDEST_WRITTEN_FORMAT)?),
         }
     };
     checked().with_context(|| format!("cannot use {}", dir.display()))
@@ -34,6 +37,7 @@ pub(crate) fn check(dir: &Path) -> anyhow::Result<u32> {
 
 /// Raises the stamp whenever the ledger's format passes it. It returns only if the disk fails.
 pub(crate) async fn follow_ledger(shared: Arc<Shared>, mut stamped: u32) {
+    migrate_old_ledger(&shared).await;
     loop {
         shared.replica.until(|ledger| ledger.format() > stamped).await;
         let (dir, format) = (shared.config.dir.clone(), shared.replica.peek(|ledger| ledger.format()));
@@ -46,6 +50,18 @@ pub(crate) async fn follow_ledger(shared: Arc<Shared>, mut stamped: u32) {
             failure => return tracing::error!(?failure, "cannot stamp the ledger's folder"),
         }
         stamped = format;
+    }
+}
+
+/// Any command would migrate a ledger of format 2. An idle grid should not have to wait for one.
+async fn migrate_old_ledger(shared: &Shared) {
+    loop {
+        match shared.replica.read(|ledger| Ledger::overdue_migration(ledger)).await {
+            Ok(None) => return,
+            Ok(Some(migration)) => drop(shared.replica.propose(migration).await),
+            Err(_) => {}
+        }
+        tokio::time::sleep(MIGRATION_RETRY).await;
     }
 }
 

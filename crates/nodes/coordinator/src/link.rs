@@ -27,7 +27,7 @@ use tokio::{
 use crate::shared::View;
 
 /// Where a coordinator accepts links, on the port that it has for Raft.
-pub(crate) const PATH: &str = "/link";
+pub(crate) const PATH: &str = "/link/3";
 
 /// A few for each coordinator: a restarted one leaves a connection behind for some seconds.
 pub(crate) const LINKS_MAX: usize = 64;

@@ -77,8 +77,14 @@ pub(crate) struct View {
 }
 
 /// The ledger, as the state machine that Raft drives.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Replicated(Ledger);
+
+impl Default for Replicated {
+    fn default() -> Self {
+        Self(Ledger::at_start_of_log())
+    }
+}
 
 impl StateMachine for Replicated {
     type Command = Command;
@@ -94,6 +100,10 @@ impl StateMachine for Replicated {
         tracing::debug!(took = ?began.elapsed(), ?outcome, "applied a job's end");
         free_later(before);
         outcome
+    }
+
+    fn preamble(&self) -> Option<Command> {
+        self.0.overdue_migration()
     }
 }
 

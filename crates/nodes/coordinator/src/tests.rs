@@ -230,7 +230,9 @@ async fn only_a_coordinators_key_opens_the_routes_for_coordinators_whatever_head
             answer => answer.unwrap().status().as_u16(),
         }
     };
-    for (method, path, for_a_coordinator) in [("POST", "/raft", 400), ("GET", link::PATH, 101)] {
+    for (method, path, for_a_coordinator) in
+        [("POST", "/raft/3", 400), ("POST", "/raft", 426), ("GET", link::PATH, 101)]
+    {
         for key in [&worker.key, &grid.notary] {
             assert_eq!(status(key, &raft_port, method, path).await, 403);
             assert_eq!(status(key, &node.member().peer, method, path).await, 404);
