@@ -1,5 +1,7 @@
 //! The commands that change the ledger, and what applying one returns.
 
+use std::time::Duration;
+
 use assay_commitment::{Hash, NodeId, PieceRef, Root};
 use assay_dataflow::{Budget, JobId, TaskId};
 use assay_protocol::{Answer, AttemptKind, Finding, Project};
@@ -7,15 +9,15 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, AcmeUpdate, Admin, Extension, FinishedSource, Format, Publication, Quota, Retention, SignUp,
-    Submission, UplinkTiming, Upload,
+    AccountId, AcmeUpdate, Action, Admin, Extension, FinishedSource, Format, Order, Publication, Quota,
+    Retention, SignUp, Submission, UplinkTiming, Upload,
 };
 
-/// Seconds since 1970, by the proposer's clock. For people and for expiry; no result depends on it.
+/// Seconds since 1970, by the proposer's clock. For people and for invitations; no result depends on it.
 pub type UnixTime = u64;
 
 /// One entry of the replicated log. Applying a command twice is harmless, so one whose fate is unknown may be proposed
-/// again.
+/// again. What a client asks for is logged as an [`Order`], so that it is harmless when it comes late, too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// An operator's change to accounts, invitations or tokens.
@@ -107,9 +109,9 @@ pub enum Command {
     Delete(JobId),
     /// Gives a finalized job's result a public page, or with `None` takes it away.
     SetPublication(JobId, Option<Publication>),
-    /// Sets how long results are kept. `None` keeps them until they are deleted.
+    /// Only in logs of format 2. Sets how long results are kept. `None` keeps them until they are deleted.
     SetRetention(Option<Retention>),
-    /// Moves the retention clock on, and deletes the results that are due.
+    /// Only in logs of format 2. Moves the retention clock on, and deletes the results that are due.
     Expire {
         /// The leader's time, which the retention clock follows at a bounded pace.
         now: UnixTime,
@@ -130,12 +132,24 @@ pub enum Command {
     },
     /// Records a notary's timing of a worker's uplink with its account, so that the next leader need not repeat it.
     Timed(UplinkTiming),
+    /// Does what a client has asked for, unless that comes too late.
+    Order(Box<Order>),
+    /// Moves the ledger's clock on, and deletes the results and uploads that are due.
+    Tick {
+        /// The [clock](crate::Ledger::clock), as the leader read it. If it has moved since, the tick is stale.
+        from: Duration,
+        /// The time since that reading, by the leader's monotonic clock.
+        elapsed: Duration,
+    },
 }
 
 impl Command {
-    /// Whether this is one of the two commands by which jobs usually end, and free their tasks.
+    /// Whether this is one of the commands by which jobs usually end, and free their tasks.
     pub fn may_end_a_job(&self) -> bool {
-        matches!(self, Self::Fail { .. } | Self::Finding { finding: Finding::Published { .. }, .. })
+        match self {
+            Self::Order(order) => matches!(order.action, Action::Fail { .. }),
+            _ => matches!(self, Self::Fail { .. } | Self::Finding { finding: Finding::Published { .. }, .. }),
+        }
     }
 }
 
@@ -261,6 +275,20 @@ pub enum Refusal {
         wanted: u64,
         /// The quota, in bytes.
         limit: u64,
+    },
+    /// The order's token was revoked while it was on its way.
+    #[error("the token was revoked; ask the grid's operator for a new one")]
+    TokenRevoked,
+    /// Another order about the same thing was decided after this one's sender had looked.
+    #[error("another command about the same thing came in between, so nothing was changed; try again")]
+    Overtaken,
+    /// A retention period would delete results at once, and the operator has not agreed to that.
+    #[error(
+        "this would delete {results} of the grid's results, which are older already; to go ahead, add --delete-older"
+    )]
+    ResultsOlder {
+        /// How many.
+        results: u64,
     },
 }
 

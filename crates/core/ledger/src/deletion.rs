@@ -7,13 +7,16 @@
 use std::sync::Arc;
 
 use assay_dataflow::JobId;
-use imbl::{OrdSet, Vector};
+use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{Ending, Job, Ledger, Outcome, Refusal, UnixTime};
 
 /// How many jobs without data (failed, cancelled or deleted) keep their status. Each takes a few kilobytes.
+/// Beyond that, each such job takes the place of its own owner's oldest, so nobody can push out another's.
 pub const STATUSES_KEPT_MAX: usize = 10_000;
+/// How many of them each owner keeps, however many the others have. Only the operator can add owners.
+pub const STATUSES_KEPT_MIN: usize = 1_000;
 /// How many older ones, and abandoned uploads, are remembered by id, so that a notary with an old disk is still told to
 /// delete them. They take about 5 MB, and last seven years at a hundred jobs a day.
 pub const IDS_KEPT_MAX: usize = 250_000;
@@ -21,12 +24,35 @@ pub const IDS_KEPT_MAX: usize = 250_000;
 /// What is remembered of jobs and uploads that the store holds nothing for, oldest first.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Tombstones {
-    /// Those that are still among the ledger's jobs.
+    /// In format 2, those that are still among the ledger's jobs. Later they are in [`Statuses`].
     statuses: Vector<JobId>,
     /// Those of which only the id is left.
     ids: Vector<JobId>,
     /// The same ids, for looking up.
     index: OrdSet<JobId>,
+}
+
+/// The jobs without data that are still among the ledger's jobs: by owner, oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Statuses {
+    by_owner: OrdMap<String, Vector<JobId>>,
+    count: u64,
+}
+
+impl Statuses {
+    fn add(&mut self, job: &Job) {
+        self.by_owner.entry(job.owner.clone()).or_default().push_back(job.id);
+        self.count += 1;
+    }
+
+    fn take_surplus(&mut self, owner: &str) -> Option<JobId> {
+        let own = self.by_owner.get_mut(owner)?;
+        if self.count <= STATUSES_KEPT_MAX as u64 || own.len() <= STATUSES_KEPT_MIN {
+            return None;
+        }
+        self.count -= 1;
+        own.pop_front()
+    }
 }
 
 impl Tombstones {
@@ -45,14 +71,13 @@ impl Tombstones {
 
 /// How long results are kept.
 ///
-/// Expiry cannot be undone, so it does not go by any one host's date: a leader whose clock jumped ten years would
-/// delete everything. The ledger has a clock of its own, which follows the leader's but can gain only two periods for
-/// each that passes.
+/// They expire by their [age](Ledger::age). The methods here only replay logs of format 2, in which they expired by a
+/// date that followed the leader's at a bounded pace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
     /// Counted from a job's finalization.
     pub seconds: u64,
-    /// Starts as the time at which the operator set this.
+    /// That date. It is 0 after format 2.
     pub clock: UnixTime,
 }
 
@@ -65,7 +90,7 @@ impl Retention {
     }
 
     /// When `job`'s result is due to be deleted, if it has one that is not published.
-    pub fn expiry(self, job: &Job) -> Option<UnixTime> {
+    fn expiry(self, job: &Job) -> Option<UnixTime> {
         match job.ending {
             Some(Ending::Finalized { at, .. }) if !job.is_deleted && job.publication.is_none() => {
                 Some(at.saturating_add(self.seconds))
@@ -75,7 +100,7 @@ impl Retention {
     }
 
     /// The jobs whose results are due to be deleted now.
-    pub fn expired(self, ledger: &Ledger) -> impl Iterator<Item = JobId> {
+    fn expired(self, ledger: &Ledger) -> impl Iterator<Item = JobId> {
         ledger
             .jobs()
             .filter(move |job| self.expiry(job).is_some_and(|due| due <= self.clock))
@@ -119,23 +144,36 @@ impl Ledger {
         if matches!(job.ending, Some(Ending::Finalized { .. })) {
             let bytes = job.drop_data();
             self.quotas.free_result(&job.owner, bytes);
+            self.tables_mut().clock.forget(id);
             self.add_tombstone(id);
         }
         Outcome::Done
     }
 
-    /// Notes that a job has no data any more, and forgets the oldest such job if there are too many.
+    /// Notes that a job has no data any more, and forgets an older such job if there are too many.
     pub(crate) fn add_tombstone(&mut self, id: JobId) {
-        let statuses = &mut self.tombstones.statuses;
-        statuses.push_back(id);
-        if statuses.len() > STATUSES_KEPT_MAX
-            && let Some(oldest) = statuses.pop_front().and_then(|oldest| self.jobs.remove(&oldest))
-        {
+        let surplus = if self.format() >= 3 {
+            let (job, statuses) = (self.jobs[&id].clone(), &mut self.tables_mut().statuses);
+            statuses.add(&job);
+            statuses.take_surplus(&job.owner)
+        } else {
+            let statuses = &mut self.tombstones.statuses;
+            statuses.push_back(id);
+            if statuses.len() > STATUSES_KEPT_MAX { statuses.pop_front() } else { None }
+        };
+        if let Some(oldest) = surplus.and_then(|oldest| self.jobs.remove(&oldest)) {
             // A deleted job's key may belong to a newer job by now.
             if !oldest.is_deleted {
                 self.keys.remove(&(oldest.owner.clone(), oldest.key.clone()));
             }
             self.tombstones.add_id(oldest.id);
         }
+    }
+
+    /// Sorts the one queue of format 2 by owner.
+    pub(crate) fn migrate_statuses(&mut self) -> Statuses {
+        let (queue, mut statuses) = (std::mem::take(&mut self.tombstones.statuses), Statuses::default());
+        queue.into_iter().filter_map(|id| self.job(id)).for_each(|job| statuses.add(job));
+        statuses
     }
 }

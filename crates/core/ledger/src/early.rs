@@ -74,6 +74,7 @@ impl Ledger {
 
     pub(crate) fn extend(&mut self, extension: Extension, changes: &mut Vec<Change>) -> Outcome {
         let Extension { upload: id, pipeline, audits, parts, split_bytes, expected_bytes, at } = extension;
+        self.keep_upload(id);
         let Some(upload) = self.uploads.get(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
         if !self.early_jobs.contains_key(&id) {
             let (inputs, program_files) = Default::default();

@@ -9,7 +9,7 @@
 use assay_protocol::OLDEST_WRITTEN_FORMAT;
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Ledger, Outcome};
+use crate::{Command, Ledger, Outcome, clock::Clock, deletion::Statuses, order::Edits};
 
 /// A version of the grid's format.
 ///
@@ -29,6 +29,11 @@ pub enum Format {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tables {
     // One field for each cause, with a blank line between them.
+    pub(crate) edits: Edits,
+
+    pub(crate) clock: Clock,
+
+    pub(crate) statuses: Statuses,
 }
 
 impl Default for Format {
@@ -67,14 +72,12 @@ impl Ledger {
         (self.format() < OLDEST_WRITTEN_FORMAT).then(|| Command::Activate(Format::V3(Box::default())))
     }
 
-    #[allow(dead_code)]
     pub(crate) fn tables(&self) -> &Tables {
         match &self.format {
             Format::V2(tables) | Format::V3(tables) => tables,
         }
     }
 
-    #[allow(dead_code)]
     pub(crate) fn tables_mut(&mut self) -> &mut Tables {
         match &mut self.format {
             Format::V2(tables) | Format::V3(tables) => tables,
@@ -100,7 +103,11 @@ impl Ledger {
     fn migrate(&mut self, next: Format) -> Format {
         match next {
             Format::V2(_) => next,
-            Format::V3(tables) => Format::V3(tables),
+            Format::V3(mut tables) => {
+                tables.clock = self.migrate_clock();
+                tables.statuses = self.migrate_statuses();
+                Format::V3(tables)
+            }
         }
     }
 }

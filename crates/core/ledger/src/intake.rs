@@ -26,7 +26,7 @@ pub struct Upload {
     pub fingerprint: Hash,
     /// The pipeline as planned before the input was read. Notaries tally the parts for it.
     pub draft: Arc<Pipeline>,
-    /// When it began. The leader abandons uploads that are a week old.
+    /// When it began, for people to read. It expires by its [age](Ledger::age).
     pub opened: UnixTime,
     /// The client's estimate of the least that it will store. It only serves to refuse an upload that cannot fit at
     /// once.
@@ -108,7 +108,11 @@ impl Ledger {
         if let Some(&id) = self.keys.get(&key) {
             let earlier = self.job(id).map_or_else(|| self.uploads[&id].fingerprint, |job| job.fingerprint);
             let same = earlier == upload.fingerprint;
-            return if same { Outcome::Opened(id) } else { Outcome::Refused(Refusal::KeyReused) };
+            if !same {
+                return Outcome::Refused(Refusal::KeyReused);
+            }
+            self.keep_upload(id);
+            return Outcome::Opened(id);
         }
         if let Err(invalid) = upload.draft.validate() {
             return Outcome::Refused(Refusal::InvalidJob(invalid.to_string()));
@@ -123,6 +127,7 @@ impl Ledger {
         }
         self.keys.insert(key, id);
         self.uploads.insert(id, upload);
+        self.keep_upload(id);
         Outcome::Opened(id)
     }
 
@@ -131,6 +136,7 @@ impl Ledger {
         self.keys.remove(&(upload.owner, upload.key));
         self.quotas.close_upload(id);
         self.tombstones.add_id(id);
+        self.tables_mut().clock.forget(id);
         self.early_jobs.remove(&id);
         self.running.remove(&id);
         changes.push(Change::Job(id));
@@ -169,6 +175,7 @@ impl Ledger {
         self.job_count += 1;
         self.quotas.close_upload(id);
         self.uploads.remove(&id);
+        self.tables_mut().clock.forget(id);
         self.jobs.insert(id, Arc::new(job));
         self.running.insert(id);
         changes.push(Change::Job(id));

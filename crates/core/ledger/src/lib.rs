@@ -10,6 +10,7 @@
 #![warn(missing_docs)]
 
 mod acme;
+mod clock;
 mod command;
 mod conviction;
 mod credit;
@@ -19,6 +20,7 @@ mod format;
 mod intake;
 mod job;
 mod members;
+mod order;
 mod publication;
 mod quota;
 mod sign_up;
@@ -34,15 +36,17 @@ use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 pub use acme::{Acme, AcmeAccount, AcmeUpdate, PublicCertificate};
+pub use clock::{UPLOAD_LIFETIME, UPLOAD_NOTE_PERIOD};
 pub use command::{Change, Command, Outcome, Refusal, Silence, UnixTime};
 pub use conviction::{CaughtBy, Conviction, Taint};
 pub use credit::Contribution;
-pub use deletion::{IDS_KEPT_MAX, Retention, STATUSES_KEPT_MAX};
+pub use deletion::{IDS_KEPT_MAX, Retention, STATUSES_KEPT_MAX, STATUSES_KEPT_MIN};
 pub use early::{Extension, OpenInput};
 pub use format::{Format, Tables};
 pub use intake::{Submission, Upload};
 pub use job::{AuditPolicy, Ending, Job, JobProgress, Phase, StageCounts};
 pub use members::{Account, AccountId, Admin, InvitationRecord, Members, Scope, Token, UplinkTiming};
+pub use order::{Action, EDITS_KEPT_MAX, Order};
 pub use publication::Publication;
 pub use quota::{Quota, Usage};
 pub use sign_up::{AccountRequest, AccountRequests, SignUp};
@@ -109,6 +113,8 @@ impl Ledger {
             Command::Expire { now } => self.expire(now),
             Command::SetQuota { owner, quota } => self.set_quota(owner, quota),
             Command::Charge { upload, piece } => self.charge(upload, piece),
+            Command::Order(order) => self.order(*order, changes),
+            Command::Tick { from, elapsed } => self.tick(from, elapsed, changes),
             Command::Timed(timing) => self.members.record_timing(timing),
             Command::SignUp(command) => self.sign_up(command),
             Command::Acme(update) => {
@@ -242,6 +248,9 @@ impl Ledger {
             // An early job that fails leaves its upload open. The job that is submitted begins afresh.
             if !has_result && !job.is_open() {
                 self.add_tombstone(id);
+            }
+            if has_result {
+                self.tables_mut().clock.restart(id);
             }
             self.running.remove(&id);
             changes.push(Change::Job(id));

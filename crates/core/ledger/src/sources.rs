@@ -26,6 +26,7 @@ pub struct FinishedSource {
 
 impl Ledger {
     pub(crate) fn finish_source(&mut self, id: JobId, index: u32, source: FinishedSource) -> Outcome {
+        self.keep_upload(id);
         let Some(upload) = self.uploads.get_mut(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
         let invalid = |why: String| Outcome::Refused(Refusal::InvalidJob(why));
         match upload.sources.get(index as usize) {

@@ -210,6 +210,8 @@ pub enum ToRunner {
         /// Its final pipeline.
         pipeline: Arc<Pipeline>,
     },
+    /// Takes the place of [`Welcome::time`]. It is sent when the coordinator's clock has been set, and now and then besides.
+    Time(u64),
 }
 
 /// How long an uplink is timed for, from its first byte. It is 25 round trips across a continent.

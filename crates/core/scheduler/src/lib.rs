@@ -79,6 +79,11 @@ impl Scheduler {
         self.state.takeover.accounts_expected = accounts;
     }
 
+    /// Says what the date is at `now`. A host's clock may be put right at any time, so call it before each batch of events.
+    pub fn set_date(&mut self, now: Duration, date: assay_ledger::UnixTime) {
+        self.state.known_date = (date, now);
+    }
+
     /// Records an event. Its consequences come out of the next [`step`](Self::step).
     pub fn handle(&mut self, ledger: &Ledger, now: Duration, event: SchedulerEvent) {
         self.state.now = now;

@@ -49,8 +49,8 @@ use crate::{
 pub(crate) struct State {
     /// The time since this leader's term began.
     pub now: Duration,
-    /// The date when `now` was zero.
-    epoch: UnixTime,
+    /// The date, and the value of `now` at which it was read.
+    pub known_date: (UnixTime, Duration),
     pub heartbeat: Duration,
     /// A job fails once notaries have failed this often at one of its tasks, in ways that waiting cannot mend.
     pub notary_failures_max: u8,
@@ -89,7 +89,7 @@ impl State {
         let first_attempt = AttemptId(start.term << 40);
         Self {
             now: Duration::ZERO,
-            epoch: start.unix_time,
+            known_date: (start.unix_time, Duration::ZERO),
             heartbeat: Duration::from_millis(400),
             notary_failures_max: NOTARY_FAILURES_MAX,
             takeover: Takeover::new(ledger, first_attempt),
@@ -114,7 +114,8 @@ impl State {
     }
 
     pub fn date(&self) -> UnixTime {
-        self.epoch + self.now.as_secs()
+        let (date, read_at) = self.known_date;
+        date + self.now.saturating_sub(read_at).as_secs()
     }
 
     /// How long a runner may take to notice that its coordinator is dead, and to join another.

@@ -9,6 +9,7 @@
 mod admin;
 #[cfg(feature = "axum")]
 pub mod disk;
+mod edit;
 mod explain;
 mod grid;
 pub mod notary;
@@ -26,6 +27,7 @@ pub use admin::{
     AccountEdit, InvitationInfo, IssuedInvitation, IssuedToken, NewInvitation, NewToken, Pardon, Scope,
     Suspension, TokenInfo,
 };
+pub use edit::{EDIT_HEADER, EditTag, Edits};
 pub use explain::{Explanation, StageTaint, Taint};
 pub use grid::{
     Account, Activation, COORDINATORS_HEADER, ClusterStatus, Conviction, Fleet, FleetReach, NodeHealth,

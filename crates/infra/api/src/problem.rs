@@ -30,7 +30,8 @@ pub enum Cause {
     Conflict,
     /// What was asked for was saved once, and no copy of it is left.
     Lost,
-    /// A storage acknowledgement is from a notary that is not in the grid now. A present one can renew it.
+    /// A storage acknowledgement is from a notary that is not in the grid now. A present one can renew it. Or another
+    /// change has overtaken one that was sent with the header `Assay-Edit`.
     Outdated,
     /// The store has no room.
     Full,

@@ -253,4 +253,8 @@ pub struct StatusQuery {
     /// Hold the reply until the job ends, but no longer than this many milliseconds (at most 30,000).
     #[serde(default)]
     pub wait_ms: u64,
+    /// Look the job up as the routes that change one do: a name counts only among the caller's own jobs, and a prefix of
+    /// an id needs 8 digits.
+    #[serde(default)]
+    pub to_change: bool,
 }

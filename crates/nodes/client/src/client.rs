@@ -4,10 +4,10 @@ use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
 
 use assay_api::{
     Account, AccountEdit, Acknowledged, Activation, Admission, ApprovedRequest, COORDINATORS_HEADER, Cause,
-    Closing, ClusterStatus, Conviction, EarlyWork, Explanation, Extension, Fleet, InvitationInfo,
-    IssuedInvitation, IssuedToken, JobStatus, NewInvitation, NewToken, NewUpload, NodeHealth, NodeState,
-    OnlineWorker, Pardon, PendingRequest, REVISION_HEADER, Scope, SignedReceipt, StoreHealth, Submission,
-    Suspension, TokenInfo, Upload, UploadSources, UploadedSource,
+    Closing, ClusterStatus, Conviction, EDIT_HEADER, EarlyWork, EditTag, Edits, Explanation, Extension,
+    Fleet, InvitationInfo, IssuedInvitation, IssuedToken, JobStatus, NewInvitation, NewToken, NewUpload,
+    NodeHealth, NodeState, OnlineWorker, Pardon, PendingRequest, REVISION_HEADER, Scope, SignedReceipt,
+    StoreHealth, Submission, Suspension, TokenInfo, Upload, UploadSources, UploadedSource,
     notary::{HEALTH_PATH, Health},
 };
 use assay_commitment::Hash;
@@ -32,6 +32,8 @@ const SLOW_LINK_BYTES_PER_S: f64 = 500_000.0;
 /// How long a coordinator holds a request for a job's status (long polling). It answers at once when the job ends,
 /// so this only sets how often progress is reported.
 const POLL: Duration = Duration::from_millis(400);
+/// A change is made again only when another to the same thing has succeeded, so this many can be made at once.
+const EDIT_TRIES_MAX: usize = 100;
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Which grid to talk to, and as whom.
@@ -54,6 +56,8 @@ pub struct Client {
     pub(crate) http: reqwest::Client,
     pub(crate) coordinators: Arc<Failover>,
     token: Arc<str>,
+    /// Set within [`Self::edit`].
+    tag: Option<EditTag>,
 }
 
 impl Client {
@@ -72,6 +76,7 @@ impl Client {
             http,
             coordinators: Arc::new(Failover::new(KnownCoordinators::new(urls, None))),
             token: token.into(),
+            tag: None,
         })
     }
 
@@ -90,6 +95,15 @@ impl Client {
 
     /// The id of the job that `text` names: by its id, a unique prefix of its id, or a unique name.
     pub async fn resolve(&self, text: &str) -> Result<JobId, Error> {
+        self.look_up(text, "").await
+    }
+
+    /// Like [`resolve`](Self::resolve), for a job that is to be changed: a name must be that of one of the caller's own.
+    pub async fn resolve_to_change(&self, text: &str) -> Result<JobId, Error> {
+        self.look_up(text, "?to_change=true").await
+    }
+
+    async fn look_up(&self, text: &str, query: &str) -> Result<JobId, Error> {
         if let Some(id) = JobId::parse_whole(text) {
             return Ok(id);
         }
@@ -97,7 +111,7 @@ impl Client {
         if text.trim_matches('.').is_empty() {
             return Err(Cause::NotFound.because(format!("there is no job \"{text}\"")).into());
         }
-        let path = format!("/v1/jobs/{}", utf8_percent_encode(text, NON_ALPHANUMERIC));
+        let path = format!("/v1/jobs/{}{query}", utf8_percent_encode(text, NON_ALPHANUMERIC));
         Ok(self.get::<JobStatus>(&path).await?.id)
     }
 
@@ -133,7 +147,11 @@ impl Client {
 
     /// Frees all that the grid stores for a job that has ended, and returns the status that stays.
     pub async fn delete_job(&self, job: JobId) -> Result<JobStatus, Error> {
-        self.call(Method::DELETE, &format!("/v1/jobs/{job}"), Bytes::new(), Duration::ZERO).await
+        let path = &format!("/v1/jobs/{job}");
+        self.edit(
+            |client| async move { client.call(Method::DELETE, path, Bytes::new(), Duration::ZERO).await },
+        )
+        .await
     }
 
     /// Gives a finalized job's result a public page, or edits that page.
@@ -142,12 +160,12 @@ impl Client {
         job: JobId,
         page: &assay_api::NewPublication,
     ) -> Result<assay_api::PublishedAt, Error> {
-        self.post(&format!("/v1/jobs/{job}/publication"), page).await
+        self.post_edit(&format!("/v1/jobs/{job}/publication"), page).await
     }
 
     /// Takes a result's public page away.
     pub async fn unpublish(&self, job: JobId) -> Result<(), Error> {
-        self.delete(&format!("/v1/jobs/{job}/publication")).await
+        self.delete_edit(&format!("/v1/jobs/{job}/publication")).await
     }
 
     /// Each submitter's limits and usage.
@@ -155,9 +173,21 @@ impl Client {
         self.get("/v1/quotas").await
     }
 
-    /// Replaces one submitter's limits.
-    pub async fn set_quota(&self, quota: &assay_api::Quota) -> Result<(), Error> {
-        self.post("/v1/quotas", quota).await
+    /// Changes the limits of the submitter with this name, and returns the new ones. `change` is called again if somebody
+    /// else changes them meanwhile.
+    pub async fn change_quota(
+        &self,
+        name: &str,
+        change: &(impl Fn(&mut assay_api::Quota) + Sync),
+    ) -> Result<assay_api::QuotaUsage, Error> {
+        let unknown = || format!("no token that may submit is named \"{name}\"; see `assay token list`");
+        self.edit(|client| async move {
+            let found = client.quotas().await?.into_iter().rfind(|usage| usage.quota.owner == name);
+            let mut usage = found.ok_or_else(|| Cause::NotFound.because(unknown()))?;
+            change(&mut usage.quota);
+            client.post("/v1/quotas", &usage.quota).await.map(|()| usage)
+        })
+        .await
     }
 
     /// How long the grid keeps results.
@@ -167,7 +197,7 @@ impl Client {
 
     /// Sets how long the grid keeps results.
     pub async fn set_retention(&self, retention: assay_api::NewRetention) -> Result<(), Error> {
-        self.post("/v1/retention", &retention).await
+        self.post_edit("/v1/retention", &retention).await
     }
 
     /// What a job is waiting for, and what each conviction cost it.
@@ -182,12 +212,12 @@ impl Client {
 
     /// Begins an upload, or finds the one that has the same idempotency key.
     pub async fn open_upload(&self, upload: &NewUpload) -> Result<Upload, Error> {
-        self.post("/v1/uploads", upload).await
+        self.post_edit("/v1/uploads", upload).await
     }
 
     /// Discards an upload and its parts, unless it has become a job.
     pub async fn abandon_upload(&self, job: JobId) -> Result<(), Error> {
-        self.delete(&format!("/v1/uploads/{job}")).await
+        self.delete_edit(&format!("/v1/uploads/{job}")).await
     }
 
     /// Turns a complete upload into a job. The reply is the grid's acknowledgement.
@@ -321,17 +351,17 @@ impl Client {
 
     /// Lifts an account's suspension.
     pub async fn pardon(&self, account: &str) -> Result<(), Error> {
-        self.post("/v1/pardons", &Pardon { account: account.into() }).await
+        self.post_edit("/v1/pardons", &Pardon { account: account.into() }).await
     }
 
     /// Turns away every worker of an account, until [`pardon`](Self::pardon).
     pub async fn suspend(&self, account: &str) -> Result<(), Error> {
-        self.post("/v1/suspensions", &Suspension { account: account.into() }).await
+        self.post_edit("/v1/suspensions", &Suspension { account: account.into() }).await
     }
 
     /// Changes how an account appears on the public page.
     pub async fn edit_account(&self, edit: &AccountEdit) -> Result<(), Error> {
-        self.post("/v1/accounts/edit", edit).await
+        self.post_edit("/v1/accounts/edit", edit).await
     }
 
     /// How the project describes itself.
@@ -339,9 +369,17 @@ impl Client {
         self.get("/v1/project").await
     }
 
-    /// Replaces the project's description.
-    pub async fn set_project(&self, project: &Project) -> Result<(), Error> {
-        self.post("/v1/project", project).await
+    /// Changes the project's description, and returns the new one. `change` is called again if somebody else changes it
+    /// meanwhile.
+    pub async fn change_project(
+        &self,
+        change: &(impl Fn(Project) -> Project + Sync),
+    ) -> Result<Project, Error> {
+        self.edit(|client| async move {
+            let project = change(client.project().await?);
+            client.post("/v1/project", &project).await.map(|()| project)
+        })
+        .await
     }
 
     /// The pending requests for accounts, oldest first.
@@ -409,6 +447,39 @@ impl Client {
         self.delete(&format!("/v1/tokens/{id}")).await
     }
 
+    /// Makes a change that a later one could undo. `change` may read what it likes, and then sends one request that writes.
+    /// No copy of that request takes effect twice, or after another change to the same thing: see [`EditTag`].
+    async fn edit<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        change: impl Fn(Self) -> F,
+    ) -> Result<T, Error> {
+        let mut tries = 1;
+        loop {
+            let tag = match self.get("/v1/edits").await {
+                Ok(Edits { count }) => Some(EditTag { seen: count, nonce: rand::random() }),
+                // A grid of release 0.3.0.
+                Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => None,
+                Err(error) => return Err(error),
+            };
+            match change(Self { tag, ..self.clone() }).await {
+                Err(Error::Refused(problem))
+                    if problem.cause == Cause::Outdated && tries < EDIT_TRIES_MAX =>
+                {
+                    tries += 1
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn post_edit<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
+        self.edit(|client| async move { client.post(path, body).await }).await
+    }
+
+    async fn delete_edit(&self, path: &str) -> Result<(), Error> {
+        self.edit(|client| async move { client.delete(path).await }).await
+    }
+
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
         self.call(Method::GET, path, Bytes::new(), Duration::ZERO).await
     }
@@ -433,6 +504,7 @@ impl Client {
         let request = |url: &str| {
             let request = self.http.request(method.clone(), format!("{url}{path}")).bearer_auth(&self.token);
             let request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
+            let request = self.tag.iter().fold(request, |it, tag| it.header(EDIT_HEADER, tag.to_string()));
             async move {
                 let response = request.send().await?;
                 header(&response, COORDINATORS_HEADER).inspect(|list| self.coordinators.known.learn(list));

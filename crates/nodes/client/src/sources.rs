@@ -83,7 +83,9 @@ impl Client {
     /// Turns the upload into a job, if every source has finished. Returns once that is acknowledged.
     pub async fn close_sources(&self, id: JobId, name: Option<String>) -> anyhow::Result<()> {
         let UploadSources { upload, sources } = match self.upload_sources(id).await {
-            Err(Error::Refused(_)) if self.status(id).await.is_ok() => return Ok(()),
+            Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => {
+                return self.check_closed(id, problem).await;
+            }
             found => found?,
         };
         let finished: Vec<_> = sources.iter().flatten().collect();
@@ -119,6 +121,22 @@ impl Client {
         let parts = names.iter().map(|name| acks[name].clone()).collect();
         let pipeline = plan.finish(&upload.draft, UNKNOWN_SIZE, self.fleet().await?, &sizes);
         Ok(self.close_upload(id, &Closing { pipeline, parts, name }).await.map(drop)?)
+    }
+
+    /// Closing an upload again succeeds only while the grid has its job, or that job's result.
+    async fn check_closed(&self, id: JobId, not_open: assay_api::Problem) -> anyhow::Result<()> {
+        let status = match self.status(id).await {
+            Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => Err(not_open.into()),
+            status => status,
+        }?;
+        ensure!(!status.deleted, "job {id} was deleted; to have its result again, open a new job");
+        match status.failure.as_deref() {
+            None => Ok(()),
+            Some(assay_api::JobStatus::CANCELLED) => {
+                bail!("job {id} was cancelled; to run it, open a new job")
+            }
+            Some(why) => bail!("job {id} was closed before, and has failed: {why}"),
+        }
     }
 }
 

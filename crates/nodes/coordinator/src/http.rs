@@ -11,6 +11,8 @@ mod explain;
 mod grid;
 mod intake;
 mod jobs;
+mod lookup;
+mod order;
 mod public;
 mod publication;
 mod published;
@@ -107,6 +109,7 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(intake::measure))
         .routes(routes!(intake::renew))
         .routes(routes!(intake::abandon))
+        .routes(routes!(order::edits))
         .routes(routes!(jobs::list))
         .routes(routes!(jobs::status, storage::delete))
         .routes(routes!(storage::quotas, storage::set_quota))
@@ -198,6 +201,7 @@ async fn as_problem(response: Response) -> Response {
     (status, Json(Cause::of_http_status(status.as_u16()).because(why))).into_response()
 }
 
+/// Logs a command that no token has asked for. All others go through [`auth::Submitter::order`].
 async fn propose(shared: &Shared, command: Command) -> Result<Outcome, Problem> {
     match shared.replica.propose(command).await.map_err(unproposed)? {
         Outcome::Refused(refusal) => Err(refused(refusal)),
@@ -205,7 +209,7 @@ async fn propose(shared: &Shared, command: Command) -> Result<Outcome, Problem> 
     }
 }
 
-/// Every command is harmless to repeat, so an unknown fate is just one more reason to try again.
+/// Every command is harmless to repeat, also late, so an unknown fate is just one more reason to try again.
 fn unproposed(error: ProposeError) -> Problem {
     match error {
         ProposeError::NotApplied(_) | ProposeError::Unknown => Cause::Unavailable.because(error),
@@ -225,7 +229,8 @@ fn refused(refusal: Refusal) -> Problem {
         | OverByteQuota { .. }
         | HeavyTasks
         | KeyReused => Cause::Conflict.because(refusal),
-        SourcesUnfinished(_) | SourceDiffers(_) => Cause::Conflict.because(refusal),
+        TokenRevoked => Cause::Unauthorized.because(refusal),
+        SourcesUnfinished(_) | SourceDiffers(_) | ResultsOlder { .. } => Cause::Conflict.because(refusal),
         SignUpClosed | TooManyRequestsFromNetwork | TooManyRequests => Cause::Conflict.because(refusal),
         _ => Cause::Invalid.because(refusal),
     }

@@ -22,17 +22,13 @@ use tokio::{task::JoinSet, time::timeout};
 
 use crate::{
     link::{self, LeaderInbox},
-    shared::{Shared, unix_time},
+    shared::Shared,
     website::acme,
 };
 
 const DEPOSAL_WAIT: Duration = Duration::from_secs(5);
-/// The ledger knows when an upload began, not when it was last active. 20 TB of reads pack into 2.4 TB, which take
-/// two days at 100 Mbit/s.
-const UPLOAD_AGE_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
-const UPLOAD_REVIEW_PERIOD: Duration = Duration::from_secs(600);
-/// How soon a new retention period is noticed.
-const RETENTION_POLL: Duration = Duration::from_secs(1);
+/// How soon the leader notices that a tick is due.
+const CLOCK_POLL: Duration = Duration::from_millis(250);
 
 pub(crate) async fn run(shared: Arc<Shared>, mut links: StreamListener, inbox: LeaderInbox) {
     let accept_links = async {
@@ -73,39 +69,29 @@ async fn lead_when_elected(shared: &Arc<Shared>, inbox: &LeaderInbox) {
                     return tracing::error!(%lagged, "the scheduler cannot keep up, so another node should lead");
                 }
             }
-            () = abandon_old_uploads(shared) => {}
-            () = expire_old_results(shared) => {}
+            () = keep_time(shared) => {}
             () = acme::keep_renewed(shared) => {}
         }
         tracing::info!(term = elected.term, "no longer leading");
     }
 }
 
-/// A client that vanished in mid-upload would otherwise leave its parts in the store for ever.
-async fn abandon_old_uploads(shared: &Shared) {
+/// Moves the ledger's clock on, by which results and uploads expire. It never looks at the date.
+async fn keep_time(shared: &Shared) {
+    let clock = || shared.replica.peek(|ledger| ledger.clock());
+    let (mut from, mut read_at) = (clock(), Instant::now());
     loop {
-        tokio::time::sleep(UPLOAD_REVIEW_PERIOD).await;
-        let cutoff = unix_time().saturating_sub(UPLOAD_AGE_MAX.as_secs());
-        let old: Vec<_> = shared.replica.peek(|ledger| {
-            ledger.uploads().filter(|upload| upload.opened < cutoff).map(|upload| upload.job).collect()
-        });
-        for job in old {
-            let outcome = shared.replica.propose(Command::Abandon(job)).await;
-            tracing::info!(%job, ?outcome, "abandoning an upload that was never finished");
+        tokio::time::sleep(CLOCK_POLL).await;
+        if shared
+            .replica
+            .peek(|ledger| ledger.tick_period())
+            .is_some_and(|period| read_at.elapsed() >= period)
+        {
+            let outcome = shared.replica.propose(Command::Tick { from, elapsed: read_at.elapsed() }).await;
+            tracing::trace!(?outcome, "moving the ledger's clock on");
         }
-    }
-}
-
-/// Moves the ledger's retention clock on. The pace comes from a monotonic clock, so that a wrong date cannot hurry it.
-async fn expire_old_results(shared: &Shared) {
-    let mut last = Instant::now();
-    loop {
-        tokio::time::sleep(RETENTION_POLL).await;
-        let retention = shared.replica.peek(|ledger| ledger.retention());
-        if retention.is_some_and(|retention| last.elapsed().as_secs() >= retention.period_s()) {
-            last = Instant::now();
-            let outcome = shared.replica.propose(Command::Expire { now: unix_time() }).await;
-            tracing::debug!(?outcome, "expiring old results");
+        if clock() != from {
+            (from, read_at) = (clock(), Instant::now());
         }
     }
 }

@@ -367,3 +367,69 @@ async fn only_its_owner_or_an_operator_may_change_an_upload_or_a_job() {
         assert_eq!(canceller.cancel(id).await.unwrap().phase, Phase::Failed);
     }
 }
+
+/// Sends a request's head now, and its body when the returned future is awaited. That gives the reply's first line.
+async fn begin_post(
+    grid: &Grid,
+    path: &str,
+    token: &str,
+    body: &'static str,
+) -> impl Future<Output = String> + use<> {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    let stream = tokio::net::TcpStream::connect(grid.url.trim_start_matches("http://")).await.unwrap();
+    let (mut stream, length) = (BufReader::new(stream), body.len());
+    let head = format!(
+        "POST {path} HTTP/1.1\r\nHost: grid\r\nAuthorization: Bearer {token}\r\nExpect: 100-continue\r\n\
+         Content-Type: application/json\r\nContent-Length: {length}\r\n\r\n"
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    // The coordinator asks for the body once it has checked the token.
+    let mut reply = String::new();
+    while !reply.ends_with("\r\n\r\n") {
+        assert_ne!(stream.read_line(&mut reply).await.unwrap(), 0);
+    }
+    assert!(reply.contains("100 Continue"), "{reply}");
+    async move {
+        stream.write_all(body.as_bytes()).await.unwrap();
+        stream.lines().next_line().await.unwrap().unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_token_that_is_revoked_cannot_finish_a_request_that_it_had_begun() {
+    let grid = Grid::start().await;
+    let stolen = grid.root.create_token("stolen", Scope::Admin).await.unwrap();
+    let token = begin_post(&grid, "/v1/tokens", &stolen.token, r#"{"name":"door","scope":"admin"}"#).await;
+    let invitation = begin_post(&grid, "/v1/invitations", &stolen.token, r#"[{"account":"door"}]"#).await;
+    grid.root.revoke_token(stolen.id).await.unwrap();
+    assert_eq!([token.await, invitation.await], ["HTTP/1.1 401 Unauthorized"; 2]);
+    assert_eq!(
+        (grid.root.tokens().await.unwrap().len(), grid.root.invitations().await.unwrap().len()),
+        (1, 0)
+    );
+}
+
+#[tokio::test]
+async fn a_request_that_is_held_up_does_not_undo_a_later_one() {
+    let grid = Grid::start().await;
+    let slip = r#"{"seconds":25}"#;
+    let held_in_a_coordinator = begin_post(&grid, "/v1/retention", ROOT_TOKEN, slip).await;
+    let held_on_its_way = reqwest::Client::new().post(format!("{}/v1/retention", grid.url));
+    let held_on_its_way = held_on_its_way.bearer_auth(ROOT_TOKEN).header(assay_api::EDIT_HEADER, "0 7");
+    let seconds = Some(25 * 86_400);
+    grid.root.set_retention(assay_api::NewRetention { seconds, delete_older: false }).await.unwrap();
+
+    assert_eq!(held_in_a_coordinator.await, "HTTP/1.1 503 Service Unavailable");
+    let reply = held_on_its_way.json(&serde_json::from_str::<Value>(slip).unwrap()).send().await.unwrap();
+    assert_eq!((reply.status().as_u16(), grid.root.retention().await.unwrap().seconds), (412, seconds));
+}
+
+#[tokio::test]
+async fn changes_to_one_quota_that_are_made_at_once_all_stand() {
+    let grid = Grid::start().await;
+    grid.client(Scope::Submit).await;
+    let add_one = |quota: &mut assay_api::Quota| quota.jobs_max = Some(quota.jobs_max.unwrap_or(0) + 1);
+    let changes = (0..10).map(|_| grid.root.change_quota("someone", &add_one));
+    futures::future::try_join_all(changes).await.unwrap();
+    assert_eq!(grid.root.quotas().await.unwrap().pop().unwrap().quota.jobs_max, Some(10));
+}

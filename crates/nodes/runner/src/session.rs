@@ -112,6 +112,9 @@ fn handle_message(
         ToRunner::Heartbeat(heartbeat) => {
             node.session_state.send_modify(|session_state| session_state.heartbeat = heartbeat)
         }
+        ToRunner::Time(time) => {
+            node.session_state.send_modify(|state| state.clock = Some((time, std::time::Instant::now())))
+        }
         ToRunner::TakeInventory => {
             let running = node.attempt_table.activity().0.into_iter().map(|attempt| attempt.job);
             let held = node.output_store.holdings().into_iter().map(|holding| holding.job);

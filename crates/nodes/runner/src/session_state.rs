@@ -37,7 +37,7 @@ pub struct SessionState {
     pub incompatible: Option<Incompatible>,
     /// The build of the coordinator that gave the last welcome.
     pub coordinator: Option<Build>,
-    /// The grid's time at the last welcome, and when that was.
+    /// The grid's time as a coordinator last told it, and when that was.
     pub clock: Option<(u64, Instant)>,
 }
 

@@ -69,7 +69,7 @@ pub(crate) fn reads_unproven_input(job: &Job, task: TaskId) -> bool {
 
 /// Whether the notaries are gone, or have lately said that they cannot work. A late worker is then not at fault.
 pub(crate) fn are_notaries_out(state: &State, job: JobId) -> bool {
-    let is_fresh = |outage: &Outage| state.date() <= outage.latest + 2 * RETRY_DELAY_MAX.as_secs();
+    let is_fresh = |outage: &Outage| state.date().abs_diff(outage.latest) <= 2 * RETRY_DELAY_MAX.as_secs();
     let outage = state.jobs[&job].outage.as_ref().filter(|outage| outage.is_from_notary);
     outage.is_some_and(|outage| outage.error.kind == FailureKind::Unavailable && is_fresh(outage))
         || state.fleet.ranked(job, SlotPool::Notary).len() == 0

@@ -19,9 +19,8 @@ pub(super) fn tick(state: &mut State, ledger: &Ledger) {
 }
 
 fn is_left(state: &State, job: &Job) -> bool {
-    job.open
-        .as_ref()
-        .is_some_and(|open| state.date() > open.extended.saturating_add(UPLOAD_IDLE_MAX.as_secs()))
+    // A part that was dated far ahead must not keep its job going until that date.
+    job.open.as_ref().is_some_and(|open| state.date().abs_diff(open.extended) > UPLOAD_IDLE_MAX.as_secs())
 }
 
 /// Brings the state of each early job that has been acknowledged into line with its final pipeline. It comes before any event

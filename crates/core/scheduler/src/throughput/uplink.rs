@@ -76,7 +76,7 @@ impl UplinkEstimate {
     pub(super) fn is_due_for_timing(&self, date: UnixTime, typical_rate: f64) -> bool {
         let is_slow = self.timed_rate().is_some_and(|rate| rate * RETIMED_IF_SLOWER_BY < typical_rate);
         let lifetime = if is_slow { MEASUREMENT_LIFETIME } else { TIMING_LIFETIME };
-        self.timed.is_none_or(|(_, at)| date >= at + lifetime.as_secs())
+        self.timed.is_none_or(|(_, at)| date.abs_diff(at) >= lifetime.as_secs())
     }
 
     pub(super) fn timed_rate(&self) -> Option<f64> {

@@ -13,6 +13,8 @@ mod changes;
 mod cheats;
 mod checksums;
 mod client;
+#[cfg(target_os = "linux")]
+mod clocks;
 mod commands;
 mod coordinators;
 mod dashboard;
@@ -28,6 +30,7 @@ mod lineage;
 mod machines;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod memory;
+mod names;
 mod outages;
 mod pipelines;
 mod public;

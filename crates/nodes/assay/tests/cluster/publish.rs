@@ -103,14 +103,14 @@ fn only_a_finalized_result_is_published_it_outlasts_retention_and_its_owner_may_
     let (api, token) = (cluster.manifest().api[0].clone(), run(&cluster, "token create ada"));
     let submit = |name| reads.submit(&cluster, &format!("--name {name} --token {token}"));
     let (cited, twin) = (submit("cited"), submit("twin"));
-    assert!(cluster.command(["job", "publish", "cited"]).succeed().is_err());
+    assert!(cluster.command(["job", "publish", &cited.to_string()]).succeed().is_err());
     cluster.add_workers(&[None]).unwrap();
     [cited, twin].into_iter().for_each(|job| drop(reads.expect_result(&cluster, job)));
     assert_eq!(get(&api, cited, "").0, 404, "the refused request took effect later");
 
     let as_owner = |verb| cluster.command(["job", verb, "cited", "--token", &token]).succeed();
     assert!(as_owner("publish").is_err());
-    run(&cluster, "job publish cited");
+    run(&cluster, &format!("job publish {cited}"));
     run(&cluster, "retention set 1s --delete-older");
     let await_expiry =
         |job| until("it to expire", TIMEOUT, || Ok(cluster.status(job)?.deleted.then_some(())));

@@ -23,6 +23,7 @@ use crate::{Client, Error, Selection};
 /// How often `job wait` reports progress when stderr is not a terminal.
 const LOG_PERIOD: Duration = Duration::from_secs(30);
 const JOB: &str = "A job's id, the first few digits of its id, or its name";
+const JOB_TO_CHANGE: &str = "A job's id, at least 8 digits of its id, or the name of one of your own";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -70,17 +71,17 @@ pub enum Command {
     Publish(super::publish::Publish),
     /// Take a result's public page away. If the grid has a retention period, the result can expire again
     Unpublish {
-        #[arg(help = JOB)]
+        #[arg(help = JOB_TO_CHANGE)]
         job: String,
     },
     /// Stop a job, and delete its input from the grid
     Cancel {
-        #[arg(help = JOB)]
+        #[arg(help = JOB_TO_CHANGE)]
         job: String,
     },
     /// Delete an ended job's result and receipt from the grid, for good. Its status stays
     Delete {
-        /// A job's id, the first few digits of its id, or its name. Or the id of an unfinished upload
+        /// A job's id, at least 8 digits of its id, or the name of one of your own. Or the id of an unfinished upload
         job: String,
     },
     /// Say what a job is waiting for, and how much work each wrong result made it redo
@@ -132,7 +133,7 @@ impl Command {
             Self::Unpublish { job } => super::publish::unpublish(&grid.connect()?, &job, output).await,
             Self::Cancel { job } => {
                 let client = grid.connect()?;
-                let status = client.cancel(client.resolve(&job).await?).await?;
+                let status = client.cancel(client.resolve_to_change(&job).await?).await?;
                 output.print(&status, show::headline(&status))
             }
             Self::Delete { job } => super::storage::delete(&grid.connect()?, &job, output).await,

@@ -18,7 +18,7 @@ pub enum ProjectCommand {
     Set(ProjectEdit),
 }
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[group(id = "edit", required = true)]
 pub struct ProjectEdit {
     /// The project's name
@@ -41,11 +41,10 @@ pub struct ProjectEdit {
 
 impl ProjectCommand {
     pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
-        let mut project = client.project().await?;
-        if let Self::Set(edit) = self {
-            project = edit.applied_to(project);
-            client.set_project(&project).await?;
-        }
+        let project = match self {
+            Self::Show => client.project().await?,
+            Self::Set(edit) => client.change_project(&|old| edit.clone().applied_to(old)).await?,
+        };
         output.print(&project, show::project(&project))
     }
 }

@@ -64,7 +64,7 @@ impl Command {
                 let id = grid.connect()?.open_sources(params, sources, key).await?;
                 let last = sources - 1;
                 eprintln!("For I from 0 to {last}, on any machines: assay job add {id} --source I FILES...");
-                eprintln!("Then, within a week: assay job close {id}");
+                eprintln!("Then, within a week of the last one: assay job close {id}");
                 output.print(&json!({ "id": id }), id.to_string())
             }
             Self::Add { id, source, files, read_args } => {

@@ -2,24 +2,28 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use assay_api::{NewRetention, QuotaUsage};
+use anyhow::ensure;
+use assay_api::{Cause, NewRetention, Quota, QuotaUsage};
 use assay_dataflow::JobId;
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
 use serde_json::json;
 
 use super::{output::Printer, show};
-use crate::Client;
+use crate::{Client, Error};
 
 /// Deletes a job, or gives up the unfinished upload that has this id.
 pub(super) async fn delete(client: &Client, job: &str, output: Printer) -> anyhow::Result<()> {
-    let id = client.resolve(job).await?;
+    let id = client.resolve_to_change(job).await?;
     if JobId::parse_whole(job).is_some() && is_upload(client, id).await? {
         client.abandon_upload(id).await?;
         // It may have become a job meanwhile, which abandoning leaves alone.
-        if client.status(id).await.is_err() {
-            return output.print(&json!({ "id": id, "deleted": true }), format!("Upload {id} was given up."));
+        match client.status(id).await {
+            Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => {
+                return output
+                    .print(&json!({ "id": id, "deleted": true }), format!("Upload {id} was given up."));
+            }
+            status => drop(status?),
         }
     }
     let status = client.delete_job(id).await?;
@@ -52,7 +56,7 @@ pub enum QuotaCommand {
 }
 
 /// `None` is "unlimited".
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 pub struct Limit<T>(Option<T>);
 
 fn parse_limit<T: std::str::FromStr>(text: &str) -> Result<Limit<T>, T::Err> {
@@ -61,17 +65,16 @@ fn parse_limit<T: std::str::FromStr>(text: &str) -> Result<Limit<T>, T::Err> {
 
 impl QuotaCommand {
     pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
-        let all = client.quotas().await?;
         let Self::Set { name, bytes, jobs, heavy_tasks } = self else {
+            let all = client.quotas().await?;
             return output.print(&all, quota_table(&all));
         };
-        let unknown = || format!("no token that may submit is named \"{name}\"; see `assay token list`");
-        let mut usage = all.into_iter().rfind(|usage| usage.quota.owner == name).with_context(unknown)?;
-        let quota = &mut usage.quota;
-        quota.bytes_max = bytes.map_or(quota.bytes_max, |Limit(bytes)| bytes.map(|bytes| bytes.0));
-        quota.jobs_max = jobs.map_or(quota.jobs_max, |Limit(jobs)| jobs);
-        quota.heavy_tasks = heavy_tasks.unwrap_or(quota.heavy_tasks);
-        client.set_quota(quota).await?;
+        let change = |quota: &mut Quota| {
+            quota.bytes_max = bytes.map_or(quota.bytes_max, |Limit(bytes)| bytes.map(|bytes| bytes.0));
+            quota.jobs_max = jobs.map_or(quota.jobs_max, |Limit(jobs)| jobs);
+            quota.heavy_tasks = heavy_tasks.unwrap_or(quota.heavy_tasks);
+        };
+        let usage = client.change_quota(&name, &change).await?;
         output.print(&usage, quota_table(std::slice::from_ref(&usage)))
     }
 }

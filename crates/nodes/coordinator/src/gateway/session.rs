@@ -314,12 +314,13 @@ impl Session {
         mut to: impl AsyncWrite + Unpin,
         mut outbox: mpsc::Receiver<Outgoing>,
     ) -> Result<(), CloseReason> {
+        let mut told = ToldTime::now();
         let welcome = Welcome {
             protocol: self.terms.protocol,
             build: gateway.shared.build.clone(),
             roster: gateway.shared.config.roster.clone().into(),
             heartbeat: self.peer.heartbeat(),
-            time: unix_time(),
+            time: told.date,
         };
         write_frame(&mut to, &ToRunner::Welcome(welcome)).await?;
         loop {
@@ -328,6 +329,10 @@ impl Session {
             let is_idle = batch.is_empty() && self.is_idle(gateway);
             let heartbeat = if is_idle { HEARTBEAT_MAX } else { gateway.heartbeat() };
             let mut frames = Vec::new();
+            if told.is_outdated() {
+                told = ToldTime::now();
+                frames.extend_from_slice(&encode_frame(&ToRunner::Time(told.date)));
+            }
             if self.peer.set_heartbeat(heartbeat) || batch.is_empty() {
                 frames.extend_from_slice(&encode_frame(&ToRunner::Heartbeat(heartbeat)));
             }
@@ -371,6 +376,28 @@ impl Session {
                 encode_frame(&ToRunner::Assign { assignment, capability })
             }
         }
+    }
+}
+
+/// The time that a runner was last told. It counts on from there, and refuses the capabilities that have expired by then.
+struct ToldTime {
+    date: u64,
+    at: std::time::Instant,
+}
+
+impl ToldTime {
+    /// More than rounding explains.
+    const ERROR_S_MAX: u64 = 5;
+    /// A runner's own count may drift, or stand still while its machine sleeps.
+    const LIFETIME_S: u64 = 300;
+
+    fn now() -> Self {
+        Self { date: unix_time(), at: std::time::Instant::now() }
+    }
+
+    fn is_outdated(&self) -> bool {
+        let passed_s = self.at.elapsed().as_secs();
+        passed_s >= Self::LIFETIME_S || unix_time().abs_diff(self.date + passed_s) > Self::ERROR_S_MAX
     }
 }
 

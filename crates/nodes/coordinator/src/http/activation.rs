@@ -1,26 +1,27 @@
 //! Activating a new format, which is the last step of an upgrade and the one that cannot be undone.
 
 use assay_api::{Activation, Cause, Problem};
-use assay_ledger::{Command, Format};
+use assay_ledger::{Action, Format};
 use assay_protocol::{FORMATS, RELEASE};
 use axum::{Json, extract::State};
 
-use super::{Api, JsonReply, auth::Operator, propose};
+use super::{Api, JsonReply, auth::ActingOperator};
 use crate::shared::Shared;
 
 /// Raise the grid's format. Every coordinator and notary must be online, and of a release that supports it.
 #[utoipa::path(post, path = "/v1/cluster/format", tag = "admin", responses((status = OK, body = Activation)))]
 pub async fn activate(
     State(shared): Api,
-    Operator(ledger): Operator,
+    ActingOperator(operator): ActingOperator,
     Json(wanted): Json<Activation>,
 ) -> JsonReply<Activation> {
+    let ledger = &operator.ledger;
     for number in ledger.format() + 1..=wanted.format {
         let unknown = || format!("this coordinator runs assay {RELEASE}, which has only format {FORMATS}");
         let format = Format::numbered(number).ok_or_else(|| Cause::Conflict.because(unknown()))?;
         check_support(&shared, number)?;
         tracing::warn!(format = number, "the operator is activating a format");
-        propose(&shared, Command::Activate(format)).await?;
+        operator.order(&shared, Action::Activate(format)).await?;
     }
     Ok(Json(Activation { format: wanted.format.max(ledger.format()) }))
 }

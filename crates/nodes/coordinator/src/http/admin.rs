@@ -4,7 +4,7 @@ use assay_api::{
     Cause, InvitationInfo, IssuedInvitation, IssuedToken, NewInvitation, NewToken, Pardon, TokenInfo,
 };
 use assay_commitment::Hash;
-use assay_ledger::{Admin, Command};
+use assay_ledger::{Action, Admin};
 use axum::{
     Json,
     extract::{Path, State},
@@ -13,8 +13,8 @@ use axum::{
 
 use super::{
     Api, JsonReply,
-    auth::{self, Operator},
-    check_name, propose, unproposed,
+    auth::{self, ActingOperator, Operator, Submitter},
+    check_name,
 };
 use crate::shared::{Shared, unix_time};
 
@@ -26,7 +26,7 @@ const TOKEN_PREFIX: &str = "assay_";
 #[utoipa::path(post, path = "/v1/invitations", tag = "admin", responses((status = OK, body = Vec<IssuedInvitation>)))]
 pub async fn invite(
     State(shared): Api,
-    _: Operator,
+    ActingOperator(operator): ActingOperator,
     Json(requests): Json<Vec<NewInvitation>>,
 ) -> JsonReply<Vec<IssuedInvitation>> {
     if requests.len() > NewInvitation::BATCH_MAX {
@@ -37,11 +37,11 @@ pub async fn invite(
         let secret = secret.unwrap_or_else(|| Hash(rand::random()));
         let (id, invitation) = (Hash::of(&secret.0), shared.config.roster.invitation(secret).to_string());
         let expires = expires_in_s.map(|lifetime| unix_time().saturating_add(lifetime));
-        let command = Command::Admin(Admin::Invite { invitation: id, account: account.clone(), expires });
-        (command, IssuedInvitation { id, account, invitation })
+        let action = Action::Admin(Admin::Invite { invitation: id, account: account.clone(), expires });
+        (action, IssuedInvitation { id, account, invitation })
     };
-    let (commands, issued) = requests.into_iter().map(issue).unzip();
-    shared.replica.propose_many(commands).await.map_err(unproposed)?;
+    let (actions, issued) = requests.into_iter().map(issue).unzip();
+    operator.order_all(&shared, actions).await?;
     Ok(Json(issued))
 }
 
@@ -65,26 +65,31 @@ pub async fn invitations(Operator(ledger): Operator) -> Json<Vec<InvitationInfo>
 /// Turn away an invitation, and every worker that came with it.
 #[utoipa::path(delete, path = "/v1/invitations/{id}", tag = "admin", params(("id" = String, Path)),
     responses((status = OK)))]
-pub async fn revoke_invitation(State(shared): Api, _: Operator, Path(id): Path<Hash>) -> JsonReply<()> {
-    administer(&shared, Admin::RevokeInvitation(id)).await
+pub async fn revoke_invitation(
+    State(shared): Api,
+    ActingOperator(operator): ActingOperator,
+    Path(id): Path<Hash>,
+) -> JsonReply<()> {
+    administer(&shared, &operator, Admin::RevokeInvitation(id)).await
 }
 
 /// Issue a token.
 #[utoipa::path(post, path = "/v1/tokens", tag = "admin", responses((status = OK, body = IssuedToken)))]
 pub async fn issue_token(
     State(shared): Api,
-    _: Operator,
+    ActingOperator(operator): ActingOperator,
     Json(request): Json<NewToken>,
 ) -> JsonReply<IssuedToken> {
     let NewToken { name, scope, secret } = request;
     check_name("a token's name", &name, NAME_BYTES_MAX)?;
     let token = format!("{TOKEN_PREFIX}{}", secret.unwrap_or_else(|| Hash(rand::random())));
     let (id, scope) = (auth::token_id(&shared, &token), auth::scope_stored(scope));
-    propose(
-        &shared,
-        Command::Admin(Admin::IssueToken { token: id, name, scope, root: auth::root_id(&shared) }),
-    )
-    .await?;
+    operator
+        .order(
+            &shared,
+            Action::Admin(Admin::IssueToken { token: id, name, scope, root: auth::root_id(&shared) }),
+        )
+        .await?;
     Ok(Json(IssuedToken { id, token }))
 }
 
@@ -106,20 +111,24 @@ pub async fn tokens(State(shared): Api, Operator(ledger): Operator) -> Json<Vec<
 /// Refuse a token from now on.
 #[utoipa::path(delete, path = "/v1/tokens/{id}", tag = "admin", params(("id" = String, Path)),
     responses((status = OK)))]
-pub async fn revoke_token(State(shared): Api, _: Operator, Path(id): Path<Hash>) -> JsonReply<()> {
-    administer(&shared, Admin::RevokeToken(id)).await
+pub async fn revoke_token(
+    State(shared): Api,
+    ActingOperator(operator): ActingOperator,
+    Path(id): Path<Hash>,
+) -> JsonReply<()> {
+    administer(&shared, &operator, Admin::RevokeToken(id)).await
 }
 
 /// Lift an account's suspension.
 #[utoipa::path(post, path = "/v1/pardons", tag = "admin", responses((status = OK)))]
 pub async fn pardon(
     State(shared): Api,
-    Operator(ledger): Operator,
+    ActingOperator(operator): ActingOperator,
     Json(Pardon { account }): Json<Pardon>,
 ) -> JsonReply<()> {
-    let (members, convictions) = (ledger.members(), ledger.convictions().len());
+    let (members, convictions) = (operator.ledger.members(), operator.ledger.convictions().len());
     let suspensions = members.find(&account).map_or(0, |id| members.account(id).suspensions);
-    administer(&shared, Admin::Pardon { account, convictions, suspensions }).await
+    administer(&shared, &operator, Admin::Pardon { account, convictions, suspensions }).await
 }
 
 /// Let this coordinator go on with a bare majority after a restart. It can lose acknowledged jobs.
@@ -131,7 +140,7 @@ pub async fn recover(State(shared): Api, headers: HeaderMap) -> JsonReply<()> {
     Ok(Json(()))
 }
 
-pub(super) async fn administer(shared: &Shared, admin: Admin) -> JsonReply<()> {
-    propose(shared, Command::Admin(admin)).await?;
+pub(super) async fn administer(shared: &Shared, operator: &Submitter, admin: Admin) -> JsonReply<()> {
+    operator.order(shared, Action::Admin(admin)).await?;
     Ok(Json(()))
 }

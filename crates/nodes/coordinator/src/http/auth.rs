@@ -2,10 +2,11 @@
 //!
 //! A handler can get the ledger only as a [`Reader`], a [`Submitter`] or an [`Operator`], so its signature says
 //! which scope it needs and none can forget to ask. One linearizable read serves both the check and the answer.
+//! A body may come long after its head, so the ledger checks the token again when it applies an [order](super::order).
 
 use std::{sync::Arc, time::Duration};
 
-use assay_api::{Cause, Problem};
+use assay_api::{Cause, EditTag, Problem};
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
 use assay_ledger::{Ledger, Scope};
@@ -14,6 +15,7 @@ use axum::{
     http::{HeaderMap, header::AUTHORIZATION, request::Parts},
 };
 
+use super::order::edit_tag;
 use crate::shared::Shared;
 
 /// How long a diagnosis waits for a majority before it makes do with this node's own ledger.
@@ -21,15 +23,29 @@ const DIAGNOSIS_TIMEOUT: Duration = Duration::from_millis(300);
 
 pub struct Reader(pub Ledger);
 pub struct Operator(pub Ledger);
+/// An operator who is about to change something.
+pub struct ActingOperator(pub Submitter);
+/// A reader, with the name of its token.
+pub struct NamedReader(pub Ledger, pub String);
 
 pub struct Submitter {
     pub ledger: Ledger,
     /// The name of its token. The root token's is empty, which no other may be.
     pub name: String,
     is_operator: bool,
+    pub(super) token: Hash,
+    pub(super) tag: Option<EditTag>,
 }
 
 impl Submitter {
+    async fn with_scope(shared: &Shared, headers: &HeaderMap, needed: Scope) -> Result<Self, Problem> {
+        let (ledger, token) = (authorize(shared, headers, needed).await?, presented(shared, headers)?);
+        let record = ledger.members().tokens().get(&token);
+        let name = record.map(|token| token.name.clone()).unwrap_or_default();
+        let is_operator = record.is_none_or(|token| token.scope == Scope::Admin);
+        Ok(Self { name, is_operator, token, tag: edit_tag(headers)?, ledger })
+    }
+
     /// Only its owner or an operator may add to, give up, cancel or delete an upload or a job.
     pub fn may_change(&self, id: JobId) -> Result<(), Problem> {
         match self.ledger.owner(id) {
@@ -52,10 +68,25 @@ impl FromRequestParts<Arc<Shared>> for Submitter {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
-        let ledger = authorize(shared, &request.headers, Scope::Submit).await?;
-        let token = ledger.members().tokens().get(&presented(shared, &request.headers)?);
-        let name = token.map(|token| token.name.clone()).unwrap_or_default();
-        Ok(Self { name, is_operator: token.is_none_or(|token| token.scope == Scope::Admin), ledger })
+        Self::with_scope(shared, &request.headers, Scope::Submit).await
+    }
+}
+
+impl FromRequestParts<Arc<Shared>> for NamedReader {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
+        let Submitter { ledger, name, .. } =
+            Submitter::with_scope(shared, &request.headers, Scope::Read).await?;
+        Ok(Self(ledger, name))
+    }
+}
+
+impl FromRequestParts<Arc<Shared>> for ActingOperator {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
+        Submitter::with_scope(shared, &request.headers, Scope::Admin).await.map(Self)
     }
 }
 

@@ -10,7 +10,7 @@ use axum::{
 };
 use tokio::{sync::Mutex, task::spawn_blocking};
 
-use super::{Api, JsonReply, auth::Reader, jobs::find};
+use super::{Api, JsonReply, auth::Reader, lookup::find};
 use crate::shared::{Shared, unix_time};
 
 /// A view of 400,000 tasks takes some 50 ms. However many people watch, they get one core between them.

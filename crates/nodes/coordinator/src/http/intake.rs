@@ -10,7 +10,7 @@ use assay_api::{
 };
 use assay_commitment::{Hash, PieceRef, PieceTable, Signed};
 use assay_dataflow::{JobId, Pipeline, ProofMethod};
-use assay_ledger::{Command, Ledger, Outcome, Refusal};
+use assay_ledger::{Action, Ledger, Outcome, Refusal, UPLOAD_NOTE_PERIOD};
 use assay_program::Catalog;
 use assay_protocol::{Access, Roster, StorageAck};
 use axum::{
@@ -21,7 +21,7 @@ use axum::{
 use super::{
     Api, JsonReply, admission,
     auth::{self, Submitter},
-    check_name, propose, refused,
+    check_name, refused,
 };
 use crate::shared::{Shared, unix_time};
 
@@ -62,8 +62,8 @@ pub async fn open(
         expected_bytes,
         sources: vec![None; sources as usize],
     };
-    let try_again = || Cause::Unavailable.because("the upload was given up just as it opened; try again");
-    let Outcome::Opened(id) = propose(&shared, Command::Open(Box::new(upload))).await? else {
+    let try_again = || submitter.try_again("the upload was given up just as it opened; try again");
+    let Outcome::Opened(id) = submitter.order(&shared, Action::Open(Box::new(upload))).await? else {
         return Err(try_again());
     };
     let (draft, submitted_input, early) = if id == fresh {
@@ -97,7 +97,19 @@ pub async fn measure(State(shared): Api, submitter: Submitter) -> JsonReply<Admi
 pub async fn renew(State(shared): Api, submitter: Submitter, Path(id): Path<JobId>) -> JsonReply<Admission> {
     submitter.may_change(id)?;
     submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
+    keep_upload(&shared, &submitter, id).await?;
     Ok(Json(admission(&shared, id, Access::Upload, submitter.name)))
+}
+
+/// Parts go to the notaries alone, so it is by its capabilities that the ledger knows an upload to be in use.
+pub(super) async fn keep_upload(shared: &Shared, submitter: &Submitter, id: JobId) -> Result<(), Problem> {
+    if submitter.ledger.age(id) < UPLOAD_NOTE_PERIOD {
+        return Ok(());
+    }
+    match submitter.order(shared, Action::KeepUpload(id)).await {
+        Err(problem) if problem.cause == Cause::NotFound => Err(no_upload(id)),
+        outcome => outcome.map(drop),
+    }
 }
 
 /// Have the mappers begin on parts that are saved, while the rest of the input is still to come. The result is the same
@@ -124,7 +136,7 @@ pub async fn extend(
             expected_bytes,
             at: unix_time(),
         };
-        propose(&shared, Command::Extend(Box::new(extension))).await?;
+        submitter.order(&shared, Action::Extend(Box::new(extension))).await?;
     }
     early_work(&auth::read(&shared).await?, id).map(Json).ok_or_else(|| no_upload(id))
 }
@@ -140,7 +152,7 @@ pub(super) fn early_work(ledger: &Ledger, id: JobId) -> Option<EarlyWork> {
     responses((status = OK)))]
 pub async fn abandon(State(shared): Api, submitter: Submitter, Path(id): Path<JobId>) -> JsonReply<()> {
     submitter.may_change(id)?;
-    propose(&shared, Command::Abandon(id)).await?;
+    submitter.order(&shared, Action::Abandon(id)).await?;
     Ok(Json(()))
 }
 
@@ -172,16 +184,17 @@ pub async fn submit(
         at: unix_time(),
         name,
     };
-    acknowledge(&shared, submission).await
+    acknowledge(&shared, &submitter, submission).await
 }
 
 /// Logs a submission whose parts are known to be saved.
 pub(super) async fn acknowledge(
     shared: &Shared,
+    submitter: &Submitter,
     submission: assay_ledger::Submission,
 ) -> JsonReply<Acknowledged> {
     let (id, input) = (submission.job, PieceTable(submission.parts.clone()).root().0);
-    match propose(shared, Command::Submit(Box::new(submission))).await {
+    match submitter.order(shared, Action::Submit(Box::new(submission))).await {
         Err(problem) if problem.cause == Cause::NotFound => return Err(no_upload(id)),
         outcome => outcome?,
     };

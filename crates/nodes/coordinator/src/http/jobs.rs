@@ -1,11 +1,11 @@
 //! Watching jobs, stopping them, and getting at their results.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
 use assay_api::{Admission, Cause, Explanation, JobStatus, Problem, SignedReceipt, StatusQuery};
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
-use assay_ledger::{Command, Ending, Job, Ledger};
+use assay_ledger::{Action, Ending, Job, Ledger};
 use assay_protocol::Access;
 use axum::{
     Json,
@@ -15,9 +15,10 @@ use tokio::time::timeout;
 
 use super::{
     Api, JsonReply, admission,
-    auth::{self, Reader, Submitter},
+    auth::{self, NamedReader, Reader, Submitter},
     explain::explain,
-    propose, report,
+    lookup::{find, find_to_change},
+    report,
 };
 use crate::shared::{Shared, unix_time};
 
@@ -36,11 +37,11 @@ pub async fn list(State(shared): Api, Reader(ledger): Reader) -> Json<Vec<JobSta
     responses((status = OK, body = JobStatus)))]
 pub async fn status(
     State(shared): Api,
-    Reader(mut ledger): Reader,
+    NamedReader(mut ledger, caller): NamedReader,
     Path(id): Path<String>,
     Query(query): Query<StatusQuery>,
 ) -> JsonReply<JobStatus> {
-    let job = find(&ledger, &id)?;
+    let job = if query.to_change { find_to_change(&ledger, &caller, &id) } else { find(&ledger, &id) }?;
     let id = job.id;
     if job.ending.is_none() && query.wait_ms > 0 {
         let _or_not = timeout(Duration::from_millis(query.wait_ms).min(WAIT_MAX), ended(&shared, id)).await;
@@ -61,10 +62,10 @@ pub async fn cancel(
     submitter: Submitter,
     Path(id): Path<String>,
 ) -> JsonReply<JobStatus> {
-    let job = find(&submitter.ledger, &id)?.id;
+    let job = find_to_change(&submitter.ledger, &submitter.name, &id)?.id;
     submitter.may_change(job)?;
-    let cancel = Command::Fail { job, reason: JobStatus::CANCELLED.into(), at: unix_time() };
-    match propose(&shared, cancel).await {
+    let cancel = Action::Fail { job, reason: JobStatus::CANCELLED.into(), at: unix_time() };
+    match submitter.order(&shared, cancel).await {
         Err(problem) if problem.cause != Cause::Conflict => return Err(problem),
         _cancelled_or_already_over => {}
     }
@@ -119,34 +120,6 @@ pub async fn download(
     let job = find(&ledger, &id)?;
     result(job)?;
     Ok(Json(admission(&shared, job.id, Access::Download, String::new())))
-}
-
-/// The job with this id, or else the only one that has this name or whose id starts with this text.
-pub fn find<'a>(ledger: &'a Ledger, text: &str) -> Result<&'a Job, Problem> {
-    if let Some(job) = JobId::parse_whole(text).and_then(|id| ledger.job(id)) {
-        return Ok(job);
-    }
-    let prefix = text.to_ascii_lowercase();
-    let is_meant = |job: &&Job| job.name.as_deref() == Some(text) || job.id.to_string().starts_with(&prefix);
-    // Only its owner can use a deleted job's name again. Otherwise a script that fetches by name would get
-    // somebody else's result from the day on which its own expires.
-    let is_named = |job: &Job| job.name.as_deref() == Some(text);
-    let owner = |job: &Job| ledger.owner(job.id);
-    let in_use_by: BTreeSet<_> =
-        ledger.jobs().filter(|job| is_named(job) && !job.is_deleted).map(owner).collect();
-    let is_superseded = |job: &Job| job.is_deleted && is_named(job) && in_use_by.contains(&owner(job));
-    let mut meant = ledger.jobs().filter(is_meant).filter(|job| !is_superseded(job));
-    match (meant.next(), meant.next()) {
-        (Some(only), None) => Ok(only),
-        (Some(one), Some(other)) => Err(Cause::Invalid.because(format!(
-            "\"{text}\" fits {} jobs, such as {} and {}; give an id from `assay job list`",
-            2 + meant.count(),
-            one.id,
-            other.id
-        ))),
-        _ => Err(Cause::NotFound
-            .because(format!("there is no job {text}; `assay job list` shows those there are"))),
-    }
 }
 
 /// The root and the listing. Nothing of a result is handed out before it is final.

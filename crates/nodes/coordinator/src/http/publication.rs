@@ -6,7 +6,7 @@ use std::{net::SocketAddr, sync::Arc};
 
 use assay_api::{NewPublication, Problem, PublicResult, PublishedAt, RECEIPT_FILE};
 use assay_dataflow::JobId;
-use assay_ledger::{Command, Ledger, Publication};
+use assay_ledger::{Action, Ledger, Publication};
 use assay_website::text::check_publication;
 use axum::{
     Extension, Json,
@@ -20,10 +20,9 @@ use utoipa::IntoParams;
 
 use super::{
     Api, JsonReply,
-    auth::{self, Operator, Submitter},
+    auth::{self, ActingOperator, Submitter},
     invalid,
-    jobs::find,
-    propose,
+    lookup::find_to_change,
     published::{PublishedResults, Wanted, not_published},
 };
 use crate::{
@@ -38,17 +37,18 @@ type Results = Extension<Arc<PublishedResults>>;
     responses((status = OK, body = PublishedAt)))]
 pub async fn publish(
     State(shared): Api,
-    Operator(ledger): Operator,
+    ActingOperator(operator): ActingOperator,
     Path(id): Path<String>,
     Json(new): Json<NewPublication>,
 ) -> JsonReply<PublishedAt> {
-    let job = find(&ledger, &id)?;
+    let job = find_to_change(&operator.ledger, &operator.name, &id)?;
     let (id, old) = (job.id, job.publication.as_deref());
     let title = new.title.or(old.map(|old| old.title.clone())).or(job.name.clone());
     let title = title.unwrap_or_else(|| format!("Result {id}"));
     let description = new.description.or(old.map(|old| old.description.clone())).unwrap_or_default();
     check_publication(&title, &description).map_err(invalid)?;
-    propose(&shared, Command::SetPublication(id, Some(Publication { title, description, at: unix_time() })))
+    operator
+        .order(&shared, Action::SetPublication(id, Some(Publication { title, description, at: unix_time() })))
         .await?;
     let origin = shared.config.website.as_ref().map(WebsiteConfig::origin);
     let origin = origin.as_deref().unwrap_or(&shared.config.member().url);
@@ -59,9 +59,9 @@ pub async fn publish(
 #[utoipa::path(delete, path = "/v1/jobs/{id}/publication", tag = "jobs", params(("id" = String, Path)),
     responses((status = OK)))]
 pub async fn unpublish(State(shared): Api, submitter: Submitter, Path(id): Path<String>) -> JsonReply<()> {
-    let job = find(&submitter.ledger, &id)?.id;
+    let job = find_to_change(&submitter.ledger, &submitter.name, &id)?.id;
     submitter.may_change(job)?;
-    propose(&shared, Command::SetPublication(job, None)).await?;
+    submitter.order(&shared, Action::SetPublication(job, None)).await?;
     Ok(Json(()))
 }
 

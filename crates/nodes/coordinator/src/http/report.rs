@@ -12,7 +12,7 @@ use assay_commitment::{Hash, PieceRef};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
 use assay_protocol::ProgramVersion;
 
-use crate::shared::{Shared, View};
+use crate::shared::{Shared, View, unix_time};
 
 pub fn status(job: &Job, shared: &Shared) -> JobStatus {
     let (root, failure) = match &job.ending {
@@ -79,8 +79,8 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
         stored_bytes: job.charged_bytes(),
         expires_at: shared
             .replica
-            .peek(|ledger| ledger.retention())
-            .and_then(|retention| retention.expiry(job)),
+            .peek(|ledger| ledger.time_left(job))
+            .map(|left| unix_time().saturating_add(left.as_secs())),
         notaries_absent: if job.ending.is_none() { absent_notaries(shared, view) } else { vec![] },
         missing_program: missing_program(job, view),
         workers_online: view.fleet.workers,

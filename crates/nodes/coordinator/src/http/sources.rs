@@ -1,8 +1,8 @@
 //! An upload from several machines: each source reports its saved parts, and anybody with the token then closes it.
 
-use assay_api::{Acknowledged, Closing, SourceParts, UploadSources, UploadedSource};
+use assay_api::{Acknowledged, Cause, Closing, SourceParts, UploadSources, UploadedSource};
 use assay_dataflow::JobId;
-use assay_ledger::{Command, FinishedSource, Refusal};
+use assay_ledger::{Action, FinishedSource, Refusal};
 use assay_protocol::Access;
 use axum::{
     Json,
@@ -13,8 +13,8 @@ use super::{
     Api, JsonReply, admission,
     auth::Submitter,
     check_name,
-    intake::{acknowledge, check_file_names, check_pipeline, checked, early_work, no_upload},
-    propose, refused,
+    intake::{acknowledge, check_file_names, check_pipeline, checked, early_work, keep_upload, no_upload},
+    refused,
 };
 use crate::shared::unix_time;
 
@@ -27,7 +27,12 @@ pub async fn list(
     Path(id): Path<JobId>,
 ) -> JsonReply<UploadSources> {
     submitter.may_change(id)?;
+    if submitter.ledger.job(id).is_some() {
+        let why = format!("upload {id} is closed, and takes no more input; see `assay job status {id}`");
+        return Err(Cause::NotFound.because(why));
+    }
     let upload = submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
+    keep_upload(&shared, &submitter, id).await?;
     let parts_of = |source: &Option<_>| source.as_deref().map(|source: &FinishedSource| source.parts.clone());
     let (draft, sources) = (upload.draft.as_ref().clone(), upload.sources.iter().map(parts_of));
     let sources = sources.map(|parts| parts.map(|parts| SourceParts { parts })).collect();
@@ -59,7 +64,7 @@ pub async fn finish(
     check_file_names(others.flat_map(|source| &source.inputs).chain(&inputs).map(|file| &file.name))?;
     let parts = checked(&shared, id, parts).await?;
     let source = Box::new(FinishedSource { parts, inputs });
-    propose(&shared, Command::FinishSource { upload: id, index, source }).await?;
+    submitter.order(&shared, Action::FinishSource { upload: id, index, source }).await?;
     Ok(Json(()))
 }
 
@@ -90,6 +95,7 @@ pub async fn close(
     let at = unix_time();
     acknowledge(
         &shared,
+        &submitter,
         assay_ledger::Submission { job: id, pipeline, parts, inputs, program_files, audits, at, name },
     )
     .await

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use assay_api::{Cause, JobStatus, NewRetention, Quota, QuotaUsage, Retention};
-use assay_ledger::{self as ledger, Command, Scope};
+use assay_ledger::{self as ledger, Action, Scope};
 use axum::{
     Json,
     extract::{Path, State},
@@ -11,11 +11,10 @@ use axum::{
 
 use super::{
     Api, JsonReply,
-    auth::{self, Operator, Reader, Submitter},
-    jobs::find,
-    propose, report,
+    auth::{self, ActingOperator, Reader, Submitter},
+    lookup::{find, find_to_change},
+    report,
 };
-use crate::shared::unix_time;
 
 /// Delete the result and the receipt of a job of your own that has ended. Its status stays.
 #[utoipa::path(delete, path = "/v1/jobs/{id}", tag = "jobs", params(("id" = String, Path)),
@@ -25,9 +24,9 @@ pub async fn delete(
     submitter: Submitter,
     Path(id): Path<String>,
 ) -> JsonReply<JobStatus> {
-    let job = find(&submitter.ledger, &id)?.id;
+    let job = find_to_change(&submitter.ledger, &submitter.name, &id)?.id;
     submitter.may_change(job)?;
-    propose(&shared, Command::Delete(job)).await?;
+    submitter.order(&shared, Action::Delete(job)).await?;
     Ok(Json(report::status(find(&auth::read(&shared).await?, &job.to_string())?, &shared)))
 }
 
@@ -61,9 +60,13 @@ pub async fn quotas(Reader(ledger): Reader) -> Json<Vec<QuotaUsage>> {
 
 /// Replace the limits of all tokens that have one name. Nothing that is stored already is deleted.
 #[utoipa::path(post, path = "/v1/quotas", tag = "admin", responses((status = OK)))]
-pub async fn set_quota(State(shared): Api, _: Operator, Json(new): Json<Quota>) -> JsonReply<()> {
+pub async fn set_quota(
+    State(shared): Api,
+    ActingOperator(operator): ActingOperator,
+    Json(new): Json<Quota>,
+) -> JsonReply<()> {
     let quota = ledger::Quota { bytes: new.bytes_max, jobs: new.jobs_max, heavy_tasks: new.heavy_tasks };
-    propose(&shared, Command::SetQuota { owner: new.owner, quota }).await?;
+    operator.order(&shared, Action::SetQuota { owner: new.owner, quota }).await?;
     Ok(Json(()))
 }
 
@@ -77,7 +80,7 @@ pub async fn retention(Reader(ledger): Reader) -> Json<Retention> {
 #[utoipa::path(post, path = "/v1/retention", tag = "admin", responses((status = OK)))]
 pub async fn set_retention(
     State(shared): Api,
-    Operator(ledger): Operator,
+    ActingOperator(operator): ActingOperator,
     Json(new): Json<NewRetention>,
 ) -> JsonReply<()> {
     if new.seconds == Some(0) {
@@ -85,13 +88,7 @@ pub async fn set_retention(
             Cause::Invalid.because("a period of 0 would delete each result before anybody could fetch it")
         );
     }
-    let retention = new.seconds.map(|seconds| ledger::Retention { seconds, clock: unix_time() });
-    let older = retention.map_or(0, |retention| retention.expired(&ledger).count());
-    if older > 0 && !new.delete_older {
-        return Err(Cause::Conflict.because(format!(
-            "this would delete {older} of the grid's results, which are older already; to go ahead, add --delete-older"
-        )));
-    }
-    propose(&shared, Command::SetRetention(retention)).await?;
+    let NewRetention { seconds, delete_older } = new;
+    operator.order(&shared, Action::SetRetention { seconds, delete_older }).await?;
     Ok(Json(()))
 }

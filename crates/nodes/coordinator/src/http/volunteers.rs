@@ -2,7 +2,7 @@
 
 use assay_api::{AccountEdit, ApprovedRequest, Cause, PendingRequest, Problem, Suspension};
 use assay_commitment::Hash;
-use assay_ledger::{Admin, Command, SignUp};
+use assay_ledger::{Action, Admin, SignUp};
 use assay_protocol::Project;
 use assay_website::text::{check_name, check_project};
 use axum::{Json, extract::State};
@@ -10,8 +10,8 @@ use axum::{Json, extract::State};
 use super::{
     Api, JsonReply,
     admin::administer,
-    auth::{self, Operator},
-    invalid, propose,
+    auth::{self, ActingOperator, Operator},
+    invalid,
 };
 
 /// Show how the project describes itself.
@@ -22,9 +22,13 @@ pub async fn project(Operator(ledger): Operator) -> Json<Project> {
 
 /// Replace the project's description.
 #[utoipa::path(post, path = "/v1/project", tag = "admin", request_body = Object, responses((status = OK)))]
-pub async fn set_project(State(shared): Api, _: Operator, Json(project): Json<Project>) -> JsonReply<()> {
+pub async fn set_project(
+    State(shared): Api,
+    ActingOperator(operator): ActingOperator,
+    Json(project): Json<Project>,
+) -> JsonReply<()> {
     check_project(&project).map_err(invalid)?;
-    propose(&shared, Command::SetProject(Box::new(project))).await?;
+    operator.order(&shared, Action::SetProject(Box::new(project))).await?;
     Ok(Json(()))
 }
 
@@ -51,11 +55,11 @@ pub async fn requests(Operator(ledger): Operator) -> Json<Vec<PendingRequest>> {
     responses((status = OK, body = Vec<ApprovedRequest>)))]
 pub async fn approve(
     State(shared): Api,
-    _: Operator,
+    ActingOperator(operator): ActingOperator,
     Json(ids): Json<Vec<Hash>>,
 ) -> JsonReply<Vec<ApprovedRequest>> {
     check_batch(&ids)?;
-    propose(&shared, Command::SignUp(SignUp::Approve(ids.clone()))).await?;
+    operator.order(&shared, Action::SignUp(SignUp::Approve(ids.clone()))).await?;
     let ledger = auth::read(&shared).await?;
     let members = ledger.members();
     let approved = ids.into_iter().filter_map(|id| {
@@ -67,9 +71,13 @@ pub async fn approve(
 
 /// Decline up to 1,000 requests, by id.
 #[utoipa::path(post, path = "/v1/requests/decline", tag = "admin", request_body = Vec<String>, responses((status = OK)))]
-pub async fn decline(State(shared): Api, _: Operator, Json(ids): Json<Vec<Hash>>) -> JsonReply<()> {
+pub async fn decline(
+    State(shared): Api,
+    ActingOperator(operator): ActingOperator,
+    Json(ids): Json<Vec<Hash>>,
+) -> JsonReply<()> {
     check_batch(&ids)?;
-    propose(&shared, Command::SignUp(SignUp::Decline(ids))).await?;
+    operator.order(&shared, Action::SignUp(SignUp::Decline(ids))).await?;
     Ok(Json(()))
 }
 
@@ -82,17 +90,21 @@ fn check_batch(ids: &[Hash]) -> Result<(), Problem> {
 #[utoipa::path(post, path = "/v1/suspensions", tag = "admin", responses((status = OK)))]
 pub async fn suspend(
     State(shared): Api,
-    _: Operator,
+    ActingOperator(operator): ActingOperator,
     Json(Suspension { account }): Json<Suspension>,
 ) -> JsonReply<()> {
-    administer(&shared, Admin::Suspend { account }).await
+    administer(&shared, &operator, Admin::Suspend { account }).await
 }
 
 /// Change an account's team, or whether the public page shows its name.
 #[utoipa::path(post, path = "/v1/accounts/edit", tag = "admin", responses((status = OK)))]
-pub async fn edit_account(State(shared): Api, _: Operator, Json(edit): Json<AccountEdit>) -> JsonReply<()> {
+pub async fn edit_account(
+    State(shared): Api,
+    ActingOperator(operator): ActingOperator,
+    Json(edit): Json<AccountEdit>,
+) -> JsonReply<()> {
     let AccountEdit { account, team, anonymous } = edit;
     let team = team.map(|name| (!name.is_empty()).then_some(name));
     team.iter().flatten().try_for_each(|name| check_name("team's name", name)).map_err(invalid)?;
-    administer(&shared, Admin::EditAccount { account, team, anonymous }).await
+    administer(&shared, &operator, Admin::EditAccount { account, team, anonymous }).await
 }

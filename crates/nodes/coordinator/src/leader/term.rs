@@ -96,6 +96,7 @@ impl Term {
 
     fn turn(&mut self, events: Vec<SchedulerEvent>) -> Result<(), Lagged> {
         let (busy, now) = (Instant::now(), self.began.elapsed());
+        self.scheduler.set_date(now, unix_time());
         // Taken after the events arrived, so the ledger knows all that they assume.
         let changes;
         (self.ledger, changes) = self.feed.take()?;

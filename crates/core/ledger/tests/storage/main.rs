@@ -1,10 +1,14 @@
 //! Deletion, retention and quotas, and the bounds on what the ledger remembers.
 
+mod ages;
+mod orders;
+mod statuses;
+
 use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Signed};
 use assay_dataflow::{Budget, Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Risk, Stage, TaskId};
 use assay_ledger::{
-    Admin, AuditPolicy, Command, IDS_KEPT_MAX, Ledger, Outcome, Phase, Quota, Refusal, Retention,
-    STATUSES_KEPT_MAX, Scope, Submission, Upload, Usage,
+    Action, Admin, AuditPolicy, Command, IDS_KEPT_MAX, Ledger, Order, Outcome, Phase, Quota, Refusal,
+    Retention, STATUSES_KEPT_MAX, Scope, Submission, Upload, Usage,
 };
 use assay_protocol::{Answer, AttemptId, Commitment, Finding, StorageState, TableLocation};
 
@@ -17,6 +21,7 @@ const DAY: u64 = 86_400;
 struct Grid {
     ledger: Ledger,
     pipeline: Pipeline,
+    requests: u64,
 }
 
 fn piece(name: u8, bytes: u64) -> PieceRef {
@@ -48,7 +53,7 @@ impl Grid {
             stages: vec![stage],
             risk: Risk::default(),
         };
-        let mut grid = Self { ledger: Ledger::default(), pipeline };
+        let mut grid = Self { ledger: Ledger::default(), pipeline, requests: 0 };
         grid.apply(Command::Admin(Admin::IssueToken {
             token: Hash([1; 32]),
             name: OWNER.into(),
@@ -72,9 +77,9 @@ impl Grid {
         );
     }
 
-    fn open_as(&mut self, job: u64, key: &str, expected_bytes: u64) -> Outcome {
+    fn upload(&self, job: u64, key: &str, expected_bytes: u64) -> Upload {
         let (job, owner, key, draft) = (JobId(job), OWNER.into(), key.into(), self.pipeline.clone().into());
-        let upload = Upload {
+        Upload {
             job,
             owner,
             key,
@@ -83,8 +88,11 @@ impl Grid {
             opened: 0,
             expected_bytes,
             sources: Vec::new(),
-        };
-        self.apply(Command::Open(upload.into()))
+        }
+    }
+
+    fn open_as(&mut self, job: u64, key: &str, expected_bytes: u64) -> Outcome {
+        self.apply(Command::Open(self.upload(job, key, expected_bytes).into()))
     }
 
     fn open(&mut self, job: u64) -> Outcome {
@@ -133,6 +141,24 @@ impl Grid {
         self.open(job);
         self.submit(job, &[]);
         self.finish(job, at);
+    }
+
+    fn cancel(&mut self, job: u64) {
+        self.open(job);
+        self.submit(job, &[]);
+        self.apply(Command::Fail { job: JobId(job), reason: "cancelled".into(), at: 0 });
+    }
+
+    /// A new request by the root token, whose sender has seen all that there is now.
+    fn draft(&mut self, action: Action) -> Command {
+        self.requests += 1;
+        let (request, edits_seen) = (Hash::of_value("request", &self.requests), self.ledger.edit_count());
+        Command::Order(Box::new(Order { token: Hash([2; 32]), request, edits_seen, action }))
+    }
+
+    fn order(&mut self, action: Action) -> Outcome {
+        let command = self.draft(action);
+        self.apply(command)
     }
 
     fn has_result(&self, job: u64) -> bool {

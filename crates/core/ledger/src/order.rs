@@ -1,0 +1,203 @@
+//! The one rule that keeps a client's command from taking effect late.
+//!
+//! A request can be held up anywhere: in a frozen coordinator, or in a link that heals minutes later. Meanwhile its client
+//! has asked another coordinator, and its user may have corrected it. So every client's command is an [`Order`], which says
+//! who sent it and how much of the ledger they had seen. The ledger then decides, at the order's place in the log:
+//!
+//! 1. An order whose token has been revoked is refused.
+//! 2. A copy of an order that was decided already gets the same outcome, and has no effect. That holds for a refusal too.
+//! 3. An order is refused if another has been about the same [`Subject`] since its sender looked.
+
+use assay_commitment::Hash;
+use assay_dataflow::JobId;
+use assay_protocol::Project;
+use imbl::Vector;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Admin, Change, Command, Extension, FinishedSource, Format, Ledger, Outcome, Publication, Quota, Refusal,
+    SignUp, Submission, UnixTime, Upload,
+};
+
+/// How many edits are remembered, at about 100 bytes each. An order that is older than all of them is refused.
+pub const EDITS_KEPT_MAX: usize = 10_000;
+
+/// A client's command, with what the ledger needs to tell whether it comes too late.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    /// The hash of the token that sent it. The root token's is in no table, and cannot be revoked.
+    pub token: Hash,
+    /// The same for every copy of one request, whichever coordinator it went through.
+    pub request: Hash,
+    /// [`Ledger::edit_count`], from before anything was read that the action depends on.
+    pub edits_seen: u64,
+    /// What to do.
+    pub action: Action,
+}
+
+/// What a client can have done. Each variant that has no description of its own does as the [`Command`] of its name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub enum Action {
+    Admin(Admin),
+    Open(Box<Upload>),
+    FinishSource {
+        upload: JobId,
+        index: u32,
+        source: Box<FinishedSource>,
+    },
+    Extend(Box<Extension>),
+    Abandon(JobId),
+    Submit(Box<Submission>),
+    Fail {
+        job: JobId,
+        reason: String,
+        at: UnixTime,
+    },
+    SetProject(Box<Project>),
+    SignUp(SignUp),
+    Activate(Format),
+    Delete(JobId),
+    SetPublication(JobId, Option<Publication>),
+    SetQuota {
+        owner: String,
+        quota: Quota,
+    },
+    /// Sets how long results are kept. Unless `delete_older` is set, it is refused if some are that old already.
+    SetRetention {
+        seconds: Option<u64>,
+        delete_older: bool,
+    },
+    /// Notes that an upload is still in use.
+    KeepUpload(JobId),
+}
+
+/// Something that one order can change, and a later one change back.
+#[derive(Serialize)]
+enum Subject<'a> {
+    Retention,
+    Project,
+    Quota(&'a str),
+    Account(&'a str),
+    /// An owner's idempotency key, and with it the upload or job that has the key.
+    Key(&'a str, &'a str),
+}
+
+/// The latest orders that had a [`Subject`], oldest first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Edits {
+    forgotten: u64,
+    kept: Vector<Edit>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Edit {
+    subject: Hash,
+    request: Hash,
+    outcome: Outcome,
+}
+
+impl Edits {
+    /// Those after the first `seen`, unless some of them are forgotten.
+    fn since(&self, seen: u64) -> Option<Vector<Edit>> {
+        let skipped = seen.checked_sub(self.forgotten)?.min(self.kept.len() as u64);
+        Some(self.kept.skip(skipped as usize))
+    }
+
+    fn add(&mut self, edit: Edit) {
+        self.kept.push_back(edit);
+        if self.kept.len() > EDITS_KEPT_MAX {
+            self.kept.pop_front();
+            self.forgotten += 1;
+        }
+    }
+}
+
+impl Ledger {
+    /// How many orders there have been that could overtake another. It never falls.
+    pub fn edit_count(&self) -> u64 {
+        self.tables().edits.forgotten + self.tables().edits.kept.len() as u64
+    }
+
+    pub(crate) fn order(&mut self, order: Order, changes: &mut Vec<Change>) -> Outcome {
+        let Order { token, request, edits_seen, action } = order;
+        let is_revoked = self.members.tokens().get(&token).is_some_and(|token| token.revoked);
+        if is_revoked {
+            return Outcome::Refused(Refusal::TokenRevoked);
+        }
+        let unseen = self.tables().edits.since(edits_seen);
+        if let Some(copy) = unseen.iter().flatten().find(|edit| edit.request == request) {
+            return copy.outcome.clone();
+        }
+        let Some(subject) = self.subject(&action).map(|it| Hash::of_value("assay subject", &it)) else {
+            return self.act(action, changes);
+        };
+        let is_overtaken = unseen.is_none_or(|unseen| unseen.iter().any(|edit| edit.subject == subject));
+        if is_overtaken && !self.only_finds(&action) {
+            return Outcome::Refused(Refusal::Overtaken);
+        }
+        let outcome = self.act(action, changes);
+        self.tables_mut().edits.add(Edit { subject, request, outcome: outcome.clone() });
+        outcome
+    }
+
+    /// `None` for an action that no later one undoes, so that it does the same harm or good whenever it comes.
+    fn subject<'a>(&'a self, action: &'a Action) -> Option<Subject<'a>> {
+        match action {
+            Action::SetRetention { .. } => Some(Subject::Retention),
+            Action::SetProject(_) => Some(Subject::Project),
+            Action::SetQuota { owner, .. } => Some(Subject::Quota(owner)),
+            Action::Admin(
+                Admin::Suspend { account }
+                | Admin::Pardon { account, .. }
+                | Admin::EditAccount { account, .. },
+            ) => Some(Subject::Account(account)),
+            Action::Open(upload) => Some(Subject::Key(&upload.owner, &upload.key)),
+            Action::Abandon(id) | Action::Delete(id) | Action::SetPublication(id, _) => {
+                let of_job = self.job(*id).map(|job| Subject::Key(&job.owner, &job.key));
+                of_job.or_else(|| self.upload(*id).map(|upload| Subject::Key(&upload.owner, &upload.key)))
+            }
+            Action::Admin(
+                Admin::Invite { .. }
+                | Admin::RevokeInvitation(_)
+                | Admin::IssueToken { .. }
+                | Admin::RevokeToken(_),
+            )
+            | Action::FinishSource { .. }
+            | Action::Extend(_)
+            | Action::Submit(_)
+            | Action::Fail { .. }
+            | Action::SignUp(_)
+            | Action::Activate(_)
+            | Action::KeepUpload(_) => None,
+        }
+    }
+
+    /// Clients that race under one key all find the first one's upload, and need not take turns for that.
+    fn only_finds(&self, action: &Action) -> bool {
+        matches!(action, Action::Open(upload) if self.keys.contains_key(&(upload.owner.clone(), upload.key.clone())))
+    }
+
+    fn act(&mut self, action: Action, changes: &mut Vec<Change>) -> Outcome {
+        let command = match action {
+            Action::SetRetention { seconds, delete_older } => {
+                return self.set_retention(seconds, delete_older);
+            }
+            Action::KeepUpload(id) => return self.keep_upload(id),
+            Action::Admin(admin) => Command::Admin(admin),
+            Action::Open(upload) => Command::Open(upload),
+            Action::FinishSource { upload, index, source } => Command::FinishSource { upload, index, source },
+            Action::Extend(extension) => Command::Extend(extension),
+            Action::Abandon(id) => Command::Abandon(id),
+            Action::Submit(submission) => Command::Submit(submission),
+            Action::Fail { job, reason, at } => Command::Fail { job, reason, at },
+            Action::SetProject(project) => Command::SetProject(project),
+            Action::SignUp(sign_up) => Command::SignUp(sign_up),
+            Action::Activate(format) => Command::Activate(format),
+            Action::Delete(id) => Command::Delete(id),
+            Action::SetPublication(id, publication) => Command::SetPublication(id, publication),
+            Action::SetQuota { owner, quota } => Command::SetQuota { owner, quota },
+        };
+        self.apply(command, changes)
+    }
+}

@@ -1,0 +1,88 @@
+//! No client's command takes effect late.
+
+use assay_ledger::{EDITS_KEPT_MAX, Publication};
+use assay_protocol::Project;
+
+use super::*;
+
+const OVERTAKEN: Outcome = Outcome::Refused(Refusal::Overtaken);
+
+fn retention(seconds: u64) -> Action {
+    Action::SetRetention { seconds: Some(seconds), delete_older: true }
+}
+
+/// Actions, each with its correction.
+fn slips(grid: &Grid) -> Vec<(Action, Action)> {
+    let page = Publication { title: "title".into(), description: String::new(), at: 0 };
+    let quota = |jobs| Action::SetQuota { owner: OWNER.into(), quota: Quota { jobs, ..Quota::default() } };
+    let project = |name: &str| Action::SetProject(Project { name: name.into(), ..Project::default() }.into());
+    let edit =
+        |is| Action::Admin(Admin::EditAccount { account: "vol".into(), team: None, anonymous: Some(is) });
+    let pardon = Admin::Pardon { account: "vol".into(), convictions: 0, suspensions: 9 };
+    let open = |id| Action::Open(grid.upload(id, "2", 0).into());
+    vec![
+        (retention(25), retention(25 * DAY)),
+        (Action::SetPublication(JobId(1), Some(page)), Action::SetPublication(JobId(1), None)),
+        (quota(None), quota(Some(1))),
+        (project("slip"), project("meant")),
+        (edit(false), edit(true)),
+        (Action::Admin(Admin::Suspend { account: "vol".into() }), Action::Admin(pardon)),
+        (open(3), Action::Abandon(JobId(2))),
+        (Action::Abandon(JobId(2)), open(3)),
+    ]
+}
+
+fn facts(ledger: &Ledger) -> String {
+    let (accounts, uploads): (Vec<_>, Vec<_>) =
+        (ledger.members().accounts().collect(), ledger.uploads().collect());
+    let settings = (ledger.retention(), ledger.quota(OWNER), ledger.project());
+    format!("{:?}", (settings, ledger.published(JobId(1)).is_some(), accounts, uploads))
+}
+
+#[test]
+fn a_command_that_arrives_after_its_correction_changes_nothing() {
+    for a_copy_was_in_time in [false, true] {
+        for (slip, correction) in slips(&Grid::new()) {
+            let mut grid = Grid::new();
+            grid.run(1, 0);
+            grid.open(2);
+            grid.order(Action::Admin(Admin::Invite {
+                invitation: Hash([3; 32]),
+                account: "vol".into(),
+                expires: None,
+            }));
+            let late = grid.draft(slip);
+            let expected = if a_copy_was_in_time { grid.apply(late.clone()) } else { OVERTAKEN };
+            assert!(matches!(grid.order(correction), Outcome::Done | Outcome::Opened(_)));
+            let corrected = facts(&grid.ledger);
+            assert_eq!((grid.apply(late.clone()), facts(&grid.ledger)), (expected, corrected), "{late:?}");
+        }
+    }
+}
+
+#[test]
+fn a_deletion_that_was_refused_does_not_succeed_later() {
+    let mut grid = Grid::new();
+    grid.open(1);
+    grid.submit(1, &[]);
+    let (delete, refused) = (grid.draft(Action::Delete(JobId(1))), Outcome::Refused(Refusal::JobRunning));
+    assert_eq!(grid.apply(delete.clone()), refused);
+    grid.finish(1, 0);
+    assert_eq!((grid.apply(delete), grid.has_result(1)), (refused, true));
+}
+
+#[test]
+fn commands_about_other_things_are_not_in_the_way_until_too_many_to_remember_have_come() {
+    let mut grid = Grid::new();
+    let quota = || Action::SetQuota { owner: OWNER.into(), quota: Quota::default() };
+    let [in_time, too_late] = [retention(DAY), Action::SetProject(Box::default())].map(|it| grid.draft(it));
+    (0..EDITS_KEPT_MAX).for_each(|_| assert_eq!(grid.order(quota()), Outcome::Done));
+    assert_eq!([grid.apply(in_time), grid.apply(too_late)], [Outcome::Done, OVERTAKEN]);
+}
+
+#[test]
+fn clients_that_race_under_one_key_find_one_upload() {
+    let mut grid = Grid::new();
+    let opens = [1, 2].map(|id| grid.draft(Action::Open(grid.upload(id, "key", 0).into())));
+    assert_eq!(opens.map(|open| grid.apply(open)), [1, 1].map(|id| Outcome::Opened(JobId(id))));
+}

@@ -1,0 +1,22 @@
+//! Whose status is forgotten when there are too many.
+
+use super::*;
+
+#[test]
+fn no_submitter_pushes_out_anothers_status_also_one_from_format_2() {
+    let mut grid = Grid { ledger: Ledger::at_start_of_log(), ..Grid::new() };
+    grid.cancel(1);
+    grid.apply(grid.ledger.overdue_migration().unwrap());
+    grid.cancel(2);
+    for job in (10..).take(STATUSES_KEPT_MAX + 5) {
+        let upload = Upload { owner: "eve".into(), ..grid.upload(job, &job.to_string(), 0) };
+        grid.apply(Command::Open(upload.into()));
+        grid.submit(job, &[]);
+        grid.apply(Command::Fail { job: JobId(job), reason: "cancelled".into(), at: 0 });
+    }
+    assert_eq!(grid.ledger.jobs().count(), STATUSES_KEPT_MAX);
+    grid.cancel(3);
+    for job in 1..=3 {
+        assert_eq!(grid.open_as(4, &job.to_string(), 0), Outcome::Opened(JobId(job)));
+    }
+}

@@ -1,0 +1,46 @@
+//! How a client keeps a request that is held up from undoing a later one.
+//!
+//! It reads [`Edits`], then whatever its change depends on, and sends the change with an [`EditTag`] in the header
+//! [`EDIT_HEADER`]. However many copies of that request arrive, and however late, at most one takes effect, and none after
+//! another change to the same thing. The reply is then 412, and the client begins again. A request without the header
+//! counts from the moment at which a coordinator reads its head.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The header that carries an [`EditTag`].
+pub const EDIT_HEADER: &str = "assay-edit";
+
+/// How far the grid's settings, accounts and uploads have been changed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Edits {
+    /// How many changes there have been. Send a change with the header `Assay-Edit: COUNT NONCE`, where NONCE is a random
+    /// 64-bit number, and it takes effect at most once, and never after a later change to the same thing.
+    pub count: u64,
+}
+
+/// Names one request, and says what its sender had seen.
+#[derive(Clone, Copy, Debug)]
+pub struct EditTag {
+    /// The [count](Edits::count) that the sender read.
+    pub seen: u64,
+    /// Random, and the same in every copy of the request.
+    pub nonce: u64,
+}
+
+impl fmt::Display for EditTag {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} {}", self.seen, self.nonce)
+    }
+}
+
+impl FromStr for EditTag {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (seen, nonce) = text.split_once(' ').unwrap_or((text, ""));
+        Ok(Self { seen: seen.parse()?, nonce: nonce.parse()? })
+    }
+}

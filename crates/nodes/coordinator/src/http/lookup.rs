@@ -1,0 +1,77 @@
+//! Finding the job that somebody means: by its id, the beginning of its id, or its name.
+//!
+//! A text that could mean two jobs is refused. So is one that may well fit its only job by accident.
+
+use std::collections::BTreeSet;
+
+use assay_api::{Cause, Problem};
+use assay_dataflow::JobId;
+use assay_ledger::{Job, Ledger};
+
+/// Fewer digits are more likely a slip, or a name that no job has.
+const DIGITS_MIN: usize = 4;
+/// For what cannot be undone. A slip of this length fits one of 10,000 jobs once in 400,000 times.
+const DIGITS_TO_CHANGE_MIN: usize = 8;
+
+/// The job to show or fetch. It may be anybody's.
+pub fn find<'a>(ledger: &'a Ledger, text: &str) -> Result<&'a Job, Problem> {
+    if let Some(id) = JobId::parse_whole(text) {
+        return ledger.job(id).ok_or_else(|| no_job(text));
+    }
+    let fitting: Vec<_> = named(ledger, text).chain(beginning_with(ledger, text)).collect();
+    only(&fitting, text, DIGITS_MIN)
+}
+
+/// The job to cancel, delete, publish or unpublish. A name means only a job of the caller's own, even to an operator.
+pub fn find_to_change<'a>(ledger: &'a Ledger, caller: &str, text: &str) -> Result<&'a Job, Problem> {
+    if JobId::parse_whole(text).is_some() {
+        return find(ledger, text);
+    }
+    let (own, others): (Vec<_>, Vec<_>) =
+        named(ledger, text).partition(|job| ledger.owner(job.id) == Some(caller));
+    if own.is_empty() && !others.is_empty() {
+        return Err(Cause::Forbidden.because(format!(
+            "you have no job named \"{text}\", and another submitter's must be given by its id; see `assay job list`"
+        )));
+    }
+    let may_be_prefix = own.is_empty() || text.len() >= DIGITS_TO_CHANGE_MIN;
+    let fitting: Vec<_> = beginning_with(ledger, text).filter(|_| may_be_prefix).chain(own).collect();
+    only(&fitting, text, DIGITS_TO_CHANGE_MIN)
+}
+
+/// Only its owner can use a deleted job's name again. Otherwise a script that fetches by name would get somebody else's
+/// result from the day on which its own expires.
+fn named<'a>(ledger: &'a Ledger, text: &str) -> impl Iterator<Item = &'a Job> {
+    let all = || ledger.jobs().filter(move |job| job.name.as_deref() == Some(text));
+    let in_use_by: BTreeSet<_> =
+        all().filter(|job| !job.is_deleted).map(|job| ledger.owner(job.id)).collect();
+    all().filter(move |job| !(job.is_deleted && in_use_by.contains(&ledger.owner(job.id))))
+}
+
+/// Leaves out a job that has this text as its name too, so that none is counted twice.
+fn beginning_with<'a>(ledger: &'a Ledger, text: &str) -> impl Iterator<Item = &'a Job> {
+    let prefix = text.to_ascii_lowercase();
+    ledger
+        .jobs()
+        .filter(move |job| job.id.to_string().starts_with(&prefix) && job.name.as_deref() != Some(text))
+}
+
+fn only<'a>(fitting: &[&'a Job], text: &str, digits_min: usize) -> Result<&'a Job, Problem> {
+    match fitting {
+        [] => Err(no_job(text)),
+        [job] if job.name.as_deref() == Some(text) || text.len() >= digits_min => Ok(job),
+        [_] => Err(Cause::NotFound.because(format!(
+            "there is no job named \"{text}\", and of an id this takes at least {digits_min} digits; see `assay job list`"
+        ))),
+        [one, other, ..] => Err(Cause::Invalid.because(format!(
+            "\"{text}\" fits {} jobs, such as {} and {}; give an id from `assay job list`",
+            fitting.len(),
+            one.id,
+            other.id
+        ))),
+    }
+}
+
+fn no_job(text: &str) -> Problem {
+    Cause::NotFound.because(format!("there is no job {text}; `assay job list` shows those there are"))
+}

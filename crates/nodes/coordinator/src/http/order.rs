@@ -1,0 +1,60 @@
+//! How a token's request reaches the log: as an [`Order`], which the ledger refuses if it comes too late.
+
+use assay_api::{Cause, EDIT_HEADER, EditTag, Edits, Problem};
+use assay_commitment::Hash;
+use assay_ledger::{Action, Command, Order, Outcome, Refusal};
+use axum::{Json, http::HeaderMap};
+
+use super::{
+    auth::{Reader, Submitter},
+    invalid, refused, unproposed,
+};
+use crate::shared::Shared;
+
+/// Count the changes so far, for the header that keeps a change from taking effect late.
+#[utoipa::path(get, path = "/v1/edits", tag = "jobs", responses((status = OK, body = Edits)))]
+pub async fn edits(Reader(ledger): Reader) -> Json<Edits> {
+    Json(Edits { count: ledger.edit_count() })
+}
+
+pub(super) fn edit_tag(headers: &HeaderMap) -> Result<Option<EditTag>, Problem> {
+    let Some(value) = headers.get(EDIT_HEADER) else { return Ok(None) };
+    let tag = value.to_str().ok().and_then(|text| text.parse().ok());
+    tag.map(Some).ok_or_else(|| invalid("the header Assay-Edit takes two numbers; see /v1/edits"))
+}
+
+impl Submitter {
+    /// Has the ledger do this in the caller's name.
+    pub async fn order(&self, shared: &Shared, action: Action) -> Result<Outcome, Problem> {
+        self.check(shared.replica.propose(self.command(action)).await.map_err(unproposed)?)
+    }
+
+    /// Like [`order`](Self::order), for many actions in one entry of the log.
+    pub async fn order_all(&self, shared: &Shared, actions: Vec<Action>) -> Result<(), Problem> {
+        let commands = actions.into_iter().map(|action| self.command(action)).collect();
+        let outcomes = shared.replica.propose_many(commands).await.map_err(unproposed)?;
+        outcomes.into_iter().try_for_each(|outcome| self.check(outcome).map(drop))
+    }
+
+    fn command(&self, action: Action) -> Command {
+        let read = self.ledger.edit_count();
+        let EditTag { seen, nonce } = self.tag.unwrap_or(EditTag { seen: read, nonce: rand::random() });
+        // One token cannot pass its request off as a copy of another's.
+        let request = Hash::of_value("assay request", &(self.token, nonce));
+        Command::Order(Box::new(Order { token: self.token, request, edits_seen: seen.min(read), action }))
+    }
+
+    /// Tells the client that its request has had no lasting effect, and is to be made afresh.
+    pub fn try_again(&self, why: impl ToString) -> Problem {
+        // A request without a tag is a new one each time, so it need only be sent again.
+        if self.tag.is_some() { Cause::Outdated } else { Cause::Unavailable }.because(why)
+    }
+
+    fn check(&self, outcome: Outcome) -> Result<Outcome, Problem> {
+        match outcome {
+            Outcome::Refused(why @ Refusal::Overtaken) => Err(self.try_again(why)),
+            Outcome::Refused(refusal) => Err(refused(refusal)),
+            outcome => Ok(outcome),
+        }
+    }
+}
