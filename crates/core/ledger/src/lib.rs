@@ -198,6 +198,8 @@ impl Ledger {
             Finding::Published { revision, root, listing, bytes } => {
                 work.finalize(revision, root, listing, bytes, at)
             }
+            Finding::Lost { tasks } => work.lost(tasks),
+            Finding::TableLost { root } => work.table_lost(root),
         });
         for conviction in liars {
             self.convict(conviction, changes);

@@ -74,7 +74,7 @@ pub enum OutputStatus {
     Uncommitted,
     /// The output has not been invalidated. It may still be disputed, or unproven.
     Current,
-    /// A piece that it was computed from has been replaced.
+    /// A piece that it was computed from has been replaced, or the store has lost its piece table.
     Stale,
     /// All who signed it have been convicted.
     Void,

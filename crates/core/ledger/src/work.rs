@@ -6,11 +6,13 @@
 //! - `spot_check`: a notary's look at a few of a mapper's pieces, before the reducers read it.
 //! - `verdict`: a notary's run settles a dispute and names the liars.
 //! - `lineage`: what a replaced output or a conviction undoes, and what it leaves alone.
+//! - `loss`: what the store has lost is made again.
 //! - `proof`: what counts as proof, and when the job may finalize.
 
 mod audit;
 mod commit;
 mod lineage;
+mod loss;
 mod proof;
 mod replace;
 mod spot_check;

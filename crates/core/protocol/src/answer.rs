@@ -132,4 +132,20 @@ pub enum Finding {
         /// The size of the listing and of the distinct files that it names.
         bytes: u64,
     },
+    /// In place of `Published` or `Sealed`: no notary has what was once stored for these tasks, be it a file, a tally or
+    /// a piece that a seal reads. Their outputs have to be checked and stored again.
+    Lost {
+        /// At most [`Finding::LOST_TASKS_MAX`].
+        tasks: Vec<TaskId>,
+    },
+    /// No notary has the piece table with this root. The tasks whose output it is have to be run again.
+    TableLost {
+        /// The table's hash.
+        root: Root,
+    },
+}
+
+impl Finding {
+    /// Keeps one entry of the log short. If more tasks are lost, the next try at publishing finds the rest.
+    pub const LOST_TASKS_MAX: usize = 16_384;
 }

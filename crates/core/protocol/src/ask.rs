@@ -55,6 +55,13 @@ pub enum Ask {
         /// The mapper's index.
         index: u32,
     },
+    /// Notaries only: every notary has answered that it lacks this piece table. The root may be a worker's invention.
+    TableLost {
+        /// The job under which it was looked for.
+        job: JobId,
+        /// The table's hash.
+        root: Root,
+    },
 }
 
 /// Something that a notary wants operators and submitters to see. No decision rests on it.
@@ -112,6 +119,8 @@ pub enum Reply {
     Charged(Result<(), String>),
     /// `None` if the upload is not open, or has no such mapper running.
     EarlyMapper(Option<EarlyMapper>),
+    /// Whether the table is that of an output, which is then being made again.
+    TableLost(bool),
 }
 
 /// All that a notary needs in order to serve and check one mapper, while its job's input is still being uploaded.

@@ -88,6 +88,9 @@ pub struct StoreHealth {
     /// The oldest format that any of it is still in, or 0 if that is unknown.
     #[serde(default)]
     pub format: u32,
+    /// How many notaries are still reading their disks back, as each does after it starts. They confirm no copy until then.
+    #[serde(default)]
+    pub unread_disks: u64,
 }
 
 impl StoreHealth {
@@ -100,6 +103,7 @@ impl StoreHealth {
             // Each notary that should hold a lost object reports the same job.
             lost_jobs: sum.lost_jobs.max(share.lost_jobs),
             format: sum.format.min(share.format),
+            unread_disks: sum.unread_disks + share.unread_disks,
         };
         shares.into_iter().map(Option::unwrap_or_default).reduce(add).unwrap_or_default()
     }

@@ -40,6 +40,17 @@ pub(crate) fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
+/// Whether the process has run out of descriptors or memory. That says nothing of the file that it wanted.
+pub(crate) fn is_shortage(error: &(dyn std::error::Error + 'static)) -> bool {
+    const ENFILE_OR_EMFILE: [i32; 2] = [23, 24];
+    let is_short = |error: &io::Error| {
+        error.kind() == io::ErrorKind::OutOfMemory
+            || error.raw_os_error().is_some_and(|code| ENFILE_OR_EMFILE.contains(&code))
+    };
+    iter::successors(Some(error), |&cause| cause.source())
+        .any(|cause| cause.downcast_ref().is_some_and(is_short))
+}
+
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Self {
         if is_full(&error) { Self::Full } else { Self::Unavailable(error.to_string()) }

@@ -47,6 +47,8 @@ impl Store {
             tracing::info!(format, "the store has been migrated");
         }
         if self.read_stamp().await?.is_none() {
+            tracing::warn!("the store's stamp has gone, and its objects may have too");
+            self.volume.was_replaced();
             self.write_stamp(self.format()).await?;
         }
         Ok(())

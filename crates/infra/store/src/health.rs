@@ -21,6 +21,9 @@ pub struct ShareHealth {
     pub is_checked: bool,
     /// Whether, besides, every other notary was heard, still answers, and knows of each write that it missed.
     pub is_confirmed: bool,
+    /// Whether it has yet to read its disk back since it started. A crash or a restore may have damaged any copy, so it
+    /// confirms nothing until then.
+    pub is_unread: bool,
     /// How many objects it should hold, and has still to copy.
     pub missing_objects: u64,
     /// Their size in all.
@@ -39,7 +42,7 @@ impl ShareHealth {
 
     /// Whether it has caught up, and no other notary could know better.
     pub fn is_complete(&self) -> bool {
-        self.is_caught_up() && self.is_confirmed
+        self.is_caught_up() && self.is_confirmed && !self.is_unread
     }
 }
 
@@ -52,6 +55,7 @@ pub(crate) struct RepairState {
     /// Whether any survey since this process started has seen all that this notary should hold. After that, only a
     /// missed write can leave it short of an object, and the writer reports those.
     pub has_seen_all: bool,
+    pub is_unread: bool,
 }
 
 /// Wakes the repair loop, and counts the reports that this volume lacks something.
@@ -87,8 +91,16 @@ impl Store {
     pub fn health(&self) -> ShareHealth {
         let repair_state = self.repair_state.lock().unwrap();
         let mut health = repair_state.health.clone();
+        health.is_unread = repair_state.is_unread;
+        // A copy that fails is counted as a missed write before it ends, so these are looked at in this order.
+        health.is_confirmed &= !self.trailing.is_any_late();
         health.is_checked &= repair_state.reports_examined == self.volume.repair_trigger.reports();
         health.is_confirmed &= self.peers.iter().all(|peer| !peer.is_silent() && !peer.presence.is_behind());
         health
+    }
+
+    /// Waits a moment for the last copies of what has been saved so far, so that [`health`](Self::health) then covers them.
+    pub async fn await_trailing_copies(&self) {
+        self.trailing.until_ended_or_late().await;
     }
 }

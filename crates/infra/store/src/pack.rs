@@ -39,6 +39,8 @@ pub(crate) struct Pack {
     spans: BTreeMap<Hash, RecordSpan>,
     /// A read failed while it was scanned. The fault may pass, so the file is not rewritten from what was seen.
     has_unread: bool,
+    /// How many bytes were in no good record when it was scanned.
+    skipped_bytes: u64,
 }
 
 /// Where an object's bytes lie.
@@ -52,7 +54,7 @@ impl Pack {
     /// Reads the pack of a job and kind under the volume's `dir`. One that does not exist is empty.
     pub fn read(dir: &Path, job: JobId, kind: Kind) -> io::Result<Self> {
         let path = dir.join(kind.prefix(job).as_ref()).join(FILE_NAME);
-        let mut pack = Self { job, kind, path, spans: BTreeMap::new(), has_unread: false };
+        let mut pack = Self { job, kind, path, spans: BTreeMap::new(), has_unread: false, skipped_bytes: 0 };
         match File::open(&pack.path) {
             Ok(file) => pack.scan(file.metadata()?.len(), file),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -73,6 +75,7 @@ impl Pack {
 
     fn scan(&mut self, length: u64, mut file: impl Read + Seek) {
         let (mut window, mut window_offset) = (Vec::new(), 0);
+        self.skipped_bytes = length;
         for offset in (0..length).step_by(SCAN_BYTES as usize) {
             let (carried, is_last) = (window.len(), length - offset <= SCAN_BYTES);
             window.resize(carried + SCAN_BYTES.min(length - offset) as usize, 0);
@@ -83,6 +86,7 @@ impl Pack {
                     Some((name, object)) => {
                         self.spans.insert(name, RecordSpan::of(object, window_offset + at as u64));
                         at += HEADER_BYTES + object.len();
+                        self.skipped_bytes -= (HEADER_BYTES + object.len()) as u64;
                     }
                     None => at += 1,
                 }
@@ -90,6 +94,23 @@ impl Pack {
             window.drain(..at);
             window_offset += at as u64;
         }
+    }
+
+    /// Drops from the index whatever is no longer good in the file.
+    pub fn read_again(&mut self, dir: &Path) -> io::Result<()> {
+        let mut now = Self::read(dir, self.job, self.kind)?;
+        now.spans.retain(|name, _| self.spans.contains_key(name));
+        *self = now;
+        Ok(())
+    }
+
+    pub fn skipped_bytes(&self) -> u64 {
+        self.skipped_bytes
+    }
+
+    /// The length of the file that is at its path now.
+    pub fn file_bytes(&self) -> u64 {
+        fs::metadata(&self.path).map_or(0, |file| file.len())
     }
 
     pub fn names(&self) -> impl Iterator<Item = Hash> {

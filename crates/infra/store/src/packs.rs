@@ -20,7 +20,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{Error, Key, Kind, pack::Pack};
+use crate::{Error, Key, Kind, health::RepairTrigger, pack::Pack};
 
 /// How long an unused pack stays open. One of 400,000 objects takes about 35 MB of memory.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -42,11 +42,20 @@ enum PackOp {
 pub(crate) struct Packs {
     dir: Arc<Path>,
     writers: Arc<Mutex<BTreeMap<(JobId, Kind), PackWriter>>>,
+    /// The damage that has been reported of each pack that has any. It stays in the file after repair, and is no news then.
+    skipped_bytes: Arc<Mutex<BTreeMap<(JobId, Kind), u64>>>,
+    repair_trigger: Arc<RepairTrigger>,
+}
+
+/// A pack whose index is in memory, and the length at which we left its file.
+struct OpenPack {
+    pack: Pack,
+    file_bytes: u64,
 }
 
 impl Packs {
-    pub fn new(dir: &Path) -> Self {
-        Self { dir: dir.into(), writers: Arc::default() }
+    pub fn new(dir: &Path, repair_trigger: Arc<RepairTrigger>) -> Self {
+        Self { dir: dir.into(), writers: Arc::default(), skipped_bytes: Arc::default(), repair_trigger }
     }
 
     /// Returns once the object is synced.
@@ -61,6 +70,14 @@ impl Packs {
 
     pub async fn names(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {
         self.visit(job, kind, |pack| Ok(pack.objects().collect())).await
+    }
+
+    pub async fn read_again(&self, job: JobId, kind: Kind) -> Result<(), Error> {
+        let this = self.clone();
+        self.visit(job, kind, move |pack| {
+            pack.read_again(&this.dir).map(|()| this.report_damage(job, kind, pack))
+        })
+        .await
     }
 
     pub async fn remove(&self, job: JobId, kind: Kind, names: BTreeSet<Hash>) -> Result<(), Error> {
@@ -100,9 +117,12 @@ impl Packs {
         loop {
             let mut batch = Vec::new();
             if timeout(IDLE_TIMEOUT, ops.recv_many(&mut batch, BATCH_OPS_MAX)).await.is_ok() {
-                let dir = self.dir.clone();
-                let open = move || pack.map_or_else(|| Pack::open(&dir, job, kind), Ok).map_err(Error::from);
-                pack = spawn_blocking(move || run(open(), batch)).await.ok().flatten();
+                let this = self.clone();
+                let work = move || {
+                    let pack = run(this.open(job, kind, pack), batch)?;
+                    Some(OpenPack { file_bytes: pack.file_bytes(), pack })
+                };
+                pack = spawn_blocking(work).await.ok().flatten();
                 continue;
             }
             // Operations are sent under this lock, so none is lost, and a pack never has two writers.
@@ -111,6 +131,30 @@ impl Packs {
                 writers.remove(&(job, kind));
                 return;
             }
+        }
+    }
+
+    /// An index is believed only while nobody else has cut, removed or replaced its file.
+    fn open(&self, job: JobId, kind: Kind, open: Option<OpenPack>) -> Result<Pack, Error> {
+        if let Some(OpenPack { pack, file_bytes }) = open {
+            if pack.file_bytes() == file_bytes {
+                return Ok(pack);
+            }
+            tracing::warn!(%job, ?kind, "a pack has been changed from outside");
+            self.repair_trigger.report();
+        }
+        let pack = Pack::open(&self.dir, job, kind)?;
+        self.report_damage(job, kind, &pack);
+        Ok(pack)
+    }
+
+    fn report_damage(&self, job: JobId, kind: Kind, pack: &Pack) {
+        let (bytes, mut reported) = (pack.skipped_bytes(), self.skipped_bytes.lock().unwrap());
+        if bytes == 0 {
+            reported.remove(&(job, kind));
+        } else if reported.insert((job, kind), bytes) != Some(bytes) {
+            tracing::warn!(%job, ?kind, bytes, "part of a pack is damaged, or was never finished");
+            self.repair_trigger.report();
         }
     }
 }

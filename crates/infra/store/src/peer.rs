@@ -13,7 +13,6 @@ use std::{
 };
 
 use assay_commitment::NodeId;
-use assay_dataflow::JobId;
 use assay_https::Client;
 use assay_liveness::LEASE;
 use assay_protocol::Peer;
@@ -30,14 +29,13 @@ use tokio::{
 use crate::{
     Error, Key, Object,
     body::{IncomingObject, length},
+    holdings::{self, Holdings, HoldingsQuery},
     presence::{Presence, SUSPECT_AFTER},
-    routes::{HOLDINGS, Holdings, OBJECTS, PING, Ping},
+    routes::{HOLDINGS, OBJECTS, PING, Ping},
 };
 
 /// Each request that waits for its answer has a connection to itself. This many small objects still share one sync.
 const REQUESTS_AT_ONCE: usize = 64;
-/// The names and sizes of twenty million objects, which is more than ten jobs of the largest size have.
-const HOLDINGS_BYTES_MAX: usize = 1 << 30;
 const PONG_BYTES_MAX: usize = 32;
 
 /// Another notary's part of the store, as this notary sees it.
@@ -90,10 +88,11 @@ impl PeerStore {
         Ok(self.read(Method::HEAD, key).await?.0)
     }
 
-    pub async fn holdings(&self, jobs: &[JobId]) -> Result<Holdings, Error> {
-        Ok(self
-            .wait(self.client.call(&self.peer, HOLDINGS, jobs, HOLDINGS_BYTES_MAX), &Notify::new())
-            .await?)
+    pub async fn holdings(&self, query: &HoldingsQuery) -> Result<Holdings, Error> {
+        let body = Body::from(postcard::to_stdvec(query).expect("a query always encodes"));
+        let request = Request::post(HOLDINGS).body(body).expect("our paths are valid");
+        let response = self.wait(self.client.send(&self.peer, request), &Notify::new()).await?;
+        holdings::receive(response.into_body(), query.jobs.len(), &self.presence).await
     }
 
     /// It waits for no turn, so that our own queue cannot make the notary look dead.

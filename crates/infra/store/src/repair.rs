@@ -10,7 +10,9 @@ use assay_liveness::backoff;
 use futures::{StreamExt, future::ready, stream};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Error, Key, Kind, LedgerQueries, ShareHealth, Store, store::ReadScope, survey::Survey};
+use crate::{
+    Error, Key, Kind, LedgerQueries, ShareHealth, Store, store::ReadScope, survey::Survey, volume::Objects,
+};
 
 /// After a report of damage, rounds follow at growing intervals. They find damage that nobody has reported, such as
 /// a write that was missed because its writer crashed.
@@ -25,6 +27,10 @@ const REST_MAX: Duration = Duration::from_secs(5);
 const COPIES_AT_ONCE: usize = 64;
 /// Every copy is read back at start-up, and then this often.
 const SCRUB_EVERY: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A read may overtake the last copy of an object that has just been saved. This is the time that such a copy gets to arrive.
+const READ_MISS_GRACE: Duration = Duration::from_secs(1);
+/// One miss that is real starts a survey, which finds all others.
+const READ_MISSES_MAX: usize = 64;
 
 impl Store {
     pub(crate) async fn keep_repairing(&self, ledger: &dyn LedgerQueries) {
@@ -90,6 +96,7 @@ impl Store {
         repair_state.health = ShareHealth {
             is_checked,
             is_confirmed,
+            is_unread: repair_state.is_unread,
             missing_objects: survey.missing.len() as u64,
             missing_bytes: survey.missing.values().sum(),
             lost,
@@ -98,25 +105,30 @@ impl Store {
         survey
     }
 
-    /// Copies what is missing, results first, since they alone cannot be had again by submitting the job again.
     async fn restore(
         &self,
         Survey { missing, failure, .. }: Survey,
         ledger: &dyn LedgerQueries,
     ) -> Result<(), Error> {
+        let copied = self.copy_here(missing, ledger).await;
+        let outcome = failure.map_or(copied, Err);
+        self.repair_state.lock().unwrap().health.obstacle = outcome.clone().err();
+        outcome
+    }
+
+    /// Copies what is missing, results first, since they alone cannot be had again by submitting the job again.
+    pub(crate) async fn copy_here(&self, missing: Objects, ledger: &dyn LedgerQueries) -> Result<(), Error> {
         let mut missing: Vec<_> = missing.into_iter().collect();
         if !missing.is_empty() {
             let bytes: u64 = missing.iter().map(|(_, bytes)| bytes).sum();
             tracing::info!(objects = missing.len(), bytes, "restoring copies");
         }
         missing.sort_by_key(|(key, _)| key.kind != Kind::Result);
-        let outcome = stream::iter(missing)
+        stream::iter(missing)
             .map(|(key, bytes)| self.restore_one(key, bytes, ledger))
             .buffer_unordered(COPIES_AT_ONCE)
-            .fold(failure.map_or(Ok(()), Err), |outcome, copied| ready(outcome.and(copied)))
-            .await;
-        self.repair_state.lock().unwrap().health.obstacle = outcome.clone().err();
-        outcome
+            .fold(Ok(()), |outcome, copied| ready(outcome.and(copied)))
+            .await
     }
 
     async fn restore_one(&self, key: Key, bytes: u64, ledger: &dyn LedgerQueries) -> Result<(), Error> {
@@ -131,12 +143,46 @@ impl Store {
         Ok(())
     }
 
-    pub(crate) async fn keep_scrubbing(&self) {
-        // With no peers there is nothing to repair from, and a bucket looks after itself.
-        while !self.peers.is_empty() {
-            if let Err(error) = self.scrub().await {
-                tracing::warn!(%error, "cannot check the stored copies");
+    /// Notes that another notary has served an object that was not found here.
+    pub(crate) fn note_read_miss(&self, key: Key) {
+        let mut misses = self.read_misses.lock().unwrap();
+        if misses.len() < READ_MISSES_MAX && self.owns(key) {
+            misses.insert(key);
+        }
+    }
+
+    pub(crate) async fn keep_checking_read_misses(&self, ledger: &dyn LedgerQueries) {
+        loop {
+            let misses = std::mem::take(&mut *self.read_misses.lock().unwrap());
+            sleep(READ_MISS_GRACE).await;
+            // Otherwise a repair is under way or due, and misses are to be expected.
+            if !self.health().is_caught_up() {
+                continue;
             }
+            for key in misses {
+                if !self.volume.has(key).await && self.is_needed(key, ledger).await != Ok(false) {
+                    tracing::info!(%key, "a copy that belongs here is missing");
+                    self.volume.repair_trigger.report();
+                    break;
+                }
+            }
+        }
+    }
+
+    pub(crate) async fn keep_scrubbing(&self) {
+        // A bucket looks after itself.
+        if !self.volume.is_on_disk() {
+            return;
+        }
+        self.repair_state.lock().unwrap().is_unread = true;
+        loop {
+            let mut failures = 0;
+            while let (began, Err(error)) = (Instant::now(), self.scrub().await) {
+                tracing::warn!(%error, "cannot check the stored copies");
+                failures += 1;
+                sleep(backoff(failures).max(began.elapsed())).await;
+            }
+            self.repair_state.lock().unwrap().is_unread = false;
             sleep(SCRUB_EVERY).await;
         }
     }
@@ -152,15 +198,10 @@ impl Store {
         outcome
     }
 
-    async fn scrub_kind(&self, job: JobId, kind: Kind) -> Result<(), Error> {
+    pub(crate) async fn scrub_kind(&self, job: JobId, kind: Kind) -> Result<(), Error> {
         for name in self.volume.names(job, kind).await? {
-            let key = kind.key(job, name.hash);
-            match self.volume.get(key).await {
-                // The volume takes note of a failure.
-                Ok(object) => drop(object.drain().await),
-                Err(Error::Missing(_)) => {}
-                Err(error) => self.volume.mark_corrupt(key, &error),
-            }
+            // The volume takes note of a bad copy.
+            self.volume.is_good(kind.key(job, name.hash)).await?;
         }
         Ok(())
     }

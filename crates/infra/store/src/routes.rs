@@ -5,7 +5,7 @@
 //! | `PUT /store/objects/JOB/KIND/NAME` | Nothing, once the object is checked against its name, and synced. |
 //! | `GET` of the same | The object. A copy that fails its check breaks off before its last byte. |
 //! | `HEAD` of the same | Its length, once the copy has been read through and found good and durable. |
-//! | `POST /store/holdings` | The good copies of each of some jobs. |
+//! | `POST /store/copies` | The good copies of each of some jobs, as a stream: see [`holdings`](mod@holdings). |
 //! | `POST /store/ping` | How long the disk now takes to sync a block. |
 //!
 //! Every answer comes from this notary's own volume. Only the other notaries may ask: a stranger could not forge an
@@ -16,7 +16,6 @@ use std::{
     time::Duration,
 };
 
-use assay_dataflow::JobId;
 use assay_https::{Caller, Postcard, only_for};
 use axum::{
     Router,
@@ -33,11 +32,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error, Key, Store, Withdrawal,
     body::{IncomingObject, length},
-    volume::Objects,
+    holdings::{self, HoldingsQuery},
 };
 
 pub(crate) const OBJECTS: &str = "/store/objects";
-pub(crate) const HOLDINGS: &str = "/store/holdings";
+pub(crate) const HOLDINGS: &str = "/store/copies";
 pub(crate) const PING: &str = "/store/ping";
 
 /// What one notary tells another with each ping.
@@ -48,9 +47,6 @@ pub(crate) struct Ping {
     /// The receiver has not answered a ping since the sender started.
     pub has_started: bool,
 }
-
-/// For each job that was asked about, in order, its good copies.
-pub(crate) type Holdings = Vec<Result<Objects, Error>>;
 
 impl Store {
     /// The routes to serve to other nodes. They refuse every key but those of the other notaries.
@@ -99,11 +95,8 @@ async fn confirm(State(store): State<Arc<Store>>, key: Key) -> Result<impl IntoR
     Ok([(CONTENT_LENGTH, store.volume.confirm(key).await?)])
 }
 
-async fn holdings(
-    State(store): State<Arc<Store>>,
-    Postcard(jobs): Postcard<Vec<JobId>>,
-) -> Postcard<Holdings> {
-    Postcard(store.volume.holdings(jobs).await)
+async fn holdings(State(store): State<Arc<Store>>, Postcard(query): Postcard<HoldingsQuery>) -> Body {
+    Body::from_stream(holdings::send(store.volume.clone(), query).take_until(store.until_disk_is_hung()))
 }
 
 async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Duration> {
@@ -164,7 +157,8 @@ mod tests {
         use assay_schema::{Schema, VersionedBy};
         Schema::default()
             .with::<Ping>("ping")
-            .with::<Holdings>("holdings")
+            .with::<HoldingsQuery>("holdings query")
+            .with::<holdings::HoldingsFrame>("holdings")
             .check("store", VersionedBy::Format);
     }
 }

@@ -6,7 +6,7 @@
 //! as dead.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Seek, Write},
     path::Path,
     sync::{Arc, Mutex},
@@ -90,14 +90,58 @@ fn write_and_sync(file: &mut File) -> io::Result<()> {
     file.sync_data()
 }
 
+#[derive(Clone, Copy, PartialEq)]
+struct FileId {
+    device: u64,
+    inode: u64,
+}
+
+#[cfg(unix)]
+fn identity(path: &Path) -> Option<FileId> {
+    use std::os::unix::fs::MetadataExt;
+    fs::metadata(path).ok().map(|file| FileId { device: file.dev(), inode: file.ino() })
+}
+
+#[cfg(not(unix))]
+fn identity(path: &Path) -> Option<FileId> {
+    fs::metadata(path).ok().map(|_| FileId { device: 0, inode: 0 })
+}
+
 impl Store {
     /// Probes the disk that holds the notary's folder `dir`, and keeps [`withdrawal`](Self::withdrawal) up to date for as long as
-    /// the future is polled.
+    /// the future is polled. It ends if another disk takes that one's place, and the notary must then start afresh.
     pub fn run_self_checks(self: Arc<Self>, dir: &Path) -> io::Result<impl Future<Output = ()> + use<>> {
         let file = File::options().write(true).create(true).truncate(false).open(dir.join("probe"))?;
+        let (dir, probe) = (dir.to_owned(), identity(&dir.join("probe")));
+        let store = self.volume.dir().and_then(identity);
         Ok(async move {
-            tokio::join!(self.disk.keep_probing(file), self.keep_checking());
+            tokio::select! {
+                _ = async { tokio::join!(self.disk.keep_probing(file), self.keep_checking()) } => {}
+                () = self.until_disk_is_replaced(&dir, probe, store) => {
+                    tracing::error!(?dir, "another disk or folder has taken the place of the notary's own");
+                }
+            }
         })
+    }
+
+    /// A mount hides the files that are open, the lock and the probe among them, and nothing that was learned of the old
+    /// disk holds for the new. If only the store's folder has gone or changed, a survey is enough.
+    async fn until_disk_is_replaced(&self, dir: &Path, probe: Option<FileId>, mut store: Option<FileId>) {
+        loop {
+            let paths =
+                [Some(dir.to_owned()), Some(dir.join("probe")), self.volume.dir().map(Path::to_owned)];
+            let look = move || paths.map(|path| identity(&path?));
+            let Ok([dir_now, probe_now, store_now]) = spawn_blocking(look).await else { return };
+            let is_other_device = dir_now.zip(probe).is_some_and(|(now, then)| now.device != then.device);
+            if is_other_device || probe_now.is_some() && probe_now != probe {
+                return;
+            }
+            if std::mem::replace(&mut store, store_now) != store_now {
+                tracing::warn!("the store's folder has been removed or replaced");
+                self.volume.was_replaced();
+            }
+            sleep(CHECK_EVERY).await;
+        }
     }
 
     /// Why this notary has withdrawn, if it has.

@@ -5,10 +5,11 @@
 //! no peers.
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
-        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -18,7 +19,7 @@ use assay_dataflow::JobId;
 use assay_https::{Client, ClientOptions};
 use assay_protocol::Peer;
 use bytes::Bytes;
-use futures::{FutureExt, future};
+use futures::future;
 use object_store::ObjectStoreExt;
 use tokio::{
     sync::{Notify, Semaphore, watch},
@@ -33,18 +34,16 @@ use crate::{
     placement::Location,
     quorum::{Hedges, QuorumRequest},
     self_check::DiskProbe,
+    trailing::TrailingCopies,
     volume::Volume,
 };
 
-/// A copy beyond the quorum finishes after its save has returned. This bounds the memory of those writes.
-/// Beyond it they are dropped, and the slow notary repairs itself later.
-const TRAILING_KIB_MAX: u32 = 256 << 10;
-/// What a trailing copy counts for at the least, so that there are at most 1,024.
-const TRAILING_KIB_MIN: u32 = 256;
 /// By itself, TLS would make a system call for every 16 KiB that it reads.
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// How long to look for something that the caller can do without.
 const FIND_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each reads a whole object on a quorum of disks. More at once would only make each of them slow.
+const CONFIRMATIONS_AT_ONCE: usize = 4;
 
 /// One notary's access to the store: its own volume, and those of the other notaries.
 pub struct Store {
@@ -63,7 +62,10 @@ pub struct Store {
     pub(crate) served_bytes: AtomicU64,
     /// The format that the volume's stamp file names, or 0 until that has been read.
     pub(crate) format: AtomicU32,
-    trailing_kib: Arc<Semaphore>,
+    pub(crate) trailing: TrailingCopies,
+    /// Objects of our share that a read did not find here, and got from another notary.
+    pub(crate) read_misses: Mutex<BTreeSet<Key>>,
+    confirmations: Semaphore,
     hedges: Hedges,
 }
 
@@ -99,7 +101,6 @@ impl Store {
     }
 
     fn new(me: NodeId, volume: Volume, peers: Vec<Arc<PeerStore>>) -> Self {
-        let trailing_kib = Arc::new(Semaphore::new(TRAILING_KIB_MAX as usize));
         Self {
             me,
             volume: Arc::new(volume),
@@ -112,7 +113,9 @@ impl Store {
             served_bytes: AtomicU64::new(0),
             format: AtomicU32::new(0),
             withdrawal: watch::Sender::new(None),
-            trailing_kib,
+            trailing: TrailingCopies::new(),
+            read_misses: Mutex::default(),
+            confirmations: Semaphore::new(CONFIRMATIONS_AT_ONCE),
             hedges: Hedges::new(),
         }
     }
@@ -124,6 +127,7 @@ impl Store {
             watching,
             self.keep_repairing(ledger),
             self.keep_scrubbing(),
+            self.keep_checking_read_misses(ledger),
             self.keep_collecting_garbage(ledger)
         );
     }
@@ -190,26 +194,37 @@ impl Store {
         if synced.iter().any(|(location, restarts)| location.restarts() != *restarts) {
             return Ok(false);
         }
-        let kib = (piece.name().bytes >> 10).clamp(TRAILING_KIB_MIN.into(), (TRAILING_KIB_MAX / 4).into());
-        if let Ok(room) = self.trailing_kib.clone().try_acquire_many_owned(kib as u32) {
-            tokio::spawn(copies.finish_running().map(|()| drop(room)));
-        }
+        self.trailing.spawn(piece.name().bytes, copies.finish_running());
         Ok(true)
     }
 
     /// Whether enough good copies exist to count as saved. In doubt it says no, and the caller saves again.
     pub async fn is_saved(&self, job: JobId, kind: Kind, name: PieceRef) -> bool {
-        let key = kind.key(job, name.hash);
-        let confirm = |location: Location| async move { location.confirm(key, name.bytes).await };
+        timeout(FIND_TIMEOUT, self.has_quorum(kind.key(job, name.hash), name.bytes)).await.unwrap_or(false)
+    }
+
+    /// Like [`is_saved`](Self::is_saved), for a caller that has no bytes to save again. It takes as long as the disks need.
+    pub async fn confirm(&self, job: JobId, kind: Kind, name: PieceRef) -> bool {
+        let _turn = self.confirmations.acquire().await;
+        self.has_quorum(kind.key(job, name.hash), name.bytes).await
+    }
+
+    async fn has_quorum(&self, key: Key, bytes: u64) -> bool {
+        let confirm = |location: Location| async move {
+            let Some(peer) = location.peer() else { return location.confirm(key, bytes).await };
+            tokio::select! {
+                confirmed = location.confirm(key, bytes) => confirmed,
+                () = peer.presence.until_silent() => Err(Error::Unavailable("a notary is silent".into())),
+            }
+        };
         let locations = self.readable(key, ReadScope::SkipSilent);
         let mut copies = QuorumRequest::start(locations, self.quorum(), 0, &self.hedges, confirm);
-        let confirmed = async {
-            for _ in 0..self.quorum() {
-                copies.next().await?;
+        for _ in 0..self.quorum() {
+            if copies.next().await.is_err() {
+                return false;
             }
-            Ok::<_, Error>(())
-        };
-        matches!(timeout(FIND_TIMEOUT, confirmed).await, Ok(Ok(())))
+        }
+        true
     }
 
     /// Streams an object of any size. If a long one breaks off, reading again gets it from another copy.
@@ -262,11 +277,26 @@ impl Store {
         scope: ReadScope,
         take: impl Fn(Object) -> F,
     ) -> Result<T, Error> {
-        let get = |location: Location| async move { location.get(key).await };
+        let is_missing_here = Arc::new(AtomicBool::new(false));
+        let get = |location: Location| {
+            let is_missing_here = is_missing_here.clone();
+            async move {
+                let found = location.get(key).await;
+                if location.peer().is_none() && matches!(found, Err(Error::Missing(_))) {
+                    is_missing_here.store(true, Relaxed);
+                }
+                found
+            }
+        };
         let mut copies = QuorumRequest::start(self.readable(key, scope), 1, 0, &self.hedges, get);
         loop {
             match take(copies.next().await?).await {
-                Ok(taken) => return Ok(taken),
+                Ok(taken) => {
+                    if is_missing_here.load(Relaxed) {
+                        self.note_read_miss(key);
+                    }
+                    return Ok(taken);
+                }
                 Err(error) => copies.failed(error),
             }
         }

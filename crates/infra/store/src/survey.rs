@@ -5,17 +5,27 @@
 //! detected. Objects that the ledger does not name (piece tables, tallies, an unfinished upload) are found by
 //! listing the other notaries' volumes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    time::Duration,
+};
 
 use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
-use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, future::join_all};
 
-use crate::{Error, Key, Kind, LedgerQueries, Needed, Store, volume::Objects};
+use crate::{
+    Error, Key, Kind, LedgerQueries, Needed, Store,
+    holdings::{HoldingsQuery, ListScope},
+    volume::Objects,
+};
 
 /// How many jobs are surveyed together, with one request to each other notary. On a busy grid every round trip waits
 /// its turn at both ends, so their number is what a survey of small jobs costs.
 const JOBS_AT_ONCE: usize = 64;
+/// If the other notaries' lists take longer than this, copying begins without them.
+const LISTS_LATE_AFTER: Duration = Duration::from_secs(2);
 
 /// What one look at the ledger and the volumes found.
 #[derive(Default)]
@@ -90,35 +100,42 @@ impl Store {
         if questions.is_empty() {
             return lost;
         }
-        let jobs: Vec<_> = questions.iter().map(|question| question.job).collect();
+        let jobs = questions.iter().map(|question| question.job).collect();
+        let query = HoldingsQuery { jobs, scope: ListScope::Everything };
         let (silent, answering): (Vec<_>, Vec<_>) = self.peers.iter().partition(|peer| peer.is_silent());
-        let theirs = match try_join_all(answering.iter().map(|peer| peer.holdings(&jobs))).await {
-            Ok(theirs) => theirs,
-            Err(error) => {
-                survey.fail(error);
-                return lost;
-            }
+        let answers = tokio::select! {
+            answers = join_all(answering.iter().map(|peer| peer.holdings(&query))) => answers,
+            never = self.copy_without_lists(&query, &questions, ledger) => match never {},
         };
-        let mut theirs: Vec<_> = theirs.into_iter().map(Vec::into_iter).collect();
+        let mut theirs: Vec<_> = answers
+            .into_iter()
+            .filter_map(|answer| survey.unless_failed(answer))
+            .map(Vec::into_iter)
+            .collect();
         // Our own volume is listed last, so that an object which is being saved just now seldom looks missing.
-        for (question, ours) in questions.into_iter().zip(self.volume.holdings(jobs).await) {
-            let OpenQuestion { job, needed, mut required } = question;
-            let lists: Vec<_> = theirs.iter_mut().filter_map(Iterator::next).collect();
-            let (ours, elsewhere) = match (ours, lists.into_iter().collect::<Result<Vec<_>, _>>()) {
-                (Ok(ours), Ok(lists)) => (ours, lists.into_iter().flatten().collect::<Objects>()),
-                (Err(error), _) | (_, Err(error)) => {
-                    survey.fail(error);
-                    continue;
+        let ours: Vec<_> = self.volume.clone().holdings(query).collect().await;
+        for (OpenQuestion { job, needed, mut required }, ours) in questions.into_iter().zip(ours) {
+            let lists: Vec<_> =
+                theirs.iter_mut().filter_map(|jobs| survey.unless_failed(jobs.next()?)).collect();
+            let ours = async {
+                let mut ours = ours?;
+                for lengths in lists.iter().chain([&required]) {
+                    self.drop_wrong_lengths(&mut ours, lengths).await?;
                 }
+                Ok(ours)
             };
+            let Some(ours) = survey.unless_failed(ours.await) else { continue };
             if needed == Needed::Everything {
-                required.extend(&elsewhere);
+                for (&key, &bytes) in lists.iter().flatten() {
+                    required.entry(key).or_insert(bytes);
+                }
                 survey.may_have_missed_objects |= silent.iter().any(|peer| !peer.presence.is_written_off());
             }
             let mut lost_objects = 0;
             for (key, bytes) in required.into_iter().filter(|(key, _)| !ours.contains_key(key)) {
                 // An object can be called lost only if every notary has answered.
-                if silent.is_empty() && !elsewhere.contains_key(&key) {
+                if lists.len() == self.peers.len() && lists.iter().all(|list| list.get(&key) != Some(&bytes))
+                {
                     lost_objects += 1;
                 } else if self.should_hold(key) {
                     survey.missing.insert(key, bytes);
@@ -129,6 +146,35 @@ impl Store {
             }
         }
         lost
+    }
+
+    /// Copies what the ledger names and we lack, so that a notary which is slow to list its files holds up no repair. Whatever
+    /// fails here, the survey finds afterwards.
+    async fn copy_without_lists(
+        &self,
+        query: &HoldingsQuery,
+        questions: &[OpenQuestion],
+        ledger: &dyn LedgerQueries,
+    ) -> Infallible {
+        tokio::time::sleep(LISTS_LATE_AFTER).await;
+        let mut holdings = self.volume.clone().holdings(query.clone()).boxed();
+        for question in questions {
+            let Some(Ok(ours)) = holdings.next().await else { continue };
+            let mut missing = question.required.clone();
+            missing.retain(|&key, _| !ours.contains_key(&key) && self.should_hold(key));
+            self.copy_here(missing, ledger).await.ok();
+        }
+        std::future::pending().await
+    }
+
+    /// Reads each of our copies whose length differs from that in `others`, and leaves it out if it is the bad one.
+    async fn drop_wrong_lengths(&self, ours: &mut Objects, others: &Objects) -> Result<(), Error> {
+        for (&key, bytes) in others {
+            if ours.get(&key).is_some_and(|own| own != bytes) && !self.volume.is_good(key).await? {
+                ours.remove(&key);
+            }
+        }
+        Ok(())
     }
 
     /// The objects that the ledger relies on, or `None` if it is plain without asking anybody that we lack nothing.
@@ -146,7 +192,8 @@ impl Store {
             }
             Needed::Result { listing } => {
                 let files = self.result_files(job, listing).await?;
-                let ours = self.volume.good_copies(job, Kind::Result).await?;
+                let mut ours = self.volume.good_copies(job, Kind::Result).await?;
+                self.drop_wrong_lengths(&mut ours, &files).await?;
                 let lacks_any = files.keys().any(|&key| !ours.contains_key(&key) && self.should_hold(key));
                 Ok(lacks_any.then_some(files))
             }
@@ -162,5 +209,9 @@ impl Store {
 impl Survey {
     fn fail(&mut self, error: Error) {
         self.failure.get_or_insert(error);
+    }
+
+    fn unless_failed<T>(&mut self, outcome: Result<T, Error>) -> Option<T> {
+        outcome.map_err(|error| self.fail(error)).ok()
     }
 }

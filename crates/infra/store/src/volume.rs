@@ -15,10 +15,11 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::{
     GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload, WriteMultipart, local::LocalFileSystem,
 };
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, oneshot};
 
 use crate::{
     Error, Key, Kind, Object,
+    error::is_shortage,
     folders::{remove_unfinished, sync_folders},
     health::RepairTrigger,
     object::CHUNK_BYTES,
@@ -33,8 +34,6 @@ const UPLOAD_PARTS_AT_ONCE: usize = 2;
 /// Creating a file locks its folder. More writers than this only spin on that lock, each on a thread of its own.
 const DISK_WRITES_AT_ONCE: usize = 8;
 const BUCKET_WRITES_AT_ONCE: usize = 256;
-/// Listing a small job is mostly waiting for other threads. Each takes four of them.
-const JOBS_LISTED_AT_ONCE: usize = 8;
 
 /// Objects and their sizes.
 pub(crate) type Objects = BTreeMap<Key, u64>;
@@ -52,7 +51,7 @@ pub(crate) struct Volume {
     collected: Mutex<BTreeSet<JobId>>,
     /// Prefixes whose own directory entries are known to be on disk.
     synced: Mutex<BTreeSet<(JobId, Kind)>>,
-    pub repair_trigger: RepairTrigger,
+    pub repair_trigger: Arc<RepairTrigger>,
 }
 
 impl Volume {
@@ -63,11 +62,12 @@ impl Volume {
         remove_unfinished(&dir)?;
         // By default `object_store` syncs nothing. With this it syncs the file, renames it, and syncs the folder.
         let objects = LocalFileSystem::new_with_prefix(&dir)?.with_fsync(true).with_automatic_cleanup(true);
+        let volume = Self::in_bucket(Arc::new(objects));
         Ok(Self {
-            packs: Some(Packs::new(&dir)),
+            packs: Some(Packs::new(&dir, volume.repair_trigger.clone())),
             dir: Some(dir),
             writes: Semaphore::new(DISK_WRITES_AT_ONCE),
-            ..Self::in_bucket(Arc::new(objects))
+            ..volume
         })
     }
 
@@ -123,23 +123,33 @@ impl Volume {
     async fn put_in_parts(&self, key: Key, mut object: Object, part_bytes: u64) -> Result<(), Error> {
         // Opening an upload makes its folders, and a mere claim of a size should leave no trace.
         let first = object.chunks.try_next().await?;
-        let upload = self.objects.put_multipart(&key.path()).await?;
-        let mut upload = WriteMultipart::new_with_chunk_size(upload, part_bytes as usize);
-        upload.put(first.unwrap_or_default());
-        let sent = async {
-            while let Some(chunk) = object.chunks.try_next().await? {
-                upload.wait_for_capacity(UPLOAD_PARTS_AT_ONCE).await?;
-                upload.put(chunk);
+        // A bucket keeps the parts of an upload, and bills for them, until that is finished or aborted. So one or the other
+        // must happen even if our caller has gone.
+        let (objects, (_caller, caller_gone)) = (self.objects.clone(), oneshot::channel::<()>());
+        let uploading = tokio::spawn(async move {
+            let upload = objects.put_multipart(&key.path()).await?;
+            let mut upload = WriteMultipart::new_with_chunk_size(upload, part_bytes as usize);
+            upload.put(first.unwrap_or_default());
+            let sending = async {
+                while let Some(chunk) = object.chunks.try_next().await? {
+                    upload.wait_for_capacity(UPLOAD_PARTS_AT_ONCE).await?;
+                    upload.put(chunk);
+                }
+                Ok(())
+            };
+            let sent = tokio::select! {
+                sent = sending => sent,
+                _ = caller_gone => Err(Error::Unavailable("the write was given up".into())),
+            };
+            match sent {
+                Ok(()) => Ok(upload.finish().await.map(drop)?),
+                Err(error) => {
+                    upload.abort().await.ok();
+                    Err(error)
+                }
             }
-            Ok(())
-        };
-        match sent.await {
-            Ok(()) => Ok(upload.finish().await.map(drop)?),
-            Err(error) => {
-                upload.abort().await.ok();
-                Err(error)
-            }
-        }
+        });
+        uploading.await.map_err(io::Error::other)?
     }
 
     async fn sync_folders(&self, key: Key) -> Result<(), Error> {
@@ -153,10 +163,33 @@ impl Volume {
         // A copy that failed once is checked in full before it is sent, so that no reader fails halfway through it
         // again.
         if self.is_corrupt(key) {
-            self.open(key).await?.drain().await?;
-            self.corrupt.lock().unwrap().remove(&key);
+            self.check(key).await?;
         }
         self.open(key).await
+    }
+
+    /// Reads our copy through, and marks it as corrupt or clears that mark. Unless it succeeds or the copy is missing or
+    /// marked, it has learned nothing.
+    pub async fn check(self: &Arc<Self>, key: Key) -> Result<(), Error> {
+        self.open(key).await?.drain().await?;
+        if self.corrupt.lock().unwrap().remove(&key) {
+            tracing::info!(%key, "a stored copy is good after all");
+            self.repair_trigger.look_again();
+        }
+        Ok(())
+    }
+
+    /// Like [`check`](Self::check), but fails only if it has learned nothing.
+    pub async fn is_good(self: &Arc<Self>, key: Key) -> Result<bool, Error> {
+        match self.check(key).await {
+            Ok(()) => Ok(true),
+            Err(Error::Missing(_) | Error::Corrupt(_)) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub async fn has(self: &Arc<Self>, key: Key) -> bool {
+        self.open(key).await.is_ok()
     }
 
     async fn open(self: &Arc<Self>, key: Key) -> Result<Object, Error> {
@@ -165,19 +198,33 @@ impl Volume {
             None => Ok(None),
         };
         let object = match packed {
-            Ok(Some(read)) => Object::from_chunk(read.inspect_err(|error| self.mark_corrupt(key, error))?),
+            Ok(Some(read)) => Object::from_chunk(read.map_err(|error| self.failed_read(key, error))?),
             Ok(None) => self.open_alone(key).await?,
             Err(unopened) => self.open_alone(key).await.map_err(|error| error.worse(unopened))?,
         };
         let (volume, bytes) = (self.clone(), object.bytes);
-        let chunks = object.verified(key).chunks.inspect_err(move |error| volume.mark_corrupt(key, error));
+        let chunks = object.verified(key).chunks.map_err(move |error| match error {
+            Error::Corrupt(_) => volume.bad_copy(key, &error),
+            other => volume.failed_read(key, other),
+        });
         Ok(Object { bytes, chunks: chunks.boxed() })
+    }
+
+    /// A file that its disk cannot read is a bad copy. A connection to a bucket that breaks, or a process that is short of
+    /// descriptors, says nothing of the copy.
+    fn failed_read(&self, key: Key, cause: impl std::error::Error + Into<Error> + 'static) -> Error {
+        if self.is_on_disk() && !is_shortage(&cause) { self.bad_copy(key, &cause) } else { cause.into() }
+    }
+
+    fn bad_copy(&self, key: Key, cause: &dyn std::error::Error) -> Error {
+        self.mark_corrupt(key, cause);
+        Error::Corrupt(key)
     }
 
     async fn open_alone(&self, key: Key) -> Result<Object, Error> {
         let found = match self.objects.get(&key.path()).await {
             Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(key)),
-            found => found?,
+            found => found.map_err(|error| self.failed_read(key, error))?,
         };
         let bytes = found.meta.size;
         Ok(match found.payload {
@@ -189,6 +236,13 @@ impl Volume {
 
     /// The size of our copy, if it is good and would outlast a power cut.
     pub async fn confirm(self: &Arc<Self>, key: Key) -> Result<u64, Error> {
+        // A bucket looks after its objects, and reading them all back would take as long as their upload did.
+        if !self.is_on_disk() && !self.is_corrupt(key) {
+            return match self.objects.head(&key.path()).await {
+                Err(object_store::Error::NotFound { .. }) => Err(Error::Missing(key)),
+                found => Ok(found?.size),
+            };
+        }
         let object = self.get(key).await?;
         let bytes = object.bytes;
         match self.packs_for(bytes) {
@@ -229,21 +283,41 @@ impl Volume {
         Ok(names)
     }
 
-    /// Like [`names`](Self::names), without the copies that are known to be corrupt.
-    pub async fn good_copies(&self, job: JobId, kind: Kind) -> Result<Objects, Error> {
+    /// Like [`names`](Self::names), without the copies that are corrupt. Those that are marked so are read again, since a
+    /// fault may have passed, and what is left out here may be called lost.
+    pub async fn good_copies(self: &Arc<Self>, job: JobId, kind: Kind) -> Result<Objects, Error> {
         let names = self.names(job, kind).await?.into_iter();
-        let corrupt = self.corrupt.lock().unwrap();
-        let copies = names.map(|name| (kind.key(job, name.hash), name.bytes));
-        Ok(copies.filter(|(key, _)| !corrupt.contains(key)).collect())
+        let mut copies: Objects = names.map(|name| (kind.key(job, name.hash), name.bytes)).collect();
+        let marked: Vec<Key> =
+            self.corrupt.lock().unwrap().iter().copied().filter(|key| copies.contains_key(key)).collect();
+        for key in marked {
+            if !self.is_good(key).await? {
+                copies.remove(&key);
+            }
+        }
+        Ok(copies)
     }
 
-    /// The good copies of every kind, for each of `jobs` in order.
-    pub async fn holdings(&self, jobs: Vec<JobId>) -> Vec<Result<Objects, Error>> {
-        let of_job = |job| async move {
-            let kinds = future::try_join_all(Kind::ALL.map(|kind| self.good_copies(job, kind))).await?;
-            Ok(kinds.into_iter().flatten().collect())
-        };
-        stream::iter(jobs).map(of_job).buffered(JOBS_LISTED_AT_ONCE).collect().await
+    pub async fn read_pack_again(&self, job: JobId, kind: Kind) -> Result<(), Error> {
+        match &self.packs {
+            Some(packs) => packs.read_again(job, kind).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Forgets what is known of the folders, because they have been removed or replaced.
+    pub fn was_replaced(&self) {
+        self.synced.lock().unwrap().clear();
+        self.collected.lock().unwrap().clear();
+        self.repair_trigger.report();
+    }
+
+    pub fn is_on_disk(&self) -> bool {
+        self.dir.is_some()
+    }
+
+    pub fn dir(&self) -> Option<&Path> {
+        self.dir.as_deref()
     }
 
     async fn names_alone(&self, job: JobId, kind: Kind) -> Result<Vec<PieceRef>, Error> {

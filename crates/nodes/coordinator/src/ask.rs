@@ -6,7 +6,7 @@ use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_https::{Caller, Postcard, only_for};
 use assay_ledger::{Command, Ledger, Outcome};
-use assay_protocol::{Ask, Credit, EarlyMapper, Reply, coordinator_path};
+use assay_protocol::{Ask, Credit, EarlyMapper, Finding, Reply, coordinator_path};
 use assay_raft::Unavailable;
 use assay_website::Ranking;
 use axum::{
@@ -19,7 +19,7 @@ use axum::{
 
 use crate::{
     public_cache::PublicCache,
-    shared::{Replicated, Shared},
+    shared::{Replicated, Shared, unix_time},
 };
 
 const ASK_BYTES_MAX: usize = 256;
@@ -107,6 +107,25 @@ async fn answer(
                 Ok(Outcome::Refused(refusal)) => Reply::Charged(Err(refusal.to_string())),
                 Ok(_) => Reply::Charged(Ok(())),
                 Err(why) => Reply::Unavailable(why.to_string()),
+            }
+        }
+        (Requester::Notary, Ask::TableLost { job, root }) => {
+            let find = |ledger: &Replicated| {
+                let job = ledger.running_job(job)?;
+                let tasks =
+                    job.tasks_with_stored_table(root).map(|task| (job.task(task).is_readable(), task));
+                tasks.max()
+            };
+            match replica.read(find).await? {
+                None => Reply::TableLost(false),
+                // Every reader of the table finds the same, and only the first is logged.
+                Some((false, _)) => Reply::TableLost(true),
+                Some((true, task)) => {
+                    let finding = Finding::TableLost { root };
+                    let logged =
+                        replica.propose(Command::Finding { job, task, finding, at: unix_time() }).await;
+                    logged.map_or_else(|why| Reply::Unavailable(why.to_string()), |_| Reply::TableLost(true))
+                }
             }
         }
         (Requester::Notary, Ask::Note(trouble)) => {

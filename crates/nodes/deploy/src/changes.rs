@@ -134,6 +134,11 @@ impl Grid {
             ensure!(node.votes == Some(false), "{} still votes", node.name);
         }
         ensure!(
+            cluster.store.is_none_or(|store| store.lost_jobs == 0),
+            "DATA IS LOST, and the drained disks may hold what is left of it: `assay job list` shows the jobs. Restore \
+             or delete them first"
+        );
+        ensure!(
             cluster.store.is_some_and(|store| store.all_copies),
             "not every object has all its copies yet"
         );

@@ -3,7 +3,8 @@
 use std::{io, sync::Arc};
 
 use assay_api::{Cause, Problem};
-use assay_dataflow::JobId;
+use assay_commitment::Root;
+use assay_dataflow::{JobId, TaskId};
 use assay_program::Fault;
 use assay_protocol::{AttemptError, FailureKind};
 
@@ -22,6 +23,11 @@ pub(crate) enum Error {
         "DATA IS LOST: no notary has a good copy of {0}. Restore a notary from a backup, or submit the job again"
     )]
     Lost(assay_store::Key),
+    /// No notary has what was stored for these tasks of a running job. The ledger is told, and has it made again.
+    #[error("what was stored for {} tasks is lost", .0.len())]
+    OutputsLost(Vec<TaskId>),
+    #[error("no notary has the piece table {0}, so its task is being run again")]
+    TableLost(Root),
     #[error(transparent)]
     Store(#[from] assay_store::Error),
     /// This notary cannot do it at present. That says nothing about the job or its workers.
@@ -30,6 +36,21 @@ pub(crate) enum Error {
     /// A step of an attempt, or this machine, failed.
     #[error(transparent)]
     Attempt(AttemptError),
+}
+
+impl Error {
+    /// Converts a failure to read what was stored for `task`.
+    pub fn in_output_of(self, task: TaskId) -> Self {
+        if self.is_loss() { Self::OutputsLost(vec![task]) } else { self }
+    }
+
+    /// Whether every notary has answered, and none has a good copy.
+    pub fn is_loss(&self) -> bool {
+        matches!(
+            self,
+            Self::Lost(_) | Self::Store(assay_store::Error::Missing(_) | assay_store::Error::Corrupt(_))
+        )
+    }
 }
 
 impl From<Fault> for Error {
@@ -69,12 +90,15 @@ impl From<Error> for io::Error {
             Error::Attempt(error) => error.kind,
             Error::Invalid(_) => FailureKind::Program,
             Error::Lost(_)
+            | Error::OutputsLost(_)
             | Error::Store(assay_store::Error::Missing(_) | assay_store::Error::Corrupt(_)) => {
                 FailureKind::InputsLost
             }
-            Error::Store(_) | Error::Phase { .. } | Error::Refused(_) | Error::Local(_) => {
-                FailureKind::Unavailable
-            }
+            Error::Store(_)
+            | Error::Phase { .. }
+            | Error::Refused(_)
+            | Error::Local(_)
+            | Error::TableLost(_) => FailureKind::Unavailable,
         };
         kind.because(error).into()
     }
@@ -91,7 +115,11 @@ impl From<Error> for Problem {
             Error::Lost(_) => Cause::Lost,
             Error::Store(assay_store::Error::Full) => Cause::Full,
             Error::Store(assay_store::Error::Missing(_)) => Cause::NotFound,
-            Error::Store(_) | Error::Local(_) | Error::Attempt(_) => Cause::Unavailable,
+            Error::Store(_)
+            | Error::Local(_)
+            | Error::OutputsLost(_)
+            | Error::TableLost(_)
+            | Error::Attempt(_) => Cause::Unavailable,
         };
         cause.because(error)
     }

@@ -36,6 +36,7 @@ impl Notary {
             missing_bytes: share.missing_bytes,
             lost_jobs: share.lost.len() as u64,
             format: self.store.format(),
+            unread_disks: share.is_unread.into(),
         };
         Health { not_ready, store, revision: self.revision }
     }

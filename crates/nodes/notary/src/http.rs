@@ -85,6 +85,7 @@ async fn metrics(State(api): State<Arc<NotaryApi>>) -> impl IntoResponse {
 }
 
 async fn health(State(api): State<Arc<NotaryApi>>) -> Json<Health> {
+    api.notary.store.await_trailing_copies().await;
     Json(api.notary.health())
 }
 

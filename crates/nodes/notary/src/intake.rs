@@ -16,6 +16,20 @@ impl Notary {
         is_saved.then(|| self.key.sign(StorageAck { job, piece: name }))
     }
 
+    /// A new storage acknowledgement for a piece that the client cannot send again. One that is short of copies, as when a
+    /// notary is down, is saved again from one that is left.
+    pub async fn confirm_input(&self, job: JobId, name: PieceRef) -> Result<Signed<StorageAck>, Error> {
+        if !self.store.confirm(job, Kind::Input, name).await {
+            self.open_upload(job).await?;
+            // The length is the client's word, and must not get a good copy marked as bad.
+            if self.store.read(Kind::Input.key(job, name.hash)).await?.bytes != name.bytes {
+                return Err(Error::Local("a part's copy has another length than was asked for".into()));
+            }
+            self.store.save(job, Kind::Input, &self.open_input(job, name).await?).await?;
+        }
+        Ok(self.key.sign(StorageAck { job, piece: name }))
+    }
+
     /// Tallies and saves an uploaded part. Tallying comes first, since it also checks the part's form, and a malformed
     /// part must not be kept.
     pub async fn take_part(

@@ -24,6 +24,7 @@ mod metrics;
 mod migration;
 mod node;
 mod notary;
+mod owner;
 mod role;
 mod service;
 mod tables;

@@ -19,7 +19,7 @@ use assay_store::Store;
 use axum::{Router, routing::post};
 use tokio::task::JoinSet;
 
-use crate::{Config, NotaryRole, http, notary::Notary};
+use crate::{Config, NotaryRole, http, notary::Notary, owner};
 
 /// The most connections of nodes other than notaries. Idle ones are closed before it is reached.
 const NODE_CONNECTIONS_MAX: usize = 8192;
@@ -44,6 +44,7 @@ impl NotaryNode {
         let unusable = || format!("cannot use {} as the data directory", config.dir.display());
         let dir_lock = lock(&config.dir).with_context(unusable)?;
         let roster = &config.roster;
+        owner::claim(&config.dir, roster.first_key()).with_context(unusable)?;
         let store = Arc::new(open_store(&config).await?);
         store.check_format().await.context("cannot use the store")?;
         let mut services = JoinSet::new();

@@ -14,8 +14,11 @@ use assay_commitment::{Piece, PieceRef, PieceTable, Root, Signed};
 use assay_dataflow::JobId;
 use assay_protocol::{AttemptKind, FetchCapability, Finding, TableAck};
 use assay_runner::{Attempt, LocalStore, async_trait, transfer::UploadKind};
+use futures::{StreamExt, stream};
 
 use crate::{NotaryService, error::Error, notary::Notary};
+
+const TABLES_AT_ONCE: usize = 16;
 
 #[async_trait]
 impl NotaryService for Notary {
@@ -28,7 +31,14 @@ impl NotaryService for Notary {
             AttemptKind::Publish => self.publish(attempt.assignment()).await,
             other => Err(Error::Invalid(format!("{other:?} is not a notary's own kind of attempt"))),
         };
-        Ok(finding?)
+        match finding {
+            Err(Error::OutputsLost(tasks)) => {
+                let job = attempt.assignment().job;
+                tracing::warn!(%job, tasks = tasks.len(), "stored outputs are lost, and will be made again");
+                Ok(Finding::Lost { tasks })
+            }
+            finding => Ok(finding?),
+        }
     }
 
     /// This is only a hint to the store, which asks the ledger before it deletes anything.
@@ -68,6 +78,22 @@ impl LocalStore for Notary {
 
     async fn table(&self, job: JobId, root: Root) -> io::Result<Arc<PieceTable>> {
         Ok(self.load_table(job, root).await?)
+    }
+
+    /// It goes on past a table that is lost, so that all which are lost are made again at once. Any other failure ends it, a
+    /// root of the worker's own invention included.
+    async fn column(&self, job: JobId, piece: u32, roots: Vec<Root>) -> io::Result<Vec<PieceRef>> {
+        let mut tables = stream::iter(roots).map(|root| self.load_table(job, root)).buffered(TABLES_AT_ONCE);
+        let (mut names, mut loss) = (Vec::new(), None);
+        while let Some(table) = tables.next().await {
+            match table {
+                Err(lost @ Error::TableLost(_)) => loss = Some(lost),
+                table => names.push(
+                    *table?.0.get(piece as usize).ok_or(Error::Invalid("an output lacks a piece".into()))?,
+                ),
+            }
+        }
+        loss.map_or(Ok(names), |lost| Err(lost.into()))
     }
 
     async fn pieces_of(&self, capability: &FetchCapability) -> io::Result<u32> {

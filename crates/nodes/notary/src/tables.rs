@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use assay_commitment::{Piece, PieceTable, Root, Signed};
 use assay_dataflow::JobId;
-use assay_protocol::{FetchCapability, TableAck};
+use assay_protocol::{Ask, FetchCapability, Reply, TableAck};
 use assay_store::Kind;
 
 use crate::{error::Error, job::RunningJob, notary::Notary};
@@ -13,7 +13,18 @@ use crate::{error::Error, job::RunningJob, notary::Notary};
 const TABLES_PER_ATTEMPT_MAX: usize = 4;
 
 impl Notary {
+    /// If the table is lost, the ledger is told, and has its task run again.
     pub async fn load_table(&self, job: JobId, root: Root) -> Result<Arc<PieceTable>, Error> {
+        match self.stored_table(job, root).await {
+            Err(error) if error.is_loss() => match self.asker.ask(&Ask::TableLost { job, root }).await? {
+                Reply::TableLost(true) => Err(Error::TableLost(root)),
+                _ => Err(error),
+            },
+            table => table,
+        }
+    }
+
+    async fn stored_table(&self, job: JobId, root: Root) -> Result<Arc<PieceTable>, Error> {
         let load = async {
             let key = Kind::Table.key(job, root.0);
             let table = PieceTable::decode(&self.store.load(key).await?);
@@ -56,7 +67,12 @@ impl Notary {
         replaces: Option<Root>,
     ) -> Option<(Root, Vec<u32>)> {
         let earlier = replaces.filter(|&root| root != Root::REJECTED)?;
-        Some((earlier, table.changed_since(&*self.load_table(job, earlier).await.ok()?)))
+        match self.stored_table(job, earlier).await {
+            Ok(before) => Some((earlier, table.changed_since(&before))),
+            // It will never be back, so any piece may have changed.
+            Err(error) if error.is_loss() => Some((earlier, (0..table.0.len() as u32).collect())),
+            Err(_) => None,
+        }
     }
 }
 

@@ -9,7 +9,6 @@ use std::{sync::Arc, time::Instant};
 use assay_commitment::{Piece, PieceRef};
 use assay_dataflow::{JobId, Pipeline, ProofMethod, TaskId};
 use assay_program::{Program, Seal, Tally};
-use assay_protocol::FailureKind;
 use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, future, stream};
 
@@ -140,12 +139,7 @@ impl Notary {
     async fn implied_by_task(&self, keys: &TallyKeys, task: TaskId) -> Result<Arc<[Tally]>, Error> {
         let load = async {
             let key = Kind::Tally.key(keys.job, keys.name(Subject::Implied(task)));
-            let stored = self.store.load(key).await.map_err(|why| match why {
-                assay_store::Error::Missing(_) => Error::Attempt(FailureKind::InputsLost.because(format!(
-                    "no tallies of task {task:?} are stored: do all notaries have the same tally_secret?"
-                ))),
-                other => other.into(),
-            })?;
+            let stored = self.store.load(key).await.map_err(|why| Error::from(why).in_output_of(task))?;
             let tallies = keys.decrypt(Subject::Implied(task), &stored);
             Ok(tallies.ok_or(assay_store::Error::Corrupt(key))?.into())
         };

@@ -95,7 +95,7 @@ impl Work<'_> {
         }
     }
 
-    fn invalidate(&mut self, id: TaskId, status: OutputStatus, taint: Option<u32>) {
+    pub(super) fn invalidate(&mut self, id: TaskId, status: OutputStatus, taint: Option<u32>) {
         self.update(id, |task| {
             (task.status, task.seal) = (status, SealState::Unchecked);
             task.auditors.clear();

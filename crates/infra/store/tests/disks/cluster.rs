@@ -77,6 +77,8 @@ impl ReplyInFlight {
 enum Link {
     Up(Router),
     Frozen,
+    /// It answers everything but writes.
+    HoldingWrites(Router),
 }
 
 pub fn key(at: usize) -> SecretKey {
@@ -103,7 +105,10 @@ impl World {
         let link = self.links.lock().unwrap().get(&at).cloned();
         let response = match link {
             Some(Link::Up(routes)) => routes.oneshot(request).await.ok(),
-            Some(Link::Frozen) => {
+            Some(Link::HoldingWrites(routes)) if request.method() != "PUT" => {
+                routes.oneshot(request).await.ok()
+            }
+            Some(Link::Frozen | Link::HoldingWrites(_)) => {
                 let (reply, response) = oneshot::channel();
                 self.held_requests.lock().unwrap().push((at, HeldRequest { request, reply }));
                 response.await.ok()
@@ -173,6 +178,10 @@ impl Cluster {
 
     pub fn freeze(&self, at: usize) {
         self.world.links.lock().unwrap().insert(at, Link::Frozen);
+    }
+
+    pub fn hold_writes(&self, at: usize) {
+        self.world.links.lock().unwrap().insert(at, Link::HoldingWrites(self.node(at).routes()));
     }
 
     /// Waits until a request has reached the frozen node `at`, and takes it.

@@ -10,7 +10,7 @@ use futures::future::BoxFuture;
 use crate::cluster::{Cluster, JOB, piece, until};
 
 /// Saves a result of one file, finalizes it, and returns the file and the listing.
-async fn finalize(cluster: &Cluster) -> [PieceRef; 2] {
+pub async fn finalize(cluster: &Cluster) -> [PieceRef; 2] {
     let file = piece(1, 50_000);
     let listing = Piece::from_bytes(Listing::new(vec![ResultFile::new("a", 0, file.name())]).encode());
     cluster.save_fully(Kind::Result, &file).await;

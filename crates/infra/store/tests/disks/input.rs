@@ -203,3 +203,16 @@ async fn whatever_five_notaries_have_saved_can_be_read_with_any_two_down_and_mor
         down.iter().for_each(|&at| cluster.start(at));
     }
 }
+
+#[tokio::test]
+async fn a_confirmation_waits_for_a_slow_disk() {
+    let (cluster, part) = (Cluster::of(2), piece(1, 50_000));
+    cluster.save_fully(Kind::Input, &part).await;
+    cluster.freeze(1);
+    let answer_late = async {
+        let request = cluster.stalled_request(1).await;
+        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+        cluster.answer(1, request);
+    };
+    assert!(tokio::join!(cluster.node(0).confirm(JOB, Kind::Input, part.name()), answer_late).0);
+}

@@ -26,7 +26,7 @@ async fn no_key_but_another_notarys_opens_any_route() {
         ("PUT", &path, &bytes),
         ("GET", &path, &[]),
         ("HEAD", &path, &[]),
-        ("POST", "/store/holdings", &[1, 7]),
+        ("POST", "/store/copies", &[1, 7, 0]),
         ("POST", "/store/ping", &[1, 1]),
     ];
     for (from, status, holders) in
@@ -44,7 +44,7 @@ proptest! {
     #[test]
     fn no_request_panics_or_stores_wrong_bytes(
         method in "PUT|PUT|GET|HEAD|POST",
-        path in "/store/(ping|holdings|objects/0{15}7/(input|tally|\\.\\.)/[0-9a-f]{63,64})",
+        path in "/store/(ping|copies|objects/0{15}7/(input|tally|\\.\\.)/[0-9a-f]{63,64})",
         body: Vec<u8>,
     ) {
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {

@@ -132,6 +132,21 @@ fn one_host_grows_to_three_and_five_and_the_first_two_retire() {
 }
 
 #[test]
+fn a_drain_does_not_end_while_data_is_lost() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 4 --workers 0"), Reads::new("100K", 1));
+    let (job, notaries) = (reads.submit(&cluster, ""), cluster.names(Role::Notary));
+    notaries.iter().for_each(|notary| cluster.destroy(notary).unwrap());
+    change(&mut cluster, GridChange::Drain { names: names("notary-0") });
+    let is_refused_for_loss = || {
+        let why = cluster.change(&GridChange::Remove).expect_err("the drain has ended");
+        Ok(why.to_string().contains("DATA IS LOST").then_some(()))
+    };
+    until("the refusal", TIMEOUT, is_refused_for_loss).unwrap();
+    cluster.command(["job", "cancel", &job.to_string()]).succeed().unwrap();
+    until("the drain to end", TIMEOUT, || Ok(cluster.change(&GridChange::Remove).ok())).unwrap();
+}
+
+#[test]
 fn a_backup_from_the_days_of_one_host_waits_for_the_other_two() {
     let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 2"), Reads::new("100K", 2));
     let (disk, backup) = (cluster.node("coordinator-0").unwrap().dir.clone(), cluster.dir().join("backup"));

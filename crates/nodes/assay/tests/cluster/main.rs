@@ -27,6 +27,7 @@ mod kinship;
 mod lab;
 mod liars;
 mod lineage;
+mod lost_outputs;
 mod machines;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod memory;

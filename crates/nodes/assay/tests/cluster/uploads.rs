@@ -187,6 +187,23 @@ fn a_job_is_not_acknowledged_if_a_finished_sources_part_has_been_lost() {
 }
 
 #[test]
+fn an_upload_is_closed_while_a_notary_is_down() {
+    let (mut cluster, reads) = (cluster("--workers 1 --coordinators 1"), Reads::new("1M", 10));
+    let Acknowledged { id } = cluster.command("job open --sources 1 --json".split(' ')).json().unwrap();
+    cluster.command(format!("job add {id} --source 0").split(' ')).arg(&reads.file).succeed().unwrap();
+    let has_part = |dir: &std::path::Path| {
+        assay_store::inventory(&dir.join("store")).iter().any(|key| key.kind == assay_store::Kind::Input)
+    };
+    let holder = cluster.nodes(Role::Notary).find(|notary| has_part(&notary.dir)).unwrap().name.clone();
+    cluster.kill(&holder);
+    let mut close = cluster.command(["job", "close", &id.to_string()]).stdout(Stdio::null()).spawn().unwrap();
+    let closed = until("the close", Duration::from_secs(120), || Ok(close.try_wait()?));
+    _ = close.kill().and_then(|()| close.wait());
+    assert!(closed.unwrap().success());
+    reads.expect_result(&cluster, id);
+}
+
+#[test]
 fn a_job_from_three_sources_is_acknowledged_only_when_each_has_finished() {
     let (piped, local, archived) = (Reads::new("8M", 6), Reads::new("1M", 7), Reads::new("2M", 8));
     let archive = BucketServer::serve(archived.file.parent().unwrap()).unwrap();

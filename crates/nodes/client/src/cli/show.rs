@@ -263,7 +263,7 @@ fn reach(fleet: &Fleet) -> String {
 }
 
 fn store_health(
-    StoreHealth { all_copies, missing_objects, missing_bytes, lost_jobs, .. }: StoreHealth,
+    StoreHealth { all_copies, missing_objects, missing_bytes, lost_jobs, unread_disks, .. }: StoreHealth,
 ) -> String {
     let mut lines = String::new();
     if lost_jobs > 0 {
@@ -281,6 +281,10 @@ fn store_health(
     } else if missing_objects > 0 {
         let (objects, bytes) = (count(missing_objects, "object"), HumanBytes(missing_bytes));
         lines += &format!("Copies of {objects} ({bytes}) are missing. Take no disk away.\n");
+    } else if unread_disks > 0 {
+        let disks = count(unread_disks, "disk");
+        lines +=
+            &format!("The copies on {disks} are still being read back after a restart. Take no disk away.\n");
     } else {
         lines += "Not every notary has confirmed its copies. Take no disk away.\n";
     }

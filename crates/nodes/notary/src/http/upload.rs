@@ -6,7 +6,6 @@ use assay_api::{Cause, Problem, notary::PART_BYTES_MAX};
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{JobId, Pipeline};
 use assay_protocol::StorageAck;
-use assay_store::Kind;
 use axum::{
     Json,
     body::{Body, BodyDataStream},
@@ -37,18 +36,13 @@ pub async fn renew_ack(
     Uploading { job, .. }: Uploading,
     PieceInPath(name): PieceInPath,
 ) -> AckResponse {
-    if let Some(ack) = api.notary.already_saved(job, name).await {
-        return Ok(Json(ack));
-    }
-    api.notary.open_upload(job).await?;
-    Err(match api.notary.store.read(Kind::Input.key(job, name.hash)).await {
-        Ok(_) => Cause::Unavailable.because("a part's copies are still being restored"),
-        // The store says either only when every notary has answered.
-        Err(assay_store::Error::Missing(_) | assay_store::Error::Corrupt(_)) => {
-            Cause::Lost.because(format!("part {} was lost with the disks that held it", name.hash))
+    match api.notary.confirm_input(job, name).await {
+        // The store says so only when every notary has answered.
+        Err(error) if error.is_loss() => {
+            Err(Cause::Lost.because(format!("part {} was lost with the disks that held it", name.hash)))
         }
-        Err(other) => Error::from(other).into(),
-    })
+        confirmed => Ok(Json(confirmed?)),
+    }
 }
 
 pub async fn part(

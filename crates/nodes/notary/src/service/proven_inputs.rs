@@ -24,10 +24,11 @@ impl Notary {
                 .await;
         }
         let piece = job.pipeline.reads(task).piece as usize;
-        let open = |output| async move {
+        let open = |output: PersistedOutput| async move {
+            let producer = output.task;
             let name = self.table_of(job.id, output).await?.0.get(piece).copied();
             let name = name.ok_or(Error::Invalid("an output lacks a piece".into()))?;
-            self.open_stored(job.id, Kind::Result, name).await
+            self.open_stored(job.id, Kind::Result, name).await.map_err(|error| error.in_output_of(producer))
         };
         stream::iter(self.proven_producers(job, task).await?)
             .map(open)

@@ -141,9 +141,13 @@ impl Grid {
         Ok(())
     }
 
-    pub fn destroy_notary(&mut self, at: usize) {
+    pub fn stop_notary(&mut self, at: usize) {
         self.notaries[at] = None;
         self.coordinator.lock().unwrap().sessions.remove(&self.notary(at).id);
+    }
+
+    pub fn destroy_notary(&mut self, at: usize) {
+        self.stop_notary(at);
         fs::remove_dir_all(&self.configs[at].dir).unwrap();
     }
 

@@ -231,7 +231,7 @@ async fn a_workers_key_opens_none_of_the_stores_routes() {
         ("GET", &*object),
         ("HEAD", &object),
         ("PUT", &object),
-        ("POST", "/store/holdings"),
+        ("POST", "/store/copies"),
         ("POST", "/store/ping"),
     ];
     let worker = assay_commitment::SecretKey::from_bytes([7; 32]);
@@ -246,4 +246,16 @@ async fn a_workers_key_opens_none_of_the_stores_routes() {
             assert_eq!(status == 403, is_forbidden, "{method} {path}: {status}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_notary_refuses_another_grids_folder_and_leaves_it_alone() {
+    let (mut ours, mut theirs) = (Grid::plan(1).await, Grid::start(1).await);
+    theirs.upload(0, b"their part").await.unwrap();
+    theirs.stop_notary(0);
+    ours.configs[0].dir = theirs.configs[0].dir.clone();
+    let refusal = format!("{:#}", ours.start_notary(0).await.unwrap_err());
+    assert!(refusal.contains("another grid"), "{refusal}");
+    theirs.start_notary(0).await.unwrap();
+    assert_eq!(theirs.stored(0, Kind::Input).len(), 1);
 }

@@ -114,9 +114,9 @@ async fn a_lie_breaks_the_seal_and_implies_nothing() {
         assert!(!grid.seal_holds(0, REDUCER).await);
         assert_eq!(grid.stored(0, Kind::Tally).len(), tallies);
     }
-    // Its consumer has nothing to be checked against. That is no finding, least of all that its seal holds.
+    // Its consumer has nothing to be checked against. That says nothing of its own seal, least of all that it holds.
     grid.produce(&worker, SHARD).await;
-    assert!(matches!(grid.attempt(&grid.notary(0), AttemptKind::Seal, SHARD).await, Report::GaveUp { .. }));
+    assert_eq!(grid.finding(0, AttemptKind::Seal, SHARD).await, Finding::Lost { tasks: vec![REDUCER] });
 
     grid.produce(&worker, REDUCER).await;
     assert!(grid.seal_holds(0, REDUCER).await);

@@ -1,0 +1,175 @@
+//! Listing a notary's copies, for a survey or before a result is published.
+//!
+//! One result can have 400,000 files, and a busy disk takes an hour to list them. So the answer is a stream of small
+//! frames, some of which only say that the work goes on, and only a gap between two of them is a failure.
+
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+
+use assay_commitment::PieceRef;
+use assay_dataflow::JobId;
+use assay_https::{body_reader, encode_frame, read_frame};
+use assay_liveness::LEASE;
+use axum::body::Body;
+use futures::{
+    Stream, StreamExt, future,
+    stream::{self, FuturesUnordered},
+};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{
+    Error, Key, Kind, Store,
+    placement::Location,
+    presence::Presence,
+    volume::{Objects, Volume},
+};
+
+/// Listing a small job is mostly waiting for other threads. Each takes four of them.
+const JOBS_LISTED_AT_ONCE: usize = 8;
+const HEARTBEAT_EVERY: Duration = Duration::from_secs(1);
+const PAGE_OBJECTS_MAX: usize = 4096;
+/// An entry has at most 53 bytes.
+const FRAME_BYTES_MAX: usize = 64 * PAGE_OBJECTS_MAX;
+
+/// For each job that was asked about, in order, its good copies.
+pub(crate) type Holdings = Vec<Result<Objects, Error>>;
+
+/// What to list.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct HoldingsQuery {
+    pub jobs: Vec<JobId>,
+    pub scope: ListScope,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum ListScope {
+    /// Objects of every kind.
+    Everything,
+    /// Only result files. The packed ones are read afresh, since their index says nothing of what is on the disk now.
+    Results,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum HoldingsFrame {
+    Heartbeat,
+    Page(Vec<(Key, u64)>),
+    /// The pages since the last of these were all of one job's, or that job could not be listed.
+    EndOfJob(Result<(), Error>),
+}
+
+impl Volume {
+    pub fn holdings(self: Arc<Self>, query: HoldingsQuery) -> impl Stream<Item = Result<Objects, Error>> {
+        let list = move |job| self.clone().holdings_of(job, query.scope);
+        stream::iter(query.jobs).map(list).buffered(JOBS_LISTED_AT_ONCE)
+    }
+
+    async fn holdings_of(self: Arc<Self>, job: JobId, scope: ListScope) -> Result<Objects, Error> {
+        match scope {
+            ListScope::Everything => {
+                let kinds = future::try_join_all(Kind::ALL.map(|kind| self.good_copies(job, kind))).await?;
+                Ok(kinds.into_iter().flatten().collect())
+            }
+            ListScope::Results => {
+                self.read_pack_again(job, Kind::Result).await?;
+                self.good_copies(job, Kind::Result).await
+            }
+        }
+    }
+}
+
+/// The frames that answer another notary's query.
+pub(crate) fn send(
+    volume: Arc<Volume>,
+    query: HoldingsQuery,
+) -> impl Stream<Item = io::Result<bytes::Bytes>> {
+    let frames = stream::unfold(volume.holdings(query).boxed(), async |mut jobs| {
+        let frames = match timeout(HEARTBEAT_EVERY, jobs.next()).await {
+            Err(_) => vec![HoldingsFrame::Heartbeat],
+            Ok(None) => return None,
+            Ok(Some(Err(error))) => vec![HoldingsFrame::EndOfJob(Err(error))],
+            Ok(Some(Ok(objects))) => {
+                let objects = Vec::from_iter(objects);
+                let pages = objects.chunks(PAGE_OBJECTS_MAX).map(|page| HoldingsFrame::Page(page.into()));
+                pages.chain([HoldingsFrame::EndOfJob(Ok(()))]).collect()
+            }
+        };
+        Some((stream::iter(frames), jobs))
+    });
+    frames.flatten().map(|frame| Ok(encode_frame(&frame)))
+}
+
+/// Reads the answer to a query about this many jobs.
+pub(crate) async fn receive(body: Body, jobs: usize, presence: &Presence) -> Result<Holdings, Error> {
+    let (mut body, mut holdings, mut objects) = (body_reader(body), Vec::new(), Objects::new());
+    while holdings.len() < jobs {
+        let frame = timeout(LEASE, read_frame(&mut body, FRAME_BYTES_MAX)).await;
+        match frame.map_err(|_| assay_https::Error::Timeout(LEASE))?? {
+            HoldingsFrame::Heartbeat => presence.heard(),
+            HoldingsFrame::Page(page) => objects.extend(page),
+            HoldingsFrame::EndOfJob(outcome) => {
+                let all = std::mem::take(&mut objects);
+                holdings.push(outcome.map(|()| all));
+            }
+        }
+    }
+    // A connection is kept for the next request only once its body has been read to the very end.
+    timeout(LEASE, tokio::io::copy(&mut body, &mut tokio::io::sink())).await.ok();
+    Ok(holdings)
+}
+
+/// The files of a result that do not count as saved.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Shortfall {
+    /// These have a copy, and can be saved again from it.
+    pub too_few: Vec<PieceRef>,
+    /// No notary that answers has a copy of these.
+    pub gone: Vec<PieceRef>,
+}
+
+impl Store {
+    /// Counts the copies of a result's files, and waits for no more notaries than it takes to find enough.
+    ///
+    /// A copy that is a file of its own counts if it has the right length, since reading terabytes back would take hours.
+    /// The others' copies stand behind it. On the disk of a grid's only notary none does, so there it is read.
+    pub async fn shortfall(&self, job: JobId, files: &BTreeSet<PieceRef>) -> Result<Shortfall, Error> {
+        if self.peers.is_empty() && self.volume.is_on_disk() {
+            self.scrub_kind(job, Kind::Result).await?;
+        }
+        let peers = self.peers.iter().filter(|peer| !peer.is_silent()).cloned().map(Location::Remote);
+        let locations = peers.chain([Location::Local(self.volume.clone())]);
+        let mut lists: FuturesUnordered<_> = locations.map(|location| results_at(location, job)).collect();
+        let mut short: Vec<_> = files.iter().map(|&file| (file, 0)).collect();
+        let (mut answered, mut failure) = (0, Error::Unavailable("too few notaries".into()));
+        while !short.is_empty()
+            && let Some(list) = lists.next().await
+        {
+            let Ok(list) = list.map_err(|error| failure = error) else { continue };
+            answered += 1;
+            for (file, copies) in &mut short {
+                *copies += usize::from(list.get(&Kind::Result.key(job, file.hash)) == Some(&file.bytes));
+            }
+            let quorum = self.quorum();
+            short.retain(|&(_, copies)| copies < quorum);
+        }
+        if !short.is_empty() && answered < self.quorum() {
+            return Err(failure);
+        }
+        let mut shortfall = Shortfall::default();
+        for (file, copies) in short {
+            if copies == 0 { &mut shortfall.gone } else { &mut shortfall.too_few }.push(file);
+        }
+        Ok(shortfall)
+    }
+}
+
+async fn results_at(location: Location, job: JobId) -> Result<Objects, Error> {
+    let peer = match location {
+        Location::Local(volume) => return volume.holdings_of(job, ListScope::Results).await,
+        Location::Remote(peer) => peer,
+    };
+    let query = HoldingsQuery { jobs: vec![job], scope: ListScope::Results };
+    tokio::select! {
+        holdings = peer.holdings(&query) => holdings?.remove(0),
+        () = peer.presence.until_silent() => Err(Error::Unavailable("a notary is silent".into())),
+    }
+}

@@ -1,0 +1,150 @@
+//! "Every object has all its copies" and "DATA IS LOST" are true whenever they are said.
+
+use std::{collections::BTreeSet, fs, time::Duration};
+
+use assay_store::{Kind, Shortfall};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    cluster::{Cluster, JOB, piece, until},
+    health::finalize,
+};
+
+fn cut_in_half(path: std::path::PathBuf) {
+    let bytes = fs::read(&path).unwrap();
+    fs::write(path, &bytes[..bytes.len() / 2]).unwrap();
+}
+
+/// Past the surveys that follow a start, which would find any damage by themselves. The next is then a minute away.
+async fn quiet(cluster: &mut Cluster) {
+    (0..3).for_each(|at| cluster.maintain(at));
+    until(|| cluster.are_complete(0..3)).await;
+    sleep(Duration::from_secs(11)).await;
+}
+
+#[tokio::test]
+async fn a_copy_of_the_wrong_length_is_not_counted() {
+    let cluster = Cluster::of(3);
+    let part = piece(1, 50_000);
+    // The ledger knows the part's length. Only the other notaries know the table's.
+    let keys = [cluster.save_fully(Kind::Input, &part).await, cluster.save_fully(Kind::Table, &part).await];
+    *cluster.world.input.lock().unwrap() = vec![part.name()];
+    let at = cluster.holders(keys[0])[0];
+    keys.iter().for_each(|&key| cut_in_half(cluster.path(at, key)));
+    cluster.node(at).repair(&*cluster.world).await.unwrap();
+    assert!(keys.iter().all(|&key| cluster.holders(key).contains(&at)));
+
+    let [file, _] = finalize(&cluster).await;
+    let key = Kind::Result.key(JOB, file.hash);
+    cut_in_half(cluster.path(0, key));
+    cluster.node(0).repair(&*cluster.world).await.unwrap();
+    assert_eq!(cluster.holders(key).len(), 3);
+}
+
+#[tokio::test]
+async fn a_notary_confirms_nothing_until_it_has_read_its_disk_back() {
+    let mut cluster = Cluster::of(1);
+    let [file, _] = finalize(&cluster).await;
+    cluster.corrupt(0, Kind::Result.key(JOB, file.hash));
+    cluster.maintain(0);
+    until(|| cluster.node(0).health().is_complete()).await;
+    assert_eq!(cluster.node(0).health().lost, [(JOB, 1)].into());
+}
+
+#[tokio::test]
+async fn a_notary_that_is_slow_to_list_its_files_holds_up_no_repair() {
+    let mut cluster = Cluster::of(3);
+    let [file, listing] = finalize(&cluster).await;
+    cluster.destroy(2);
+    cluster.start(2);
+    cluster.freeze(1);
+    let has_all =
+        || [file, listing].iter().all(|it| cluster.holders(Kind::Result.key(JOB, it.hash)).len() == 3);
+    tokio::select! {
+        ended = cluster.node(2).repair(&*cluster.world) => panic!("it ended before it had its copies: {ended:?}"),
+        () = until(has_all) => {}
+    }
+}
+
+#[tokio::test]
+async fn a_loss_that_a_read_finds_is_repaired_at_once() {
+    let (mut in_file, mut in_pack) = (Cluster::of(3), Cluster::of(3));
+    let lose_and_read = async |cluster: &mut Cluster, is_packed: bool| {
+        let key = Kind::Result.key(JOB, finalize(cluster).await[usize::from(is_packed)].hash);
+        quiet(cluster).await;
+        let path = cluster.path(0, key);
+        if is_packed { fs::write(path.with_file_name("pack"), "") } else { fs::remove_file(path) }.unwrap();
+        cluster.node(0).load(key).await.unwrap();
+        let mended = until(|| cluster.holders(key).len() == 3);
+        timeout(Duration::from_secs(40), mended).await.expect("it was left to the next periodic survey");
+    };
+    tokio::join!(lose_and_read(&mut in_file, false), lose_and_read(&mut in_pack, true));
+}
+
+#[tokio::test]
+async fn a_notary_whose_store_is_emptied_under_it_no_longer_claims_its_share() {
+    let cluster = Cluster::of(3);
+    finalize(&cluster).await;
+    let store = cluster.node(0);
+    store.migrate(0).await.unwrap();
+    store.repair(&*cluster.world).await.unwrap();
+    assert!(store.health().is_caught_up());
+    fs::remove_file(cluster.dir(0).join("FORMAT")).unwrap();
+    store.migrate(0).await.unwrap();
+    assert!(!store.health().is_caught_up());
+}
+
+#[cfg(unix)]
+#[tokio::test]
+async fn a_notary_stops_when_another_disk_takes_the_place_of_its_own() {
+    let (cluster, parent) = (Cluster::of(1), tempfile::tempdir().unwrap());
+    let [dir, other] = ["notary", "other"].map(|name| parent.path().join(name));
+    [&dir, &other].iter().for_each(|dir| fs::create_dir(dir).unwrap());
+    fs::write(other.join("probe"), "").unwrap();
+    let checks = cluster.node(0).clone().run_self_checks(&dir).unwrap();
+    fs::rename(&dir, parent.path().join("hidden")).and_then(|()| fs::rename(other, dir)).unwrap();
+    timeout(Duration::from_secs(60), checks).await.expect("it goes on probing the hidden disk");
+}
+
+#[tokio::test]
+async fn a_third_copy_that_is_still_on_its_way_is_not_counted() {
+    let mut cluster = Cluster::of(3);
+    cluster.maintain(0);
+    until(|| cluster.are_complete([0])).await;
+    cluster.hold_writes(2);
+    cluster.node(0).save(JOB, Kind::Result, &piece(1, 100)).await.unwrap();
+    cluster.node(0).await_trailing_copies().await;
+    assert!(!cluster.are_complete([0]));
+    cluster.answer(2, cluster.stalled_request(2).await);
+    until(|| cluster.are_complete([0])).await;
+}
+
+#[tokio::test]
+async fn a_copy_that_failed_one_read_is_read_again_before_it_is_called_lost() {
+    let cluster = Cluster::of(1);
+    let [file, _] = finalize(&cluster).await;
+    cluster.node(0).mark_corrupt(Kind::Result.key(JOB, file.hash), &std::io::Error::other("it broke off"));
+    cluster.node(0).repair(&*cluster.world).await.unwrap();
+    assert_eq!(cluster.node(0).health().lost, [].into());
+}
+
+#[tokio::test]
+async fn a_results_files_are_counted_by_their_good_copies() {
+    let cluster = Cluster::of(3);
+    let [whole, single, packed, short] =
+        [piece(1, 50_000), piece(2, 50_000), piece(3, 100), piece(4, 50_000)];
+    cluster.save_fully(Kind::Result, &whole).await;
+    let key = cluster.save_fully(Kind::Result, &single).await;
+    (0..2).for_each(|at| fs::remove_file(cluster.path(at, key)).unwrap());
+    let key = cluster.save_fully(Kind::Result, &packed).await;
+    (0..3).for_each(|at| cluster.corrupt(at, key));
+    let key = cluster.save_fully(Kind::Result, &short).await;
+    (0..3).for_each(|at| cut_in_half(cluster.path(at, key)));
+
+    let files = [&whole, &single, &packed, &short].map(|file| file.name()).into();
+    let gone = BTreeSet::from([packed.name(), short.name()]).into_iter().collect();
+    assert_eq!(
+        cluster.node(0).shortfall(JOB, &files).await,
+        Ok(Shortfall { too_few: vec![single.name()], gone })
+    );
+}

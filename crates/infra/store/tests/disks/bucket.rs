@@ -1,0 +1,98 @@
+//! The store in a bucket that misbehaves. The notary's tests use a real server, which does not.
+
+use std::{
+    io,
+    sync::{Arc, Mutex},
+};
+
+use assay_store::{Bucket, Kind, Store};
+use axum::{
+    Router,
+    body::{Body, to_bytes},
+    extract::Request,
+    response::{IntoResponse, Response},
+};
+use futures::{StreamExt, stream};
+
+use crate::cluster::{JOB, World, key, piece, until};
+
+const PART_BYTES: usize = 50_000;
+
+/// Every request's method and query.
+type Log = Arc<Mutex<Vec<String>>>;
+
+/// A bucket that holds one input part. Each read of it breaks off, and no part of a multipart upload is ever answered.
+async fn store_in_bucket() -> (Store, Log) {
+    let (listener, log) = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), Log::default());
+    let bucket = Bucket {
+        name: "b".into(),
+        endpoint: Some(format!("http://{}", listener.local_addr().unwrap())),
+        region: Some("r".into()),
+        access_key_id: Some("id".into()),
+        secret_access_key: Some("secret".into()),
+    };
+    let requests = log.clone();
+    let routes = Router::new().fallback(move |request| answer(request, requests.clone()));
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    (Store::in_bucket(&bucket, key(0).id()).await.unwrap(), log)
+}
+
+async fn answer(request: Request, log: Log) -> Response {
+    let asked = format!("{} {}", request.method(), request.uri().query().unwrap_or_default());
+    let body = to_bytes(request.into_body(), usize::MAX).await.unwrap_or_default();
+    log.lock().unwrap().push(asked.clone());
+    let date = [("etag", "\"1\""), ("last-modified", "Sat, 01 Jan 2000 00:00:00 GMT")];
+    let text = match asked.as_str() {
+        "GET " | "HEAD " => {
+            let late_error = async {
+                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+                Err(io::Error::other("the bucket has gone"))
+            };
+            let half = stream::iter([Ok(vec![0; 100])]).chain(stream::once(late_error));
+            return (date, [("content-length", PART_BYTES)], Body::from_stream(half)).into_response();
+        }
+        listing if listing.contains("input") => format!(
+            "<ListBucketResult><Contents><Key>{}</Key><Size>{PART_BYTES}</Size>\
+             <LastModified>2000-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>",
+            Kind::Input.key(JOB, piece(1, PART_BYTES).name().hash)
+        ),
+        listing if listing.contains("list-type") => "<ListBucketResult></ListBucketResult>".into(),
+        begin if begin.starts_with("POST uploads") => "<Result><UploadId>1</UploadId></Result>".into(),
+        part if part.contains("partNumber") => std::future::pending().await,
+        "POST delete" => {
+            String::from_utf8_lossy(&body).replace("Delete", "DeleteResult").replace("Object>", "Deleted>")
+        }
+        _ => String::new(),
+    };
+    (date, text).into_response()
+}
+
+fn has_seen(log: &Log, start: &str) -> bool {
+    log.lock().unwrap().iter().any(|asked| asked.starts_with(start))
+}
+
+#[tokio::test]
+async fn a_read_from_a_bucket_that_breaks_off_is_no_loss() {
+    let ((store, _), world, part) = (store_in_bucket().await, World::default(), piece(1, PART_BYTES).name());
+    *world.needed.lock().unwrap() = Some(assay_store::Needed::Everything);
+    *world.input.lock().unwrap() = vec![part];
+    store.load(Kind::Input.key(JOB, part.hash)).await.unwrap_err();
+    store.repair(&world).await.unwrap();
+    assert_eq!(store.health().lost, [].into());
+}
+
+#[tokio::test]
+async fn a_bucket_confirms_a_part_without_sending_it() {
+    let (store, _) = store_in_bucket().await;
+    assert!(store.is_saved(JOB, Kind::Input, piece(1, PART_BYTES).name()).await);
+}
+
+#[tokio::test]
+async fn a_write_to_a_bucket_that_is_given_up_is_aborted() {
+    let ((store, log), part) = (store_in_bucket().await, piece(2, 20 << 20));
+    tokio::select! {
+        saved = store.save(JOB, Kind::Input, &part) => panic!("{saved:?}"),
+        () = until(|| has_seen(&log, "PUT partNumber")) => {}
+    }
+    until(|| has_seen(&log, "DELETE uploadId")).await;
+}
