@@ -5,6 +5,7 @@ use std::{io, path::PathBuf};
 use assay_commitment::NodeId;
 
 use crate::{
+    MemberHealth,
     member_set::{MEMBER_IDS_MAX, MemberId},
     types::MEMBERS_MAX,
 };
@@ -38,6 +39,51 @@ pub enum ProposeError {
     /// The commands exceed the size of one log entry, and were not sent.
     #[error("the change is too large for the log; split it")]
     TooLarge,
+}
+
+/// Why a recovery was not forced. Nothing of the attempt remains.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ForceError {
+    /// The members that answer can go on by themselves.
+    #[error("there is nothing to force: the members that answer are going on by themselves")]
+    NotNeeded,
+    /// This member has another history than the rest, and takes no part.
+    #[error("this member stays out of any recovery, as its status says")]
+    Forked,
+    /// Every disk that answers is empty.
+    #[error("no member that answers has a ledger to go on from. Restore their disks from backups")]
+    NoLog,
+    /// The members that answer are no quorum.
+    #[error(
+        "the members that answer are too few to elect a leader. Start members {absent:?}, with their own disks if you can"
+    )]
+    TooFew {
+        /// The members that do not answer.
+        absent: Vec<MemberId>,
+    },
+    /// Writes may be lost even though nothing was restored, and the operator has not said that this is known.
+    #[error(
+        "the disks of members {lost:?} are empty, damaged or gone, and the rest are no majority, so going on may lose \
+         acknowledged jobs. Bring back any other disk that you can. If there is none, add: --lost-disks {}",
+        .lost.iter().map(MemberId::to_string).collect::<Vec<_>>().join(",")
+    )]
+    LostDisks {
+        /// The voters whose disks are of no use.
+        lost: Vec<MemberId>,
+    },
+    /// No log has all that has been applied.
+    #[error("{}", MemberHealth::Disagreeing { newest: *.newest, others: .others.clone() })]
+    Disagreement {
+        /// The member whose log looks newest.
+        newest: MemberId,
+        /// The members that have applied something else.
+        others: Vec<MemberId>,
+    },
+    /// The force was accepted, and has been withdrawn since no election began.
+    #[error(
+        "no election began, perhaps since a member has started or stopped meanwhile. Look at the status again"
+    )]
+    Lapsed,
 }
 
 /// Why a member cannot be started or formatted.

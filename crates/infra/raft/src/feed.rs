@@ -7,7 +7,10 @@ use std::sync::{Arc, Mutex};
 
 use tokio::sync::{Notify, watch};
 
-use crate::{StateMachine, recovery::LogPosition};
+use crate::{
+    StateMachine,
+    recovery::{History, LogPosition},
+};
 
 /// A subscriber this far behind is better off starting afresh. It is ten changes for each of 400,000 tasks.
 const CHANGES_MAX: usize = 4 << 20;
@@ -16,6 +19,7 @@ const CHANGES_MAX: usize = 4 << 20;
 pub(crate) struct Published<M: StateMachine> {
     latest: Mutex<Latest<M>>,
     applied: watch::Sender<Option<LogPosition>>,
+    history: watch::Sender<History>,
 }
 
 struct Latest<M: StateMachine> {
@@ -37,7 +41,7 @@ impl<M: StateMachine> Drop for Subscriber<M> {
 impl<M: StateMachine> Published<M> {
     pub fn new() -> Self {
         let latest = Mutex::new(Latest { machine: Arc::default(), subscriber: None });
-        Self { latest, applied: watch::Sender::new(None) }
+        Self { latest, applied: watch::Sender::new(None), history: watch::Sender::default() }
     }
 
     pub fn machine(&self) -> Arc<M> {
@@ -49,8 +53,21 @@ impl<M: StateMachine> Published<M> {
         self.applied.subscribe()
     }
 
+    /// All that this member has applied, also before it restarted. So it may be ahead of the machine.
+    pub fn history(&self) -> watch::Receiver<History> {
+        self.history.subscribe()
+    }
+
+    /// Records that `history` has been applied, unless more has.
+    pub fn remember(&self, history: &History) {
+        if history.last() > self.history.borrow().last() {
+            self.history.send_replace(history.clone());
+        }
+    }
+
     /// `changes` is `None` for a machine that came from a snapshot.
-    pub fn publish(&self, machine: M, applied: Option<LogPosition>, changes: Option<Vec<M::Change>>) {
+    pub fn publish(&self, machine: M, applied: &History, changes: Option<Vec<M::Change>>) {
+        self.remember(applied);
         let mut latest = self.latest.lock().unwrap();
         let replaced = std::mem::replace(&mut latest.machine, Arc::new(machine));
         match (&mut latest.subscriber, changes) {
@@ -62,7 +79,7 @@ impl<M: StateMachine> Published<M> {
             _ => latest.subscriber = None,
         }
         drop(latest);
-        self.applied.send_replace(applied);
+        self.applied.send_replace(applied.last());
         // Freeing a whole machine takes long, so not under the lock.
         drop(replaced);
     }

@@ -6,6 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::recovery::MemberId;
 
+/// What a member that has forked tells its operator.
+pub(crate) const FORKED: &str = "this member's ledger has entries that the others lost in a restore or a forced recovery, \
+    and its files are untouched. To give those entries up, move this coordinator's folder away, and restart it. To go back to \
+    them, stop every host, delete the file FORKED in that folder, move the other coordinators' folders away, start every \
+    host, and run `assay cluster recover`";
+
 /// Who leads, and in which term. A term has only one leader, and is never announced again once it has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leader {
@@ -25,6 +31,8 @@ pub enum MemberHealth {
     NoLeader,
     /// It can reach enough members, and is asking to be admitted.
     Rejoining,
+    /// It has not been let in, and these members have an older configuration.
+    AwaitingSettings(Vec<MemberId>),
     /// It has been admitted, and is applying the entries that it missed.
     CatchingUp {
         /// The index of the last entry that it has applied.
@@ -36,9 +44,23 @@ pub enum MemberHealth {
     Waiting {
         /// The members that do not answer, and might know better.
         absent: Vec<MemberId>,
-        /// Whether enough are up for a [forced recovery](crate::Replica::force_recovery).
+        /// The voters whose disks are empty, damaged, of another history, or taken off the list.
+        lost: Vec<MemberId>,
+        /// Whether a [forced recovery](crate::Replica::force_recovery) would work, and would lose nothing unless a disk
+        /// has been restored.
         can_force: bool,
     },
+    /// Every member answers, but too few of them vote, or the newest log is not a voter's.
+    WithoutVoters,
+    /// The members have applied different histories, and neither has a majority.
+    Disagreeing {
+        /// The member whose log looks newest.
+        newest: MemberId,
+        /// The members that have applied something which that log lacks.
+        others: Vec<MemberId>,
+    },
+    /// It has applied entries that the others lost. It stays out until the operator decides.
+    Forked,
     /// Most disks are empty: the cluster is new, or has lost more than it can survive.
     Unformatted,
     /// A write to the log has been waiting for seconds, so this member cannot help to make a majority.
@@ -69,14 +91,20 @@ impl fmt::Display for MemberHealth {
                     "is new, restarted or was out of touch, and is asking the other members to let it in"
                 )
             }
+            Self::AwaitingSettings(members) => write!(
+                f,
+                "waiting: no leader has let it in, and members {members:?} (counted from 0) have older settings, so \
+                 install the next host now"
+            ),
             Self::CatchingUp { applied: 0, .. } => {
                 write!(
                     f,
-                    "catching up from an empty disk. A new host begins once all the others are installed"
+                    "catching up from an empty disk. A new host begins once all the others are installed: if some \
+                     are not, install the next one now"
                 )
             }
             Self::CatchingUp { applied, needed } => write!(f, "catching up: at entry {applied} of {needed}"),
-            Self::Waiting { absent, can_force } => {
+            Self::Waiting { absent, lost, can_force } => {
                 write!(
                     f,
                     "waiting: a restarted member may have an old disk, and members {absent:?} (counted \
@@ -90,12 +118,35 @@ impl fmt::Display for MemberHealth {
                         "; or, if no disk here was wiped or restored, force recovery: `assay cluster recover --help`"
                     )?;
                 }
+                if !lost.is_empty() {
+                    let effect = if *can_force {
+                        "the rest are a majority without them"
+                    } else {
+                        "going on could lose jobs"
+                    };
+                    write!(f, ". The disks of members {lost:?} are empty, damaged or gone, and {effect}")?;
+                }
                 Ok(())
             }
+            Self::WithoutVoters => write!(
+                f,
+                "waiting: the ledgers here are from before hosts were retired or replaced, and their voters cannot go \
+                 on. If you are changing hosts, install the next one now. If these are all the disks that are left, \
+                 `assay cluster recover` goes on from the newest, and whatever came after that is lost"
+            ),
+            Self::Disagreeing { newest, others } => write!(
+                f,
+                "waiting: members {others:?} (counted from 0) have applied entries that the ledger of member {newest} \
+                 lacks, though that looks newest. One side is from a history that a restore or a forced recovery gave \
+                 up. Start any member that is down. If that settles nothing, move the coordinator's folder away on the \
+                 side that you do not want, and restart it"
+            ),
+            Self::Forked => write!(f, "stays out: {FORKED}"),
             Self::Unformatted => write!(
                 f,
                 "waiting: most members have empty disks. For a new cluster, stop and format every member. \
-                 Otherwise restore their disks, or force recovery to go on from the newest that is left"
+                 Otherwise restore their disks from backups. Going on without them can lose acknowledged jobs: see \
+                 `assay cluster recover --help`"
             ),
             Self::DiskHung => write!(f, "its disk does not answer, so it cannot help to make a majority"),
             Self::Retired => write!(f, "retired: it no longer votes or answers"),

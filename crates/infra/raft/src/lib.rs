@@ -5,9 +5,11 @@
 //!   everywhere;
 //! - a [read](Replica::read) on any member sees every command that was acknowledged before it began;
 //! - both still hold when members come back with an empty or an old disk, as long as those members are a
-//!   minority, whoever else is down or unreachable. Where the rest cannot tell, they [wait](MemberHealth::Waiting).
+//!   minority, whoever else is down or unreachable. Where the rest cannot tell, they [wait](MemberHealth::Waiting);
+//! - whatever is restored or forced, no member replaces what it has applied with another history. It keeps its files,
+//!   and [stays out](MemberHealth::Forked).
 //!
-//! Raft itself is openraft's. The last guarantee is not Raft's: it comes from the [recovery] protocol, which keeps a
+//! Raft itself is openraft's. The last two are not Raft's: they come from the [recovery] protocol, which keeps a
 //! member out of Raft after every boot, until whatever its disk may have lost no longer matters.
 //!
 //! # Changing the members
@@ -16,20 +18,23 @@
 //! - To add a member, list it under a new id and start it with an empty folder. It votes once it has caught up.
 //! - To remove one, list it as [leaving](RaftMember::is_leaving), and drop it from the lists once it no longer
 //!   [votes](Replica::voters). At least three must stay.
-//! - To replace a dead one, start a new host under its id with an empty folder. If it has another key or address, put
-//!   those in every list, which also locks the old key out.
+//! - To replace a dead one, take it off every list, which locks its key out, and add another under a new id. The log
+//!   gives the one's vote to the other. An id must never pass to another key: the old host might still vote under it.
 
 #![warn(missing_docs)]
 
 mod error;
 mod feed;
+mod force;
 mod health;
+mod history;
 mod https;
 mod incoming;
 mod link;
 mod maintenance;
 mod member_set;
 mod node;
+mod quorum;
 pub mod recovery;
 mod rejoin;
 mod replica;
@@ -48,7 +53,7 @@ use serde::{Serialize, de::DeserializeOwned};
 #[cfg(feature = "fuzzing")]
 pub use crate::storage::fuzzing;
 pub use crate::{
-    error::{ProposeError, StartError, Unavailable},
+    error::{ForceError, ProposeError, StartError, Unavailable},
     feed::{Feed, Lagged},
     health::{Leader, MemberHealth},
     member_set::MEMBER_IDS_MAX,

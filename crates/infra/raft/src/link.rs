@@ -14,7 +14,7 @@ use openraft::{
 use tokio::{io::AsyncReadExt, sync::watch};
 
 use crate::{
-    recovery::{MemberId, RecoveryState},
+    recovery::{History, MemberId, RecoveryState},
     transport::Transport,
     types::{Snapshot, Types, Vote, entry_bytes},
     wire::{MESSAGE_BYTES, Reply, Request, SnapshotChunk},
@@ -30,6 +30,7 @@ const BYTES_PER_SECOND_MIN: f64 = 500_000.0;
 pub struct RaftLinks {
     pub transport: Arc<dyn Transport>,
     pub recovery: watch::Receiver<RecoveryState>,
+    pub applied: watch::Receiver<History>,
 }
 
 /// openraft's way to call one other member.
@@ -61,6 +62,10 @@ impl RaftLink {
         reply.map_err(|failure| Unreachable::new(&failure))
     }
 
+    fn applied(&self) -> History {
+        self.links.applied.borrow().clone()
+    }
+
     async fn request_vote(
         &self,
         term: u64,
@@ -79,8 +84,14 @@ impl RaftLink {
             let mut bytes = Vec::with_capacity(MESSAGE_BYTES);
             let read = (&mut file).take(MESSAGE_BYTES as u64).read_to_end(&mut bytes).await;
             let length = read.map_err(|error| Unreachable::new(&error))? as u64;
-            let chunk =
-                Request::Snapshot(SnapshotChunk { vote, transfer, offset, bytes: Bytes::from(bytes) });
+            let applied = if length == 0 { self.applied() } else { History::default() };
+            let chunk = Request::Snapshot(SnapshotChunk {
+                vote,
+                transfer,
+                offset,
+                bytes: Bytes::from(bytes),
+                applied,
+            });
             // The last chunk is answered only once the whole file is installed.
             let work = if length == 0 { offset } else { length };
             match self.call(chunk, work, |recovery| recovery.may_replicate(vote.leader_id.term)).await? {
@@ -118,7 +129,11 @@ impl RaftNetworkV2<Types> for RaftLink {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let recovery_vote = self.links.recovery.borrow().token_for(self.to);
-        self.request_vote(request.vote.leader_id.term, Request::Vote { request, recovery_vote }).await
+        self.request_vote(
+            request.vote.leader_id.term,
+            Request::Vote { request, applied: self.applied(), recovery_vote },
+        )
+        .await
     }
 
     async fn pre_vote(
@@ -126,7 +141,7 @@ impl RaftNetworkV2<Types> for RaftLink {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.request_vote(request.vote.leader_id.term, Request::PreVote(request)).await
+        self.request_vote(request.vote.leader_id.term, Request::PreVote(request, self.applied())).await
     }
 
     async fn full_snapshot(

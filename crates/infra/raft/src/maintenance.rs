@@ -93,6 +93,8 @@ impl<M: StateMachine> RaftNode<M> {
                 seen_at = Instant::now();
                 // We are moving again, so a half-received snapshot is one whose sender gave up.
                 self.incoming.abandon();
+            } else {
+                self.log.save_applied();
             }
             let snapshot_bytes = self.snapshots.bytes();
             let idle = seen_at.elapsed() >= IDLE_MIN + Duration::from_secs(snapshot_bytes / IDLE_BYTES);

@@ -1,6 +1,7 @@
 //! One running member: its Raft instance, its recovery state, and what its tasks share.
 
 use std::{
+    path::PathBuf,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -9,7 +10,7 @@ use openraft::{
     Instant as _, Raft, RaftMetrics, ServerState, SnapshotPolicy, async_runtime::WatchReceiver,
     raft::VoteRequest,
 };
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
     Leader, MemberHealth, StateMachine, Unavailable,
@@ -28,16 +29,18 @@ use crate::{
 /// It is longer than an election takes.
 pub const LEADER_SILENCE_MAX: Duration = Duration::from_secs(2);
 
-pub const FORKED: &str = "this member's ledger has entries that the others lost in a restore or a forced recovery. To keep \
-    those, stop every host, restore them again, and start this one first. To give them up, empty this member's folder";
+/// A member that has just started is normally let in by now, even if an election has to come first.
+const ADMISSION_EXPECTED: Duration = Duration::from_secs(5);
 
 /// An id that no member has.
-const NOBODY: u64 = u64::MAX;
+pub const NOBODY: u64 = u64::MAX;
 
 /// The state of one member, shared by all of its tasks.
 pub struct RaftNode<M: StateMachine> {
     pub member_id: MemberId,
     pub plan: MembershipPlan,
+    pub dir: PathBuf,
+    booted: Instant,
     pub raft: Raft<Types, Applier<M>>,
     pub recovery: watch::Sender<RecoveryState>,
     pub leader: watch::Sender<Option<Leader>>,
@@ -85,14 +88,20 @@ impl<M: StateMachine> RaftNode<M> {
         recovery: RecoveryState,
         transport: Arc<dyn Transport>,
     ) -> std::io::Result<Self> {
-        let Storage { log, applier, snapshots, published, .. } = storage;
+        let Storage { dir, log, applier, snapshots, published, .. } = storage;
         let recovery = watch::Sender::new(recovery);
-        let links = RaftLinks { transport: transport.clone(), recovery: recovery.subscribe() };
+        let links = RaftLinks {
+            transport: transport.clone(),
+            recovery: recovery.subscribe(),
+            applied: published.history(),
+        };
         let config = Arc::new(raft_config().validate().expect("the settings are constants"));
         let raft = Raft::new(member_id as u64, config, links, log.clone(), applier).await;
         Ok(Self {
             member_id,
             plan,
+            dir,
+            booted: Instant::now(),
             raft: raft.map_err(std::io::Error::other)?,
             recovery,
             leader: watch::Sender::new(None),
@@ -174,9 +183,11 @@ impl<M: StateMachine> RaftNode<M> {
     /// Why a request that found no leader has failed.
     pub fn unavailable(&self) -> Unavailable {
         match self.health() {
-            MemberHealth::Stopped(_) => Unavailable::Stopped,
+            MemberHealth::Stopped(_) | MemberHealth::Forked => Unavailable::Stopped,
             MemberHealth::DiskHung => Unavailable::DiskHung,
-            MemberHealth::Rejoining | MemberHealth::CatchingUp { .. } => Unavailable::CatchingUp,
+            MemberHealth::Rejoining | MemberHealth::AwaitingSettings(_) | MemberHealth::CatchingUp { .. } => {
+                Unavailable::CatchingUp
+            }
             _ => Unavailable::NoMajority,
         }
     }
@@ -184,6 +195,9 @@ impl<M: StateMachine> RaftNode<M> {
     pub fn health(&self) -> MemberHealth {
         if let Some(why) = self.stopped.borrow().clone() {
             return MemberHealth::Stopped(why);
+        }
+        if self.recovery.borrow().is_forked() {
+            return MemberHealth::Forked;
         }
         if self.log.is_hung() {
             return MemberHealth::DiskHung;
@@ -215,14 +229,32 @@ impl<M: StateMachine> RaftNode<M> {
                 let applied = self.published.applied().borrow().map_or(0, |applied| applied.index);
                 MemberHealth::CatchingUp { applied, needed: barrier.index.max(applied + 1) }
             }
-            None => MemberHealth::Rejoining,
+            None => self.unadmitted(&reports),
         }
+    }
+
+    /// A leader with old settings may not know us, nor we it. Waiting mends that only if it was soon to let us in.
+    fn unadmitted(&self, reports: &[MemberReport]) -> MemberHealth {
+        let behind = reports.iter().filter(|report| report.revision < self.plan.revision);
+        let behind: Vec<_> = behind.map(|report| report.member_id).collect();
+        if behind.is_empty() || self.booted.elapsed() < ADMISSION_EXPECTED {
+            return MemberHealth::Rejoining;
+        }
+        MemberHealth::AwaitingSettings(behind)
     }
 
     fn shortfall(&self, reports: &[MemberReport]) -> MemberHealth {
         if recovery::is_mostly_wiped(reports) {
             return MemberHealth::Unformatted;
         }
-        MemberHealth::Waiting { absent: recovery::absent(reports), can_force: recovery::can_elect(reports) }
+        if let Some((newest, others)) = recovery::disagreement(reports) {
+            return MemberHealth::Disagreeing { newest, others: others.iter().collect() };
+        }
+        let absent = recovery::absent(reports);
+        if absent.is_empty() {
+            return MemberHealth::WithoutVoters;
+        }
+        let can_force = recovery::can_elect(reports) && recovery::has_whole_quorum(reports);
+        MemberHealth::Waiting { absent, lost: recovery::lost_disks(reports).iter().collect(), can_force }
     }
 }

@@ -27,27 +27,26 @@
 //! The voters change as a cluster grows, and an old disk names old voters: a backup from when there was one member says
 //! that this one is a majority. So a recovery quorum also counts the members that the *configuration files* list. Those
 //! files are not on the disks that are backed up, and they list a member before the log does. Only the newest
-//! revision counts, since a member is taken off the list only after the log has taken its vote.
+//! revision counts. A voter that it does not list has been replaced, or retired after the log was backed up, and counts
+//! as one lost disk.
+//!
+//! After a whole restore, an old disk may hold a [`History`] that the cluster has given up, and even look newest. So
+//! the candidate's log must have all that any of the members has applied. If none has, a member that a majority
+//! contradicts is [forked](DiskTrust::Forked), and the rest go on as if its disk were empty. Without such a majority
+//! they wait for the operator.
 //!
 //! This module does no I/O, so the model checker in `tests/model.rs` runs this very code. `rejoin` drives it.
 
-use std::cmp::Reverse;
-
 use serde::{Deserialize, Serialize};
 
-pub use crate::member_set::{MemberId, MemberSet};
+pub use crate::{
+    history::{History, LogPosition},
+    member_set::{MemberId, MemberSet},
+    quorum::*,
+};
 
 /// Identifies one period of being fenced. It is random, since a counter on disk would roll back with the disk.
 pub type Nonce = u64;
-
-/// A position in the log. Positions are ordered as in a Raft election: by term, and then by index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct LogPosition {
-    /// The term of the leader that wrote the entry.
-    pub term: u64,
-    /// The entry's index in the log.
-    pub index: u64,
-}
 
 /// How far a member's disk can be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -58,6 +57,15 @@ pub enum DiskTrust {
     Unproven,
     /// The member has been active since this process started, so its disk has lost nothing that matters.
     Proven,
+    /// The member has applied entries that the cluster has lost. It keeps them, and stays fenced.
+    Forked,
+}
+
+impl DiskTrust {
+    /// Whether the disk may have all that its member has acknowledged.
+    pub fn is_whole(self) -> bool {
+        matches!(self, Self::Unproven | Self::Proven)
+    }
 }
 
 /// Whose votes and acknowledgements count, according to the last membership entry of a log. A quorum is a [`majority`]
@@ -91,10 +99,10 @@ impl Voters {
 
     /// The voters in the newest of these members' logs.
     pub fn newest(reports: &[MemberReport]) -> Self {
-        reports.iter().max_by_key(|report| report.last).map_or(Self::default(), |report| report.voters)
+        reports.iter().max_by_key(|report| report.last()).map_or(Self::default(), |report| report.voters)
     }
 
-    fn sets(self) -> impl Iterator<Item = MemberSet> {
+    pub(crate) fn sets(self) -> impl Iterator<Item = MemberSet> {
         [self.old, self.new].into_iter()
     }
 }
@@ -112,8 +120,9 @@ enum RecoveryPhase {
 pub struct RecoveryState {
     phase: RecoveryPhase,
     trust: DiskTrust,
-    /// Whether the operator has [forced](Self::force) a recovery.
-    forced: bool,
+    /// Tells this process from the member's earlier and later ones.
+    boot: Nonce,
+    force: Option<Force>,
 }
 
 /// Lets a fenced member leave that state once, by an admission or by a recovery vote. Each
@@ -122,6 +131,12 @@ pub struct RecoveryState {
 pub struct RecoveryToken {
     nonce: Nonce,
     promises: u64,
+}
+
+impl RecoveryToken {
+    pub(crate) fn nonce(self) -> Nonce {
+        self.nonce
+    }
 }
 
 /// What to do with a request for a vote.
@@ -138,7 +153,17 @@ pub enum VoteHandling {
 impl RecoveryState {
     /// The state of a member that has just started: fenced, under a fresh nonce.
     pub fn boot(nonce: Nonce, trust: DiskTrust) -> Self {
-        Self { phase: RecoveryPhase::Fenced(RecoveryToken { nonce, promises: 0 }), trust, forced: false }
+        Self {
+            phase: RecoveryPhase::Fenced(RecoveryToken { nonce, promises: 0 }),
+            trust,
+            boot: nonce,
+            force: None,
+        }
+    }
+
+    /// Whether the member [stays out](DiskTrust::Forked), since its history is not the cluster's.
+    pub fn is_forked(&self) -> bool {
+        self.trust == DiskTrust::Forked
     }
 
     /// Whether the member has recovered, and takes full part in Raft.
@@ -177,7 +202,7 @@ impl RecoveryState {
         if self.is_active() {
             return VoteHandling::Consider;
         }
-        if recovery_vote.is_none() || recovery_vote != self.token() {
+        if recovery_vote.is_none() || recovery_vote != self.token() || self.is_forked() {
             return VoteHandling::Ignore;
         }
         self.phase = RecoveryPhase::Following { barrier: LogPosition { term, index: 0 } };
@@ -193,7 +218,7 @@ impl RecoveryState {
     /// Records that a leader has committed `barrier` at our request. It does nothing if `token` has been replaced
     /// since.
     pub fn admit(&mut self, token: RecoveryToken, barrier: LogPosition) {
-        if self.token() == Some(token) {
+        if self.token() == Some(token) && !self.is_forked() {
             self.phase = RecoveryPhase::Following { barrier };
         }
     }
@@ -222,7 +247,7 @@ impl RecoveryState {
     pub fn on_applied(&mut self, applied: LogPosition) -> bool {
         let reached = self.barrier().is_some_and(|barrier| applied >= barrier);
         if reached {
-            *self = Self { phase: RecoveryPhase::Active, trust: DiskTrust::Proven, forced: false };
+            (self.phase, self.trust, self.force) = (RecoveryPhase::Active, DiskTrust::Proven, None);
         }
         reached
     }
@@ -232,42 +257,49 @@ impl RecoveryState {
         self.phase = RecoveryPhase::Fenced(RecoveryToken { nonce, promises: 0 });
     }
 
-    /// Takes the operator's word that the members which are up have every acknowledged write. It holds until this
-    /// member is active.
-    pub fn force(&mut self) {
-        self.forced = !self.is_active();
+    /// Takes the operator's word, or with `None` withdraws it. It holds at most until this member next becomes active.
+    pub fn force(&mut self, force: Option<Force>) {
+        self.force = force;
     }
 
-    /// This member's report, given what its configuration and its disk say.
+    /// This member's report, given what its configuration and its disk say. To the others, a forked member's log is
+    /// as good as empty.
     pub fn report(
         &self,
         member_id: MemberId,
         (revision, listed): (u64, MemberSet),
         term: u64,
-        last: Option<LogPosition>,
+        (log, applied): (History, Option<LogPosition>),
         voters: Voters,
     ) -> MemberReport {
         let (fenced, active) = (self.token(), self.is_active());
+        let Self { trust, boot, force, .. } = *self;
+        let (log, applied, voters) =
+            if self.is_forked() { Default::default() } else { (log, applied, voters) };
         MemberReport {
             member_id,
+            boot,
             revision,
             listed,
             fenced,
             active,
-            trust: self.trust,
-            forced: self.forced,
+            trust,
+            force,
             term,
-            last,
+            log,
+            applied,
             voters,
         }
     }
 }
 
 /// What a member says of itself to one that is looking for a recovery quorum.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MemberReport {
     /// The member that reports.
     pub member_id: MemberId,
+    /// The random number of its process.
+    pub boot: Nonce,
     /// The revision of its configuration.
     pub revision: u64,
     /// The members in its configuration.
@@ -278,119 +310,25 @@ pub struct MemberReport {
     pub active: bool,
     /// How far its disk can be believed.
     pub trust: DiskTrust,
-    /// Whether the operator has forced a recovery on it.
-    pub forced: bool,
+    /// The recovery that the operator is forcing through it, if any.
+    pub force: Option<Force>,
     /// The highest term that it has seen.
     pub term: u64,
-    /// The last entry of its log, if it has any.
-    pub last: Option<LogPosition>,
+    /// Its whole log.
+    pub log: History,
+    /// The last entry of that which it has ever applied.
+    pub applied: Option<LogPosition>,
     /// The voters, according to its log.
     pub voters: Voters,
 }
 
-/// The size of the smallest majority of this many members.
-pub fn majority(members: usize) -> usize {
-    members / 2 + 1
-}
-
-/// The members whose reports satisfy `counts`.
-fn members(reports: &[MemberReport], counts: impl Fn(&MemberReport) -> bool) -> MemberSet {
-    reports.iter().filter(|report| counts(report)).map(|report| report.member_id).collect()
-}
-
-/// Every member that may be a voter by now, however old the logs in these reports are.
-fn everybody(reports: &[MemberReport]) -> MemberSet {
-    let newest = reports.iter().map(|report| report.revision).max();
-    let current = reports.iter().filter(|report| Some(report.revision) == newest);
-    current.fold(Voters::newest(reports).any(), |all, report| all | report.listed)
-}
-
-/// Whether most voters' disks are plainly empty: the cluster is new, or has lost more than it can survive.
-pub fn is_mostly_wiped(reports: &[MemberReport]) -> bool {
-    let (voters, wiped) =
-        (Voters::newest(reports), members(reports, |report| report.trust == DiskTrust::Wiped));
-    let voters = if voters.any().is_empty() { Voters::steady(everybody(reports)) } else { voters };
-    voters.sets().any(|set| (set & wiped).len() >= majority(set.len()))
-}
-
-/// The members that recovery is waiting for: the absent voters, or if there are none, all who might have become voters.
-pub fn absent(reports: &[MemberReport]) -> Vec<MemberId> {
-    let present = members(reports, |_| true);
-    let voters = Voters::newest(reports).any() - present;
-    if voters.is_empty() { everybody(reports) - present } else { voters }.iter().collect()
-}
-
-/// Whether these members between them remember everything that was ever committed.
-///
-/// They do if nobody is absent. Otherwise they do unless a whole quorum could consist of voters that are absent and
-/// voters that have forgotten. Any minority of *everybody's* disks may have been rolled back, and only a
-/// [proven](DiskTrust::Proven) one is known not to be among them. The same count shows that the list of voters is
-/// current: a change to it would have been committed by such a quorum.
-pub fn is_enough(reports: &[MemberReport]) -> bool {
-    let (everybody, present) = (everybody(reports), members(reports, |_| true));
-    let unproven = members(reports, |report| report.trust != DiskTrust::Proven);
-    // Two members have no minority to spare, but neither may go on alone from a backup of when it was the only one.
-    let forgetful_max = if everybody.len() == 2 { 1 } else { everybody.len().saturating_sub(1) / 2 };
-    let remembers = |set: MemberSet| {
-        (set - present).len() + (set & unproven).len().min(forgetful_max) < majority(set.len())
-    };
-    let is_safe =
-        (everybody == present || Voters::newest(reports).sets().all(remembers)) && !is_mostly_wiped(reports);
-    (is_safe || reports.iter().any(|report| report.forced)) && can_elect(reports)
-}
-
-/// Whether these members could elect a leader, if their disks were taken on trust.
-pub fn can_elect(reports: &[MemberReport]) -> bool {
-    has_quorum(reports, |_| true) && reports.iter().any(|report| report.last.is_some())
-}
-
-/// Whether the members that are not fenced should fence themselves: they cannot elect a leader, but a recovery quorum
-/// could.
-pub fn needs_joint_recovery(reports: &[MemberReport]) -> bool {
-    !has_quorum(reports, |report| report.active) && is_enough(reports)
-}
-
-fn has_quorum(reports: &[MemberReport], counts: impl Fn(&MemberReport) -> bool) -> bool {
-    let counted = members(reports, counts);
-    Voters::newest(reports).sets().all(|set| (set & counted).len() >= majority(set.len()))
-}
-
-/// Fenced members that between them remember every commit, and the election that they are to hold.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct RecoveryQuorum {
-    /// The voter with the newest log, which is to campaign.
-    pub candidate: MemberId,
-    /// The term of the election. It is above every term that these members have seen.
-    pub term: u64,
-    /// Each member, with the token that it reported.
-    pub present: Vec<(MemberId, RecoveryToken)>,
-}
-
-impl RecoveryQuorum {
-    /// The first round: the quorum that these reports show, if enough of their members are fenced.
-    pub fn find(reports: &[MemberReport]) -> Option<Self> {
-        let fenced: Vec<_> = reports.iter().copied().filter(|report| report.fenced.is_some()).collect();
-        if !is_enough(&fenced) {
-            return None;
-        }
-        let voters = Voters::newest(&fenced);
-        let eligible = fenced.iter().filter(|report| voters.any().contains(report.member_id));
-        Some(Self {
-            candidate: eligible.max_by_key(|report| (report.last, Reverse(report.member_id)))?.member_id,
-            // The convener needs the term in between to get there: see `RaftNode::abstain`.
-            term: fenced.iter().map(|report| report.term).max()?.saturating_add(2),
-            present: fenced.iter().filter_map(|report| Some((report.member_id, report.fenced?))).collect(),
-        })
+impl MemberReport {
+    /// The last entry of its log, if it has any.
+    pub fn last(&self) -> Option<LogPosition> {
+        self.log.last()
     }
 
-    /// The second round: the quorum that `promises` give, counting only members that have stayed fenced since the
-    /// first.
-    pub fn confirm(&self, promises: &[MemberReport]) -> Option<Self> {
-        let unmoved = |report: &MemberReport| {
-            let now = report.fenced.map(|token| (report.member_id, token.nonce));
-            self.present.iter().any(|&(member_id, then)| now == Some((member_id, then.nonce)))
-        };
-        let promises: Vec<_> = promises.iter().copied().filter(unmoved).collect();
-        Self::find(&promises).filter(|quorum| quorum.candidate == self.candidate)
+    pub(crate) fn applied_history(&self) -> History {
+        self.log.up_to(self.applied)
     }
 }

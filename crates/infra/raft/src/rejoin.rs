@@ -6,13 +6,19 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use openraft::{EntryPayload, raft::AppendEntriesRequest};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     StateMachine,
+    health::FORKED,
     link::CALL_TIMEOUT,
-    node::{FORKED, LEADER_SILENCE_MAX, RaftNode},
-    recovery::{self, LogPosition, MemberId, MemberReport, MemberSet, RecoveryQuorum, RecoveryToken},
+    node::{LEADER_SILENCE_MAX, NOBODY, RaftNode},
+    recovery::{
+        self, History, LogPosition, MemberId, MemberReport, MemberSet, RecoveryQuorum, RecoveryToken, Voters,
+    },
+    storage::{self, blocking},
+    types::{Entry, LogId, Vote},
     wire::{Reply, Request},
 };
 
@@ -26,6 +32,9 @@ const TERMS_SKIPPED_MAX: u64 = 1024;
 
 impl<M: StateMachine> RaftNode<M> {
     pub async fn rejoin(&self) {
+        if self.recovery.borrow().is_forked() {
+            return std::future::pending().await;
+        }
         let others = (self.plan.listed - MemberSet::only(self.member_id)).iter();
         tokio::join!(join_all(others.map(|member_id| self.seek_admission(member_id))), self.seek_quorum());
     }
@@ -41,22 +50,32 @@ impl<M: StateMachine> RaftNode<M> {
                 .and_then(|recovery| recovery.token());
             let Some(token) = token else { return };
             match self.call(from, Request::Admit, ADMIT_TIMEOUT).await {
-                Ok(Reply::Position(barrier)) => self.take_admission(token, barrier).await,
+                Ok(Reply::Admitted(barrier, theirs)) => self.take_admission(token, barrier, &theirs).await,
                 _ => sleep(RETRY).await,
             }
         }
     }
 
-    /// Accepts a leader's barrier. It was committed while we were fenced, so it lies beyond all that we have applied.
-    /// If it does not, the others have lost entries that we have, and this member stops.
-    async fn take_admission(&self, token: RecoveryToken, barrier: LogPosition) {
-        let applied = *self.published.applied().borrow();
-        let has_forked = applied.is_some_and(|ours| barrier.index <= ours.index || barrier.term < ours.term);
-        if has_forked && self.recovery.borrow().token() == Some(token) {
-            self.stop(FORKED.into());
-            return std::future::pending().await;
+    /// Accepts a leader's barrier. It was committed while we were fenced, so the history that leads to it has all that
+    /// we have applied. If it has not, the others have lost entries that we have.
+    async fn take_admission(&self, token: RecoveryToken, barrier: LogPosition, theirs: &History) {
+        let is_ours = |ours: &History| {
+            theirs.contains(ours) && ours.last().is_none_or(|last| last.index < barrier.index)
+        };
+        if !self.with_applied(is_ours) && self.recovery.borrow().token() == Some(token) {
+            return self.stay_out().await;
         }
         self.with_recovery(|recovery| recovery.admit(token, barrier));
+    }
+
+    /// Marks the folder as forked, and stops. From its next boot the member only tells the operator and the others so.
+    async fn stay_out(&self) {
+        let dir = self.dir.clone();
+        if let Err(error) = blocking(move || storage::mark_forked(&dir)).await {
+            tracing::error!(%error, "cannot mark the folder as forked");
+        }
+        self.stop(FORKED.into());
+        std::future::pending().await
     }
 
     async fn seek_quorum(&self) {
@@ -72,7 +91,7 @@ impl<M: StateMachine> RaftNode<M> {
                 last_fenced = Instant::now();
             } else if last_fenced.elapsed() > LEADER_SILENCE_MAX && self.is_leaderless() {
                 if recovery::needs_joint_recovery(&self.collect_reports().await) && self.is_leaderless() {
-                    self.fence().await;
+                    self.fence("too few members are active to elect a leader").await;
                 }
             } else {
                 self.reports.lock().unwrap().clear();
@@ -88,6 +107,9 @@ impl<M: StateMachine> RaftNode<M> {
     async fn collect_reports(&self) -> Vec<MemberReport> {
         let reports = self.ask_each(self.plan.listed, Request::Report).await;
         self.reports.lock().unwrap().clone_from(&reports);
+        if recovery::is_outvoted(&reports, self.member_id) {
+            self.stay_out().await;
+        }
         reports
     }
 
@@ -103,8 +125,8 @@ impl<M: StateMachine> RaftNode<M> {
         join_all(asks).await.into_iter().flatten().collect()
     }
 
-    async fn fence(&self) {
-        tracing::info!("too few members are active to elect a leader; leaving Raft, to recover together");
+    pub async fn fence(&self, why: &str) {
+        tracing::info!("{why}; leaving Raft, to recover");
         self.with_recovery(|recovery| recovery.fence(rand::random()));
         self.resign().await;
     }
@@ -114,15 +136,39 @@ impl<M: StateMachine> RaftNode<M> {
         let promises = self.ask_each(members, Request::Promise).await;
         let Some(mut quorum) = called.confirm(&promises) else { return };
         quorum.term += rand::random_range(0..TERMS_SKIPPED_MAX);
-        let (term, present) = (quorum.term, quorum.present.len());
+        let (term, present, new_voters) = (quorum.term, quorum.present.len(), quorum.new_voters);
         if self.with_recovery(|recovery| recovery.campaign(quorum)) {
             tracing::info!(
                 term,
                 present,
                 "this member has the newest log of those that are recovering; starting an election"
             );
-            self.abstain(self.metrics(|metrics| metrics.vote), term - 1).await;
+            match new_voters {
+                Some(voters) => self.impose(voters, term - 1).await,
+                None => self.abstain(self.metrics(|metrics| metrics.vote), term - 1).await,
+            }
             let _ = self.raft.trigger().elect(false).await;
         }
+    }
+
+    /// Moves to `term`, and appends new voters to our own log as if a leader of that term had sent them.
+    async fn impose(&self, voters: MemberSet, term: u64) {
+        tracing::warn!(?voters, "the forced recovery replaces the voters");
+        let Ok(last) = self.raft.with_raft_state(|state| state.log_ids.last().copied()).await else { return };
+        let entry = Entry {
+            log_id: LogId::new_term_index(term, last.map_or(0, |last| last.index + 1)),
+            payload: EntryPayload::Membership(Voters::steady(voters).membership(voters)),
+        };
+        let vote = Vote::new_committed(term, NOBODY);
+        // If Raft has stopped, `maintenance` reports it.
+        let _ = self
+            .raft
+            .append_entries(AppendEntriesRequest {
+                vote,
+                prev_log_id: last,
+                entries: vec![entry],
+                leader_commit: None,
+            })
+            .await;
     }
 }

@@ -15,7 +15,8 @@ use tokio_util::{
 };
 
 use crate::{
-    Feed, Leader, MEMBER_IDS_MAX, MemberHealth, ProposeError, StartError, StateMachine, Unavailable,
+    Feed, ForceError, Leader, MEMBER_IDS_MAX, MemberHealth, ProposeError, StartError, StateMachine,
+    Unavailable,
     https::Https,
     maintenance::LOG_BYTES_MIN,
     node::RaftNode,
@@ -221,12 +222,13 @@ impl<M: StateMachine> Replica<M> {
         self.node.possible_voters()
     }
 
-    /// The operator's override for a member that is [waiting](MemberHealth::Waiting): lets a bare majority go on from the
-    /// newest log among them. If one of their disks is wiped or old, acknowledged commands may be lost for good, and
-    /// the absent members must then come back on empty disks. Does nothing on a member that has caught up.
-    pub fn force_recovery(&self) {
-        tracing::warn!("the operator has asked to recover without the absent members");
-        self.node.with_recovery(RecoveryState::force);
+    /// The operator's override for members that are [waiting](MemberHealth::Waiting): lets those that answer now go on
+    /// from the newest log among them. If one of their disks is old, acknowledged commands may be lost for good. If too
+    /// many are known to be lost, `written_off` must name those.
+    ///
+    /// It returns once their election has begun, or fails within 15 s. The force never outlives the call.
+    pub async fn force_recovery(&self, written_off: &[MemberId]) -> Result<(), ForceError> {
+        self.node.force_recovery(written_off.iter().copied().collect()).await
     }
 
     /// Waits until this member stops for good, as it does when its disk fails, and says why.

@@ -19,9 +19,9 @@ use openraft::{
 
 use crate::{
     StateMachine,
-    node::{FORKED, RaftNode},
-    recovery::{LogPosition, RecoveryState, RecoveryToken, VoteHandling, Voters},
-    types::{EncodedBatch, LogId, Types, position},
+    node::RaftNode,
+    recovery::{History, RecoveryState, RecoveryToken, VoteHandling, Voters},
+    types::{EncodedBatch, Types, position},
     wire::{ENTRY_BYTES_MAX, MESSAGE_BYTES, Reply, Request, SnapshotChunk},
 };
 
@@ -29,8 +29,11 @@ impl<M: StateMachine> RaftNode<M> {
     pub async fn serve(&self, request: Request) -> Reply {
         let reply = match request {
             Request::Append(request) => self.append(request).await,
-            Request::PreVote(request) => self.pre_vote(request).await,
-            Request::Vote { request, recovery_vote } => self.vote(request, recovery_vote).await,
+            Request::PreVote(_, applied) | Request::Vote { applied, .. } if self.contradicts(&applied) => {
+                None
+            }
+            Request::PreVote(request, _) => self.pre_vote(request).await,
+            Request::Vote { request, recovery_vote, .. } => self.vote(request, recovery_vote).await,
             Request::Snapshot(chunk) => self.receive_snapshot_chunk(chunk).await,
             Request::Propose(batch) if Self::is_valid(&batch) => Some(self.write(batch).await),
             Request::Propose(_) => None,
@@ -55,30 +58,32 @@ impl<M: StateMachine> RaftNode<M> {
     async fn append(&self, request: AppendEntriesRequest<Types>) -> Option<Reply> {
         let term = request.vote.leader_id.term;
         self.may_replicate(term)?;
-        let entries = request.entries.iter().map(|entry| entry.log_id);
-        self.stop_if_forked(term, request.prev_log_id.into_iter().chain(entries)).await?;
+        let shown = request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
+        if self.with_applied(|ours| shown.map(position).any(|entry| ours.excludes(entry))) {
+            self.distrust_leader(term).await?;
+        }
         let result = self.raft.append_entries(request).await.ok()?;
         self.may_replicate(term)?;
         Some(Reply::Appended(result.into()))
     }
 
-    /// Stops this member, and returns `None`, if the entries `shown` by the leader of `term` contradict what we have
-    /// applied. That takes a restore or a forced recovery that lost commits while we were away, and Raft, which never
-    /// looks below a commit, would let both histories go on.
-    async fn stop_if_forked(&self, term: u64, shown: impl IntoIterator<Item = LogId>) -> Option<()> {
-        let Some(ours) = *self.published.applied().borrow() else { return Some(()) };
-        let contradicts = |theirs: LogPosition| {
-            theirs.index <= ours.index && theirs.term > ours.term
-                || theirs.index >= ours.index && theirs.term < ours.term
-        };
-        if !shown.into_iter().map(position).any(contradicts) {
-            return Some(());
-        }
-        // A deposed leader may contradict anything.
+    pub fn with_applied<R>(&self, look: impl FnOnce(&History) -> R) -> R {
+        look(&self.published.history().borrow())
+    }
+
+    fn contradicts(&self, theirs: &History) -> bool {
+        self.with_applied(|ours| ours.contradicts(theirs))
+    }
+
+    /// The leader of `term` has shown entries that contradict what we have applied. That takes a restore or a forced
+    /// recovery, and Raft, which never looks below a commit, would let both histories go on. One message does not show
+    /// which side the majority is on, so we fence ourselves and return `None`: asking to be let in again will show it.
+    async fn distrust_leader(&self, term: u64) -> Option<()> {
+        // A deposed leader may contradict anything, and Raft refuses it.
         if term < self.raft.with_raft_state(|state| state.vote_ref().leader_id.term).await.ok()? {
             return Some(());
         }
-        self.stop(FORKED.into());
+        self.fence("a leader contradicts what this member has applied").await;
         None
     }
 
@@ -109,14 +114,16 @@ impl<M: StateMachine> RaftNode<M> {
         Some(Reply::Voted(response))
     }
 
-    async fn receive_snapshot_chunk(&self, chunk: SnapshotChunk) -> Option<Reply> {
-        let vote = chunk.vote;
+    async fn receive_snapshot_chunk(&self, mut chunk: SnapshotChunk) -> Option<Reply> {
+        let (vote, theirs) = (chunk.vote, std::mem::take(&mut chunk.applied));
         self.may_replicate(vote.leader_id.term)?;
         let saved = self.incoming.save(chunk, &self.snapshots).await;
         let saved = saved.inspect_err(|error| tracing::warn!(%error, "dropped a snapshot"));
         let Some(snapshot) = saved.ok()? else { return Some(Reply::ChunkSaved) };
         self.may_replicate(vote.leader_id.term)?;
-        self.stop_if_forked(vote.leader_id.term, snapshot.meta.last_log_id).await?;
+        if self.contradicts(&theirs) {
+            self.distrust_leader(vote.leader_id.term).await?;
+        }
         let response = self.raft.install_full_snapshot(vote, snapshot).await.ok()?;
         self.may_replicate(vote.leader_id.term)?;
         Some(Reply::Installed(response))
@@ -150,7 +157,7 @@ impl<M: StateMachine> RaftNode<M> {
     async fn admit(&self) -> Option<Reply> {
         self.require_active()?;
         let barrier = self.raft.client_write(EncodedBatch::default()).await.ok()?;
-        Some(Reply::Position(position(barrier.log_id)))
+        Some(Reply::Admitted(position(barrier.log_id), self.with_applied(History::clone)))
     }
 
     /// Describes this member to one that is looking for a recovery quorum, after applying `first` to the recovery state.
@@ -164,14 +171,14 @@ impl<M: StateMachine> RaftNode<M> {
         });
         let state = self.raft.with_raft_state(|state| {
             let voters = Voters::of(state.membership_state.effective().membership());
-            (state.vote_ref().leader_id.term, state.log_ids.last().copied(), voters)
+            (state.vote_ref().leader_id.term, voters)
         });
-        let (term, last, voters) = state.await.ok()?;
+        let (term, voters) = state.await.ok()?;
         Some(Reply::Report(recovery.report(
             self.member_id,
             (self.plan.revision, self.plan.listed),
             term,
-            last.map(position),
+            self.log.history(),
             voters,
         )))
     }

@@ -1,12 +1,15 @@
 //! Keeps Raft's membership in line with the configuration, and with who answers.
 //!
 //! The configuration [lists](MembershipPlan) the members. The log says which of them vote, and the leader changes that
-//! by joint consensus, for three reasons:
+//! by joint consensus, for four reasons:
 //!
 //! - **Growth.** A new member is added as a learner, once every configuration lists it. The [recovery](crate::recovery)
 //!   protocol relies on that order. New members get their votes together, when all of them have caught up.
 //! - **Retirement.** A member that is listed as leaving loses its vote, and stays a learner until it is no longer
-//!   listed. They go one at a time, so that those who stay can always elect a leader without the one that left.
+//!   listed. They go one at a time, so that those who stay can always elect a leader without the one that left, and
+//!   only once all who stay have their votes. A restored log may have voters that are no longer listed, which go too.
+//! - **Replacement.** A voter that is no longer listed gives its vote to a new member that has caught up. It is taken
+//!   for dead, and another may be, so a majority's configurations are enough to add that member.
 //! - **Demotion.** After a restart, the others must wait for an absent member if it may hold the only copy of a write.
 //!   Once the log records that a long-silent member is no voter, every write is on a majority *of the rest*, and they
 //!   can recover without it. Kafka's in-sync replicas serve the same end. Only one member is ever demoted, and only
@@ -21,7 +24,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     StateMachine,
     node::{LEADER_SILENCE_MAX, RaftNode},
-    recovery::{MemberId, MemberReport, MemberSet, Voters},
+    recovery::{MemberId, MemberSet, Voters, majority},
     types::Membership,
     wire::Request,
 };
@@ -95,12 +98,30 @@ impl<M: StateMachine> RaftNode<M> {
         if voters.is_joint() {
             return Some((Voters::steady(voters.new), nodes));
         }
-        let (listed, staying) = (self.plan.listed, self.plan.staying());
-        if nodes != listed | voters.new && self.all(staying | voters.new, |it| it.listed == listed).await {
+        let listed = self.plan.listed;
+        if nodes != listed | voters.new && self.may_set_nodes(voters.new, nodes).await {
             return Some((voters, listed | voters.new));
         }
         let new = self.next_voters(voters.new, nodes, leading_since).await?;
         Some((Voters { old: voters.new, new }, nodes))
+    }
+
+    /// Whether the configurations agree well enough to add the listed members to the log, and drop unlisted learners.
+    async fn may_set_nodes(&self, voters: MemberSet, nodes: MemberSet) -> bool {
+        let (listed, staying) = (self.plan.listed, self.plan.staying());
+        let Some(agreeing) = self.agreeing(voters).await else { return false };
+        let is_growing = (listed - nodes).len() > (nodes - listed).len();
+        let needed = if is_growing { staying | (voters & listed) } else { staying - nodes };
+        (needed - agreeing).is_empty()
+    }
+
+    /// The members that answer, if they all list the members as we do, and are a majority of `voters`. Otherwise our own
+    /// list may be the old one.
+    async fn agreeing(&self, voters: MemberSet) -> Option<MemberSet> {
+        let reports = self.ask_each(self.plan.staying() | (voters & self.plan.listed), Request::Report).await;
+        let answering: MemberSet = reports.iter().map(|report| report.member_id).collect();
+        let all_agree = reports.iter().all(|report| report.listed == self.plan.listed);
+        (all_agree && (answering & voters).len() >= majority(voters.len())).then_some(answering)
     }
 
     async fn next_voters(
@@ -112,19 +133,27 @@ impl<M: StateMachine> RaftNode<M> {
         let heard = self.metrics(|metrics| metrics.heartbeat.clone()).unwrap_or_default();
         let silence =
             |member_id: MemberId| Some(heard.get(&(member_id as u64))?.as_ref()?.into_inner().elapsed());
-        // A member that is listed, but has yet to be added, holds nobody up.
+        // A member that is listed, but has yet to be added, holds up nobody's promotion.
         let staying = self.plan.staying() & nodes;
         let silent: MemberSet = (staying - MemberSet::only(self.member_id))
             .iter()
             .filter(|&member_id| silence(member_id).is_none_or(|silence| silence > LEADER_SILENCE_MAX))
             .collect();
-        let learners = staying - voters;
-        if !learners.is_empty() {
-            let have_caught_up = (learners & silent).is_empty() && self.all(learners, |it| it.active).await;
-            return have_caught_up.then_some(voters | learners);
+        let (learners, unlisted) = (staying - voters, voters - self.plan.listed);
+        let caught_up = self.active_among(learners - silent).await;
+        if let Some((old, new)) = unlisted.iter().zip(caught_up.iter()).next()
+            && self.agreeing(voters).await.is_some()
+        {
+            return Some((voters - MemberSet::only(old)) | MemberSet::only(new));
         }
-        if let Some(leaver) = (voters & self.plan.leaving).iter().next() {
-            return silent.is_empty().then_some(voters - MemberSet::only(leaver));
+        if !learners.is_empty() {
+            return (caught_up == learners).then_some(voters | learners);
+        }
+        if let Some(leaver) = (unlisted | (voters & self.plan.leaving)).iter().next() {
+            let may_go = staying == self.plan.staying()
+                && silent.is_empty()
+                && (!unlisted.contains(leaver) || self.agreeing(voters).await.is_some());
+            return may_go.then_some(voters - MemberSet::only(leaver));
         }
         // When several are silent, the network may be split, and the next majority may need any of them.
         let member_id = silent.iter().next().filter(|_| silent.len() == 1)?;
@@ -132,10 +161,9 @@ impl<M: StateMachine> RaftNode<M> {
         (is_gone && voters.len() >= 5 && voters.len() % 2 == 1).then_some(voters - silent)
     }
 
-    /// Whether each of these members answers, with a report of which `holds` is true.
-    async fn all(&self, members: MemberSet, holds: impl Fn(&MemberReport) -> bool) -> bool {
+    async fn active_among(&self, members: MemberSet) -> MemberSet {
         let reports = self.ask_each(members, Request::Report).await;
-        reports.len() == members.len() && reports.iter().all(holds)
+        reports.iter().filter(|report| report.active).map(|report| report.member_id).collect()
     }
 }
 

@@ -8,7 +8,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    recovery::{LogPosition, MemberReport, RecoveryToken},
+    recovery::{History, LogPosition, MemberReport, RecoveryToken},
     types::{EncodedBatch, LogId, Types, Vote},
 };
 
@@ -23,9 +23,11 @@ pub const FRAME_BYTES_MAX: usize = ENTRY_BYTES_MAX + 3 * MESSAGE_BYTES;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
     Append(AppendEntriesRequest<Types>),
-    PreVote(VoteRequest<Types>),
+    /// A candidate shows what it has applied, since its last entry alone can make a forked log look newest.
+    PreVote(VoteRequest<Types>, History),
     Vote {
         request: VoteRequest<Types>,
+        applied: History,
         recovery_vote: Option<RecoveryToken>,
     },
     Snapshot(SnapshotChunk),
@@ -46,6 +48,8 @@ pub struct SnapshotChunk {
     pub transfer: u64,
     pub offset: u64,
     pub bytes: Bytes,
+    /// With the last chunk: what the leader has applied, which includes the snapshot.
+    pub applied: History,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -60,6 +64,8 @@ pub enum Reply {
     Installed(SnapshotResponse<Types>),
     Outcomes(EncodedBatch),
     Position(LogPosition),
+    /// A barrier, and what the leader has applied, which includes it.
+    Admitted(LogPosition, History),
     Report(MemberReport),
 }
 

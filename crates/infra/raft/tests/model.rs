@@ -5,6 +5,10 @@
 //! establish; its recovery votes may then arrive however late. At any time that Raft allows, a leader may take the vote
 //! from any other member or give it back, and give all new members theirs. The only limit on faults is the promise's
 //! own: the disks that have lost something are a minority, of all members and of the voters.
+//!
+//! Some stories also have an operator, who may put in a disk of another history, replace a member that still runs, and
+//! force a recovery whenever no disk that answers was restored. Such a force is never withdrawn. Two leaders that both
+//! acknowledge would show as a committed entry that is overwritten.
 
 use std::{
     fmt,
@@ -12,8 +16,8 @@ use std::{
 };
 
 use assay_raft::recovery::{
-    DiskTrust, LogPosition, MemberId, MemberReport, MemberSet, RecoveryQuorum, RecoveryState, RecoveryToken,
-    VoteHandling, Voters, majority,
+    DiskTrust, Force, History, LogPosition, MemberId, MemberReport, MemberSet, RecoveryQuorum, RecoveryState,
+    RecoveryToken, VoteHandling, Voters, is_outvoted, majority,
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use stateright::{Checker, Model, Property};
@@ -30,6 +34,8 @@ type Campaign = u8;
 type Name = u8;
 
 const NEW_MEMBERS: Name = 1;
+/// The member that a new one replaces, in the stories that have one.
+const REPLACED: Name = 7;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Entry {
@@ -86,6 +92,11 @@ impl Log {
         let index = self.len.checked_sub(1)?;
         Some(LogPosition { term: self.last_entry().term.into(), index: index.into() })
     }
+
+    fn history(&self) -> History {
+        let entries = (0..).zip(&self.entries[..usize::from(self.len)]);
+        entries.map(|(index, entry)| LogPosition { term: entry.term.into(), index }).collect()
+    }
 }
 
 /// A member is only ever in a term by having voted in it, or by following its leader.
@@ -94,6 +105,35 @@ struct Disk {
     term: u8,
     log: Log,
     whole: bool,
+    /// How much of the log has been applied.
+    applied: u8,
+    /// Whether the member has marked it as forked.
+    forked: bool,
+}
+
+impl Disk {
+    fn applied(&self) -> Log {
+        self.log.prefix(self.applied)
+    }
+
+    fn is_foreign(&self) -> bool {
+        self.log.entries[0].campaign == Campaign::MAX
+    }
+
+    /// From another grid, or from a history that a restore has given up. Its one entry looks newest, or oldest.
+    fn foreign(term: u8) -> Self {
+        let mut log = Log::default();
+        log.push(Entry { term, campaign: Campaign::MAX, left_out: [0; 2] });
+        Self { term, log, whole: true, applied: 1, forked: false }
+    }
+}
+
+/// The members that a configuration lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Settings {
+    All,
+    BeforeReplacement,
+    AfterReplacement,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -106,6 +146,7 @@ enum Role {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Member {
     name: Name,
+    settings: Settings,
     disk: Disk,
     backup: Disk,
     recovery: RecoveryState,
@@ -137,6 +178,8 @@ struct Budget {
     voter_changes: u8,
     /// Beyond the one that every member has from the start.
     backups: u8,
+    forces: u8,
+    foreign_disks: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -154,6 +197,8 @@ enum Loss {
     Nothing,
     Everything,
     SinceBackup,
+    /// Everything, and a foreign disk of this term takes its place.
+    ToForeign(u8),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -184,6 +229,11 @@ enum Step {
         of: Option<MemberId>,
     },
     BackUp(MemberId),
+    Force {
+        absent: u8,
+    },
+    /// Restarts a member with the settings that list the new member in place of the replaced one.
+    Install(MemberId),
 }
 
 /// Where a story starts. Member 0 leads term 1, and every disk has just been backed up.
@@ -194,6 +244,8 @@ enum Start {
     OneDemoted,
     /// Only this many members vote. The rest have just caught up as learners, and their backups are empty.
     Founders(usize),
+    /// The last member is new and empty, and only its own settings list it. It is to replace the one before it.
+    Replacing,
 }
 
 fn active_state() -> RecoveryState {
@@ -236,11 +288,16 @@ impl<const MEMBERS: usize> State<MEMBERS> {
             return None;
         };
         require([from, to].iter().all(|&id| self.members[id].recovery.may_replicate(term.into())))?;
-        require(self.members[to].disk.term <= term)?;
+        require(self.members[to].disk.term <= term && self.may_talk(from, to))?;
         self.step_down(to);
         let follower = &mut self.members[to];
+        if follower.disk.applied > 0 && follower.disk.applied().history().contradicts(&log.history()) {
+            follower.fence();
+            return Some(());
+        }
         follower.disk.term = term;
         if !follower.disk.log.extends(&log) {
+            self.overwritten |= !log.extends(&follower.disk.applied());
             follower.disk.log = log;
         }
         follower.promised[usize::from(campaign)] = log.len;
@@ -250,6 +307,19 @@ impl<const MEMBERS: usize> State<MEMBERS> {
             [from, to].into_iter().for_each(|id| self.members[id].apply(held));
         }
         Some(())
+    }
+
+    fn listed(&self, by: MemberId) -> MemberSet {
+        let lists = |id: &MemberId| match self.members[by].settings {
+            Settings::All => true,
+            Settings::BeforeReplacement => self.members[*id].name != NEW_MEMBERS,
+            Settings::AfterReplacement => self.members[*id].name != REPLACED,
+        };
+        (0..MEMBERS).filter(lists).collect()
+    }
+
+    fn may_talk(&self, a: MemberId, b: MemberId) -> bool {
+        self.listed(a).contains(b) && self.listed(b).contains(a)
     }
 
     fn voters(&self, id: MemberId) -> Voters {
@@ -291,12 +361,24 @@ impl<const MEMBERS: usize> State<MEMBERS> {
         require(self.members[leader].recovery.is_active())?;
         let [old, new] = voters_in(log);
         require((old == new) == of.is_some())?;
-        let unused_name = self.members.iter().map(|member| member.name).max()?.max(NEW_MEMBERS) + 1;
-        let changed = of.map_or(0, |id| {
+        let names = self.members.iter().map(|member| member.name);
+        let unused_name = names.filter(|&name| name != REPLACED).max()?.max(NEW_MEMBERS) + 1;
+        let mut changed = of.map_or(0, |id| {
             let name = &mut self.members[id].name;
             *name = if *name == 0 { unused_name } else { *name };
             1 << *name
         });
+        if self.members[leader].settings != Settings::All && changed & (1 << NEW_MEMBERS | 1 << REPLACED) != 0
+        {
+            // The vote passes in one change, once the leader's settings and a majority's list the new member.
+            let is_installed = |id: &MemberId| self.members[*id].settings == Settings::AfterReplacement;
+            let voters = self.voters(leader).new;
+            require(
+                is_installed(&leader) && voters.iter().filter(is_installed).count() >= majority(voters.len()),
+            )?;
+            require(new >> REPLACED == 0)?;
+            changed = 1 << NEW_MEMBERS | 1 << REPLACED;
+        }
         self.write_with(leader, [new, new ^ changed])?;
         require(self.voters(leader).new.len() >= 3)
     }
@@ -326,6 +408,8 @@ impl<const MEMBERS: usize> State<MEMBERS> {
         };
         require(recovery.may_campaign(term.into()))?;
         let recovery_vote = recovery.token_for(voter);
+        let [ours, theirs] = [id, voter].map(|id| self.members[id].disk.applied().history());
+        require(self.may_talk(id, voter) && !ours.contradicts(&theirs))?;
         require(
             self.members[voter].recovery.on_vote_request(term.into(), recovery_vote) != VoteHandling::Ignore,
         )?;
@@ -363,22 +447,50 @@ impl<const MEMBERS: usize> State<MEMBERS> {
             Loss::Nothing => {}
             Loss::Everything => member.disk = Disk::default(),
             Loss::SinceBackup => member.disk = member.backup,
+            Loss::ToForeign(term) => member.disk = Disk::foreign(term),
         }
         member.forgetful |= loss != Loss::Nothing;
         member.nonce += 1;
         (member.admission, member.recovery_vote) = (None, None);
-        let trust = if member.disk.whole { DiskTrust::Unproven } else { DiskTrust::Wiped };
+        let trust = match member.disk {
+            Disk { forked: true, .. } => DiskTrust::Forked,
+            Disk { whole: true, .. } => DiskTrust::Unproven,
+            Disk { whole: false, .. } => DiskTrust::Wiped,
+        };
         member.recovery =
             if has_recovery { RecoveryState::boot(member.nonce.into(), trust) } else { active_state() };
-        let forgetful: MemberSet = (0..MEMBERS).filter(|&id| self.members[id].forgetful).collect();
+        // To replace a member is to give up its disk.
+        let is_lost = |member: &Member| member.forgetful || member.name == REPLACED;
+        let forgetful: MemberSet = (0..MEMBERS).filter(|&id| is_lost(&self.members[id])).collect();
         let Voters { old, new } = self.voters_in(self.committed);
         let is_minority = |set: MemberSet| (set & forgetful).len() < majority(set.len());
         require([old, new, (0..MEMBERS).collect()].into_iter().all(is_minority))
     }
 
+    /// Only a foreign disk has cause to.
+    fn stay_out(&mut self, id: MemberId) -> Option<()> {
+        self.overwritten |= !self.members[id].disk.is_foreign();
+        self.members[id].disk.forked = true;
+        self.crash(id, Loss::Nothing, true)
+    }
+
+    fn force(&mut self, absent: u8) -> Option<()> {
+        let present = Self::present(absent);
+        let was_restored =
+            |member: &Member| member.forgetful && member.disk.whole && !member.disk.is_foreign();
+        require(!present.iter().any(|&id| was_restored(&self.members[id])))?;
+        let force = Force::of(&self.reports(&present), MemberSet::default()).ok()?;
+        self.members[present[0]].recovery.force(Some(force));
+        Some(())
+    }
+
+    fn present(absent: u8) -> Vec<MemberId> {
+        (0..MEMBERS).filter(|id| absent >> id & 1 == 0).collect()
+    }
+
     fn ask_admission(&mut self, leader: MemberId, by: MemberId) -> Option<()> {
         let token = self.members[by].recovery.token()?;
-        require(self.members[leader].recovery.is_active())?;
+        require(self.members[leader].recovery.is_active() && self.may_talk(leader, by))?;
         self.write(leader)?;
         self.members[by].admission = Some((token, self.members[leader].disk.log));
         Some(())
@@ -388,6 +500,10 @@ impl<const MEMBERS: usize> State<MEMBERS> {
         let (token, log) = self.members[id].admission.take()?;
         require(self.committed.extends(&log))?;
         let member = &mut self.members[id];
+        if member.recovery.token() == Some(token) && !log.history().contains(&member.disk.applied().history())
+        {
+            return self.stay_out(id);
+        }
         member.recovery.admit(token, log.last()?);
         // As from an old snapshot: whatever it has applied already must not make it active.
         member.apply(member.disk.log.prefix(member.disk.log.len.min(1)));
@@ -408,18 +524,31 @@ impl<const MEMBERS: usize> State<MEMBERS> {
     }
 
     fn recover(&mut self, absent: u8) -> Option<()> {
-        let is_absent = |id: &MemberId| absent >> id & 1 == 1;
-        let present: Vec<_> = (0..MEMBERS).filter(|id| !is_absent(id)).collect();
+        let present = Self::present(absent);
         for &id in &present {
             self.step_down(id);
             self.members[id].fence();
         }
-        let called = RecoveryQuorum::find(&self.reports(&present))?;
+        let reports = self.reports(&present);
+        if let Some(&id) = present.iter().find(|&&id| is_outvoted(&reports, id)) {
+            return self.stay_out(id);
+        }
+        let called = RecoveryQuorum::find(&reports)?;
+        require(present.iter().all(|&id| self.may_talk(called.candidate, id)))?;
         present.iter().for_each(|&id| self.members[id].recovery.promise());
         let quorum = called.confirm(&self.reports(&present))?;
         let (candidate, term) = (quorum.candidate, quorum.term as u8);
         for &(id, token) in &quorum.present {
             self.members[id].recovery_vote = Some((token, term));
+        }
+        if let Some(voters) = quorum.new_voters {
+            let unlisted = (0..MEMBERS).filter(|&id| !voters.contains(id));
+            let left_out = [unlisted.fold(0, |bits, id| bits | 1 << self.members[id].name); 2];
+            self.members[candidate].disk.log.push(Entry {
+                term: term - 1,
+                campaign: self.campaigns,
+                left_out,
+            });
         }
         require(self.members[candidate].recovery.campaign(quorum))?;
         self.stand(candidate, term)
@@ -427,12 +556,13 @@ impl<const MEMBERS: usize> State<MEMBERS> {
 
     fn reports(&self, members: &[MemberId]) -> Vec<MemberReport> {
         let report = |&id: &MemberId| {
-            let Member { recovery, disk, .. } = &self.members[id];
+            let Member { recovery, disk, settings, .. } = &self.members[id];
+            let plan = (u64::from(*settings == Settings::AfterReplacement), self.listed(id));
             recovery.report(
                 id,
-                (0, (0..MEMBERS).collect()),
+                plan,
                 disk.term.into(),
-                disk.log.last(),
+                (disk.log.history(), disk.applied().last()),
                 self.voters(id),
             )
         };
@@ -440,20 +570,25 @@ impl<const MEMBERS: usize> State<MEMBERS> {
     }
 
     /// Merges states that differ only in spent recovery votes or in the order of members, unless a recovery quorum
-    /// names them.
-    fn normalize(&mut self) {
+    /// or a force names them. Without an operator, what was applied decides nothing that the logs do not.
+    fn normalize(&mut self, model: &Rejoin<MEMBERS>) {
         for member in &mut self.members {
+            if !model.has_operator() {
+                (member.disk.applied, member.backup.applied) = (0, 0);
+            }
             member.recovery_vote.take_if(|(token, _)| member.recovery.token() != Some(*token));
         }
-        if self.members.iter().all(|member| (0..MEMBERS).all(|id| member.recovery.token_for(id).is_none())) {
+        let names_nobody = |member: &Member| (0..MEMBERS).all(|id| member.recovery.token_for(id).is_none());
+        if self.left.forces == model.budget.forces && self.members.iter().all(names_nobody) {
             self.members
                 .sort_by_cached_key(|member| BuildHasherDefault::<DefaultHasher>::new().hash_one(member));
         }
     }
 
     fn has_recovered(&self) -> bool {
-        self.left.crashes + self.left.rollbacks == 0
-            && self.members.iter().all(|member| member.recovery.is_active())
+        let is_out = |member: &Member| member.disk.forked || member.name == REPLACED;
+        self.left.crashes + self.left.rollbacks + self.left.foreign_disks == 0
+            && self.members.iter().all(|member| member.recovery.is_active() || is_out(member))
     }
 
     fn is_safe(&self) -> bool {
@@ -465,6 +600,7 @@ impl<const MEMBERS: usize> State<MEMBERS> {
 
 impl Member {
     fn apply(&mut self, log: Log) {
+        self.disk.applied = self.disk.applied.max(log.len);
         if log.last().is_some_and(|last| self.recovery.on_applied(last)) {
             (self.forgetful, self.disk.whole) = (false, true);
         }
@@ -484,17 +620,25 @@ struct Rejoin<const MEMBERS: usize> {
     budget: Budget,
 }
 
+impl<const MEMBERS: usize> Rejoin<MEMBERS> {
+    fn has_operator(&self) -> bool {
+        self.budget.forces + self.budget.foreign_disks > 0 || matches!(self.start, Start::Replacing)
+    }
+}
+
 impl<const MEMBERS: usize> Model for Rejoin<MEMBERS> {
     type State = State<MEMBERS>;
     type Action = Step;
 
     fn init_states(&self) -> Vec<Self::State> {
         let mut log = Log::default();
-        let left_out = if let Start::Founders(_) = self.start { 1 << NEW_MEMBERS } else { 0 };
+        let left_out =
+            if let Start::Founders(_) | Start::Replacing = self.start { 1 << NEW_MEMBERS } else { 0 };
         log.push(Entry { term: 1, campaign: 0, left_out: [left_out; 2] });
-        let disk = Disk { term: 1, log, whole: true };
+        let disk = Disk { term: 1, log, whole: true, applied: 1, forked: false };
         let mut members = std::array::from_fn(|_| Member {
             name: 0,
+            settings: Settings::All,
             disk,
             backup: disk,
             recovery: active_state(),
@@ -526,6 +670,15 @@ impl<const MEMBERS: usize> Model for Rejoin<MEMBERS> {
                 (member.name, member.backup) = (NEW_MEMBERS, Disk::default());
             }
         }
+        if let Start::Replacing = self.start {
+            state.members.iter_mut().for_each(|member| member.settings = Settings::BeforeReplacement);
+            state.members[MEMBERS - 2].name = REPLACED;
+            let new = &mut state.members[MEMBERS - 1];
+            (new.name, new.settings, new.promised) =
+                (NEW_MEMBERS, Settings::AfterReplacement, [0; CAMPAIGNS_MAX]);
+            (new.disk, new.backup) = Default::default();
+            new.recovery = RecoveryState::boot(0, DiskTrust::Wiped);
+        }
         vec![state]
     }
 
@@ -554,12 +707,21 @@ impl<const MEMBERS: usize> Model for Rejoin<MEMBERS> {
             steps.extend(
                 [Loss::Nothing, Loss::Everything, Loss::SinceBackup].map(|loss| Step::Crash(id, loss)),
             );
+            if state.left.foreign_disks > 0 {
+                steps.extend([0, 50].map(|term| Step::Crash(id, Loss::ToForeign(term))));
+            }
+            if member.settings == Settings::BeforeReplacement && member.name != REPLACED {
+                steps.push(Step::Install(id));
+            }
         }
         // No fewer could elect a leader, even by the oldest log.
         let present_min = if let Start::Founders(founders) = self.start { majority(founders) } else { 2 };
         let absences =
             (0..1 << MEMBERS).filter(|absent: &u8| MEMBERS - absent.count_ones() as usize >= present_min);
-        steps.extend(absences.map(|absent| Step::Recover { absent }));
+        steps.extend(absences.clone().map(|absent| Step::Recover { absent }));
+        if state.left.forces > 0 {
+            steps.extend(absences.map(|absent| Step::Force { absent }));
+        }
     }
 
     fn next_state(&self, before: &Self::State, step: Step) -> Option<Self::State> {
@@ -571,12 +733,15 @@ impl<const MEMBERS: usize> Model for Rejoin<MEMBERS> {
                 left = Budget { rollbacks: left.rollbacks - 1, recoveries: left.recoveries, ..NOTHING };
             }
             Step::Recover { .. } if left.rollbacks > 0 => return None,
+            Step::Crash(_, Loss::ToForeign(_)) => spend(&mut left.foreign_disks)?,
+            Step::Force { .. } => spend(&mut left.forces)?,
             Step::Crash(..) => spend(&mut left.crashes)?,
             Step::AskAdmission { .. } => spend(&mut left.admissions)?,
             Step::Recover { .. } => spend(&mut left.recoveries)?,
             Step::ChangeVoters { .. } => spend(&mut left.voter_changes)?,
             Step::BackUp(_) => spend(&mut left.backups)?,
             Step::Replicate { .. }
+            | Step::Install(_)
             | Step::RequestVote { .. }
             | Step::HearAdmission(_)
             | Step::HearLateRecoveryVote(_) => {}
@@ -593,13 +758,18 @@ impl<const MEMBERS: usize> Model for Rejoin<MEMBERS> {
             Step::HearLateRecoveryVote(id) => state.hear_late_recovery_vote(id),
             Step::Recover { absent } => state.recover(absent),
             Step::ChangeVoters { leader, of } => state.change_voters(leader, of),
+            Step::Force { absent } => state.force(absent),
+            Step::Install(id) => {
+                state.members[id].settings = Settings::AfterReplacement;
+                state.crash(id, Loss::Nothing, true)
+            }
             Step::BackUp(id) => {
                 state.members[id].backup = state.members[id].disk;
                 Some(())
             }
         }?;
         require(state != *before)?;
-        state.normalize();
+        state.normalize(self);
         Some(state)
     }
 
@@ -623,6 +793,8 @@ const NOTHING: Budget = Budget {
     recoveries: 0,
     voter_changes: 0,
     backups: 0,
+    forces: 0,
+    foreign_disks: 0,
 };
 
 /// Visits every state within the budget.
@@ -703,9 +875,26 @@ fn backups_from_when_there_were_three_members_mislead_no_quorum() {
     exhaust_from::<5>(Start::Founders(3), budget);
 }
 
+#[test]
+fn a_force_loses_nothing_whatever_happens_to_the_disks_after_it() {
+    exhaust_from::<3>(Start::AllVote, Budget { writes: 1, crashes: 2, forces: 1, recoveries: 1, ..NOTHING });
+}
+
+#[test]
+fn a_disk_of_another_history_never_wins() {
+    let budget = Budget { writes: 1, crashes: 1, foreign_disks: 1, admissions: 1, recoveries: 2, ..NOTHING };
+    exhaust_from::<3>(Start::AllVote, budget);
+}
+
+#[test]
+fn a_replaced_member_that_still_runs_splits_nothing() {
+    let budget = Budget { writes: 1, elections: 1, recoveries: 1, voter_changes: 2, ..NOTHING };
+    exhaust_from::<4>(Start::Replacing, budget);
+}
+
 /// Takes random steps until none is possible, and returns the last state and the way there. Stops early at an unsafe
 /// state. stateright's own simulation records the steps that were refused too, and then cannot replay its paths.
-fn walk(model: &Rejoin<5>, rng: &mut StdRng) -> (State<5>, Vec<Step>) {
+fn walk<const MEMBERS: usize>(model: &Rejoin<MEMBERS>, rng: &mut StdRng) -> (State<MEMBERS>, Vec<Step>) {
     let (mut state, mut path, mut steps) = (model.init_states().remove(0), Vec::new(), Vec::new());
     model.actions(&state, &mut steps);
     while state.is_safe() && !steps.is_empty() {
@@ -713,7 +902,12 @@ fn walk(model: &Rejoin<5>, rng: &mut StdRng) -> (State<5>, Vec<Step>) {
         // Mostly steps that make progress, or a walk would spend its budget at once.
         let is_rare = matches!(
             steps[choice],
-            Step::Crash(..) | Step::Recover { .. } | Step::Stand(_) | Step::BackUp(_)
+            Step::Crash(..)
+                | Step::Recover { .. }
+                | Step::Stand(_)
+                | Step::BackUp(_)
+                | Step::Force { .. }
+                | Step::Install(_)
         );
         if is_rare && !rng.random_bool(0.05) {
             continue;
@@ -729,27 +923,45 @@ fn walk(model: &Rejoin<5>, rng: &mut StdRng) -> (State<5>, Vec<Step>) {
     (state, path)
 }
 
+const LONG: Budget = Budget {
+    writes: 3,
+    crashes: 4,
+    admissions: 4,
+    elections: 2,
+    recoveries: 3,
+    voter_changes: 4,
+    backups: 3,
+    ..NOTHING
+};
+
+/// `MODEL_WALKS=100` walks a hundred times as far.
+fn wander<const MEMBERS: usize>(start: Start, budget: Budget, states_min: usize) {
+    let factor = std::env::var("MODEL_WALKS").map_or(1, |factor| factor.parse().unwrap());
+    let (model, mut rng) =
+        (Rejoin::<MEMBERS> { has_recovery: true, start, budget }, StdRng::seed_from_u64(0));
+    let (mut states, mut recoveries) = (0, 0);
+    while states < states_min * factor {
+        let (end, path) = walk(&model, &mut rng);
+        assert!(end.is_safe(), "a committed entry is lost: {start:?}, {path:?}, {end:?}");
+        states += path.len();
+        recoveries += usize::from(end.has_recovered());
+    }
+    assert!(recoveries > 0, "a member that never recovered would be safe too: {start:?}");
+}
+
 #[test]
 fn longer_stories_are_safe_as_far_as_random_walks_can_tell() {
-    let budget = Budget {
-        writes: 3,
-        crashes: 4,
-        admissions: 4,
-        elections: 2,
-        recoveries: 3,
-        voter_changes: 4,
-        backups: 3,
-        ..NOTHING
-    };
     for start in [Start::AllVote, Start::OneDemoted, Start::Founders(1), Start::Founders(3)] {
-        let (model, mut rng) = (Rejoin { has_recovery: true, start, budget }, StdRng::seed_from_u64(0));
-        let (mut states, mut recoveries) = (0, 0);
-        while states < 1_000_000 {
-            let (end, path) = walk(&model, &mut rng);
-            assert!(end.is_safe(), "a committed entry is lost: {start:?}, {path:?}, {end:?}");
-            states += path.len();
-            recoveries += usize::from(end.has_recovered());
-        }
-        assert!(recoveries > 0, "a member that never recovered would be safe too");
+        wander::<5>(start, LONG, 1_000_000);
     }
+}
+
+#[test]
+fn so_are_stories_with_forces_foreign_disks_and_replacements() {
+    let budget = Budget { crashes: 3, forces: 2, foreign_disks: 1, ..LONG };
+    wander::<3>(Start::AllVote, budget, 100_000);
+    wander::<5>(Start::AllVote, budget, 100_000);
+    wander::<5>(Start::OneDemoted, budget, 100_000);
+    wander::<4>(Start::Replacing, Budget { forces: 2, ..LONG }, 100_000);
+    wander::<6>(Start::Replacing, budget, 100_000);
 }

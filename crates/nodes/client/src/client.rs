@@ -330,10 +330,17 @@ impl Client {
     }
 
     /// Forces recovery on every coordinator that can be reached, and returns each one's URL and answer.
-    pub async fn force_recovery(&self) -> Vec<(String, Result<(), String>)> {
+    /// `lost_disks` are the members whose empty or damaged disks the operator gives up.
+    pub async fn force_recovery(&self, lost_disks: &[usize]) -> Vec<(String, Result<(), String>)> {
+        /// A coordinator answers within 15 s, once the election has begun.
+        const TIMEOUT: Duration = Duration::from_secs(20);
+        let lost_disks = lost_disks.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
         let force = async |url: &String| {
-            let request = self.http.post(format!("{url}/v1/admin/recover")).bearer_auth(&self.token);
-            send(request.timeout(REQUEST_TIMEOUT)).await.map(drop).map_err(|failure| failure.to_string())
+            let request = self
+                .http
+                .post(format!("{url}/v1/admin/recover?lost_disks={lost_disks}"))
+                .bearer_auth(&self.token);
+            send(request.timeout(TIMEOUT)).await.map(drop).map_err(|failure| failure.to_string())
         };
         let urls = self.coordinators.known.urls();
         urls.iter().cloned().zip(join_all(urls.iter().map(force)).await).collect()

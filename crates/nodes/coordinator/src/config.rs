@@ -3,6 +3,7 @@
 mod website;
 
 use std::{
+    fmt::Display,
     fs,
     net::SocketAddr,
     path::{Path, PathBuf},
@@ -161,6 +162,20 @@ impl Config {
                 is_leaving: self.roster.is_draining(member.peer.id),
             },
         )
+    }
+
+    /// Adds to a message about members the names of those whose numbers are not in their names, as after a replacement.
+    pub(crate) fn naming_members(&self, message: impl Display) -> String {
+        let mut message = message.to_string();
+        if message.contains("members [") {
+            for (place, member) in self.roster.coordinators.iter().enumerate() {
+                let member_id = self.member_id_at(place);
+                if !member.name.ends_with(&format!("-{member_id}")) {
+                    message += &format!(" (member {member_id} is {})", member.name);
+                }
+            }
+        }
+        message
     }
 
     pub(crate) fn raft_bind(&self) -> SocketAddr {

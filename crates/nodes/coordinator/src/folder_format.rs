@@ -1,4 +1,4 @@
-//! The [stamp] on a coordinator's folder.
+//! The [stamp] on a coordinator's folder, and the name of the grid that the folder belongs to.
 //!
 //! The stamp follows the ledger, so a crash can leave it one format behind. That is safe: an earlier release then
 //! stops at the log entry that it cannot decode. The stamp is there to say why, before anything is opened.
@@ -11,7 +11,8 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use assay_commitment::NodeId;
 use assay_ledger::Ledger;
 use assay_protocol::{OLDEST_WRITTEN_FORMAT, stamp};
 
@@ -19,20 +20,46 @@ use crate::shared::Shared;
 
 const DRAFT_NAME: &str = "FORMAT.draft";
 const MIGRATION_RETRY: Duration = Duration::from_millis(250);
+/// Holds the grid's first key: twice, so that damage does not look like another grid. Nothing in a ledger names its
+/// grid, so another's could pass for the newest copy of ours.
+const GRID_NAME: &str = "GRID";
 
-/// Makes sure that this release can read the folder, and returns its format. An empty folder is stamped.
-pub(crate) fn check(dir: &Path) -> anyhow::Result<u32> {
+/// Makes sure that this release can read the folder and that it is no other grid's, and returns its format. An empty
+/// folder is stamped.
+pub(crate) fn check(dir: &Path, grid: NodeId) -> anyhow::Result<u32> {
     let checked = || {
-        let found = match fs::read(dir.join(stamp::FILE_NAME)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-            found => Some(found?),
-        };
-        match stamp::check(found.as_deref(), assay_raft::holds_data(dir))? {
+        let format = stamp::check(read(dir, stamp::FILE_NAME)?.as_deref(), assay_raft::holds_data(dir))?;
+        claim(dir, grid)?;
+        match format {
             Some(format) => anyhow::Ok(format),
             None => Ok(write(dir, OLDEST_WRITTEN_FORMAT).map(|()| OLDEST_WRITTEN_FORMAT)?),
         }
     };
     checked().with_context(|| format!("cannot use {}", dir.display()))
+}
+
+/// A folder that names no grid is new, or of release 0.3, or its name is damaged. It is taken to be ours.
+fn claim(dir: &Path, grid: NodeId) -> anyhow::Result<()> {
+    let parse = |bytes: Vec<u8>| {
+        let (key, again) = str::from_utf8(&bytes).ok()?.trim().split_once('\n')?;
+        key.parse::<NodeId>().ok().filter(|_| key == again)
+    };
+    let Some(owner) = read(dir, GRID_NAME)?.and_then(parse) else {
+        return Ok(replace(dir, GRID_NAME, &format!("{grid}\n{grid}\n"))?);
+    };
+    ensure!(
+        owner == grid,
+        "it holds the ledger of another grid, {owner}, and these settings are for {grid}. If that grid is no longer \
+         needed, move this folder and the notary's away, and start again: the host then catches up"
+    );
+    Ok(())
+}
+
+fn read(dir: &Path, name: &str) -> io::Result<Option<Vec<u8>>> {
+    match fs::read(dir.join(name)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        found => found.map(Some),
+    }
 }
 
 /// Raises the stamp whenever the ledger's format passes it. It returns only if the disk fails.
@@ -66,11 +93,15 @@ async fn migrate_old_ledger(shared: &Shared) {
 }
 
 fn write(dir: &Path, format: u32) -> io::Result<()> {
+    replace(dir, stamp::FILE_NAME, &stamp::encode(format))
+}
+
+fn replace(dir: &Path, name: &str, text: &str) -> io::Result<()> {
     fs::create_dir_all(dir)?;
     let mut draft = File::create(dir.join(DRAFT_NAME))?;
-    draft.write_all(stamp::encode(format).as_bytes())?;
+    draft.write_all(text.as_bytes())?;
     draft.sync_all()?;
-    fs::rename(dir.join(DRAFT_NAME), dir.join(stamp::FILE_NAME))?;
+    fs::rename(dir.join(DRAFT_NAME), dir.join(name))?;
     // Windows cannot open a folder, and journals names by itself.
     if cfg!(unix) { File::open(dir)?.sync_all() } else { Ok(()) }
 }

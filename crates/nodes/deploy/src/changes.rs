@@ -48,17 +48,22 @@ impl Grid {
             "a grid has at most {COORDINATORS_MAX} coordinators: add notaries alone"
         );
         for coordinator in coordinators {
-            let member_id = self.fix_member_ids();
-            ensure!(
-                member_id < assay_coordinator::MEMBER_IDS_MAX,
-                "this grid has used all its {member_id} member ids: use `assay replace-host`"
-            );
-            self.coordinators.push(Node { member_id: Some(member_id), ..coordinator });
-            self.member_ids_used = Some(member_id + 1);
+            let member_id = Some(self.new_member_id()?);
+            self.coordinators.push(Node { member_id, ..coordinator });
         }
         self.notaries.extend(notaries);
         self.changes.revision += 1;
         Ok(())
+    }
+
+    fn new_member_id(&mut self) -> Result<usize> {
+        let member_id = self.fix_member_ids();
+        ensure!(
+            member_id < assay_coordinator::MEMBER_IDS_MAX,
+            "this grid has used all its {member_id} member ids. A new machine can still take a dead one's address and folder"
+        );
+        self.member_ids_used = Some(member_id + 1);
+        Ok(member_id)
     }
 
     /// Records the member id of each original coordinator, which until now was its place in the list. Returns the
@@ -71,7 +76,11 @@ impl Grid {
     }
 
     /// Puts a new node in the place of each coordinator and notary for which `successor`, given its role, returns one.
-    pub fn replace(&mut self, successor: impl Fn(&str, &Node) -> Option<Node>) {
+    ///
+    /// A new coordinator is a new member in Raft. Under the old one's id, both could vote wherever settings differ, and
+    /// two majorities need not overlap. A lone coordinator has nobody to differ with, and keeps its id.
+    pub fn replace(&mut self, successor: impl Fn(&str, &Node) -> Option<Node>) -> Result<()> {
+        let old_keys: Vec<_> = self.coordinators.iter().map(|node| node.key.id()).collect();
         for (role, nodes) in [("coordinator", &mut self.coordinators), ("notary", &mut self.notaries)] {
             for place in nodes {
                 let Some(new) = successor(role, place) else { continue };
@@ -79,7 +88,13 @@ impl Grid {
                 self.changes.draining.iter_mut().filter(|id| **id == old).for_each(|id| *id = place.key.id());
             }
         }
+        for (place, old_key) in old_keys.iter().enumerate() {
+            if old_keys.len() > 1 && self.coordinators[place].key.id() != *old_key {
+                self.coordinators[place].member_id = Some(self.new_member_id()?);
+            }
+        }
         self.changes.revision += 1;
+        Ok(())
     }
 
     /// Has these coordinators give up their votes, and these notaries their shares of the store.

@@ -256,6 +256,10 @@ impl Init {
 impl ReplaceHost {
     fn run(self) -> anyhow::Result<()> {
         let grid = OperatorFolder(self.dir.clone()).replace(&self.old, &self.new)?;
+        advise!(
+            "First, if the old {} still runs, stop it: systemctl disable --now assay-coordinator assay-notary",
+            self.old
+        );
         Dir { dir: self.dir }.say_how_to_install(&grid, std::slice::from_ref(&self.new));
         Ok(())
     }

@@ -94,7 +94,7 @@ impl OperatorFolder {
         ensure!(grid.nodes().any(|node| folder_of(node) == old), "this grid has no host {old}");
         grid.replace(|role, place| {
             (folder_of(place) == old).then(|| node(role, place.name.clone(), new, place.address.port()))
-        });
+        })?;
         ensure_distinct(&grid)?;
         self.certify(&self.authority()?, new)?;
         self.write_grid(&grid)?;
@@ -302,7 +302,9 @@ mod tests {
         folder.replace("192.0.2.2", &hosts("d.test=192.0.2.4")[0]).unwrap();
         for host in ["a.test", "d.test", "2001:db8::3"] {
             let path = dir.path().join(host).join("coordinator.toml");
-            let after = assay_coordinator::Config::read(&path).unwrap().roster;
+            let assay_coordinator::Config { roster: after, member_ids, .. } =
+                assay_coordinator::Config::read(&path).unwrap();
+            assert_eq!(member_ids, [0, 3, 2], "the old host could still vote as member 1");
             assert_eq!(after.grid_key, before.grid_key);
             assert_eq!(after.coordinators[2], before.coordinators[2]);
             assert_eq!(after.coordinators[1].url, "https://d.test:7400");

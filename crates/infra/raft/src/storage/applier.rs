@@ -16,6 +16,7 @@ use super::{
 use crate::{
     StateMachine,
     feed::Published,
+    recovery::History,
     types::{EncodedBatch, Entry, LogId, Snapshot, SnapshotMeta, Types, encode, position},
 };
 
@@ -25,6 +26,7 @@ const COMMANDS_AT_ONCE: usize = 8192;
 pub struct Applier<M: StateMachine> {
     machine: M,
     meta: SnapshotMeta,
+    history: History,
     snapshots: Arc<Snapshots>,
     published: Arc<Published<M>>,
 }
@@ -44,7 +46,13 @@ impl<M: StateMachine> Unpublished<M> {
 
 impl<M: StateMachine> Applier<M> {
     pub(super) fn load(snapshots: Arc<Snapshots>, published: Arc<Published<M>>) -> io::Result<Self> {
-        let mut applier = Self { machine: M::default(), meta: SnapshotMeta::default(), snapshots, published };
+        let mut applier = Self {
+            machine: M::default(),
+            meta: SnapshotMeta::default(),
+            history: History::default(),
+            snapshots,
+            published,
+        };
         if let Some(Snapshot { meta, snapshot }) = applier.snapshots.current()? {
             applier.restore(meta, read_machine(snapshot)?);
         }
@@ -55,9 +63,9 @@ impl<M: StateMachine> Applier<M> {
         &self.meta
     }
 
-    fn restore(&mut self, meta: SnapshotMeta, machine: M) {
-        (self.meta, self.machine) = (meta, machine);
-        self.published.publish(self.machine.clone(), self.meta.last_log_id.map(position), None);
+    fn restore(&mut self, meta: SnapshotMeta, (machine, history): (M, History)) {
+        (self.meta, self.machine, self.history) = (meta, machine, history);
+        self.published.publish(self.machine.clone(), &self.history, None);
     }
 
     fn apply_entry(
@@ -84,13 +92,14 @@ impl<M: StateMachine> Applier<M> {
             }
         }
         self.meta.last_log_id = Some(entry.log_id);
+        self.history.push(position(entry.log_id));
         unpublished.answers.extend(responder.map(|responder| (responder, outcomes)));
         Ok(())
     }
 
     /// Publishes before it answers, so a proposer on the leader finds its changes in the feed.
     fn publish(&self, Unpublished { changes, answers, .. }: Unpublished<M>) {
-        self.published.publish(self.machine.clone(), self.meta.last_log_id.map(position), Some(changes));
+        self.published.publish(self.machine.clone(), &self.history, Some(changes));
         answers.into_iter().for_each(|(responder, outcomes)| responder.send(outcomes));
     }
 }
@@ -123,6 +132,7 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
         Frozen {
             machine: self.published.machine(),
             meta: self.meta.clone(),
+            history: self.history.clone(),
             snapshots: self.snapshots.clone(),
         }
     }
@@ -130,8 +140,8 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: File) -> io::Result<()> {
         let (snapshots, saved) = (self.snapshots.clone(), meta.clone());
         let machine = blocking(move || {
-            let machine: M = read_machine(file)?;
-            snapshots.save(&saved, &machine).map(|()| machine)
+            let (machine, history) = read_machine::<M>(file)?;
+            snapshots.save(&saved, &machine, &history).map(|()| (machine, history))
         });
         self.restore(meta.clone(), machine.await?);
         Ok(())
@@ -147,6 +157,7 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
 pub struct Frozen<M> {
     machine: Arc<M>,
     meta: SnapshotMeta,
+    history: History,
     snapshots: Arc<Snapshots>,
 }
 
@@ -154,9 +165,9 @@ impl<M: StateMachine> RaftSnapshotBuilder<Types> for Frozen<M> {
     type SnapshotData = File;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let Frozen { machine, meta, snapshots } = self.clone();
+        let Frozen { machine, meta, history, snapshots } = self.clone();
         blocking(move || {
-            snapshots.save(&meta, &*machine)?;
+            snapshots.save(&meta, &*machine, &history)?;
             let current = snapshots.current()?.ok_or(io::ErrorKind::NotFound)?;
             Ok(Snapshot { meta, snapshot: current.snapshot })
         })

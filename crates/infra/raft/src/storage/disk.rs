@@ -8,13 +8,17 @@ use redb::{
 use serde::de::DeserializeOwned;
 
 use super::damage;
-use crate::types::{Entry, LogId, Vote, encode, entry_bytes};
+use crate::{
+    recovery::{History, LogPosition},
+    types::{Entry, LogId, Vote, encode, entry_bytes, position},
+};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 const FACTS: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
 const VOTE: &str = "vote";
 const PURGED: &str = "purged";
 const WHOLE: &str = "whole";
+const APPLIED: &str = "applied";
 /// The version of redb's file format that our first release wrote.
 const FIRST_REDB_FORMAT: u8 = 3;
 /// Only the pages being written are ever wanted again.
@@ -31,6 +35,9 @@ pub struct LogContents {
     pub bytes: u64,
     /// Whether this disk was formatted, or has caught up at some time.
     pub whole: bool,
+    /// The last entry that is known to have been applied. Without it a restarted member would take all that follows its
+    /// snapshot for uncommitted, and let another history overwrite it.
+    pub applied: Option<LogPosition>,
 }
 
 pub enum Write {
@@ -41,6 +48,7 @@ pub enum Write {
     /// Drop the entries up to and including this one.
     Purge(LogId),
     Whole,
+    Applied(LogPosition),
 }
 
 fn size<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> u64 {
@@ -57,6 +65,14 @@ impl LogContents {
         self.vote.is_none() && self.purged.is_none() && self.entries.is_empty()
     }
 
+    /// `history`, and then the entries that follow it, up to the index `last`.
+    pub fn continuing(&self, mut history: History, last: u64) -> History {
+        let entries = self.entries.range(history.last().map_or(0, |last| last.index + 1)..);
+        history
+            .extend(entries.map(|(_, entry)| position(entry.log_id)).take_while(|entry| entry.index <= last));
+        history
+    }
+
     pub fn apply(&mut self, write: &Write) {
         match write {
             Write::Vote(vote) => self.vote = Some(*vote),
@@ -68,6 +84,7 @@ impl LogContents {
                 self.purged = Some(*last);
             }
             Write::Whole => self.whole = true,
+            Write::Applied(last) => self.applied = Some(*last),
         }
     }
 }
@@ -116,6 +133,7 @@ impl Disk {
         let mut contents = LogContents {
             vote: facts.get(VOTE)?.map(|vote| decode(vote.value())).transpose()?,
             purged: facts.get(PURGED)?.map(|purged| decode(purged.value())).transpose()?,
+            applied: facts.get(APPLIED)?.map(|applied| decode(applied.value())).transpose()?,
             whole: facts.get(WHOLE)?.is_some(),
             ..LogContents::default()
         };
@@ -142,6 +160,7 @@ impl Disk {
                     facts.insert(PURGED, &*encode(last))?;
                 }
                 Write::Whole => drop(facts.insert(WHOLE, &[][..])?),
+                Write::Applied(last) => drop(facts.insert(APPLIED, &*encode(last))?),
             }
         }
         drop((log, facts));

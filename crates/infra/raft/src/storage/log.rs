@@ -26,6 +26,7 @@ use super::{
     disk::{Disk, LogContents, Write},
 };
 use crate::{
+    recovery::{History, LogPosition},
     types::{Entry, LogId, Types, Vote, entry_bytes},
     wire::MESSAGE_BYTES,
 };
@@ -42,22 +43,23 @@ pub struct Log {
     jobs: mpsc::UnboundedSender<DiskCommand>,
     /// When the write that is under way began.
     writing_since: watch::Receiver<Option<Instant>>,
+    applied: watch::Receiver<History>,
 }
 
 type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
 
 enum DiskCommand {
-    Write(Write, Option<Synced>),
+    Write(Vec<Write>, Option<Synced>),
     Shrink,
     Close,
 }
 
 impl Log {
-    pub(super) fn start(disk: Disk, contents: LogContents) -> Self {
+    pub(super) fn start(disk: Disk, contents: LogContents, applied: watch::Receiver<History>) -> Self {
         let (jobs, queue) = mpsc::unbounded_channel();
         let (writing, writing_since) = watch::channel(None);
         tokio::spawn(write_behind(disk, queue, writing));
-        Self { contents: Arc::new(Mutex::new(contents)), jobs, writing_since }
+        Self { contents: Arc::new(Mutex::new(contents)), jobs, writing_since, applied }
     }
 
     /// Whether the disk has left a write unanswered for longer than any working disk would.
@@ -70,19 +72,44 @@ impl Log {
         let _ = self.write(Write::Whole, None);
     }
 
+    /// The whole log, and the last entry of it that has been applied.
+    pub fn history(&self) -> (History, Option<LogPosition>) {
+        let contents = self.contents.lock().unwrap();
+        let applied = self.applied.borrow().clone();
+        let last = applied.last();
+        (contents.continuing(applied, u64::MAX), last)
+    }
+
+    /// Writes down how far the log has been applied. Every other write does so too, at no cost.
+    pub fn save_applied(&self) {
+        if let Some(write) = self.note_applied(&mut self.contents.lock().unwrap()) {
+            let _ = self.jobs.send(DiskCommand::Write(vec![write], None));
+        }
+    }
+
+    fn note_applied(&self, contents: &mut LogContents) -> Option<Write> {
+        let write =
+            Write::Applied(self.applied.borrow().last().filter(|&last| Some(last) > contents.applied)?);
+        contents.apply(&write);
+        Some(write)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.contents.lock().unwrap().bytes
     }
 
     /// Returns once the file is closed.
     pub async fn close(&self) {
+        self.save_applied();
         let _ = self.jobs.send(DiskCommand::Close);
         self.jobs.closed().await;
     }
 
     fn write(&self, write: Write, synced: Option<Synced>) -> io::Result<()> {
-        self.contents.lock().unwrap().apply(&write);
-        self.jobs.send(DiskCommand::Write(write, synced)).map_err(|_| closed())
+        let mut contents = self.contents.lock().unwrap();
+        contents.apply(&write);
+        let writes = std::iter::once(write).chain(self.note_applied(&mut contents)).collect();
+        self.jobs.send(DiskCommand::Write(writes, synced)).map_err(|_| closed())
     }
 }
 
@@ -106,8 +133,8 @@ async fn write_behind(
         let (mut writes, mut waiting, mut shrink) = (Vec::new(), Vec::new(), false);
         for job in jobs.drain(..) {
             match job {
-                DiskCommand::Write(write, synced) => {
-                    writes.push(write);
+                DiskCommand::Write(more, synced) => {
+                    writes.extend(more);
                     waiting.extend(synced);
                 }
                 DiskCommand::Shrink => shrink = true,

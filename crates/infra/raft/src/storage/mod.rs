@@ -23,6 +23,7 @@ pub use self::{
 use crate::{
     StartError, StateMachine,
     feed::Published,
+    health::FORKED,
     recovery::DiskTrust,
     types::{MEMBERS_MAX, Vote, genesis},
 };
@@ -30,6 +31,8 @@ use crate::{
 const LOG_NAME: &str = "log.redb";
 /// Holds the last files that were found damaged, for the operator to look at and delete.
 const DAMAGED_NAME: &str = "damaged";
+/// Marks the folder of a member that has [forked](DiskTrust::Forked). It is a plain file, for the operator to delete.
+const FORKED_NAME: &str = "FORKED";
 
 /// Prepares one member's folder for a brand-new cluster. Do it once on each member, and never again: an empty
 /// folder is otherwise taken for a lost disk, which is what keeps a wiped cluster from quietly starting afresh.
@@ -49,7 +52,18 @@ pub fn holds_data(dir: &Path) -> bool {
     dir.join(LOG_NAME).exists() || snapshots::exists(dir)
 }
 
+/// Keeps the member of this folder out of Raft from its next boot on.
+pub fn mark_forked(dir: &Path) -> io::Result<()> {
+    let mut file = fs::File::create(dir.join(FORKED_NAME))?;
+    file.sync_all()?;
+    sync_dir(dir)?;
+    // The name is what counts, and a full disk may have no room for the advice.
+    let _ = io::Write::write_all(&mut file, format!("{FORKED}\n").as_bytes());
+    Ok(())
+}
+
 pub struct Storage<M: StateMachine> {
+    pub dir: PathBuf,
     pub log: Log,
     pub applier: Applier<M>,
     pub snapshots: Arc<Snapshots>,
@@ -81,8 +95,22 @@ impl<M: StateMachine> Storage<M> {
         if contents.purged > applier.meta().last_log_id {
             return Err(failed(damage("its snapshot is older than its log")));
         }
-        let trust = if contents.whole { DiskTrust::Unproven } else { DiskTrust::Wiped };
-        Ok(Self { log: Log::start(disk, contents), applier, snapshots, published, trust })
+        if let Some(applied) = contents.applied {
+            let snapshot = published.history().borrow().clone();
+            let history = contents.continuing(snapshot, applied.index);
+            if history.last() == Some(applied) {
+                published.remember(&history);
+            }
+        }
+        let trust = if dir.join(FORKED_NAME).exists() {
+            DiskTrust::Forked
+        } else if contents.whole {
+            DiskTrust::Unproven
+        } else {
+            DiskTrust::Wiped
+        };
+        let log = Log::start(disk, contents, published.history());
+        Ok(Self { dir: dir.into(), log, applier, snapshots, published, trust })
     }
 }
 

@@ -1,4 +1,4 @@
-//! The snapshot file: its metadata, the machine, and a BLAKE3 hash of both.
+//! The snapshot file: its metadata, the machine, the history that led there, and a BLAKE3 hash of all three.
 //!
 //! It is replaced in one rename, and only by a newer one. The same bytes go on the wire.
 
@@ -12,7 +12,10 @@ use std::{
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{blocking, damage, from_later_release, sync_dir};
-use crate::types::{Snapshot, SnapshotMeta};
+use crate::{
+    recovery::History,
+    types::{Snapshot, SnapshotMeta, position},
+};
 
 pub const NAME: &str = "snapshot";
 const DRAFT_NAME: &str = "snapshot.draft";
@@ -60,7 +63,7 @@ impl Snapshots {
     }
 
     /// Does nothing if the file is already as new: a slow build may finish after the leader has sent a later one.
-    pub fn save<M: Serialize>(&self, meta: &SnapshotMeta, machine: &M) -> io::Result<()> {
+    pub fn save<M: Serialize>(&self, meta: &SnapshotMeta, machine: &M, history: &History) -> io::Result<()> {
         let writable = self.writable.lock().unwrap();
         if !*writable {
             return Err(io::Error::other("the member has stopped"));
@@ -75,7 +78,8 @@ impl Snapshots {
             unsynced: 0,
             error: None,
         };
-        let encoded = postcard::to_io(&(meta, machine), BufWriter::with_capacity(BUFFER_BYTES, &mut draft));
+        let encoded =
+            postcard::to_io(&(meta, machine, history), BufWriter::with_capacity(BUFFER_BYTES, &mut draft));
         let flushed = encoded.map_err(io::Error::other).and_then(|mut buffer| buffer.flush());
         draft.error.take().map_or(flushed, Err)?;
         draft.file.write_all(draft.hasher.finalize().as_bytes())?;
@@ -135,13 +139,19 @@ pub fn verify(file: &mut File) -> io::Result<SnapshotMeta> {
     read_meta(file)
 }
 
-pub fn read_machine<M: DeserializeOwned>(mut file: File) -> io::Result<M> {
+pub fn read_machine<M: DeserializeOwned>(mut file: File) -> io::Result<(M, History)> {
     verify(&mut file)?;
     let mut bytes = Vec::new();
     file.read_to_end(&mut bytes)?;
-    let (_, machine): (SnapshotMeta, M) =
-        postcard::from_bytes(&bytes).map_err(|_| from_later_release("the snapshot"))?;
-    Ok(machine)
+    bytes.truncate(bytes.len().saturating_sub(HASH_BYTES));
+    let unreadable = |_| from_later_release("the snapshot");
+    let ((meta, machine), rest): ((SnapshotMeta, M), _) =
+        postcard::take_from_bytes(&bytes).map_err(unreadable)?;
+    if rest.is_empty() {
+        // Release 0.3 kept no history, so only the last entry is known.
+        return Ok((machine, meta.last_log_id.map(position).into_iter().collect()));
+    }
+    Ok((machine, postcard::from_bytes(rest).map_err(unreadable)?))
 }
 
 /// Leaves the file at its start.

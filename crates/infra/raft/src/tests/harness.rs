@@ -128,8 +128,10 @@ impl<M: StateMachine> Cluster<M> {
     pub async fn start(&self, members: impl IntoIterator<Item = MemberId>) {
         for id in members {
             let storage = Storage::open(&self.dir(id), self.plan.listed.len()).await.unwrap();
-            let (recovery, wire) =
-                (RecoveryState::boot(rand::random(), storage.trust), Wire(self.world.clone(), id));
+            let (recovery, wire) = (
+                RecoveryState::boot(rand::random(), storage.trust),
+                Wire(self.world.clone(), id, self.plan.listed),
+            );
             let node = RaftNode::start(id, self.plan, storage, recovery, Arc::new(wire)).await.unwrap();
             if !self.has_recovery {
                 node.with_recovery(fling_open);
@@ -225,8 +227,9 @@ fn copy(from: &Path, to: &Path) {
     }
 }
 
+/// The network, the member that uses it, and the members that this one lists.
 #[derive(Clone)]
-struct Wire<M: StateMachine>(Arc<Mutex<World<M>>>, MemberId);
+struct Wire<M: StateMachine>(Arc<Mutex<World<M>>>, MemberId, MemberSet);
 
 impl<M: StateMachine> Wire<M> {
     /// `None` if the message is lost.
@@ -251,6 +254,9 @@ impl<M: StateMachine> Wire<M> {
     async fn round_trip(self, to: MemberId, request: Request) -> Option<Reply> {
         let request = self.carry(self.1, to, request).await?;
         let node = self.0.lock().unwrap().running[to].as_ref()?.node.clone();
+        // As with the real transport, members talk only if each has the other's key.
+        let is_known = self.2.contains(to) && node.plan.listed.contains(self.1);
+        is_known.then_some(())?;
         let reply = node.serve(request).await;
         self.0.lock().unwrap().snapshots_sent += usize::from(matches!(reply, Reply::Installed(_)));
         self.carry(to, self.1, reply).await

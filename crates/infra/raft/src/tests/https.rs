@@ -29,7 +29,7 @@ impl Host {
         Self { key, peer, dir, serving: Mutex::default() }
     }
 
-    async fn start(&self, members: &[Peer]) -> Result<Replica<ValueList>, StartError> {
+    async fn start(&self, members: &[RaftMember]) -> Result<Replica<ValueList>, StartError> {
         let mut serving = self.serving.lock().await;
         if let Some(earlier) = serving.take() {
             earlier.abort();
@@ -37,8 +37,8 @@ impl Host {
         }
         let config = Config {
             dir: self.dir.path().into(),
-            revision: 0,
-            members: RaftMember::founders(members.to_vec()),
+            revision: members.iter().map(|member| member.member_id as u64).sum(),
+            members: members.to_vec(),
         };
         let (replica, router) = Replica::start(config, &self.key).await?;
         let server = Server::bind(self.peer.addresses[0], None).await.unwrap();
@@ -48,10 +48,8 @@ impl Host {
     }
 }
 
-async fn start_all(hosts: &[Host]) -> Vec<Replica<ValueList>> {
-    let members: Vec<_> = hosts.iter().map(|host| host.peer.clone()).collect();
-    let replicas =
-        futures::future::try_join_all(hosts.iter().map(|host| host.start(&members))).await.unwrap();
+async fn start_all(hosts: &[Host], members: &[RaftMember]) -> Vec<Replica<ValueList>> {
+    let replicas = futures::future::try_join_all(hosts.iter().map(|host| host.start(members))).await.unwrap();
     eventually("all are ready", || replicas.iter().all(|replica| replica.health().is_ready())).await;
     replicas
 }
@@ -67,11 +65,11 @@ async fn read(replica: &Replica<ValueList>) -> Vec<u64> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_new_host_takes_over_a_member_id_and_the_old_key_is_locked_out() {
+async fn a_new_host_takes_over_a_vote_and_the_old_key_is_locked_out() {
     let mut hosts = vec![Host::new().await, Host::new().await, Host::new().await];
-    let old_members: Vec<_> = hosts.iter().map(|host| host.peer.clone()).collect();
+    let old_members = RaftMember::founders(hosts.iter().map(|host| host.peer.clone()));
     hosts.iter().for_each(|host| format(host.dir.path(), 3).unwrap());
-    let replicas = start_all(&hosts).await;
+    let replicas = start_all(&hosts, &old_members).await;
     while read(&replicas[2]).await.is_empty() {
         let _ = replicas[1].propose(7).await;
     }
@@ -81,10 +79,12 @@ async fn a_new_host_takes_over_a_member_id_and_the_old_key_is_locked_out() {
 
     let old = std::mem::replace(&mut hosts[2], Host::new().await);
     assert!(matches!(hosts[2].start(&old_members).await, Err(StartError::NotAMember(_))));
-    let replicas = start_all(&hosts).await;
+    let mut members = old_members.clone();
+    members[2] = RaftMember { member_id: 3, peer: hosts[2].peer.clone(), is_leaving: false };
+    let replicas = start_all(&hosts, &members).await;
     assert_eq!(read(&replicas[2]).await[0], 7);
 
     let ghost = old.start(&old_members).await.unwrap();
-    let alone = MemberHealth::Waiting { absent: vec![0, 1], can_force: false };
+    let alone = MemberHealth::Waiting { absent: vec![0, 1], lost: vec![], can_force: false };
     eventually("nobody answers the old key", || ghost.health() == alone).await;
 }

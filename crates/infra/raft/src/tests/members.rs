@@ -12,18 +12,18 @@ use crate::{
     voters::MembershipPlan,
 };
 
-fn members<const N: usize>(members: [MemberId; N]) -> MemberSet {
+pub fn members<const N: usize>(members: [MemberId; N]) -> MemberSet {
     members.into_iter().collect()
 }
 
 impl MembershipPlan {
-    fn next(self, listed: MemberSet, leaving: MemberSet) -> Self {
+    pub fn next(self, listed: MemberSet, leaving: MemberSet) -> Self {
         Self { revision: self.revision + 1, listed, leaving }
     }
 }
 
 /// Restarts these members with the cluster's plan, one at a time and a second apart.
-async fn install(cluster: &Cluster, members: MemberSet) {
+pub async fn install(cluster: &Cluster, members: MemberSet) {
     for id in members.iter() {
         cluster.stop([id]).await;
         cluster.start([id]).await;
@@ -32,7 +32,7 @@ async fn install(cluster: &Cluster, members: MemberSet) {
 }
 
 /// Installs a plan everywhere, and waits until the members that stay are the voters.
-async fn change(cluster: &mut Cluster, listed: MemberSet, leaving: MemberSet) {
+pub async fn change(cluster: &mut Cluster, listed: MemberSet, leaving: MemberSet) {
     cluster.stop((cluster.plan.listed - listed).iter()).await;
     cluster.plan = cluster.plan.next(listed, leaving);
     install(cluster, listed).await;
@@ -41,7 +41,7 @@ async fn change(cluster: &mut Cluster, listed: MemberSet, leaving: MemberSet) {
     cluster.settle(staying.iter()).await;
 }
 
-async fn assert_all_have(cluster: &Cluster, members: MemberSet, expected: &[u64]) {
+pub async fn assert_all_have(cluster: &Cluster, members: MemberSet, expected: &[u64]) {
     cluster.settle(members.iter()).await;
     for id in members.iter() {
         assert_eq!(cluster.at(id).read(values).await.unwrap(), expected, "member {id}");
@@ -117,7 +117,7 @@ async fn nobody_is_added_until_every_configuration_lists_it() {
 
 /// Installs a plan as the operator is told to: on the old members in turn, waiting after each until it is ready or
 /// says to go on, and then on the new ones. `crash` restarts some members just as the install of that number does.
-async fn follow_the_steps(cluster: &mut Cluster, new: MembershipPlan, crash: (usize, MemberSet)) {
+pub async fn follow_the_steps(cluster: &mut Cluster, new: MembershipPlan, crash: (usize, MemberSet)) {
     let old = std::mem::replace(&mut cluster.plan, new);
     cluster.stop((old.listed - new.listed).iter()).await;
     let mut installed = MemberSet::default();

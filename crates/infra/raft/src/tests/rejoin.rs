@@ -4,8 +4,8 @@ use openraft::raft::{AppendEntriesRequest, VoteRequest};
 
 use super::harness::{Cluster, eventually, values, wait};
 use crate::{
-    MemberHealth, Unavailable,
-    recovery::MemberId,
+    ForceError, MemberHealth, Unavailable,
+    recovery::{History, MemberId},
     types::{EncodedBatch, LogId, Vote},
     voters::DEMOTE_AFTER,
     wire::{Reply, Request, SnapshotChunk},
@@ -61,9 +61,10 @@ async fn with_recovery_the_cluster_waits_and_keeps_it() {
     for (loss, downtime) in [(Loss::Wiped, 0), (Loss::Wiped, 1), (Loss::Restored, 0), (Loss::Restored, 1)] {
         let (cluster, dead, forgetful) = leave_the_write_on_the_dead_leader_alone(true, loss, downtime).await;
         assert_eq!(cluster.at(forgetful).read(values).await, Err(Unavailable::NoMajority));
+        let lost = if matches!(loss, Loss::Wiped) { vec![forgetful] } else { vec![] };
         assert_eq!(
             cluster.at(forgetful).health(),
-            MemberHealth::Waiting { absent: vec![dead], can_force: true }
+            MemberHealth::Waiting { absent: vec![dead], can_force: lost.is_empty(), lost }
         );
         cluster.start([dead]).await;
         cluster.settle(0..3).await;
@@ -86,7 +87,7 @@ async fn five_that_stopped_together_need_all_five() {
     {
         cluster.start(started).await;
         wait(30).await;
-        assert_eq!(cluster.at(0).health(), MemberHealth::Waiting { absent, can_force });
+        assert_eq!(cluster.at(0).health(), MemberHealth::Waiting { absent, lost: vec![], can_force });
     }
     cluster.wipe(4);
     cluster.start([4]).await;
@@ -99,7 +100,7 @@ async fn four_of_five_keep_a_write_when_forced_though_one_of_them_is_wiped() {
     let cluster = stopped_after_a_write(5).await;
     cluster.wipe(3);
     cluster.start(0..4).await;
-    cluster.at(0).force_recovery();
+    cluster.at(0).force_recovery(&[]).await.unwrap();
     cluster.settle(0..4).await;
     assert_eq!(cluster.at(3).read(values).await, Ok(vec![7]));
 }
@@ -123,7 +124,10 @@ async fn two_old_disks_and_two_that_missed_a_write_wait_for_the_fifth() {
     cluster.start([old_a, old_b]).await;
     wait(30).await;
     for id in [old_a, behind_a] {
-        assert_eq!(cluster.at(id).health(), MemberHealth::Waiting { absent: vec![leader], can_force: true });
+        assert_eq!(
+            cluster.at(id).health(),
+            MemberHealth::Waiting { absent: vec![leader], lost: vec![], can_force: true }
+        );
     }
     cluster.heal();
     cluster.settle(0..5).await;
@@ -179,7 +183,10 @@ async fn backups_that_call_a_member_demoted_do_not_hide_its_return() {
     backups.iter().for_each(|(id, backup)| cluster.restore(*id, backup));
     cluster.start(rest).await;
     wait(30).await;
-    assert_eq!(cluster.at(a).health(), MemberHealth::Waiting { absent: vec![back], can_force: true });
+    assert_eq!(
+        cluster.at(a).health(),
+        MemberHealth::Waiting { absent: vec![back], lost: vec![], can_force: true }
+    );
 }
 
 /// The price of demotion. Three members were away at once, so there was no majority before the cut healed either.
@@ -192,7 +199,7 @@ async fn a_demoted_member_cannot_stand_in_for_two_that_died_before_it_returned()
     wait(30).await;
     assert_eq!(
         cluster.at(c).health(),
-        MemberHealth::Waiting { absent: vec![a.min(b), a.max(b)], can_force: false }
+        MemberHealth::Waiting { absent: vec![a.min(b), a.max(b)], lost: vec![], can_force: false }
     );
 
     cluster.wipe(a);
@@ -219,7 +226,10 @@ async fn two_wiped_of_five_need_everybody() {
     cluster.wipe(1);
     cluster.start(0..4).await;
     wait(30).await;
-    assert_eq!(cluster.at(0).health(), MemberHealth::Waiting { absent: vec![4], can_force: true });
+    assert_eq!(
+        cluster.at(0).health(),
+        MemberHealth::Waiting { absent: vec![4], lost: vec![0, 1], can_force: false }
+    );
     cluster.start([4]).await;
     cluster.settle(0..5).await;
     assert_eq!(cluster.at(0).read(values).await, Ok(vec![7]));
@@ -244,7 +254,7 @@ async fn the_operator_can_force_a_bare_majority_from_either_member() {
         cluster.start([0, 1]).await;
         wait(30).await;
         assert!(cluster.at(asked).health().to_string().contains("force recovery"));
-        cluster.at(asked).force_recovery();
+        cluster.at(asked).force_recovery(&[]).await.unwrap();
         cluster.settle([0, 1]).await;
         assert_eq!(cluster.at(0).read(values).await, Ok(vec![7]));
     }
@@ -262,7 +272,7 @@ async fn a_cluster_with_most_disks_empty_never_starts_by_itself() {
     cluster.stop([0]).await;
     cluster.wipe(0);
     cluster.start([0]).await;
-    cluster.at(0).force_recovery();
+    assert_eq!(cluster.at(0).force_recovery(&[0, 1, 2]).await, Err(ForceError::NoLog));
     wait(30).await;
     assert_eq!(cluster.at(0).health(), MemberHealth::Unformatted);
 }
@@ -293,15 +303,21 @@ async fn a_fenced_member_refuses_everything_but_a_report() {
     let (node, vote) = (cluster.at(0).node, Vote::new_committed(99_999, 1));
     let ballot = VoteRequest::new(Vote::new(99_999, 1), Some(LogId::new_term_index(99_998, 0)));
     let requests = [
-        Request::PreVote(ballot.clone()),
-        Request::Vote { request: ballot, recovery_vote: None },
+        Request::PreVote(ballot.clone(), History::default()),
+        Request::Vote { request: ballot, applied: History::default(), recovery_vote: None },
         Request::Append(AppendEntriesRequest {
             vote,
             prev_log_id: None,
             entries: vec![],
             leader_commit: None,
         }),
-        Request::Snapshot(SnapshotChunk { vote, transfer: 0, offset: 0, bytes: vec![0].into() }),
+        Request::Snapshot(SnapshotChunk {
+            vote,
+            transfer: 0,
+            offset: 0,
+            bytes: vec![0].into(),
+            applied: History::default(),
+        }),
         Request::Propose(EncodedBatch::default()),
         Request::ReadIndex,
         Request::Admit,
@@ -333,7 +349,7 @@ async fn the_newest_backup_stops_instead_of_forking_if_it_is_started_too_late() 
         cluster.stop(0..5).await;
         (0..5).for_each(|id| cluster.restore(id, &backups[id]));
         cluster.start(0..4).await;
-        cluster.at(0).force_recovery();
+        cluster.at(0).force_recovery(&[]).await.unwrap();
         wait(10).await;
         let write = async |count| {
             for value in 0..count {
@@ -349,7 +365,7 @@ async fn the_newest_backup_stops_instead_of_forking_if_it_is_started_too_late() 
         let (theirs, late) = (cluster.at(0).read(values).await.unwrap(), cluster.at(4).read(values).await);
         let has_stopped =
             matches!(cluster.at(4).health(), MemberHealth::Stopped(why) if why.contains("others lost"));
-        assert!(has_stopped || late == Ok(theirs), "{}: {late:?}", cluster.at(4).health());
+        assert!(has_stopped && late.is_err(), "{}: {late:?}, {theirs:?}", cluster.at(4).health());
     }
 }
 
@@ -370,7 +386,7 @@ async fn a_late_backup_of_a_higher_term_never_gets_a_vote_in_the_restored_cluste
         cluster.stop(0..5).await;
         (0..4).for_each(|id| cluster.restore(id, &backups[id]));
         cluster.start(0..4).await;
-        cluster.at(0).force_recovery();
+        cluster.at(0).force_recovery(&[]).await.unwrap();
         wait(10).await;
         cluster.at(cluster.settle(0..4).await).propose(200).await.unwrap();
         cluster.start([4]).await;

@@ -16,7 +16,7 @@ use super::harness::{Cluster, ValueList, values, wait};
 use crate::{
     StartError, format,
     storage::{Applier, Log, Storage, verify},
-    types::Types,
+    types::{Types, encode},
 };
 
 struct Fresh;
@@ -49,10 +49,11 @@ async fn a_damaged_or_missing_snapshot_is_refused_by_a_lone_member() {
     let cluster: Cluster = Cluster::ready(1).await;
     cluster.at(0).propose(7).await.unwrap();
     wait(20).await;
+    let history_bytes = cluster.at(0).node.with_applied(|history| encode(history).len());
     cluster.stop([0]).await;
     let (dir, path) = (cluster.dir(0), cluster.dir(0).join("snapshot"));
     let mut bytes = fs::read(&path).unwrap();
-    let value = bytes.len() - blake3::OUT_LEN - 1;
+    let value = bytes.len() - blake3::OUT_LEN - history_bytes - 1;
     assert_eq!(std::mem::replace(&mut bytes[value], 8), 7);
     fs::write(&path, bytes).unwrap();
     assert!(matches!(Storage::<ValueList>::open(&dir, 1).await, Err(StartError::Storage { .. })));

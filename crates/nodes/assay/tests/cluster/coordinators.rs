@@ -23,7 +23,7 @@ fn roles(cluster: &Cluster) -> [String; 5] {
     names.try_into().unwrap()
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     for file in files_in(from) {
         let copy = to.join(file.strip_prefix(from).unwrap());
         fs::create_dir_all(copy.parent().unwrap()).unwrap();
@@ -47,7 +47,7 @@ fn restore(cluster: &mut Cluster, name: &str, backup: &TempDir) {
 }
 
 /// Why a coordinator is not ready, as `cluster status` shows it.
-fn why_not_ready(cluster: &Cluster, name: &str) -> Option<String> {
+pub fn why_not_ready(cluster: &Cluster, name: &str) -> Option<String> {
     let node =
         block_on(cluster.client().cluster()).ok()?.coordinators.into_iter().find(|node| node.name == name)?;
     node.detail.filter(|_| node.state == NodeState::NotReady)

@@ -20,6 +20,7 @@ mod coordinators;
 mod dashboard;
 mod downloads;
 mod early;
+mod histories;
 mod input;
 mod intake;
 mod jobs;

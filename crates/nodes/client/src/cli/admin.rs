@@ -34,11 +34,15 @@ pub enum ClusterCommand {
     ///
     /// A restarted coordinator cannot tell whether its disk is an old copy, so it waits for the absent ones.
     /// Overriding that is safe if no disk among those that are up was wiped or restored. Otherwise acknowledged
-    /// jobs may be lost, and the absent coordinators must come back on empty disks. It needs the root token.
+    /// jobs may be lost, and an absent coordinator that has them stays out when it returns. It is refused if those
+    /// that answer now cannot elect a leader, and has no effect later. It needs the root token.
     Recover {
         /// Accept that jobs, results and accounts may be forgotten, if the disk of a coordinator that is up was wiped or restored
         #[arg(long, required = true)]
         accept_data_loss: bool,
+        /// Go on although these members' disks are empty, damaged or gone, and the rest are no majority. A refusal names them
+        #[arg(long, value_name = "MEMBERS", value_delimiter = ',')]
+        lost_disks: Vec<usize>,
     },
 }
 
@@ -48,7 +52,7 @@ impl ClusterCommand {
             Self::Status => cluster_status(client, output).await,
             Self::Activate => activate::run(client, output).await,
             Self::Workers { account } => list_workers(client, account, output).await,
-            Self::Recover { .. } => recover(client, output).await,
+            Self::Recover { lost_disks, .. } => recover(client, &lost_disks, output).await,
         }
     }
 }
@@ -73,8 +77,8 @@ async fn list_workers(client: &Client, account: Option<String>, output: Printer)
     output.print(&workers, show::workers(&workers))
 }
 
-async fn recover(client: &Client, output: Printer) -> anyhow::Result<()> {
-    let replies = client.force_recovery().await;
+async fn recover(client: &Client, lost_disks: &[usize], output: Printer) -> anyhow::Result<()> {
+    let replies = client.force_recovery(lost_disks).await;
     let json = replies.iter().map(|(url, reply)| json!({ "url": url, "error": reply.as_ref().err() }));
     let text = replies.iter().map(|(url, reply)| match reply {
         Ok(()) => format!("{url}\tforced\n"),

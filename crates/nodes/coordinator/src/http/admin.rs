@@ -7,7 +7,7 @@ use assay_commitment::Hash;
 use assay_ledger::{Action, Admin};
 use axum::{
     Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
     http::HeaderMap,
 };
 
@@ -131,13 +131,26 @@ pub async fn pardon(
     administer(&shared, &operator, Admin::Pardon { account, convictions, suspensions }).await
 }
 
-/// Let this coordinator go on with a bare majority after a restart. It can lose acknowledged jobs.
-#[utoipa::path(post, path = "/v1/admin/recover", tag = "admin", responses((status = OK)))]
-pub async fn recover(State(shared): Api, headers: HeaderMap) -> JsonReply<()> {
+/// Let the coordinators that answer now go on without the rest, after a restart. It can lose acknowledged jobs.
+#[utoipa::path(post, path = "/v1/admin/recover", tag = "admin", responses((status = OK)),
+    params(("lost_disks" = Option<String>, Query, description = "The members whose disks are given up, as in `1,2`")))]
+pub async fn recover(
+    State(shared): Api,
+    headers: HeaderMap,
+    Query(query): Query<RecoveryQuery>,
+) -> JsonReply<()> {
     auth::authorize_root(&shared, &headers)?;
-    tracing::warn!("the operator has forced recovery");
-    shared.replica.force_recovery();
-    Ok(Json(()))
+    let lost_disks: Result<Vec<_>, _> = query.lost_disks.split_terminator(',').map(str::parse).collect();
+    let lost_disks =
+        lost_disks.map_err(|_| Cause::Invalid.because("give lost_disks as members' numbers, as in 1,2"))?;
+    let forced = shared.replica.force_recovery(&lost_disks).await;
+    forced.map(Json).map_err(|why| Cause::Conflict.because(shared.config.naming_members(why)))
+}
+
+#[derive(serde::Deserialize)]
+pub struct RecoveryQuery {
+    #[serde(default)]
+    lost_disks: String,
 }
 
 pub(super) async fn administer(shared: &Shared, operator: &Submitter, admin: Admin) -> JsonReply<()> {

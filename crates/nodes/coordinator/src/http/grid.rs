@@ -27,7 +27,11 @@ const LEADERBOARD_ROWS: usize = 100;
 #[utoipa::path(get, path = "/healthz", tag = "grid", security(()), responses((status = OK, body = String)))]
 pub async fn health(State(shared): Api) -> Result<String, Problem> {
     let health = shared.replica.health();
-    if health.is_ready() { Ok(format!("{health}\n")) } else { Err(Cause::Unavailable.because(health)) }
+    if health.is_ready() {
+        Ok(format!("{health}\n"))
+    } else {
+        Err(Cause::Unavailable.because(shared.config.naming_members(health)))
+    }
 }
 
 /// List the coordinators and notaries, as this one sees them. It works without a majority.

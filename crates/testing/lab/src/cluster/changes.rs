@@ -77,7 +77,7 @@ impl GridChange {
             }
             Self::Replace { names } => grid.replace(|_, old| {
                 names.contains(&old.name).then(|| Node::new(old.name.clone(), old.address, old.dir.clone()))
-            }),
+            })?,
             Self::Drain { names } => {
                 let id = |name: &String| {
                     let node = grid.nodes().find(|node| node.name == *name);
