@@ -1,5 +1,7 @@
 //! The files that a job starts from.
 
+mod local;
+
 use std::{
     fs::{self, File},
     io::{self, Cursor, Read, Seek, SeekFrom},
@@ -10,6 +12,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
+use self::local::FileVersion;
 use crate::Sha256;
 
 type Open = dyn Fn(Range<u64>) -> io::Result<Box<dyn Read + Send>> + Send + Sync;
@@ -25,10 +28,12 @@ pub struct InputFile {
     on_warning: Arc<dyn Fn(String) + Send + Sync>,
     pub(crate) on_progress: Arc<dyn Fn(u64) + Send + Sync>,
     pub(crate) wants_checksum: bool,
+    /// Whether it is a real pipe, which ends in the same way whether its writer has finished or died.
+    pub(crate) has_writer: bool,
 }
 
 impl InputFile {
-    /// A pipe: its size is not known, and it is read once, from start to end.
+    /// A stream: its size is not known, and it is read once, from start to end.
     pub fn new(
         name: impl Into<String>,
         open: impl Fn() -> io::Result<Box<dyn Read + Send>> + Send + Sync + 'static,
@@ -50,16 +55,33 @@ impl InputFile {
             on_warning,
             on_progress,
             wants_checksum: false,
+            has_writer: false,
         }
     }
 
-    /// A file or a named pipe on this machine.
+    /// A stream that another program writes. It is refused if it is empty, or ends within a line that should have an end.
+    pub fn pipe(
+        name: impl Into<String>,
+        open: impl Fn() -> io::Result<Box<dyn Read + Send>> + Send + Sync + 'static,
+    ) -> Self {
+        Self { has_writer: true, ..Self::new(name, open) }
+    }
+
+    /// This process's standard input, which may be a pipe or a file.
+    pub fn stdin(name: &str) -> Self {
+        let has_writer = local::stdin_metadata().is_none_or(|metadata| local::is_pipe(&metadata));
+        Self { has_writer, ..Self::new(name, || Ok(Box::new(io::stdin()))) }
+    }
+
+    /// A file or a named pipe on this machine. Reading a file fails once it has been changed or replaced.
     pub fn at(path: &Path) -> io::Result<Self> {
         let (name, metadata, path) = (path.display().to_string(), fs::metadata(path)?, path.to_owned());
         if !metadata.is_file() {
-            return Ok(Self::new(name, move || Ok(Box::new(File::open(&path)?))));
+            let stream = Self::new(name, move || Ok(Box::new(File::open(&path)?)));
+            return Ok(Self { has_writer: local::is_pipe(&metadata), ..stream });
         }
-        Ok(Self::seekable(name, metadata.len(), move |range| read_range(File::open(&path)?, range)))
+        let version = FileVersion::of(&metadata);
+        Ok(Self::seekable(name, metadata.len(), move |range| read_range(version.open(&path)?, range)))
     }
 
     /// A file that is held in memory.

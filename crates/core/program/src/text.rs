@@ -2,16 +2,20 @@
 //!
 //! Formats are told apart by content, never by a file's name. No line is ever held whole, since one may be a
 //! chromosome. The parsers on crates.io hold a record at a time, which is why this one is ours.
+//!
+//! The seals prove only that the grid counted what it was sent. So whatever can be seen to be cut short, joined to
+//! another format or filled with junk is refused here. `docs/input.md` lists the damage that nobody can see.
 
 mod bam;
 mod contents;
 mod decode;
+mod junk;
 mod read_ahead;
 pub(crate) mod split;
 
 use std::io::{self, BufRead};
 
-use memchr::memchr;
+use memchr::{memchr, memchr2};
 
 pub use self::contents::InputContents;
 use crate::{CutError, InputSummary};
@@ -61,7 +65,7 @@ pub fn read_records(
     only: Option<SequenceFormat>,
     records: &mut impl Records,
 ) -> Result<InputSummary, CutError> {
-    let mut parser = Parser { contents, line: 1, records };
+    let mut parser = Parser { contents, line: 1, is_line_ended: true, records };
     let count = parser.all(only)?;
     parser.contents.note_lines(parser.line - 1);
     Ok(parser.contents.summary(count))
@@ -71,6 +75,8 @@ struct Parser<'a, R> {
     contents: InputContents<'a>,
     /// The line about to be read.
     line: u64,
+    /// Whether the last line that `read_line` took had its line end.
+    is_line_ended: bool,
     records: &'a mut R,
 }
 
@@ -113,8 +119,16 @@ impl<R: Records> Parser<'_, R> {
             // This always leaves a record: the last, or one that is unusual.
             records += self.ordinary_fasta_records()?;
             self.read_line(Some(Line::Header))?;
-            while self.peek()?.is_some_and(|first| first != b'>') {
+            while let Some(first) = self.peek()?.filter(|&first| first != b'>') {
+                if first == b'+' {
+                    return Err(self.malformed(self.line, junk::FASTQ_IN_FASTA));
+                }
                 self.read_line(Some(Line::Sequence))?;
+            }
+            // FASTA has no other sign of its end. The torn record must not reach a part.
+            if !self.is_line_ended {
+                self.contents.accept_unended_line(self.line - 1)?;
+                self.contents.file.warn("its last line has no line end. If it was cut short, reads are missing");
             }
             self.end_record()?;
             records += 1;
@@ -212,10 +226,14 @@ impl<R: Records> Parser<'_, R> {
     fn read_line(&mut self, kind: Option<Line>) -> Result<u64, CutError> {
         // A CR at the end of the buffer may be half of a line end, so it waits for the next byte.
         let (mut length, mut held_cr) = (0, false);
+        self.is_line_ended = false;
         while self.peek()?.is_some() {
             let buffer = self.contents.text.fill_buf().expect("peeking filled the buffer");
             let end = memchr(b'\n', buffer);
             let fragment = &buffer[..end.unwrap_or(buffer.len())];
+            if let Some(cause) = kind.and_then(|kind| junk::find(kind, fragment)) {
+                return Err(self.malformed(self.line, &cause));
+            }
             let mut pass_on = |text: &[u8]| {
                 length += text.len() as u64;
                 kind.map_or(Ok(()), |kind| self.records.text(kind, text))
@@ -227,6 +245,7 @@ impl<R: Records> Parser<'_, R> {
             passed.map_err(|stop| self.stopped(stop))?;
             self.contents.text.consume(used);
             if end.is_some() {
+                self.is_line_ended = true;
                 break;
             }
         }
@@ -269,8 +288,10 @@ fn split_off_fastq_record<'a>(text: &mut &'a [u8]) -> Option<[&'a [u8]; 4]> {
     let (header, bases) = (split_off_line(&mut rest)?, split_off_line(&mut rest)?);
     let lines @ [.., separator, qualities] =
         [header, bases, split_off_line(&mut rest)?, split_off_line(&mut rest)?];
-    let is_ordinary =
-        header.starts_with(b"@") && separator.starts_with(b"+") && bases.len() == qualities.len();
+    let is_ordinary = header.starts_with(b"@")
+        && separator.starts_with(b"+")
+        && bases.len() == qualities.len()
+        && junk::are_letters(bases);
     is_ordinary.then(|| *text = rest).map(|()| lines)
 }
 
@@ -279,13 +300,14 @@ fn split_off_fastq_record<'a>(text: &mut &'a [u8]) -> Option<[&'a [u8]; 4]> {
 fn split_off_fasta_record<'a>(text: &mut &'a [u8]) -> Option<[&'a [u8]; 2]> {
     let mut rest = *text;
     let lines @ [_, bases] = [split_off_line(&mut rest)?, split_off_line(&mut rest)?];
-    (!bases.starts_with(b">") && rest.starts_with(b">")).then(|| *text = rest).map(|()| lines)
+    (junk::are_letters(bases) && rest.starts_with(b">")).then(|| *text = rest).map(|()| lines)
 }
 
+/// The first line of `text`, unless it ends in CRLF or has a zero byte.
 #[inline(always)]
 fn split_off_line<'a>(text: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let end = if text.starts_with(b"+\n") { 1 } else { memchr(b'\n', text)? };
-    let line = &text[..end];
+    let end = if text.starts_with(b"+\n") { 1 } else { memchr2(b'\n', 0, text)? };
+    let (line, is_ended) = (&text[..end], text[end] == b'\n');
     *text = &text[end + 1..];
-    Some(line).filter(|line| !line.ends_with(b"\r"))
+    Some(line).filter(|line| is_ended && !line.ends_with(b"\r"))
 }

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     fs,
-    io::{self, Read},
+    io::Read,
     path::{Path, PathBuf},
 };
 
@@ -95,8 +95,7 @@ impl LocalFile {
     /// Checks that the file can be read, and notes its size and first byte. Nothing is read from a pipe.
     pub fn inspect(path: &Path) -> anyhow::Result<Self> {
         if path == STDIN {
-            let file = InputFile::new(STDIN, || Ok(Box::new(io::stdin())));
-            return Ok(Self { file, bytes: None, head: Vec::new() });
+            return Ok(Self { file: InputFile::stdin(STDIN), bytes: None, head: Vec::new() });
         }
         if !path.exists()
             && let Some(advice) = path.to_str().and_then(advice_on_remote)
@@ -137,7 +136,7 @@ fn advice_on_remote(name: &str) -> Option<String> {
     let digits = ["SRR", "ERR", "DRR"].iter().find_map(|archive| name.strip_prefix(archive))?;
     let is_run = !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_digit());
     is_run.then(|| {
-        format!("there is no such file. For an SRA run, use a pipe: <(fasterq-dump --fasta-unsorted --stdout {name})")
+        format!("there is no such file. For an SRA run, use a pipe: <(fasterq-dump --split-spot --stdout {name})")
     })
 }
 

@@ -17,6 +17,9 @@ use crate::{
     samples::{LABEL_BYTES, SampleTable},
 };
 
+/// A line may have any bytes, but a whole disk sector of zeros is one that was never written.
+const HOLE: [u8; 512] = [0; 512];
+
 /// A part ends with the first record that brings it to `part_bytes`. Small files share a part, but samples do not.
 pub fn cut(
     input: &InputSettings,
@@ -145,7 +148,11 @@ impl<'a> PartCutter<'a> {
                     return Err(file.malformed(place(), format!("is over {PART_BYTES_MAX} bytes long")));
                 }
                 // Otherwise a file's last line would run into the next file's first.
-                _ => self.part.push(b'\n'),
+                _ => contents.accept_unended_line(lines + 1).map(|()| self.part.push(b'\n'))?,
+            }
+            let line = &self.part[start..];
+            if line.len() > HOLE.len() && memchr::memmem::find(line, &HOLE).is_some() {
+                return Err(file.malformed(place(), "it has a block of zeros: the file is unfinished or damaged"));
             }
             if lines < 3 {
                 first_bytes.push(self.part[start]);

@@ -4,7 +4,6 @@
 //! it once for a job, however many of the job's tasks it runs, and from another worker if one has it.
 
 use std::{
-    fs::File,
     io::{self, BufRead, Read},
     path::PathBuf,
 };
@@ -18,8 +17,8 @@ const CHUNK_BYTES: u64 = 64 << 20;
 
 /// The pieces lie in temporary files, so a side input may be larger than memory, and may change once it is read.
 pub fn cut(path: PathBuf, inflate: bool) -> Result<(Vec<Piece>, Sha256), CutError> {
-    let file = InputFile::new(path.display().to_string(), move || Ok(Box::new(File::open(&path)?)));
-    let file = file.with_checksum(true);
+    let unreadable = |cause| CutError::Unreadable { file: path.display().to_string(), cause };
+    let file = InputFile::at(&path).map_err(unreadable)?.with_checksum(true);
     let mut contents =
         if inflate { InputContents::open(&file) } else { InputContents::open_verbatim(&file) }?;
     let mut pieces = Vec::new();

@@ -275,7 +275,7 @@ fn other_compressions_are_read_and_refused_if_cut_short() {
 #[test]
 fn a_format_that_is_not_read_is_named_with_the_way_round_it() {
     let error = cut(&[pipe("reads", b"CRAM\x03\x00...".into())], CutOptions::new(300)).unwrap_err();
-    assert_eq!(error, "reads: line 1: is CRAM; read it as <(samtools fasta FILE)");
+    assert_eq!(error, "reads: line 1: is CRAM; read it as <(samtools fastq FILE)");
 }
 
 #[test]
@@ -284,7 +284,7 @@ fn bam_gives_each_read_once_as_it_was_sequenced_and_is_refused_if_cut_short() {
         let mut fixed = [0; 32];
         (fixed[8], fixed[12], fixed[16]) = (2, 1, 5);
         fixed[14..16].copy_from_slice(&flags.to_le_bytes());
-        [&[46, 0, 0, 0][..], &fixed, b"r\0", b"P\0\0\0", packed, &[30; 5]].concat()
+        [&[46, 0, 0, 0][..], &fixed, &[b'a' + (flags >> 4) as u8, 0], b"P\0\0\0", packed, &[30; 5]].concat()
     };
     let header = b"BAM\x01\x03\0\0\0@CO\x01\0\0\0\x02\0\0\0c\0\x09\0\0\0";
     // AACGN, mapped forwards, backwards, and a second time.

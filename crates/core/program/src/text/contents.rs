@@ -3,7 +3,7 @@
 use std::{
     io::{self, BufRead, ErrorKind, Read},
     sync::{
-        Arc, OnceLock,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
@@ -11,11 +11,15 @@ use std::{
 use sha2::Digest;
 
 use super::{
-    decode::{Damaged, Text, decode, decode_file, verbatim},
+    decode::{Damaged, End, Text, decode, decode_file, is_compressed, verbatim},
     read_ahead::ReadAhead,
     split::{Position, Windows},
 };
 use crate::{CutError, InputFile, InputSummary, Sha256};
+
+const HEAD_BYTES: u64 = 4;
+const DRY_PIPE: &str =
+    "the pipe brought no reads, or anything else: has its writer failed? If there should be none, give an empty file";
 
 /// An open input file, whose contents are read after decompression.
 pub struct InputContents<'a> {
@@ -79,9 +83,9 @@ impl<'a> InputContents<'a> {
             if !is_bgzf {
                 return Ok(verbatim(raw));
             }
-            let mut text = decode(raw)?;
+            let mut text = decode(raw, if is_cut_off { End::OfSlice } else { End::OfFile })?;
             if let Some(end) = end {
-                text = Box::new(text.chain(decode(Windows::from(file, end.offset))?.take(end.skip)));
+                text = Box::new(text.chain(decode(Windows::from(file, end.offset), End::OfSlice)?.take(end.skip)));
             }
             let skipped = io::copy(&mut text.by_ref().take(start.skip), &mut io::sink())?;
             if skipped == start.skip {
@@ -145,6 +149,17 @@ impl<'a> InputContents<'a> {
         }
     }
 
+    /// Call it if the text ends within `line`. A file may, but a pipe does so when its writer has died. A compressed
+    /// stream that was decoded to its end has not been cut.
+    pub fn accept_unended_line(&self, line: u64) -> Result<(), CutError> {
+        if self.file.has_writer && !is_compressed(&self.raw.head.lock().unwrap()) {
+            let cause = "the pipe broke off within this line. If its data is whole, end it with a line end, as \
+                         `(COMMAND && echo)` does";
+            return Err(self.file.malformed(format!("line {line}"), cause));
+        }
+        Ok(())
+    }
+
     pub(super) fn note_lines(&self, count: u64) {
         self.lines.inspect(|lines| lines.store(count, Relaxed));
     }
@@ -170,6 +185,8 @@ impl<'a> InputContents<'a> {
 #[derive(Default)]
 struct RawTotals {
     bytes: AtomicU64,
+    /// The first [`HEAD_BYTES`] of them.
+    head: Mutex<Vec<u8>>,
     sha256: OnceLock<Sha256>,
 }
 
@@ -178,6 +195,7 @@ struct CountingReader {
     raw: Box<dyn Read + Send>,
     /// How many must still come. A file that ends sooner was changed under us, and reads would be lost in silence.
     due: u64,
+    has_writer: bool,
     total: Arc<RawTotals>,
     hasher: Option<sha2::Sha256>,
     on_progress: Arc<dyn Fn(u64) + Send + Sync>,
@@ -187,7 +205,7 @@ impl CountingReader {
     fn new(file: &InputFile, start: u64, end: Option<u64>, total: Arc<RawTotals>) -> io::Result<Self> {
         let raw = file.open_range(start..end.unwrap_or(u64::MAX))?;
         let due = end.or(file.bytes()).map_or(0, |end| end.saturating_sub(start));
-        Ok(Self { raw, due, total, hasher: None, on_progress: file.on_progress.clone() })
+        Ok(Self { raw, due, has_writer: file.has_writer, total, hasher: None, on_progress: file.on_progress.clone() })
     }
 }
 
@@ -198,7 +216,13 @@ impl Read for CountingReader {
             return Err(io::Error::other("it became shorter while it was read"));
         }
         self.due = self.due.saturating_sub(bytes as u64);
-        self.total.bytes.fetch_add(bytes as u64, Relaxed);
+        let before = self.total.bytes.fetch_add(bytes as u64, Relaxed);
+        if before < HEAD_BYTES {
+            if self.has_writer && (before, bytes) == (0, 0) && !into.is_empty() {
+                return Err(Damaged(DRY_PIPE.into()).into());
+            }
+            self.total.head.lock().unwrap().extend(&into[..bytes.min((HEAD_BYTES - before) as usize)]);
+        }
         if let Some(hasher) = &mut self.hasher {
             hasher.update(&into[..bytes]);
         }

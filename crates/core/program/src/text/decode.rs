@@ -7,7 +7,10 @@ use std::{
 
 use sirocco::inflate::Decoder;
 
-use super::bam;
+use super::{
+    bam,
+    split::{BLOCK_HEADER_BYTES, is_block_header},
+};
 
 /// Text is parsed while it is still in the processor's second cache.
 pub const BUFFER_BYTES: usize = 256 << 10;
@@ -21,13 +24,24 @@ const UNSUPPORTED: [(&[u8], &str); 5] = [
     (b"PK\x03\x04", "is a zip archive; read it as <(unzip -p FILE)"),
     (b"7z\xbc\xaf\x27\x1c", "is a 7z archive; read it as <(7z e -so FILE)"),
     (b"\x04\x22\x4d\x18", "is compressed with LZ4; read it as <(lz4 -dc FILE)"),
-    (b"CRAM\x03", "is CRAM; read it as <(samtools fasta FILE)"),
-    (b"NCBI.sra", "is an SRA archive; read it as <(fasterq-dump --fasta-unsorted --stdout FILE)"),
+    (b"CRAM\x03", "is CRAM; read it as <(samtools fastq FILE)"),
+    (b"NCBI.sra", "is an SRA archive; read it as <(fasterq-dump --split-spot --stdout FILE)"),
 ];
 
 /// What a tar archive has at byte 257, in its POSIX and GNU forms.
 const TAR_MAGIC: [&[u8]; 2] = [b"ustar\x0000", b"ustar  \0"];
 const TAR_MAGIC_AT: Range<usize> = 257..265;
+
+const NO_END_MARKER: &str = "the bgzip or BAM data is cut short: it lacks the empty block that marks its end. \
+                             If you know that it is whole, read it as <(gzip -dc FILE)";
+
+/// Where the bytes that are decoded stop.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum End {
+    OfFile,
+    /// At a block in the middle of a bgzip file.
+    OfSlice,
+}
 
 pub type Text = Box<dyn BufRead + Send>;
 
@@ -47,9 +61,14 @@ impl From<Damaged> for io::Error {
 #[error(transparent)]
 struct ReadFailure(io::Error);
 
+/// Whether a file that begins with these bytes is in a format whose decoder notices a cut.
+pub fn is_compressed(head: &[u8]) -> bool {
+    matches!(head, [0x1f, 0x8b, ..] | [0x28, 0xb5, ..] | [0x50, 0x2a, 0x4d, 0x18, ..] | [0xfd, b'7', ..] | [b'B', b'Z', b'h', ..])
+}
+
 /// The contents of a whole file. A BAM file is converted to FASTQ.
 pub fn decode_file(raw: impl Read + Send + 'static) -> io::Result<Text> {
-    let (mut text, mut head) = (decode(raw)?, Vec::new());
+    let (mut text, mut head) = (decode(raw, End::OfFile)?, Vec::new());
     text.by_ref().take(bam::MAGIC.len() as u64).read_to_end(&mut head)?;
     if head == bam::MAGIC {
         return Ok(verbatim(bam::Fastq::new(text)?));
@@ -62,7 +81,7 @@ pub fn decode_file(raw: impl Read + Send + 'static) -> io::Result<Text> {
 }
 
 /// What `raw` holds, once it is decompressed.
-pub fn decode(mut raw: impl Read + Send + 'static) -> io::Result<Text> {
+pub fn decode(mut raw: impl Read + Send + 'static, end: End) -> io::Result<Text> {
     let mut head = Vec::new();
     raw.by_ref().take(MAGIC_BYTES_MAX).read_to_end(&mut head)?;
     if let Some((_, advice)) = UNSUPPORTED.iter().find(|(magic, _)| head.starts_with(magic)) {
@@ -71,7 +90,7 @@ pub fn decode(mut raw: impl Read + Send + 'static) -> io::Result<Text> {
     let raw = Cursor::new(head.clone()).chain(raw);
     let compressed = |raw| BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, TagReadErrors(raw));
     Ok(match head[..] {
-        [0x1f, 0x8b, ..] => Box::new(Gzip::new(compressed(raw))),
+        [0x1f, 0x8b, ..] => Box::new(Gzip::new(compressed(raw), end)),
         // The second is a skippable frame, with which pzstd begins.
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50, 0x2a, 0x4d, 0x18, ..] => {
             classifying_errors("zstd", zstd::Decoder::with_buffer(compressed(raw))?)
@@ -100,6 +119,7 @@ fn classifying_errors(format: &'static str, decoder: impl Read + Send + 'static)
 fn classify(format: &str, error: io::Error) -> io::Error {
     match error.downcast::<ReadFailure>() {
         Ok(ReadFailure(cause)) => cause,
+        Err(error) if error.get_ref().is_some_and(|cause| cause.is::<Damaged>()) => error,
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
             Damaged(format!("the {format} data is cut short")).into()
         }
@@ -132,6 +152,9 @@ impl<R: Read> Read for ClassifyErrors<R> {
 }
 
 /// Any number of gzip members. The library's own reader stops after one, and copies its output once more.
+///
+/// `bgzip` and `samtools` write whole members, so one that is killed leaves valid gzip. Only the empty block with which
+/// they end tells that they had finished.
 struct Gzip<R> {
     compressed: R,
     decoder: Box<Decoder>,
@@ -139,18 +162,27 @@ struct Gzip<R> {
     unread: Range<usize>,
     is_buffer_full: bool,
     is_between_members: bool,
+    end: End,
+    /// The first bytes of the member that is being read, and whether it has yielded text.
+    member_head: Vec<u8>,
+    has_member_text: bool,
+    /// Whether the last whole member was a bgzip block with text in it, which another block must follow.
+    is_block_due: bool,
 }
 
 impl<R: BufRead> Gzip<R> {
-    fn new(compressed: R) -> Self {
+    fn new(compressed: R, end: End) -> Self {
         let (decoder, buffer) = (Box::new(Decoder::new(sirocco::Format::Gzip)), vec![0; BUFFER_BYTES]);
-        Self { compressed, decoder, buffer, unread: 0..0, is_buffer_full: false, is_between_members: true }
+        Self { compressed, decoder, buffer, unread: 0..0, is_buffer_full: false, is_between_members: true, end, member_head: Vec::new(), has_member_text: false, is_block_due: false }
     }
 
     fn inflate(&mut self) -> io::Result<()> {
         while self.unread.is_empty() {
             let input = self.compressed.fill_buf()?;
             if input.is_empty() && self.is_between_members {
+                if self.is_block_due && self.end == End::OfFile {
+                    return Err(Damaged(NO_END_MARKER.into()).into());
+                }
                 break;
             }
             if self.is_buffer_full {
@@ -161,8 +193,25 @@ impl<R: BufRead> Gzip<R> {
             let start = step.output.as_ptr().addr() - buffer_address;
             self.unread = start..start + step.output.len();
             (self.is_buffer_full, self.is_between_members) = (step.full, step.done);
-            self.compressed.consume(step.consumed);
+            let consumed = step.consumed;
+            self.member_head.extend(&input[..consumed.min(BLOCK_HEADER_BYTES - self.member_head.len())]);
+            self.has_member_text |= !self.unread.is_empty();
+            self.compressed.consume(consumed);
+            if self.is_between_members {
+                self.end_member()?;
+            }
         }
+        Ok(())
+    }
+
+    fn end_member(&mut self) -> io::Result<()> {
+        let is_block = is_block_header(&self.member_head);
+        if self.is_block_due && !is_block {
+            return Err(Damaged(NO_END_MARKER.into()).into());
+        }
+        self.is_block_due = is_block && self.has_member_text;
+        self.member_head.clear();
+        self.has_member_text = false;
         Ok(())
     }
 }

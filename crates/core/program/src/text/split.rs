@@ -14,13 +14,13 @@ use std::{
 
 use super::{
     SequenceFormat,
-    decode::{Damaged, Text, decode},
+    decode::{Damaged, End, Text, decode},
 };
 use crate::InputFile;
 
 /// A bgzip block has at most this many bytes, before and after it is inflated.
 const BLOCK_BYTES_MAX: u64 = 64 << 10;
-const BLOCK_HEADER_BYTES: usize = 16;
+pub const BLOCK_HEADER_BYTES: usize = 16;
 const WINDOW_BYTES_MIN: u64 = 32 << 10;
 const WINDOW_BYTES_MAX: u64 = 4 << 20;
 
@@ -45,7 +45,7 @@ impl Layout {
         file.open_range(0..BLOCK_HEADER_BYTES as u64)?.read_to_end(&mut head)?;
         let is_bgzf = is_block_header(&head);
         let first = match is_bgzf {
-            true => unless_damaged(decode(Windows::from(file, 0))?.bytes().next().transpose())?,
+            true => unless_damaged(decode(Windows::from(file, 0), End::OfSlice)?.bytes().next().transpose())?,
             false => head.first().copied(),
         };
         Ok(match first {
@@ -72,7 +72,7 @@ impl Layout {
             return Ok(None);
         };
         let rest = Windows::from(file, range.start + raw.len() as u64);
-        let text = decode(Cursor::new(raw.split_off(at)).chain(rest))?;
+        let text = decode(Cursor::new(raw.split_off(at)).chain(rest), End::OfSlice)?;
         // Text is hardly ever shorter than its blocks, so this stays short of the next slice's start.
         let skip = unless_damaged(first_record(text, self.format, (bytes - at as u64) / 2))?;
         Ok(skip.map(|skip| Position { offset: range.start + at as u64, skip }))
@@ -84,7 +84,7 @@ fn unless_damaged<T>(found: io::Result<Option<T>>) -> io::Result<Option<T>> {
     found.or_else(|error| error.downcast::<Damaged>().map(|_| None))
 }
 
-fn is_block_header(bytes: &[u8]) -> bool {
+pub fn is_block_header(bytes: &[u8]) -> bool {
     matches!(bytes, [0x1f, 0x8b, 8, 4, _, _, _, _, _, _, 6, 0, b'B', b'C', 2, 0, ..])
 }
 

@@ -109,7 +109,7 @@ fn every_format_gives_the_same_root_and_one_that_is_not_read_is_named_with_a_way
     reads.expect_result(&cluster, str::from_utf8(&job).unwrap().trim().parse().unwrap());
 
     for (name, advice) in [
-        ("reads.cram", ["CRAM", "samtools fasta"]),
+        ("reads.cram", ["CRAM", "samtools fastq"]),
         ("list.txt", ["list of files", "@LIST"]),
         ("SRR000001", ["SRA", "fasterq-dump"]),
         ("https://example.org/reads.fq", ["ask the operator", "curl"]),

@@ -44,6 +44,16 @@ fn a_torn_record_and_an_endless_line_are_named() {
     assert_eq!(endless.to_string(), "file0: line 1: is over 33554432 bytes long");
 }
 
+#[test]
+fn lines_are_refused_from_a_pipe_that_broke_off_and_with_a_block_of_zeros() {
+    let program = load(&read(ONE_STAGE, &module("", "")).unwrap());
+    let broken = [InputFile::pipe("pipe", || Ok(Box::new(Cursor::new("a\nb"))))];
+    let error = collect_parts(|emit| program.cut(&broken, &CutOptions::new(1 << 20), emit)).unwrap_err();
+    assert!(error.to_string().starts_with("pipe: line 2: the pipe broke off"), "{error}");
+    let error = cut("split = 'lines'", &[&[&b"a\0\nb"[..], &[0; 4096]].concat()]).unwrap_err();
+    assert!(error.to_string().starts_with("file0: line 2: it has a block of zeros"), "{error}");
+}
+
 fn gzip(text: &[u8]) -> Vec<u8> {
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
     std::io::Write::write_all(&mut encoder, text).unwrap();

@@ -1,0 +1,87 @@
+//! Files on this machine, of which exactly one version is read.
+//!
+//! A file is opened anew for each slice and for its checksum, over hours. If `rsync` or `mv` put another in its place
+//! meanwhile, the job would get a mixture of both, under the checksum of one.
+
+use std::{
+    fs::{File, Metadata},
+    io::{self, Read, Seek, SeekFrom},
+    path::Path,
+    time::SystemTime,
+};
+
+/// What changes when a file is written to or replaced. The time of its last change of status is left out, since a new
+/// link or owner changes that too.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct FileVersion {
+    device_and_inode: Option<(u64, u64)>,
+    bytes: u64,
+    modified: Option<SystemTime>,
+}
+
+/// An open file, whose reads fail once it is no longer of its version.
+pub struct Unchanged {
+    file: File,
+    version: FileVersion,
+}
+
+impl FileVersion {
+    pub fn of(metadata: &Metadata) -> Self {
+        Self { device_and_inode: device_and_inode(metadata), bytes: metadata.len(), modified: metadata.modified().ok() }
+    }
+
+    pub fn open(self, path: &Path) -> io::Result<Unchanged> {
+        Ok(Unchanged { file: File::open(path)?, version: self })
+    }
+}
+
+impl Read for Unchanged {
+    /// It looks after the read, so that no byte of another version is ever passed on.
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.file.read(into)?;
+        if FileVersion::of(&self.file.metadata()?) != self.version {
+            return Err(io::Error::other("it changed while it was read"));
+        }
+        Ok(bytes)
+    }
+}
+
+impl Seek for Unchanged {
+    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
+        self.file.seek(to)
+    }
+}
+
+#[cfg(unix)]
+fn device_and_inode(metadata: &Metadata) -> Option<(u64, u64)> {
+    use std::os::unix::fs::MetadataExt;
+    Some((metadata.dev(), metadata.ino()))
+}
+
+#[cfg(not(unix))]
+fn device_and_inode(_: &Metadata) -> Option<(u64, u64)> {
+    None
+}
+
+/// A device such as `/dev/null` is neither a file nor a pipe.
+#[cfg(unix)]
+pub fn is_pipe(metadata: &Metadata) -> bool {
+    use std::os::unix::fs::FileTypeExt;
+    metadata.file_type().is_fifo() || metadata.file_type().is_socket()
+}
+
+#[cfg(not(unix))]
+pub fn is_pipe(metadata: &Metadata) -> bool {
+    !metadata.is_file()
+}
+
+#[cfg(unix)]
+pub fn stdin_metadata() -> Option<Metadata> {
+    use std::os::fd::AsFd;
+    File::from(io::stdin().as_fd().try_clone_to_owned().ok()?).metadata().ok()
+}
+
+#[cfg(not(unix))]
+pub fn stdin_metadata() -> Option<Metadata> {
+    None
+}

@@ -1,0 +1,42 @@
+//! Bytes that no line of FASTA or FASTQ has, and what they are a sign of.
+//!
+//! A sequence may have any printable letter, and one that is no base only breaks it. So without these checks a run of
+//! zeros, a gzip file or another file's qualities would all pass for sequence.
+
+use super::Line;
+
+pub const FASTQ_IN_FASTA: &str =
+    "a FASTQ record stands where a sequence should; give FASTA and FASTQ as separate files or pipes";
+const JOINED: &str = "a sequence runs into a '>': was a file with no last line end joined to another?";
+const ZEROS: &str = "it has zero bytes: the file is unfinished or damaged, or a binary file was joined to it";
+
+/// Whether every byte is a letter or near one in ASCII, as in almost every sequence. It compiles to vector code.
+#[inline(always)]
+pub fn are_letters(text: &[u8]) -> bool {
+    let is_letter = |byte: &u8| (b'A'..=b'~').contains(byte);
+    let is_clean = |block: &[u8; 32]| block.iter().fold(true, |all, byte| all & is_letter(byte));
+    match text.last_chunk() {
+        Some(last) => text.as_chunks().0.iter().all(is_clean) && is_clean(last),
+        None => text.iter().all(is_letter),
+    }
+}
+
+/// Why `text` cannot be part of such a line, if it cannot. A name may have any byte but zero: NCBI's have Ctrl-A.
+#[inline(always)]
+pub fn find(line: Line, text: &[u8]) -> Option<String> {
+    match line {
+        Line::Sequence if are_letters(text) => None,
+        Line::Sequence => text.iter().find_map(|&byte| in_sequence(byte)),
+        _ => memchr::memchr(0, text).map(|_| ZEROS.into()),
+    }
+}
+
+fn in_sequence(byte: u8) -> Option<String> {
+    match byte {
+        0 => Some(ZEROS.into()),
+        b'@' => Some(FASTQ_IN_FASTA.into()),
+        b'>' => Some(JOINED.into()),
+        b'\t' | b'\r' | b' '..=b'~' => None,
+        _ => Some(format!("a sequence has the byte {byte:#04x}: the file is damaged, or a binary file was joined to it")),
+    }
+}
