@@ -335,3 +335,28 @@ proptest! {
         prop_assert_eq!(ours, String::from_utf8(theirs.stdout).unwrap());
     }
 }
+
+/// Otherwise an outage of an archive would discard an upload's saved parts.
+#[test]
+fn a_failure_to_read_is_never_taken_for_damage() {
+    struct Failing;
+    impl Read for Failing {
+        fn read(&mut self, _: &mut [u8]) -> std::io::Result<usize> {
+            Err(std::io::Error::other("the line is down"))
+        }
+    }
+    let text = b">a\nGATTACAGGCCATGACGTTCATTGACC\n".repeat(20);
+    let mut xz = lzma_rust2::XzWriter::new(Vec::new(), lzma_rust2::XzOptions::with_preset(0)).unwrap();
+    xz.write_all(&text).unwrap();
+    let mut bzip2 = Vec::new();
+    bzip2::read::BzEncoder::new(&text[..], bzip2::Compression::fast()).read_to_end(&mut bzip2).unwrap();
+    let bam = block(&[&b"BAM\x01\0\0\0\0\0\0\0\0"[..], &bam_record("a", "ACGT")].concat());
+    for whole in [gzip(&text), zstd::encode_all(&text[..], 1).unwrap(), xz.finish().unwrap(), bzip2, bam, text] {
+        for length in 0..=whole.len() {
+            let start = whole[..length].to_vec();
+            let input = InputFile::new("reads", move || Ok(Box::new(Cursor::new(start.clone()).chain(Failing))));
+            let outcome = read(input, 100);
+            assert!(matches!(outcome, Err(CutError::Unreadable { .. })), "{length} of {whole:x?}: {outcome:?}");
+        }
+    }
+}
