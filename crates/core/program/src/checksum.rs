@@ -18,7 +18,7 @@ use crate::{CutError, InputFile};
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// The SHA-256 of a file. It is shown as `sha256sum` shows it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Sha256(Hash);
 

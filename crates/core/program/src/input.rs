@@ -1,6 +1,7 @@
 //! The files that a job starts from.
 
 mod local;
+mod name;
 
 use std::{
     fs::{self, File},
@@ -13,6 +14,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use self::local::FileVersion;
+pub use self::{local::FileIdentity, name::shown_name};
 use crate::Sha256;
 
 type Open = dyn Fn(Range<u64>) -> io::Result<Box<dyn Read + Send>> + Send + Sync;
@@ -24,6 +26,7 @@ pub struct InputFile {
     /// What errors, warnings and the receipt call it.
     pub name: String,
     bytes: Option<u64>,
+    identity: Option<FileIdentity>,
     open: Arc<Open>,
     on_warning: Arc<dyn Fn(String) + Send + Sync>,
     pub(crate) on_progress: Arc<dyn Fn(u64) + Send + Sync>,
@@ -51,6 +54,7 @@ impl InputFile {
         Self {
             name: name.into(),
             bytes: Some(bytes),
+            identity: None,
             open: Arc::new(open),
             on_warning,
             on_progress,
@@ -76,12 +80,13 @@ impl InputFile {
     /// A file or a named pipe on this machine. Reading a file fails once it has been changed or replaced.
     pub fn at(path: &Path) -> io::Result<Self> {
         let (name, metadata, path) = (path.display().to_string(), fs::metadata(path)?, path.to_owned());
+        let identity = FileIdentity::of(&path, &metadata);
         if !metadata.is_file() {
             let stream = Self::new(name, move || Ok(Box::new(File::open(&path)?)));
-            return Ok(Self { has_writer: local::is_pipe(&metadata), ..stream });
+            return Ok(Self { has_writer: local::is_pipe(&metadata), identity, ..stream });
         }
         let version = FileVersion::of(&metadata);
-        Ok(Self::seekable(name, metadata.len(), move |range| read_range(version.open(&path)?, range)))
+        Ok(Self { identity, ..Self::seekable(name, metadata.len(), move |range| read_range(version.open(&path)?, range)) })
     }
 
     /// A file that is held in memory.
@@ -108,6 +113,11 @@ impl InputFile {
     /// Its size, unless it is a pipe.
     pub fn bytes(&self) -> Option<u64> {
         self.bytes
+    }
+
+    /// For a named pipe or a file on this machine that is not empty: what all the paths to it have in common.
+    pub fn identity(&self) -> Option<&FileIdentity> {
+        self.identity.as_ref()
     }
 
     /// Opens the whole file, without decompressing it.
@@ -171,6 +181,11 @@ impl InputSummary {
     /// For a file of which nothing was read.
     pub fn unread(file: &InputFile) -> Self {
         Self { name: file.name.clone(), bytes: 0, records: 0, sha256: None }
+    }
+
+    /// The same, under its [`shown_name`].
+    pub fn shown(&self) -> Self {
+        Self { name: shown_name(&self.name), ..*self }
     }
 
     /// Adds what was read in another slice or share of the same file.

@@ -24,7 +24,7 @@ pub use checksum::Sha256;
 pub use cut::{
     CutOptions, Emit, Growth, InputShare, PartPlace, PartWriter, collect_parts, cut_in_parallel, in_order,
 };
-pub use input::{CutError, InputFile, InputSummary, ProgramFile};
+pub use input::{CutError, FileIdentity, InputFile, InputSummary, ProgramFile, shown_name};
 pub use parallel::in_parallel;
 pub use preemption::Preemptor;
 pub use program::{Catalog, Fault, Program, Sink, Workspace};

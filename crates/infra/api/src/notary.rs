@@ -93,12 +93,15 @@ pub struct Import {
 }
 
 /// What some URLs stand for just now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Measured {
     /// The files' total size.
     pub bytes: u64,
     /// A hash of their names, sizes and versions, which changes if any of them does.
     pub version: Hash,
+    /// The name of a file that is not empty, and that the URLs stand for more than once.
+    #[serde(default)]
+    pub repeated: Option<String>,
 }
 
 /// One line of the reply to an [`Import`]. The import stops if the client disconnects or does not read, and a repeat
@@ -119,7 +122,8 @@ pub enum Imported {
     Warning(String),
     /// The last line of a success: every file, and how much of it the share held.
     Done(Vec<InputSummary>),
-    /// The last line of a failure.
+    /// The last line of a failure. Its cause is `invalid` only if a file is malformed, and `not-found` if a file's server
+    /// kept failing.
     Failed(Problem),
 }
 

@@ -67,7 +67,7 @@ pub struct PublicResult {
     pub stages: Vec<StageProof>,
     /// The chance that the result is wrong all the same.
     pub risk: RemainingRisk,
-    /// The first input files, with their checksums.
+    /// The first input files, with their checksums, as the submitter described them. The grid has not checked that.
     #[schema(value_type = Vec<Object>)]
     pub inputs: Vec<InputSummary>,
     /// How many input files there were.

@@ -152,6 +152,9 @@ pub struct UploadedSource {
     /// The files that they were cut from, for the receipt.
     #[schema(value_type = Vec<Object>)]
     pub inputs: Vec<InputSummary>,
+    /// Whether it may have a file that another source has too.
+    #[serde(default)]
+    pub allow_repeats: bool,
 }
 
 /// A request to turn an upload whose sources have all finished into a job.
@@ -167,6 +170,9 @@ pub struct Closing {
     /// As in [`Submission::name`].
     #[serde(default)]
     pub name: Option<String>,
+    /// Whether two sources may have the same file.
+    #[serde(default)]
+    pub allow_repeats: bool,
 }
 
 /// The reply to a submission. The job and its input now outlive the client, and any minority of the grid's own

@@ -6,7 +6,7 @@ use futures::StreamExt;
 use object_store::{ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3Builder};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Error, whole_listings::WholeListings};
 
 /// How long a silent server is waited for. There is no limit on a whole request, as a file may be terabytes.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
@@ -34,9 +34,9 @@ impl Bucket {
     /// Connects, and makes sure that the bucket can be listed.
     pub async fn connect(&self) -> Result<Arc<dyn ObjectStore>, Error> {
         let reached = async {
-            let objects = self.builder().build()?;
-            objects.list(None).next().await.transpose()?;
-            Ok(Arc::new(objects) as _)
+            // A server that cannot list all of a large bucket may still serve its objects and small folders.
+            self.builder().build()?.list(None).next().await.transpose()?;
+            Ok(Arc::new(self.builder().with_http_connector(WholeListings).build()?) as _)
         };
         reached.await.map_err(|cause: object_store::Error| self.unusable(&cause))
     }

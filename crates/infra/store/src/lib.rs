@@ -41,6 +41,7 @@ mod store;
 mod survey;
 mod trailing;
 mod volume;
+mod whole_listings;
 
 pub use bucket::Bucket;
 pub use error::Error;

@@ -1,14 +1,13 @@
 //! Checking a job's input files before anything is asked of the grid.
 
 use std::{
-    collections::BTreeSet,
     fs,
     io::Read,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, bail, ensure};
-use assay_program::InputFile;
+use assay_program::{InputFile, shown_name};
 use indicatif::ProgressBar;
 
 /// Notaries read these themselves.
@@ -48,7 +47,6 @@ impl InputSource {
             .flat_map(|name| name.to_str())
             .filter(|name| IMPORT_SCHEMES.iter().any(|scheme| name.starts_with(scheme)));
         let urls: Vec<String> = urls.map(String::from).collect();
-        warn_of_repeats(&names);
         match urls.len() {
             0 => names.iter().map(|path| LocalFile::inspect(path)).collect::<Result<_, _>>().map(Self::Files),
             all if all == names.len() => Ok(Self::Bucket(urls)),
@@ -62,17 +60,7 @@ impl InputSource {
     pub fn names(&self) -> Vec<String> {
         match self {
             Self::Files(files) => files.iter().map(|local| local.file.name.clone()).collect(),
-            Self::Bucket(urls) => urls.clone(),
-        }
-    }
-}
-
-/// Naming a file twice doubles its counts. That is seldom meant, but it is allowed.
-fn warn_of_repeats(names: &[PathBuf]) {
-    let mut seen = BTreeSet::new();
-    for name in names {
-        if !seen.insert(fs::canonicalize(name).unwrap_or_else(|_| name.clone())) {
-            eprintln!("warning: {} is given more than once, and will be counted each time", name.display());
+            Self::Bucket(urls) => urls.iter().map(|url| shown_name(url)).collect(),
         }
     }
 }
@@ -97,12 +85,13 @@ impl LocalFile {
         if path == STDIN {
             return Ok(Self { file: InputFile::stdin(STDIN), bytes: None, head: Vec::new() });
         }
+        let name = shown_name(&path.to_string_lossy());
         if !path.exists()
-            && let Some(advice) = path.to_str().and_then(advice_on_remote)
+            && let Some(advice) = advice_on_remote(&name)
         {
-            bail!("cannot read {}: {advice}", path.display());
+            bail!("cannot read {name}: {advice}");
         }
-        let unreadable = || format!("cannot read {}", path.display());
+        let unreadable = || format!("cannot read {name}");
         ensure!(!path.is_dir(), "{0} is a folder; name the files in it, as in {0}/*", path.display());
         let (file, mut head) = (InputFile::at(path).with_context(unreadable)?, Vec::new());
         // What is read from a pipe is gone, so a pipe is left alone until its turn.
@@ -116,6 +105,10 @@ impl LocalFile {
     pub(crate) fn named(mut self, name: String) -> Self {
         self.file.name = name;
         self
+    }
+
+    pub(crate) fn input_file(&self) -> &InputFile {
+        &self.file
     }
 
     /// The file as a program reads it, advancing `progress` as it does.

@@ -15,6 +15,7 @@ mod input;
 mod known;
 mod notaries;
 mod plan;
+mod repeats;
 mod selection;
 mod sources;
 mod submit;

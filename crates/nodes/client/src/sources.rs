@@ -45,7 +45,7 @@ impl Client {
         let UploadSources { upload, sources } = self.upload_sources(id).await?;
         ensure!(!sources.is_empty(), "upload {id} was begun by `job submit`, and takes no sources");
         ensure!((index as usize) < sources.len(), "upload {id} has the sources 0 to {}", sources.len() - 1);
-        let input = self.measured(input, progress).await?;
+        let input = self.measured(input, options, progress).await?;
         // The other sources are taken to be like this one.
         let alike = std::iter::repeat_n(input.samples(), sources.len().div_ceil(PARTS_PER_MAPPER));
         let cutting = planner(&upload.draft)?.cutting(&upload.draft, &alike.flatten().collect::<Vec<_>>());
@@ -69,7 +69,7 @@ impl Client {
             !input.samples().iter().zip(&inputs).any(is_dry),
             "a pipe brought no reads, so source {index} is not finished. If it should have none, give it an empty file"
         );
-        let mut source = UploadedSource { index, parts, inputs };
+        let mut source = UploadedSource { index, parts, inputs, allow_repeats: options.allow_repeats };
         loop {
             match uploader.retry_through_outages(|| self.finish_source(id, &source)).await {
                 Err(Error::Refused(problem)) if problem.cause == Cause::Outdated => {
@@ -81,7 +81,7 @@ impl Client {
     }
 
     /// Turns the upload into a job, if every source has finished. Returns once that is acknowledged.
-    pub async fn close_sources(&self, id: JobId, name: Option<String>) -> anyhow::Result<()> {
+    pub async fn close_sources(&self, id: JobId, name: Option<String>, allow_repeats: bool) -> anyhow::Result<()> {
         let UploadSources { upload, sources } = match self.upload_sources(id).await {
             Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => {
                 return self.check_closed(id, problem).await;
@@ -99,13 +99,6 @@ impl Client {
                 unfinished.join(", ")
             );
         }
-        for (index, source) in finished.iter().enumerate().filter(|(_, source)| !source.parts.is_empty()) {
-            if let Some(twin) = finished[..index].iter().position(|other| other == source) {
-                eprintln!(
-                    "warning: sources {twin} and {index} have the same reads, which will be counted twice"
-                );
-            }
-        }
         let plan = planner(&upload.draft)?;
         let plan = upload.early.as_ref().map_or(plan, |early| plan.with_reducers_of(&early.pipeline));
         // The acknowledgement says that all input is stored now, and a source may have finished days ago.
@@ -120,7 +113,7 @@ impl Client {
         let sizes: Vec<_> = names.iter().map(|name| name.bytes).collect();
         let parts = names.iter().map(|name| acks[name].clone()).collect();
         let pipeline = plan.finish(&upload.draft, UNKNOWN_SIZE, self.fleet().await?, &sizes);
-        Ok(self.close_upload(id, &Closing { pipeline, parts, name }).await.map(drop)?)
+        Ok(self.close_upload(id, &Closing { pipeline, parts, name, allow_repeats }).await.map(drop)?)
     }
 
     /// Closing an upload again succeeds only while the grid has its job, or that job's result.

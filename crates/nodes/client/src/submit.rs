@@ -20,7 +20,8 @@ use crate::{
     Client, Error, InputSource, JobPlanner, LocalFile,
     input::set_length,
     plan::{InputSample, pipes},
-    upload::{Cutter, EarlyWork, Uploader},
+    repeats,
+    upload::{Cutter, EarlyWork, MalformedImport, Uploader},
 };
 
 /// Everything needed to submit one job.
@@ -44,6 +45,8 @@ pub struct ReadOptions {
     pub threads: usize,
     /// Whether the receipt is to have each input file's SHA-256.
     pub checksums: bool,
+    /// Whether a file may be given more than once, and count each time.
+    pub allow_repeats: bool,
 }
 
 /// An input whose size is known, as far as it can be.
@@ -86,14 +89,14 @@ impl Client {
         catalog: &dyn Catalog,
         progress: &ProgressBar,
     ) -> anyhow::Result<JobId> {
-        let JobRequest { plan, input, key, .. } = request;
+        let JobRequest { plan, input, key, options, .. } = request;
         let fleet = self.fleet().await?;
-        let measured = self.measured(input, progress).await?;
+        let measured = self.measured(input, *options, progress).await?;
         let samples = measured.samples();
         let draft = valid(plan.draft(&samples, fleet))?;
         let program = catalog.load(&draft, plan.attachments())?;
         let urls =
-            if let MeasuredInput::Urls(urls, found) = measured { Some((urls, found.version)) } else { None };
+            if let MeasuredInput::Urls(urls, found) = &measured { Some((urls, found.version)) } else { None };
         let fingerprint = Hash::of_value("assay request", &(plan.choices(), draft.risk, &samples, urls));
         let expected_bytes = plan.stored_bytes_min(&samples);
         let opening = NewUpload { key: key.clone(), fingerprint, draft, expected_bytes, sources: 0 };
@@ -111,7 +114,7 @@ impl Client {
             Ok(()) => Ok(upload.id),
             Err(error) if upload.submitted_input.is_some() => Err(error),
             // A pipe that ends in the middle of a record is more likely a broken download than a malformed file.
-            Err(error) if is_malformed(input, &error) && pipes(&samples) == 0 => {
+            Err(error) if is_malformed(&error) && pipes(&samples) == 0 => {
                 // If this fails too, the upload expires by itself. The first error is the one to report.
                 let _ = self.abandon_upload(upload.id).await;
                 Err(error)
@@ -120,16 +123,20 @@ impl Client {
         }
     }
 
-    /// Finds an input's size, and gives the progress bar that length.
+    /// Finds an input's size, and gives the progress bar that length. An input that names a file twice is refused.
     pub(crate) async fn measured<'a>(
         &self,
         input: &'a InputSource,
+        options: ReadOptions,
         progress: &ProgressBar,
-    ) -> Result<MeasuredInput<'a>, Error> {
+    ) -> anyhow::Result<MeasuredInput<'a>> {
         let measured = match input {
             InputSource::Files(files) => MeasuredInput::Files(files),
             InputSource::Bucket(urls) => MeasuredInput::Urls(urls, self.measure(urls).await?),
         };
+        if !options.allow_repeats {
+            repeats::check_names(&measured)?;
+        }
         set_length(progress, measured.samples().iter().map(|(bytes, _)| *bytes));
         Ok(measured)
     }
@@ -247,14 +254,9 @@ fn is_refusal(outcome: &anyhow::Result<()>) -> bool {
     outcome.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::Refused(_))))
 }
 
-/// Whether the input is at fault: as the client read it, or as the notaries did from a bucket.
-fn is_malformed(input: &InputSource, error: &anyhow::Error) -> bool {
-    match input {
-        InputSource::Files(_) => matches!(error.downcast_ref(), Some(CutError::Malformed { .. })),
-        InputSource::Bucket(_) => {
-            matches!(error.downcast_ref(), Some(Error::Refused(problem)) if problem.cause == Cause::Invalid)
-        }
-    }
+/// Whether a file was read and proven malformed, by this client or by a notary.
+fn is_malformed(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(CutError::Malformed { .. })) || error.is::<MalformedImport>()
 }
 
 pub(crate) fn is_outage(error: &anyhow::Error) -> bool {

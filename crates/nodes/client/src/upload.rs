@@ -31,12 +31,13 @@ use indicatif::ProgressBar;
 use reqwest::Method;
 use tokio::{sync::mpsc, task::JoinHandle};
 
-pub(crate) use self::early::EarlyWork;
+pub(crate) use self::{early::EarlyWork, import::MalformedImport};
 use self::{early::SavedParts, window::UploadWindow};
 use crate::{
     Client, Error, LocalFile,
     error::{RequestFailure, send},
     notaries::{NotaryEndpoint, NotaryPool, Purpose, RECHECK_EVERY},
+    repeats,
     submit::{MeasuredInput, ReadOptions},
 };
 
@@ -68,7 +69,7 @@ impl Cutter {
         program: Arc<dyn Program>,
         files: &[LocalFile],
         cutting: CutOptions,
-        ReadOptions { threads, checksums }: ReadOptions,
+        ReadOptions { threads, checksums, .. }: ReadOptions,
         read: &ProgressBar,
     ) -> Self {
         let cutting = cutting.threads(threads);
@@ -135,14 +136,18 @@ impl Uploader {
         cutting: CutOptions,
         options: ReadOptions,
     ) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
-        match *input {
+        let (acks, summaries) = match input {
             MeasuredInput::Files(files) => {
-                self.send(Cutter::start(program, files, cutting, options, &self.progress)).await
+                self.send(Cutter::start(program, files, cutting, options, &self.progress)).await?
             }
             MeasuredInput::Urls(urls, measured) => {
-                self.import(urls, cutting.part_bytes, options.checksums, measured).await
+                self.import(urls, cutting.part_bytes, options.checksums, measured).await?
             }
+        };
+        if !options.allow_repeats {
+            repeats::check_contents(input, &summaries, &self.progress)?;
         }
+        Ok((acks, summaries))
     }
 
     async fn send(&self, mut cutter: Cutter) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {

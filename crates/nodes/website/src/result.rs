@@ -27,7 +27,7 @@ impl ResultContents {
             params: numeric_params(&receipt.program),
             stages: receipt.stages.clone(),
             risk: receipt.risk.clone(),
-            inputs: receipt.inputs.iter().take(ROWS_MAX).cloned().collect(),
+            inputs: receipt.inputs.iter().take(ROWS_MAX).map(|file| file.shown()).collect(),
             inputs_total: receipt.inputs.len() as u64,
             files: shown
                 .map(|file| PublicFile { path: file.path.clone(), bytes: file.piece.bytes })

@@ -60,9 +60,10 @@ impl Drop for BucketServer {
 
 async fn list(State(folder): State<PathBuf>, Query(query): Query<HashMap<String, String>>) -> String {
     let describe = |entry: fs::DirEntry| {
-        let (key, bytes) = (entry.file_name().into_string().ok()?, entry.metadata().ok()?.len());
+        let (key, metadata) = (entry.file_name().into_string().ok()?, fs::metadata(entry.path()).ok()?);
+        let (bytes, modified) = (metadata.len(), humantime::format_rfc3339(metadata.modified().ok()?));
         key.starts_with(query.get("prefix").map_or("", String::as_str)).then(|| {
-            let time = "<LastModified>2000-01-01T00:00:00Z</LastModified>";
+            let time = format!("<LastModified>{modified}</LastModified>");
             format!("<Contents><Key>{key}</Key><Size>{bytes}</Size>{time}</Contents>")
         })
     };

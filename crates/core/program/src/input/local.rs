@@ -6,7 +6,7 @@
 use std::{
     fs::{File, Metadata},
     io::{self, Read, Seek, SeekFrom},
-    path::Path,
+    path::{Path, PathBuf},
     time::SystemTime,
 };
 
@@ -17,6 +17,27 @@ pub struct FileVersion {
     device_and_inode: Option<(u64, u64)>,
     bytes: u64,
     modified: Option<SystemTime>,
+}
+
+/// What tells a file from all others, whatever path or link leads to it.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FileIdentity {
+    /// Its device and inode. Its size is there too, for file systems that make up their inodes.
+    Inode((u64, u64), u64),
+    /// Its path with no links in it, on a system that has no inodes.
+    Path(PathBuf),
+}
+
+impl FileIdentity {
+    pub(super) fn of(path: &Path, metadata: &Metadata) -> Option<Self> {
+        if metadata.len() == 0 && !is_pipe(metadata) {
+            return None;
+        }
+        match device_and_inode(metadata) {
+            Some(inode) => Some(Self::Inode(inode, metadata.len())),
+            None => path.canonicalize().ok().map(Self::Path),
+        }
+    }
 }
 
 /// An open file, whose reads fail once it is no longer of its version.

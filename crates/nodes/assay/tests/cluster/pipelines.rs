@@ -167,7 +167,7 @@ fn the_grid_itself_refuses_an_unfit_module_before_there_is_a_job() {
         let input = InputSource::inspect(&[words.path("text")]).unwrap();
         let request = JobRequest {
             name: None,
-            options: assay_client::ReadOptions { threads: 1, checksums: true },
+            options: assay_client::ReadOptions { threads: 1, checksums: true, allow_repeats: false },
             plan: Box::new(user),
             input,
             key: JobRequest::fresh_key(),

@@ -61,8 +61,10 @@ fn a_job_is_found_by_its_name_or_a_prefix_and_listed_with_its_owner_and_paramete
     assert_eq!(says(&cluster, "job list --name twi").lines().count(), 3);
 
     let file = reads.file.display();
-    let said = complains(&cluster, &format!("job submit --wait {file} {file}"), 0);
-    assert!(said.contains("is given more than once") && said.contains("is finalized"), "{said}");
+    let said = complains(&cluster, &format!("job submit --wait {file} {file}"), 1);
+    assert!(said.contains("is given more than once"), "{said}");
+    let said = complains(&cluster, &format!("job submit --wait --allow-repeats {file} {file}"), 0);
+    assert!(said.contains("is finalized"), "{said}");
 }
 
 #[test]

@@ -33,6 +33,8 @@ pub struct CheckArgs {
     files: Vec<PathBuf>,
     #[command(flatten)]
     sheet: SheetArgs,
+    #[command(flatten)]
+    repeats: super::submit::RepeatArgs,
     /// How many false outputs to make up for each sealed stage
     #[arg(long, value_name = "N", default_value_t = 1000)]
     mutations: u32,
@@ -54,11 +56,12 @@ impl Command {
 
 impl CheckArgs {
     fn run(self) -> anyhow::Result<()> {
-        let Self { pipeline, files, sheet, mutations, seed, output } = self;
+        let Self { pipeline, files, sheet, repeats, mutations, seed, output } = self;
         let given = sheet.or_files(&files)?;
         let input = InputSource::inspect(&given.names)?;
         let user = read(&pipeline, Risk::default(), &given, &input)?;
         let InputSource::Files(files) = input else { bail!("the check reads only local files and pipes") };
+        repeats.check(&files)?;
         let files: Vec<_> = files.iter().map(|file| file.counted(&ProgressBar::hidden())).collect();
         let threads = thread::available_parallelism().map_or(1, NonZero::get);
         let stages = assay_sandbox::check(&verbose_sandbox(), &user, &files, (mutations, seed), threads)?;

@@ -103,6 +103,7 @@ fn check(dir: PathBuf, only: &Selection, pin: &GridKeyArgs, output: Printer) -> 
         "id": id, "root": root, "program": signed.receipt.program.name, "risk": signed.receipt.risk,
         "grid_key": grid_key, "pinned": pinned.is_some(),
         "params": numeric_params(&signed.receipt.program), "inputs": signed.receipt.inputs,
+        "inputs_checked": false,
         "files": verified.files, "complete": verified.files == signed.files.len(),
     });
     output.print(&verdict, show::receipt(&verified))
@@ -169,6 +170,8 @@ pub struct Reference {
     pipeline: PipelineFile,
     #[command(flatten)]
     sheet: SheetArgs,
+    #[command(flatten)]
+    repeats: super::submit::RepeatArgs,
     /// How many threads to use [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
@@ -187,6 +190,7 @@ impl Reference {
         let InputSource::Files(files) = input else {
             bail!("the reference reads only local files and pipes, as in <(aws s3 cp s3://BUCKET/KEY -)");
         };
+        self.repeats.check(&files)?;
         let bar = bytes_bar("reading");
         set_length(&bar, files.iter().map(|file| file.bytes));
         let files: Vec<_> = files.iter().map(|file| file.counted(&bar)).collect();

@@ -10,7 +10,7 @@ use assay_api::{
     InvitationInfo, IssuedInvitation, JobInput, JobStatus, NodeHealth, NodeState, OnlineWorker,
     PendingRequest, SignedReceipt, StoreHealth, TokenInfo, numeric_params,
 };
-use assay_program::InputSummary;
+use assay_program::{InputSummary, shown_name};
 use assay_protocol::Project;
 use indicatif::{HumanBytes, HumanCount};
 
@@ -82,7 +82,8 @@ fn program(name: &str, params: &BTreeMap<String, u64>) -> String {
 /// "a.fq.gz and 7 more", without the folder.
 fn input(JobInput { files, first_file }: &JobInput) -> String {
     let first = first_file.as_deref().and_then(|path| path.rsplit(['/', '\\']).next()).unwrap_or("-");
-    if *files > 1 { format!("{first} and {} more", HumanCount(files - 1)) } else { first.into() }
+    let first = shown_name(first);
+    if *files > 1 { format!("{first} and {} more", HumanCount(files - 1)) } else { first }
 }
 
 /// "73 files", or "1 of 73 files".
@@ -172,18 +173,22 @@ pub fn explanation(explanation: &Explanation) -> String {
     [explanation.headline.clone()].into_iter().chain(waiting).chain(stories).collect()
 }
 
+/// Only the parts reach the grid, and an import's summaries pass through the client too.
+const UNCHECKED_INPUTS: &str =
+    "The files' names, sizes and checksums are the submitter's word. To check them, run `assay reference` on the files.";
+
 /// What `result verify` prints. It names the program and the risk, since a user's pipeline can write files that look
 /// like any other program's.
 pub fn receipt(verified: &Verified) -> String {
     let SignedReceipt { receipt, grid_key, .. } = &verified.receipt;
     let stages = receipt.stages.iter().map(|stage| format!("  {}\t{}\n", stage.name, stage.proven_by));
     let program_files =
-        receipt.program_files.iter().map(|file| format!("  \t{}: SHA-256 {}\n", file.name, file.sha256));
+        receipt.program_files.iter().map(|file| format!("  \t{}: SHA-256 {}\n", shown_name(&file.name), file.sha256));
     let risk = &receipt.risk;
     let assumptions = risk.assumptions.iter().map(|assumption| format!("  {assumption}\n"));
     format!(
         "Verified: {}, exactly as job {} was finalized.\n\
-         root (result checksum)\t{}\nprogram\t{} version {}: {}\n{}input\t{}grid key\t{grid_key}\nconvictions\t{}\nchecked by\t\n{}\
+         root (result checksum)\t{}\nprogram\t{} version {}: {}\n{}input\t{}  \t{UNCHECKED_INPUTS}\ngrid key\t{grid_key}\nconvictions\t{}\nchecked by\t\n{}\
          risk of collusion\t{}\nassuming that\n{}",
         share_of_files(verified.files, &verified.receipt),
         receipt.job,
@@ -206,7 +211,7 @@ fn input_files(inputs: &[InputSummary]) -> String {
         let sha256 = file.sha256.map_or(String::new(), |sha256| format!(", SHA-256 {sha256}"));
         format!(
             "  \t{}: {}, {}{sha256}\n",
-            file.name,
+            shown_name(&file.name),
             count(file.bytes, "byte"),
             count(file.records, "record")
         )

@@ -11,7 +11,7 @@ use serde_json::json;
 use super::{
     connect::GridArgs,
     output::{Printer, bytes_bar, interruptible},
-    submit::{KmerArgs, ReadArgs, parse_name},
+    submit::{KmerArgs, ReadArgs, RepeatArgs, parse_name},
 };
 use crate::{InputSource, JobRequest};
 
@@ -48,6 +48,8 @@ pub enum Command {
         /// What to call the job. Other users see it, and so do the volunteers who work on it
         #[arg(long, value_name = "TEXT", value_parser = parse_name)]
         name: Option<String>,
+        #[command(flatten)]
+        repeats: RepeatArgs,
     },
 }
 
@@ -76,8 +78,8 @@ impl Command {
                 added?;
                 output.print(&json!({ "id": id, "source": source }), format!("Source {source} is saved."))
             }
-            Self::Close { id, name } => {
-                grid.connect()?.close_sources(id, name).await?;
+            Self::Close { id, name, repeats } => {
+                grid.connect()?.close_sources(id, name, repeats.allow_repeats).await?;
                 eprintln!("The grid has the job and its input. Follow it with: assay job wait {id}");
                 output.print(&Acknowledged { id }, id.to_string())
             }

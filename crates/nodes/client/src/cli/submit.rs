@@ -22,8 +22,8 @@ use super::{
     show,
 };
 use crate::{
-    Client, InputSource, JobPlanner, JobRequest, ReadOptions, TidewaterPlanner, UnfinishedUpload,
-    submit::is_outage,
+    Client, InputSource, JobPlanner, JobRequest, LocalFile, ReadOptions, TidewaterPlanner, UnfinishedUpload,
+    repeats, submit::is_outage,
 };
 
 /// It is no doc comment, because rustdoc would take its table for code.
@@ -83,12 +83,27 @@ pub struct ReadArgs {
     // cannot be matched to its files (`journal/seal-loops.md`).
     #[arg(long)]
     no_checksums: bool,
+    #[command(flatten)]
+    repeats: RepeatArgs,
+}
+
+#[derive(clap::Args)]
+pub struct RepeatArgs {
+    /// Count a file each time that it is given. Without this, a file that is given twice is refused
+    #[arg(long)]
+    pub allow_repeats: bool,
+}
+
+impl RepeatArgs {
+    pub fn check(&self, files: &[LocalFile]) -> anyhow::Result<()> {
+        if self.allow_repeats { Ok(()) } else { repeats::check_paths(files) }
+    }
 }
 
 impl ReadArgs {
     pub fn options(&self) -> ReadOptions {
         let threads = self.threads.or_else(|| thread::available_parallelism().ok()).map_or(1, NonZero::get);
-        ReadOptions { threads, checksums: !self.no_checksums }
+        ReadOptions { threads, checksums: !self.no_checksums, allow_repeats: self.repeats.allow_repeats }
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use assay_api::notary::{IMPORT_SIZE_PATH, Import, Imported, Measured, import_path};
+use assay_api::{Cause, Problem, notary::{IMPORT_SIZE_PATH, Import, Imported, Measured, import_path}};
 use assay_program::{InputShare, InputSummary};
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all};
 use reqwest::Method;
@@ -30,7 +30,32 @@ use crate::{
 /// The last line of an import describes every file.
 const EVENT_BYTES_MAX: usize = 64 << 20;
 
+/// Each try at a share downloads it from its start, which may be paid for. So a file's server may fail only this many in
+/// a row that get no further than those before.
+const FUTILE_TRIES_MAX: u32 = 3;
+
 type ImportedParts = (Vec<SignedAck>, Vec<InputSummary>);
+
+/// A notary has read a file, and found that its contents cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub(crate) struct MalformedImport(Problem);
+
+/// How far the tries at one share have come, of those that a file's server has failed.
+#[derive(Default)]
+struct FailedTries {
+    parts_max: usize,
+    futile: u32,
+}
+
+impl FailedTries {
+    /// Notes one more, which saw this many parts saved, and returns whether to try again.
+    fn may_go_on_after(&mut self, parts: usize) -> bool {
+        self.futile = if parts > self.parts_max { 0 } else { self.futile + 1 };
+        self.parts_max = self.parts_max.max(parts);
+        self.futile < FUTILE_TRIES_MAX
+    }
+}
 
 impl Client {
     /// The size and version of the files at these URLs, as the notaries see them.
@@ -52,7 +77,7 @@ impl Uploader {
         urls: &[String],
         part_bytes: usize,
         checksums: bool,
-        measured: Measured,
+        measured: &Measured,
     ) -> anyhow::Result<ImportedParts> {
         let (locks, count) = (ImportLocks::default(), self.notaries.ids().len().max(1) as u16);
         let import_share = |index| {
@@ -78,15 +103,16 @@ impl Uploader {
         Ok((acks, files))
     }
 
-    async fn import_share(&self, import: Import, locks: &ImportLocks) -> Result<ImportedParts, Error> {
+    async fn import_share(&self, import: Import, locks: &ImportLocks) -> anyhow::Result<ImportedParts> {
+        let tries = std::sync::Mutex::default();
         let follow = |notary: NotaryEndpoint| async {
             let lock = locks.lock().unwrap().entry(notary.url().into()).or_default().clone();
             let _turn = lock.lock().await;
             let mut shown_bytes = 0;
-            let outcome = self.follow(notary, &import, &mut shown_bytes).await;
+            let outcome = self.follow(notary, &import, &mut shown_bytes, &tries).await;
             outcome.inspect_err(|_| self.progress.dec(shown_bytes))
         };
-        self.retry_through_outages(|| self.notaries.run(follow)).await
+        Ok(self.retry_through_outages(|| self.notaries.run(follow)).await??)
     }
 
     async fn follow(
@@ -94,7 +120,8 @@ impl Uploader {
         notary: NotaryEndpoint,
         import: &Import,
         shown_bytes: &mut u64,
-    ) -> Result<ImportedParts, RequestFailure> {
+        tries: &std::sync::Mutex<FailedTries>,
+    ) -> Result<Result<ImportedParts, MalformedImport>, RequestFailure> {
         let (mut event, mut acks) = (self.start_import(notary, import).await?, BTreeMap::new());
         loop {
             match next_event(&mut event).await? {
@@ -108,7 +135,16 @@ impl Uploader {
                     self.saved.add(&ack);
                     acks.insert(place, ack);
                 }
-                Imported::Done(inputs) => return Ok((acks.into_values().collect(), inputs)),
+                Imported::Done(inputs) => return Ok(Ok((acks.into_values().collect(), inputs))),
+                Imported::Failed(problem) if problem.cause == Cause::Invalid => {
+                    return Ok(Err(MalformedImport(problem)));
+                }
+                Imported::Failed(problem)
+                    if problem.cause == Cause::NotFound && !tries.lock().unwrap().may_go_on_after(acks.len()) =>
+                {
+                    let problem = Cause::Conflict.because(format!("{problem}, however often it is tried"));
+                    return Err(RequestFailure::Problem(problem));
+                }
                 Imported::Failed(problem) => return Err(RequestFailure::Problem(problem)),
             }
         }

@@ -19,7 +19,7 @@ async fn submit(grid: &Grid, letters: &str) -> anyhow::Result<JobId> {
         plan: Box::new(Verbatim),
         input: InputSource::inspect(&[path])?,
         key: "key".into(),
-        options: ReadOptions { threads: 1, checksums: true },
+        options: ReadOptions { threads: 1, checksums: true, allow_repeats: false },
         name: None,
     };
     grid.client.submit(&request, &Verbatim, &ProgressBar::hidden()).await

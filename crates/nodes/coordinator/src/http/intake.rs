@@ -11,7 +11,7 @@ use assay_api::{
 use assay_commitment::{Hash, PieceRef, PieceTable, Signed};
 use assay_dataflow::{JobId, Pipeline, ProofMethod};
 use assay_ledger::{Action, Ledger, Outcome, Refusal, UPLOAD_NOTE_PERIOD};
-use assay_program::Catalog;
+use assay_program::{Catalog, InputSummary, shown_name};
 use assay_protocol::{Access, Roster, StorageAck};
 use axum::{
     Json,
@@ -172,7 +172,9 @@ pub async fn submit(
             .map(|parts| (request, parts))
     });
     let (request, parts) = checking.await.map_err(|error| Cause::Unavailable.because(error))??;
-    let Submission { mut pipeline, inputs, program_files, name, .. } = request;
+    let Submission { mut pipeline, inputs, mut program_files, name, .. } = request;
+    let inputs = inputs.iter().map(InputSummary::shown).collect();
+    program_files.iter_mut().for_each(|file| file.name = shown_name(&file.name));
     let audits = shared.config.apply_assurance(&mut pipeline);
     let submission = assay_ledger::Submission {
         job: id,

@@ -40,7 +40,7 @@ pub fn status(job: &Job, shared: &Shared) -> JobStatus {
         params: numeric_params(&job.pipeline.program),
         input: JobInput {
             files: job.input_files,
-            first_file: job.inputs.first().map(|file| file.name.clone()),
+            first_file: job.inputs.first().map(|file| file.shown().name),
         },
         submitted_at: job.submitted,
         progress: progress(job.progress),

@@ -1,8 +1,12 @@
 //! An upload from several machines: each source reports its saved parts, and anybody with the token then closes it.
 
-use assay_api::{Acknowledged, Cause, Closing, SourceParts, UploadSources, UploadedSource};
+use std::collections::BTreeMap;
+
+use assay_api::{Acknowledged, Cause, Closing, Problem, SourceParts, UploadSources, UploadedSource};
+use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
 use assay_ledger::{Action, FinishedSource, Refusal};
+use assay_program::{InputSummary, Sha256};
 use assay_protocol::Access;
 use axum::{
     Json,
@@ -56,14 +60,20 @@ pub async fn finish(
     State(shared): Api,
     submitter: Submitter,
     Path(id): Path<JobId>,
-    Json(UploadedSource { index, parts, inputs }): Json<UploadedSource>,
+    Json(UploadedSource { index, parts, inputs, allow_repeats }): Json<UploadedSource>,
 ) -> JsonReply<()> {
     submitter.may_change(id)?;
     let upload = submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
     let others = (0..).zip(&upload.sources).filter(|&(at, _)| at != index).flat_map(|(_, source)| source);
     check_file_names(others.flat_map(|source| &source.inputs).chain(&inputs).map(|file| &file.name))?;
     let parts = checked(&shared, id, parts).await?;
-    let source = Box::new(FinishedSource { parts, inputs });
+    let source = Box::new(FinishedSource { parts, inputs: inputs.iter().map(InputSummary::shown).collect() });
+    // A source that has finished cannot be changed, so this is the time to tell its user.
+    if !allow_repeats && matches!(upload.sources.get(index as usize), Some(None)) {
+        let mut seen = SeenFiles::default();
+        finished(upload).for_each(|(at, other)| _ = seen.add(at, other));
+        seen.add(index, &source)?;
+    }
     submitter.order(&shared, Action::FinishSource { upload: id, index, source }).await?;
     Ok(Json(()))
 }
@@ -75,7 +85,7 @@ pub async fn close(
     State(shared): Api,
     submitter: Submitter,
     Path(id): Path<JobId>,
-    Json(Closing { mut pipeline, parts, name }): Json<Closing>,
+    Json(Closing { mut pipeline, parts, name, allow_repeats }): Json<Closing>,
 ) -> JsonReply<Acknowledged> {
     submitter.may_change(id)?;
     if submitter.ledger.job(id).is_some() {
@@ -90,7 +100,12 @@ pub async fn close(
         .try_for_each(|name| check_name("a job's name", name, assay_api::Submission::NAME_BYTES_MAX))?;
     check_pipeline(&pipeline, shared.catalog.as_ref())?;
     let parts = checked(&shared, id, parts).await?;
-    let inputs = upload.sources.iter().flatten().flat_map(|source| source.inputs.clone()).collect();
+    // Two sources that finish at the same moment do not see each other.
+    if !allow_repeats {
+        let mut seen = SeenFiles::default();
+        finished(upload).try_for_each(|(index, source)| seen.add(index, source))?;
+    }
+    let inputs = finished(upload).flat_map(|(_, source)| &source.inputs).map(InputSummary::shown).collect();
     let (audits, program_files) = (shared.config.apply_assurance(&mut pipeline), Vec::new());
     let at = unix_time();
     acknowledge(
@@ -99,4 +114,41 @@ pub async fn close(
         assay_ledger::Submission { job: id, pipeline, parts, inputs, program_files, audits, at, name },
     )
     .await
+}
+
+fn finished(upload: &assay_ledger::Upload) -> impl Iterator<Item = (u32, &FinishedSource)> {
+    (0..).zip(&upload.sources).filter_map(|(index, source)| Some((index, source.as_deref()?)))
+}
+
+/// Finds a file that two sources both have. They may be on different machines, so files are told by their checksums, and
+/// by their names and sizes where one has none.
+#[derive(Default)]
+struct SeenFiles<'a> {
+    by_checksum: BTreeMap<Sha256, SeenFile<'a>>,
+    by_name: BTreeMap<(&'a str, u64, u64), SeenFile<'a>>,
+    by_parts: BTreeMap<&'a [PieceRef], u32>,
+}
+
+/// A source, and one of its files.
+type SeenFile<'a> = (u32, &'a InputSummary);
+
+impl<'a> SeenFiles<'a> {
+    /// Notes all of a source's files, and fails if an earlier source has one of them.
+    fn add(&mut self, index: u32, source: &'a FinishedSource) -> Result<(), Problem> {
+        let mut repeat = None;
+        for file in source.inputs.iter().filter(|file| file.records > 0) {
+            let equal = file.sha256.map(|sha256| *self.by_checksum.entry(sha256).or_insert((index, file)));
+            let namesake = *self.by_name.entry((&file.name, file.bytes, file.records)).or_insert((index, file));
+            let namesake = Some(namesake).filter(|(_, other)| other.sha256.and(file.sha256).is_none());
+            if let Some((at, other)) = equal.into_iter().chain(namesake).find(|&(at, _)| at != index) {
+                let [ours, theirs] = [file, other].map(|file| file.shown().name);
+                repeat.get_or_insert(format!("{ours} of source {index} seems to be {theirs} of source {at}"));
+            }
+        }
+        if let Some(twin) = self.by_parts.insert(&source.parts, index).filter(|_| !source.parts.is_empty()) {
+            repeat.get_or_insert(format!("sources {twin} and {index} have the same reads"));
+        }
+        let advice = "If it should count each time, give --allow-repeats to `job add` and to `job close`";
+        repeat.map_or(Ok(()), |it| Err(Cause::Conflict.because(format!("{it}, so a file is given more than once. {advice}"))))
+    }
 }

@@ -4,13 +4,14 @@
 //! Only the buckets and archives in the notary's configuration can be named: a URL never chooses a host or a key to use.
 
 mod archive;
+mod bucket;
 mod limits;
+mod remote;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
-    io::{self, Read},
-    ops::Range,
+    io,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -24,7 +25,7 @@ use assay_api::{
 };
 use assay_commitment::{Hash, Piece, Signed};
 use assay_dataflow::PARTS_MAX;
-use assay_program::{CutError, CutOptions, InputFile, InputSummary};
+use assay_program::{CutError, CutOptions, InputFile, InputSummary, shown_name};
 use assay_protocol::StorageAck;
 use axum::{
     Json,
@@ -33,14 +34,13 @@ use axum::{
     http::header,
     response::{IntoResponse, Response},
 };
-use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, future, stream};
-use globset::GlobBuilder;
-use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
-use tokio::{runtime::Handle, sync::mpsc};
-use tokio_util::io::{StreamReader, SyncIoBridge};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
+use object_store::ObjectStore;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
 
 pub use self::limits::ImportSlots;
-use self::{archive::Archives, limits::WaitBudget};
+use self::{archive::Archives, bucket::BucketObject, limits::{ImportSlot, WaitBudget}, remote::{RemoteFile, SourceFailure}};
 use super::{Measuring, NotaryApi, Uploading, invalid};
 use crate::{
     Config,
@@ -56,8 +56,6 @@ const SLICES_PER_CORE: usize = 2;
 /// The most that the parts being saved take up. As much again is being filled.
 const SAVING_BYTES_MAX: usize = 1 << 30;
 const UPDATES_QUEUED_MAX: usize = 4;
-/// A pattern may be matched against this many keys.
-const KEYS_LISTED_MAX: usize = 10 * FILES_MAX;
 /// The names and summaries of this many take about 50 MB.
 const FILES_MAX: usize = 200_000;
 /// Each may list a whole folder, and a public archive is shared with others.
@@ -89,7 +87,7 @@ pub async fn size(
     urls: Result<Json<Vec<String>>, JsonRejection>,
 ) -> Result<Json<Measured>, Problem> {
     let _slot = api.imports.take(submitter)?;
-    let (_, measured) = find(&api.origins, &urls.map_err(invalid)?, &Arc::default()).await?;
+    let (_, measured) = find(&api.origins, &urls.map_err(invalid)?).await?;
     Ok(Json(measured))
 }
 
@@ -106,14 +104,18 @@ pub async fn start(
         return Err(invalid("a share's index must be below the count of shares"));
     }
     let slot = api.imports.take(submitter)?;
-    let read_bytes = Arc::default();
-    let (files, Measured { bytes: total_bytes, version: found }) =
-        find(&api.origins, &urls, &read_bytes).await?;
+    let (files, Measured { bytes: total_bytes, version: found, .. }) =
+        find(&api.origins, &urls).await.map_err(keeping_parts)?;
     if found != version {
         return Err(Cause::Conflict.because("the files have changed since their import began"));
     }
-    let files = files.into_iter().map(|file| file.with_checksum(checksums)).collect();
-    let importer = Importer { upload: api.notary.open_upload(job).await?, notary: api.notary.clone() };
+    let (read_bytes, stop) = (Arc::<AtomicU64>::default(), CancellationToken::new());
+    let input = |(url, file): (String, RemoteFile)| {
+        let (file, read_bytes) = (file.into_input(shown_name(&url), stop.clone()), read_bytes.clone());
+        file.with_checksum(checksums).on_progress(move |bytes| _ = read_bytes.fetch_add(bytes, Relaxed))
+    };
+    let files = files.into_iter().map(input).collect();
+    let importer = Importer { upload: api.notary.open_upload(job).await?, notary: api.notary.clone(), stop };
     let threads = SLICES_PER_CORE * api.notary.core_count;
     let cutting = CutOptions { share, threads, ..CutOptions::new(part_bytes as usize) };
     let (updates, mut lines) = mpsc::channel(UPDATES_QUEUED_MAX);
@@ -122,10 +124,9 @@ pub async fn start(
             biased;
             () = updates.closed() => return,
             () = send_progress(&updates, &read_bytes, total_bytes) => return,
-            outcome = importer.run(files, cutting, &updates) => outcome,
+            outcome = importer.run(files, cutting, &updates, slot) => outcome,
         };
-        drop(slot);
-        updates.send(outcome.map_or_else(|error| Imported::Failed(error.into()), Imported::Done)).await.ok();
+        updates.send(outcome.map_or_else(Imported::Failed, Imported::Done)).await.ok();
     });
     Ok(respond(stream::poll_fn(move |context| lines.poll_recv(context))))
 }
@@ -147,6 +148,8 @@ async fn send_progress(updates: &Updates, read_bytes: &AtomicU64, total_bytes: u
 struct Importer {
     notary: Arc<Notary>,
     upload: OpenUpload,
+    /// Makes every read of the files fail.
+    stop: CancellationToken,
 }
 
 impl Importer {
@@ -155,8 +158,9 @@ impl Importer {
         files: Vec<InputFile>,
         cutting: CutOptions,
         updates: &Updates,
-    ) -> Result<Vec<InputSummary>, Error> {
-        let program = self.notary.program(self.upload.job, &self.upload.draft).await?;
+        slot: ImportSlot,
+    ) -> Result<Vec<InputSummary>, Problem> {
+        let program = self.notary.program(self.upload.job, &self.upload.draft).await.map_err(keeping_parts)?;
         let telling = |file: InputFile| {
             let updates = updates.clone();
             file.on_warning(move |warning| drop(updates.blocking_send(Imported::Warning(warning))))
@@ -164,14 +168,15 @@ impl Importer {
         let files: Vec<_> = files.into_iter().map(telling).collect();
         let (cut, mut parts) = mpsc::channel(1);
         let reading = blocking(move || {
+            // These threads have the memory and the connections, and outlive a client that goes.
+            let _slot = slot;
             let stopped = |_| io::Error::other("the import has stopped");
             let emit = |place, part| cut.blocking_send((place, Piece::from_bytes(part))).map_err(stopped);
-            program.cut(&files, &cutting, &emit).map_err(|why| match why {
-                CutError::Malformed { .. } => Error::Invalid(why.to_string()),
-                CutError::Unreadable { .. } | CutError::Emit(_) => Error::Local(why.to_string()),
-            })
+            Ok(program.cut(&files, &cutting, &emit))
         });
+        let stop_reading = self.stop.clone().drop_guard();
         let saving = async move {
+            let _stop_reading = stop_reading;
             let parts = stream::poll_fn(move |context| parts.poll_recv(context));
             let at_once =
                 (PARTS_PER_CORE * self.notary.core_count).min(SAVING_BYTES_MAX / cutting.part_bytes);
@@ -182,11 +187,11 @@ impl Importer {
             while let Some(ack) = acks.try_next().await? {
                 wait_budget.wait_for(updates.send(ack)).await?;
             }
-            Ok(())
+            Ok::<_, Error>(())
         };
         // If saving fails, cutting fails too, for want of a receiver. The first is the cause.
         let (saved, summaries) = tokio::join!(saving, reading);
-        saved.and(summaries)
+        saved.and(summaries).map_err(keeping_parts)?.map_err(cut_problem)
     }
 
     async fn save(&self, at: usize, part: Piece) -> Result<Signed<StorageAck>, Error> {
@@ -203,15 +208,29 @@ impl Importer {
     }
 }
 
-/// A file, and a text that changes whenever its contents do.
-type Versioned = (InputFile, String);
+/// Tells the client what to do about an import that failed. See [`Imported::Failed`].
+fn cut_problem(error: CutError) -> Problem {
+    let cause = match &error {
+        CutError::Malformed { .. } => Cause::Invalid,
+        CutError::Unreadable { cause, .. } => match cause.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(SourceFailure::Refused(_)) => Cause::Conflict,
+            Some(SourceFailure::Passing(_) | SourceFailure::WrongRange) => Cause::NotFound,
+            None => Cause::Unavailable,
+        },
+        CutError::Emit(_) => Cause::Unavailable,
+    };
+    cause.because(error)
+}
 
-/// The files that `urls` stand for. Reading them adds to `read_bytes`.
-async fn find(
-    origins: &ImportOrigins,
-    urls: &[String],
-    read_bytes: &Arc<AtomicU64>,
-) -> Result<(Vec<InputFile>, Measured), Problem> {
+/// For a refusal in the middle of an upload that does not prove a file malformed, such as that of a URL which leads to a
+/// maintenance page just now.
+fn keeping_parts(problem: impl Into<Problem>) -> Problem {
+    let problem = problem.into();
+    if problem.cause == Cause::Invalid { Problem { cause: Cause::Conflict, ..problem } } else { problem }
+}
+
+/// The files that `urls` stand for, each with its own URL.
+async fn find(origins: &ImportOrigins, urls: &[String]) -> Result<(Vec<(String, RemoteFile)>, Measured), Problem> {
     let (mut files, lookups) =
         (Vec::new(), urls.iter().map(|url| find_one(origins, url)).collect::<Vec<_>>());
     let mut found = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE);
@@ -221,90 +240,30 @@ async fn find(
             return Err(invalid(format!("at most {FILES_MAX} files can be imported")));
         }
     }
-    let versions: Vec<_> = files.iter().map(|(file, version)| (&file.name, file.bytes(), version)).collect();
-    let bytes = files.iter().filter_map(|(file, _)| file.bytes()).fold(0, u64::saturating_add);
-    let measured = Measured { bytes, version: Hash::of_value("assay import", &versions) };
-    let counted = |(file, _): Versioned| {
-        let read_bytes = read_bytes.clone();
-        file.on_progress(move |bytes| _ = read_bytes.fetch_add(bytes, Relaxed))
-    };
-    Ok((files.into_iter().map(counted).collect(), measured))
+    let versions: Vec<_> = files.iter().map(|(url, file)| (url, Some(file.bytes()), file.version())).collect();
+    let bytes = files.iter().map(|(_, file)| file.bytes()).fold(0, u64::saturating_add);
+    let measured = Measured { bytes, version: Hash::of_value("assay import", &versions), repeated: repeated(&files) };
+    Ok((files, measured))
 }
 
-async fn find_one(origins: &ImportOrigins, url: &str) -> Result<Vec<Versioned>, Problem> {
+/// The name of a file that is there twice. The same file may come with two signatures in its query.
+fn repeated(files: &[(String, RemoteFile)]) -> Option<String> {
+    let mut seen = BTreeSet::new();
+    let mut is_new = |url: &str, file: &RemoteFile| {
+        let place = if let RemoteFile::Archived(file) = file { shown_name(file.url()) } else { url.into() };
+        file.bytes() == 0 || seen.insert((place, file.bytes(), file.version()))
+    };
+    files.iter().find(|(url, file)| !is_new(url, file)).map(|(url, _)| shown_name(url))
+}
+
+async fn find_one(origins: &ImportOrigins, url: &str) -> Result<Vec<(String, RemoteFile)>, Problem> {
     let Some(rest) = url.strip_prefix("s3://") else {
-        let (file, runtime) = (origins.archives.find(url).await?, Handle::current());
-        let version = file.version.clone();
-        return Ok(vec![(
-            remote(url.into(), file.bytes, move |range| runtime.block_on(file.open(range))),
-            version,
-        )]);
+        return Ok(vec![(url.into(), RemoteFile::Archived(origins.archives.find(url).await?))]);
     };
     let (name, key) =
-        rest.split_once('/').ok_or_else(|| invalid(format!("{url} is not of the form s3://BUCKET/KEY")))?;
-    let unknown = || invalid(format!("{url}: ask the operator to add \"{name}\" to the notaries' imports"));
-    let bucket = origins.buckets.get(name).ok_or_else(unknown)?;
-    let versioned = |object: ObjectMeta| {
-        let (bucket, runtime, version) =
-            (bucket.clone(), Handle::current(), object.e_tag.clone().unwrap_or_default());
-        let name = format!("s3://{name}/{}", object.location);
-        (remote(name, object.size, move |range| runtime.block_on(open(&*bucket, &object, range))), version)
-    };
-    Ok(list(&**bucket, url, key).await?.into_iter().map(versioned).collect())
-}
-
-/// A file on a server, of which `open` is asked only for ranges that it has.
-fn remote(
-    name: String,
-    bytes: u64,
-    open: impl Fn(Range<u64>) -> io::Result<Box<dyn Read + Send>> + Send + Sync + 'static,
-) -> InputFile {
-    InputFile::seekable(name, bytes, move |range| match range.start..range.end.min(bytes) {
-        range if range.is_empty() => Ok(Box::new(io::empty())),
-        range => open(range),
-    })
-}
-
-async fn list(bucket: &dyn ObjectStore, url: &str, key: &str) -> Result<Vec<ObjectMeta>, Problem> {
-    let misspelt = |why: &dyn std::fmt::Display| invalid(format!("{url}: {why}"));
-    let wildcard = key.find(['*', '?']);
-    let folder = wildcard.map(|at| key[..at].rsplit_once('/').map_or("", |(folder, _)| folder));
-    let path = Path::parse(folder.unwrap_or(key)).map_err(|why| misspelt(&why))?;
-    let listed = if wildcard.is_some() {
-        let pattern = GlobBuilder::new(key).literal_separator(true).build().map_err(|why| misspelt(&why))?;
-        let (pattern, mut seen) = (pattern.compile_matcher(), 0);
-        let keys = bucket.list(Some(&path)).take(KEYS_LISTED_MAX + 1).inspect(|_| seen += 1);
-        let matches = keys.try_filter(|object| future::ready(pattern.is_match(object.location.as_ref())));
-        let listed = matches.take(FILES_MAX + 1).try_collect().await;
-        if seen > KEYS_LISTED_MAX {
-            return Err(misspelt(&format!(
-                "a pattern may start in a folder of at most {KEYS_LISTED_MAX} objects"
-            )));
-        }
-        listed
-    } else if url.ends_with('/') {
-        bucket.list(Some(&path)).take(FILES_MAX + 1).try_collect().await
-    } else {
-        bucket.head(&path).await.map(|object| vec![object])
-    };
-    match listed {
-        Ok(mut objects) if !objects.is_empty() => {
-            objects.sort_by(|one, other| one.location.cmp(&other.location));
-            Ok(objects)
-        }
-        Ok(_) | Err(object_store::Error::NotFound { .. }) => Err(invalid(format!("{url}: no such object"))),
-        Err(why) => Err(Cause::Unavailable.because(format!("{url}: {why}"))),
-    }
-}
-
-/// Reads a range of the very version of an object that was listed, since its slices must fit together.
-async fn open(
-    bucket: &dyn ObjectStore,
-    object: &ObjectMeta,
-    range: Range<u64>,
-) -> io::Result<Box<dyn Read + Send>> {
-    let options =
-        GetOptions { range: Some(range.into()), if_match: object.e_tag.clone(), ..GetOptions::default() };
-    let chunks = bucket.get_opts(&object.location, options).await?.into_stream();
-    Ok(Box::new(SyncIoBridge::new(StreamReader::new(chunks))))
+        rest.split_once('/').ok_or_else(|| invalid(format!("{} is not of the form s3://BUCKET/KEY", shown_name(url))))?;
+    let unknown = || invalid(format!("{}: ask the operator to add its bucket to the notaries' imports", shown_name(url)));
+    let objects = BucketObject::find(origins.buckets.get(name).ok_or_else(unknown)?, url, key).await?;
+    let named = |object: BucketObject| (format!("s3://{name}/{}", object.key()), RemoteFile::InBucket(object));
+    Ok(objects.into_iter().map(named).collect())
 }

@@ -146,7 +146,7 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
     }
 
     for url in ["s3://other/reads/", "s3://commons/none", "s3://commons/none/", "http://commons/reads/a"] {
-        assert_eq!(import(&grid, url).await.json::<Problem>().await.unwrap().cause, Cause::Invalid, "{url}");
+        assert_eq!(import(&grid, url).await.json::<Problem>().await.unwrap().cause, Cause::Conflict, "{url}");
     }
     let last = updates(import(&grid, "s3://commons/bad").await).await.pop();
     assert!(matches!(last, Some(Imported::Failed(Problem { cause: Cause::Invalid, .. }))));

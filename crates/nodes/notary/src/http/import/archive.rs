@@ -3,20 +3,20 @@
 //! A submitter chooses the URL, and a notary sits inside the operator's network. So every request, and every redirect,
 //! must stay under one of the operator's base URLs.
 
-use std::{
-    io::{self, Read},
-    ops::Range,
-    sync::Arc,
-};
+use std::{ops::Range, sync::Arc};
 
 use anyhow::{Context, ensure};
 use assay_api::{Cause, Problem};
-use assay_liveness::LEASE;
+use assay_liveness::{LEASE, backoff};
+use assay_program::shown_name;
 use futures::TryStreamExt;
 use reqwest::{Client, Response, StatusCode, Url, header, redirect};
-use tokio_util::io::{StreamReader, SyncIoBridge};
+
+use super::remote::{Chunks, SourceFailure};
 
 const REDIRECTS_MAX: usize = 5;
+/// One failed look-up among thousands must not make all begin again, yet a wrong address should be reported soon.
+const LOOKUP_RETRIES_MAX: u32 = 3;
 
 /// The base URLs that may be read, and a client that goes nowhere else.
 pub struct Archives {
@@ -60,16 +60,26 @@ impl Archives {
 
     /// The file that is at `url` now.
     pub async fn find(&self, url: &str) -> Result<ArchivedFile, Problem> {
-        let refused = |why: &str| Cause::Invalid.because(format!("{url}: {why}"));
-        let unavailable = |why: &dyn std::fmt::Display| Cause::Unavailable.because(format!("{url}: {why}"));
+        for retries in 0..LOOKUP_RETRIES_MAX {
+            match self.find_once(url).await {
+                Err(problem) if problem.cause == Cause::Unavailable => tokio::time::sleep(backoff(retries)).await,
+                found => return found,
+            }
+        }
+        self.find_once(url).await
+    }
+
+    async fn find_once(&self, url: &str) -> Result<ArchivedFile, Problem> {
+        let name = shown_name(url);
+        let refused = |why: &str| Cause::Invalid.because(format!("{name}: {why}"));
+        let unavailable = |why: &dyn std::fmt::Display| Cause::Unavailable.because(format!("{name}: {why}"));
         let parsed = Url::parse(url).map_err(|why| refused(&why.to_string()))?;
         if !is_under(&self.bases, &parsed) {
             let advice =
                 "ask the operator to add its site to the notaries' archives, or use a pipe from curl";
             return Err(refused(advice));
         }
-        // Only the error's last cause says what is wrong, such as a certificate.
-        let no_answer = |why| unavailable(&anyhow::Error::new(why).root_cause());
+        let no_answer = |why| unavailable(&root_cause(why));
         let response = self.client.head(parsed.clone()).send().await.map_err(no_answer)?;
         match response.status() {
             StatusCode::OK => {}
@@ -77,6 +87,7 @@ impl Archives {
                 return Err(refused("it redirects to a site that is not allowed"));
             }
             status @ (StatusCode::NOT_FOUND | StatusCode::GONE) => return Err(refused(&status.to_string())),
+            status if is_denial(status) => return Err(refused(&status.to_string())),
             status => return Err(unavailable(&status)),
         }
         // Some servers give every HEAD a length of zero. Such a file would never be asked for, so nothing would show the loss.
@@ -89,15 +100,29 @@ impl Archives {
 }
 
 impl ArchivedFile {
+    pub fn url(&self) -> &str {
+        self.url.as_str()
+    }
+
     /// Reads a range of the very version that was found, since its slices must fit together.
-    pub async fn open(&self, Range { start, end }: Range<u64>) -> io::Result<Box<dyn Read + Send>> {
+    pub async fn open(&self, Range { start, end }: Range<u64>) -> Result<Chunks, SourceFailure> {
         let request =
             self.client.get(self.url.clone()).header(header::RANGE, format!("bytes={start}-{}", end - 1));
-        let response = request.send().await.and_then(Response::error_for_status).map_err(io::Error::other)?;
-        if version_of(&response).as_ref() != Some(&self.version) {
-            return Err(io::Error::other("it has changed since the import began"));
+        let no_answer = |why| SourceFailure::Passing(root_cause(why));
+        let response = request.send().await.map_err(no_answer)?;
+        let status = response.status();
+        let answered = || format!("the server answers {status}");
+        if is_denial(status) {
+            return Err(SourceFailure::Refused(answered()));
         }
-        let is_the_range = match response.status() {
+        // That includes a redirect or a 404, as an archive answers while it is being maintained.
+        if !status.is_success() {
+            return Err(SourceFailure::Passing(answered()));
+        }
+        if version_of(&response).as_ref() != Some(&self.version) {
+            return Err(SourceFailure::changed());
+        }
+        let is_the_range = match status {
             StatusCode::PARTIAL_CONTENT => {
                 text_of(&response, header::CONTENT_RANGE)
                     == format!("bytes {start}-{}/{}", end - 1, self.bytes)
@@ -106,11 +131,19 @@ impl ArchivedFile {
         };
         // With a length, a body that is cut short is an error, and not a shorter file.
         if !is_the_range || response.content_length() != Some(end - start) {
-            return Err(io::Error::other("the server did not send the range of it that was asked for"));
+            return Err(SourceFailure::WrongRange);
         }
-        let chunks = Box::pin(response.bytes_stream().map_err(io::Error::other));
-        Ok(Box::new(SyncIoBridge::new(StreamReader::new(chunks))))
+        Ok(Box::pin(response.bytes_stream().map_err(no_answer)))
     }
+}
+
+fn is_denial(status: StatusCode) -> bool {
+    [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN].contains(&status)
+}
+
+/// Only an error's last cause says what is wrong, such as a certificate. The first has the URL, with any secret in it.
+fn root_cause(error: reqwest::Error) -> String {
+    anyhow::Error::new(error.without_url()).root_cause().to_string()
 }
 
 /// A parsed URL has no `..` left in it. But a server may decode an escaped separator, or cut a path at a semicolon, and

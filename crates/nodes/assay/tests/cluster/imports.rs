@@ -1,0 +1,288 @@
+//! Imports from a bucket or an archive that misbehaves.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, BufRead, BufReader, Write},
+    net::{TcpListener, TcpStream},
+    process::{Command, Stdio},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    thread,
+    time::Duration,
+};
+
+use assay_lab::waiting::{block_on, until};
+
+use super::*;
+
+const FLAGS: &str = "--coordinators 1 --notaries 1 --workers 2";
+
+/// The bucket `lab`, which is also a web folder. It ignores conditions, and a test may change any of its replies.
+struct Site {
+    url: String,
+    state: Arc<Mutex<State>>,
+}
+
+type Mischief = Box<dyn FnMut(&Request, &mut Reply) + Send>;
+
+struct State {
+    files: BTreeMap<String, Vec<u8>>,
+    mischief: Mischief,
+    /// How many replies are stalled, and still waited for.
+    stalled: usize,
+}
+
+struct Request {
+    is_head: bool,
+    /// Empty for a listing.
+    key: String,
+    query: String,
+    range: Option<(usize, usize)>,
+}
+
+#[derive(Default)]
+struct Reply {
+    status: u16,
+    headers: BTreeMap<&'static str, String>,
+    body: Vec<u8>,
+    /// The connection is closed after this much of the body.
+    cut_after: Option<usize>,
+    /// The body never comes.
+    stalls: bool,
+}
+
+impl Site {
+    fn serve(files: impl IntoIterator<Item = (String, Vec<u8>)>) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let state = State { files: files.into_iter().collect(), mischief: Box::new(|_, _| {}), stalled: 0 };
+        let site = Self { url, state: Arc::new(Mutex::new(state)) };
+        let state = site.state.clone();
+        thread::spawn(move || {
+            for (stream, state) in listener.incoming().flatten().zip(std::iter::repeat(state)) {
+                thread::spawn(move || answer(stream, &state));
+            }
+        });
+        site
+    }
+
+    /// Serves `reads` as `reads.fq`, to a new grid.
+    fn with_grid(reads: &Reads) -> (Self, Cluster) {
+        let site = Self::serve([("reads.fq".into(), fs::read(&reads.file).unwrap())]);
+        let cluster = cluster(&format!("{FLAGS} --bucket {}", site.url));
+        (site, cluster)
+    }
+
+    /// The two ways to name `reads.fq`.
+    fn urls(&self) -> [String; 2] {
+        ["s3://lab/reads.fq".into(), format!("{}/lab/reads.fq", self.url)]
+    }
+
+    fn set(&self, mischief: impl FnMut(&Request, &mut Reply) + Send + 'static) {
+        self.state.lock().unwrap().mischief = Box::new(mischief);
+    }
+
+    /// Changes the replies that have a file's bytes. They are numbered from 0, and the count so far is returned.
+    fn set_for_downloads(&self, change: impl Fn(usize, &mut Reply) + Send + 'static) -> Arc<AtomicUsize> {
+        let downloads = Arc::new(AtomicUsize::new(0));
+        let counter = downloads.clone();
+        self.set(move |request, reply| {
+            if request.range.is_some() {
+                change(counter.fetch_add(1, Relaxed), reply);
+            }
+        });
+        downloads
+    }
+}
+
+fn answer(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
+    let lines = BufReader::new(&stream).lines().map_while(Result::ok).take_while(|line| !line.is_empty());
+    let lines: Vec<_> = lines.collect();
+    let target = lines.first().and_then(|line| line.split(' ').nth(1)).ok_or(io::ErrorKind::InvalidData)?;
+    let (path, query) = target.split_once('?').unwrap_or((target, ""));
+    let range = lines.iter().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-'));
+    let request = Request {
+        is_head: lines[0].starts_with("HEAD"),
+        key: path.strip_prefix("/lab/").unwrap_or_default().into(),
+        query: query.into(),
+        range: range.map(|(first, last)| (first.parse().unwrap(), last.parse().unwrap())),
+    };
+    let mut reply = state.lock().unwrap().honest_reply(&request);
+    (state.lock().unwrap().mischief)(&request, &mut reply);
+    let headers: String = reply.headers.iter().map(|(name, value)| format!("{name}: {value}\r\n")).collect();
+    let (status, length) = (reply.status, reply.body.len());
+    write!(stream, "HTTP/1.1 {status} -\r\nconnection: close\r\ncontent-length: {length}\r\n{headers}\r\n")?;
+    if reply.stalls {
+        state.lock().unwrap().stalled += 1;
+        _ = io::copy(&mut stream, &mut io::sink());
+        state.lock().unwrap().stalled -= 1;
+    }
+    stream.write_all(&reply.body[..if request.is_head { 0 } else { reply.cut_after.unwrap_or(length) }])
+}
+
+impl State {
+    fn honest_reply(&self, request: &Request) -> Reply {
+        if request.query.contains("list-type") {
+            let describe = |(key, bytes): (&String, &Vec<u8>)| {
+                let version = "<ETag>\"1\"</ETag><LastModified>2020-01-01T00:00:00Z</LastModified>";
+                format!("<Contents><Key>{key}</Key><Size>{}</Size>{version}</Contents>", bytes.len())
+            };
+            let objects: String = self.files.iter().map(describe).collect();
+            let body = format!("<ListBucketResult><IsTruncated>false</IsTruncated>{objects}</ListBucketResult>");
+            return Reply { status: 200, body: body.into(), ..Reply::default() };
+        }
+        let Some(bytes) = self.files.get(&request.key) else { return Reply::empty(404) };
+        let mut reply = Reply { headers: [("etag", "\"1\"".into())].into(), ..Reply::empty(200) };
+        match request.range {
+            None => reply.body = bytes.clone(),
+            Some((first, last)) => {
+                (reply.status, reply.body) = (206, bytes[first..=last].into());
+                reply.headers.insert("content-range", format!("bytes {first}-{last}/{}", bytes.len()));
+            }
+        }
+        reply
+    }
+}
+
+impl Reply {
+    fn empty(status: u16) -> Self {
+        Self { status, ..Self::default() }
+    }
+}
+
+fn open_uploads(cluster: &Cluster) -> usize {
+    block_on(cluster.client().quotas()).unwrap().iter().map(|usage| usage.uploads.len()).sum()
+}
+
+#[track_caller]
+fn refusal(cluster: &Cluster, args: &[&str]) -> String {
+    cluster.submit(args).expect_err("a job was made").to_string()
+}
+
+#[test]
+fn an_object_that_changes_is_refused_though_its_server_ignores_conditions() {
+    let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
+    site.set_for_downloads(|_, reply| _ = reply.headers.insert("etag", "\"2\"".into()));
+    for url in site.urls() {
+        let said = refusal(&cluster, &[&url]);
+        assert!(said.contains("it has changed since the import began"), "{said}");
+    }
+}
+
+#[test]
+fn a_body_of_another_length_than_was_asked_for_is_refused() {
+    let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
+    let changes: [fn(&mut Vec<u8>); 2] = [|body| body.extend(body.clone()), Vec::clear];
+    for change in changes {
+        site.set_for_downloads(move |_, reply| change(&mut reply.body));
+        let said = refusal(&cluster, &["s3://lab/reads.fq"]);
+        assert!(said.contains("did not send the range of it that was asked for"), "{said}");
+    }
+}
+
+#[test]
+fn a_listing_that_is_cut_short_is_refused() {
+    let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
+    site.set(|request, reply| {
+        if request.key.is_empty() {
+            let page = String::from_utf8_lossy(&reply.body);
+            reply.body = page.replace("false</IsTruncated>", "true</IsTruncated><NextMarker>r</NextMarker>").into();
+        }
+    });
+    let said = refusal(&cluster, &["s3://lab/*.fq"]);
+    assert!(said.contains("the server cut its listing short"), "{said}");
+}
+
+#[test]
+fn only_a_malformed_file_discards_an_import() {
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    let mut kept = 0;
+    for (url, status) in [(0, 404), (1, 404), (1, 302)].map(|(at, status)| (site.urls()[at].clone(), status)) {
+        // The file is measured, and then the site goes into maintenance.
+        let mut requests = 0..;
+        site.set(move |_, reply| {
+            if requests.next() > Some(0) {
+                *reply = Reply { headers: [("location", "/maintenance".into())].into(), ..Reply::empty(status) };
+            }
+        });
+        let said = refusal(&cluster, &[&url]);
+        kept += 1;
+        assert!(said.contains("are kept") && open_uploads(&cluster) == kept, "{said}");
+    }
+    site.set_for_downloads(|_, reply| reply.body[0] = b'?');
+    let said = refusal(&cluster, &["s3://lab/reads.fq"]);
+    assert!(said.contains("line 1: neither FASTA nor FASTQ") && open_uploads(&cluster) == kept, "{said}");
+}
+
+#[test]
+fn a_file_that_may_not_be_read_ends_the_import_at_once_and_it_can_be_resumed() {
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    for url in site.urls() {
+        let downloads = site.set_for_downloads(|_, reply| *reply = Reply::empty(403));
+        let said = refusal(&cluster, &["--key", &url, &url]);
+        assert!(said.contains("403") && said.contains("are kept"), "{said}");
+        assert_eq!(downloads.load(Relaxed), 1, "{said}");
+        site.set(|_, _| {});
+        reads.expect_result(&cluster, cluster.submit(["--key", &url, &url]).unwrap());
+    }
+}
+
+#[test]
+fn an_import_goes_on_from_where_a_request_failed() {
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    // No request but the last ever brings all that it asks for.
+    site.set_for_downloads(|number, reply| match number % 2 {
+        0 => *reply = Reply::empty([503, 302, 404][number / 2 % 3]),
+        _ => reply.cut_after = Some(reply.body.len().min(60_000)),
+    });
+    reads.expect_result(&cluster, cluster.submit([&site.urls()[1]]).unwrap());
+}
+
+#[test]
+fn an_import_whose_client_has_gone_stops_reading() {
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    site.set_for_downloads(|_, reply| reply.stalls = true);
+    let mut submit = cluster.command(["job", "submit", "--key", "k", "s3://lab/reads.fq"]);
+    let mut client = submit.stderr(Stdio::null()).spawn().unwrap();
+    let stalled_are = |count| Ok((site.state.lock().unwrap().stalled == count).then_some(()));
+    let began = until("the download to begin", Duration::from_secs(120), || stalled_are(1));
+    client.kill().and_then(|()| client.wait()).unwrap();
+    began.unwrap();
+    // Less than the time for which a notary waits for a silent server.
+    until("the download to end", Duration::from_secs(25), || stalled_are(0)).unwrap();
+    site.set(|_, _| {});
+    reads.expect_result(&cluster, cluster.submit(["--key", "k", "s3://lab/reads.fq"]).unwrap());
+}
+
+#[test]
+fn the_secret_in_a_url_reaches_only_its_server() {
+    const SECRET: &str = "s3cr3t0f7h3archive";
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    let url = format!("{}?token={SECRET}#{SECRET}", site.urls()[1]);
+    site.set(|request, reply| {
+        if !request.query.contains(SECRET) {
+            *reply = Reply::empty(403);
+        }
+    });
+    let job = cluster.submit([&url]).unwrap();
+    let mut seen = vec![format!("{:?}", reads.expect_result(&cluster, job))];
+    fetch(&cluster, job);
+    assert_eq!(block_on(cluster.client().receipt(job)).unwrap().receipt.inputs[0].name, site.urls()[1]);
+
+    site.set_for_downloads(|_, reply| *reply = Reply::empty(403));
+    let with_password = site.urls()[1].replace("://", &format!("://ann:{SECRET}@"));
+    for url in [url.replace("reads.fq", "none.fq"), url.replace("http", "ftp"), with_password, url] {
+        seen.push(refusal(&cluster, &[&url]));
+    }
+    assert!(seen.iter().all(|text| !text.contains(SECRET)), "{seen:#?}");
+    // The ledger, the logs, the workers' folders and the receipt are all in there.
+    let found = Command::new("grep").args(["-rlsF", "-D", "skip", SECRET]).arg(cluster.dir()).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&found.stdout), "");
+}

@@ -1,0 +1,91 @@
+//! A file counts once unless its user means otherwise, and what is said of it can be trusted as far as it claims.
+
+use std::process::Command;
+
+use assay_lab::BucketServer;
+
+use super::*;
+
+const READ: &str = "GATTACAGGCCATGACGTTCATTGACCGTAAGCTT";
+
+/// A grid, and a folder that is also its bucket. Each of `a.fa` and `b.fa` has one read of five k-mers.
+struct Scene {
+    cluster: Cluster,
+    dir: TempDir,
+    _bucket: BucketServer,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        for (name, text) in [("a.fa", format!(">a\n{READ}\n")), ("b.fa", format!(">b\n{READ}\n")), ("empty", "".into())] {
+            fs::write(dir.path().join(name), text).unwrap();
+        }
+        let bucket = BucketServer::serve(dir.path()).unwrap();
+        let cluster = cluster(&format!("--coordinators 1 --notaries 1 --workers 2 --bucket {}", bucket.endpoint()));
+        Self { cluster, dir, _bucket: bucket }
+    }
+
+    /// Runs a line of bash, and returns its output.
+    fn run(&self, line: &str) -> anyhow::Result<String> {
+        let (assay, mut bash) = (self.cluster.command([""; 0]), Command::new("bash"));
+        bash.envs(assay.get_envs().filter_map(|(name, value)| Some((name, value?)))).current_dir(&self.dir);
+        let script = format!("assay() {{ {:?} \"$@\"; }}; {line}", assay.get_program());
+        Ok(bash.args(["-c", &script]).succeed()?.trim().into())
+    }
+
+    #[track_caller]
+    fn expect_refusal(&self, line: &str) {
+        let said = self.run(line).expect_err(line).to_string();
+        assert!(said.contains("is given more than once") && said.contains("give --allow-repeats"), "{said}");
+    }
+
+    #[track_caller]
+    fn expect_reads(&self, line: &str, reads: u64) {
+        let job = self.run(line).unwrap().parse().unwrap();
+        self.cluster.wait(job).unwrap();
+        let spectrum = fs::read_to_string(fetch(&self.cluster, job).join("spectrum.histo")).unwrap();
+        assert_eq!(spectrum, format!("{reads} 5\n"), "{line}");
+    }
+}
+
+#[test]
+fn a_file_that_is_given_twice_by_any_path_pattern_or_pipe_is_refused_unless_that_is_meant() {
+    let scene = Scene::new();
+    scene.run("ln a.fa hard && ln -s a.fa soft && cp a.fa copy").unwrap();
+    for twice in ["a.fa ./a.fa", "a.fa hard", "soft a.fa", "a.fa <(cat a.fa)", "'s3://lab/a*' 's3://lab/*a.fa'"] {
+        scene.expect_refusal(&format!("assay job submit {twice}"));
+        scene.expect_reads(&format!("assay job submit --allow-repeats {twice}"), 2);
+    }
+    scene.expect_refusal("assay reference --out result a.fa b.fa hard");
+    scene.run("assay reference --out result --allow-repeats a.fa hard").unwrap();
+    scene.expect_reads("assay job submit empty a.fa empty b.fa copy 2> said", 3);
+    assert!(scene.run("cat said").unwrap().contains("warning: a.fa and copy have the same contents"));
+}
+
+#[test]
+fn a_file_that_two_sources_have_is_refused_unless_that_is_meant() {
+    let scene = Scene::new();
+    for (flags, again) in [("", "<(cat a.fa)"), ("--no-checksums", "a.fa")] {
+        let id = scene.run("assay job open --sources 3").unwrap();
+        let add = |source: u32, files: &str| format!("assay job add {id} {flags} --source {source} {files}");
+        scene.run(&add(0, "a.fa empty")).unwrap();
+        scene.expect_refusal(&add(1, &format!("b.fa {again}")));
+        scene.run(&add(1, "--allow-repeats b.fa a.fa")).unwrap();
+        scene.run(&add(2, "empty")).unwrap();
+        scene.expect_refusal(&format!("assay job close {id}"));
+        scene.expect_reads(&format!("assay job close {id} --allow-repeats"), 3);
+    }
+}
+
+#[test]
+fn a_files_name_forges_no_line_and_is_said_to_be_the_submitters_word() {
+    let scene = Scene::new();
+    let submit = r"name=$'a\nforged\tline' && mv a.fa $'a\nforged\tline' && IFS= && assay job submit --wait $name";
+    let id = scene.run(submit).unwrap();
+    let shown = scene.run(&format!("assay job fetch {id} --out result && assay result verify result && assay job list"));
+    let shown = shown.unwrap();
+    assert_eq!(shown.matches("a forged line").count(), 2, "{shown}");
+    assert!(shown.contains("names, sizes and checksums are the submitter's word"), "{shown}");
+    assert!(scene.run("assay result verify --json result").unwrap().contains(r#""inputs_checked":false"#));
+}

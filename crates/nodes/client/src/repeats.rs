@@ -1,0 +1,61 @@
+//! A file that is given twice would be counted twice. Overlapping patterns do that unnoticed, so it is refused unless
+//! the user says that it is meant.
+//!
+//! Paths to one file are found before anything is uploaded. A pipe can be told only by its checksum, once it is read.
+//! A coordinator compares the files of several sources.
+
+use std::collections::BTreeMap;
+
+use anyhow::bail;
+use assay_program::InputSummary;
+use indicatif::ProgressBar;
+
+use crate::{LocalFile, input::warn, submit::MeasuredInput};
+
+const ADVICE: &str = "If it should count each time, give --allow-repeats";
+
+/// Refuses two paths that lead to one file.
+pub(crate) fn check_paths(files: &[LocalFile]) -> anyhow::Result<()> {
+    let mut seen = BTreeMap::new();
+    for file in files.iter().map(LocalFile::input_file) {
+        match file.identity().and_then(|identity| seen.insert(identity, &file.name)) {
+            None => {}
+            Some(first) if *first == file.name => bail!("{first} is given more than once. {ADVICE}"),
+            Some(first) => bail!("{first} is given more than once, also as {}. {ADVICE}", file.name),
+        }
+    }
+    Ok(())
+}
+
+/// Refuses an input that names a file twice.
+pub(crate) fn check_names(input: &MeasuredInput) -> anyhow::Result<()> {
+    match input {
+        MeasuredInput::Files(files) => check_paths(files),
+        MeasuredInput::Urls(_, measured) => match &measured.repeated {
+            Some(name) => bail!("{name} is given more than once. {ADVICE}"),
+            None => Ok(()),
+        },
+    }
+}
+
+/// Refuses a pipe that brought the bytes of another input. Two files that are known to be distinct may well have equal
+/// contents, so those draw a warning.
+pub(crate) fn check_contents(
+    input: &MeasuredInput,
+    read: &[InputSummary],
+    progress: &ProgressBar,
+) -> anyhow::Result<()> {
+    let is_pipe = |at: usize| matches!(input, MeasuredInput::Files(files) if files[at].bytes.is_none());
+    let (mut seen, mut is_warned) = (BTreeMap::new(), false);
+    for (at, file) in read.iter().enumerate().filter(|(_, file)| file.records > 0) {
+        let Some(first) = file.sha256.and_then(|sha256| seen.insert(sha256, at)) else { continue };
+        let equal = format!("{} and {} have the same contents", read[first].name, file.name);
+        if is_pipe(first) || is_pipe(at) {
+            bail!("{equal}, so one file is given more than once. {ADVICE}");
+        }
+        if !std::mem::replace(&mut is_warned, true) {
+            warn(progress, &format!("{equal}, and each is counted"));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,151 @@
+//! Reading a range of a file on a server: every byte of it once, and all of one version.
+//!
+//! A terabyte takes over 16,000 requests, so some will fail. A read then goes on from the byte that it had reached.
+
+use std::{
+    io::{self, Read},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use assay_liveness::backoff;
+use assay_program::InputFile;
+use bytes::Bytes;
+use futures::{TryStreamExt, stream::BoxStream};
+use tokio::{
+    runtime::Handle,
+    time::{Instant, sleep},
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{archive::ArchivedFile, bucket::BucketObject};
+
+/// How long one read may keep failing without gaining a byte. Starting the share again costs all that it has read.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// So that a blip of a few seconds costs little more than it lasts.
+const PAUSE_MAX: Duration = Duration::from_secs(4);
+
+pub type Chunks = BoxStream<'static, Result<Bytes, SourceFailure>>;
+
+/// Why a server did not give a file's bytes. None of these says that the file is malformed.
+#[derive(Debug, thiserror::Error)]
+pub enum SourceFailure {
+    /// The same request may succeed in a moment.
+    #[error("{0}")]
+    Passing(String),
+    /// The answer was not to the question, so nothing that came with it can be trusted.
+    #[error("the server did not send the range of it that was asked for")]
+    WrongRange,
+    /// Only a person can mend it.
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl SourceFailure {
+    pub fn changed() -> Self {
+        Self::Refused("it has changed since the import began".into())
+    }
+}
+
+/// One version of one file.
+pub enum RemoteFile {
+    Archived(ArchivedFile),
+    InBucket(BucketObject),
+}
+
+impl RemoteFile {
+    pub fn bytes(&self) -> u64 {
+        match self {
+            Self::Archived(file) => file.bytes,
+            Self::InBucket(object) => object.bytes(),
+        }
+    }
+
+    /// A text that changes whenever the file's contents do.
+    pub fn version(&self) -> String {
+        match self {
+            Self::Archived(file) => file.version.clone(),
+            Self::InBucket(object) => object.version(),
+        }
+    }
+
+    /// The file, for threads that may block. Their reads fail as soon as `stop` is cancelled.
+    pub fn into_input(self, name: String, stop: CancellationToken) -> InputFile {
+        let (bytes, file, runtime) = (self.bytes(), Arc::new(self), Handle::current());
+        InputFile::seekable(name, bytes, move |range| {
+            let download = Download { file: file.clone(), due: range.start..range.end.min(bytes), body: None };
+            Ok(Box::new(Reader { download, chunk: Bytes::new(), runtime: runtime.clone(), stop: stop.clone() }))
+        })
+    }
+
+    async fn open(&self, range: Range<u64>) -> Result<Chunks, SourceFailure> {
+        match self {
+            Self::Archived(file) => file.open(range).await,
+            Self::InBucket(object) => object.open(range).await,
+        }
+    }
+}
+
+struct Download {
+    file: Arc<RemoteFile>,
+    due: Range<u64>,
+    body: Option<Chunks>,
+}
+
+impl Download {
+    /// The next bytes of the range. They are empty only at its end.
+    async fn next_chunk(&mut self) -> Result<Bytes, SourceFailure> {
+        let (mut failing_since, mut retries) = (None, 0);
+        loop {
+            match self.try_next_chunk().await {
+                Err(SourceFailure::Passing(_))
+                    if failing_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
+                {
+                    self.body = None;
+                    sleep(backoff(retries).min(PAUSE_MAX)).await;
+                    retries += 1;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn try_next_chunk(&mut self) -> Result<Bytes, SourceFailure> {
+        let body = match &mut self.body {
+            Some(body) => body,
+            None if self.due.is_empty() => return Ok(Bytes::new()),
+            None => self.body.insert(self.file.open(self.due.clone()).await?),
+        };
+        while let Some(chunk) = body.try_next().await? {
+            if chunk.len() as u64 > self.due.end - self.due.start {
+                return Err(SourceFailure::WrongRange);
+            }
+            self.due.start += chunk.len() as u64;
+            if !chunk.is_empty() {
+                return Ok(chunk);
+            }
+        }
+        self.body = None;
+        if self.due.is_empty() { Ok(Bytes::new()) } else { Err(SourceFailure::WrongRange) }
+    }
+}
+
+struct Reader {
+    download: Download,
+    chunk: Bytes,
+    runtime: Handle,
+    stop: CancellationToken,
+}
+
+impl Read for Reader {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if self.chunk.is_empty() {
+            let next = self.runtime.block_on(self.stop.run_until_cancelled(self.download.next_chunk()));
+            self.chunk = next.ok_or_else(|| io::Error::other("the import has stopped"))?.map_err(io::Error::other)?;
+        }
+        let given = self.chunk.split_to(into.len().min(self.chunk.len()));
+        into[..given.len()].copy_from_slice(&given);
+        Ok(given.len())
+    }
+}
