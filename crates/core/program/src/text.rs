@@ -9,6 +9,7 @@
 mod bam;
 mod contents;
 mod decode;
+pub(crate) mod decoder_slots;
 mod junk;
 mod read_ahead;
 pub(crate) mod split;

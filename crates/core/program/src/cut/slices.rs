@@ -10,7 +10,7 @@ use std::{
     cmp::Reverse,
     ops::Range,
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
@@ -20,6 +20,7 @@ use crate::{
     CutError, InputFile, in_parallel,
     text::{
         InputContents,
+        decoder_slots::DecoderSlots,
         split::{Layout, Position},
     },
 };
@@ -50,6 +51,7 @@ pub struct Slices<'a> {
     pub seekable: Vec<FileSlice>,
     pub pipes: Vec<FileSlice>,
     splits: Vec<Option<SplitFile>>,
+    decoders: Arc<DecoderSlots>,
 }
 
 /// A file that is read in several slices.
@@ -82,7 +84,7 @@ impl<'a> Slices<'a> {
             .zip(slices_of_share(all, cutting.share))
             .map(|(number, slice)| FileSlice { number, ..slice });
         let (seekable, pipes) = ours.partition(|slice| files[slice.file].bytes().is_some());
-        Ok(Self { files, seekable, pipes, splits })
+        Ok(Self { files, seekable, pipes, splits, decoders: Arc::default() })
     }
 
     /// The first slice of each file that is split, and whose checksum is this share's to work out.
@@ -101,7 +103,9 @@ impl<'a> Slices<'a> {
     ) -> Result<Option<InputContents<'a>>, CutError> {
         let file = &self.files[slice.file];
         let Some(split) = &self.splits[slice.file] else {
-            return Ok(Some(InputContents::open_with(file, reads_ahead)?.stopping_on(stop)));
+            // No pipe may wait for another, since one program may be writing to both.
+            let slots = file.bytes().map(|_| self.decoders.clone());
+            return Ok(Some(InputContents::open_with(file, reads_ahead, slots)?.stopping_on(stop)));
         };
         let lines = &split.slices[slice.index].lines;
         let Some(start) = split.start(file, slice.index)? else {

@@ -245,6 +245,28 @@ fn a_stuck_file_does_not_let_the_others_pile_up_in_memory() {
 }
 
 #[test]
+fn only_a_few_files_with_large_windows_are_decoded_at_once() {
+    static DECODING: AtomicUsize = AtomicUsize::new(0);
+    /// It stands after the bytes that tell the format, and takes a while.
+    struct Body;
+    impl Read for Body {
+        fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+            let others = DECODING.fetch_add(1, Relaxed);
+            thread::sleep(std::time::Duration::from_millis(100));
+            DECODING.fetch_sub(1, Relaxed);
+            if others < 8 { Ok(0) } else { Err(io::Error::other("too many decoders")) }
+        }
+    }
+    let packed = zstd::encode_all(fasta(&numbered(10)).as_bytes(), 1).unwrap();
+    let file = InputFile::seekable("file", packed.len() as u64, move |_| {
+        let [head, rest] = [&packed[..10], &packed[10..]].map(|bytes| Cursor::new(bytes.to_vec()));
+        Ok(Box::new(head.chain(Body).chain(rest)))
+    });
+    let parts = cut(&vec![file; 32], CutOptions::new(300).threads(32)).unwrap();
+    assert_eq!(sorted_lines(&parts).len(), 320);
+}
+
+#[test]
 fn other_compressions_are_read_and_refused_if_cut_short() {
     let text = fastq(&numbered(50), "\n").into_bytes();
     let (head, tail) = text.split_at(1001);

@@ -11,7 +11,8 @@ use std::{
 use sha2::Digest;
 
 use super::{
-    decode::{Damaged, End, Text, decode, decode_file, is_compressed, verbatim},
+    decode::{Damaged, End, Text, decode, decode_file, has_large_window, is_compressed, verbatim},
+    decoder_slots::{DecoderSlot, DecoderSlots},
     read_ahead::ReadAhead,
     split::{Position, Windows},
 };
@@ -38,28 +39,29 @@ pub struct InputContents<'a> {
 impl<'a> InputContents<'a> {
     /// Opens a file, and decompresses it on a thread of its own. One in a format that we cannot read is refused.
     pub fn open(file: &'a InputFile) -> Result<Self, CutError> {
-        Self::open_with(file, true)
+        Self::open_with(file, true, None)
     }
 
     /// Opens a file whose bytes are wanted as they are, even if they look compressed.
     pub fn open_verbatim(file: &'a InputFile) -> Result<Self, CutError> {
-        Self::whole(file, |raw| Ok(verbatim(raw)), false)
+        Self::whole(file, |raw| Ok(verbatim(raw)), false, None)
     }
 
-    pub(crate) fn open_with(file: &'a InputFile, reads_ahead: bool) -> Result<Self, CutError> {
-        Self::whole(file, decode_file, reads_ahead)
+    pub(crate) fn open_with(file: &'a InputFile, reads_ahead: bool, slots: Option<Arc<DecoderSlots>>) -> Result<Self, CutError> {
+        Self::whole(file, decode_file, reads_ahead, slots)
     }
 
     fn whole(
         file: &'a InputFile,
         decode: fn(CountingReader) -> io::Result<Text>,
         reads_ahead: bool,
+        slots: Option<Arc<DecoderSlots>>,
     ) -> Result<Self, CutError> {
         let mut contents = Self::empty(file);
         let (source, total) = (file.clone(), contents.raw.clone());
         let open = move || {
             let hasher = source.wants_checksum.then(sha2::Sha256::new);
-            decode(CountingReader { hasher, ..CountingReader::new(&source, 0, None, total)? })
+            decode(CountingReader { hasher, slots, ..CountingReader::new(&source, 0, None, total)? })
         };
         let text =
             if reads_ahead { ReadAhead::start(open).map(|text| Box::new(text) as Text) } else { open() };
@@ -196,6 +198,9 @@ struct CountingReader {
     /// How many must still come. A file that ends sooner was changed under us, and reads would be lost in silence.
     due: u64,
     has_writer: bool,
+    /// Where to wait if the first bytes call for a large decoder, which owns this reader and so the slot.
+    slots: Option<Arc<DecoderSlots>>,
+    _slot: Option<DecoderSlot>,
     total: Arc<RawTotals>,
     hasher: Option<sha2::Sha256>,
     on_progress: Arc<dyn Fn(u64) + Send + Sync>,
@@ -205,7 +210,7 @@ impl CountingReader {
     fn new(file: &InputFile, start: u64, end: Option<u64>, total: Arc<RawTotals>) -> io::Result<Self> {
         let raw = file.open_range(start..end.unwrap_or(u64::MAX))?;
         let due = end.or(file.bytes()).map_or(0, |end| end.saturating_sub(start));
-        Ok(Self { raw, due, has_writer: file.has_writer, total, hasher: None, on_progress: file.on_progress.clone() })
+        Ok(Self { raw, due, has_writer: file.has_writer, slots: None, _slot: None, total, hasher: None, on_progress: file.on_progress.clone() })
     }
 }
 
@@ -221,7 +226,11 @@ impl Read for CountingReader {
             if self.has_writer && (before, bytes) == (0, 0) && !into.is_empty() {
                 return Err(Damaged(DRY_PIPE.into()).into());
             }
-            self.total.head.lock().unwrap().extend(&into[..bytes.min((HEAD_BYTES - before) as usize)]);
+            let mut head = self.total.head.lock().unwrap();
+            head.extend(&into[..bytes.min((HEAD_BYTES - before) as usize)]);
+            if let Some(slots) = self.slots.take_if(|_| has_large_window(&head)) {
+                self._slot = Some(slots.take());
+            }
         }
         if let Some(hasher) = &mut self.hasher {
             hasher.update(&into[..bytes]);

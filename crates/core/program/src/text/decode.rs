@@ -63,7 +63,12 @@ struct ReadFailure(io::Error);
 
 /// Whether a file that begins with these bytes is in a format whose decoder notices a cut.
 pub fn is_compressed(head: &[u8]) -> bool {
-    matches!(head, [0x1f, 0x8b, ..] | [0x28, 0xb5, ..] | [0x50, 0x2a, 0x4d, 0x18, ..] | [0xfd, b'7', ..] | [b'B', b'Z', b'h', ..])
+    has_large_window(head) || matches!(head, [0x1f, 0x8b, ..] | [b'B', b'Z', b'h', ..])
+}
+
+/// Whether a file that begins with these bytes is zstd or xz.
+pub fn has_large_window(head: &[u8]) -> bool {
+    matches!(head, [0x28, 0xb5, ..] | [0x50, 0x2a, 0x4d, 0x18, ..] | [0xfd, b'7', ..])
 }
 
 /// The contents of a whole file. A BAM file is converted to FASTQ.
