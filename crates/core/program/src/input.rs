@@ -86,7 +86,10 @@ impl InputFile {
             return Ok(Self { has_writer: local::is_pipe(&metadata), identity, ..stream });
         }
         let version = FileVersion::of(&metadata);
-        Ok(Self { identity, ..Self::seekable(name, metadata.len(), move |range| read_range(version.open(&path)?, range)) })
+        Ok(Self {
+            identity,
+            ..Self::seekable(name, metadata.len(), move |range| read_range(version.open(&path)?, range))
+        })
     }
 
     /// A file that is held in memory.

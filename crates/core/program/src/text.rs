@@ -129,7 +129,9 @@ impl<R: Records> Parser<'_, R> {
             // FASTA has no other sign of its end. The torn record must not reach a part.
             if !self.is_line_ended {
                 self.contents.accept_unended_line(self.line - 1)?;
-                self.contents.file.warn("its last line has no line end. If it was cut short, reads are missing");
+                self.contents
+                    .file
+                    .warn("its last line has no line end. If it was cut short, reads are missing");
             }
             self.end_record()?;
             records += 1;

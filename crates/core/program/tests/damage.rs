@@ -147,7 +147,9 @@ impl Good {
         match self.packing {
             Packing::Plain => records,
             Packing::Gzip => vec![gzip(&records.concat())],
-            Packing::Bgzip => records.chunks(3).map(|some| block(&some.concat())).chain([block(b"")]).collect(),
+            Packing::Bgzip => {
+                records.chunks(3).map(|some| block(&some.concat())).chain([block(b"")]).collect()
+            }
             Packing::Zstd => {
                 let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
                 encoder.include_checksum(true).and_then(|()| encoder.write_all(&records.concat())).unwrap();
@@ -175,8 +177,10 @@ impl Good {
 fn bam_record(name: &str, bases: &str) -> Vec<u8> {
     let mut fixed = [0; 32];
     (fixed[8], fixed[14], fixed[16]) = (name.len() as u8 + 1, 4, bases.len() as u8);
-    let code = |base: Option<&u8>| b"=ACMGRSVTWYHKDBN".iter().position(|it| Some(it) == base).unwrap_or(0) as u8;
-    let packed: Vec<_> = bases.as_bytes().chunks(2).map(|two| code(two.first()) << 4 | code(two.get(1))).collect();
+    let code =
+        |base: Option<&u8>| b"=ACMGRSVTWYHKDBN".iter().position(|it| Some(it) == base).unwrap_or(0) as u8;
+    let packed: Vec<_> =
+        bases.as_bytes().chunks(2).map(|two| code(two.first()) << 4 | code(two.get(1))).collect();
     let body = [&fixed, name.as_bytes(), b"\0", &packed, &vec![30; bases.len()]].concat();
     [&(body.len() as u32).to_le_bytes()[..], &body].concat()
 }
@@ -193,7 +197,8 @@ fn damage() -> impl Strategy<Value = Damage> {
     prop_oneof![
         any::<Index>().prop_map(Damage::Cut),
         any::<Index>().prop_map(Damage::WriterKilled),
-        (any::<Index>(), prop_oneof![1..9usize, 9..3000usize]).prop_map(|(at, bytes)| Damage::Zeros(at, bytes)),
+        (any::<Index>(), prop_oneof![1..9usize, 9..3000usize])
+            .prop_map(|(at, bytes)| Damage::Zeros(at, bytes)),
         good().prop_map(Damage::Joined),
     ]
 }
@@ -351,12 +356,18 @@ fn a_failure_to_read_is_never_taken_for_damage() {
     let mut bzip2 = Vec::new();
     bzip2::read::BzEncoder::new(&text[..], bzip2::Compression::fast()).read_to_end(&mut bzip2).unwrap();
     let bam = block(&[&b"BAM\x01\0\0\0\0\0\0\0\0"[..], &bam_record("a", "ACGT")].concat());
-    for whole in [gzip(&text), zstd::encode_all(&text[..], 1).unwrap(), xz.finish().unwrap(), bzip2, bam, text] {
+    for whole in
+        [gzip(&text), zstd::encode_all(&text[..], 1).unwrap(), xz.finish().unwrap(), bzip2, bam, text]
+    {
         for length in 0..=whole.len() {
             let start = whole[..length].to_vec();
-            let input = InputFile::new("reads", move || Ok(Box::new(Cursor::new(start.clone()).chain(Failing))));
+            let input =
+                InputFile::new("reads", move || Ok(Box::new(Cursor::new(start.clone()).chain(Failing))));
             let outcome = read(input, 100);
-            assert!(matches!(outcome, Err(CutError::Unreadable { .. })), "{length} of {whole:x?}: {outcome:?}");
+            assert!(
+                matches!(outcome, Err(CutError::Unreadable { .. })),
+                "{length} of {whole:x?}: {outcome:?}"
+            );
         }
     }
 }

@@ -12,7 +12,8 @@ use object_store::{
     },
 };
 
-const CUT_SHORT: &str = "the server cut its listing short, and gave no way to go on: it must support ListObjectsV2";
+const CUT_SHORT: &str =
+    "the server cut its listing short, and gave no way to go on: it must support ListObjectsV2";
 
 #[derive(Debug)]
 pub struct WholeListings;
@@ -38,7 +39,9 @@ impl HttpService for CheckingClient {
             let page = body.bytes().await?;
             let text = String::from_utf8_lossy(&page);
             let has_token = element(&text, "<NextContinuationToken>").is_some_and(|token| !token.is_empty());
-            if element(&text, "<IsTruncated>").is_some_and(|flag| flag.eq_ignore_ascii_case("true")) && !has_token {
+            if element(&text, "<IsTruncated>").is_some_and(|flag| flag.eq_ignore_ascii_case("true"))
+                && !has_token
+            {
                 return Err(HttpError::new_boxed(HttpErrorKind::Decode, CUT_SHORT.into()));
             }
             Ok(HttpResponse::from_parts(head, page.into()))

@@ -3,11 +3,11 @@
 use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
 
 use assay_api::{
-    Account, AccountEdit, Acknowledged, Activation, Admission, ApprovedRequest, COORDINATORS_HEADER, Cause,
-    Closing, ClusterStatus, Conviction, EDIT_HEADER, EarlyWork, EditTag, Edits, Explanation, Extension,
-    Fleet, InvitationInfo, IssuedInvitation, IssuedToken, JobStatus, NewInvitation, NewToken, NewUpload,
-    NodeHealth, NodeState, OnlineWorker, Pardon, PendingRequest, REVISION_HEADER, Scope, SignedReceipt,
-    StoreHealth, Submission, Suspension, TokenInfo, Upload, UploadSources, UploadedSource,
+    Account, AccountEdit, Acknowledged, Activation, Admission, ApprovedRequest, Cause, Closing,
+    ClusterStatus, Conviction, EDIT_HEADER, EarlyWork, EditTag, Edits, Explanation, Extension, Fleet,
+    InvitationInfo, IssuedInvitation, IssuedToken, JobStatus, NewInvitation, NewToken, NewUpload, NodeHealth,
+    NodeState, OnlineWorker, Pardon, PendingRequest, REVISION_HEADER, Scope, SignedReceipt, StoreHealth,
+    Submission, Suspension, TokenInfo, Upload, UploadSources, UploadedSource,
     notary::{HEALTH_PATH, Health},
 };
 use assay_commitment::Hash;
@@ -20,15 +20,13 @@ use reqwest::{Certificate, Method, Url, header::CONTENT_TYPE};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    error::{Error, RequestFailure, send, successful},
+    error::{Error, RequestFailure, send},
     failover::Failover,
     known::KnownCoordinators,
 };
 
 /// Longer than an election, and short enough that a grid with no majority refuses within 10 s.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(7);
-/// Large bodies get extra time, as if the link were this slow: 4 Mbit/s.
-const SLOW_LINK_BYTES_PER_S: f64 = 500_000.0;
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(7);
 /// How long a coordinator holds a request for a job's status (long polling). It answers at once when the job ends,
 /// so this only sets how often progress is reported.
 const POLL: Duration = Duration::from_millis(400);
@@ -497,8 +495,7 @@ impl Client {
 
     async fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
         let body = serde_json::to_vec(body).expect("our own types always serialize");
-        let expected = Duration::from_secs_f64(body.len() as f64 / SLOW_LINK_BYTES_PER_S);
-        self.call(Method::POST, path, body.into(), expected).await
+        self.call(Method::POST, path, body.into(), Duration::ZERO).await
     }
 
     async fn call<T: DeserializeOwned>(
@@ -510,19 +507,14 @@ impl Client {
     ) -> Result<T, Error> {
         let request = |url: &str| {
             let request = self.http.request(method.clone(), format!("{url}{path}")).bearer_auth(&self.token);
-            let request = request.header(CONTENT_TYPE, "application/json").body(body.clone());
             let request = self.tag.iter().fold(request, |it, tag| it.header(EDIT_HEADER, tag.to_string()));
-            async move {
-                let response = request.send().await?;
-                header(&response, COORDINATORS_HEADER).inspect(|list| self.coordinators.known.learn(list));
-                Ok(successful(response).await?.json().await?)
-            }
+            request.header(CONTENT_TYPE, "application/json")
         };
-        self.coordinators.ask(expected, REQUEST_TIMEOUT, request).await
+        self.exchange(request, body, expected).await
     }
 }
 
-fn header<'a>(response: &'a reqwest::Response, name: &str) -> Option<&'a str> {
+pub(crate) fn header<'a>(response: &'a reqwest::Response, name: &str) -> Option<&'a str> {
     response.headers().get(name)?.to_str().ok()
 }
 

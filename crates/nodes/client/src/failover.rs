@@ -2,7 +2,11 @@
 //!
 //! A dead coordinator refuses the connection, and one that is catching up says so, but a frozen one stays silent. So
 //! every request is [hedged](Hedged): after a short delay the next coordinator is asked too, and the first answer
-//! wins. The slow request is not cancelled, so a slow link or a large body only costs time.
+//! wins. The slow request is not cancelled, so a slow link only costs time.
+//!
+//! Hedging would send a large body several times over one slow line, and no timeout can tell that line from a frozen
+//! coordinator. So such a request goes to one coordinator [at a time](Failover::ask_in_turn), for as long as that shows
+//! signs of life.
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
@@ -42,7 +46,7 @@ impl Failover {
     }
 
     /// Sends `request` to one coordinator after another, until one gives a final answer or `timeout` runs out.
-    /// `expected` is extra time that even a healthy one needs, as for a large body.
+    /// `expected` is extra time that even a healthy one needs, as for a long poll.
     pub async fn ask<T, F: Future<Output = Result<T, RequestFailure>>>(
         &self,
         expected: Duration,
@@ -66,11 +70,7 @@ impl Failover {
         let mut outage = NodeFailures::of(UNAVAILABLE, &urls);
         while let Ok(Some((node, reply))) = timeout_at(deadline, hedged.next()).await {
             outage.nodes[node].1 = match reply {
-                Err(RequestFailure::NoAnswer(why)) => why,
-                Err(RequestFailure::Problem(problem)) if problem.cause == Cause::Unavailable => {
-                    problem.message
-                }
-                Err(RequestFailure::Problem(problem)) => return Err(problem.into()),
+                Err(failure) => unless_final(failure)?,
                 Ok(answer) => {
                     self.preferred.store(node, Relaxed);
                     return Ok(answer);
@@ -80,6 +80,42 @@ impl Failover {
             hedged.start_next();
         }
         Err(outage.into())
+    }
+
+    /// Like [`ask`](Self::ask), but each request is waited for, so it must itself end if its coordinator falls silent.
+    /// It is told how often every coordinator has been tried. Each is tried at least twice.
+    pub async fn ask_in_turn<T, F: Future<Output = Result<T, RequestFailure>>>(
+        &self,
+        timeout: Duration,
+        request: impl Fn(&str, u32) -> F,
+    ) -> Result<T, Error> {
+        let (urls, first) = (self.known.urls(), self.preferred.load(Relaxed));
+        let (mut outage, deadline) = (NodeFailures::of(UNAVAILABLE, &urls), Instant::now() + timeout);
+        for round in 0.. {
+            for node in (first..first + urls.len()).map(|node| node % urls.len()) {
+                match request(&urls[node], round).await {
+                    Ok(answer) => {
+                        self.preferred.store(node, Relaxed);
+                        return Ok(answer);
+                    }
+                    Err(failure) => outage.nodes[node].1 = unless_final(failure)?,
+                }
+            }
+            if round > 0 && Instant::now() > deadline {
+                break;
+            }
+            sleep(RETRY_AFTER).await;
+        }
+        Err(outage.into())
+    }
+}
+
+/// Why one coordinator did not answer, if another may.
+fn unless_final(failure: RequestFailure) -> Result<String, Error> {
+    match failure {
+        RequestFailure::NoAnswer(why) => Ok(why),
+        RequestFailure::Problem(problem) if problem.cause == Cause::Unavailable => Ok(problem.message),
+        RequestFailure::Problem(problem) => Err(problem.into()),
     }
 }
 

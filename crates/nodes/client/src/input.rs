@@ -129,7 +129,9 @@ fn advice_on_remote(name: &str) -> Option<String> {
     let digits = ["SRR", "ERR", "DRR"].iter().find_map(|archive| name.strip_prefix(archive))?;
     let is_run = !digits.is_empty() && digits.bytes().all(|digit| digit.is_ascii_digit());
     is_run.then(|| {
-        format!("there is no such file. For an SRA run, use a pipe: <(fasterq-dump --split-spot --stdout {name})")
+        format!(
+            "there is no such file. For an SRA run, use a pipe: <(fasterq-dump --split-spot --stdout {name})"
+        )
     })
 }
 

@@ -9,6 +9,7 @@ pub mod cli;
 mod client;
 mod earlier;
 mod error;
+mod exchange;
 mod failover;
 mod fetch;
 mod input;

@@ -215,26 +215,26 @@ impl NotaryPool {
             (self.list.client.http.clone(), self.list.capability.lock().unwrap().clone());
         tokio::select! {
             outcome = transfer(NotaryEndpoint { http, url: url.into(), capability }) => outcome,
-            () = self.until_suspect(url, PROBE_EVERY * 2u32.pow(round.min(4))) => {
+            () = until_suspect(&self.list.client.http, url, round) => {
                 Err(RequestFailure::NoAnswer("it stopped answering".into()))
             }
         }
     }
+}
 
-    /// Completes once the failure detector suspects the notary. Any answer to a probe, even a refusal, is a sign of life.
-    async fn until_suspect(&self, url: &str, heartbeat: Duration) {
-        let (began, mut probes) = (Instant::now(), FuturesUnordered::new());
-        let mut detector = FailureDetector::new(Duration::ZERO, heartbeat);
-        loop {
-            tokio::select! {
-                Some(Ok(_)) = probes.next() => detector.heard(began.elapsed()),
-                () = sleep_until(began + detector.next_check()) => {
-                    if detector.check(began.elapsed()) != Liveness::Alive {
-                        return;
-                    }
-                    if probes.is_empty() {
-                        probes.push(self.list.client.http.get(format!("{url}/healthz")).send());
-                    }
+/// Completes once the failure detector suspects the server. Any answer to a probe, even a refusal, is a sign of life.
+pub(crate) async fn until_suspect(http: &reqwest::Client, url: &str, round: u32) {
+    let (began, mut probes) = (Instant::now(), FuturesUnordered::new());
+    let mut detector = FailureDetector::new(Duration::ZERO, PROBE_EVERY * 2u32.pow(round.min(4)));
+    loop {
+        tokio::select! {
+            Some(Ok(_)) = probes.next() => detector.heard(began.elapsed()),
+            () = sleep_until(began + detector.next_check()) => {
+                if detector.check(began.elapsed()) != Liveness::Alive {
+                    return;
+                }
+                if probes.is_empty() {
+                    probes.push(http.get(format!("{url}/healthz")).send());
                 }
             }
         }

@@ -81,7 +81,12 @@ impl Client {
     }
 
     /// Turns the upload into a job, if every source has finished. Returns once that is acknowledged.
-    pub async fn close_sources(&self, id: JobId, name: Option<String>, allow_repeats: bool) -> anyhow::Result<()> {
+    pub async fn close_sources(
+        &self,
+        id: JobId,
+        name: Option<String>,
+        allow_repeats: bool,
+    ) -> anyhow::Result<()> {
         let UploadSources { upload, sources } = match self.upload_sources(id).await {
             Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => {
                 return self.check_closed(id, problem).await;

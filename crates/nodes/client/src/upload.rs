@@ -118,8 +118,7 @@ impl Uploader {
 
     pub async fn attach(&self, attachments: &[Piece]) -> anyhow::Result<Vec<SignedAck>> {
         let attach = async |piece: &Piece| -> anyhow::Result<SignedAck> {
-            let (path, bytes) = (attachment_path(self.job, piece.name()), piece.to_bytes()?);
-            Ok(self.notaries.run(|notary| put(notary, &path, bytes.clone())).await?)
+            Ok(self.save(&attachment_path(self.job, piece.name()), piece.name(), piece.to_bytes()?).await?)
         };
         let mut acks = Vec::new();
         for batch in attachments.chunks(ATTACHMENTS_AT_ONCE) {
@@ -157,23 +156,24 @@ impl Uploader {
             cutter.parts().then(move |part| window.clone().admit(part.bytes.len()).map(|room| (part, room)));
         let saving = admitted.map(|(CutPart { place, name, bytes }, room)| async move {
             let _room = room;
-            Ok::<_, Error>((place, self.save(name, bytes).await.inspect(|ack| self.saved.add(ack))?))
+            let saved = self.save(&part_path(self.job, name), name, bytes).await;
+            Ok::<_, Error>((place, saved.inspect(|ack| self.saved.add(ack))?))
         });
         // Unordered, so that one part stuck at a frozen notary does not hold up the rest.
         let acks: BTreeMap<_, _> = saving.buffer_unordered(usize::MAX).try_collect().await?;
         Ok((acks.into_values().collect(), cutter.thread.await??))
     }
 
-    async fn save(&self, name: PieceRef, bytes: Bytes) -> Result<SignedAck, Error> {
-        let path = part_path(self.job, name);
+    /// Sends a part or an attachment to `path`, unless it is saved already. Both are stored as input.
+    async fn save(&self, path: &str, name: PieceRef, bytes: Bytes) -> Result<SignedAck, Error> {
         let save = |notary: NotaryEndpoint| async {
             if name.bytes >= ASK_FIRST_BYTES {
-                match send(notary.request(Method::GET, &path)).await {
+                match send(notary.request(Method::GET, &part_path(self.job, name))).await {
                     Err(RequestFailure::Problem(problem)) if problem.cause == Cause::NotFound => {}
                     saved => return Ok(saved?.json().await?),
                 }
             }
-            put(notary, &path, bytes.clone()).await
+            put(notary, path, bytes.clone()).await
         };
         self.retry_through_outages(|| self.notaries.run_for(Some(name.hash), save)).await
     }

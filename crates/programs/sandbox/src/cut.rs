@@ -152,7 +152,9 @@ impl<'a> PartCutter<'a> {
             }
             let line = &self.part[start..];
             if line.len() > HOLE.len() && memchr::memmem::find(line, &HOLE).is_some() {
-                return Err(file.malformed(place(), "it has a block of zeros: the file is unfinished or damaged"));
+                return Err(
+                    file.malformed(place(), "it has a block of zeros: the file is unfinished or damaged")
+                );
             }
             if lines < 3 {
                 first_bytes.push(self.part[start]);

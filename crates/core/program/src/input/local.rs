@@ -48,7 +48,11 @@ pub struct Unchanged {
 
 impl FileVersion {
     pub fn of(metadata: &Metadata) -> Self {
-        Self { device_and_inode: device_and_inode(metadata), bytes: metadata.len(), modified: metadata.modified().ok() }
+        Self {
+            device_and_inode: device_and_inode(metadata),
+            bytes: metadata.len(),
+            modified: metadata.modified().ok(),
+        }
     }
 
     pub fn open(self, path: &Path) -> io::Result<Unchanged> {

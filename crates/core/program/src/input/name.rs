@@ -6,7 +6,8 @@ pub fn shown_name(name: &str) -> String {
     let shown = match name.split_once("://") {
         Some((scheme, rest)) if scheme.bytes().all(|letter| letter.is_ascii_alphanumeric()) => {
             // A bucket's key may have any letters.
-            let rest = if scheme == "s3" { rest } else { &rest[..rest.find(['?', '#']).unwrap_or(rest.len())] };
+            let rest =
+                if scheme == "s3" { rest } else { &rest[..rest.find(['?', '#']).unwrap_or(rest.len())] };
             let authority = &rest[..rest.find('/').unwrap_or(rest.len())];
             &format!("{scheme}://{}", &rest[authority.rfind('@').map_or(0, |at| at + 1)..])
         }

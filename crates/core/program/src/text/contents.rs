@@ -19,8 +19,7 @@ use super::{
 use crate::{CutError, InputFile, InputSummary, Sha256};
 
 const HEAD_BYTES: u64 = 4;
-const DRY_PIPE: &str =
-    "the pipe brought no reads, or anything else: has its writer failed? If there should be none, give an empty file";
+const DRY_PIPE: &str = "the pipe brought no reads, or anything else: has its writer failed? If there should be none, give an empty file";
 
 /// An open input file, whose contents are read after decompression.
 pub struct InputContents<'a> {
@@ -47,7 +46,11 @@ impl<'a> InputContents<'a> {
         Self::whole(file, |raw| Ok(verbatim(raw)), false, None)
     }
 
-    pub(crate) fn open_with(file: &'a InputFile, reads_ahead: bool, slots: Option<Arc<DecoderSlots>>) -> Result<Self, CutError> {
+    pub(crate) fn open_with(
+        file: &'a InputFile,
+        reads_ahead: bool,
+        slots: Option<Arc<DecoderSlots>>,
+    ) -> Result<Self, CutError> {
         Self::whole(file, decode_file, reads_ahead, slots)
     }
 
@@ -87,7 +90,9 @@ impl<'a> InputContents<'a> {
             }
             let mut text = decode(raw, if is_cut_off { End::OfSlice } else { End::OfFile })?;
             if let Some(end) = end {
-                text = Box::new(text.chain(decode(Windows::from(file, end.offset), End::OfSlice)?.take(end.skip)));
+                text = Box::new(
+                    text.chain(decode(Windows::from(file, end.offset), End::OfSlice)?.take(end.skip)),
+                );
             }
             let skipped = io::copy(&mut text.by_ref().take(start.skip), &mut io::sink())?;
             if skipped == start.skip {
@@ -210,7 +215,16 @@ impl CountingReader {
     fn new(file: &InputFile, start: u64, end: Option<u64>, total: Arc<RawTotals>) -> io::Result<Self> {
         let raw = file.open_range(start..end.unwrap_or(u64::MAX))?;
         let due = end.or(file.bytes()).map_or(0, |end| end.saturating_sub(start));
-        Ok(Self { raw, due, has_writer: file.has_writer, slots: None, _slot: None, total, hasher: None, on_progress: file.on_progress.clone() })
+        Ok(Self {
+            raw,
+            due,
+            has_writer: file.has_writer,
+            slots: None,
+            _slot: None,
+            total,
+            hasher: None,
+            on_progress: file.on_progress.clone(),
+        })
     }
 }
 

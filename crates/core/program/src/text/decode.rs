@@ -178,7 +178,18 @@ struct Gzip<R> {
 impl<R: BufRead> Gzip<R> {
     fn new(compressed: R, end: End) -> Self {
         let (decoder, buffer) = (Box::new(Decoder::new(sirocco::Format::Gzip)), vec![0; BUFFER_BYTES]);
-        Self { compressed, decoder, buffer, unread: 0..0, is_buffer_full: false, is_between_members: true, end, member_head: Vec::new(), has_member_text: false, is_block_due: false }
+        Self {
+            compressed,
+            decoder,
+            buffer,
+            unread: 0..0,
+            is_buffer_full: false,
+            is_between_members: true,
+            end,
+            member_head: Vec::new(),
+            has_member_text: false,
+            is_block_due: false,
+        }
     }
 
     fn inflate(&mut self) -> io::Result<()> {

@@ -37,6 +37,8 @@ fn in_sequence(byte: u8) -> Option<String> {
         b'@' => Some(FASTQ_IN_FASTA.into()),
         b'>' => Some(JOINED.into()),
         b'\t' | b'\r' | b' '..=b'~' => None,
-        _ => Some(format!("a sequence has the byte {byte:#04x}: the file is damaged, or a binary file was joined to it")),
+        _ => Some(format!(
+            "a sequence has the byte {byte:#04x}: the file is damaged, or a binary file was joined to it"
+        )),
     }
 }

@@ -130,7 +130,8 @@ impl State {
                 format!("<Contents><Key>{key}</Key><Size>{}</Size>{version}</Contents>", bytes.len())
             };
             let objects: String = self.files.iter().map(describe).collect();
-            let body = format!("<ListBucketResult><IsTruncated>false</IsTruncated>{objects}</ListBucketResult>");
+            let body =
+                format!("<ListBucketResult><IsTruncated>false</IsTruncated>{objects}</ListBucketResult>");
             return Reply { status: 200, body: body.into(), ..Reply::default() };
         }
         let Some(bytes) = self.files.get(&request.key) else { return Reply::empty(404) };
@@ -188,7 +189,8 @@ fn a_listing_that_is_cut_short_is_refused() {
     site.set(|request, reply| {
         if request.key.is_empty() {
             let page = String::from_utf8_lossy(&reply.body);
-            reply.body = page.replace("false</IsTruncated>", "true</IsTruncated><NextMarker>r</NextMarker>").into();
+            reply.body =
+                page.replace("false</IsTruncated>", "true</IsTruncated><NextMarker>r</NextMarker>").into();
         }
     });
     let said = refusal(&cluster, &["s3://lab/*.fq"]);
@@ -200,12 +202,14 @@ fn only_a_malformed_file_discards_an_import() {
     let reads = Reads::new("100K", 1);
     let (site, cluster) = Site::with_grid(&reads);
     let mut kept = 0;
-    for (url, status) in [(0, 404), (1, 404), (1, 302)].map(|(at, status)| (site.urls()[at].clone(), status)) {
+    for (url, status) in [(0, 404), (1, 404), (1, 302)].map(|(at, status)| (site.urls()[at].clone(), status))
+    {
         // The file is measured, and then the site goes into maintenance.
         let mut requests = 0..;
         site.set(move |_, reply| {
             if requests.next() > Some(0) {
-                *reply = Reply { headers: [("location", "/maintenance".into())].into(), ..Reply::empty(status) };
+                *reply =
+                    Reply { headers: [("location", "/maintenance".into())].into(), ..Reply::empty(status) };
             }
         });
         let said = refusal(&cluster, &[&url]);
@@ -283,6 +287,7 @@ fn the_secret_in_a_url_reaches_only_its_server() {
     }
     assert!(seen.iter().all(|text| !text.contains(SECRET)), "{seen:#?}");
     // The ledger, the logs, the workers' folders and the receipt are all in there.
-    let found = Command::new("grep").args(["-rlsF", "-D", "skip", SECRET]).arg(cluster.dir()).output().unwrap();
+    let found =
+        Command::new("grep").args(["-rlsF", "-D", "skip", SECRET]).arg(cluster.dir()).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&found.stdout), "");
 }

@@ -18,11 +18,14 @@ struct Scene {
 impl Scene {
     fn new() -> Self {
         let dir = tempfile::tempdir().unwrap();
-        for (name, text) in [("a.fa", format!(">a\n{READ}\n")), ("b.fa", format!(">b\n{READ}\n")), ("empty", "".into())] {
+        for (name, text) in
+            [("a.fa", format!(">a\n{READ}\n")), ("b.fa", format!(">b\n{READ}\n")), ("empty", "".into())]
+        {
             fs::write(dir.path().join(name), text).unwrap();
         }
         let bucket = BucketServer::serve(dir.path()).unwrap();
-        let cluster = cluster(&format!("--coordinators 1 --notaries 1 --workers 2 --bucket {}", bucket.endpoint()));
+        let cluster =
+            cluster(&format!("--coordinators 1 --notaries 1 --workers 2 --bucket {}", bucket.endpoint()));
         Self { cluster, dir, _bucket: bucket }
     }
 
@@ -53,7 +56,9 @@ impl Scene {
 fn a_file_that_is_given_twice_by_any_path_pattern_or_pipe_is_refused_unless_that_is_meant() {
     let scene = Scene::new();
     scene.run("ln a.fa hard && ln -s a.fa soft && cp a.fa copy").unwrap();
-    for twice in ["a.fa ./a.fa", "a.fa hard", "soft a.fa", "a.fa <(cat a.fa)", "'s3://lab/a*' 's3://lab/*a.fa'"] {
+    for twice in
+        ["a.fa ./a.fa", "a.fa hard", "soft a.fa", "a.fa <(cat a.fa)", "'s3://lab/a*' 's3://lab/*a.fa'"]
+    {
         scene.expect_refusal(&format!("assay job submit {twice}"));
         scene.expect_reads(&format!("assay job submit --allow-repeats {twice}"), 2);
     }
@@ -81,9 +86,11 @@ fn a_file_that_two_sources_have_is_refused_unless_that_is_meant() {
 #[test]
 fn a_files_name_forges_no_line_and_is_said_to_be_the_submitters_word() {
     let scene = Scene::new();
-    let submit = r"name=$'a\nforged\tline' && mv a.fa $'a\nforged\tline' && IFS= && assay job submit --wait $name";
+    let submit =
+        r"name=$'a\nforged\tline' && mv a.fa $'a\nforged\tline' && IFS= && assay job submit --wait $name";
     let id = scene.run(submit).unwrap();
-    let shown = scene.run(&format!("assay job fetch {id} --out result && assay result verify result && assay job list"));
+    let shown = scene
+        .run(&format!("assay job fetch {id} --out result && assay result verify result && assay job list"));
     let shown = shown.unwrap();
     assert_eq!(shown.matches("a forged line").count(), 2, "{shown}");
     assert!(shown.contains("names, sizes and checksums are the submitter's word"), "{shown}");

@@ -174,16 +174,17 @@ pub fn explanation(explanation: &Explanation) -> String {
 }
 
 /// Only the parts reach the grid, and an import's summaries pass through the client too.
-const UNCHECKED_INPUTS: &str =
-    "The files' names, sizes and checksums are the submitter's word. To check them, run `assay reference` on the files.";
+const UNCHECKED_INPUTS: &str = "The files' names, sizes and checksums are the submitter's word. To check them, run `assay reference` on the files.";
 
 /// What `result verify` prints. It names the program and the risk, since a user's pipeline can write files that look
 /// like any other program's.
 pub fn receipt(verified: &Verified) -> String {
     let SignedReceipt { receipt, grid_key, .. } = &verified.receipt;
     let stages = receipt.stages.iter().map(|stage| format!("  {}\t{}\n", stage.name, stage.proven_by));
-    let program_files =
-        receipt.program_files.iter().map(|file| format!("  \t{}: SHA-256 {}\n", shown_name(&file.name), file.sha256));
+    let program_files = receipt
+        .program_files
+        .iter()
+        .map(|file| format!("  \t{}: SHA-256 {}\n", shown_name(&file.name), file.sha256));
     let risk = &receipt.risk;
     let assumptions = risk.assumptions.iter().map(|assumption| format!("  {assumption}\n"));
     format!(

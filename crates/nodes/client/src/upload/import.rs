@@ -9,7 +9,10 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use assay_api::{Cause, Problem, notary::{IMPORT_SIZE_PATH, Import, Imported, Measured, import_path}};
+use assay_api::{
+    Cause, Problem,
+    notary::{IMPORT_SIZE_PATH, Import, Imported, Measured, import_path},
+};
 use assay_program::{InputShare, InputSummary};
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all};
 use reqwest::Method;
@@ -140,7 +143,8 @@ impl Uploader {
                     return Ok(Err(MalformedImport(problem)));
                 }
                 Imported::Failed(problem)
-                    if problem.cause == Cause::NotFound && !tries.lock().unwrap().may_go_on_after(acks.len()) =>
+                    if problem.cause == Cause::NotFound
+                        && !tries.lock().unwrap().may_go_on_after(acks.len()) =>
                 {
                     let problem = Cause::Conflict.because(format!("{problem}, however often it is tried"));
                     return Err(RequestFailure::Problem(problem));

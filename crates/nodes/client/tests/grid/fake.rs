@@ -99,7 +99,7 @@ impl Grid {
     }
 }
 
-async fn serve(router: Router) -> String {
+pub async fn serve(router: Router) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async { axum::serve(listener, router).await });
@@ -182,6 +182,7 @@ fn notary(index: usize, kind: Notary, record: Shared) -> Router {
     };
     Router::new()
         .route("/v1/jobs/{id}/parts/{hash}/{bytes}", get(has).put(put))
+        .route("/v1/jobs/{id}/attachments/{hash}/{bytes}", axum::routing::put(put))
         .route("/v1/jobs/{id}/files/{hash}/{bytes}", get(file))
         .route("/v1/jobs/{id}/files", post(files))
         .route("/healthz", get(()))

@@ -2,5 +2,6 @@
 
 mod fake;
 mod fetch;
+mod slow_line;
 mod submit;
 mod verify;

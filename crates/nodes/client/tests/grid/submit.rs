@@ -1,8 +1,10 @@
 use std::fs;
 
-use assay_client::{InputSource, JobRequest, ProgressBar, ReadOptions};
-use assay_commitment::{Hash, PieceRef};
-use assay_dataflow::JobId;
+use assay_api::Fleet;
+use assay_client::{InputSample, InputSource, JobPlanner, JobRequest, ProgressBar, ReadOptions};
+use assay_commitment::{Hash, Piece, PieceRef};
+use assay_dataflow::{JobId, Pipeline};
+use assay_program::CutOptions;
 
 use crate::fake::{Grid, JOB, Notary::*, PART_BYTES, Verbatim};
 
@@ -12,11 +14,15 @@ fn part(letter: u8) -> Vec<u8> {
 
 /// Submits a file with one part for each letter.
 async fn submit(grid: &Grid, letters: &str) -> anyhow::Result<JobId> {
+    submit_with(grid, Box::new(Verbatim), letters).await
+}
+
+async fn submit_with(grid: &Grid, plan: Box<dyn JobPlanner>, letters: &str) -> anyhow::Result<JobId> {
     let dir = tempfile::tempdir()?;
     let path = dir.path().join("input");
     fs::write(&path, letters.bytes().flat_map(part).collect::<Vec<_>>())?;
     let request = JobRequest {
-        plan: Box::new(Verbatim),
+        plan,
         input: InputSource::inspect(&[path])?,
         key: "key".into(),
         options: ReadOptions { threads: 1, checksums: true, allow_repeats: false },
@@ -66,6 +72,40 @@ async fn a_resumed_upload_sends_only_what_is_missing() {
     submit(&grid, "abcde").await.unwrap();
     assert_submitted_once(&grid, "abcde");
     assert_eq!(grid.record.lock().unwrap().puts[&0], 2);
+}
+
+struct WithAttachments(Vec<Piece>);
+
+impl JobPlanner for WithAttachments {
+    fn draft(&self, samples: &[InputSample], fleet: Fleet) -> Pipeline {
+        Verbatim.draft(samples, fleet)
+    }
+
+    fn cutting(&self, draft: &Pipeline, samples: &[InputSample]) -> CutOptions {
+        Verbatim.cutting(draft, samples)
+    }
+
+    fn finish(&self, draft: &Pipeline, samples: &[InputSample], fleet: Fleet, sizes: &[u64]) -> Pipeline {
+        Verbatim.finish(draft, samples, fleet, sizes)
+    }
+
+    fn choices(&self) -> String {
+        String::new()
+    }
+
+    fn attachments(&self) -> &[Piece] {
+        &self.0
+    }
+}
+
+#[tokio::test]
+async fn a_resumed_upload_sends_no_saved_attachment_again() {
+    let grid = Grid::with(&[Good]).await;
+    grid.record.lock().unwrap().store.extend(b"axy".map(|letter| (Hash::of(&part(letter)), part(letter))));
+    let plan = WithAttachments(b"xyz".map(|letter| Piece::from_bytes(part(letter))).into());
+    submit_with(&grid, Box::new(plan), "a").await.unwrap();
+    let record = grid.record.lock().unwrap();
+    assert_eq!((record.submissions[0].attachments.len(), record.puts[&0]), (3, 1));
 }
 
 #[tokio::test]

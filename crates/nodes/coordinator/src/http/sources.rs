@@ -138,7 +138,8 @@ impl<'a> SeenFiles<'a> {
         let mut repeat = None;
         for file in source.inputs.iter().filter(|file| file.records > 0) {
             let equal = file.sha256.map(|sha256| *self.by_checksum.entry(sha256).or_insert((index, file)));
-            let namesake = *self.by_name.entry((&file.name, file.bytes, file.records)).or_insert((index, file));
+            let namesake =
+                *self.by_name.entry((&file.name, file.bytes, file.records)).or_insert((index, file));
             let namesake = Some(namesake).filter(|(_, other)| other.sha256.and(file.sha256).is_none());
             if let Some((at, other)) = equal.into_iter().chain(namesake).find(|&(at, _)| at != index) {
                 let [ours, theirs] = [file, other].map(|file| file.shown().name);
@@ -149,6 +150,8 @@ impl<'a> SeenFiles<'a> {
             repeat.get_or_insert(format!("sources {twin} and {index} have the same reads"));
         }
         let advice = "If it should count each time, give --allow-repeats to `job add` and to `job close`";
-        repeat.map_or(Ok(()), |it| Err(Cause::Conflict.because(format!("{it}, so a file is given more than once. {advice}"))))
+        repeat.map_or(Ok(()), |it| {
+            Err(Cause::Conflict.because(format!("{it}, so a file is given more than once. {advice}")))
+        })
     }
 }

@@ -40,7 +40,12 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 pub use self::limits::ImportSlots;
-use self::{archive::Archives, bucket::BucketObject, limits::{ImportSlot, WaitBudget}, remote::{RemoteFile, SourceFailure}};
+use self::{
+    archive::Archives,
+    bucket::BucketObject,
+    limits::{ImportSlot, WaitBudget},
+    remote::{RemoteFile, SourceFailure},
+};
 use super::{Measuring, NotaryApi, Uploading, invalid};
 use crate::{
     Config,
@@ -160,7 +165,8 @@ impl Importer {
         updates: &Updates,
         slot: ImportSlot,
     ) -> Result<Vec<InputSummary>, Problem> {
-        let program = self.notary.program(self.upload.job, &self.upload.draft).await.map_err(keeping_parts)?;
+        let program =
+            self.notary.program(self.upload.job, &self.upload.draft).await.map_err(keeping_parts)?;
         let telling = |file: InputFile| {
             let updates = updates.clone();
             file.on_warning(move |warning| drop(updates.blocking_send(Imported::Warning(warning))))
@@ -230,7 +236,10 @@ fn keeping_parts(problem: impl Into<Problem>) -> Problem {
 }
 
 /// The files that `urls` stand for, each with its own URL.
-async fn find(origins: &ImportOrigins, urls: &[String]) -> Result<(Vec<(String, RemoteFile)>, Measured), Problem> {
+async fn find(
+    origins: &ImportOrigins,
+    urls: &[String],
+) -> Result<(Vec<(String, RemoteFile)>, Measured), Problem> {
     let (mut files, lookups) =
         (Vec::new(), urls.iter().map(|url| find_one(origins, url)).collect::<Vec<_>>());
     let mut found = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE);
@@ -240,9 +249,11 @@ async fn find(origins: &ImportOrigins, urls: &[String]) -> Result<(Vec<(String, 
             return Err(invalid(format!("at most {FILES_MAX} files can be imported")));
         }
     }
-    let versions: Vec<_> = files.iter().map(|(url, file)| (url, Some(file.bytes()), file.version())).collect();
+    let versions: Vec<_> =
+        files.iter().map(|(url, file)| (url, Some(file.bytes()), file.version())).collect();
     let bytes = files.iter().map(|(_, file)| file.bytes()).fold(0, u64::saturating_add);
-    let measured = Measured { bytes, version: Hash::of_value("assay import", &versions), repeated: repeated(&files) };
+    let measured =
+        Measured { bytes, version: Hash::of_value("assay import", &versions), repeated: repeated(&files) };
     Ok((files, measured))
 }
 
@@ -260,10 +271,14 @@ async fn find_one(origins: &ImportOrigins, url: &str) -> Result<Vec<(String, Rem
     let Some(rest) = url.strip_prefix("s3://") else {
         return Ok(vec![(url.into(), RemoteFile::Archived(origins.archives.find(url).await?))]);
     };
-    let (name, key) =
-        rest.split_once('/').ok_or_else(|| invalid(format!("{} is not of the form s3://BUCKET/KEY", shown_name(url))))?;
-    let unknown = || invalid(format!("{}: ask the operator to add its bucket to the notaries' imports", shown_name(url)));
+    let (name, key) = rest
+        .split_once('/')
+        .ok_or_else(|| invalid(format!("{} is not of the form s3://BUCKET/KEY", shown_name(url))))?;
+    let unknown = || {
+        invalid(format!("{}: ask the operator to add its bucket to the notaries' imports", shown_name(url)))
+    };
     let objects = BucketObject::find(origins.buckets.get(name).ok_or_else(unknown)?, url, key).await?;
-    let named = |object: BucketObject| (format!("s3://{name}/{}", object.key()), RemoteFile::InBucket(object));
+    let named =
+        |object: BucketObject| (format!("s3://{name}/{}", object.key()), RemoteFile::InBucket(object));
     Ok(objects.into_iter().map(named).collect())
 }

@@ -62,7 +62,9 @@ impl Archives {
     pub async fn find(&self, url: &str) -> Result<ArchivedFile, Problem> {
         for retries in 0..LOOKUP_RETRIES_MAX {
             match self.find_once(url).await {
-                Err(problem) if problem.cause == Cause::Unavailable => tokio::time::sleep(backoff(retries)).await,
+                Err(problem) if problem.cause == Cause::Unavailable => {
+                    tokio::time::sleep(backoff(retries)).await
+                }
                 found => return found,
             }
         }

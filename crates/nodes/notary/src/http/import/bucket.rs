@@ -109,9 +109,10 @@ async fn list(bucket: &dyn ObjectStore, url: &str, key: &str) -> Result<Vec<Obje
             Ok(objects)
         }
         Ok(_) | Err(object_store::Error::NotFound { .. }) => Err(invalid(format!("{url}: no such object"))),
-        Err(why @ (object_store::Error::PermissionDenied { .. } | object_store::Error::Unauthenticated { .. })) => {
-            Err(misspelt(&why))
-        }
+        Err(
+            why
+            @ (object_store::Error::PermissionDenied { .. } | object_store::Error::Unauthenticated { .. }),
+        ) => Err(misspelt(&why)),
         Err(why) => Err(Cause::Unavailable.because(format!("{url}: {why}"))),
     }
 }

@@ -74,8 +74,14 @@ impl RemoteFile {
     pub fn into_input(self, name: String, stop: CancellationToken) -> InputFile {
         let (bytes, file, runtime) = (self.bytes(), Arc::new(self), Handle::current());
         InputFile::seekable(name, bytes, move |range| {
-            let download = Download { file: file.clone(), due: range.start..range.end.min(bytes), body: None };
-            Ok(Box::new(Reader { download, chunk: Bytes::new(), runtime: runtime.clone(), stop: stop.clone() }))
+            let download =
+                Download { file: file.clone(), due: range.start..range.end.min(bytes), body: None };
+            Ok(Box::new(Reader {
+                download,
+                chunk: Bytes::new(),
+                runtime: runtime.clone(),
+                stop: stop.clone(),
+            }))
         })
     }
 
@@ -142,7 +148,8 @@ impl Read for Reader {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.chunk.is_empty() {
             let next = self.runtime.block_on(self.stop.run_until_cancelled(self.download.next_chunk()));
-            self.chunk = next.ok_or_else(|| io::Error::other("the import has stopped"))?.map_err(io::Error::other)?;
+            self.chunk =
+                next.ok_or_else(|| io::Error::other("the import has stopped"))?.map_err(io::Error::other)?;
         }
         let given = self.chunk.split_to(into.len().min(self.chunk.len()));
         into[..given.len()].copy_from_slice(&given);
