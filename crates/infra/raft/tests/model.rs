@@ -570,12 +570,9 @@ impl<const MEMBERS: usize> State<MEMBERS> {
     }
 
     /// Merges states that differ only in spent recovery votes or in the order of members, unless a recovery quorum
-    /// or a force names them. Without an operator, what was applied decides nothing that the logs do not.
+    /// or a force names them.
     fn normalize(&mut self, model: &Rejoin<MEMBERS>) {
         for member in &mut self.members {
-            if !model.has_operator() {
-                (member.disk.applied, member.backup.applied) = (0, 0);
-            }
             member.recovery_vote.take_if(|(token, _)| member.recovery.token() != Some(*token));
         }
         let names_nobody = |member: &Member| (0..MEMBERS).all(|id| member.recovery.token_for(id).is_none());
@@ -768,6 +765,10 @@ impl<const MEMBERS: usize> Model for Rejoin<MEMBERS> {
                 Some(())
             }
         }?;
+        // Without an operator, what was applied decides nothing that the logs do not, and only multiplies the states.
+        if !self.has_operator() {
+            state.members.iter_mut().for_each(|member| (member.disk.applied, member.backup.applied) = (0, 0));
+        }
         require(state != *before)?;
         state.normalize(self);
         Some(state)
