@@ -34,10 +34,12 @@ pub enum FailureKind {
     InputsLost,
     /// The program, or our own code around it, failed or panicked.
     Program,
+    /// The task's own output has filled a notary's disk.
+    OutputTooLarge,
 }
 
 impl FailureKind {
-    /// Whether time, or an operator, can mend it. Such a failure never fails a job.
+    /// Whether time, or an operator, can mend it. Such a failure fails no job, unless a user's output fits on no notary.
     pub fn is_transient(self) -> bool {
         !matches!(self, Self::InputsLost | Self::Program)
     }
@@ -51,7 +53,7 @@ impl FailureKind {
 impl From<AttemptError> for io::Error {
     fn from(error: AttemptError) -> Self {
         let kind = match error.kind {
-            FailureKind::DiskFull => io::ErrorKind::StorageFull,
+            FailureKind::DiskFull | FailureKind::OutputTooLarge => io::ErrorKind::StorageFull,
             FailureKind::OutOfMemory => io::ErrorKind::OutOfMemory,
             _ => io::ErrorKind::Other,
         };

@@ -102,7 +102,10 @@ fn has_inputs(job: &Job, id: TaskId) -> bool {
         return id.index < job.splits.count();
     }
     let Some(mappers) = job.pipeline.shuffled_from(id.stage) else {
-        return job.pipeline.producers(id).all(|from| job.task(from).is_readable() && job.is_cleared(from));
+        return job
+            .pipeline
+            .producers(id)
+            .all(|from| job.task(from).is_readable() && audits::may_be_announced(job, from));
     };
     let counts = job.counts(mappers);
     let awaits_verdicts = job.task(id).seal == SealState::Broken && counts.disputed > 0;
@@ -112,8 +115,10 @@ fn has_inputs(job: &Job, id: TaskId) -> bool {
 /// Begins a task's wait afresh if a notary has failed at it by a fault of its own, which no other run would mend. An outsized
 /// output may itself be why a notary has no room.
 pub(crate) fn excuse(state: &mut State, job: &Job, id: TaskId, failure: FailureKind) {
-    let is_its_own =
-        matches!(failure, FailureKind::DiskFull | FailureKind::OutOfMemory | FailureKind::Machine);
+    let is_its_own = matches!(
+        failure,
+        FailureKind::DiskFull | FailureKind::OutputTooLarge | FailureKind::OutOfMemory | FailureKind::Machine
+    );
     if is_its_own && !audits::is_outsized(job, id) {
         let now = state.now;
         state.stage_mut(job.id, id.stage).waits.set(id.index, None, now);

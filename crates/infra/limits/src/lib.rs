@@ -2,6 +2,7 @@
 //! nothing of the protocol that it protects.
 //!
 //! - [`ConnectionLimiter`] bounds a server's connections, and shares them fairly among source addresses.
+//! - [`DiskReserve`] keeps a notary out of the room that the ledger needs.
 //! - [`failover`] tries one server after another, and bounds how many requests a slow server causes.
 //! - [`TokenBucket`] is the arithmetic of every limit on a rate.
 //! - [`RateLimiter`] holds a link to a number of bytes a second, and shares it among streams.
@@ -9,12 +10,14 @@
 #![warn(missing_docs)]
 
 mod connections;
+mod disk;
 pub mod failover;
 mod rate;
 mod token_bucket;
 mod wire;
 
 pub use connections::{ConnectionLimiter, Origin};
+pub use disk::{DiskClaim, DiskReserve};
 pub use rate::{BURST, LinkDirection, RateLimiter};
 pub use token_bucket::TokenBucket;
 pub use wire::WireBytes;

@@ -49,8 +49,10 @@ impl Store {
 
     pub(crate) async fn keep_collecting_garbage(&self, ledger: &dyn LedgerQueries) {
         loop {
-            if let Err(error) = self.collect(ledger).await {
-                tracing::debug!(%error, "garbage is left for later");
+            match self.collect(ledger).await {
+                Ok(()) => {}
+                Err(error @ Error::Full) => tracing::warn!(%error, "garbage is left until there is room"),
+                Err(error) => tracing::debug!(%error, "garbage is left for later"),
             }
             tokio::time::timeout(COLLECT_EVERY, self.collection_wanted.notified()).await.ok();
         }

@@ -13,6 +13,7 @@ use std::{
 
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
+use assay_limits::DiskReserve;
 use bytes::Bytes;
 
 use crate::{
@@ -29,6 +30,8 @@ const HEADER_BYTES: usize = MARKER.len() + size_of::<u32>() + size_of::<Hash>();
 const RECORD_BYTES_MAX: usize = HEADER_BYTES + PACKED_BYTES_MAX;
 const SCAN_BYTES: u64 = 256 << 10;
 const SECTOR_BYTES: usize = 4096;
+/// A pack waits for room to be rewritten only if that frees one part in this many.
+const WORTH_WAITING_ONE_IN: u64 = 8;
 
 /// One pack file, and an index of it in memory. All its methods block. The file is open only during one of them.
 pub(crate) struct Pack {
@@ -147,7 +150,7 @@ impl Pack {
     }
 
     /// Drops all other objects. A crash leaves the old file or the new one.
-    pub fn retain(&mut self, keep: impl Fn(Hash) -> bool) -> io::Result<()> {
+    pub fn retain(&mut self, keep: impl Fn(Hash) -> bool, reserve: &DiskReserve) -> io::Result<()> {
         if self.has_unread {
             self.spans.retain(|&name, _| keep(name));
             return Ok(());
@@ -161,6 +164,16 @@ impl Pack {
         }
         let (old, unfinished) = (File::open(&self.path)?, self.path.with_file_name(format!("{FILE_NAME}#1")));
         let kept = self.spans.iter().filter(|&(&name, _)| keep(name));
+        let kept_bytes: u64 = kept.clone().map(|(_, span)| HEADER_BYTES as u64 + u64::from(span.bytes)).sum();
+        let freed_bytes = old.metadata()?.len().saturating_sub(kept_bytes);
+        let _claim = match reserve.claim(kept_bytes) {
+            // Each try reads the whole pack. The next start of the notary finds these few again.
+            Err(_) if freed_bytes < kept_bytes / WORTH_WAITING_ONE_IN => {
+                self.spans.retain(|&name, _| keep(name));
+                return Ok(());
+            }
+            claim => claim?,
+        };
         let copied = File::create(&unfinished)
             .and_then(|new| append(&new, 0, kept.map(|(&name, span)| Ok((name, span.read(&old)?)))))
             .and_then(|spans| fs::rename(&unfinished, &self.path).map(|()| spans));
@@ -301,7 +314,7 @@ mod tests {
         pack.spans.clear();
         pack.scan(file.len() as u64, BadSector(io::Cursor::new(file)));
         assert_eq!(objects.map(|object| pack.holds(Hash::of(&object))), [true, false, true]);
-        pack.retain(|name| name != Hash::of(&objects[0])).unwrap();
+        pack.retain(|name| name != Hash::of(&objects[0]), &DiskReserve::default()).unwrap();
         assert!(open(&dir).holds(Hash::of(&objects[1])), "it was lost although the fault has passed");
     }
 

@@ -13,6 +13,7 @@ use std::{
 
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
+use assay_limits::DiskReserve;
 use bytes::Bytes;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -80,8 +81,14 @@ impl Packs {
         .await
     }
 
-    pub async fn remove(&self, job: JobId, kind: Kind, names: BTreeSet<Hash>) -> Result<(), Error> {
-        self.visit(job, kind, move |pack| pack.retain(|name| !names.contains(&name))).await
+    pub async fn remove(
+        &self,
+        job: JobId,
+        kind: Kind,
+        names: BTreeSet<Hash>,
+        reserve: DiskReserve,
+    ) -> Result<(), Error> {
+        self.visit(job, kind, move |pack| pack.retain(|name| !names.contains(&name), &reserve)).await
     }
 
     async fn visit<T: Send + 'static>(

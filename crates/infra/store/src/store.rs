@@ -17,6 +17,7 @@ use std::{
 use assay_commitment::{Hash, NodeId, Piece, PieceRef, SecretKey};
 use assay_dataflow::JobId;
 use assay_https::{Client, ClientOptions};
+use assay_limits::DiskReserve;
 use assay_protocol::Peer;
 use bytes::Bytes;
 use futures::future;
@@ -130,6 +131,11 @@ impl Store {
             self.keep_checking_read_misses(ledger),
             self.keep_collecting_garbage(ledger)
         );
+    }
+
+    /// The reserve of the disk that holds this notary's share. `None` for a bucket.
+    pub fn disk_reserve(&self) -> Option<DiskReserve> {
+        self.volume.reserve()
     }
 
     /// How many notaries answer, this one included, and how many must for a save to succeed.

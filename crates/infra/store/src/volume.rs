@@ -11,6 +11,7 @@ use std::{
 
 use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
+use assay_limits::DiskReserve;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::{
     GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload, WriteMultipart, local::LocalFileSystem,
@@ -44,6 +45,8 @@ pub(crate) struct Volume {
     /// These two are `None` for a bucket.
     dir: Option<PathBuf>,
     packs: Option<Packs>,
+    /// What no write may take of the disk.
+    reserve: DiskReserve,
     writes: Semaphore,
     /// Copies that failed a read. They are overwritten, never deleted: a deletion could race a fresh save.
     corrupt: Mutex<BTreeSet<Key>>,
@@ -65,6 +68,7 @@ impl Volume {
         let volume = Self::in_bucket(Arc::new(objects));
         Ok(Self {
             packs: Some(Packs::new(&dir, volume.repair_trigger.clone())),
+            reserve: DiskReserve::of(&dir),
             dir: Some(dir),
             writes: Semaphore::new(DISK_WRITES_AT_ONCE),
             ..volume
@@ -77,6 +81,7 @@ impl Volume {
             objects,
             dir: None,
             packs: None,
+            reserve: DiskReserve::default(),
             writes: Semaphore::new(BUCKET_WRITES_AT_ONCE),
             corrupt,
             collected,
@@ -87,6 +92,7 @@ impl Volume {
 
     /// Stores an object durably. If its stream fails, nothing is left.
     pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
+        let _claim = self.reserve.claim(object.bytes)?;
         match self.packs_for(object.bytes) {
             Some(packs) => packs.add(key, object.gather().await?).await?,
             None => self.put_alone(key, object).await?,
@@ -94,6 +100,10 @@ impl Volume {
         self.corrupt.lock().unwrap().remove(&key);
         self.collected.lock().unwrap().remove(&key.job);
         Ok(())
+    }
+
+    pub fn reserve(&self) -> Option<DiskReserve> {
+        self.dir.as_ref().map(|_| self.reserve.clone())
     }
 
     fn packs_for(&self, bytes: u64) -> Option<&Packs> {
@@ -333,13 +343,14 @@ impl Volume {
     pub async fn prune(&self, job: JobId, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
         // Marked before the listing, so that a write which the listing misses removes the mark again.
         self.collected.lock().unwrap().insert(job);
-        for kind in Kind::ALL {
-            if let Err(error) = self.prune_kind(job, kind, &keep).await {
-                self.collected.lock().unwrap().remove(&job);
-                return Err(error);
-            }
+        // Results go last. Only their pack is rewritten, which takes room, and the others have made some by then.
+        let (mut kinds, mut outcome) = (Kind::ALL, Ok(()));
+        kinds.sort_by_key(|&kind| kind == Kind::Result);
+        for kind in kinds {
+            outcome = outcome.and(self.prune_kind(job, kind, &keep).await);
             self.synced.lock().unwrap().remove(&(job, kind));
         }
+        outcome.inspect_err(|_| _ = self.collected.lock().unwrap().remove(&job))?;
         self.corrupt.lock().unwrap().retain(|&key| key.job != job || keep(key));
         Ok(())
     }
@@ -368,7 +379,8 @@ impl Volume {
         }
         if let Some(packs) = &self.packs {
             let names = packs.names(job, kind).await?.into_iter().map(|name| name.hash);
-            packs.remove(job, kind, names.filter(|&name| !keep(kind.key(job, name))).collect()).await?;
+            let garbage = names.filter(|&name| !keep(kind.key(job, name))).collect();
+            packs.remove(job, kind, garbage, self.reserve.clone()).await?;
         }
         Ok(())
     }

@@ -81,3 +81,8 @@ fn workers_without_root_call_no_third_party_and_can_hide_behind_the_notaries() {
 fn a_full_notary_disk_refuses_new_jobs_and_loses_nothing() {
     play("full-disk.sh");
 }
+
+#[test]
+fn the_ledger_has_room_whatever_fills_the_disk_that_it_shares_with_the_store() {
+    play("shared-disk.sh");
+}

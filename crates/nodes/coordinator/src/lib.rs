@@ -14,6 +14,7 @@
 #![warn(missing_docs)]
 
 mod ask;
+mod ballast;
 pub mod cli;
 mod config;
 mod folder_format;
@@ -119,6 +120,7 @@ impl Coordinator {
         let threads = ports.serve(&shared, routers, &mut parts)?;
         parts.spawn_on(sessions, threads.runners());
         parts.spawn(folder_format::follow_ledger(shared.clone(), stamped));
+        parts.spawn(ballast::keep(shared.config.dir.clone()));
         parts.spawn(log_health(shared.clone()));
         parts.spawn(history.record(shared.clone()));
         parts.spawn(leader::run(shared.clone(), links, inbox.clone()));

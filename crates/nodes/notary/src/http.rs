@@ -44,7 +44,8 @@ struct NotaryApi {
 }
 
 pub(crate) fn router(notary: Arc<Notary>, roster: Roster, origins: ImportOrigins) -> Router {
-    let (upload_buffer, imports) = (UploadBuffer::new(notary.scratch.clone()), ImportSlots::default());
+    let (upload_buffer, imports) =
+        (UploadBuffer::new(notary.scratch.clone(), notary.disk.clone()), ImportSlots::default());
     // The dashboard is served by a coordinator, and so has another origin. Allowing every origin is safe, because a browser
     // never attaches a capability by itself, as it would a cookie.
     let from_any_page = CorsLayer::new().allow_origin(Any).allow_headers([header::AUTHORIZATION]);

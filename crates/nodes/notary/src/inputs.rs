@@ -44,6 +44,8 @@ impl Notary {
 
     async fn copy_from_store(&self, key: Key, name: PieceRef) -> Result<Piece, Error> {
         let _permit = self.fetches.acquire().await;
+        let _claim =
+            self.disk.claim(if name.bytes > SMALL_INPUT_BYTES_MAX as u64 { name.bytes } else { 0 })?;
         let mut writer = PieceWriter::new(&self.scratch, SMALL_INPUT_BYTES_MAX).expecting(name);
         let mut chunks = self.store.read(key).await.map_err(|error| self.lost_or(error))?.chunks;
         while let Some(chunk) = chunks.try_next().await? {

@@ -10,6 +10,7 @@ use std::{
 use assay_commitment::SecretKey;
 use assay_dataflow::JobId;
 use assay_https::Asker;
+use assay_limits::DiskReserve;
 use assay_program::Catalog;
 use assay_runner::FairCpu;
 use assay_store::Store;
@@ -32,6 +33,8 @@ pub(crate) struct Notary {
     pub catalog: Arc<dyn Catalog>,
     /// For slow uploads, and pieces that are too large for memory. It is emptied at each start.
     pub scratch: PathBuf,
+    /// Whatever this notary writes is claimed here first.
+    pub disk: DiskReserve,
     pub metrics: Metrics,
     pub caches: Caches,
     /// Whether its runner is in touch with a coordinator.
@@ -56,6 +59,7 @@ impl Notary {
     pub fn new(config: &Config, store: Arc<Store>, asker: Asker, catalog: Arc<dyn Catalog>) -> Self {
         Self {
             key: config.key.clone(),
+            disk: notary_disk(config, &store),
             store,
             asker,
             catalog,
@@ -91,6 +95,12 @@ impl Notary {
     ) -> Result<T, Error> {
         self.cpu.run(job, Instant::now(), work).await?
     }
+}
+
+/// The store's own reserve, so that each knows of the other's writes, unless the store was given a disk of its own.
+fn notary_disk(config: &Config, store: &Store) -> DiskReserve {
+    let own = DiskReserve::of(&config.dir);
+    store.disk_reserve().filter(|store| store.is_on_same_disk(&own)).unwrap_or(own)
 }
 
 pub(crate) async fn blocking<T: Send + 'static>(

@@ -253,7 +253,11 @@ impl Attempt {
     ) -> io::Result<R> {
         let (program, node) = (self.program().await?, self.node.clone());
         let scratch = Scratch::limited(self.node.output_store.scratch(), move |bytes| {
-            node.output_store.allocate_disk(bytes)
+            // The lease lasts as long as its file, and the block is written at once.
+            node.output_store.allocate_disk(bytes).map(|mut lease| {
+                lease.note_written();
+                lease
+            })
         });
         let (Assignment { job, task, kind, pipeline, .. }, limits) = (&*self.assignment, self.node.limits());
         let budget = pipeline.stage(task.stage).budget.filter(|_| kind.runs_kernel());

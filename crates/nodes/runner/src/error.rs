@@ -13,6 +13,8 @@ use assay_protocol::{AttemptError, AttemptKind, FailureKind};
 pub(crate) enum StepError {
     #[error("{wanted_bytes} more bytes would pass the disk limit of {limit_bytes}")]
     DiskLimit { wanted_bytes: u64, limit_bytes: u64 },
+    #[error("the output has come to {} MB, and the disk has no room for more", bytes / 1_000_000)]
+    OutputTooLarge { bytes: u64 },
     #[error("no notary could answer: {last_cause}")]
     NotariesUnavailable { last_cause: String },
     #[error("a notary gave the wrong table")]
@@ -40,6 +42,7 @@ impl From<StepError> for AttemptError {
         use StepError::*;
         let kind = match error {
             DiskLimit { .. } => FailureKind::DiskFull,
+            OutputTooLarge { .. } => FailureKind::OutputTooLarge,
             NotariesUnavailable { .. } | WrongTable => FailureKind::Unavailable,
             Paused | TimeLimit(_) | Cancelled | Overtaken => FailureKind::Machine,
             Panicked | UnsupportedKind(_) | UnnamedPart | ShortTable => FailureKind::Program,

@@ -66,6 +66,7 @@ impl Runner {
             .unwrap_or_else(|| setup.membership.first_roster());
         let (dir, limits) = (setup.dir, setup.limits.clone());
         let output_store = tokio::task::spawn_blocking(move || OutputStore::open(&dir, &limits)).await??;
+        let output_store = output_store.keeping(setup.disk_reserve);
         let limits = setup.limits;
         let (started, cpu) = (Instant::now(), FairCpu::new(limits.cores));
         cpu.resize(limits.cores, limits.kernels_bytes());

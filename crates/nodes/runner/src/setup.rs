@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use assay_commitment::{Hash, SecretKey};
 use assay_dataflow::{Budget, Capacity};
 use assay_https::{Client, ClientOptions};
-use assay_limits::RateLimiter;
+use assay_limits::{DiskReserve, RateLimiter};
 use assay_program::Catalog;
 use assay_protocol::{Invitation, Member, Peer, Roster};
 
@@ -31,6 +31,8 @@ pub struct RunnerSetup {
     pub role: Arc<dyn Role>,
     /// How much of the machine it may use.
     pub limits: Limits,
+    /// What it must leave free of its disk, whatever its limits allow.
+    pub disk_reserve: DiskReserve,
     /// Limits what is sent to peers. Traffic between two notaries is exempt.
     pub up: RateLimiter,
     /// Limits what is read from peers, likewise.
@@ -57,6 +59,7 @@ impl RunnerSetup {
             membership,
             role,
             limits: Limits::worker(),
+            disk_reserve: DiskReserve::default(),
             up: RateLimiter::default(),
             down: RateLimiter::default(),
             #[cfg(feature = "lab")]

@@ -120,6 +120,21 @@ pub(super) fn gave_up(
     let Some(job) = ledger.running_job(job).filter(|_| !is_rescuer) else { return };
     if pool == SlotPool::Notary {
         backstop::excuse(state, job, task, error.kind);
+        if state.fleet.get(runner).is_some_and(|notary| retry::is_too_large(job, task, notary, error.kind)) {
+            state.job_mut(job.id).too_large_for.insert((task, runner));
+            if retry::fits_no_notary(state, job, task) {
+                let reason = format!(
+                    "the output of task {} of stage \"{}\" fits on no notary's disk: {error}. \
+                     Have the task write less, or ask the operator for more room",
+                    task.index,
+                    job.pipeline.stage(task.stage).name
+                );
+                state.propose_once(
+                    ProposalId::Fail(job.id),
+                    Command::Fail { job: job.id, reason, at: state.date() },
+                );
+            }
+        }
     }
     let counts = !error.kind.is_transient() || retry::may_be_padded(state, job, task, kind, error.kind);
     let (now, failures_max, soft) = (state.now, state.notary_failures_max, state.task_mut(job.id, task));

@@ -166,6 +166,20 @@ pub(crate) fn must_come_first(job: &Job, id: TaskId) -> bool {
     is_outsized(job, id) && (job.auditors_owed(id).is_some() || !task.auditors.is_empty() || task.disputed)
 }
 
+/// Whether an output is kept from its readers, because it is outsized and has yet to be audited. A notary that runs one of them
+/// would take it in like any other input. A mapper's output is kept back by its spot check, which waits for the same audits.
+pub(crate) fn is_held_back(job: &Job, id: TaskId) -> bool {
+    job.pipeline.stage(id.stage).proof_method == ProofMethod::Seal
+        && must_come_first(job, id)
+        && !job.task(id).adjudicated
+        && !job.is_sealed(id)
+}
+
+/// Whether the task's readers may be told of its output.
+pub(crate) fn may_be_announced(job: &Job, id: TaskId) -> bool {
+    job.is_cleared(id) && !is_held_back(job, id)
+}
+
 /// Whether an output that awaits a seal is far larger than its task's share of the job's input.
 pub(crate) fn is_outsized(job: &Job, id: TaskId) -> bool {
     let stage = job.pipeline.stage(id.stage);

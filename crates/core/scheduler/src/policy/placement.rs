@@ -149,6 +149,7 @@ impl<'a> PlacementSearch<'a> {
 
     fn has_failed(&self, runner: &RunnerState) -> bool {
         self.state.task(self.job.id, self.task).avoided.contains(&runner.principal())
+            || self.state.jobs[&self.job.id].too_large_for.contains(&(self.task, runner.id()))
     }
 
     fn has_quota(&self, runner: &RunnerState) -> bool {

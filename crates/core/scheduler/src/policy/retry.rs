@@ -13,7 +13,7 @@ use super::estimate;
 use crate::{
     Outage,
     params::{OUTSIZED_BYTES_MIN, RETRY_DELAY_MAX, RETRY_DELAY_MIN, UNBELIEVED_ONE_IN},
-    state::{AttemptState, SlotPool, State},
+    state::{AttemptState, RunnerState, SlotPool, State},
 };
 
 /// Whether the task should wait and be tried again, with nothing counted against it.
@@ -60,6 +60,23 @@ pub(crate) fn may_be_padded(
     matches!(failure, FailureKind::DiskFull | FailureKind::OutOfMemory)
         && !kind.runs_kernel()
         && job.task(task).output.as_ref().is_some_and(|output| output.bytes > credible)
+}
+
+/// Whether a notary has failed because the true output of a user's task is too large for its disk, and not because that is
+/// full. A built-in program's output is bounded by its input, which the operator has made room for.
+pub(crate) fn is_too_large(job: &Job, task: TaskId, notary: &RunnerState, failure: FailureKind) -> bool {
+    // A notary has the output as it came, and the copy that it holds.
+    let cannot_take_in = job.is_confirmed(task)
+        && job.task(task).output.as_ref().is_some_and(|output| output.bytes > notary.disk_bytes / 2);
+    job.pipeline.stage(task.stage).budget.is_some()
+        && !reads_unproven_input(job, task)
+        && (failure == FailureKind::OutputTooLarge || failure == FailureKind::DiskFull && cannot_take_in)
+}
+
+/// Whether the task's output has been too large for every notary that is here.
+pub(crate) fn fits_no_notary(state: &State, job: &Job, task: TaskId) -> bool {
+    let mut notaries = state.fleet.ranked(job.id, SlotPool::Notary);
+    notaries.len() > 0 && notaries.all(|it| state.jobs[&job.id].too_large_for.contains(&(task, it.id())))
 }
 
 /// Whether the task reads an output that has yet to be proven, and so may be a lie that will be replaced.

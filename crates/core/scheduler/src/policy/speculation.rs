@@ -128,7 +128,7 @@ pub(crate) fn is_overtaken(state: &State, attempt: &AttemptState) -> bool {
 /// Whether, going by the latest measurements, every holder of an output is so slow that a copy should be made.
 pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     let stage = state.stage(job.id, id.stage);
-    let wanted = stage.demand.of(id.index).believed(job.is_cleared(id));
+    let wanted = stage.demand.of(id.index).believed(audits::may_be_announced(job, id));
     // A copy needs a worker that is really idle. While first tries wait, every one that comes free is needed for them.
     if wanted == 0.0
         || stage.queued > 0

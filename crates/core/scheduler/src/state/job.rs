@@ -30,6 +30,8 @@ pub(crate) struct JobState {
     /// The size of each account's outputs that notaries have been told to forward.
     pub forwarded_bytes: BTreeMap<AccountId, u64>,
     pub outage: Option<Outage>,
+    /// The notaries for whose disks a task's output has turned out too large.
+    pub too_large_for: BTreeSet<(TaskId, NodeId)>,
     /// The accounts that ran a task, or held its output, when the backstop found it overdue.
     pub overdue_accounts: BTreeSet<AccountId>,
     /// When each account last said that the notaries were unavailable.
@@ -207,6 +209,7 @@ impl JobState {
             closing: None,
             forwarded_bytes: BTreeMap::new(),
             outage: None,
+            too_large_for: BTreeSet::new(),
             overdue_accounts: BTreeSet::new(),
             outage_claims: BTreeMap::new(),
             notaries_out_at: Duration::ZERO,

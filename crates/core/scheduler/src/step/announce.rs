@@ -10,7 +10,11 @@ use assay_dataflow::TaskId;
 use assay_ledger::{Job, Ledger};
 use assay_protocol::{AttemptKind, Source, ToRunner};
 
-use crate::{params::UPDATE_GAP_PER_READER, policy::sources, state::State};
+use crate::{
+    params::UPDATE_GAP_PER_READER,
+    policy::{audits, sources},
+    state::State,
+};
 
 /// All that an attempt reads, as far as it is known.
 pub(super) fn sources_for(state: &mut State, job: &Job, id: TaskId, kind: AttemptKind) -> Arc<Vec<Source>> {
@@ -23,7 +27,7 @@ pub(super) fn sources_for(state: &mut State, job: &Job, id: TaskId, kind: Attemp
     if let Some(shared) = &state.stage(job.id, producers).sources {
         return shared.clone();
     }
-    let cleared = job.pipeline.producers(id).filter(|&producer| job.is_cleared(producer));
+    let cleared = job.pipeline.producers(id).filter(|&producer| audits::may_be_announced(job, producer));
     let sources: Arc<Vec<_>> =
         Arc::new(cleared.filter_map(|producer| sources::output(state, job, producer)).collect());
     if job.feeds_a_shuffle(producers) {
@@ -48,11 +52,13 @@ fn changed_in_stage(state: &mut State, job: &Job, stage: u8) {
     let changed: Vec<_> =
         std::mem::take(&mut soft.changed).into_iter().map(|at| TaskId::new(stage, at)).collect();
     if reducers.is_some() {
-        let cleared: Vec<_> = changed.iter().copied().filter(|&id| job.is_cleared(id)).collect();
+        let cleared: Vec<_> =
+            changed.iter().copied().filter(|&id| audits::may_be_announced(job, id)).collect();
         update(state, job, &cleared, runners_of_consumers(state, job, changed[0]));
     }
     for id in changed {
-        let mut to = if reducers.is_some() { BTreeSet::new() } else { runners_of_consumers(state, job, id) };
+        let is_for_consumers = reducers.is_none() && !audits::is_held_back(job, id);
+        let mut to = if is_for_consumers { runners_of_consumers(state, job, id) } else { BTreeSet::new() };
         to.extend(state.attempts_at(job.id, id).filter(|it| !it.kind.runs_kernel()).map(|it| it.runner));
         update(state, job, &[id], to);
     }

@@ -92,7 +92,8 @@ fn refresh_availability(state: &mut State, job: &Job, id: TaskId) {
     let task = job.task(id);
     let root = task.root().filter(|_| task.is_readable());
     let is_held = root.is_some() && task.seal != SealState::Broken && state.holders(job, id).next().is_some();
-    let (available, root) = (is_held && job.is_cleared(id), root.filter(|_| job.is_cleared(id)));
+    let (available, root) =
+        (is_held && audits::may_be_announced(job, id), root.filter(|_| audits::may_be_announced(job, id)));
     let stage = state.stage_mut(job.id, id.stage);
     let soft = &mut stage.tasks[id.index as usize];
     soft.is_held = is_held;

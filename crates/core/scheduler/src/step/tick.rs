@@ -11,7 +11,7 @@ use super::{attempts, presence};
 use crate::{
     Effect,
     params::{TICK_EACH, TICK_MIN},
-    policy::{balance, disk, estimate, inflow, needs, reach, retry, silence, speculation, sybils},
+    policy::{audits, balance, disk, estimate, inflow, needs, reach, retry, silence, speculation, sybils},
     state::{AttemptState, ReadProgress, RunnerState, SlotPool, State},
     throughput::measure,
 };
@@ -118,7 +118,7 @@ fn copy_slow_outputs(state: &mut State, job: &Job, stage: u8) {
 
 /// Marks an output to be made again elsewhere, and puts its holders on probation.
 fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
-    let share = state.stage(job.id, id.stage).demand.of(id.index).believed(job.is_cleared(id));
+    let share = state.stage(job.id, id.stage).demand.of(id.index).believed(audits::may_be_announced(job, id));
     let bytes = job.task(id).output.as_ref().map_or(0, |output| output.bytes) as f64;
     let unsent = state.stage(job.id, id.stage).demand.of(id.index).claimed()
         + estimate::unstarted_share(state, job, id.stage);

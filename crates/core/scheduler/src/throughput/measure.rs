@@ -17,7 +17,7 @@ use crate::{
         MEASUREMENT_LIFETIME, RATE_SMOOTHING, SHARE_OVER_MEDIAN_MAX, TIMED_RATE_SMOOTHING, TIMING_TOLERANCE,
         TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX,
     },
-    policy::{estimate, inflow, reach},
+    policy::{audits, estimate, inflow, reach},
     state::{RunnerState, SlotPool, State},
 };
 
@@ -95,8 +95,10 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
         let (holders, demand) = (reach::serving_holders(state, job, id), soft.demand.of(id.index));
         // A notary that has only just become a holder got its last bytes from the others.
         let is_settled = state.task(job.id, id).held_since < state.last_tick;
-        let (believed, credible_bytes) =
-            (demand.believed(job.is_cleared(id)), estimate::credible_bytes(state, job, id) as f64);
+        let (believed, credible_bytes) = (
+            demand.believed(audits::may_be_announced(job, id)),
+            estimate::credible_bytes(state, job, id) as f64,
+        );
         if is_settled && holders.clone().any(RunnerState::is_notary) {
             // Reducers may be queueing for a notary's link, as they would for an uplink.
             if job.feeds_a_shuffle(stage) && demand.was_believed() {

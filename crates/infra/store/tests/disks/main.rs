@@ -3,6 +3,7 @@
 mod account;
 mod bucket;
 mod cluster;
+mod full;
 mod health;
 mod input;
 mod routes;

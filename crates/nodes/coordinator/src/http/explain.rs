@@ -106,15 +106,19 @@ fn name_turn(jobs_to_wait_for: usize) -> Option<String> {
 fn name_outage(outage: &Outage) -> String {
     let runner = if outage.is_from_notary { "notary" } else { "worker" };
     let awaited = match outage.error.kind {
-        FailureKind::DiskFull => "room on a notary's disk",
+        FailureKind::DiskFull | FailureKind::OutputTooLarge => "room on a notary's disk",
         FailureKind::OutOfMemory => "a notary with more memory",
         FailureKind::Machine => "a notary's machine to be repaired",
         FailureKind::InputsUnreachable => "a task's inputs to be reachable",
         FailureKind::Unavailable | FailureKind::InputsLost | FailureKind::Program => "an outage to end",
     };
+    let outlook = match outage.error.kind {
+        FailureKind::OutputTooLarge => "A pipeline fails if no notary has room for one of its outputs",
+        _ => "It will not fail, however long that takes",
+    };
     let lasted = humantime::format_duration(Duration::from_secs(outage.latest - outage.since));
     format!(
-        "The job is waiting for {awaited}, and has retried for {lasted}. It will not fail, however long that takes. \
+        "The job is waiting for {awaited}, and has retried for {lasted}. {outlook}. \
          A {runner} says: {}.",
         outage.error
     )

@@ -16,6 +16,7 @@ use std::{
 
 use assay_api::{Cause, Problem, notary::PART_BYTES_MAX};
 use assay_commitment::{Extent, Piece};
+use assay_limits::DiskReserve;
 use axum::body::BodyDataStream;
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -51,6 +52,7 @@ pub struct UploadBuffer {
     /// How much of `kib` may still go to uploads that wait for a user's seal.
     user_seal_kib: Semaphore,
     scratch: PathBuf,
+    disk: DiskReserve,
     buffers: SpareBuffers,
 }
 
@@ -58,9 +60,9 @@ pub struct UploadBuffer {
 pub type MemoryPermit<'a> = SemaphorePermit<'a>;
 
 impl UploadBuffer {
-    pub fn new(scratch: PathBuf) -> Self {
+    pub fn new(scratch: PathBuf, disk: DiskReserve) -> Self {
         let (kib, user_seal_kib) = (Semaphore::new(HELD_KIB_MAX), Semaphore::new(HELD_KIB_MAX / 2));
-        Self { kib, user_seal_kib, scratch, buffers: SpareBuffers::default() }
+        Self { kib, user_seal_kib, scratch, disk, buffers: SpareBuffers::default() }
     }
 
     /// Reads a body that may have up to `bytes`.
@@ -82,10 +84,10 @@ impl UploadBuffer {
         }
         // By its path, so that a slow client still costs only one open file.
         let file = NamedTempFile::new_in(&self.scratch).map_err(local)?.into_temp_path();
-        upload.append_to(&file).await.map_err(local)?;
+        upload.append_to(&file, &self.disk).await.map_err(local)?;
         drop(permit);
         let too_slow = |_| Cause::Unavailable.because("the upload is too slow: it needs at least 50 kbit/s");
-        timeout(UPLOAD_TIME_MAX, upload.spool(&file)).await.map_err(too_slow)??;
+        timeout(UPLOAD_TIME_MAX, upload.spool(&file, &self.disk)).await.map_err(too_slow)??;
         let permit = self.reserve(bytes).await;
         Ok((fs::read(&file).await.map_err(local)?.into(), permit))
     }
@@ -100,6 +102,7 @@ impl UploadBuffer {
         if let Ok(share) = self.user_seal_kib.try_acquire_many(permit.num_permits() as u32) {
             return Ok((part, vec![permit, share]));
         }
+        let _claim = self.disk.claim(part.name().bytes).map_err(local)?;
         let mut file = NamedTempFile::new_in(&self.scratch).map_err(local)?;
         let spill = move || {
             io::copy(&mut part.reader(), &mut file)?;
@@ -135,16 +138,17 @@ impl PartialUpload<'_> {
         Ok(true)
     }
 
-    async fn spool(&mut self, file: &Path) -> Result<(), Problem> {
+    async fn spool(&mut self, file: &Path, disk: &DiskReserve) -> Result<(), Problem> {
         let mut has_more = true;
         while has_more {
             has_more = self.gather(BLOCK_BYTES).await?;
-            self.append_to(file).await.map_err(local)?;
+            self.append_to(file, disk).await.map_err(local)?;
         }
         Ok(())
     }
 
-    async fn append_to(&mut self, file: &Path) -> io::Result<()> {
+    async fn append_to(&mut self, file: &Path, disk: &DiskReserve) -> io::Result<()> {
+        let _claim = disk.claim(self.held.bytes.len() as u64)?;
         let mut file = fs::File::options().append(true).open(file).await?;
         file.write_all(std::mem::take(&mut self.held).as_ref()).await?;
         file.flush().await
@@ -184,7 +188,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn an_upload_on_a_slow_line_gets_past_many_slow_senders_who_time_out_in_the_end() {
         let scratch = TempDir::new().unwrap();
-        let upload_buffer = UploadBuffer::new(scratch.path().into());
+        let upload_buffer = UploadBuffer::new(scratch.path().into(), DiskReserve::default());
         let part: Vec<_> = (0..3 * BLOCK_BYTES + 7).map(|at| (at % 251) as u8).collect();
         let slow_senders =
             join_all((0..40).map(|_| send(&upload_buffer, &part[..5000], PART_BYTES_MAX, 1, 20)));
@@ -201,7 +205,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn an_upload_that_spills_to_disk_is_kept_whole_and_held_to_its_length() {
         let scratch = TempDir::new().unwrap();
-        let upload_buffer = UploadBuffer::new(scratch.path().into());
+        let upload_buffer = UploadBuffer::new(scratch.path().into(), DiskReserve::default());
         assert_eq!(send(&upload_buffer, b"a slow part", 11, 1, 2).await.unwrap(), "a slow part");
         assert_eq!(send(&upload_buffer, b"a slow part", 10, 1, 2).await, Err(Cause::Invalid));
     }
@@ -209,7 +213,8 @@ mod tests {
     #[tokio::test]
     async fn parts_that_wait_for_users_seals_leave_half_of_the_memory_to_other_uploads() {
         let scratch = TempDir::new().unwrap();
-        let (upload_buffer, mut waiting) = (UploadBuffer::new(scratch.path().into()), Vec::new());
+        let (upload_buffer, mut waiting) =
+            (UploadBuffer::new(scratch.path().into(), DiskReserve::default()), Vec::new());
         for _ in 0..10 {
             let permit = upload_buffer.reserve(PART_BYTES_MAX).await;
             waiting.push(
@@ -225,7 +230,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_fast_upload_needs_no_scratch_file() {
-        let upload_buffer = UploadBuffer::new("no such folder".into());
+        let upload_buffer = UploadBuffer::new("no such folder".into(), DiskReserve::default());
         assert_eq!(send(&upload_buffer, b"part", 4, 1, 0).await.unwrap(), "part");
     }
 }

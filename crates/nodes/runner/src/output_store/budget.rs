@@ -5,6 +5,8 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use assay_limits::DiskClaim;
+
 /// A limit, and a count of the bytes allocated under it. Clones share both.
 #[derive(Clone)]
 pub struct ByteBudget {
@@ -16,6 +18,8 @@ pub struct ByteBudget {
 pub struct Allocation {
     bytes: u64,
     used: Arc<AtomicU64>,
+    /// For bytes of disk, until they are written.
+    claim: DiskClaim,
 }
 
 impl ByteBudget {
@@ -40,18 +44,28 @@ impl ByteBudget {
     pub fn allocate(&self, bytes: u64) -> Option<Allocation> {
         let fits = |used: u64| used.checked_add(bytes).filter(|&sum| sum <= self.limit());
         self.used.fetch_update(Relaxed, Relaxed, fits).ok()?;
-        Some(Allocation { bytes, used: self.used.clone() })
+        Some(Allocation { bytes, used: self.used.clone(), claim: DiskClaim::default() })
     }
 
     /// Counts bytes that are already there, within the limit or not.
     pub fn allocate_unchecked(&self, bytes: u64) -> Allocation {
         self.used.fetch_add(bytes, Relaxed);
-        Allocation { bytes, used: self.used.clone() }
+        Allocation { bytes, used: self.used.clone(), claim: DiskClaim::default() }
     }
 }
 
 impl Allocation {
-    /// Takes over another allocation of the same budget.
+    pub fn with_claim(mut self, claim: DiskClaim) -> Self {
+        self.claim = claim;
+        self
+    }
+
+    /// The bytes are on the disk, whose free space now shows them.
+    pub fn note_written(&mut self) {
+        self.claim = DiskClaim::default();
+    }
+
+    /// Takes over another allocation of the same budget, whose bytes are written.
     pub fn absorb(&mut self, mut other: Self) {
         self.bytes += std::mem::take(&mut other.bytes);
     }

@@ -29,7 +29,7 @@ pub struct InputCache {
 /// What keeps a cached piece's bytes in existence, and accounts for them.
 pub enum Backing {
     /// The piece has memory or disk of its own.
-    Allocated(#[expect(dead_code, reason = "held only to be dropped with the piece")] Allocation),
+    Allocated(Allocation),
     /// The piece is part of one of our own outputs.
     OwnOutput(Arc<HeldOutput>),
     /// The piece was prefetched into another input cache, which must not be evicted while this one needs it.
@@ -45,7 +45,10 @@ impl InputCache {
         self.pieces.lock().unwrap().get(&name).map(|(piece, _)| piece.clone())
     }
 
-    pub fn insert(&self, piece: Piece, backing: Backing) {
+    pub fn insert(&self, piece: Piece, mut backing: Backing) {
+        if let Backing::Allocated(allocation) = &mut backing {
+            allocation.note_written();
+        }
         self.unfinished.lock().unwrap().remove(&piece.name());
         self.pieces.lock().unwrap().entry(piece.name()).or_insert((piece, backing));
     }

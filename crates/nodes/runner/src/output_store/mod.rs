@@ -24,6 +24,7 @@ use std::{
 
 use assay_commitment::{Hash, Piece, PieceRef, PieceTable, Root};
 use assay_dataflow::{JobId, TaskId};
+use assay_limits::DiskReserve;
 use assay_protocol::Holding;
 
 use self::{
@@ -42,6 +43,8 @@ use crate::{Limits, error::StepError};
 /// creating a file would cost more than writing one.
 const LOGGED_BYTES_MAX: u64 = 256 << 10;
 const WRITE_BYTES: usize = 256 << 10;
+/// An output that has taken one part in this many of a disk, and has no room to grow, is too large. Otherwise the disk is full.
+const OUTPUT_TO_BLAME_ONE_IN: u64 = 8;
 /// A runner has far fewer tasks than this whose inputs may yet change.
 const INPUT_CACHES_MAX: usize = 256;
 
@@ -59,6 +62,7 @@ pub struct OutputStore {
     input_caches: Mutex<VecDeque<(ReadingTask, Arc<InputCache>)>>,
     prefetched: Mutex<Vec<Prefetched>>,
     disk: ByteBudget,
+    reserve: DiskReserve,
     output_memory: ByteBudget,
     input_memory: ByteBudget,
     sink_bytes: AtomicU64,
@@ -76,6 +80,7 @@ impl OutputStore {
             input_caches: Mutex::default(),
             prefetched: Mutex::default(),
             disk: ByteBudget::new(limits.disk_bytes),
+            reserve: DiskReserve::default(),
             output_memory: ByteBudget::new(limits.cache_bytes()),
             input_memory: ByteBudget::new(limits.cache_bytes()),
             sink_bytes: limits.sink_bytes().into(),
@@ -93,6 +98,11 @@ impl OutputStore {
             output_store.adopt(path);
         }
         Ok(output_store)
+    }
+
+    /// Makes it leave this reserve free.
+    pub fn keeping(self, reserve: DiskReserve) -> Self {
+        Self { reserve, ..self }
     }
 
     pub fn set_limits(&self, limits: &Limits) {
@@ -220,23 +230,48 @@ impl OutputStore {
             if let Some(allocation) = budget.allocate(bytes) {
                 return Some(allocation);
             }
-            let mut input_caches = self.input_caches.lock().unwrap();
-            let idle =
-                input_caches.iter().position(|(_, input_cache)| Arc::strong_count(input_cache) == 1)?;
-            let evicted = input_caches.remove(idle);
-            drop(input_caches);
-            drop(evicted);
+            if !self.evict_input_cache() {
+                break;
+            }
         }
         None
     }
 
-    /// Takes bytes from the disk budget. Idle input caches are evicted to make room, and then prefetched parts.
+    /// Deletes the oldest input cache that no attempt is using. Returns whether there was one.
+    fn evict_input_cache(&self) -> bool {
+        let mut input_caches = self.input_caches.lock().unwrap();
+        let idle = input_caches.iter().position(|(_, input_cache)| Arc::strong_count(input_cache) == 1);
+        let evicted = idle.and_then(|idle| input_caches.remove(idle));
+        drop(input_caches);
+        evicted.is_some()
+    }
+
+    /// Takes bytes from the disk budget, and claims them of the disk until [`Allocation::note_written`]. Idle input caches
+    /// are evicted to make room, and then prefetched parts.
     pub fn allocate_disk(&self, bytes: u64) -> io::Result<Allocation> {
-        let mut allocation = self.allocate(&self.disk, bytes);
-        while allocation.is_none() && bytes <= self.disk.limit() && self.evict_prefetched() {
-            allocation = self.allocate(&self.disk, bytes);
+        let limit_bytes = self.disk.limit();
+        loop {
+            let error = match self.disk.allocate(bytes).map(|it| (it, self.reserve.claim(bytes))) {
+                Some((allocation, Ok(claim))) => return Ok(allocation.with_claim(claim)),
+                Some((_, Err(full))) => full,
+                None => StepError::DiskLimit { wanted_bytes: bytes, limit_bytes }.into(),
+            };
+            if bytes > limit_bytes || !(self.evict_input_cache() || self.evict_prefetched()) {
+                return Err(error);
+            }
         }
-        Ok(allocation.ok_or(StepError::DiskLimit { wanted_bytes: bytes, limit_bytes: self.disk.limit() })?)
+    }
+
+    /// Fails unless the disk has room for another copy of an output that has come to `bytes`, which it takes to finish it. So
+    /// an endless kernel is stopped at half of a notary's free space, and the rest is left to other jobs.
+    fn check_room_to_finish(&self, bytes: u64, unwritten_bytes: u64) -> io::Result<()> {
+        while let Err(full) = self.reserve.claim(bytes + unwritten_bytes) {
+            if !self.evict_input_cache() {
+                let is_to_blame = bytes > self.disk.limit() / OUTPUT_TO_BLAME_ONE_IN;
+                return Err(if is_to_blame { StepError::OutputTooLarge { bytes }.into() } else { full });
+            }
+        }
+        Ok(())
     }
 
     /// Holds these pieces as a task's output. Blocks.
@@ -309,6 +344,7 @@ impl OutputStore {
             let mut to = BufWriter::with_capacity(WRITE_BYTES, to);
             to.write_all(&record).and_then(|()| pieces(&mut to)).and_then(|()| to.flush())
         });
+        file.allocation.lock().unwrap().note_written();
         written.inspect_err(|_| file.delete_on_drop())?;
         Ok((file, header_bytes))
     }

@@ -199,8 +199,13 @@ impl<'a> OutputWriter<'a> {
         };
         let buffer = std::mem::take(&mut self.buffers[piece]);
         self.buffered_bytes -= buffer.len() as u64;
-        spill.allocation.absorb(self.output_store.allocate_disk(buffer.len() as u64)?);
-        spill.append(piece, &buffer).map(|()| spill)
+        if !buffer.is_empty() {
+            self.output_store.check_room_to_finish(spill.bytes + buffer.len() as u64, buffer.len() as u64)?;
+        }
+        let allocation = self.output_store.allocate_disk(buffer.len() as u64)?;
+        let appended = spill.append(piece, &buffer);
+        spill.allocation.absorb(allocation);
+        appended.map(|()| spill)
     }
 
     /// If `bytes` repeat the previous write, adds them to `piece` without storing them again, and returns true.

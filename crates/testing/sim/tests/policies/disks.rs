@@ -68,3 +68,14 @@ fn a_task_that_fits_on_no_worker_is_run_by_a_notary() {
     let job = run(&mut grid, job(1e8, 1, 1));
     assert_eq!(attempts(&grid, job, 0, AttemptKind::Adjudicate).len(), 1);
 }
+
+#[test]
+fn nobody_is_sent_to_read_an_outsized_output_before_its_auditors_agree() {
+    let (mut grid, mut model) = (grid(4), job(1e8, 1, 1));
+    model.stages[1].forward_bytes = 100 * model.input_bytes;
+    let job = grid.submit(model);
+    wait(&mut grid, |grid| !attempts(grid, job, 2, AttemptKind::Produce).is_empty());
+    let table = grid.job(job).task(FIRST_REDUCER);
+    assert!(table.vouchers() == 3 || table.adjudicated);
+    finish(&mut grid, job);
+}

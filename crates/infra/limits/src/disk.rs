@@ -1,0 +1,113 @@
+//! The room that a notary leaves on its disk, so that the ledger beside it can always be written.
+//!
+//! A host's coordinator and notary share one disk, and all hosts fill up together. A ledger that cannot be written
+//! cannot even record a deletion. So whatever a notary writes is [claimed](DiskReserve::claim) first.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
+
+/// The reserve is one part in this many of what a disk has beyond [`SMALL_DISK_BYTES`], within the two bounds.
+const RESERVE_ONE_IN: u64 = 32;
+/// A disk of this size holds only small jobs, whose ledger is a few megabytes.
+const SMALL_DISK_BYTES: u64 = 10_000_000_000;
+const RESERVE_BYTES_MIN: u64 = 24 << 20;
+/// Room for the log and one more snapshot of a ledger with a million tasks.
+const RESERVE_BYTES_MAX: u64 = 2 << 30;
+
+/// Keeps the writers that share it out of the last part of a disk. Clones share it. The default reserves nothing.
+#[derive(Clone, Default)]
+pub struct DiskReserve(Option<Arc<Disk>>);
+
+struct Disk {
+    dir: PathBuf,
+    /// What writers have been promised, and the file system may not show yet.
+    claimed_bytes: AtomicU64,
+}
+
+/// Room for a write that is under way. Drop it once the bytes are written.
+#[derive(Default)]
+#[must_use]
+pub struct DiskClaim(Option<(Arc<Disk>, u64)>);
+
+impl DiskReserve {
+    /// The reserve of the file system that holds `dir`.
+    pub fn of(dir: &Path) -> Self {
+        Self(Some(Arc::new(Disk { dir: dir.into(), claimed_bytes: AtomicU64::new(0) })))
+    }
+
+    /// Sets room aside for a write. It fails just as a full disk does, if the write would reach into the reserve.
+    pub fn claim(&self, bytes: u64) -> io::Result<DiskClaim> {
+        let Some(disk) = self.0.as_ref().filter(|_| bytes > 0) else { return Ok(DiskClaim(None)) };
+        // Claims are counted before the disk is read, so a write that ends in between counts twice, and never not at all.
+        let counted = bytes.min(u64::MAX >> 20);
+        let claimed_bytes = disk.claimed_bytes.fetch_add(counted, SeqCst) + counted;
+        let claim = DiskClaim(Some((disk.clone(), counted)));
+        // If the system cannot say, the write itself will.
+        let Ok(stats) = fs4::statvfs(&disk.dir) else { return Ok(claim) };
+        let reserve_bytes = reserve_bytes(stats.total_space());
+        if claimed_bytes + reserve_bytes > stats.available_space() {
+            let why = format!(
+                "the disk is full: {bytes} more bytes would leave less than the {} MB that are kept for the ledger",
+                reserve_bytes / 1_000_000
+            );
+            return Err(io::Error::new(io::ErrorKind::StorageFull, why));
+        }
+        Ok(claim)
+    }
+
+    /// Whether the two are known to be of one file system.
+    pub fn is_on_same_disk(&self, other: &Self) -> bool {
+        let device = |reserve: &Self| device_of(&reserve.0.as_ref()?.dir);
+        device(self).is_some_and(|own| Some(own) == device(other))
+    }
+
+    /// What could be written if the disk were empty. It is `u64::MAX` if that is not known.
+    pub fn usable_bytes(&self) -> u64 {
+        let size = self.0.as_ref().and_then(|disk| fs4::total_space(&disk.dir).ok());
+        size.map_or(u64::MAX, |size| size.saturating_sub(reserve_bytes(size)))
+    }
+}
+
+impl Drop for DiskClaim {
+    fn drop(&mut self) {
+        if let Some((disk, bytes)) = &self.0 {
+            disk.claimed_bytes.fetch_sub(*bytes, SeqCst);
+        }
+    }
+}
+
+#[cfg(unix)]
+fn device_of(dir: &Path) -> Option<u64> {
+    dir.metadata().ok().as_ref().map(std::os::unix::fs::MetadataExt::dev)
+}
+
+#[cfg(not(unix))]
+fn device_of(_: &Path) -> Option<u64> {
+    None
+}
+
+fn reserve_bytes(disk_bytes: u64) -> u64 {
+    (disk_bytes.saturating_sub(SMALL_DISK_BYTES) / RESERVE_ONE_IN).clamp(RESERVE_BYTES_MIN, RESERVE_BYTES_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writes_that_are_under_way_cannot_be_promised_the_same_room() {
+        let dir = std::env::temp_dir();
+        let (reserve, stats) = (DiskReserve::of(&dir), fs4::statvfs(&dir).unwrap());
+        let most = (stats.available_space() - reserve_bytes(stats.total_space())) / 3 * 2;
+        let first = reserve.claim(most).unwrap();
+        assert_eq!(reserve.claim(most).err().map(|error| error.kind()), Some(io::ErrorKind::StorageFull));
+        drop(first);
+        assert!(reserve.claim(most).is_ok() && reserve.claim(u64::MAX).is_err());
+    }
+}

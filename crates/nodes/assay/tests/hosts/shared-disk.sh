@@ -1,0 +1,61 @@
+# Hosts whose ledger and store share one small disk, as they do once installed.
+. ./world.sh
+
+DISK=/var/lib/assay
+HOSTS="1 2 3"
+free_mb() { on "h$1" df --output=avail -BM $DISK | tr -dc 0-9; }
+# leave_free MB: another program takes all the rest.
+leave_free() {
+    for n in $HOSTS; do on "h$n" fallocate -l "$(($(free_mb $n) - $1))M" $DISK/other; done
+}
+make_room() { for n in $HOSTS; do on "h$n" rm -f $DISK/other $DISK/rest; done; }
+is_freed() { for n in $HOSTS; do ! on "h$n" test -e "$DISK/notary/store/$1" || return 1; done; }
+has_ended() { assay job status --json "$1" | grep -qE '"phase": *"(failed|finalized)"'; }
+has_some_room() { for n in $HOSTS; do (($(free_mb $n) >= 8)) || return 1; done; }
+no_ledger_stopped() { ! grep "No space left" h?/*coordinator*.log || fail "a ledger could not be written"; }
+
+assay init 198.51.100.{1,2,3} >/dev/null
+for n in $HOSTS; do
+    public "h$n" $n
+    on "h$n" sh -c "mkdir $DISK && mount -t tmpfs -o size=500m tmpfs $DISK"
+    on "h$n" sh "grid/198.51.100.$n/install.sh" --new-grid
+done
+eventually all_ready
+public pc 101
+on pc assay worker run --dir $WORK/pc/worker --cores 1 --disk 100MB --upload unlimited --download unlimited \
+    --invitation "$(invitation pc)" >pc/worker.log 2>&1 &
+eventually workers_online 1
+reads first.fa 200000
+first=$(submit first.fa)
+expect_result "$first" first.fa
+
+say "an upload that is too large is refused, and leaves the ledger its room"
+leave_free 28
+assay lab reads --bases 200M --seed 1 --out large.fa >/dev/null 2>&1
+! timeout 120 assay job submit large.fa 2>refusal || fail "a job was acknowledged with nowhere to keep its input"
+grep -q "disk is full" refusal || fail "$(cat refusal)"
+for n in $HOSTS; do (($(free_mb $n) >= 16)) || fail "the notary has left only $(free_mb $n) MB"; done
+expect_result "$first" first.fa
+
+say "when another program takes the rest, a job can still be deleted"
+for n in $HOSTS; do on "h$n" fallocate -l "$(($(free_mb $n) - 2))M" $DISK/rest; done
+eventually has_some_room
+expect_result "$first" first.fa
+assay job delete "$first" >/dev/null
+eventually is_freed "$first"
+no_ledger_stopped
+
+say "an output that fits nowhere fails its job, and no other"
+make_room
+cat >endless.c <<'EOF'
+#include "assay.h"
+static uint64_t block[8192];
+KERNEL(endless) { for (;; block[0]++) assay_write(0, block, sizeof block); }
+EOF
+"$HERE/../../../../../sdk/c/build" endless.c
+printf '[[stage]]\nname = "endless"\nmodule = "endless.wasm"\ntasks = 1\nfiles = ["out"]\noutput_mib = 100000\n' >endless.toml
+endless=$(assay job submit --pipeline endless.toml 2>submit.err) || fail "$(cat submit.err)"
+expect_result "$(submit first.fa)" first.fa
+eventually has_ended "$endless"
+assay job explain "$endless" | grep "fits on no notary's disk" || fail "$(assay job explain "$endless")"
+no_ledger_stopped
