@@ -7,6 +7,8 @@ use assay_protocol::StorageAck;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::{Cause, Problem};
+
 /// A request to open an upload, which is the first step of submitting a job.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NewUpload {
@@ -122,6 +124,20 @@ pub struct Submission {
 impl Submission {
     /// The longest name of a job.
     pub const NAME_BYTES_MAX: usize = 100;
+    /// A job's list of files stays in the ledger as long as its result: this is room for 100,000 ordinary paths.
+    const FILE_LIST_BYTES_MAX: usize = 12 << 20;
+    /// What a file takes there besides its name: two numbers and a checksum.
+    const FILE_BYTES: usize = 48;
+
+    /// Refuses a list of files that is too long for one job. Clients and notaries ask before they read any.
+    pub fn check_file_names(names: impl Iterator<Item: AsRef<str>>) -> Result<(), Problem> {
+        if names.map(|name| name.as_ref().len() + Self::FILE_BYTES).sum::<usize>() > Self::FILE_LIST_BYTES_MAX
+        {
+            return Err(Cause::Invalid
+                .because("the job names too many files; join some of them, or shorten their paths"));
+        }
+        Ok(())
+    }
 }
 
 /// An open upload, and how far its sources have come.

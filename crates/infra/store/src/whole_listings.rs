@@ -1,7 +1,9 @@
-//! Makes a bucket's listing fail where it would end early.
+//! Makes a bucket's listing have all of its objects and nothing else, or fail.
 //!
 //! A server that has only the first version of ListObjects says `IsTruncated` and gives a marker, where we ask for a
 //! continuation token. `object_store` takes any page with no token for the last, and does not show us the flag.
+//!
+//! It also strips a key's last slash, after which the empty object that stands for a folder looks like a file.
 
 use futures::future::BoxFuture;
 use object_store::{
@@ -44,9 +46,24 @@ impl HttpService for CheckingClient {
             {
                 return Err(HttpError::new_boxed(HttpErrorKind::Decode, CUT_SHORT.into()));
             }
-            Ok(HttpResponse::from_parts(head, page.into()))
+            Ok(HttpResponse::from_parts(head, without_folders(&text).into()))
         })
     }
+}
+
+fn without_folders(page: &str) -> String {
+    let is_folder = |object| {
+        object_key(object).is_some_and(|key| key.ends_with('/')) && element(object, "<Size>") == Some("0")
+    };
+    let kept = page.split_inclusive("</Contents>").map(|piece| match piece.split_once("<Contents>") {
+        Some((before, object)) if is_folder(object) => before,
+        _ => piece,
+    });
+    kept.collect()
+}
+
+fn object_key(object: &str) -> Option<&str> {
+    object.split_once("<Key>")?.1.split('<').next()
 }
 
 /// The text after a tag. A key cannot be taken for a tag, since XML escapes its `<`.

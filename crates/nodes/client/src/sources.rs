@@ -42,7 +42,14 @@ impl Client {
         catalog: &dyn Catalog,
         progress: &ProgressBar,
     ) -> anyhow::Result<()> {
-        let UploadSources { upload, sources } = self.upload_sources(id).await?;
+        let UploadSources { upload, sources } = match self.upload_sources(id).await {
+            Err(Error::Refused(_)) if self.status(id).await.is_ok() => {
+                bail!(
+                    "job {id} was closed with all its sources, and takes no more input. Follow it with: assay job wait {id}"
+                )
+            }
+            found => found?,
+        };
         ensure!(!sources.is_empty(), "upload {id} was begun by `job submit`, and takes no sources");
         ensure!((index as usize) < sources.len(), "upload {id} has the sources 0 to {}", sources.len() - 1);
         let input = self.measured(input, options, progress).await?;

@@ -134,6 +134,10 @@ impl Client {
             InputSource::Files(files) => MeasuredInput::Files(files),
             InputSource::Bucket(urls) => MeasuredInput::Urls(urls, self.measure(urls).await?),
         };
+        // The notaries have checked the files that URLs stand for.
+        if let MeasuredInput::Files(files) = measured {
+            Submission::check_file_names(files.iter().map(|file| &file.input_file().name))?;
+        }
         if !options.allow_repeats {
             repeats::check_names(&measured)?;
         }
@@ -210,9 +214,10 @@ impl Client {
         through_pipes: bool,
     ) -> anyhow::Result<()> {
         loop {
+            let submit = || self.submit_if_stored(uploader, &submission);
             let acknowledged = match through_pipes {
-                true => uploader.retry_through_outages(|| self.submit_upload(&submission)).await,
-                false => self.submit_upload(&submission).await,
+                true => uploader.retry_through_outages(submit).await,
+                false => submit().await,
             };
             match acknowledged {
                 Err(Error::Refused(problem)) if problem.cause == Cause::Outdated => {
@@ -225,9 +230,21 @@ impl Client {
                         "the input is saved, but no acknowledgement came, so the job may or may not exist";
                     return Err(error).context(unknown);
                 }
-                acknowledged => return Ok(acknowledged.map(drop)?),
+                acknowledged => return Ok(acknowledged?),
             }
         }
+    }
+
+    /// The acknowledgement says that all input is stored now. But a part may have been saved days ago, and the grid
+    /// restored from an older backup since.
+    async fn submit_if_stored(&self, uploader: &Uploader, submission: &Submission) -> Result<(), Error> {
+        let acks = submission.parts.iter().chain(&submission.attachments);
+        match uploader.confirm_all(&acks.map(|ack| ack.body.piece).collect::<Vec<_>>()).await {
+            // The upload is no longer open. An earlier try may have made the job, which the coordinators will know.
+            Err(Error::Refused(problem)) if matches!(problem.cause, Cause::Conflict | Cause::NotFound) => {}
+            confirmed => drop(confirmed?),
+        }
+        self.submit_upload(submission).await.map(drop)
     }
 }
 

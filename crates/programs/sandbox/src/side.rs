@@ -36,10 +36,10 @@ pub fn cut(path: PathBuf, inflate: bool) -> Result<(Vec<Piece>, Sha256), CutErro
 }
 
 fn next_piece(contents: &mut impl BufRead) -> io::Result<Option<Piece>> {
-    if contents.fill_buf()?.is_empty() {
-        return Ok(None);
-    }
     let mut copy = NamedTempFile::new()?;
     let bytes = io::copy(&mut contents.take(CHUNK_BYTES), &mut copy)?;
+    if bytes == 0 {
+        return Ok(None);
+    }
     Piece::from_file(Extent::start_of(copy.into_temp_path()), bytes).map(Some)
 }

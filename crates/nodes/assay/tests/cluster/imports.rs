@@ -291,3 +291,55 @@ fn the_secret_in_a_url_reaches_only_its_server() {
         Command::new("grep").args(["-rlsF", "-D", "skip", SECRET]).arg(cluster.dir()).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&found.stdout), "");
 }
+
+#[test]
+fn the_object_that_stands_for_a_folder_is_no_file_but_an_empty_file_is() {
+    let files = [("run/", ""), ("run/a.fa", ">a\nA\n"), ("run/empty", ""), ("run/sub/", "")];
+    let site = Site::serve(files.map(|(key, text)| (key.into(), text.into())));
+    let cluster = cluster(&format!("{FLAGS} --bucket {}", site.url));
+    for url in ["s3://lab/run/", "s3://lab/run/*"] {
+        let job = cluster.wait(cluster.submit([url]).unwrap()).unwrap().id;
+        let inputs = block_on(cluster.client().receipt(job)).unwrap().receipt.inputs;
+        assert!(
+            inputs.iter().map(|file| &file.name).eq(["s3://lab/run/a.fa", "s3://lab/run/empty"]),
+            "{inputs:?}"
+        );
+    }
+}
+
+#[test]
+fn a_long_list_of_urls_is_imported_and_one_of_too_many_names_is_refused_before_any_download() {
+    let long_name = |number| (format!("{}{number}", "x".repeat(1000)), Vec::new());
+    let short_name = |number| (format!("{number}.fa"), format!(">{number}\nA\n").into());
+    let site = Site::serve((0..13_000).map(long_name).chain((0..300).map(short_name)));
+    let cluster = cluster(&format!("{FLAGS} --bucket {}", site.url));
+    let said = refusal(&cluster, &["s3://lab/*"]);
+    assert!(
+        said.contains("too many files") && open_uploads(&cluster) == 0 && !said.contains("are kept"),
+        "{said}"
+    );
+
+    let (list, signature) = (cluster.dir().join("list"), "s".repeat(8000));
+    let urls: String = (0..300).map(|number| format!("{}/lab/{number}.fa?{signature}\n", site.url)).collect();
+    fs::write(&list, urls).unwrap();
+    assert_eq!(
+        cluster.status(cluster.submit([format!("@{}", list.display())]).unwrap()).unwrap().input.files,
+        300
+    );
+}
+
+#[test]
+fn a_large_gzip_file_is_imported_from_a_server_that_knows_no_ranges() {
+    let reads = Reads::new("100K", 1);
+    // A name that gzip cannot shorten makes the file large enough to be looked at for splitting.
+    let name = (0..12 << 20).map(|_| rand::random_range(b'!'..=b'~'));
+    let text: Vec<_> = [b'@'].into_iter().chain(name).chain(fs::read(&reads.file).unwrap()).collect();
+    fs::write(&reads.file, text).unwrap();
+    Command::new("gzip").arg("-1").arg(&reads.file).succeed().unwrap();
+    let packed = fs::read(reads.file.with_extension("fq.gz")).unwrap();
+    assert!(packed.len() > 8 << 20);
+    let site = Site::serve([("reads.fq".into(), packed.clone())]);
+    site.set_for_downloads(move |_, reply| (reply.status, reply.body) = (200, packed.clone()));
+    let cluster = cluster(&format!("{FLAGS} --bucket {}", site.url));
+    reads.expect_result(&cluster, cluster.submit([&site.urls()[1]]).unwrap());
+}

@@ -80,6 +80,8 @@ fn a_file_that_two_sources_have_is_refused_unless_that_is_meant() {
         scene.run(&add(2, "empty")).unwrap();
         scene.expect_refusal(&format!("assay job close {id}"));
         scene.expect_reads(&format!("assay job close {id} --allow-repeats"), 3);
+        let late = scene.run(&add(2, "empty")).unwrap_err().to_string();
+        assert!(late.contains("was closed with all its sources"), "{late}");
     }
 }
 

@@ -116,6 +116,19 @@ fn an_upload_whose_parts_died_with_their_hosts_ends_and_can_be_resumed() {
     reads.expect_result(&cluster, job.unwrap());
 }
 
+/// As after a restore from a backup that is older than the parts.
+#[test]
+fn a_job_is_not_acknowledged_if_parts_were_lost_during_its_upload() {
+    let (cluster, reads) = (cluster("--workers 2 --coordinators 1 --notaries 1"), Reads::new("8M", 3));
+    let upload = PausedUpload::begin(&cluster, &reads);
+    let stored = cluster.nodes(Role::Notary).flat_map(|notary| crate::files_in(&notary.dir.join("store")));
+    let parts = stored.filter(|file| file.iter().any(|folder| folder == "input"));
+    assert!(parts.filter(|part| fs::remove_file(part).is_ok()).count() > 0);
+    assert_eq!(upload.finish(), None, "a job was acknowledged without its input");
+    let job = submit_from_pipe(cluster.command(["job", "submit"]), &fs::read(&reads.file).unwrap());
+    reads.expect_result(&cluster, job.unwrap());
+}
+
 #[test]
 fn saved_parts_outlast_a_broken_pipe_and_a_full_quota() {
     let (cluster, reads) = (cluster("--workers 2 --coordinators 1 --notaries 1"), Reads::new("16M", 4));

@@ -146,7 +146,7 @@ impl Uploader {
                     if problem.cause == Cause::NotFound
                         && !tries.lock().unwrap().may_go_on_after(acks.len()) =>
                 {
-                    let problem = Cause::Conflict.because(format!("{problem}, however often it is tried"));
+                    let problem = Cause::Conflict.because(format!("{problem} (it was tried several times)"));
                     return Err(RequestFailure::Problem(problem));
                 }
                 Imported::Failed(problem) => return Err(RequestFailure::Problem(problem)),

@@ -181,7 +181,7 @@ fn notary(index: usize, kind: Notary, record: Shared) -> Router {
         }
     };
     Router::new()
-        .route("/v1/jobs/{id}/parts/{hash}/{bytes}", get(has).put(put))
+        .route("/v1/jobs/{id}/parts/{hash}/{bytes}", get(has).post(has).put(put))
         .route("/v1/jobs/{id}/attachments/{hash}/{bytes}", axum::routing::put(put))
         .route("/v1/jobs/{id}/files/{hash}/{bytes}", get(file))
         .route("/v1/jobs/{id}/files", post(files))

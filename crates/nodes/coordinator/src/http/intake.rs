@@ -26,10 +26,6 @@ use super::{
 use crate::shared::{Shared, unix_time};
 
 const KEY_BYTES_MAX: usize = 256;
-/// A job's list of files stays in the ledger as long as its result: this is room for 100,000 ordinary paths.
-const INPUT_LIST_BYTES_MAX: usize = 12 << 20;
-/// What a file takes there besides its name: two numbers and a checksum.
-const FILE_BYTES: usize = 48;
 
 /// Open an upload, or find the upload or job that has this key.
 #[utoipa::path(post, path = "/v1/uploads", tag = "submitting", responses((status = OK, body = Upload)))]
@@ -226,20 +222,13 @@ fn check_submission(
     let Submission { id, pipeline, parts, attachments, inputs, program_files, name } = request;
     name.iter().try_for_each(|name| check_name("a job's name", name, Submission::NAME_BYTES_MAX))?;
     check_pipeline(pipeline, catalog)?;
-    check_file_names(
+    Submission::check_file_names(
         inputs.iter().map(|file| &file.name).chain(program_files.iter().map(|file| &file.name)),
     )?;
     if saved(*id, attachments, roster)? != pipeline.program.attachments {
         return Err(invalid("not every module of its program was uploaded"));
     }
     saved(*id, parts, roster).map(PieceTable)
-}
-
-pub(super) fn check_file_names<'a>(names: impl Iterator<Item = &'a String>) -> Result<(), Problem> {
-    if names.map(|name| name.len() + FILE_BYTES).sum::<usize>() > INPUT_LIST_BYTES_MAX {
-        return Err(invalid("it names too many files; join some of them"));
-    }
-    Ok(())
 }
 
 /// Like [`saved`], on a thread that may block.

@@ -17,7 +17,7 @@ use super::{
     Api, JsonReply, admission,
     auth::Submitter,
     check_name,
-    intake::{acknowledge, check_file_names, check_pipeline, checked, early_work, keep_upload, no_upload},
+    intake::{acknowledge, check_pipeline, checked, early_work, keep_upload, no_upload},
     refused,
 };
 use crate::shared::unix_time;
@@ -65,7 +65,9 @@ pub async fn finish(
     submitter.may_change(id)?;
     let upload = submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
     let others = (0..).zip(&upload.sources).filter(|&(at, _)| at != index).flat_map(|(_, source)| source);
-    check_file_names(others.flat_map(|source| &source.inputs).chain(&inputs).map(|file| &file.name))?;
+    assay_api::Submission::check_file_names(
+        others.flat_map(|source| &source.inputs).chain(&inputs).map(|file| &file.name),
+    )?;
     let parts = checked(&shared, id, parts).await?;
     let source = Box::new(FinishedSource { parts, inputs: inputs.iter().map(InputSummary::shown).collect() });
     // A source that has finished cannot be changed, so this is the time to tell its user.

@@ -6,6 +6,7 @@
 mod archive;
 mod bucket;
 mod limits;
+mod pattern;
 mod remote;
 
 use std::{
@@ -20,7 +21,7 @@ use std::{
 };
 
 use assay_api::{
-    Cause, Problem,
+    Cause, Problem, Submission,
     notary::{Import, Imported, Measured, PART_BYTES_MAX},
 };
 use assay_commitment::{Hash, Piece, Signed};
@@ -30,13 +31,17 @@ use assay_protocol::StorageAck;
 use axum::{
     Json,
     body::Body,
-    extract::{State, rejection::JsonRejection},
+    extract::State,
     http::header,
     response::{IntoResponse, Response},
 };
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::ObjectStore;
-use tokio::sync::mpsc;
+use serde::de::DeserializeOwned;
+use tokio::{
+    sync::mpsc,
+    time::{Instant, timeout_at},
+};
 use tokio_util::sync::CancellationToken;
 
 pub use self::limits::ImportSlots;
@@ -65,6 +70,10 @@ const UPDATES_QUEUED_MAX: usize = 4;
 const FILES_MAX: usize = 200_000;
 /// Each may list a whole folder, and a public archive is shared with others.
 const LOOKUPS_AT_ONCE: usize = 4;
+/// Room for 100,000 signed URLs.
+const REQUEST_BYTES_MAX: usize = 64 << 20;
+/// A request may take this long for each MiB, so a client needs 140 kbit/s.
+const REQUEST_WAIT_PER_MIB: Duration = Duration::from_secs(60);
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 
 type Updates = mpsc::Sender<Imported>;
@@ -89,26 +98,26 @@ impl ImportOrigins {
 pub async fn size(
     State(api): State<Arc<NotaryApi>>,
     Measuring(submitter): Measuring,
-    urls: Result<Json<Vec<String>>, JsonRejection>,
+    body: Body,
 ) -> Result<Json<Measured>, Problem> {
     let _slot = api.imports.take(submitter)?;
-    let (_, measured) = find(&api.origins, &urls.map_err(invalid)?).await?;
+    let (_, measured) = find(&api.origins, &read_request::<Vec<String>>(body).await?).await?;
     Ok(Json(measured))
 }
 
 pub async fn start(
     State(api): State<Arc<NotaryApi>>,
     Uploading { job, submitter }: Uploading,
-    request: Result<Json<Import>, JsonRejection>,
+    body: Body,
 ) -> Result<Response, Problem> {
-    let Json(Import { urls, version, part_bytes, share, checksums }) = request.map_err(invalid)?;
+    let slot = api.imports.take(submitter)?;
+    let Import { urls, version, part_bytes, share, checksums } = read_request(body).await?;
     if !(1..=PART_BYTES_MAX).contains(&part_bytes) {
         return Err(invalid(format!("part_bytes must be between 1 and {PART_BYTES_MAX}")));
     }
     if share.index >= share.count {
         return Err(invalid("a share's index must be below the count of shares"));
     }
-    let slot = api.imports.take(submitter)?;
     let (files, Measured { bytes: total_bytes, version: found, .. }) =
         find(&api.origins, &urls).await.map_err(keeping_parts)?;
     if found != version {
@@ -134,6 +143,21 @@ pub async fn start(
         updates.send(outcome.map_or_else(Imported::Failed, Imported::Done)).await.ok();
     });
     Ok(respond(stream::poll_fn(move |context| lines.poll_recv(context))))
+}
+
+/// A list of URLs may be large. So it is read only by the holder of a slot, who may not be slow about it.
+async fn read_request<T: DeserializeOwned>(body: Body) -> Result<T, Problem> {
+    let (mut chunks, mut json, began) = (body.into_data_stream(), Vec::new(), Instant::now());
+    let deadline = |bytes: usize| began + REQUEST_WAIT_PER_MIB * (1 + (bytes >> 20) as u32);
+    let too_slow = |_| Cause::Unavailable.because("the list of URLs came too slowly");
+    while let Some(chunk) = timeout_at(deadline(json.len()), chunks.next()).await.map_err(too_slow)? {
+        json.extend_from_slice(&chunk.map_err(|why| Cause::Unavailable.because(why))?);
+        if json.len() > REQUEST_BYTES_MAX {
+            return Err(invalid("the list of URLs is too long; share it among sources of `assay job open`"));
+        }
+    }
+    serde_json::from_slice(&json)
+        .map_err(|why| invalid(format!("the request is malformed at byte {}", why.column())))
 }
 
 fn respond(updates: impl Stream<Item = Imported> + Send + 'static) -> Response {
@@ -249,6 +273,7 @@ async fn find(
             return Err(invalid(format!("at most {FILES_MAX} files can be imported")));
         }
     }
+    Submission::check_file_names(files.iter().map(|(url, _)| shown_name(url)))?;
     let versions: Vec<_> =
         files.iter().map(|(url, file)| (url, Some(file.bytes()), file.version())).collect();
     let bytes = files.iter().map(|(_, file)| file.bytes()).fold(0, u64::saturating_add);

@@ -12,7 +12,11 @@ use assay_program::{CutError, InputFile, InputSummary, text::SequenceFormat};
 use super::{PartCutter, open};
 use crate::params::InputSettings;
 
-const BATCH_BYTES: usize = 256 << 10;
+const BATCH_BYTES: usize = 32 << 10;
+/// 64 MiB. One program may be writing to both pipes, and would stop if that of the longer reads were not read on while a
+/// batch of the shorter ones fills.
+const PIPE_BATCHES_AHEAD: usize = 2048;
+const FILE_BATCHES_AHEAD: usize = 16;
 
 impl PartCutter<'_> {
     /// The parser reads a file to its end, so each of the two has a thread.
@@ -23,7 +27,9 @@ impl PartCutter<'_> {
     ) -> Result<[InputSummary; 2], CutError> {
         thread::scope(|scope| {
             let start = |file| {
-                let (to, batches) = mpsc::sync_channel(2);
+                let is_pipe = InputFile::bytes(file).is_none();
+                let (to, batches) =
+                    mpsc::sync_channel(if is_pipe { PIPE_BATCHES_AHEAD } else { FILE_BATCHES_AHEAD });
                 (
                     scope.spawn(move || parse(input, file, &to)),
                     Reads { batches, batch: Vec::new(), record: 0..0 },

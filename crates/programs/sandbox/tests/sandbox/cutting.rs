@@ -54,6 +54,46 @@ fn lines_are_refused_from_a_pipe_that_broke_off_and_with_a_block_of_zeros() {
     assert!(error.to_string().starts_with("file0: line 2: it has a block of zeros"), "{error}");
 }
 
+#[test]
+fn one_program_can_write_short_reads_and_their_long_mates_to_two_pipes() {
+    let toml = ONE_STAGE.replace("split = \"lines\"", "split = 'fastq-pairs'");
+    let program = load(&read(&toml, &module("", "")).unwrap());
+    let pipe = |name| {
+        let (reader, writer) = std::io::pipe().unwrap();
+        (InputFile::pipe(name, move || Ok(Box::new(reader.try_clone()?))), writer)
+    };
+    let (files, mut writers): (Vec<_>, Vec<_>) = ["1", "2"].map(pipe).into_iter().unzip();
+    let records = [28, 1000].map(|bases| format!("@a\n{0}\n+\n{0}\n", "A".repeat(bases)));
+    let expected = records.concat().repeat(5000);
+    std::thread::spawn(move || {
+        for at in [0, 1].repeat(5000) {
+            std::io::Write::write_all(&mut writers[at], records[at].as_bytes()).unwrap();
+        }
+    });
+    let (done, parts) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        done.send(collect_parts(|emit| program.cut(&files, &CutOptions::new(1), emit)))
+    });
+    let parts = parts.recv_timeout(std::time::Duration::from_secs(60)).expect("writer and reader are stuck");
+    assert!(parts.unwrap().concat() == expected.as_bytes());
+}
+
+#[cfg(unix)]
+#[test]
+fn a_side_input_that_is_slow_to_come_is_waited_for() {
+    let dir = tempfile::tempdir().unwrap();
+    let side = dir.path().join("side");
+    assert!(std::process::Command::new("mkfifo").arg(&side).status().unwrap().success());
+    let toml = ONE_STAGE.replace("tasks = 1", &format!("tasks = 1\nside_inputs = [{side:?}]"));
+    std::thread::spawn(move || {
+        let mut pipe = fs::File::create(side).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        std::io::Write::write_all(&mut pipe, b"late").unwrap();
+    });
+    let user = read(&toml, &module("", "")).unwrap();
+    assert_eq!(user.attachments[1].to_bytes().unwrap(), &b"late"[..]);
+}
+
 fn gzip(text: &[u8]) -> Vec<u8> {
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
     std::io::Write::write_all(&mut encoder, text).unwrap();

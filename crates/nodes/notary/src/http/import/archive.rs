@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use assay_api::{Cause, Problem};
 use assay_liveness::{LEASE, backoff};
 use assay_program::shown_name;
-use futures::TryStreamExt;
+use futures::stream;
 use reqwest::{Client, Response, StatusCode, Url, header, redirect};
 
 use super::remote::{Chunks, SourceFailure};
@@ -124,18 +124,28 @@ impl ArchivedFile {
         if version_of(&response).as_ref() != Some(&self.version) {
             return Err(SourceFailure::changed());
         }
-        let is_the_range = match status {
+        let (is_the_range, sent_bytes) = match status {
             StatusCode::PARTIAL_CONTENT => {
-                text_of(&response, header::CONTENT_RANGE)
-                    == format!("bytes {start}-{}/{}", end - 1, self.bytes)
+                let wanted = format!("bytes {start}-{}/{}", end - 1, self.bytes);
+                (text_of(&response, header::CONTENT_RANGE) == wanted, end - start)
             }
-            status => status == StatusCode::OK && (start, end) == (0, self.bytes),
+            // A server that knows no ranges will do for a file that is read from its start.
+            status => (status == StatusCode::OK && start == 0, self.bytes),
         };
         // With a length, a body that is cut short is an error, and not a shorter file.
-        if !is_the_range || response.content_length() != Some(end - start) {
+        if !is_the_range || response.content_length() != Some(sent_bytes) {
             return Err(SourceFailure::WrongRange);
         }
-        Ok(Box::pin(response.bytes_stream().map_err(no_answer)))
+        let first_bytes =
+            stream::try_unfold((response, end - start), move |(mut response, due)| async move {
+                let chunk = if due == 0 { None } else { response.chunk().await.map_err(no_answer)? };
+                Ok(chunk.map(|mut chunk| {
+                    chunk.truncate(due.try_into().unwrap_or(usize::MAX));
+                    let due = due - chunk.len() as u64;
+                    (chunk, (response, due))
+                }))
+            });
+        Ok(Box::pin(first_bytes))
     }
 }
 

@@ -4,11 +4,11 @@ use std::{ops::Range, sync::Arc};
 
 use assay_api::{Cause, Problem};
 use futures::{StreamExt, TryStreamExt, future};
-use globset::GlobBuilder;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
 
 use super::{
     FILES_MAX,
+    pattern::KeyPattern,
     remote::{Chunks, SourceFailure},
 };
 use crate::http::invalid;
@@ -87,10 +87,9 @@ async fn list(bucket: &dyn ObjectStore, url: &str, key: &str) -> Result<Vec<Obje
     let folder = wildcard.map(|at| key[..at].rsplit_once('/').map_or("", |(folder, _)| folder));
     let path = Path::parse(folder.unwrap_or(key)).map_err(|why| misspelt(&why))?;
     let listed = if wildcard.is_some() {
-        let pattern = GlobBuilder::new(key).literal_separator(true).build().map_err(|why| misspelt(&why))?;
-        let (pattern, mut seen) = (pattern.compile_matcher(), 0);
+        let (pattern, mut seen) = (KeyPattern::new(key), 0);
         let keys = bucket.list(Some(&path)).take(KEYS_LISTED_MAX + 1).inspect(|_| seen += 1);
-        let matches = keys.try_filter(|object| future::ready(pattern.is_match(object.location.as_ref())));
+        let matches = keys.try_filter(|object| future::ready(pattern.matches(object.location.as_ref())));
         let listed = matches.take(FILES_MAX + 1).try_collect().await;
         if seen > KEYS_LISTED_MAX {
             return Err(misspelt(&format!(

@@ -35,7 +35,9 @@ pub enum SourceFailure {
     #[error("{0}")]
     Passing(String),
     /// The answer was not to the question, so nothing that came with it can be trusted.
-    #[error("the server did not send the range of it that was asked for")]
+    #[error(
+        "the server did not send the range of it that was asked for. If it knows no ranges, use a pipe from curl"
+    )]
     WrongRange,
     /// Only a person can mend it.
     #[error("{0}")]
