@@ -173,6 +173,23 @@ fn an_object_that_changes_is_refused_though_its_server_ignores_conditions() {
 }
 
 #[test]
+fn a_file_that_is_overwritten_while_it_is_sent_is_refused_and_not_taken_for_malformed() {
+    let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
+    for (url, last_byte) in site.urls().into_iter().zip([b'\n', b'?']) {
+        // The first reply's headers are those of the old file.
+        site.set_for_downloads(move |number, reply| match number {
+            0 => *reply.body.last_mut().unwrap() = last_byte,
+            _ => _ = reply.headers.insert("etag", "\"2\"".into()),
+        });
+        let said = refusal(&cluster, &[&url]);
+        assert!(
+            said.contains("it has changed since the import began") && said.contains("are kept"),
+            "{said}"
+        );
+    }
+}
+
+#[test]
 fn a_body_of_another_length_than_was_asked_for_is_refused() {
     let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
     let changes: [fn(&mut Vec<u8>); 2] = [|body| body.extend(body.clone()), Vec::clear];

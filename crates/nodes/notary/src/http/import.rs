@@ -42,14 +42,13 @@ use tokio::{
     sync::mpsc,
     time::{Instant, timeout_at},
 };
-use tokio_util::sync::CancellationToken;
 
 pub use self::limits::ImportSlots;
 use self::{
     archive::Archives,
     bucket::BucketObject,
     limits::{ImportSlot, WaitBudget},
-    remote::{RemoteFile, SourceFailure},
+    remote::{Reading, RemoteFile, SourceFailure},
 };
 use super::{Measuring, NotaryApi, Uploading, invalid};
 use crate::{
@@ -123,13 +122,14 @@ pub async fn start(
     if found != version {
         return Err(Cause::Conflict.because("the files have changed since their import began"));
     }
-    let (read_bytes, stop) = (Arc::<AtomicU64>::default(), CancellationToken::new());
+    let (read_bytes, mut reading) = (Arc::<AtomicU64>::default(), Reading::default());
     let input = |(url, file): (String, RemoteFile)| {
-        let (file, read_bytes) = (file.into_input(shown_name(&url), stop.clone()), read_bytes.clone());
+        let (file, read_bytes) = (reading.add(shown_name(&url), file), read_bytes.clone());
         file.with_checksum(checksums).on_progress(move |bytes| _ = read_bytes.fetch_add(bytes, Relaxed))
     };
     let files = files.into_iter().map(input).collect();
-    let importer = Importer { upload: api.notary.open_upload(job).await?, notary: api.notary.clone(), stop };
+    let importer =
+        Importer { upload: api.notary.open_upload(job).await?, notary: api.notary.clone(), reading };
     let threads = SLICES_PER_CORE * api.notary.core_count;
     let cutting = CutOptions { share, threads, ..CutOptions::new(part_bytes as usize) };
     let (updates, mut lines) = mpsc::channel(UPDATES_QUEUED_MAX);
@@ -177,8 +177,7 @@ async fn send_progress(updates: &Updates, read_bytes: &AtomicU64, total_bytes: u
 struct Importer {
     notary: Arc<Notary>,
     upload: OpenUpload,
-    /// Makes every read of the files fail.
-    stop: CancellationToken,
+    reading: Reading,
 }
 
 impl Importer {
@@ -198,13 +197,12 @@ impl Importer {
         let files: Vec<_> = files.into_iter().map(telling).collect();
         let (cut, mut parts) = mpsc::channel(1);
         let reading = blocking(move || {
-            // These threads have the memory and the connections, and outlive a client that goes.
-            let _slot = slot;
             let stopped = |_| io::Error::other("the import has stopped");
             let emit = |place, part| cut.blocking_send((place, Piece::from_bytes(part))).map_err(stopped);
-            Ok(program.cut(&files, &cutting, &emit))
+            // These threads have the memory and the connections, and outlive a client that goes. So they hold the slot.
+            Ok((program.cut(&files, &cutting, &emit), slot))
         });
-        let stop_reading = self.stop.clone().drop_guard();
+        let stop_reading = self.reading.stop.clone().drop_guard();
         let saving = async move {
             let _stop_reading = stop_reading;
             let parts = stream::poll_fn(move |context| parts.poll_recv(context));
@@ -221,7 +219,11 @@ impl Importer {
         };
         // If saving fails, cutting fails too, for want of a receiver. The first is the cause.
         let (saved, summaries) = tokio::join!(saving, reading);
-        saved.and(summaries).map_err(keeping_parts)?.map_err(cut_problem)
+        let (summaries, _slot) = saved.and(summaries).map_err(keeping_parts)?;
+        if matches!(summaries, Ok(_) | Err(CutError::Malformed { .. })) {
+            self.reading.check_unchanged().await.map_err(cut_problem)?;
+        }
+        summaries.map_err(cut_problem)
     }
 
     async fn save(&self, at: usize, part: Piece) -> Result<Signed<StorageAck>, Error> {

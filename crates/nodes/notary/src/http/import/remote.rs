@@ -5,14 +5,20 @@
 use std::{
     io::{self, Read},
     ops::Range,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use assay_liveness::backoff;
-use assay_program::InputFile;
+use assay_program::{CutError, InputFile};
 use bytes::Bytes;
-use futures::{TryStreamExt, stream::BoxStream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use tokio::{
     runtime::Handle,
     time::{Instant, sleep},
@@ -25,6 +31,8 @@ use super::{archive::ArchivedFile, bucket::BucketObject};
 const PATIENCE: Duration = Duration::from_secs(30);
 /// So that a blip of a few seconds costs little more than it lasts.
 const PAUSE_MAX: Duration = Duration::from_secs(4);
+/// About as many requests as a small notary has open while it reads.
+const CHECKS_AT_ONCE: usize = 8;
 
 pub type Chunks = BoxStream<'static, Result<Bytes, SourceFailure>>;
 
@@ -72,12 +80,37 @@ impl RemoteFile {
         }
     }
 
-    /// The file, for threads that may block. Their reads fail as soon as `stop` is cancelled.
-    pub fn into_input(self, name: String, stop: CancellationToken) -> InputFile {
-        let (bytes, file, runtime) = (self.bytes(), Arc::new(self), Handle::current());
+    async fn open(&self, range: Range<u64>) -> Result<Chunks, SourceFailure> {
+        match self {
+            Self::Archived(file) => file.open(range).await,
+            Self::InBucket(object) => object.open(range).await,
+        }
+    }
+}
+
+/// The files of one share of an import, as they are read.
+#[derive(Default)]
+pub struct Reading {
+    files: Vec<Arc<NamedFile>>,
+    /// Makes every read fail.
+    pub stop: CancellationToken,
+}
+
+struct NamedFile {
+    name: String,
+    remote: RemoteFile,
+    was_opened: AtomicBool,
+}
+
+impl Reading {
+    /// Returns the file, for threads that may block.
+    pub fn add(&mut self, name: String, remote: RemoteFile) -> InputFile {
+        let (bytes, runtime, stop) = (remote.bytes(), Handle::current(), self.stop.clone());
+        let file = Arc::new(NamedFile { name: name.clone(), remote, was_opened: false.into() });
+        self.files.push(file.clone());
         InputFile::seekable(name, bytes, move |range| {
-            let download =
-                Download { file: file.clone(), due: range.start..range.end.min(bytes), body: None };
+            file.was_opened.store(true, Relaxed);
+            let download = Download::of(&file, range);
             Ok(Box::new(Reader {
                 download,
                 chunk: Bytes::new(),
@@ -87,21 +120,31 @@ impl RemoteFile {
         })
     }
 
-    async fn open(&self, range: Range<u64>) -> Result<Chunks, SourceFailure> {
-        match self {
-            Self::Archived(file) => file.open(range).await,
-            Self::InBucket(object) => object.open(range).await,
-        }
+    /// Asks for one more byte of each file that was read. A reply's version comes before its body, so only a later reply
+    /// shows that the file was overwritten meanwhile.
+    pub async fn check_unchanged(&self) -> Result<(), CutError> {
+        let check = async |file: Arc<NamedFile>| {
+            let checked = Download::of(&file, 0..1).next_chunk().await.map(drop);
+            checked
+                .map_err(|why| CutError::Unreadable { file: file.name.clone(), cause: io::Error::other(why) })
+        };
+        let opened: Vec<_> =
+            self.files.iter().filter(|file| file.was_opened.load(Relaxed)).cloned().collect();
+        stream::iter(opened).map(check).buffer_unordered(CHECKS_AT_ONCE).try_collect().await
     }
 }
 
 struct Download {
-    file: Arc<RemoteFile>,
+    file: Arc<NamedFile>,
     due: Range<u64>,
     body: Option<Chunks>,
 }
 
 impl Download {
+    fn of(file: &Arc<NamedFile>, range: Range<u64>) -> Self {
+        Self { file: file.clone(), due: range.start..range.end.min(file.remote.bytes()), body: None }
+    }
+
     /// The next bytes of the range. They are empty only at its end.
     async fn next_chunk(&mut self) -> Result<Bytes, SourceFailure> {
         let (mut failing_since, mut retries) = (None, 0);
@@ -123,7 +166,7 @@ impl Download {
         let body = match &mut self.body {
             Some(body) => body,
             None if self.due.is_empty() => return Ok(Bytes::new()),
-            None => self.body.insert(self.file.open(self.due.clone()).await?),
+            None => self.body.insert(self.file.remote.open(self.due.clone()).await?),
         };
         while let Some(chunk) = body.try_next().await? {
             if chunk.len() as u64 > self.due.end - self.due.start {
