@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, AcmeUpdate, Action, Admin, Extension, FinishedSource, Format, Order, Publication, Quota,
-    Retention, SignUp, Submission, UplinkTiming, Upload,
+    Resource, Retention, SignUp, Submission, UplinkTiming, Upload,
 };
 
 /// Seconds since 1970, by the proposer's clock. For people and for invitations; no result depends on it.
@@ -289,6 +289,40 @@ pub enum Refusal {
     ResultsOlder {
         /// How many.
         results: u64,
+    },
+    /// No job may be this large.
+    #[error("the job has {wanted} {}, and a job may have {}; make it narrower, or split it", .resource.words(), .resource.bounds().job)]
+    TooLarge {
+        /// What it has too much of.
+        resource: Resource,
+        /// How much.
+        wanted: u64,
+    },
+    /// The submitter has as much on the grid as one may.
+    #[error(
+        "the job counts for {wanted} {}, your others for {used}, and a submitter may have {}; submit it again once some {}",
+        .resource.words(), .resource.bounds().submitter, .resource.remedy()
+    )]
+    SubmitterFull {
+        /// What there is no room for.
+        resource: Resource,
+        /// How much of it the job needs.
+        wanted: u64,
+        /// How much the submitter's other jobs and uploads have.
+        used: u64,
+    },
+    /// The grid holds as much as it can.
+    #[error(
+        "the job counts for {wanted} {}, all others for {used}, and the grid has room for {}; submit it again once some {}",
+        .resource.words(), .resource.bounds().grid, .resource.remedy()
+    )]
+    GridFull {
+        /// What there is no room for.
+        resource: Resource,
+        /// How much of it the job needs.
+        wanted: u64,
+        /// How much all other jobs and uploads have.
+        used: u64,
     },
 }
 

@@ -10,7 +10,7 @@ use assay_dataflow::JobId;
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ending, Job, Ledger, Outcome, Refusal, UnixTime};
+use crate::{Ending, FILE_NAME_BYTES_MAX, Job, Ledger, Outcome, Refusal, UnixTime};
 
 /// How many jobs without data (failed, cancelled or deleted) keep their status. Each takes a few kilobytes.
 /// Beyond that, each such job takes the place of its own owner's oldest, so nobody can push out another's.
@@ -152,7 +152,9 @@ impl Ledger {
 
     /// Notes that a job has no data any more, and forgets an older such job if there are too many.
     pub(crate) fn add_tombstone(&mut self, id: JobId) {
+        self.lighten(id);
         let surplus = if self.format() >= 3 {
+            self.shorten_file_name(id);
             let (job, statuses) = (self.jobs[&id].clone(), &mut self.tables_mut().statuses);
             statuses.add(&job);
             statuses.take_surplus(&job.owner)
@@ -170,9 +172,20 @@ impl Ledger {
         }
     }
 
+    /// A status keeps the name of its job's first file, which in format 2 could take megabytes.
+    fn shorten_file_name(&mut self, id: JobId) {
+        let is_long =
+            |job: &Job| job.inputs.first().is_some_and(|file| file.name.len() > FILE_NAME_BYTES_MAX);
+        if let Some(job) = self.jobs.get_mut(&id).filter(|job| is_long(job)) {
+            let name = &mut Arc::make_mut(&mut Arc::make_mut(job).inputs)[0].name;
+            *name = name[..name.floor_char_boundary(FILE_NAME_BYTES_MAX)].into();
+        }
+    }
+
     /// Sorts the one queue of format 2 by owner.
     pub(crate) fn migrate_statuses(&mut self) -> Statuses {
         let (queue, mut statuses) = (std::mem::take(&mut self.tombstones.statuses), Statuses::default());
+        queue.iter().for_each(|&id| self.shorten_file_name(id));
         queue.into_iter().filter_map(|id| self.job(id)).for_each(|job| statuses.add(job));
         statuses
     }

@@ -20,7 +20,7 @@ use assay_dataflow::{JobId, PARTS_MAX, PIECES_PER_TASK_MAX, Pipeline, Splits, St
 use imbl::{OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::{AuditPolicy, Change, Job, Ledger, Outcome, Phase, Refusal, Submission, UnixTime};
+use crate::{AuditPolicy, Change, Job, Ledger, Outcome, Phase, Refusal, Submission, UnixTime, load::Load};
 
 /// The last mappers of an early pipeline get no split before the close. One never does. The others have room for all the parts
 /// that a job may have.
@@ -75,7 +75,9 @@ impl Ledger {
     pub(crate) fn extend(&mut self, extension: Extension, changes: &mut Vec<Change>) -> Outcome {
         let Extension { upload: id, pipeline, audits, parts, split_bytes, expected_bytes, at } = extension;
         self.keep_upload(id);
-        let Some(upload) = self.uploads.get(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        let Some(upload) = self.uploads.get(&id).cloned() else {
+            return Outcome::Refused(Refusal::UnknownJob);
+        };
         if !self.early_jobs.contains_key(&id) {
             let (inputs, program_files) = Default::default();
             let empty = Submission {
@@ -92,12 +94,20 @@ impl Ledger {
             {
                 return Outcome::Refused(Refusal::InvalidJob(cause));
             }
-            let job = Job::new(self.job_count, upload, empty, 0);
+            let load = Load::of_upload(&upload, Some((&empty.pipeline, parts.len())));
+            if let Err(refusal) = self.reserve(id, &upload.owner, load) {
+                return Outcome::Refused(refusal);
+            }
+            let job = Job::new(self.job_count, &upload, empty, 0);
             let job = Job { splits: Arc::default(), open: Some(OpenInput::default()), ..job };
             self.job_count += 1;
             self.early_jobs.insert(id, Arc::new(job));
             self.running.insert(id);
             changes.push(Change::Job(id));
+        }
+        let grown = self.early_load(id).map(|(pipeline, known)| (pipeline, known + parts.len()));
+        if let Err(refusal) = self.reserve(id, &upload.owner, Load::of_upload(&upload, grown)) {
+            return Outcome::Refused(refusal);
         }
         if let Some(job) = self.early_jobs.get_mut(&id).filter(|job| job.ending.is_none()) {
             let (before, job) = (job.splits.count(), Arc::make_mut(job));

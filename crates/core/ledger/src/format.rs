@@ -34,6 +34,8 @@ pub struct Tables {
     pub(crate) clock: Clock,
 
     pub(crate) statuses: Statuses,
+
+    pub(crate) loads: crate::load::Loads,
 }
 
 impl Default for Format {
@@ -106,6 +108,7 @@ impl Ledger {
             Format::V3(mut tables) => {
                 tables.clock = self.migrate_clock();
                 tables.statuses = self.migrate_statuses();
+                tables.loads = self.migrate_loads();
                 Format::V3(tables)
             }
         }

@@ -11,7 +11,9 @@ use assay_program::{InputSummary, ProgramFile};
 use assay_protocol::StorageState;
 use serde::{Deserialize, Serialize};
 
-use crate::{AuditPolicy, Change, Ending, FinishedSource, Job, Ledger, Outcome, Refusal, UnixTime};
+use crate::{
+    AuditPolicy, Change, Ending, FinishedSource, Job, Ledger, Outcome, Refusal, UnixTime, load::Load,
+};
 
 /// A job whose input is still being sent to the notaries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,6 +127,9 @@ impl Ledger {
         if let Err(refusal) = allowed.and(self.check_room_for_job(&upload.owner, upload.expected_bytes)) {
             return Outcome::Refused(refusal);
         }
+        if let Err(refusal) = self.reserve(id, &upload.owner, Load::of_upload(&upload, None)) {
+            return Outcome::Refused(refusal);
+        }
         self.keys.insert(key, id);
         self.uploads.insert(id, upload);
         self.keep_upload(id);
@@ -133,6 +138,7 @@ impl Ledger {
 
     pub(crate) fn abandon(&mut self, id: JobId, changes: &mut Vec<Change>) -> Outcome {
         let Some(upload) = self.uploads.remove(&id) else { return Outcome::Stale };
+        self.tables_mut().loads.release(id, &upload.owner);
         self.keys.remove(&(upload.owner, upload.key));
         self.quotas.close_upload(id);
         self.tombstones.add_id(id);
@@ -170,6 +176,9 @@ impl Ledger {
             if let Err(invalid) = job.pipeline.validate() {
                 return Outcome::Refused(Refusal::InvalidJob(invalid.to_string()));
             }
+        }
+        if let Err(refusal) = self.reserve(id, &job.owner, Load::of_job(&job)) {
+            return Outcome::Refused(refusal);
         }
         self.early_jobs.remove(&id);
         self.job_count += 1;

@@ -14,6 +14,9 @@ use crate::{
     UnixTime, Upload, task::SignedRuns,
 };
 
+/// The longest name of an input file. No path is longer.
+pub const FILE_NAME_BYTES_MAX: usize = 4096;
+
 /// An acknowledged job: its pipeline, the state of each task, and how it ended.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
@@ -62,6 +65,7 @@ pub struct Job {
     pub tally_round: u8,
     pub(crate) program: Hash,
     /// By stage, then by index. Empty once the job has ended.
+    #[serde(deserialize_with = "crate::task::read_stages")]
     pub(crate) tasks: Vec<Vector<Arc<Task>>>,
     /// The tasks that each account has ever had a say on, so that a conviction need not visit all 400,000.
     pub(crate) involvements: OrdSet<(AccountId, TaskId)>,

@@ -19,6 +19,7 @@ mod early;
 mod format;
 mod intake;
 mod job;
+mod load;
 mod members;
 mod order;
 mod publication;
@@ -44,7 +45,8 @@ pub use deletion::{IDS_KEPT_MAX, Retention, STATUSES_KEPT_MAX, STATUSES_KEPT_MIN
 pub use early::{Extension, OpenInput};
 pub use format::{Format, Tables};
 pub use intake::{Submission, Upload};
-pub use job::{AuditPolicy, Ending, Job, JobProgress, Phase, StageCounts};
+pub use job::{AuditPolicy, Ending, FILE_NAME_BYTES_MAX, Job, JobProgress, Phase, StageCounts};
+pub use load::{Bounds, Resource};
 pub use members::{Account, AccountId, Admin, InvitationRecord, Members, Scope, Token, UplinkTiming};
 pub use order::{Action, EDITS_KEPT_MAX, Order};
 pub use publication::Publication;
@@ -253,6 +255,7 @@ impl Ledger {
             }
             if has_result {
                 self.tables_mut().clock.restart(id);
+                self.lighten(id);
             }
             self.running.remove(&id);
             changes.push(Change::Job(id));

@@ -10,7 +10,7 @@ use assay_dataflow::{JobId, PARTS_MAX};
 use assay_program::InputSummary;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ledger, Outcome, Refusal, Upload};
+use crate::{Ledger, Outcome, Refusal, Upload, load::Load};
 
 /// As many files as one submission may name.
 const FILES_MAX: usize = 100_000;
@@ -27,7 +27,7 @@ pub struct FinishedSource {
 impl Ledger {
     pub(crate) fn finish_source(&mut self, id: JobId, index: u32, source: FinishedSource) -> Outcome {
         self.keep_upload(id);
-        let Some(upload) = self.uploads.get_mut(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        let Some(upload) = self.uploads.get(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
         let invalid = |why: String| Outcome::Refused(Refusal::InvalidJob(why));
         match upload.sources.get(index as usize) {
             None => return invalid(format!("it has no source {index}")),
@@ -41,7 +41,12 @@ impl Ledger {
         {
             return invalid(format!("its sources have over {PARTS_MAX} parts or {FILES_MAX} files"));
         }
+        let mut upload = upload.clone();
         upload.sources[index as usize] = Some(Arc::new(source));
+        if let Err(refusal) = self.reserve(id, &upload.owner, Load::of_upload(&upload, self.early_load(id))) {
+            return Outcome::Refused(refusal);
+        }
+        self.uploads.insert(id, upload);
         Outcome::Done
     }
 }

@@ -4,14 +4,17 @@
 //! the pieces that the task's inputs hold now.** When an input piece changes, all of them are removed. So a notary's
 //! run on the current inputs is a run on the signed inputs, and whoever signed another root has lied.
 
+use std::sync::{Arc, LazyLock};
+
 use assay_commitment::{PieceTable, Root, Signed};
 use assay_protocol::Commitment;
-use serde::{Deserialize, Serialize};
+use imbl::Vector;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::AccountId;
 
 /// One task's output, who signed it, and how far it has been checked.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Task {
     /// The latest output. It is kept while the task is redone, so that the new one can be compared with it.
     pub output: Option<Output>,
@@ -51,6 +54,23 @@ pub struct Task {
     pub(crate) taint: Option<u32>,
     /// Every taint that has counted it. One cascade may reach a task twice, along paths of different length.
     pub(crate) counted_by: Vec<u32>,
+}
+
+/// Reads a job's tasks from a snapshot. Those that nothing has happened to share one allocation, as in a new job.
+pub(crate) fn read_stages<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Vector<Arc<Task>>>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(from = "Task")]
+    struct Shared(Arc<Task>);
+
+    impl From<Task> for Shared {
+        fn from(task: Task) -> Self {
+            static BLANK: LazyLock<Arc<Task>> = LazyLock::new(Arc::default);
+            Self(if task == **BLANK { BLANK.clone() } else { Arc::new(task) })
+        }
+    }
+
+    let stages = Vec::<Vec<Shared>>::deserialize(from)?;
+    Ok(stages.into_iter().map(|tasks| tasks.into_iter().map(|task| task.0).collect()).collect())
 }
 
 /// What the ledger keeps of a task's output.
@@ -105,7 +125,7 @@ pub enum SealState {
 }
 
 /// A worker that signed a root for a task.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Signer {
     /// The worker's account.
     pub account: AccountId,

@@ -145,4 +145,48 @@ mod tests {
         }
         assert_eq!(reviews, 10);
     }
+
+    #[test]
+    fn jobs_of_format_2_that_the_leader_has_no_memory_for_together_run_one_after_another() {
+        use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Stage};
+        use assay_ledger::{AuditPolicy, Change, Command, Submission, Upload};
+
+        let mut ledger = Ledger::at_start_of_log();
+        for (job, tasks) in [(1, 101_000), (2, 2_900_000), (3, 1)].map(|(id, tasks)| (JobId(id), tasks)) {
+            let (attachments, seals) = Default::default();
+            let program =
+                ProgramRef { name: "p".into(), version: 1, params: String::new(), attachments, seals };
+            let (extras, proof_method) = (vec![Extra::File("{}".into())], ProofMethod::NotaryRun);
+            let stage = Stage {
+                name: "s".into(),
+                tasks,
+                edge: Edge::FanIn,
+                extras,
+                output_bytes_max: 1,
+                budget: None,
+                proof_method,
+            };
+            let pipeline = Pipeline {
+                program,
+                parts: 0,
+                input_ends: Vec::new(),
+                stages: vec![stage],
+                risk: Default::default(),
+            };
+            let (key, fingerprint, draft) =
+                (job.to_string(), assay_commitment::Hash([0; 32]), pipeline.clone().into());
+            let (owner, opened, expected_bytes, sources) = Default::default();
+            let upload = Upload { job, owner, key, fingerprint, draft, opened, expected_bytes, sources };
+            let submission = Submission::bare(job, pipeline, Vec::new(), AuditPolicy::Weighted);
+            for command in [Command::Open(upload.into()), Command::Submit(submission.into())] {
+                ledger.apply(command, &mut Vec::new());
+            }
+        }
+        let active = |scheduler: &Scheduler| scheduler.state.jobs.keys().map(|job| job.0).collect::<Vec<_>>();
+        let mut scheduler = Scheduler::new(TermStart { term: 1, seed: [0; 32], unix_time: 0 }, &ledger);
+        assert_eq!(active(&scheduler), [1, 3]);
+        ledger.apply(Command::Fail { job: JobId(1), reason: "cancelled".into(), at: 0 }, &mut Vec::new());
+        scheduler.handle(&ledger, Duration::ZERO, SchedulerEvent::Changed(Change::Job(JobId(1))));
+        assert_eq!(active(&scheduler), [2, 3]);
+    }
 }

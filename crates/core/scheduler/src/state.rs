@@ -151,6 +151,9 @@ impl State {
 impl State {
     /// Takes on a running job. If it is active, this marks its tasks as dirty, also when it was open already.
     pub fn open_job(&mut self, job: &Job) {
+        if !self.submitters.make_room_for(job) {
+            return;
+        }
         self.early_jobs.extend(job.is_open().then_some((job.id, job.number)));
         if !self.submitters.insert(job) && !self.jobs.contains_key(&job.id) {
             return;
@@ -189,6 +192,10 @@ impl State {
         // If the next job has ended too, its own event is still to come, and will pass the place on.
         let next = self.submitters.remove(id).filter(|next| !self.jobs.contains_key(next));
         next.and_then(|next| ledger.running_job(next)).into_iter().for_each(|next| self.open_job(next));
+        self.submitters
+            .take_deferred()
+            .filter_map(|id| ledger.running_job(id))
+            .for_each(|job| self.open_job(job));
     }
 
     /// The ledger's jobs that are running and active, in the order of their ids.

@@ -126,13 +126,19 @@ impl Submission {
     pub const NAME_BYTES_MAX: usize = 100;
     /// A job's list of files stays in the ledger as long as its result: this is room for 100,000 ordinary paths.
     const FILE_LIST_BYTES_MAX: usize = 12 << 20;
+    /// No path is longer. A job's status keeps the name of its first file, also when its data is gone.
+    const FILE_NAME_BYTES_MAX: usize = 4096;
     /// What a file takes there besides its name: two numbers and a checksum.
     const FILE_BYTES: usize = 48;
 
     /// Refuses a list of files that is too long for one job. Clients and notaries ask before they read any.
     pub fn check_file_names(names: impl Iterator<Item: AsRef<str>>) -> Result<(), Problem> {
-        if names.map(|name| name.as_ref().len() + Self::FILE_BYTES).sum::<usize>() > Self::FILE_LIST_BYTES_MAX
-        {
+        let lengths: Vec<_> = names.map(|name| name.as_ref().len()).collect();
+        if lengths.iter().any(|&length| length > Self::FILE_NAME_BYTES_MAX) {
+            let most = Self::FILE_NAME_BYTES_MAX;
+            return Err(Cause::Invalid.because(format!("a file's name has over {most} bytes; shorten it")));
+        }
+        if lengths.iter().map(|length| length + Self::FILE_BYTES).sum::<usize>() > Self::FILE_LIST_BYTES_MAX {
             return Err(Cause::Invalid
                 .because("the job names too many files; join some of them, or shorten their paths"));
         }

@@ -229,6 +229,7 @@ fn refused(refusal: Refusal) -> Problem {
         | OverByteQuota { .. }
         | HeavyTasks
         | KeyReused => Cause::Conflict.because(refusal),
+        SubmitterFull { .. } | GridFull { .. } => Cause::Conflict.because(refusal),
         TokenRevoked => Cause::Unauthorized.because(refusal),
         SourcesUnfinished(_) | SourceDiffers(_) | ResultsOlder { .. } => Cause::Conflict.because(refusal),
         SignUpClosed | TooManyRequestsFromNetwork | TooManyRequests => Cause::Conflict.because(refusal),

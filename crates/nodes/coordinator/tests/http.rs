@@ -433,3 +433,15 @@ async fn changes_to_one_quota_that_are_made_at_once_all_stand() {
     futures::future::try_join_all(changes).await.unwrap();
     assert_eq!(grid.root.quotas().await.unwrap().pop().unwrap().quota.jobs_max, Some(10));
 }
+
+#[tokio::test]
+async fn a_file_name_that_no_file_could_have_is_refused() {
+    let grid = Grid::start().await;
+    let id = grid.open("key", pipeline()).await.unwrap().id;
+    for (bytes, refusal) in [(4097, Some(Cause::Invalid)), (4096, None)] {
+        let file =
+            assay_program::InputSummary { name: "x".repeat(bytes), bytes: 0, records: 0, sha256: None };
+        let named = Submission { inputs: vec![file], ..submission(id, b"reads") };
+        assert_eq!(cause(grid.root.submit_upload(&named).await), refusal);
+    }
+}

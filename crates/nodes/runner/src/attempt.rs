@@ -294,10 +294,11 @@ impl Attempt {
         let KernelOutcome::Output(output) = outcome else {
             return Ok(self.sign(manifest, Root::REJECTED, TableLocation::Omitted));
         };
-        let table = if output.table().0.len() <= INLINE_PIECES_MAX as usize {
-            TableLocation::Inline(PieceTable::clone(output.table()))
+        let table = output.table().await.inspect_err(|error| self.node.note_unreadable(output, error))?;
+        let table = if table.0.len() <= INLINE_PIECES_MAX as usize {
+            TableLocation::Inline(PieceTable::clone(&table))
         } else if matches!(self.assignment.kind, AttemptKind::Produce | AttemptKind::Adjudicate) {
-            TableLocation::Stored(Box::new(self.store_table(output.table()).await?))
+            TableLocation::Stored(Box::new(self.store_table(&table).await?))
         } else {
             TableLocation::Omitted
         };

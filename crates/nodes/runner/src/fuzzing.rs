@@ -39,5 +39,5 @@ pub fn output_record(piece: &[u8]) -> Vec<u8> {
 
 /// The piece tables of the outputs that a runner finds in this file when it starts.
 pub fn scan_outputs(file: &Path) -> Vec<Arc<PieceTable>> {
-    record::scan(file).unwrap().into_iter().map(|(label, _)| label.table).collect()
+    record::scan(file).unwrap().map(|(label, _)| label.table).collect()
 }

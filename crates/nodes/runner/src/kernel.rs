@@ -77,7 +77,7 @@ impl KernelRun {
         let Some(fault_hooks) = &self.node.fault_hooks else { return Ok(honest) };
         let mut pieces = honest.pieces()?;
         fault_hooks.alter(&self.assignment, &self.inputs, &mut pieces);
-        if pieces.iter().map(Piece::name).eq(honest.table().0.iter().copied()) {
+        if assay_commitment::PieceTable(pieces.iter().map(Piece::name).collect()).root() == honest.root() {
             return Ok(honest);
         }
         self.node.output_store.put(&self.job_outputs, self.assignment.task, Some(self.identity()), pieces)

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use assay_dataflow::JobId;
-use assay_ledger::Job;
+use assay_ledger::{Job, Resource};
 
 use crate::params::ACTIVE_JOBS_MAX;
 
@@ -18,9 +18,34 @@ pub(crate) struct Submitters {
     queues: BTreeMap<String, BTreeMap<u64, JobId>>,
     /// Each job's keys in `queues`. The ledger may have forgotten a job by the time that the scheduler hears of its end.
     places: BTreeMap<JobId, (String, u64)>,
+    /// The tasks of each large job in the queues.
+    large: BTreeMap<JobId, u64>,
+    /// Large jobs that are kept out of the queues, by [`Job::number`].
+    deferred: BTreeMap<u64, JobId>,
 }
 
 impl Submitters {
+    /// Whether the leader has memory for this job beside the others. The ledger accepts no job for which it has not, but one
+    /// that was upgraded from format 2 may hold some. Those run one after another.
+    pub fn make_room_for(&mut self, job: &Job) -> bool {
+        let (tasks, bounds) = (job.progress.tasks, Resource::Tasks.bounds());
+        if tasks <= bounds.assured {
+            return true;
+        }
+        let others: u64 = self.large.iter().filter(|&(&id, _)| id != job.id).map(|(_, tasks)| tasks).sum();
+        if others > 0 && others + tasks > bounds.grid && !self.contains(job.id) {
+            self.deferred.insert(job.number, job.id);
+            return false;
+        }
+        self.large.insert(job.id, tasks);
+        true
+    }
+
+    /// The jobs that there was no room for, oldest first.
+    pub fn take_deferred(&mut self) -> impl Iterator<Item = JobId> + use<> {
+        std::mem::take(&mut self.deferred).into_values()
+    }
+
     /// Puts a job in its submitter's queue, unless it is there. Returns whether it is active.
     pub fn insert(&mut self, job: &Job) -> bool {
         self.places.insert(job.id, (job.owner_name().into(), job.number));
@@ -31,6 +56,7 @@ impl Submitters {
 
     /// Removes a job that has ended. Returns the job that now has its submitter's last active place, if any has.
     pub fn remove(&mut self, id: JobId) -> Option<JobId> {
+        self.large.remove(&id);
         let (name, number) = self.places.remove(&id)?;
         let queue = self.queues.get_mut(&name).expect("a queue lasts as long as its jobs");
         queue.remove(&number);

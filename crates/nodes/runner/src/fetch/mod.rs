@@ -135,9 +135,10 @@ impl Fetcher<'_> {
 
     async fn table(self, task: TaskId, source: &Source) -> io::Result<Arc<PieceTable>> {
         let own = self.client.node.output_store.get(self.client.capability.body.job, task);
-        match (&source.table, own.filter(|output| output.root() == source.root)) {
+        let own = own.filter(|output| output.root() == source.root);
+        match (&source.table, own.and_then(|output| output.ready_table().cloned())) {
             (Some(table), _) => Ok(Arc::new(table.clone())),
-            (None, Some(output)) => Ok(output.table().clone()),
+            (None, Some(table)) => Ok(table),
             (None, None) => self.client.table(source.root).await,
         }
     }

@@ -77,7 +77,10 @@ impl<'a> PieceNames<'a> {
             .output_store
             .get(self.client.capability.body.job, TaskId::new(self.stage, source.index));
         let own = own.filter(|output| output.root() == source.root);
-        let table = source.table.as_ref().or(own.as_ref().map(|output| &**output.table()));
+        let table = source
+            .table
+            .as_ref()
+            .or(own.as_ref().and_then(|output| output.ready_table()).map(|table| &**table));
         let name = table
             .map(|table| table.0.get(self.piece as usize).copied().ok_or(StepError::ShortTable))
             .transpose()?;

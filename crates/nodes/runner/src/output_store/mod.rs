@@ -65,6 +65,8 @@ pub struct OutputStore {
     reserve: DiskReserve,
     output_memory: ByteBudget,
     input_memory: ByteBudget,
+    /// For where the pieces of outputs are.
+    index_memory: ByteBudget,
     sink_bytes: AtomicU64,
 }
 
@@ -83,6 +85,7 @@ impl OutputStore {
             reserve: DiskReserve::default(),
             output_memory: ByteBudget::new(limits.cache_bytes()),
             input_memory: ByteBudget::new(limits.cache_bytes()),
+            index_memory: ByteBudget::new(limits.cache_bytes()),
             sink_bytes: limits.sink_bytes().into(),
         };
         let _ = fs::remove_dir_all(&output_store.scratch);
@@ -109,6 +112,7 @@ impl OutputStore {
         self.disk.set_limit(limits.disk_bytes);
         self.output_memory.set_limit(limits.cache_bytes());
         self.input_memory.set_limit(limits.cache_bytes());
+        self.index_memory.set_limit(limits.cache_bytes());
         self.sink_bytes.store(limits.sink_bytes(), Relaxed);
     }
 
@@ -118,10 +122,10 @@ impl OutputStore {
 
     /// Takes in the outputs of a file that an earlier process wrote.
     fn adopt(&self, path: PathBuf) {
-        let records = record::scan(&path).unwrap_or_default();
+        let mut records = record::scan(&path).into_iter().flatten().peekable();
         let bytes = fs::metadata(&path).map_or(0, |metadata| metadata.len());
         let file = RecordFile::new(path, self.disk.allocate_unchecked(bytes));
-        match records.first() {
+        match records.peek() {
             None => file.delete_on_drop(),
             Some((header, _)) if file.is_log() => {
                 self.job_outputs(header.job).logs.lock().unwrap().all.push(file.clone())
@@ -135,6 +139,7 @@ impl OutputStore {
                 offset,
                 Vec::new(),
                 None,
+                &self.index_memory,
             ));
         }
     }
@@ -300,7 +305,7 @@ impl OutputStore {
         superseded: Option<Root>,
     ) -> io::Result<Arc<HeldOutput>> {
         let table = Arc::new(PieceTable(pieces.iter().map(Piece::name).collect()));
-        let suffices = |held: &Arc<HeldOutput>| *held.table() == table && held.omitted() <= omitted;
+        let suffices = |held: &Arc<HeldOutput>| held.root() == table.root() && held.omitted() <= omitted;
         if let Some(held) = job_outputs.get(task).filter(suffices) {
             return Ok(held);
         }
@@ -320,7 +325,7 @@ impl OutputStore {
         let (file, offset) =
             self.write(job_outputs, &header, |to| pieces.iter().try_for_each(|piece| copy(piece, to)))?;
         let memory = self.output_memory.allocate(header.held_bytes());
-        Ok(HeldOutput::new(header, file, offset, pieces, memory))
+        Ok(HeldOutput::new(header, file, offset, pieces, memory, &self.index_memory))
     }
 
     /// Writes a record, and returns where its pieces begin.
@@ -388,4 +393,36 @@ fn copy(piece: &Piece, to: &mut dyn Write) -> io::Result<()> {
 /// Reads a piece through, to learn whether it has become corrupt.
 pub fn check(piece: &Piece) -> io::Result<()> {
     copy(piece, &mut io::sink())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn outputs_whose_indexes_do_not_fit_in_memory_are_served_from_disk_also_after_a_restart() {
+        let (dir, limits) =
+            (tempfile::tempdir().unwrap(), Limits { memory_bytes: 4 << 20, cores: 1, ..Limits::worker() });
+        let (job, tasks) = (JobId(1), || (0..20).map(|index| TaskId::new(0, index)));
+        let pieces = |task: TaskId| -> Vec<_> {
+            (0..1000).map(|index| Piece::from_bytes(format!("{task:?} {index}").into_bytes())).collect()
+        };
+        let written = OutputStore::open(dir.path(), &limits).unwrap();
+        for task in tasks() {
+            written.put(&written.job_outputs(job), task, None, pieces(task)).unwrap();
+        }
+        for store in [&written, &OutputStore::open(dir.path(), &limits).unwrap()] {
+            let in_memory = tasks().filter(|&task| store.get(job, task).unwrap().ready_table().is_some());
+            assert!((1..=4).contains(&in_memory.count()));
+            for task in tasks() {
+                let output = store.get(job, task).unwrap();
+                let names: Vec<_> = pieces(task).iter().map(Piece::name).collect();
+                assert_eq!(output.table().await.unwrap().0, names);
+                assert!(output.pieces().unwrap().iter().map(Piece::name).eq(names.iter().copied()));
+                let piece = output.piece_named(777, names[777]).unwrap().unwrap();
+                assert_eq!(piece.to_bytes().unwrap(), format!("{task:?} 777"));
+                assert!(output.piece_named(776, names[777]).unwrap().is_none());
+            }
+        }
+    }
 }

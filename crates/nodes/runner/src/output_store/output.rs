@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     io,
+    ops::Range,
     sync::{
         Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -13,20 +14,44 @@ use assay_commitment::{Extent, Hash, Piece, PieceRef, PieceTable, Root};
 use assay_dataflow::{JobId, TaskId};
 
 use super::{
-    budget::Allocation,
+    budget::{Allocation, ByteBudget},
     record::{RecordFile, RecordHeader},
 };
 
+/// An output of up to this many pieces always has its index in memory. That is about as large as the rest of it.
+const PIECES_UNCOUNTED_MAX: usize = 8;
+/// What an index takes for each piece.
+const INDEX_ENTRY_BYTES: usize = size_of::<PieceRef>() + size_of::<(u64, OnceLock<Piece>)>();
+
 /// A task's output that this runner has on its disk, and serves.
 pub struct HeldOutput {
-    header: RecordHeader,
+    job: JobId,
+    task: TaskId,
+    made_from: Option<Hash>,
+    omitted: usize,
     root: Root,
     file: Arc<RecordFile>,
-    /// Each piece's offset in the file, and the piece itself once it has been checked. Under a layout, all have the offset
-    /// that their ranges count from.
-    pieces: Vec<(u64, OnceLock<Piece>)>,
-    /// Present if the pieces are in memory as well.
-    _memory: Option<Allocation>,
+    index: Index,
+}
+
+/// Where an output's pieces are. For a wide shuffle of small pieces, that takes far more memory than they would.
+enum Index {
+    InMemory {
+        header: RecordHeader,
+        /// Each piece's offset in the file, and the piece itself once it has been checked.
+        pieces: Vec<(u64, OnceLock<Piece>)>,
+        /// For the index if it is counted, and for the pieces if they are in memory as well.
+        _memory: [Option<Allocation>; 2],
+    },
+    /// There was no room, so the header is read from this range of the file whenever it is needed.
+    OnDisk(Range<u64>),
+}
+
+/// The offset of each piece that is held. Under a layout, all have the offset that their ranges count from.
+fn offsets(header: &RecordHeader, first: u64) -> impl Iterator<Item = u64> {
+    header.held().iter().scan(first, |next, name| {
+        Some(std::mem::replace(next, *next + if header.layout.is_some() { 0 } else { name.bytes }))
+    })
 }
 
 impl HeldOutput {
@@ -34,31 +59,41 @@ impl HeldOutput {
     pub(super) fn new(
         header: RecordHeader,
         file: Arc<RecordFile>,
-        mut offset: u64,
+        offset: u64,
         known: Vec<Piece>,
         memory: Option<Allocation>,
+        index_memory: &ByteBudget,
     ) -> Self {
-        let mut known = known.into_iter();
-        let locate = |name: &PieceRef| {
-            let at = Extent::at(file.clone(), offset);
-            offset += if header.layout.is_some() { 0 } else { name.bytes };
-            let start = at.offset;
-            let stays = |piece: &Piece| memory.is_some() && piece.in_memory().is_some();
-            let piece = known.next().map(|piece| if stays(&piece) { piece } else { piece.moved_to(at) });
-            (start, piece.map(OnceLock::from).unwrap_or_default())
+        let RecordHeader { job, task, made_from, omitted, .. } = header;
+        let (root, count) = (header.table.root(), header.table.0.len());
+        let ranges: usize = header.layout.iter().flatten().map(|ranges| size_of_val(&**ranges)).sum();
+        let counted = (count > PIECES_UNCOUNTED_MAX)
+            .then(|| index_memory.allocate((count * INDEX_ENTRY_BYTES + ranges) as u64));
+        let index = if let Some(None) = counted {
+            Index::OnDisk(offset - header.encoded_bytes()..offset)
+        } else {
+            let mut known = known.into_iter();
+            let locate = |start| {
+                let at = Extent::at(file.clone(), start);
+                let stays = |piece: &Piece| memory.is_some() && piece.in_memory().is_some();
+                let piece = known.next().map(|piece| if stays(&piece) { piece } else { piece.moved_to(at) });
+                (start, piece.map(OnceLock::from).unwrap_or_default())
+            };
+            let mut pieces = Vec::with_capacity(header.held().len());
+            pieces.extend(offsets(&header, offset).map(locate));
+            Index::InMemory { header, pieces, _memory: [counted.flatten(), memory] }
         };
-        let pieces = header.held().iter().map(locate).collect();
-        Self { root: header.table.root(), header, file, pieces, _memory: memory }
+        Self { job, task, made_from, omitted, root, file, index }
     }
 
     /// The job that it belongs to.
     pub fn job(&self) -> JobId {
-        self.header.job
+        self.job
     }
 
     /// The task that wrote it.
     pub fn task(&self) -> TaskId {
-        self.header.task
+        self.task
     }
 
     /// The hash of its piece table.
@@ -66,45 +101,97 @@ impl HeldOutput {
         self.root
     }
 
+    /// The names of its pieces, if they are in memory.
+    pub(crate) fn ready_table(&self) -> Option<&Arc<PieceTable>> {
+        match &self.index {
+            Index::InMemory { header, .. } => Some(&header.table),
+            Index::OnDisk(_) => None,
+        }
+    }
+
     /// The names of its pieces.
-    pub fn table(&self) -> &Arc<PieceTable> {
-        &self.header.table
+    pub async fn table(self: &Arc<Self>) -> io::Result<Arc<PieceTable>> {
+        match &self.index {
+            Index::InMemory { header, .. } => Ok(header.table.clone()),
+            Index::OnDisk(at) => {
+                let (output, at) = (self.clone(), at.clone());
+                Ok(tokio::task::spawn_blocking(move || output.read_header(&at)).await??.table)
+            }
+        }
+    }
+
+    /// The table may be signed for, so it must be that of our root.
+    fn read_header(&self, at: &Range<u64>) -> io::Result<RecordHeader> {
+        let header = RecordHeader::read((*self.file).as_ref(), at.clone())?;
+        let another = || io::Error::new(io::ErrorKind::InvalidData, "an output's header has been replaced");
+        (header.table.root() == self.root).then_some(header).ok_or_else(another)
     }
 
     pub(crate) fn made_from(&self) -> Option<Hash> {
-        self.header.made_from
+        self.made_from
     }
 
     pub(super) fn omitted(&self) -> usize {
-        self.header.omitted
-    }
-
-    pub(crate) fn has(&self, index: u32, name: PieceRef) -> bool {
-        self.header.table.0.get(index as usize) == Some(&name)
+        self.omitted
     }
 
     /// The piece, if it has been checked already, so that returning it does not block.
     pub(crate) fn ready(&self, index: u32) -> Option<&Piece> {
-        self.pieces.get(index as usize)?.1.get()
+        let Index::InMemory { pieces, .. } = &self.index else { return None };
+        pieces.get(index as usize)?.1.get()
     }
 
-    /// One of its pieces. The first time after a restart, this blocks while the piece is read and checked against its
-    /// name.
-    pub fn piece(&self, index: u32) -> io::Result<Piece> {
-        let not_kept = || io::Error::new(io::ErrorKind::NotFound, format!("piece {index} was not kept"));
-        let (offset, checked) = self.pieces.get(index as usize).ok_or_else(not_kept)?;
+    /// One of its pieces, if that has this name. Unless it is [`ready`](Self::ready), this blocks while the piece is read and
+    /// checked against its name.
+    pub(crate) fn piece_named(&self, index: u32, name: PieceRef) -> io::Result<Option<Piece>> {
+        let (index, is_named) =
+            (index as usize, |table: &PieceTable| table.0.get(index as usize) == Some(&name));
+        match &self.index {
+            Index::InMemory { header, pieces, .. } => {
+                is_named(&header.table).then(|| self.checked(header, pieces, index)).transpose()
+            }
+            Index::OnDisk(at) => {
+                let header = self.read_header(at)?;
+                let read = || self.check(&header, index, offsets(&header, at.end).nth(index));
+                is_named(&header.table).then(read).transpose()
+            }
+        }
+    }
+
+    /// All of its pieces. It blocks while those that are not ready are read and checked.
+    pub fn pieces(&self) -> io::Result<Vec<Piece>> {
+        match &self.index {
+            Index::InMemory { header, pieces, .. } => {
+                (0..header.table.0.len()).map(|index| self.checked(header, pieces, index)).collect()
+            }
+            Index::OnDisk(at) => {
+                let header = self.read_header(at)?;
+                let mut offsets = offsets(&header, at.end);
+                (0..header.table.0.len()).map(|index| self.check(&header, index, offsets.next())).collect()
+            }
+        }
+    }
+
+    fn checked(
+        &self,
+        header: &RecordHeader,
+        pieces: &[(u64, OnceLock<Piece>)],
+        index: usize,
+    ) -> io::Result<Piece> {
+        let Some((offset, checked)) = pieces.get(index) else { return self.check(header, index, None) };
         if let Some(piece) = checked.get() {
             return Ok(piece.clone());
         }
-        let ranges = self.header.layout.as_ref().and_then(|layout| layout.get(index as usize).cloned());
-        let at = Extent { ranges, ..Extent::at(self.file.clone(), *offset) };
-        let piece = Piece::verify_file(self.header.table.0[index as usize], at)?;
+        let piece = self.check(header, index, Some(*offset))?;
         Ok(checked.get_or_init(|| piece).clone())
     }
 
-    /// All of its pieces. Blocks like [`piece`](Self::piece).
-    pub fn pieces(&self) -> io::Result<Vec<Piece>> {
-        (0..self.header.table.0.len() as u32).map(|index| self.piece(index)).collect()
+    /// Reads a piece, and checks it against its name. One that was omitted has no offset.
+    fn check(&self, header: &RecordHeader, index: usize, offset: Option<u64>) -> io::Result<Piece> {
+        let not_kept = || io::Error::new(io::ErrorKind::NotFound, format!("piece {index} was not kept"));
+        let ranges = header.layout.as_ref().and_then(|layout| layout.get(index).cloned());
+        let at = Extent { ranges, ..Extent::at(self.file.clone(), offset.ok_or_else(not_kept)?) };
+        Piece::verify_file(header.table.0[index], at)
     }
 
     /// Has its file deleted once nobody reads it, unless other outputs share that file.

@@ -5,7 +5,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, BufReader, Read},
+    io::{self, BufReader, Read, Seek, SeekFrom},
     ops::Range,
     path::{Path, PathBuf},
     sync::{
@@ -67,6 +67,21 @@ impl RecordHeader {
         [&(body.len() as u32).to_le_bytes()[..], &Hash::of(&body).0, &body].concat()
     }
 
+    /// The length of what [`encode`](Self::encode) returns.
+    pub fn encoded_bytes(&self) -> u64 {
+        let body = postcard::experimental::serialized_size(self).expect("a label always serializes");
+        (PREFIX_BYTES + body) as u64
+    }
+
+    /// Reads the header that takes up this range of a file.
+    pub fn read(path: &Path, at: Range<u64>) -> io::Result<Self> {
+        let (mut file, mut bytes) = (File::open(path)?, vec![0; (at.end - at.start) as usize]);
+        file.seek(SeekFrom::Start(at.start))?;
+        file.read_exact(&mut bytes)?;
+        let damaged = || io::Error::new(io::ErrorKind::InvalidData, "an output's header is damaged");
+        Ok(Self::decode(&mut &bytes[..]).ok_or_else(damaged)?.0)
+    }
+
     /// The header, and how many bytes it took.
     fn decode(from: &mut impl Read) -> Option<(Self, u64)> {
         let mut prefix = [0; PREFIX_BYTES];
@@ -80,21 +95,19 @@ impl RecordHeader {
     }
 }
 
-/// The whole records at the start of a file, each with the offset of its first piece.
-pub fn scan(path: &Path) -> io::Result<Vec<(RecordHeader, u64)>> {
+/// The whole records at the start of a file, each with the offset of its first piece. They are read one at a time, since
+/// a log's headers may not fit in memory together.
+pub fn scan(path: &Path) -> io::Result<impl Iterator<Item = (RecordHeader, u64)> + use<>> {
     let file = File::open(path)?;
-    let (length, mut file) = (file.metadata()?.len(), BufReader::new(file));
-    let (mut records, mut offset) = (Vec::new(), 0);
-    while let Some((header, header_bytes)) = RecordHeader::decode(&mut file) {
+    let (length, mut file, mut offset) = (file.metadata()?.len(), BufReader::new(file), 0);
+    let next = move || {
+        let (header, header_bytes) = RecordHeader::decode(&mut file)?;
         let (start, bytes) = (offset + header_bytes, header.held_bytes());
-        offset = start.saturating_add(bytes);
-        if offset > length {
-            break;
-        }
-        file.seek_relative(bytes as i64)?;
-        records.push((header, start));
-    }
-    Ok(records)
+        offset = Some(start.saturating_add(bytes)).filter(|&end| end <= length)?;
+        file.seek_relative(bytes as i64).ok()?;
+        Some((header, start))
+    };
+    Ok(std::iter::from_fn(next).fuse())
 }
 
 /// A file of records. It outlives the process, unless [`delete_on_drop`](Self::delete_on_drop) has been called.
@@ -154,7 +167,7 @@ mod tests {
             let file = tempfile::NamedTempFile::new()?;
             fs::write(&file, bytes)?;
 
-            let records = scan(file.path())?;
+            let records = scan(file.path())?.collect::<Vec<_>>();
             prop_assert!(records.iter().all(|(found, _)| *found == header));
             prop_assert!(records.len() >= at / record_bytes);
             prop_assert!(!cut || records.len() == at / record_bytes);

@@ -160,7 +160,14 @@ impl<'a> OutputWriter<'a> {
             Ok(())
         };
         let (file, offset) = output_store.write(job_outputs, &header, put_in_order)?;
-        Ok(job_outputs.insert(HeldOutput::new(header, file, offset, Vec::new(), None)))
+        Ok(job_outputs.insert(HeldOutput::new(
+            header,
+            file,
+            offset,
+            Vec::new(),
+            None,
+            &output_store.index_memory,
+        )))
     }
 
     #[cold]

@@ -288,11 +288,11 @@ impl LiarBehaviour {
         &self,
         attempt: &Attempt,
         inputs: &TaskInputs,
-        truth: &HeldOutput,
+        truth: &Arc<HeldOutput>,
         forgery: Forgery,
     ) -> io::Result<Answer> {
         let Assignment { job, task, kind, .. } = *attempt.assignment();
-        let false_pieces = forgery.false_pieces(truth.table());
+        let false_pieces = forgery.false_pieces(&*truth.table().await?);
         let answer = match forgery {
             Forgery::Pieces(pieces) => {
                 let output =

@@ -1,0 +1,203 @@
+//! Refusing at the door what the grid's servers could not hold.
+//!
+//! A job of a few bytes can have millions of tasks, and quotas count only bytes and jobs. So the ledger also adds up what
+//! uploads and jobs cost the servers, for each submitter and for the grid. An upload counts for its draft from the start, so
+//! that nearly every refusal comes before its input is sent. Nothing that was accepted is taken back.
+
+use assay_commitment::PieceRef;
+use assay_dataflow::{JobId, Pipeline};
+use assay_program::InputSummary;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Job, Ledger, Refusal, Upload};
+
+/// Something of which the grid can hold only so much.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Resource {
+    /// Tasks of unfinished jobs. Each takes the leader 550 bytes at once, and more when it has run.
+    Tasks,
+    /// Pieces of unfinished jobs' shuffles. Each takes the leader a bit, and the store 40 bytes.
+    Pieces,
+    /// Bytes of the ledger's lists of files and parts. A result's list of files stays until it is deleted.
+    ListBytes,
+}
+
+/// How much of a [`Resource`] may be in use.
+#[derive(Clone, Copy)]
+pub struct Bounds {
+    /// By one upload or job.
+    pub job: u64,
+    /// By one submitter.
+    pub submitter: u64,
+    /// By all together.
+    pub grid: u64,
+    /// What every submitter may have even on a full grid, so that a few cannot keep out the rest.
+    pub assured: u64,
+}
+
+impl Resource {
+    const ALL: [Self; 3] = [Self::Tasks, Self::Pieces, Self::ListBytes];
+
+    /// The k-mer job has 400,000 tasks for 20 TB of reads, and 1.6 million for 80 TB. Its plans have up to 20 million pieces.
+    pub const fn bounds(self) -> Bounds {
+        match self {
+            Self::Tasks => Bounds { job: 2_000_000, submitter: 2_100_000, grid: 3_000_000, assured: 100_000 },
+            Self::Pieces => {
+                Bounds { job: 64_000_000, submitter: 1_000_000_000, grid: 2_000_000_000, assured: 32_000_000 }
+            }
+            Self::ListBytes => {
+                Bounds { job: 64 << 20, submitter: 256 << 20, grid: 512 << 20, assured: 16 << 20 }
+            }
+        }
+    }
+
+    pub(crate) fn words(self) -> &'static str {
+        match self {
+            Self::Tasks => "tasks",
+            Self::Pieces => "shuffled pieces (each shuffle's two widths multiplied)",
+            Self::ListBytes => "bytes in lists of files and parts",
+        }
+    }
+
+    pub(crate) fn remedy(self) -> &'static str {
+        match self {
+            Self::Tasks | Self::Pieces => {
+                "jobs have ended, or unfinished uploads are given up (see `assay quota list`)"
+            }
+            Self::ListBytes => "jobs have ended, or results are deleted",
+        }
+    }
+}
+
+/// What a job's plan and status take of the servers' memory, in tasks.
+const TASKS_FOR_A_JOB: u64 = 100;
+/// What a file takes in a list besides its name: two numbers and a checksum.
+const FILE_BYTES: usize = 48;
+
+/// An amount of each [`Resource`], in their order.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Load([u64; 3]);
+
+impl Load {
+    fn new(pipeline: &Pipeline, list_bytes: u64) -> Self {
+        let tasks = |stage| u64::from(pipeline.stage(stage).tasks);
+        let pieces = |stage| Some(tasks(pipeline.shuffled_from(stage)?) * tasks(stage));
+        let pieces = (0..pipeline.stages.len() as u8).filter_map(pieces).sum();
+        Self([pipeline.task_count() + TASKS_FOR_A_JOB, pieces, list_bytes])
+    }
+
+    /// `early` is its early job's pipeline, and how many parts that has.
+    pub fn of_upload(upload: &Upload, early: Option<(&Pipeline, usize)>) -> Self {
+        let sources = upload.sources.iter().flatten().map(|it| list_bytes(&it.inputs, it.parts.len())).sum();
+        let drafted = Self::new(&upload.draft, sources);
+        let Some((pipeline, parts)) = early else { return drafted };
+        drafted.with(Self::new(pipeline, sources + list_bytes(&[], parts)), u64::max)
+    }
+
+    pub fn of_job(job: &Job) -> Self {
+        let program_files = job.program_files.iter().map(|file| (file.name.len() + FILE_BYTES) as u64);
+        let lists = list_bytes(&job.inputs, job.splits.parts().len()) + program_files.sum::<u64>();
+        if job.ending.is_none() { Self::new(&job.pipeline, lists) } else { Self([0, 0, lists]) }
+    }
+
+    fn with(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
+        Self(std::array::from_fn(|at| combine(self.0[at], other.0[at])))
+    }
+}
+
+fn list_bytes(files: &[InputSummary], parts: usize) -> u64 {
+    (files.iter().map(|file| file.name.len() + FILE_BYTES).sum::<usize>() + parts * size_of::<PieceRef>())
+        as u64
+}
+
+/// The load of every upload, running job and result, and the sums.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Loads {
+    each: OrdMap<JobId, Load>,
+    by_owner: OrdMap<String, Load>,
+    all: Load,
+}
+
+impl Loads {
+    pub fn set(&mut self, id: JobId, owner: &str, load: Load) {
+        self.release(id, owner);
+        self.each.insert(id, load);
+        for sum in [self.by_owner.entry(owner.into()).or_default(), &mut self.all] {
+            *sum = sum.with(load, u64::strict_add);
+        }
+    }
+
+    pub fn release(&mut self, id: JobId, owner: &str) {
+        let Some(load) = self.each.remove(&id) else { return };
+        for sum in [self.by_owner.entry(owner.into()).or_default(), &mut self.all] {
+            *sum = sum.with(load, u64::strict_sub);
+        }
+    }
+
+    /// Only what grows is checked, so an upload that was accepted can always become the job that it drafted.
+    fn check(&self, id: JobId, owner: &str, load: Load) -> Result<(), Refusal> {
+        let (before, own) = (self.each.get(&id), self.by_owner.get(owner));
+        for (at, resource) in Resource::ALL.into_iter().enumerate() {
+            let [before, own, all] =
+                [before, own, Some(&self.all)].map(|load| load.map_or(0, |load| load.0[at]));
+            let (wanted, bounds) = (load.0[at], resource.bounds());
+            let Some(more @ 1..) = wanted.checked_sub(before) else { continue };
+            let allowance = if resource == Resource::Tasks { TASKS_FOR_A_JOB } else { 0 };
+            if wanted - allowance > bounds.job {
+                return Err(Refusal::TooLarge { resource, wanted: wanted - allowance });
+            }
+            if own + more > bounds.submitter {
+                return Err(Refusal::SubmitterFull { resource, wanted, used: own - before });
+            }
+            if all + more > bounds.grid && own + more > bounds.assured {
+                return Err(Refusal::GridFull { resource, wanted, used: all - before });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Ledger {
+    /// Makes this the load of an upload or a job, if there is room for it.
+    pub(crate) fn reserve(&mut self, id: JobId, owner: &str, load: Load) -> Result<(), Refusal> {
+        if self.format() >= 3 {
+            self.tables().loads.check(id, owner, load)?;
+            self.tables_mut().loads.set(id, owner, load);
+        }
+        Ok(())
+    }
+
+    /// Counts a job that has ended for what is left of it.
+    pub(crate) fn lighten(&mut self, id: JobId) {
+        let (job, loads) = (self.jobs[&id].clone(), &mut self.tables_mut().loads);
+        if job.has_data() {
+            loads.set(id, &job.owner, Load::of_job(&job))
+        } else {
+            loads.release(id, &job.owner)
+        }
+    }
+
+    /// An upload's early job, as [`Load::of_upload`] takes it.
+    pub(crate) fn early_load(&self, id: JobId) -> Option<(&Pipeline, usize)> {
+        self.early_job(id).map(|job| (&*job.pipeline, job.splits.parts().len()))
+    }
+
+    /// Counts all that a ledger of format 2 holds, also beyond the bounds.
+    pub(crate) fn migrate_loads(&self) -> Loads {
+        let mut loads = Loads::default();
+        for upload in self.uploads() {
+            loads.set(upload.job, &upload.owner, Load::of_upload(upload, self.early_load(upload.job)));
+        }
+        self.jobs()
+            .filter(|job| job.has_data())
+            .for_each(|job| loads.set(job.id, &job.owner, Load::of_job(job)));
+        loads
+    }
+}
+
+impl Job {
+    fn has_data(&self) -> bool {
+        !self.is_deleted && self.phase != crate::Phase::Failed
+    }
+}
