@@ -324,6 +324,12 @@ pub enum Refusal {
         /// How much all other jobs and uploads have.
         used: u64,
     },
+    /// Whoever asked for the account with this name may not be the person who is to be invited.
+    #[error(
+        "the account \"{0}\" may have been asked for on the public page, by anybody. Choose another name, or add --existing if \
+         you know that it is this person's"
+    )]
+    ApplicantsAccount(String),
 }
 
 /// Something for the scheduler to look at again. It says where, not what: the ledger has the facts.

@@ -36,6 +36,9 @@ pub struct Tables {
     pub(crate) statuses: Statuses,
 
     pub(crate) loads: crate::load::Loads,
+
+    /// The accounts that were made on request, each with its applicant's invitation.
+    pub(crate) applicants: imbl::OrdMap<crate::AccountId, assay_commitment::Hash>,
 }
 
 impl Default for Format {
@@ -109,6 +112,7 @@ impl Ledger {
                 tables.clock = self.migrate_clock();
                 tables.statuses = self.migrate_statuses();
                 tables.loads = self.migrate_loads();
+                tables.applicants = self.migrate_applicants();
                 Format::V3(tables)
             }
         }

@@ -295,13 +295,19 @@ impl Members {
 
     /// Invites a stranger to an account that is always new: asking for somebody else's name must not give their
     /// account.
-    pub(crate) fn invite_newcomer(&mut self, invitation: Hash, mut name: String, team: Option<String>) {
+    pub(crate) fn invite_newcomer(
+        &mut self,
+        invitation: Hash,
+        mut name: String,
+        team: Option<String>,
+    ) -> AccountId {
         while self.by_name.contains_key(&name) {
             name = format!("{name}#{}", self.accounts.len());
         }
         let account = self.find_or_create(name);
         self.accounts[account.0 as usize].team = team;
         self.invite(invitation, account, None);
+        account
     }
 
     fn invite(&mut self, invitation: Hash, account: AccountId, expires: Option<UnixTime>) {

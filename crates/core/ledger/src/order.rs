@@ -70,6 +70,12 @@ pub enum Action {
     },
     /// Notes that an upload is still in use.
     KeepUpload(JobId),
+    /// As [`Admin::Invite`], unless the account is [an applicant's](Ledger::check_invitee).
+    Invite {
+        invitation: Hash,
+        account: String,
+        expires: Option<UnixTime>,
+    },
 }
 
 /// Something that one order can change, and a later one change back.
@@ -168,6 +174,7 @@ impl Ledger {
             | Action::Submit(_)
             | Action::Fail { .. }
             | Action::SignUp(_)
+            | Action::Invite { .. }
             | Action::Activate(_)
             | Action::KeepUpload(_) => None,
         }
@@ -184,6 +191,10 @@ impl Ledger {
                 return self.set_retention(seconds, delete_older);
             }
             Action::KeepUpload(id) => return self.keep_upload(id),
+            Action::Invite { invitation, account, expires } => match self.check_invitee(&account) {
+                Ok(()) => Command::Admin(Admin::Invite { invitation, account, expires }),
+                Err(refusal) => return Outcome::Refused(refusal),
+            },
             Action::Admin(admin) => Command::Admin(admin),
             Action::Open(upload) => Command::Open(upload),
             Action::FinishSource { upload, index, source } => Command::FinishSource { upload, index, source },

@@ -13,7 +13,7 @@ use assay_commitment::Hash;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ledger, Outcome, Refusal, UnixTime};
+use crate::{AccountId, Ledger, Outcome, Refusal, UnixTime};
 
 /// A household or a small office.
 const PENDING_PER_ADDRESS_MAX: usize = 20;
@@ -139,6 +139,29 @@ impl Ledger {
     fn approve(&mut self, id: Hash) {
         let Some(request) = self.account_requests.remove(id) else { return };
         *self.account_requests.approved.entry(request.address).or_default() += 1;
-        self.members.invite_newcomer(id, request.name, request.team);
+        let account = self.members.invite_newcomer(id, request.name, request.team);
+        self.tables_mut().applicants.insert(account, id);
+    }
+
+    /// Refuses the name of an account that an applicant can still use. Anybody can ask for any name, and whoever is then
+    /// invited to it would share that stranger's convictions.
+    pub fn check_invitee(&self, name: &str) -> Result<(), Refusal> {
+        let invitation = self.members.find(name).and_then(|account| self.tables().applicants.get(&account));
+        match invitation {
+            Some(id) if !self.members.invitations()[id].revoked => {
+                Err(Refusal::ApplicantsAccount(name.into()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Format 2 did not record which accounts were asked for. If any was, it may be each whose first invitation never expires.
+    pub(crate) fn migrate_applicants(&self) -> OrdMap<AccountId, Hash> {
+        let mut invitations: Vec<_> = self.members.invitations().iter().collect();
+        invitations.sort_by_key(|(_, invitation)| invitation.number);
+        let (mut seen, has_applicants) = (OrdSet::new(), !self.account_requests.approved.is_empty());
+        invitations
+            .retain(|(_, it)| seen.insert(it.account).is_none() && it.expires.is_none() && has_applicants);
+        invitations.into_iter().map(|(&id, invitation)| (invitation.account, id)).collect()
     }
 }

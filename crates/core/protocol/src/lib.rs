@@ -35,8 +35,8 @@ pub use progress::{Missing, Progress};
 pub use project::Project;
 pub use reach::{Handle, INTRODUCERS_MAX, Reach, can_connect};
 pub use session::{
-    Holding, Inventory, Join, Report, ToCoordinator, ToRunner, UPLINK_TIMING, UPLINK_TIMING_BYTES_MAX,
-    Welcome,
+    Holding, Inventory, Join, KEY_OF_ANOTHER_ACCOUNT, Report, ToCoordinator, ToRunner, UPLINK_TIMING,
+    UPLINK_TIMING_BYTES_MAX, Welcome,
 };
 pub use version::{
     Build, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, OLDEST_WRITTEN_FORMAT, PROTOCOLS, ProgramVersion,

@@ -214,6 +214,11 @@ pub enum ToRunner {
     Time(u64),
 }
 
+/// The text of [`ToRunner::Refused`] for a worker whose invitation was revoked, and whose new one is for another account. A key
+/// keeps its account for life, so the worker needs a new key.
+pub const KEY_OF_ANOTHER_ACCOUNT: &str =
+    "this worker's key belongs to another account than its new invitation, so it needs a new key";
+
 /// How long an uplink is timed for, from its first byte. It is 25 round trips across a continent.
 pub const UPLINK_TIMING: Duration = Duration::from_secs(2);
 /// The most that timing an uplink takes of a volunteer's data cap.

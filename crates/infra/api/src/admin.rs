@@ -17,6 +17,9 @@ pub struct NewInvitation {
     /// 32 random bytes. The coordinator draws them if this is absent.
     #[schema(value_type = Option<String>)]
     pub secret: Option<Hash>,
+    /// Confirms that an account which was asked for on the public page is this person's. Without it, that is refused.
+    #[serde(default)]
+    pub existing: bool,
 }
 
 impl NewInvitation {

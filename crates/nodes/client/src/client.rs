@@ -415,9 +415,19 @@ impl Client {
         accounts: impl IntoIterator<Item = String>,
         expires_in: Option<Duration>,
     ) -> Result<Vec<IssuedInvitation>, Error> {
+        self.invite_to(accounts, expires_in, false).await
+    }
+
+    /// Like [`invite`](Self::invite). With `existing`, the accounts may be ones that were asked for on the public page.
+    pub async fn invite_to(
+        &self,
+        accounts: impl IntoIterator<Item = String>,
+        expires_in: Option<Duration>,
+        existing: bool,
+    ) -> Result<Vec<IssuedInvitation>, Error> {
         let expires_in_s = expires_in.map(|lifetime| lifetime.as_secs());
         let invitation =
-            |account| NewInvitation { account, expires_in_s, secret: Some(Hash(rand::random())) };
+            |account| NewInvitation { account, expires_in_s, existing, secret: Some(Hash(rand::random())) };
         let invitations: Vec<_> = accounts.into_iter().map(invitation).collect();
         let mut issued = Vec::new();
         for batch in invitations.chunks(NewInvitation::BATCH_MAX) {

@@ -6,6 +6,7 @@
 mod activation;
 mod admin;
 mod auth;
+mod bodies;
 mod dashboard;
 mod explain;
 mod grid;
@@ -84,9 +85,10 @@ pub(crate) fn router(
         .merge(assay_dashboard::page())
         .merge(assay_website::page());
     let unknown = async || Cause::NotFound.because("there is no such route; /v1/openapi.json lists them");
+    let router = router.fallback(unknown);
+    let router = router.layer(from_fn_with_state((shared.clone(), Default::default()), bodies::limit));
     let describe = map_response_with_state(roster_headers(&shared.config), add_headers);
-    let router =
-        router.fallback(unknown).layer(map_response(as_problem)).layer(describe).with_state(shared.clone());
+    let router = router.layer(map_response(as_problem)).layer(describe).with_state(shared.clone());
     let router = router.layer(Extension(gateway)).layer(Extension(public)).layer(Extension(history));
     let router = router.layer(Extension(Arc::new(PublishedResults::new(shared.clone()))));
     rate_limited(router.merge(scrape::router(shared.clone())), shared)
@@ -229,7 +231,7 @@ fn refused(refusal: Refusal) -> Problem {
         | OverByteQuota { .. }
         | HeavyTasks
         | KeyReused => Cause::Conflict.because(refusal),
-        SubmitterFull { .. } | GridFull { .. } => Cause::Conflict.because(refusal),
+        SubmitterFull { .. } | GridFull { .. } | ApplicantsAccount(_) => Cause::Conflict.because(refusal),
         TokenRevoked => Cause::Unauthorized.because(refusal),
         SourcesUnfinished(_) | SourceDiffers(_) | ResultsOlder { .. } => Cause::Conflict.because(refusal),
         SignUpClosed | TooManyRequestsFromNetwork | TooManyRequests => Cause::Conflict.because(refusal),

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `raft_peers` | Raft and the gateways' links. Only coordinators' keys open anything. | the main ones |
 //! | `bind` | Runners' sessions and questions | their own |
-//! | `http` | The clients' API | the main ones |
+//! | `http` | The clients' API | four of their own |
 //! | the website's two | The public page | one of their own |
 //!
 //! Thousands of workers that reconnect at once can send more than a coordinator can read. If Raft shared their port and
@@ -28,7 +28,7 @@ pub(crate) struct Ports {
     raft: Server,
     runners: Server,
     /// `None` if it is the runners' port.
-    api: Option<Server>,
+    api: Option<(Server, DedicatedRuntime)>,
     website: Option<WebsitePorts>,
     runner_threads: DedicatedRuntime,
 }
@@ -47,9 +47,10 @@ pub(crate) struct Routers {
     pub clients: Router,
 }
 
-/// The threads that serve the ports. Dropping them closes every connection of a runner or a browser.
+/// The threads that serve the ports. Dropping them closes every connection of a runner, a client or a browser.
 pub(crate) struct PortThreads {
     runners: DedicatedRuntime,
+    _api: Option<DedicatedRuntime>,
     _website: Option<DedicatedRuntime>,
 }
 
@@ -59,7 +60,12 @@ impl Ports {
         let is_for_runners = |port| port == config.bind.port();
         let (api, tls) = match is_for_runners(config.http.port()) {
             true => (None, config.tls.clone()),
-            false => (Some(Server::bind(config.http, config.tls.as_ref()).await?), None),
+            false => {
+                let threads = DedicatedRuntime::start(
+                    Builder::new_multi_thread().worker_threads(4).thread_name("clients"),
+                )?;
+                (Some((bind_on(&threads, config.http, config.tls.clone()).await?, threads)), None)
+            }
         };
         let mut website = None;
         if let Some(settings) = &config.website {
@@ -121,10 +127,11 @@ impl Ports {
             runners.with_nodes(for_nodes(for_runners)).serve(beside_runners),
             runner_threads.handle(),
         );
-        if let Some(api) = api {
-            parts.spawn(api.serve(clients));
-        }
-        Ok(PortThreads { runners: runner_threads, _website: website_threads })
+        let api_threads = api.map(|(api, threads)| {
+            parts.spawn_on(api.serve(clients), threads.handle());
+            threads
+        });
+        Ok(PortThreads { runners: runner_threads, _api: api_threads, _website: website_threads })
     }
 }
 

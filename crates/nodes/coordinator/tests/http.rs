@@ -43,16 +43,20 @@ struct Grid {
 
 impl Grid {
     async fn start() -> Self {
+        Self::start_with(false).await
+    }
+
+    async fn start_with(has_api_port: bool) -> Self {
         // A port that was free a moment ago may be taken by now.
         for _ in 0..20 {
-            if let Ok(grid) = Self::try_start().await {
+            if let Ok(grid) = Self::try_start(has_api_port).await {
                 return grid;
             }
         }
-        Self::try_start().await.unwrap()
+        Self::try_start(has_api_port).await.unwrap()
     }
 
-    async fn try_start() -> anyhow::Result<Self> {
+    async fn try_start(has_api_port: bool) -> anyhow::Result<Self> {
         let (dir, address) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0")?.local_addr()?);
         let url = format!("http://{address}");
         let member = |name: &str, key: SecretKey| Member {
@@ -66,6 +70,7 @@ impl Grid {
         let raft_peers = vec![(address.ip(), 0).into()];
         let config =
             Config::new(key(2), key(1), ROOT_TOKEN.into(), dir.path().into(), address, raft_peers, roster);
+        let config = if has_api_port { Config { bind: (address.ip(), 0).into(), ..config } } else { config };
         assay_coordinator::format(&config)?;
         let _node = Coordinator::start(config, Arc::new(NoPrograms)).await?;
         let root = client(&url, ROOT_TOKEN);
@@ -444,4 +449,47 @@ async fn a_file_name_that_no_file_could_have_is_refused() {
         let named = Submission { inputs: vec![file], ..submission(id, b"reads") };
         assert_eq!(cause(grid.root.submit_upload(&named).await), refusal);
     }
+}
+
+#[tokio::test]
+async fn one_submitters_unfinished_requests_hold_bounded_memory_and_keep_nobody_else_out() {
+    use tokio::io::AsyncWriteExt;
+    let (grid, spaces) = (Grid::start().await, vec![b' '; 100 << 20]);
+    let [eve, ada] = ["eve", "ada"].map(|name| grid.root.create_token(name, Scope::Submit));
+    let (eve, ada) = (eve.await.unwrap().token, ada.await.unwrap().token);
+    let send_most = async |token: &str| {
+        let mut stream = tokio::net::TcpStream::connect(grid.url.trim_start_matches("http://")).await?;
+        let head = format!(
+            "POST /v1/jobs HTTP/1.1\r\nHost: grid\r\nAuthorization: Bearer {token}\r\n\
+             Content-Type: application/json\r\nContent-Length: {}\r\n\r\n",
+            spaces.len() + 1
+        );
+        stream.write_all(head.as_bytes()).await?;
+        stream.write_all(&spaces).await.map(|()| stream)
+    };
+    let _held = send_most(&eve).await.unwrap();
+    assert!(send_most(&eve).await.is_err());
+    send_most(&ada).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_long_list_of_jobs_is_whole_and_in_order_and_is_sent_as_it_is_made() {
+    let (grid, mut jobs) = (Grid::start().await, Vec::new());
+    for key in 0..101 {
+        jobs.push(grid.job(&key.to_string()).await);
+    }
+    assert!(grid.root.jobs().await.unwrap().iter().map(|job| job.id).eq(jobs));
+    let request = reqwest::Client::new().get(format!("{}/v1/jobs", grid.url)).bearer_auth(ROOT_TOKEN);
+    assert_eq!(request.send().await.unwrap().content_length(), None);
+}
+
+/// The main thread, which Raft runs on, is blocked by this test for as long as the request takes.
+#[tokio::test]
+async fn an_api_with_a_port_of_its_own_does_not_run_on_rafts_threads() {
+    use std::io::{Read, Write};
+    let grid = Grid::start_with(true).await;
+    let mut stream = std::net::TcpStream::connect(grid.url.trim_start_matches("http://")).unwrap();
+    stream.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+    stream.write_all(b"GET /v1/openapi.json HTTP/1.1\r\nHost: grid\r\n\r\n").unwrap();
+    stream.read_exact(&mut [0; 12]).unwrap();
 }

@@ -173,6 +173,10 @@ async fn answer_status(
     }
 }
 
+fn needs_new_key(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| cause.to_string().ends_with(assay_protocol::KEY_OF_ANOTHER_ACCOUNT))
+}
+
 /// The local date.
 pub fn today() -> Date {
     ZonedDateTime::now().date()
@@ -209,9 +213,17 @@ impl Daemon {
     }
 
     async fn connect_while_allowed(&mut self, configure: Configure<'_>) -> anyhow::Result<()> {
+        let mut has_new_key_for = None;
         while let Some(invitation) = self.wait_until_allowed().await {
             let config = configure(invitation.clone(), &self.settings)?;
             match self.run_worker(config).await {
+                Err(error) if needs_new_key(&error) && has_new_key_for.as_ref() != Some(&invitation) => {
+                    tracing::info!(
+                        "the invitation is for another account than before, so the worker takes a new key"
+                    );
+                    self.folder.discard_key().context("cannot replace the worker's key")?;
+                    has_new_key_for = Some(invitation);
+                }
                 Err(error) if self.options.keep_running => {
                     let (why, until) = (format!("{error:#}"), Instant::now() + RETRY_AFTER);
                     self.blocked = Some(Blocked { why, invitation, until });

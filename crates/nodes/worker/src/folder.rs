@@ -122,6 +122,11 @@ impl WorkerFolder {
         key_at(&self.0.join("key"))
     }
 
+    /// Has the next [`key`](Self::key) be a new one.
+    pub fn discard_key(&self) -> io::Result<()> {
+        fs::remove_file(self.0.join("key"))
+    }
+
     pub fn invitation(&self) -> Option<Invitation> {
         fs::read_to_string(self.0.join("invitation")).ok()?.parse().ok()
     }

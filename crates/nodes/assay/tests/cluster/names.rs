@@ -29,7 +29,8 @@ fn a_slip_or_anothers_name_changes_no_job_and_no_job_answers_for_anothers_id() {
     assert_eq!(cluster.status(adas.parse().unwrap()).unwrap().phase, Phase::Accepted);
 
     let upload = run("", "job open --sources 1").unwrap();
-    submit(&ada, &upload);
+    let named_as_id = run(&ada, &format!("job submit --name {upload} {}", reads.file.display()));
+    assert!(named_as_id.unwrap_err().contains("would be taken for a job's id"));
     run("", &format!("job delete {upload}")).unwrap();
     assert!(run("", &format!("job status {upload}")).unwrap_err().contains("there is no job"));
     assert!(run("", &format!("job close {upload}")).unwrap_err().contains("no longer open"));

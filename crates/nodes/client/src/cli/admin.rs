@@ -100,6 +100,9 @@ pub enum InvitationCommand {
         /// Admit no new worker after this long, as in 14d or 2h. Those who joined stay
         #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
         expires_in: Option<Duration>,
+        /// Go ahead even if an account was asked for on the public page. Anybody can ask for any name there
+        #[arg(long)]
+        existing: bool,
     },
     /// List invitations, the oldest first, without their secrets
     List,
@@ -118,8 +121,8 @@ pub enum InvitationCommand {
 impl InvitationCommand {
     pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         match self {
-            Self::Create { accounts, expires_in } => {
-                let issued = client.invite(accounts, expires_in).await?;
+            Self::Create { accounts, expires_in, existing } => {
+                let issued = client.invite_to(accounts, expires_in, existing).await?;
                 eprintln!(
                     "An invitation is shown only once. A volunteer opens the program, and pastes it into the page that appears."
                 );

@@ -178,6 +178,9 @@ impl Submit {
 
 /// The grid would refuse a bad name too, but only after the whole upload.
 pub(super) fn parse_name(text: &str) -> Result<String, String> {
+    if JobId::parse_whole(text).is_some() {
+        return Err("16 hexadecimal digits would be taken for a job's id; add a word".into());
+    }
     let bytes_max = Submission::NAME_BYTES_MAX;
     let is_valid = (1..=bytes_max).contains(&text.len()) && !text.contains(char::is_control);
     is_valid.then(|| text.into()).ok_or_else(|| format!("give 1 to {bytes_max} bytes of printable text"))

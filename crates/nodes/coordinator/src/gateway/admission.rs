@@ -33,7 +33,15 @@ pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Resul
     };
     // Strangers must not be able to fill the log, so only an enrolment that should succeed is proposed.
     let check = |ledger: &Replicated| {
-        ledger.members().would_admit(runner, &Hash::of(&secret.0), unix_time()).map(drop)
+        let (members, invitation) = (ledger.members(), Hash::of(&secret.0));
+        match members.would_admit(runner, &invitation, unix_time()) {
+            Err(Refusal::InvitationRevoked)
+                if members.invitations().get(&invitation).is_some_and(|it| !it.revoked) =>
+            {
+                Err(AdmissionError::Refused(assay_protocol::KEY_OF_ANOTHER_ACCOUNT.into()))
+            }
+            verdict => Ok(verdict.map(drop)?),
+        }
     };
     if shared.replica.peek(check).is_err() {
         shared.replica.read(check).await.map_err(|_| AdmissionError::Undecided)??;

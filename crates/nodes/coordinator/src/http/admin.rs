@@ -33,11 +33,18 @@ pub async fn invite(
         return Err(Cause::Invalid.because(format!("ask for at most {} at once", NewInvitation::BATCH_MAX)));
     }
     requests.iter().try_for_each(|new| check_name("an account's name", &new.account, NAME_BYTES_MAX))?;
-    let issue = |NewInvitation { account, expires_in_s, secret }| {
+    // So that a batch is refused as a whole.
+    let mut unconfirmed = requests.iter().filter(|new| !new.existing);
+    unconfirmed.try_for_each(|new| operator.ledger.check_invitee(&new.account)).map_err(super::refused)?;
+    let issue = |NewInvitation { account, expires_in_s, secret, existing }| {
         let secret = secret.unwrap_or_else(|| Hash(rand::random()));
         let (id, invitation) = (Hash::of(&secret.0), shared.config.roster.invitation(secret).to_string());
         let expires = expires_in_s.map(|lifetime| unix_time().saturating_add(lifetime));
-        let action = Action::Admin(Admin::Invite { invitation: id, account: account.clone(), expires });
+        let action = if existing {
+            Action::Admin(Admin::Invite { invitation: id, account: account.clone(), expires })
+        } else {
+            Action::Invite { invitation: id, account: account.clone(), expires }
+        };
         (action, IssuedInvitation { id, account, invitation })
     };
     let (actions, issued) = requests.into_iter().map(issue).unzip();

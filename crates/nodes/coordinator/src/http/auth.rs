@@ -130,8 +130,16 @@ pub fn authorize_root(shared: &Shared, headers: &HeaderMap) -> Result<(), Proble
 
 /// Whether this node's own copy of the ledger knows the token. That exempts a request from the rate limit, and no more.
 pub fn has_known_token(shared: &Shared, headers: &HeaderMap) -> bool {
-    let is_known = |token| shared.replica.peek(|ledger| check(ledger, shared, token, Scope::Read));
-    presented(shared, headers).and_then(is_known).is_ok()
+    known_name(shared, headers).is_ok()
+}
+
+/// The token's name, if this node's own copy of the ledger knows it and has not seen it revoked.
+pub fn known_name(shared: &Shared, headers: &HeaderMap) -> Result<String, Problem> {
+    let token = presented(shared, headers)?;
+    shared.replica.peek(|ledger| {
+        check(ledger, shared, token, Scope::Read)?;
+        Ok(ledger.members().tokens().get(&token).map(|token| token.name.clone()).unwrap_or_default())
+    })
 }
 
 /// Tokens are stored and compared only as hashes, so neither a stolen disk nor timing gives one away.

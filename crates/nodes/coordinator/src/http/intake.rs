@@ -220,7 +220,7 @@ fn check_submission(
     catalog: &dyn Catalog,
 ) -> Result<PieceTable, Problem> {
     let Submission { id, pipeline, parts, attachments, inputs, program_files, name } = request;
-    name.iter().try_for_each(|name| check_name("a job's name", name, Submission::NAME_BYTES_MAX))?;
+    check_job_name(name.as_deref())?;
     check_pipeline(pipeline, catalog)?;
     Submission::check_file_names(
         inputs.iter().map(|file| &file.name).chain(program_files.iter().map(|file| &file.name)),
@@ -229,6 +229,14 @@ fn check_submission(
         return Err(invalid("not every module of its program was uploaded"));
     }
     saved(*id, parts, roster).map(PieceTable)
+}
+
+pub(super) fn check_job_name(name: Option<&str>) -> Result<(), Problem> {
+    if name.and_then(JobId::parse_whole).is_some() {
+        return Err(Cause::Invalid
+            .because("a name of 16 hexadecimal digits would be taken for a job's id; add a word"));
+    }
+    name.map_or(Ok(()), |name| check_name("a job's name", name, Submission::NAME_BYTES_MAX))
 }
 
 /// Like [`saved`], on a thread that may block.

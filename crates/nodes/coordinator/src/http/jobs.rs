@@ -1,6 +1,6 @@
 //! Watching jobs, stopping them, and getting at their results.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
 use assay_api::{Admission, Cause, Explanation, JobStatus, Problem, SignedReceipt, StatusQuery};
 use assay_commitment::{Hash, PieceRef};
@@ -9,8 +9,12 @@ use assay_ledger::{Action, Ending, Job, Ledger};
 use assay_protocol::Access;
 use axum::{
     Json,
+    body::Body,
     extract::{Path, Query, State},
+    http::header::CONTENT_TYPE,
+    response::IntoResponse,
 };
+use futures::{StreamExt, stream};
 use tokio::time::timeout;
 
 use super::{
@@ -23,13 +27,32 @@ use super::{
 use crate::shared::{Shared, unix_time};
 
 const WAIT_MAX: Duration = Duration::from_secs(30);
+/// About 100 kB of a list, and a millisecond of work.
+const STATUSES_AT_ONCE: usize = 100;
 
 /// List every job, oldest first.
 #[utoipa::path(get, path = "/v1/jobs", tag = "jobs", responses((status = OK, body = Vec<JobStatus>)))]
-pub async fn list(State(shared): Api, Reader(ledger): Reader) -> Json<Vec<JobStatus>> {
-    let mut jobs: Vec<_> = ledger.jobs().collect();
-    jobs.sort_by_key(|job| job.number);
-    Json(jobs.into_iter().map(|job| report::status(job, &shared)).collect())
+pub async fn list(State(shared): Api, Reader(ledger): Reader) -> impl IntoResponse {
+    let mut jobs: Vec<_> = ledger.jobs().map(|job| (job.number, job.id)).collect();
+    jobs.sort();
+    // The reply is made as it is read, so a slow reader holds neither all of it nor an old ledger. This node's ledger only
+    // moves on, so no status is older than the request.
+    let mut is_first = true;
+    let statuses = stream::iter(jobs).chunks(STATUSES_AT_ONCE).map(move |jobs| {
+        let (ledger, mut text) = (shared.replica.peek(|ledger| Ledger::clone(ledger)), Vec::new());
+        for job in jobs.into_iter().filter_map(|(_, id)| ledger.job(id)) {
+            text.extend((!std::mem::take(&mut is_first)).then_some(b','));
+            serde_json::to_writer(&mut text, &report::status(job, &shared))
+                .expect("our own types always serialize");
+        }
+        text
+    });
+    let pieces = stream::iter([b"[".to_vec()]).chain(statuses).chain(stream::iter([b"]".to_vec()]));
+    let body = Body::from_stream(pieces.then(|text| async {
+        tokio::task::yield_now().await;
+        Ok::<_, Infallible>(text)
+    }));
+    ([(CONTENT_TYPE, "application/json")], body)
 }
 
 /// Show how far a job has come.

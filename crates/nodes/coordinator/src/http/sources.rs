@@ -16,8 +16,7 @@ use axum::{
 use super::{
     Api, JsonReply, admission,
     auth::Submitter,
-    check_name,
-    intake::{acknowledge, check_pipeline, checked, early_work, keep_upload, no_upload},
+    intake::{acknowledge, check_job_name, check_pipeline, checked, early_work, keep_upload, no_upload},
     refused,
 };
 use crate::shared::unix_time;
@@ -98,8 +97,7 @@ pub async fn close(
     if !upload.unfinished_sources().is_empty() {
         return Err(refused(Refusal::SourcesUnfinished(upload.unfinished_sources())));
     }
-    name.iter()
-        .try_for_each(|name| check_name("a job's name", name, assay_api::Submission::NAME_BYTES_MAX))?;
+    check_job_name(name.as_deref())?;
     check_pipeline(&pipeline, shared.catalog.as_ref())?;
     let parts = checked(&shared, id, parts).await?;
     // Two sources that finish at the same moment do not see each other.

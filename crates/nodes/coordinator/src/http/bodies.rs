@@ -1,0 +1,104 @@
+//! One budget for the bodies of all requests that are under way.
+//!
+//! A route bounds each body, but a sender has many connections. So bytes are counted as they come, for each submitter and in
+//! all, until their request has been answered. A body is dropped when it falls silent, or its token is revoked.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use assay_api::{Cause, Problem};
+use axum::{
+    body::{Body, HttpBody},
+    extract::{Request, State},
+    http::HeaderMap,
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use futures::{StreamExt, stream};
+use tokio::time::timeout;
+
+use super::{SUBMISSION_BYTES_MAX, auth};
+use crate::shared::Shared;
+
+/// Shorter bodies are not counted, so that nobody can keep out an operator's command. A full port has 768 of them.
+const UNCOUNTED_BYTES_MAX: usize = 64 << 10;
+/// The longest submission, and some parts of other uploads beside it.
+const SUBMITTER_BYTES_MAX: usize = SUBMISSION_BYTES_MAX + (32 << 20);
+const ALL_BYTES_MAX: usize = 3 * SUBMITTER_BYTES_MAX;
+const SILENCE_MAX: Duration = Duration::from_secs(30);
+
+/// The bytes that each submitter's requests hold.
+#[derive(Clone, Default)]
+pub(super) struct BodyBudget(Arc<Mutex<HashMap<String, usize>>>);
+
+/// One request's part of the budget, which is given back when this is dropped.
+struct Share {
+    budget: BodyBudget,
+    submitter: String,
+    received: usize,
+    counted: usize,
+    /// Why the body was cut off, if it was.
+    problem: Option<Problem>,
+}
+
+impl Share {
+    fn count(&mut self, bytes: usize, shared: &Shared, headers: &HeaderMap) -> Result<(), Problem> {
+        self.received += bytes;
+        if self.received <= UNCOUNTED_BYTES_MAX {
+            return Ok(());
+        }
+        self.submitter = auth::known_name(shared, headers)?;
+        let (mut held, more) = (self.budget.0.lock().unwrap(), self.received - self.counted);
+        let (own, all) = (held.get(&self.submitter).unwrap_or(&0), held.values().sum::<usize>());
+        if own + more > SUBMITTER_BYTES_MAX || all + more > ALL_BYTES_MAX {
+            return Err(
+                Cause::Unavailable.because("too many long requests are under way; try again in a moment")
+            );
+        }
+        *held.entry(self.submitter.clone()).or_default() += more;
+        self.counted = self.received;
+        Ok(())
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.budget
+            .0
+            .lock()
+            .unwrap()
+            .entry(std::mem::take(&mut self.submitter))
+            .and_modify(|held| *held -= self.counted);
+    }
+}
+
+pub(super) async fn limit(
+    State((shared, budget)): State<(Arc<Shared>, BodyBudget)>,
+    request: Request,
+    next: Next,
+) -> Response {
+    if request.body().is_end_stream() {
+        return next.run(request).await;
+    }
+    let share = Share { budget, submitter: String::new(), received: 0, counted: 0, problem: None };
+    let (share, (head, body)) = (Arc::new(Mutex::new(share)), request.into_parts());
+    let reading = (body.into_data_stream(), share.clone(), shared, head.headers.clone());
+    let counted = stream::try_unfold(reading, async |(mut body, share, shared, headers)| {
+        let verdict = match timeout(SILENCE_MAX, body.next()).await {
+            Ok(None) => return Ok(None),
+            Ok(Some(Ok(bytes))) => {
+                share.lock().unwrap().count(bytes.len(), &shared, &headers).map(|()| bytes)
+            }
+            Ok(Some(Err(error))) => Err(Cause::Invalid.because(error)),
+            Err(_) => Err(Cause::Unavailable.because("the rest of the request did not come")),
+        };
+        let bytes = verdict.inspect_err(|problem| share.lock().unwrap().problem = Some(problem.clone()))?;
+        Ok::<_, Problem>(Some((bytes, (body, share, shared, headers))))
+    });
+    let response = next.run(Request::from_parts(head, Body::from_stream(counted))).await;
+    let problem = share.lock().unwrap().problem.take();
+    problem.map_or(response, IntoResponse::into_response)
+}
