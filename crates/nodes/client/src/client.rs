@@ -54,6 +54,8 @@ pub struct Client {
     pub(crate) http: reqwest::Client,
     pub(crate) coordinators: Arc<Failover>,
     token: Arc<str>,
+    /// Tells the grid from any other that has had the same URLs.
+    grid: Hash,
     /// Set within [`Self::edit`].
     tag: Option<EditTag>,
 }
@@ -69,11 +71,16 @@ impl Client {
         if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
             return Err(Error::Settings("the token has characters that no token has; paste it again".into()));
         }
-        let http = http_client(settings.ca, urls.iter().any(|url| url.starts_with("https:")))?;
+        let uses_tls = urls.iter().any(|url| url.starts_with("https:"));
+        // A user's token may change. But without TLS nothing else would keep it from the hosts of an earlier grid.
+        let authority = settings.ca.as_ref().and_then(|path| std::fs::read(path).ok());
+        let grid = Hash::of_value("assay grid", &(&urls, authority, (!uses_tls).then_some(token)));
+        let http = http_client(settings.ca, uses_tls)?;
         Ok(Self {
             http,
             coordinators: Arc::new(Failover::new(KnownCoordinators::new(urls, None))),
             token: token.into(),
+            grid,
             tag: None,
         })
     }
@@ -81,8 +88,13 @@ impl Client {
     /// Keeps the coordinators that it learns of in a file in `folder`, and begins with those that are there.
     pub fn remembering_in(self, folder: &std::path::Path) -> Self {
         let urls = self.coordinators.known.configured().to_vec();
-        let grid = Hash::of_value("assay client settings", &(&urls, &*self.token));
-        let known = KnownCoordinators::new(urls, Some(folder.join(format!("coordinators-{grid:.16}"))));
+        let name_in_0_3 = Hash::of_value("assay client settings", &(&urls, &*self.token));
+        let [file, earlier] =
+            [self.grid, name_in_0_3].map(|name| folder.join(format!("coordinators-{name:.16}")));
+        if !file.exists() {
+            let _seldom_there = std::fs::copy(earlier, &file);
+        }
+        let known = KnownCoordinators::new(urls, Some(file));
         Self { coordinators: Arc::new(Failover::new(known)), ..self }
     }
 

@@ -61,6 +61,23 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_client_with_a_new_token_knows_the_hosts_that_it_learned_over_tls() {
+        let dir = tempfile::tempdir().unwrap();
+        for (scheme, known) in [("https", 2), ("http", 1)] {
+            let run = |token: &str| {
+                let settings = crate::ClientSettings {
+                    api: vec![format!("{scheme}://a")],
+                    token: token.into(),
+                    ca: None,
+                };
+                crate::Client::new(settings).unwrap().remembering_in(dir.path()).coordinators
+            };
+            run("old").known.learn(&format!("{scheme}://b"));
+            assert_eq!(run("new").known.urls().len(), known);
+        }
+    }
+
+    #[test]
     fn a_later_run_knows_the_latest_list_but_no_url_without_tls() {
         let dir = tempfile::tempdir().unwrap();
         let run = || KnownCoordinators::new(vec!["https://a".into()], Some(dir.path().join("new/file")));

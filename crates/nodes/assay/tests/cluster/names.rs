@@ -47,7 +47,7 @@ fn closing_again_succeeds_only_for_a_job_of_ones_own_that_the_grid_still_has() {
     for words in [&add, &close, &close] {
         run(words).unwrap();
     }
-    assert!(run(&add).unwrap_err().contains("is closed"));
+    assert!(run(&add).unwrap_err().contains("takes no more input"));
     assert!(cluster.command(close.split_whitespace()).env("ASSAY_TOKEN", eve.trim()).succeed().is_err());
     for (verb, said) in [("cancel", "was cancelled"), ("delete", "was deleted")] {
         run(&format!("job {verb} {job}")).unwrap();

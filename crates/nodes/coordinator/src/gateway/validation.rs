@@ -6,8 +6,8 @@
 use assay_commitment::{BadSignature, NodeId};
 use assay_dataflow::PIECES_PER_TASK_MAX;
 use assay_protocol::{
-    ADDRESSES_MAX, Answer, Finding, INLINE_PIECES_MAX, INTRODUCERS_MAX, Inventory, Peer, Progress, Report,
-    Roster, TableLocation,
+    ADDRESSES_MAX, Answer, FailureKind, Finding, INLINE_PIECES_MAX, INTRODUCERS_MAX, Inventory, Peer,
+    Progress, Report, Roster, TableLocation,
 };
 
 /// More than any one machine has. It bounds the work that a worker can attract by overstating its cores.
@@ -65,6 +65,9 @@ pub(crate) fn validate_report(
     runner: NodeId,
     report: &mut Report,
 ) -> Result<(), ProtocolViolation> {
+    if let Some(gave_up) = outdated(roster, runner, report) {
+        *report = gave_up;
+    }
     match report {
         Report::Answer(answer) => validate_answer(roster, runner, answer)?,
         Report::Finding { finding, .. } => {
@@ -90,6 +93,23 @@ pub(crate) fn validate_report(
         Report::Copied { .. } | Report::Dropped { .. } | Report::Prefetched(_) | Report::Leaving => {}
     }
     Ok(())
+}
+
+/// An honest runner's table may have been stored by a notary that has left since, or that our settings do not have yet. The
+/// answer cannot count. But it is repeated in every session until its attempt has ended, so it is taken as giving that up.
+fn outdated(roster: &Roster, runner: NodeId, report: &Report) -> Option<Report> {
+    let (answer, attempt) = match report {
+        Report::Answer(answer) => (answer, answer.commitment.body.attempt),
+        Report::Finding { attempt, finding: Finding::Ran { answer, .. } } if roster.is_notary(runner) => {
+            (answer, *attempt)
+        }
+        _ => return None,
+    };
+    let TableLocation::Stored(ack) = &answer.table else { return None };
+    let is_well_signed = || answer.commitment.verify(runner).is_ok() && ack.verify(ack.signer).is_ok();
+    let error =
+        || FailureKind::Unavailable.because("the notary that stored its table is not in the grid now");
+    (!roster.is_notary(ack.signer) && is_well_signed()).then(|| Report::GaveUp { attempt, error: error() })
 }
 
 fn validate_answer(roster: &Roster, runner: NodeId, answer: &Answer) -> Result<(), ProtocolViolation> {
@@ -176,7 +196,6 @@ mod tests {
     fn an_answer_must_be_the_senders_own_and_its_table_ack_a_notarys() {
         assert!(passes(WORKER, Report::Answer(answer(WORKER, NOTARY))));
         assert!(!passes(WORKER, Report::Answer(answer(FRIEND, NOTARY))));
-        assert!(!passes(WORKER, Report::Answer(answer(WORKER, FRIEND))));
 
         let mut altered = answer(WORKER, NOTARY);
         altered.commitment.body.root = Root::REJECTED;
@@ -186,6 +205,17 @@ mod tests {
         let TableLocation::Stored(ack) = &mut forged.table else { unreachable!() };
         ack.signer = key(NOTARY).id();
         assert!(!passes(WORKER, Report::Answer(forged)));
+    }
+
+    #[test]
+    fn an_answer_whose_table_no_present_notary_has_signed_for_ends_its_attempt_and_not_its_session() {
+        let ran = Finding::Ran { answer: answer(NOTARY, FRIEND), blame: None, rejection: None };
+        let reports =
+            [Report::Answer(answer(WORKER, FRIEND)), Report::Finding { attempt: ATTEMPT, finding: ran }];
+        for (runner, mut report) in [WORKER, NOTARY].into_iter().zip(reports) {
+            validate_report(&roster(), key(runner).id(), &mut report).unwrap();
+            assert!(matches!(report, Report::GaveUp { attempt: ATTEMPT, .. }), "{report:?}");
+        }
     }
 
     #[test]
