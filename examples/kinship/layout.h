@@ -168,6 +168,7 @@ static inline Text nearest_table(uint32_t inputs) {
     assay_read_side(0, 0, at, fam_bytes);
     Text *names = allocate(samples * sizeof(Text));
     for (Text *name = names; name < names + samples; name++) {
+        while (*at && (uint8_t)*at <= ' ') at++;
         while ((uint8_t)*at > ' ') at++;
         while (*at == ' ' || *at == '\t') at++;
         for (name->at = at; (uint8_t)*at > ' '; at++) name->bytes++;
@@ -175,6 +176,8 @@ static inline Text nearest_table(uint32_t inputs) {
         if (name->bytes > longest) longest = name->bytes;
         while (*at && *at++ != '\n') {}
     }
+    while (*at && (uint8_t)*at <= ' ') at++;
+    if (*at) REJECT("the .fam file names more samples than the pipeline has");
 
     char *table = allocate((uint64_t)samples * (2 * longest + 26)), *end = table;
     for (uint32_t i = 0; i < samples; i++) {

@@ -20,6 +20,9 @@
 // Reads the next bytes of an input, and returns how many: fewer than `bytes` only at its end.
 ASSAY_IMPORT("read") uint32_t assay_read(uint32_t input, void *into, uint32_t bytes);
 
+// Gives back the last bytes that were read. A buffer that reads ahead must, or a seal would vouch for what it never saw.
+ASSAY_IMPORT("unread") void assay_unread(uint32_t input, uint32_t bytes);
+
 // Appends to an output.
 ASSAY_IMPORT("write") void assay_write(uint32_t output, const void *from, uint32_t bytes);
 

@@ -5,7 +5,7 @@
 
 #![warn(missing_docs)]
 
-use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
 
 /// Only one input is open at a time, and turning to another is costly, so reads are large.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -83,13 +83,13 @@ pub struct Task {
 }
 
 impl Task {
-    /// One input, from wherever it was left. Open each only once, since the buffer reads ahead.
-    pub fn input(&self, number: u32) -> BufReader<Input> {
-        BufReader::with_capacity(BUFFER_BYTES, Input(number))
+    /// One input, from wherever it was left. Drop the reader before you open that input again.
+    pub fn input(&self, number: u32) -> Input {
+        Input(BufReader::with_capacity(BUFFER_BYTES, Unbuffered(number)))
     }
 
     /// Every input, in its producer's order.
-    pub fn all_inputs(&self) -> impl Iterator<Item = BufReader<Input>> {
+    pub fn all_inputs(&self) -> impl Iterator<Item = Input> {
         (0..self.inputs).map(|number| self.input(number))
     }
 
@@ -144,7 +144,7 @@ pub struct Seal(#[doc(hidden)] pub Task);
 
 impl Seal {
     /// What the kernel wrote as output `number`. Each must be read to its end, but for a witness.
-    pub fn output(&self, number: u32) -> BufReader<Input> {
+    pub fn output(&self, number: u32) -> Input {
         self.input(self.inputs + number)
     }
 
@@ -187,9 +187,48 @@ impl std::ops::Deref for Seal {
 }
 
 /// A stream of verified bytes. Reading it never fails.
-pub struct Input(u32);
+pub struct Input(BufReader<Unbuffered>);
 
 impl Read for Input {
+    #[inline]
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.0.read(into)
+    }
+
+    #[inline]
+    fn read_exact(&mut self, into: &mut [u8]) -> io::Result<()> {
+        self.0.read_exact(into)
+    }
+
+    fn read_to_end(&mut self, into: &mut Vec<u8>) -> io::Result<usize> {
+        self.0.read_to_end(into)
+    }
+}
+
+impl BufRead for Input {
+    #[inline]
+    fn fill_buf(&mut self) -> io::Result<&[u8]> {
+        self.0.fill_buf()
+    }
+
+    #[inline]
+    fn consume(&mut self, bytes: usize) {
+        self.0.consume(bytes)
+    }
+}
+
+/// A seal vouches for all that the grid has handed it, so what only the buffer has read is given back.
+impl Drop for Input {
+    fn drop(&mut self) {
+        if !self.0.buffer().is_empty() {
+            host::unread(self.0.get_ref().0, self.0.buffer().len());
+        }
+    }
+}
+
+struct Unbuffered(u32);
+
+impl Read for Unbuffered {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         // SAFETY: the host writes no more than the slice's length.
         Ok(unsafe { host::read(self.0, into.as_mut_ptr(), into.len()) })
@@ -254,6 +293,7 @@ mod host {
     #[link(wasm_import_module = "assay")]
     unsafe extern "C" {
         pub fn read(input: u32, into: *mut u8, bytes: usize) -> usize;
+        pub safe fn unread(input: u32, bytes: usize);
         pub fn write(output: u32, from: *const u8, bytes: usize);
         pub fn params(into: *mut u8, bytes: usize) -> usize;
         pub safe fn side_bytes(side: u32) -> u64;

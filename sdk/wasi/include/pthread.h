@@ -9,13 +9,34 @@
 #define PTHREAD_CREATE_JOINABLE 0
 #define PTHREAD_ONCE_INIT 0
 
+// Nothing can unwind the stack, so `pthread_exit` returns from the function that calls it. That is right only where the
+// thread then ends. So it returns a mark, and a thread that ends with anything else has gone on, and fails the task.
+struct assay_thread { int has_exited; void *result; };
+__attribute__((weak)) struct assay_thread *assay_running_thread;
+
+static inline void assay_thread_went_on(void) {
+    fputs("a thread went on after pthread_exit, which works only in the function that the thread began in\n", stderr);
+    exit(1);
+}
+
 static inline int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*run)(void *), void *with) {
-    *thread = (pthread_t)run(with);
+    struct assay_thread self = {0, 0}, *creator = assay_running_thread;
+    void *returned;
+    assay_running_thread = &self;
+    returned = run(with);
+    assay_running_thread = creator;
+    if (self.has_exited && returned != &self) assay_thread_went_on();
+    *thread = (pthread_t)(self.has_exited ? self.result : returned);
     return 0;
 }
 
-// This is right only in the function that the thread began in.
-#define pthread_exit(result) return (void *)(result)
+static inline void *assay_thread_exit(void *result) {
+    if (!assay_running_thread) exit(0);
+    if (assay_running_thread->has_exited++) assay_thread_went_on();
+    assay_running_thread->result = result;
+    return assay_running_thread;
+}
+#define pthread_exit(result) return assay_thread_exit((void *)(result))
 
 static inline int pthread_join(pthread_t thread, void **result) {
     if (result) *result = (void *)thread;

@@ -13,7 +13,7 @@ use assay_tidewater::{
 use assay_worker::KnownAnswer;
 
 const TIDEWATER_V5: &str = "219c6ca4104c8edc38564ec77d39a85b96a22591c8218388c517cf114f498c2f";
-const SANDBOX_V6: &str = "52c5ca53009f07e840773e439e4e632f24f708c3d8ea0fb1cde2a9a691ebf2f0";
+const SANDBOX_V7: &str = "5829462d5e8de110d7d63da1e878dd0dfe2fece15aef42326b05f9bf6f1c15d9";
 
 macro_rules! vector {
     ($name:literal) => {
@@ -51,7 +51,7 @@ fn sandbox() -> anyhow::Result<KnownAnswer> {
         pipeline,
         attachments: vec![module],
         parts: vec![part],
-        fingerprint: SANDBOX_V6.parse()?,
+        fingerprint: SANDBOX_V7.parse()?,
         // It reserves 4 GB of address space and makes code at run time, and some systems allow neither.
         is_optional: true,
     })
@@ -78,6 +78,15 @@ mod tests {
     #[tokio::test]
     async fn the_sandbox_writes_the_bytes_that_its_version_always_has() {
         check(sandbox().unwrap()).await.expect("raise the version before pinning other bytes");
+    }
+
+    #[tokio::test]
+    async fn the_sandbox_of_release_0_3_0_still_writes_its_bytes() {
+        let mut known = sandbox().unwrap();
+        known.pipeline.program.version = 6;
+        known.fingerprint =
+            "52c5ca53009f07e840773e439e4e632f24f708c3d8ea0fb1cde2a9a691ebf2f0".parse().unwrap();
+        check(known).await.unwrap();
     }
 
     #[tokio::test]

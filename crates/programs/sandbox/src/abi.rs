@@ -42,8 +42,9 @@ pub const MEMORY: &str = "memory";
 /// A kernel, and each function of a seal, is `f(task, tasks, inputs, consumers)`: the task's index, and the numbers of
 /// tasks in its stage, of its inputs, and of the tasks that read it. Result files and a witness are further outputs.
 pub const KERNEL_PARAMS: usize = 4;
-pub const IMPORTS: [HostFunction; 14] = [
+pub const IMPORTS: [HostFunction; 15] = [
     HostFunction { name: "read", params: &[I32; 3], results: &[I32] },
+    HostFunction { name: "unread", params: &[I32; 2], results: &[] },
     HostFunction { name: "write", params: &[I32; 3], results: &[] },
     HostFunction { name: "outputs", params: &[], results: &[I32] },
     HostFunction { name: "params", params: &[I32; 2], results: &[I32] },
@@ -102,7 +103,8 @@ pub type Streams = fn(&mut HostState) -> &mut Inputs;
 
 impl HostState {
     pub fn write(&mut self, output: u32, bytes: &[u8]) -> Result<()> {
-        Ok(self.role.outputs()?.write(output, bytes)?)
+        self.role.outputs()?.write(output, bytes)?;
+        Ok(self.process.rewrites.note_write(output, bytes)?)
     }
 }
 
@@ -133,6 +135,7 @@ impl GuestRole {
 pub fn linker(engine: &Engine, module: &Module) -> Result<Linker<HostState>> {
     let mut linker = Linker::new(engine);
     linker.func_wrap(MODULE, "read", read)?;
+    linker.func_wrap(MODULE, "unread", unread)?;
     linker.func_wrap(MODULE, "write", write)?;
     linker.func_wrap(MODULE, "outputs", outputs)?;
     linker.func_wrap(MODULE, "params", params)?;
@@ -154,6 +157,11 @@ pub fn linker(engine: &Engine, module: &Module) -> Result<Linker<HostState>> {
 fn read(mut caller: Caller<HostState>, input: u32, at: u32, bytes: u32) -> Result<u32> {
     let offset = caller.data().inputs.offset(input)?;
     read_from(&mut caller, |host| &mut host.inputs, (input, offset), at, bytes)
+}
+
+/// Gives back what a buffer has read ahead, so that it does not count as read.
+fn unread(mut caller: Caller<HostState>, input: u32, bytes: u32) -> Result<()> {
+    Ok(enter(&mut caller, 0)?.1.inputs.unread(input, bytes.into())?)
 }
 
 fn read_side(mut caller: Caller<HostState>, side: u32, offset: u64, at: u32, bytes: u32) -> Result<u32> {

@@ -80,6 +80,8 @@ pub struct Exports {
     /// Every export that has a kernel's signature. A seal's functions have it too.
     kernels: BTreeSet<String>,
     is_command: bool,
+    /// Whether it expects a host to call `_initialize` first, which this one never does.
+    pub is_reactor: bool,
     initial_memory_bytes: u64,
 }
 
@@ -252,13 +254,14 @@ fn complexity_of(body: &FunctionBody) -> wasmparser::Result<u64> {
 impl Exports {
     fn of(types: TypesRef) -> Result<Self, String> {
         let mut kernels = BTreeSet::new();
-        let (mut pages, mut is_command) = (None, false);
+        let (mut pages, mut is_command, mut is_reactor) = (None, false, false);
         for (name, entity) in types.core_exports().into_iter().flatten() {
             match entity {
                 _ if name == rewrite::STACK_COUNTER_EXPORT => {
                     return Err(format!("exports the reserved name {name}"));
                 }
                 EntityType::Memory(memory) if name == abi::MEMORY => pages = Some(memory.initial),
+                _ if name == "_initialize" => is_reactor = true,
                 _ if name == wasi::START => is_command = has_signature(types, entity, &[], &[]),
                 _ if has_signature(types, entity, &[ValType::I32; abi::KERNEL_PARAMS], &[]) => {
                     kernels.insert(name.into());
@@ -267,7 +270,7 @@ impl Exports {
             }
         }
         let pages = pages.ok_or("does not export its memory as \"memory\"")?;
-        Ok(Self { kernels, is_command, initial_memory_bytes: pages << 16 })
+        Ok(Self { kernels, is_command, is_reactor, initial_memory_bytes: pages << 16 })
     }
 
     pub fn check(&self, entry: &EntryPoint) -> Result<(), String> {

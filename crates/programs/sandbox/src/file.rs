@@ -1,5 +1,7 @@
 //! Reading a pipeline file. Every mistake that can be found before a job runs is reported here, with its place and cause.
 
+mod meaning;
+
 use std::{
     collections::BTreeMap,
     fs,
@@ -102,6 +104,9 @@ struct StageEntry {
     /// A WASI command's module, and then its arguments.
     #[serde(default)]
     command: Vec<String>,
+    /// Words in braces that are meant for the command itself, such as awk's `{print}`.
+    #[serde(default)]
+    verbatim: Vec<String>,
     /// If given, a module with any other hash is refused.
     blake3: Option<Hash>,
     /// By default, the stage's name.
@@ -174,6 +179,13 @@ impl PipelineParser<'_> {
         let entries = self.chain(&document.stage)?;
         let (input, table) = &self.input(&document, &entries, samples)?;
         let sample_count = table.as_ref().map_or(0, |table| table.samples.len() as u32);
+
+        let columns = table.as_ref().map_or(&[][..], |table| &table.columns);
+        let stages: Vec<_> = entries.iter().map(|entry| entry.get_ref()).collect();
+        for (at, entry) in entries.iter().enumerate() {
+            meaning::check(&stages[..at], entry.get_ref(), input.split != RecordSplit::None, columns)
+                .map_err(|cause| self.refuse_stage(entry, cause))?;
+        }
 
         let mut attachments = Attachments::default();
         let mut kernel = |entry: &&Spanned<StageEntry>| {
@@ -315,9 +327,6 @@ impl PipelineParser<'_> {
         if entry.seal == Some(SealKind::Next) && entry.witness {
             return Err("nothing would read its witness".into());
         }
-        if !entry.is_per_sample() && entry.command.iter().any(|argument| argument.contains("{sample}")) {
-            return Err("{sample} needs tasks = \"samples\"".into());
-        }
         let path = match (&entry.module, entry.command.first()) {
             (Some(module), None) => module,
             (None, Some(command)) => Path::new(command),
@@ -367,6 +376,12 @@ impl PipelineParser<'_> {
         let in_module = |cause| format!("{}: {cause}", path.display());
         let wasm = read_module(&self.path.with_file_name(path)).map_err(in_module)?;
         let exports = admit::admit(&wasm).map_err(in_module)?.exports;
+        if exports.is_reactor {
+            return Err(in_module(
+                "is a WASI reactor, whose constructors would not run, and whose buffered output would be lost; link it \
+                 with -nostartfiles -Wl,--no-entry, in place of -mexec-model=reactor".into(),
+            ));
+        }
         let (sha256, module) = (Sha256::of(&wasm), Piece::from_bytes(wasm));
         let hash = module.name().hash;
         if pinned.is_some_and(|pinned| pinned != hash) {

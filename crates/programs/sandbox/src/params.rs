@@ -11,7 +11,9 @@ use crate::{admit, wasi};
 /// The program's name in every user's pipeline.
 pub const NAME: &str = "wasm";
 /// The sandbox's version. Raise it with any change to admission, to a limit, to a price, or to how wasmtime counts fuel.
-pub const VERSION: u32 = 6;
+pub const VERSION: u32 = 7;
+/// It is kept so that jobs of release 0.3.0 finish. It differs only in letting a program try to rewrite an output.
+pub const LENIENT_VERSION: u32 = 6;
 
 /// A notary runs a seal on each of its cores, and must not need a large machine for it.
 const SEAL_MEMORY_BYTES_MAX: u64 = 256 << 20;

@@ -24,7 +24,7 @@ use crate::{
     interrupt::Interrupts,
     log::{GuestLog, LogHandler},
     memory::GuestMemoryLimit,
-    params::{EntryPoint, KernelParams, NAME, SandboxParams, VERSION},
+    params::{EntryPoint, KernelParams, LENIENT_VERSION, NAME, SandboxParams, VERSION},
     samples::{LABEL_BYTES, SampleTable},
     streams::{Inputs, Outputs, Tail, total_bytes},
     wasi::{self, Process},
@@ -88,7 +88,7 @@ impl Sandbox {
 
 impl Catalog for Sandbox {
     fn programs(&self) -> Vec<(&'static str, u32)> {
-        vec![(NAME, VERSION)]
+        vec![(NAME, LENIENT_VERSION), (NAME, VERSION)]
     }
 
     fn load(&self, pipeline: &Pipeline, attachments: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
@@ -124,7 +124,7 @@ pub struct LoadedPipeline {
 
 fn params_of(pipeline: &Pipeline) -> Result<SandboxParams, Fault> {
     let program = &pipeline.program;
-    if (program.name.as_str(), program.version) != (NAME, VERSION) {
+    if program.name != NAME || ![LENIENT_VERSION, VERSION].contains(&program.version) {
         let cause = format!("this build lacks {} version {}; upgrade it", program.name, program.version);
         return Err(io::Error::other(cause).into());
     }
@@ -214,14 +214,16 @@ impl LoadedPipeline {
         let (labelled, plain) = inputs.split_at(if has_labels { own_inputs as usize } else { 0 });
         let past_label = |part: &Piece| Tail { piece: part.clone(), skipped: LABEL_BYTES as u64 };
         let tails: Vec<_> = labelled.iter().map(past_label).chain(plain.iter().map(Tail::whole)).collect();
+        let mut process = Process::new(command.cloned(), (index, tasks), samples.as_deref(), tails.clone());
+        process.rewrites.are_ignored = self.pipeline.program.version == LENIENT_VERSION;
         Ok(HostState {
             memory: None,
             memory_limit: GuestMemoryLimit { job: entry.memory_bytes, machine: machine_bytes },
             params: kernel.params.clone(),
             output_count: self.pipeline.pieces(task),
-            inputs: Inputs::new("input", tails.iter().map(|tail| [tail.clone()])),
+            inputs: Inputs::new("input", tails.into_iter().map(|tail| [tail])),
             sides: Inputs::new("side input", self.sides(task.stage)),
-            process: Process::new(command.cloned(), (index, tasks), samples.as_deref(), tails),
+            process,
             samples,
             labelled: labelled.into(),
             log: GuestLog::new(self.sandbox.author.as_ref(), || format!("{name} {}", task.index)),

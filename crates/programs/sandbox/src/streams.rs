@@ -100,6 +100,15 @@ impl Inputs {
         Ok(())
     }
 
+    /// Moves back by so many bytes from where the last read of `input` ended.
+    pub fn unread(&mut self, input: u32, bytes: u64) -> Result<(), Fault> {
+        let too_many = || rejected(format!("gave back more of {} {input} than it had read", self.noun));
+        let offset = self.offset(input)?.checked_sub(bytes).ok_or_else(too_many)?;
+        self.streams[input as usize].offset = offset;
+        self.open = None;
+        Ok(())
+    }
+
     fn stream(&self, input: u32) -> Result<&Stream, Fault> {
         let missing = || rejected(format!("read {} {input}, but has only {}", self.noun, self.streams.len()));
         self.streams.get(input as usize).ok_or_else(missing)

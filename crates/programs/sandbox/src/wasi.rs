@@ -7,6 +7,7 @@
 //! The layouts and numbers are those of `wasi_snapshot_preview1`. Calls are priced as those of [`abi`] are.
 
 mod files;
+mod rewrites;
 
 use std::array;
 
@@ -65,6 +66,7 @@ const CALLS: &[(&str, &[ValType], SystemCall)] = &[
 const FROM_START: u64 = 0;
 const FROM_HERE: u64 = 1;
 const FROM_END: u64 = 2;
+const FLAG_APPEND: u64 = 1;
 const RIGHT_TO_WRITE: u64 = 1 << 6;
 const DIRECTORY: u8 = 3;
 const REGULAR_FILE: u8 = 4;
@@ -250,7 +252,7 @@ fn each_vector(
 
 /// Outputs can only be appended to.
 fn fd_seek(caller: &mut Caller<HostState>, [fd, by, whence, at, ..]: Arguments) -> Outcome {
-    let Descriptor { source, offset } = *caller.data_mut().process.descriptor(fd)?;
+    let Descriptor { source, offset, is_output_file } = *caller.data_mut().process.descriptor(fd)?;
     let length = length(caller.data(), source);
     let origin = match whence {
         FROM_START => 0,
@@ -261,6 +263,9 @@ fn fd_seek(caller: &mut Caller<HostState>, [fd, by, whence, at, ..]: Arguments) 
     let to =
         origin.checked_add_signed(by as i64).filter(|&to| to <= i64::MAX as u64).ok_or(Errno::Invalid)?;
     if length.is_none() && to != offset {
+        if let (Source::Output(output), true) = (source, is_output_file) {
+            caller.data_mut().process.rewrites.note_failed_seek(output);
+        }
         return Err(Errno::CannotSeek.into());
     }
     caller.data_mut().process.descriptor(fd)?.offset = to;
@@ -324,14 +329,24 @@ fn describe_root(caller: &mut Caller<HostState>, fd: u64, at: u64, description: 
 
 fn path_open(
     caller: &mut Caller<HostState>,
-    [root, _, path_at, bytes, _, rights, _, _, at]: Arguments,
+    [root, _, path_at, bytes, _, rights, _, flags, at]: Arguments,
 ) -> Outcome {
     let source = match (find(caller, root, path_at, bytes)?, rights & RIGHT_TO_WRITE != 0) {
         (None | Some(Source::Inputs | Source::Side(_)), true) => return Err(Errno::ReadOnly.into()),
         (None, false) => return Err(Errno::NoSuchFile.into()),
         (Some(source), _) => source,
     };
-    let fd = caller.data_mut().process.open(source)?;
+    let is_output_file =
+        str::from_utf8(span(memory(caller), path_at, bytes)?).is_ok_and(files::is_output_file);
+    let process = &mut caller.data_mut().process;
+    if let Source::Output(output) = source
+        && is_output_file
+        && rights & RIGHT_TO_WRITE != 0
+        && flags & FLAG_APPEND == 0
+    {
+        process.rewrites.note_reopening(output).map_err(wasmtime::Error::from)?;
+    }
+    let fd = process.open(source, is_output_file)?;
     put_u32(caller, at, fd)
 }
 

@@ -24,3 +24,18 @@ fn one_cell_off_by_one_is_caught_in_each_stage_of_kinship_with_no_audits() {
     let figures = run("--colluders 3 --samples 128 --sites 2000");
     assert_eq!([&figures["right"], &figures["caught"]], [3, 3]);
 }
+
+#[test]
+fn the_last_sample_counts_without_a_line_end_and_files_that_disagree_are_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let describe = |bed_bytes, chromosome: &str| {
+        fs::write(dir.path().join("set.fam"), "f a 0 0 0 0\nf b 0 0 0 0\nf c 0 0 0 0").unwrap();
+        fs::write(dir.path().join("set.bim"), format!("1 x 0 1 A C\n{chromosome} y 0 2 A C\n")).unwrap();
+        fs::write(dir.path().join("set.bed"), vec![0; bed_bytes]).unwrap();
+        let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples/kinship/describe");
+        Command::new(script).arg(dir.path().join("set")).succeed()
+    };
+    assert!(describe(5, "2").unwrap().contains("params = \"3\""));
+    assert!(describe(4, "2").unwrap_err().to_string().contains("does not have the size"));
+    assert!(describe(5, "X").unwrap_err().to_string().contains("--autosome"));
+}

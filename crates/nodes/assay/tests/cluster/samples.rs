@@ -100,7 +100,7 @@ fn a_command_gets_one_file_a_task_or_one_row_of_a_sweep() {
     assert_eq!(printed, [&format!("large {long}"), "none ", "small x"]);
 
     let sheet = ("sweep.csv", "sample,heat\ncold,{task}\nhot,350\n");
-    let stage = "tasks = 'samples'\ncommand = ['echo.wasm', '{sample}', '-T{heat}', '{{task}}{other}']";
+    let stage = "tasks = 'samples'\ncommand = ['echo.wasm', '{sample}', '-T{heat}', '{{task}}{other}']\nverbatim = ['{other}']";
     let printed = echo(&cluster, stage, "", &[sheet], "--samples sweep.csv");
     assert_eq!(printed, ["cold -T{task} {0}{other} ", "hot -T350 {1}{other} "]);
 

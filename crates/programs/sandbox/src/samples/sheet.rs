@@ -50,6 +50,11 @@ impl SampleSheet {
             .trim(csv::Trim::All)
             .from_reader(text.as_bytes());
         let header = reader.headers().map_err(|error| refuse(error.to_string()))?.clone();
+        if let Some((first, second)) = repeated_column(&header) {
+            return Err(refuse(format!(
+                "its columns \"{first}\" and \"{second}\" say the same; give a sample's further files rows of their own"
+            )));
+        }
         let find = |names: &[&str]| header.iter().position(|column| names.contains(&column));
         let no_name = || refuse(format!("its first line must name the columns, of which one is \"{NAME}\""));
         let (name, paths) = (find(&[NAME]).ok_or_else(no_name)?, [find(&FILE), find(&MATE)]);
@@ -138,4 +143,14 @@ fn name_of_pair<'a>(first: &'a str, second: &str) -> &'a str {
     let shared = &first[..differs.map_or(first.len(), |((at, _), _)| at)];
     let name = ["_R", ".R", "_", ".", "-"].iter().find_map(|end| shared.strip_suffix(end)).unwrap_or(shared);
     if name.is_empty() { first } else { name }
+}
+
+/// Only one of two such columns would be read.
+fn repeated_column(header: &csv::StringRecord) -> Option<(&str, &str)> {
+    let mut seen = BTreeMap::new();
+    header.iter().filter(|column| !column.is_empty()).find_map(|column| {
+        let meaning =
+            [FILE, MATE].iter().find(|names| names.contains(&column)).map_or(column, |names| names[0]);
+        Some((seen.insert(meaning, column)?, column))
+    })
 }

@@ -11,7 +11,7 @@
 
 use std::{iter, sync::Arc};
 
-use super::Errno;
+use super::{Errno, rewrites::Rewrites};
 use crate::{
     params::CommandLine,
     samples::SampleTable,
@@ -27,6 +27,7 @@ pub struct Process {
     pub random: blake3::OutputReader,
     /// All of the task's inputs, as one.
     pub inputs: Inputs,
+    pub rewrites: Rewrites,
     command: Option<Arc<CommandLine>>,
     descriptors: Vec<Option<Descriptor>>,
 }
@@ -36,6 +37,8 @@ pub struct Process {
 pub struct Descriptor {
     pub source: Source,
     pub offset: u64,
+    /// Whether it was opened as `/out/N`, and so passes for a file and not for a pipe.
+    pub is_output_file: bool,
 }
 
 /// What a path stands for.
@@ -73,8 +76,11 @@ impl Process {
                 .update(&task.to_le_bytes())
                 .finalize_xof(),
             inputs: Inputs::new("input", iter::once(inputs)),
+            rewrites: Rewrites::default(),
             command,
-            descriptors: at_start.map(|source| Some(Descriptor { source, offset: 0 })).into(),
+            descriptors: at_start
+                .map(|source| Some(Descriptor { source, offset: 0, is_output_file: false }))
+                .into(),
         }
     }
 
@@ -96,13 +102,13 @@ impl Process {
     }
 
     /// Returns the lowest descriptor that was free.
-    pub fn open(&mut self, source: Source) -> Result<u64, Errno> {
+    pub fn open(&mut self, source: Source, is_output_file: bool) -> Result<u64, Errno> {
         let fd = self.descriptors.iter().position(Option::is_none).unwrap_or(self.descriptors.len());
         if fd == OPEN_FILES_MAX {
             return Err(Errno::TooManyOpenFiles);
         }
         self.descriptors.resize(self.descriptors.len().max(fd + 1), None);
-        self.descriptors[fd] = Some(Descriptor { source, offset: 0 });
+        self.descriptors[fd] = Some(Descriptor { source, offset: 0, is_output_file });
         Ok(fd as u64)
     }
 
@@ -146,6 +152,11 @@ fn fill_in(argument: &str, value: impl Fn(&str) -> Option<String>) -> String {
         filled += &replaced.unwrap_or_else(|| format!("{{{piece}"));
     }
     filled
+}
+
+/// Whether `path` is `/out/N`.
+pub fn is_output_file(path: &str) -> bool {
+    components(path).next() == Some("out")
 }
 
 /// The working folder is the root, so `/a/b`, `./a/b` and `a/b` are one path.

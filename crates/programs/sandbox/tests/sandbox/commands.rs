@@ -10,21 +10,40 @@ const CC: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../sdk/wasi/cc");
 
 /// Runs task 1 of 2 of a command whose `main` does `body`. It has the side input `data/side`, and two outputs.
 fn run_c(body: &str, inputs: &[&[u8]]) -> Result<Vec<String>, Fault> {
+    run_built(&[], ("", body), inputs, assay_sandbox::VERSION)
+}
+
+/// As [`run_c`], with flags for the compiler, `functions` beside `main`, and a version of the sandbox.
+fn run_built(
+    flags: &[&str],
+    (functions, body): (&str, &str),
+    inputs: &[&[u8]],
+    version: u32,
+) -> Result<Vec<String>, Fault> {
     let dir = tempfile::tempdir().unwrap();
-    let headers = ["errno", "fcntl", "math", "stdio", "stdlib", "sys/stat", "time", "unistd"];
+    let headers = ["errno", "fcntl", "math", "pthread", "stdio", "stdlib", "sys/stat", "time", "unistd"];
     let headers = headers.map(|name| format!("#include <{name}.h>\n")).concat();
     let stage =
         "name = 'c', command = ['m.wasm', 'two words', '{task}/{tasks}'], side_inputs = ['data/side']";
     let stages =
         format!("input.split = 'lines'\nstage = [{{ {stage}, tasks = 2, files = ['a{{}}', 'b{{}}'] }}]");
     fs::create_dir(dir.path().join("data")).unwrap();
-    let source = format!("{headers} int main(int argc, char **argv) {{ {body} }}");
+    let source = format!("{headers} {functions} int main(int argc, char **argv) {{ {body} }}");
     for (name, text) in [("m.c", &*source), ("p.toml", &stages), ("data/side", "0123456789")] {
         fs::write(dir.path().join(name), text).unwrap();
     }
-    assert!(Command::new(CC).args(["m.c", "-o", "m.wasm"]).current_dir(&dir).status().unwrap().success());
+    assert!(
+        Command::new(CC)
+            .args(flags)
+            .args(["m.c", "-o", "m.wasm"])
+            .current_dir(&dir)
+            .status()
+            .unwrap()
+            .success()
+    );
 
-    let user = UserPipeline::read(&dir.path().join("p.toml"), Risk::default()).unwrap();
+    let mut user = UserPipeline::read(&dir.path().join("p.toml"), Risk::default()).unwrap();
+    user.draft.program.version = version;
     let inputs: Vec<_> = inputs.iter().map(|input| Piece::from_bytes(input.to_vec())).collect();
     let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited("") };
     let mut outputs = vec![Vec::new(); 2];
@@ -60,6 +79,47 @@ fn a_command_can_open_its_side_inputs_and_outputs_and_nothing_else() {
         while (open("data/side", O_RDONLY) >= 0) {}
         printf("%d", errno == EMFILE);"#;
     assert_eq!(run_c(body, &[]).unwrap(), ["1111111111", "10 789"]);
+}
+
+#[test]
+fn a_command_that_tries_to_rewrite_an_output_is_rejected() {
+    let then = |deed: &str| {
+        format!(r#"FILE *out = fopen("/out/1", "w"); fputs("old", out), {deed}, fputs("new", out);"#)
+    };
+    let (rewind, reopen) = ("rewind(out)", r#"fclose(out), out = fopen("/out/1", "w")"#);
+    for deed in [rewind, reopen] {
+        assert_rejected(run_c(&then(deed), &[]).map(|_| Vec::new()), "/out/1, which can only be appended to");
+        // Otherwise the upgrade would convict whoever ran such a task before it.
+        assert_eq!(run_built(&[], ("", &then(deed)), &[], 6).unwrap()[1], "oldnew");
+    }
+    assert_eq!(run_c(&then(r#"fclose(out), out = fopen("/out/1", "a")"#), &[]).unwrap()[1], "oldnew");
+    let as_a_pipe = r#"printf("a"), rewind(stdout), freopen("/dev/stdout", "w", stdout), printf("b");"#;
+    assert_eq!(run_c(as_a_pipe, &[]).unwrap()[0], "ab");
+}
+
+#[test]
+fn sprintf_appends_to_its_own_buffer_in_c_and_in_cpp() {
+    let body =
+        r#"char text[99] = "gene"; for (int i = 1; i < 4; i++) sprintf(text, "%s;%d", text, i); puts(text);"#;
+    for language in ["c", "c++"] {
+        let output = run_built(&["-x", language], ("", body), &[], assay_sandbox::VERSION);
+        assert_eq!(output.unwrap()[0], "gene;1;2;3\n");
+    }
+}
+
+#[test]
+fn a_thread_that_would_go_on_after_pthread_exit_fails_its_task() {
+    let functions = r#"void *leave(void *with) { pthread_exit(with); }
+        void *go_on(void *with) { leave(with), puts("too far"); return 0; }"#;
+    let run = |start: &str| {
+        let body = format!(
+            r#"pthread_t thread; void *result;
+            pthread_create(&thread, 0, {start}, "done"), pthread_join(thread, &result), puts(result);"#
+        );
+        run_built(&[], (functions, &body), &[], assay_sandbox::VERSION)
+    };
+    assert_eq!(run("leave").unwrap()[0], "done\n");
+    assert_rejected(run("go_on").map(|_| Vec::new()), "went on after pthread_exit");
 }
 
 #[test]

@@ -3,8 +3,10 @@
 mod commands;
 mod cutting;
 mod hostile;
+mod meaning;
 mod reference;
 mod refusals;
+mod rust_sdk;
 mod samples;
 mod seals;
 
@@ -117,7 +119,7 @@ fn fuel_is_counted_to_the_unit_as_this_version_always_has() {
         (call $write (i32.const 0) (i32.const 0) (i32.const 1))";
     let with = |fuel: u64| run(&format!("fuel = {fuel}"), &module(body, ""), &[&[1; 15], &[2; 100]]);
     const ENOUGH: u64 = 807_653;
-    assert_eq!(assay_sandbox::VERSION, 6);
+    assert_eq!(assay_sandbox::VERSION, 7);
     assert_eq!(with(ENOUGH).unwrap(), [2]);
     assert_rejected(with(ENOUGH - 1), "fuel");
 }

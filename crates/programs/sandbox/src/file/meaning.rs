@@ -1,0 +1,110 @@
+//! Stages that would run, but not do what their file says.
+//!
+//! Nothing on the grid can notice these mistakes: the tasks succeed, and their outputs are proven.
+
+use assay_dataflow::{Edge, ResultFile};
+
+use super::{StageEntry, Width};
+use crate::samples;
+
+/// The longest name of a file on common file systems.
+const NAME_BYTES_MAX: usize = 255;
+const TASK_FIELDS: [&str; 2] = ["task", "tasks"];
+
+/// Checks a stage that follows `earlier`, in a job whose sample sheet has these `columns`.
+pub(super) fn check(
+    earlier: &[&StageEntry],
+    stage: &StageEntry,
+    has_input: bool,
+    columns: &[String],
+) -> Result<(), String> {
+    if stage.is_per_sample() {
+        check_gets_own_sample(earlier, stage, has_input)?;
+    }
+    let mut words = stage.command.iter().skip(1).flat_map(|argument| words_in_braces(argument));
+    words.try_for_each(|word| check_is_filled_in(word, stage, columns))?;
+    stage.files.iter().try_for_each(|template| check_can_be_saved(template))
+}
+
+/// Task n is told that it stands for sample n, so whatever it reads must be that sample's.
+fn check_gets_own_sample(earlier: &[&StageEntry], stage: &StageEntry, has_input: bool) -> Result<(), String> {
+    let (Some(first), Some(producer)) = (earlier.first(), earlier.last()) else { return Ok(()) };
+    let has_samples_data = has_input || earlier.iter().any(|stage| stage.is_per_sample());
+    if !has_samples_data {
+        return Ok(());
+    }
+    if has_input && !first.is_per_sample() && first.is_command() {
+        return Err(format!(
+            "has tasks = \"samples\", but the command of \"{}\" has mixed the samples; give that stage tasks = \
+             \"samples\" too",
+            first.name
+        ));
+    }
+    let producer_chooses = match stage.edge {
+        Some(Edge::AllToAll) => true,
+        Some(Edge::FanOut) => producer.tasks == Width::Tasks(1),
+        _ => false,
+    };
+    if producer.is_per_sample() || producer_chooses {
+        return Ok(());
+    }
+    Err(format!(
+        "has tasks = \"samples\", but would read an even share of \"{0}\", whichever samples that holds; give \"{0}\" \
+         tasks = \"samples\" too, or say edge = \"all-to-all\" and have it write sample n to output n",
+        producer.name
+    ))
+}
+
+fn words_in_braces(argument: &str) -> impl Iterator<Item = &str> {
+    argument.split('{').skip(1).filter_map(|rest| Some(rest.split_once('}')?.0))
+}
+
+/// A command would get the word as it stands, and `atoi("{heat}")` is 0.
+fn check_is_filled_in(word: &str, stage: &StageEntry, columns: &[String]) -> Result<(), String> {
+    let (is_of_task, is_column) = (TASK_FIELDS.contains(&word), columns.iter().any(|column| column == word));
+    let is_verbatim = stage.verbatim.contains(&format!("{{{word}}}"));
+    if is_of_task && is_column {
+        return Err(format!("{{{word}}} is the grid's own field, and hides the sheet's; rename that column"));
+    }
+    if is_of_task || is_column && stage.is_per_sample() {
+        return if is_verbatim {
+            Err(format!("{{{word}}} is a field, and cannot be verbatim"))
+        } else {
+            Ok(())
+        };
+    }
+    if is_verbatim {
+        return Ok(());
+    }
+    if is_column || word == samples::NAME {
+        return Err(format!("{{{word}}} needs tasks = \"samples\""));
+    }
+    let is_a_name = word.starts_with(|letter: char| letter.is_alphabetic() || letter == '_')
+        && word.chars().all(|letter| letter.is_alphanumeric() || "_-.".contains(letter));
+    if is_a_name || columns.iter().any(|column| !word.is_empty() && column.eq_ignore_ascii_case(word.trim()))
+    {
+        let fields: Vec<_> = TASK_FIELDS.into_iter().chain(columns.iter().map(String::as_str)).collect();
+        return Err(format!(
+            "{{{word}}} is none of the fields, which are {}; if the command is to get it as it stands, say verbatim = \
+             [\"{{{word}}}\"]",
+            fields.join(", ")
+        ));
+    }
+    Ok(())
+}
+
+fn check_can_be_saved(template: &str) -> Result<(), String> {
+    let path = ResultFile::new(template, 0, assay_commitment::PieceRef::of(&[])).path;
+    if path.split('/').any(|name| name.len() > NAME_BYTES_MAX) {
+        return Err(format!(
+            "with each {{}} filled in, {template} has a name of over {NAME_BYTES_MAX} bytes"
+        ));
+    }
+    Ok(())
+}
+
+impl StageEntry {
+    fn is_command(&self) -> bool {
+        !self.command.is_empty()
+    }
+}

@@ -1,0 +1,90 @@
+//! Pipelines that would run, and give another answer than they seem to ask for.
+
+use assay_sandbox::{SampleSheet, Samples};
+
+use super::*;
+
+const LINES: &str = "input.split = 'lines'";
+const SHEET: &str = "sample,file\nann,a\nbo,b";
+
+/// Why these stages are refused, if they are. `m.wasm` is both a command and the kernel `run`.
+fn refusal(input: &str, stages: &[&str], sheet: &str) -> Option<String> {
+    let dir = tempfile::tempdir().unwrap();
+    let stage = |(at, keys): (usize, &&str)| {
+        let code = if keys.contains("command") { "" } else { "module = 'm.wasm', function = 'run'," };
+        let files = if at + 1 == stages.len() && !keys.contains("files") { "files = ['{}']," } else { "" };
+        format!("{{ name = 's{at}', {code} {files} {keys} }}")
+    };
+    let stages: Vec<_> = stages.iter().enumerate().map(stage).collect();
+    fs::write(dir.path().join("p.toml"), format!("{input}\nstage = [{}]", stages.join(","))).unwrap();
+    fs::write(dir.path().join("m.wasm"), module("", r#"(func (export "_start"))"#)).unwrap();
+    fs::write(dir.path().join("sheet"), sheet).unwrap();
+    let read =
+        |sheet| UserPipeline::read_for(&dir.path().join("p.toml"), Risk::default(), Samples::Sheet(&sheet));
+    SampleSheet::read(&dir.path().join("sheet")).and_then(read).err().map(|error| error.to_string())
+}
+
+#[track_caller]
+fn assert_refused(refusal: Option<String>, cause: &str) {
+    let refusal = refusal.expect("it was accepted");
+    assert!(refusal.contains(cause), "{refusal}");
+}
+
+#[test]
+fn a_stage_by_sample_is_refused_after_one_that_mixes_samples() {
+    let (each, gathered) = ("tasks = 'samples'", "tasks = 'samples', edge = 'all-to-all'");
+    assert_refused(refusal(LINES, &["tasks = 8", each], SHEET), "an even share of \"s0\"");
+    assert_refused(refusal(LINES, &[each, "tasks = 2", each], SHEET), "an even share of \"s1\"");
+    let command = "tasks = 8, command = ['m.wasm']";
+    assert_refused(refusal(LINES, &[command, gathered], SHEET), "has mixed the samples");
+
+    for stages in
+        [[each, each], ["tasks = 8", gathered], ["tasks = 1", "tasks = 'samples', edge = 'fan-out'"]]
+    {
+        assert_eq!(refusal(LINES, &stages, SHEET), None);
+    }
+    assert_eq!(refusal("", &["tasks = 2", each], "sample\nann\nbo"), None);
+}
+
+#[test]
+fn a_field_that_cannot_be_filled_in_is_refused() {
+    let sweep = |tasks: &str, argument: &str, column: &str, more: &str| {
+        let stage = format!("{more} tasks = {tasks}, command = ['m.wasm', '{argument}']");
+        refusal(
+            "input = { split = 'none', samples = true }",
+            &[&stage],
+            &format!("sample,{column}\na,1\nb,2"),
+        )
+    };
+    let each = "'samples'";
+    assert_refused(sweep("2", "--heat={heat}", "heat", ""), "{heat} needs tasks = \"samples\"");
+    assert_refused(
+        sweep(each, "{heat}", "Heat", ""),
+        "none of the fields, which are task, tasks, sample, Heat",
+    );
+    assert_refused(sweep(each, "{haet}", "heat", ""), "none of the fields");
+    assert_refused(sweep(each, "{task}", "task", ""), "rename that column");
+
+    assert_eq!(sweep(each, "{sample}{heat}{task}{tasks} {} a{2,3} {print $1}", "heat", ""), None);
+    assert_eq!(sweep(each, "{print}", "heat", "verbatim = ['{print}'],"), None);
+}
+
+#[test]
+fn a_wasi_reactor_is_refused() {
+    let reactor = module("", r#"(func (export "_initialize"))"#);
+    assert_refused(read(ONE_STAGE, &reactor).err().map(|error| error.to_string()), "is a WASI reactor");
+}
+
+#[test]
+fn a_name_that_no_disk_could_hold_is_refused() {
+    let stage = |fields: usize| format!("tasks = 'samples', files = ['{}']", "{}".repeat(fields));
+    assert_refused(refusal(LINES, &[&stage(40)], SHEET), "a name of over 255 bytes");
+    assert_eq!(refusal(LINES, &[&stage(36)], SHEET), None);
+}
+
+#[test]
+fn a_sheet_with_two_columns_of_one_meaning_is_refused() {
+    for header in ["sample,file,file", "sample,file,fastq_1", "sample,age,age"] {
+        assert_refused(refusal(LINES, &["tasks = 'samples'"], &format!("{header}\nann,a,b")), "say the same");
+    }
+}
