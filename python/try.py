@@ -1,5 +1,8 @@
 """Uses every call of the installed package on a real grid. The test `python` runs it: try.py READS ROOT."""
 
+import contextlib
+import io
+import json
 import sys
 import tempfile
 from pathlib import Path
@@ -29,11 +32,29 @@ with tempfile.TemporaryDirectory() as folder:
     firsts = [line[:31] for line in Path(reads).read_text().splitlines()[1:200:4]]
     found = result.query(firsts + ["ACGT" * 7 + "ACG"])
     assert found.shape == (51,) and found.max() >= 2 and found[-1] == 0
+    assert "entry 1" in raises(assay.Error, lambda: result.query([firsts[0], "", firsts[1]]))
 
     part = job.fetch(Path(folder, "part"), only="spectrum.histo")
     assert part.verify() == root and (part.spectrum() == result.spectrum()).all()
     Path(folder, "part", "spectrum.histo").write_text("1 1\n")
     raises(assay.Error, part.verify)
+    assert "does not match the receipt" in raises(assay.Error, part.spectrum)
+
+    # A Result keeps the key that its Grid had pinned.
+    key = json.loads(Path(folder, "whole", "receipt.json").read_text())["grid_key"]
+    pinned = assay.Grid(grid_key=key).job(job.id).fetch(Path(folder, "pinned"))
+    with contextlib.redirect_stderr(io.StringIO()) as warnings:
+        assert pinned.verify() == root and warnings.getvalue() == ""
+
+    # A wait ends although each new process takes 3 s to reach the grid, as beside a dead name server.
+    program, slow = assay._program.PROGRAM, Path(folder, "slow")
+    slow.write_text(f"""#!/bin/sh
+        case "$*" in *--timeout=2s*) sleep 2; exit 3 ;; esac
+        sleep 3; exec '{program}' "$@"\n""")
+    slow.chmod(0o755)
+    assay._program.PROGRAM = slow
+    job.wait(timeout=60)
+    assay._program.PROGRAM = program
 
 assert "odd" in raises(assay.Error, lambda: grid.submit(reads, k=20))
 raises(assay.Error, assay.Grid(token="wrong").jobs)

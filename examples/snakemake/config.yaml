@@ -9,5 +9,5 @@ markers: markers.txt
 k: 31
 min_count: 2
 
-# A job that failed or was cancelled stays so. Raise this to submit its sample again.
-attempt: 1
+# A job that failed or was cancelled stays so. To submit its sample again, raise that sample's attempt, as in {harbour: 2}.
+attempts: {}

@@ -1,7 +1,7 @@
 """A grid, and its jobs."""
 
 import os
-import time
+import threading
 
 from tqdm.auto import tqdm
 
@@ -9,8 +9,7 @@ from . import _program
 from ._program import Error, flags
 from .result import Result
 
-# `assay job wait` is run for this long at a time, and the progress bar moves in between.
-_WAIT_SECONDS = 2
+_PROGRESS_SECONDS = 2
 _TIMED_OUT = 3
 
 
@@ -79,14 +78,19 @@ class Job:
 
         It raises JobFailed if the job ends without a result, and TimeoutError after `timeout` seconds.
         """
-        began = time.monotonic()
+        limit = None if timeout is None else f"{max(1, round(timeout * 1000))}ms"
         layout = "{desc} {percentage:3.0f}%|{bar}| {elapsed}{postfix}"
         with tqdm(total=100, desc=self.id, bar_format=layout, disable=not progress) as bar:
-            while not self._ends_soon():
-                if timeout is not None and time.monotonic() - began >= timeout:
-                    raise TimeoutError(f"job {self.id} has not ended after {timeout} s")
-                if progress:
-                    self._show(bar)
+            ended = threading.Event()
+            if progress:
+                threading.Thread(target=self._follow, args=(bar, ended), daemon=True).start()
+            try:
+                # One process for the whole wait, since a new one may take many seconds to reach the grid.
+                self.grid._run("job", "wait", *flags(timeout=limit), self.id)
+            except Error as error:
+                self._explain(error, timeout)
+            finally:
+                ended.set()
             bar.set_postfix_str("finalized", refresh=False)
             bar.update(100 - bar.n)
         return self
@@ -97,28 +101,36 @@ class Job:
         `only` names the files or folders to fetch, such as `"spectrum.histo"`.
         """
         self.grid._run("job", "fetch", *flags(out=os.fspath(folder), only=only), self.id)
-        return Result(folder, only)
+        return Result(folder, only, _environment=self.grid._environment)
 
     def cancel(self):
         """Stops the job, and deletes its input from the grid."""
         self.grid._run("job", "cancel", self.id)
 
-    def _ends_soon(self):
+    def _explain(self, error, timeout):
+        """Raises what a wait's error stands for, unless the job turns out to be finalized."""
         try:
-            self.grid._run("job", "wait", f"--timeout={_WAIT_SECONDS}s", self.id)
-            return True
-        except Error as error:
-            if error.exit_code == _TIMED_OUT:
-                return False
-            failure = self.status()["failure"]
-            if failure is None:
-                raise
-            raise JobFailed(failure) from None
-
-    def _show(self, bar):
-        try:
-            activity = self.status()["activity"]
+            status = self.status()
         except Error:
+            status = {}
+        if status.get("failure") is not None:
+            raise JobFailed(status["failure"]) from None
+        if error.exit_code != _TIMED_OUT:
+            raise error
+        if status.get("root") is None:
+            raise TimeoutError(f"job {self.id} has not ended after {timeout} s") from None
+
+    def _follow(self, bar, ended):
+        while not ended.wait(_PROGRESS_SECONDS):
+            try:
+                activity = self.status()["activity"]
+            except Error:
+                activity = None
+            if not ended.is_set():
+                self._show(bar, activity)
+
+    def _show(self, bar, activity):
+        if activity is None:
             return bar.set_postfix_str("the grid does not answer")
         seconds = activity.get("eta_s")
         bar.set_postfix_str("" if seconds is None else f"{tqdm.format_interval(seconds)} left", refresh=False)

@@ -47,11 +47,8 @@ pub fn was_double_clicked() -> bool {
 
 /// Prints the error with which a command ended, and returns `code`.
 pub fn report(error: &anyhow::Error, code: u8) -> ExitCode {
-    // `assay result export kmers DIR | head` is a success.
-    if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
-        return ExitCode::SUCCESS;
-    }
-    eprintln!("error: {error:#}");
+    // The code must get out even if the message cannot.
+    _ = io::Write::write_all(&mut io::stderr(), format!("error: {error:#}\n").as_bytes());
     if cfg!(windows) && was_double_clicked() {
         // The window closes when the program ends.
         eprintln!("Press Enter to close this window.");

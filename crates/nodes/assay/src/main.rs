@@ -66,7 +66,10 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
     // The generator panics on a closed pipe, so it writes to memory first.
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut Cli::command(), "assay", &mut script);
-    Ok(io::Write::write_all(&mut io::stdout(), &script)?)
+    match io::Write::write_all(&mut io::stdout(), &script) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => Ok(written?),
+    }
 }
 
 impl Command {

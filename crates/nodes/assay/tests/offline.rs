@@ -167,3 +167,32 @@ fn output_may_be_piped_to_a_reader_that_stops_early() {
         assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
     }
 }
+
+#[test]
+fn the_reference_refuses_a_folder_that_holds_a_result() {
+    let shell = Shell::new();
+    assert_eq!(shell.run("reference --k 11 --out result reads.fa").0, 0);
+    let before = shell.run("result export kmers result");
+    shell.write("other.fa", ">one\nTTTTTTTTTTTT\n");
+    let (code, _, why) = shell.run("reference --k 11 --out result other.fa");
+    assert!(code == 1 && why.contains("not empty"), "exit {code}: {why}");
+    assert_eq!(shell.run("result export kmers result"), before);
+}
+
+#[test]
+fn no_worker_command_touches_a_folder_that_holds_other_files() {
+    let (shell, own) = (Shell::new(), ["data/scratch/notes", "data/shelf/1984.epub", "data/updates/march"]);
+    for path in own {
+        fs::create_dir_all(shell.path().join(path).parent().unwrap()).unwrap();
+        shell.write(path, "mine");
+    }
+    for command in ["uninstall", "set --cores 1", "run --no-page", "leave"] {
+        let (code, _, why) = shell.run(&format!("worker {command} --dir data"));
+        assert!(own.iter().all(|path| shell.path().join(path).exists()), "{command}");
+        assert!(code == 1 && why.contains("not a worker's"), "{command}: exit {code}: {why}");
+    }
+    assert_eq!(fs::read_dir(shell.path().join("data")).unwrap().count(), own.len());
+    for _ in 0..2 {
+        assert_eq!(shell.run("worker set --cores 1 --dir data/assay").0, 0);
+    }
+}

@@ -3,8 +3,6 @@
 //! The signed receipt names the listing, and the listing names every file, so each byte is checked as it
 //! arrives and a notary with a corrupt copy is skipped.
 
-mod staging;
-
 use std::{fs, io, path::Path};
 
 use anyhow::{Context, bail, ensure};
@@ -20,11 +18,11 @@ use indicatif::ProgressBar;
 use reqwest::{Method, Response};
 use tokio::io::{AsyncWriteExt, BufWriter};
 
-use self::staging::{Staging, is_empty_folder};
 use crate::{
     Client, Selection,
     error::{RequestFailure, send},
     notaries::{NotaryEndpoint, NotaryPool, Purpose},
+    staging::{self, Staging, is_empty_folder},
     verify::verify_files,
 };
 
@@ -58,7 +56,11 @@ impl Client {
         ensure!(signed.receipt.job == job, "the coordinator sent the receipt of job {}", signed.receipt.job);
         if !is_empty_folder(out).with_context(|| format!("cannot write to {}", out.display()))? {
             return match verify_files(out, selection, pinned) {
-                Ok(present) if present.receipt.signature == signed.signature => Ok(present.receipt),
+                Ok(present) if present.receipt.signature == signed.signature => {
+                    // An earlier fetch may have been killed just before it had done this.
+                    staging::make_durable(out).with_context(|| format!("cannot save {}", out.display()))?;
+                    Ok(present.receipt)
+                }
                 _ => bail!("{} is not empty: name a new folder, or empty this one", out.display()),
             };
         }
@@ -77,7 +79,7 @@ impl Client {
         stream::iter(downloads).buffer_unordered(BATCHES_IN_FLIGHT).try_collect::<()>().await?;
 
         signed.files = listing.files().to_vec();
-        staging.publish(&signed).with_context(cannot_write)?;
+        staging.publish(Some(&signed)).with_context(cannot_write)?;
         Ok(signed)
     }
 

@@ -5,6 +5,14 @@
 
 #![warn(missing_docs)]
 
+/// Unlike the standard macro, this does not panic if the standard error is closed or full. A remark that cannot be made
+/// must not cost a user the id of an acknowledged job, or a command's verdict.
+macro_rules! eprintln {
+    ($($text:tt)*) => {{
+        _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($text)*)));
+    }};
+}
+
 pub mod cli;
 mod client;
 mod earlier;
@@ -19,6 +27,7 @@ mod plan;
 mod repeats;
 mod selection;
 mod sources;
+mod staging;
 mod submit;
 mod upload;
 mod verify;

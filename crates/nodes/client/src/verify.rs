@@ -5,12 +5,13 @@
 //! themselves, so it means the same as one from `assay reference`.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io,
     path::{Path, PathBuf},
 };
 
+use anyhow::Context;
 use assay_api::{BadReceipt, RECEIPT_FILE, SignedReceipt};
 use assay_commitment::{Hash, NodeId, PieceRef};
 use assay_dataflow::ResultFile;
@@ -94,11 +95,7 @@ pub(crate) fn verify_files(
     selection: &Selection,
     pinned: Option<NodeId>,
 ) -> Result<Verified, Rejection> {
-    let bytes = fs::read(dir.join(RECEIPT_FILE)).map_err(|error| match error.kind() {
-        io::ErrorKind::NotFound => Rejection::NoReceipt(dir.into()),
-        _ => Rejection::Unreadable(dir.join(RECEIPT_FILE), error),
-    })?;
-    let receipt = SignedReceipt::decode(&bytes, pinned).map_err(Rejection::Receipt)?;
+    let receipt = read_receipt(dir, pinned)?;
     let FolderDifference { absent, unrelated } = FolderDifference::of(dir, &receipt)?;
     let is_absent = |file: &&ResultFile| absent.contains(Path::new(&file.path));
     if let Some(file) = selection.apply(&receipt.files)?.iter().find(is_absent) {
@@ -112,6 +109,59 @@ pub(crate) fn verify_files(
         }
     }
     Ok(Verified { files: present.len(), unrelated, receipt })
+}
+
+fn read_receipt(dir: &Path, pinned: Option<NodeId>) -> Result<SignedReceipt, Rejection> {
+    let bytes = fs::read(dir.join(RECEIPT_FILE)).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => Rejection::NoReceipt(dir.into()),
+        _ => Rejection::Unreadable(dir.join(RECEIPT_FILE), error),
+    })?;
+    SignedReceipt::decode(&bytes, pinned).map_err(Rejection::Receipt)
+}
+
+/// Checks single files of a k-mer result as they are read, which for a query is far quicker than checking them all.
+pub(crate) struct KmerResultChecker {
+    dir: PathBuf,
+    /// `None` for a folder with no receipt, as `assay reference` writes.
+    listed: Option<BTreeMap<PathBuf, PieceRef>>,
+}
+
+impl KmerResultChecker {
+    pub fn open(dir: &Path, pinned: Option<NodeId>) -> anyhow::Result<Self> {
+        let signed = match read_receipt(dir, pinned) {
+            Err(Rejection::NoReceipt(_)) => return Ok(Self { dir: dir.into(), listed: None }),
+            signed => signed?,
+        };
+        // A pipeline may write files of any name, with any contents, and has a genuine receipt for them.
+        anyhow::ensure!(
+            signed.receipt.program.name == assay_tidewater::NAME,
+            "{} is the result of a user's pipeline, and not of the k-mer job",
+            dir.display()
+        );
+        let listed = signed.files.iter().map(|file| (dir.join(&file.path), file.piece)).collect();
+        Ok(Self { dir: dir.into(), listed: Some(listed) })
+    }
+
+    /// `path` begins with the result's folder.
+    pub fn check(&self, path: &Path) -> io::Result<()> {
+        match &self.listed {
+            Some(listed) if listed.get(path) != Some(&name_of(path)?) => {
+                Err(io::Error::other("it does not match the receipt; fetch the result again"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks a file, or each file in a folder, by its path within the result.
+    pub fn check_all_of(&self, name: &str) -> anyhow::Result<()> {
+        for entry in WalkDir::new(self.dir.join(name)).follow_links(true) {
+            let entry = entry?;
+            if !entry.path().is_dir() {
+                self.check(entry.path()).with_context(|| entry.path().display().to_string())?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// How the names in a folder differ from those in its receipt.

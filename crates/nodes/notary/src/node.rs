@@ -182,6 +182,16 @@ async fn announce_parts(notary: &Notary, runner: &Runner) -> Infallible {
 
 fn lock(dir: &Path) -> anyhow::Result<File> {
     fs::create_dir_all(dir)?;
+    // A notary empties these two, and makes its lock before them.
+    for name in ["scratch", "shelf"] {
+        let is_in_use = fs::read_dir(dir.join(name)).is_ok_and(|mut entries| entries.next().is_some());
+        let is_notarys =
+            dir.join("lock").exists() || dir.join("store").join(assay_protocol::stamp::FILE_NAME).exists();
+        anyhow::ensure!(
+            is_notarys || !is_in_use,
+            "its {name}/ has files that are not a notary's; name a new folder"
+        );
+    }
     let file = File::create(dir.join("lock"))?;
     file.try_lock().context("another notary is running in it")?;
     Ok(file)

@@ -146,6 +146,9 @@ pub async fn run(
     known_answers: impl FnOnce() -> anyhow::Result<Vec<KnownAnswer>>,
 ) -> anyhow::Result<()> {
     let command = command.unwrap_or(Command::Open(dir));
+    if !matches!(command, Command::Status { .. }) {
+        command.folder_args().folder()?.check_is_workers()?;
+    }
     // Only the newest program is sure to understand the folder's files. Uninstalling deletes that program.
     if !matches!(command, Command::Uninstall(_)) {
         update::hand_over_to_newer(command.folder_args().folder()?.path())?;
@@ -337,7 +340,10 @@ async fn open(folder: &WorkerFolder) -> anyhow::Result<()> {
 
 /// Unlike `println!`, this does not panic on a closed pipe, as in `assay worker status | head -1`.
 fn print(text: &str) -> io::Result<()> {
-    writeln!(io::stdout(), "{text}")
+    match writeln!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => written,
+    }
 }
 
 async fn install(

@@ -17,6 +17,10 @@ use tempfile::NamedTempFile;
 use crate::settings::{Changes, InvalidSetting, Settings};
 
 const SETTINGS_HEADER: &str = "# Change these on the worker's page, or with `assay worker set`.\n";
+/// An empty file, by which a folder is known to be a worker's.
+const MARKER: &str = "assay-worker-folder";
+/// What a new disk, a file manager, or a shell that catches the worker's output puts in a folder that nobody else uses.
+const NOBODYS: [&str; 5] = ["lost+found", ".DS_Store", "desktop.ini", "nohup.out", "log"];
 /// How many links within links a path may have, as on Linux.
 #[cfg(unix)]
 const LINKS_MAX: u8 = 40;
@@ -78,7 +82,38 @@ impl WorkerFolder {
         #[cfg(unix)]
         std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
         // Another user may make it first, after any earlier check.
-        builder.recursive(true).create(&self.0).and_then(|()| self.check_owner())
+        builder.recursive(true).create(&self.0)?;
+        self.check_owner()?;
+        self.check_is_workers()?;
+        match File::create_new(self.0.join(MARKER)) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            made => made.map(drop),
+        }
+    }
+
+    /// Refuses a folder in which its owner keeps other files. The worker replaces and deletes what it takes for its own,
+    /// and names such as `scratch` are common.
+    pub fn check_is_workers(&self) -> io::Result<()> {
+        let is_in_use = match fs::read_dir(&self.0) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => false,
+            entries => entries?.flatten().any(|entry| !NOBODYS.iter().any(|name| entry.file_name() == *name)),
+        };
+        // In this order, since another command may be making the folder, and makes the marker first.
+        if !is_in_use || self.0.join(MARKER).exists() || self.is_of_earlier_release() {
+            return Ok(());
+        }
+        let (dir, inside) = (self.0.display(), self.0.join("assay"));
+        Err(io::Error::other(format!(
+            "{dir} has files in it that are not a worker's. Give it a new or empty folder, as with --dir {}",
+            inside.display()
+        )))
+    }
+
+    /// Release 0.3.0 left no marker, but saved its settings or its invitation before anything else.
+    fn is_of_earlier_release(&self) -> bool {
+        let has_settings =
+            fs::read(self.settings_file()).is_ok_and(|text| text.starts_with(SETTINGS_HEADER.as_bytes()));
+        has_settings || self.invitation().is_some()
     }
 
     /// Keeps root out of a folder that another user controls. That user could plant links, through which root would
@@ -315,6 +350,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (folder, [precious, absent]) =
             (WorkerFolder::new(dir.path()), ["precious", "absent"].map(|name| dir.path().join(name)));
+        folder.create().unwrap();
         fs::write(&precious, "kept").unwrap();
         std::os::unix::fs::symlink(&precious, folder.flag_path(FlagFile::StatusWanted)).unwrap();
         std::os::unix::fs::symlink(&absent, dir.path().join("settings.lock")).unwrap();

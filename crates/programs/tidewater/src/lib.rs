@@ -44,7 +44,7 @@ use assay_dataflow::Pipeline;
 use assay_program::{CutError, Fault, Program};
 pub use params::{BadParams, Params};
 pub use reference::{Resources, reference};
-pub use result::{Export, export, query, root_of};
+pub use result::{Export, export, query, query_checking, root_of};
 
 /// The name by which pipelines, runners and receipts refer to this program.
 pub const NAME: &str = "tidewater";
@@ -86,6 +86,9 @@ pub enum Error {
         /// What is wrong with it.
         cause: Fault,
     },
+    /// The folder for a new result already has files in it.
+    #[error("{} is not empty; name a new folder for the result", .0.display())]
+    NotEmpty(PathBuf),
     /// A kernel failed, usually for lack of scratch space.
     #[error(transparent)]
     Kernel(#[from] Fault),

@@ -65,7 +65,7 @@ impl Resources {
     }
 }
 
-/// Writes the result's files to `out`, and returns its root. It needs under a byte of scratch space in `out` for each
+/// Writes the result's files to `out`, which must be new or empty, and returns its root. It needs under a byte of scratch space in `out` for each
 /// base. After an error, `out` holds no summary.
 pub fn reference(
     files: &[InputFile],
@@ -75,6 +75,9 @@ pub fn reference(
 ) -> Result<Hash, Error> {
     let is_new = !out.exists();
     at(out, |out| Ok(fs::create_dir_all(out)?))?;
+    if at(out, |out| Ok(fs::read_dir(out)?.next().is_some()))? {
+        return Err(Error::NotEmpty(out.into()));
+    }
     let result = run(files, params, out, resources);
     if result.is_err() && is_new {
         // This removes only an empty folder, and the first error is the one to report.
@@ -224,17 +227,8 @@ impl LocalExecutor<'_> {
     }
 }
 
-/// Moves the result into place, over any earlier one.
+/// Moves the result into place.
 fn publish(staged: &Path, out: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(out.join(SHARD_FOLDER)).into_iter().flatten() {
-        let earlier = entry?.path();
-        if earlier.extension().is_some_and(|extension| extension == "shard") {
-            fs::remove_file(earlier)?;
-        }
-    }
-    if out.join(SHARD_FOLDER).exists() {
-        fs::remove_dir(out.join(SHARD_FOLDER))?;
-    }
     [SHARD_FOLDER, plan::SPECTRUM_FILE, plan::SUMMARY_FILE]
         .iter()
         .try_for_each(|name| fs::rename(staged.join(name), out.join(name)))

@@ -93,7 +93,10 @@ fn write_file(
     path: &Path,
 ) -> Result<()> {
     if path == Path::new("-") {
-        return Ok(reads.write(numbers, encoding, threads, &mut io::stdout().lock())?);
+        return match reads.write(numbers, encoding, threads, &mut io::stdout().lock()) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+            written => Ok(written?),
+        };
     }
     // A file that was cut short is deleted, since it would look like a valid, smaller input.
     let discard = |_: &_| _ = path.is_file().then(|| fs::remove_file(path));

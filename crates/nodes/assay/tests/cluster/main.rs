@@ -40,6 +40,7 @@ mod pipelines;
 mod public;
 mod publish;
 mod repeats;
+mod results;
 mod samples;
 mod scientist;
 mod screen;

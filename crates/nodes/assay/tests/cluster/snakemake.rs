@@ -33,4 +33,7 @@ fn the_snakemake_workflow_gives_the_references_counts_and_submits_no_job_twice()
 
     assert_eq!(shell("rm -r results && snakemake --cores 2 >&2 && cat results/k31-min2/markers.tsv"), table);
     assert_eq!(shell("assay job list | tail -n +2 | wc -l").trim(), "2");
+
+    shell("sed -i 's/^attempts:.*/attempts: {harbour: 2}/' config.yaml && snakemake --cores 2");
+    assert_eq!(shell("assay job list | grep -c estuary; assay job list | grep -c harbour"), "1\n2\n");
 }

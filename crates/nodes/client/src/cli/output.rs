@@ -21,14 +21,22 @@ impl Printer {
     /// Prints `value`, or else `text` with its tab-separated cells lined up.
     pub(super) fn print(self, value: &impl Serialize, text: impl AsRef<str>) -> anyhow::Result<()> {
         if self.json {
-            return Ok(writeln!(io::stdout(), "{}", serde_json::to_string(value)?)?);
+            return unless_reader_left(writeln!(io::stdout(), "{}", serde_json::to_string(value)?));
         }
         // The text may come from a stranger, as in a receipt with no pinned key, and must not be able to control the
         // terminal.
         let is_terminal_control = |letter: char| letter.is_control() && !"\t\n".contains(letter);
         let mut aligned = TabWriter::new(io::stdout());
-        writeln!(aligned, "{}", text.as_ref().trim_end().replace(is_terminal_control, " "))?;
-        Ok(aligned.flush()?)
+        let written = writeln!(aligned, "{}", text.as_ref().trim_end().replace(is_terminal_control, " "));
+        unless_reader_left(written.and_then(|()| aligned.flush()))
+    }
+}
+
+/// A reader that stops early, as `head` does, is no failure. Nor is it a success: the command goes on to its verdict.
+pub(super) fn unless_reader_left(written: io::Result<()>) -> anyhow::Result<()> {
+    match written {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        written => Ok(written?),
     }
 }
 

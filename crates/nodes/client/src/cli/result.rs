@@ -17,12 +17,15 @@ use serde_json::json;
 use super::{
     connect::GridKeyArgs,
     job::selection,
-    output::{Printer, bytes_bar},
+    output::{Printer, bytes_bar, unless_reader_left},
     pipeline::{PipelineFile, SheetArgs, verbose_sandbox},
     show,
     submit::KmerArgs,
 };
-use crate::{InputSource, Rejection, Selection, input::set_length, verify_selection};
+use crate::{
+    InputSource, Rejection, Selection, input::set_length, staging::Staging, verify::KmerResultChecker,
+    verify_selection,
+};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -47,6 +50,8 @@ pub enum Command {
         kmers: Vec<String>,
         #[command(flatten)]
         output: Printer,
+        #[command(flatten)]
+        pin: GridKeyArgs,
     },
     /// Print a result as text that other tools read
     Export {
@@ -57,6 +62,20 @@ pub enum Command {
         /// The most memory that gfa may use, since it holds the whole graph. The other formats stream
         #[arg(long, value_name = "SIZE", default_value = "4GB")]
         memory: ByteSize,
+        #[command(flatten)]
+        pin: GridKeyArgs,
+    },
+    /// Print one text file of a k-mer result, once it is checked against the receipt. The Python package uses it
+    #[command(hide = true)]
+    Read {
+        /// The folder that `assay job fetch` wrote
+        dir: PathBuf,
+        /// The file's name
+        name: String,
+        #[command(flatten)]
+        output: Printer,
+        #[command(flatten)]
+        pin: GridKeyArgs,
     },
 }
 
@@ -74,8 +93,13 @@ impl Command {
     pub(super) fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Verify { dir, only, output, pin } => check(dir, &selection(&only)?, &pin, output),
-            Self::Query { dir, kmers, output } => query(dir, kmers, output),
-            Self::Export { format, dir, memory } => export(format, dir, memory),
+            Self::Query { dir, kmers, output, pin } => query(dir, kmers, &pin, output),
+            Self::Export { format, dir, memory, pin } => export(format, dir, memory, &pin),
+            Self::Read { dir, name, output, pin } => {
+                KmerResultChecker::open(&dir, pin.grid_key()?)?.check_all_of(&name)?;
+                let text = std::fs::read_to_string(dir.join(name))?;
+                output.print(&text, &text)
+            }
         }
     }
 }
@@ -109,34 +133,37 @@ fn check(dir: PathBuf, only: &Selection, pin: &GridKeyArgs, output: Printer) -> 
     output.print(&verdict, show::receipt(&verified))
 }
 
-fn ensure_has_graph(dir: &Path) -> anyhow::Result<()> {
+fn open_graph(dir: &Path, pin: &GridKeyArgs) -> anyhow::Result<KmerResultChecker> {
     ensure!(dir.is_dir(), "there is no folder {}; `assay job fetch` writes one", dir.display());
+    let checker = KmerResultChecker::open(dir, pin.grid_key()?)?;
     ensure!(
         dir.join("summary.json").exists() && dir.join("graph").exists(),
         "{} lacks summary.json or graph/. This needs a whole k-mer result: fetch one without --only, into a new folder",
         dir.display()
     );
-    Ok(())
+    checker.check_all_of("summary.json")?;
+    Ok(checker)
 }
 
-fn query(dir: PathBuf, mut kmers: Vec<String>, output: Printer) -> anyhow::Result<()> {
-    ensure_has_graph(&dir)?;
+fn query(dir: PathBuf, mut kmers: Vec<String>, pin: &GridKeyArgs, output: Printer) -> anyhow::Result<()> {
+    let checker = open_graph(&dir, pin)?;
     if kmers == ["-"] {
         kmers = io::read_to_string(io::stdin())?.split_whitespace().map(String::from).collect();
     }
-    let mut answers = kmers.iter().zip(assay_tidewater::query(&dir, &kmers)?);
+    let counts = assay_tidewater::query_checking(&dir, &kmers, |shard| checker.check(shard))?;
+    let mut answers = kmers.iter().zip(counts);
     if output.json {
         let answers: Vec<_> = answers.map(|(kmer, count)| json!({ "kmer": kmer, "count": count })).collect();
         return output.print(&answers, "");
     }
     // Programs read these lines, so their tabs are not turned into aligned columns.
     let mut stdout = BufWriter::new(io::stdout().lock());
-    answers.try_for_each(|(kmer, count)| writeln!(stdout, "{kmer}\t{count}"))?;
-    Ok(stdout.flush()?)
+    let written = answers.try_for_each(|(kmer, count)| writeln!(stdout, "{kmer}\t{count}"));
+    unless_reader_left(written.and_then(|()| stdout.flush()))
 }
 
-fn export(format: ExportFormat, dir: PathBuf, memory: ByteSize) -> anyhow::Result<()> {
-    ensure_has_graph(&dir)?;
+fn export(format: ExportFormat, dir: PathBuf, memory: ByteSize, pin: &GridKeyArgs) -> anyhow::Result<()> {
+    open_graph(&dir, pin)?.check_all_of("graph")?;
     let what = match format {
         ExportFormat::Graph => Export::Graph,
         ExportFormat::Kmers => Export::Kmers,
@@ -144,8 +171,7 @@ fn export(format: ExportFormat, dir: PathBuf, memory: ByteSize) -> anyhow::Resul
     };
     let mut stdout = BufWriter::with_capacity(1 << 16, io::stdout().lock());
     match assay_tidewater::export(what, &dir, &mut stdout) {
-        // Unwrapped, so that a closed pipe is seen for what it is.
-        Err(assay_tidewater::Error::Output(error)) => Err(error)?,
+        Err(assay_tidewater::Error::Output(error)) => return unless_reader_left(Err(error)),
         Err(assay_tidewater::Error::TooLarge { bytes }) => bail!(
             "this graph needs about {0}MB of memory as GFA. Give --memory {0}MB if you have that much, or export it \
              as `graph` or `kmers`, which stream",
@@ -153,7 +179,7 @@ fn export(format: ExportFormat, dir: PathBuf, memory: ByteSize) -> anyhow::Resul
         ),
         exported => exported?,
     }
-    Ok(stdout.flush()?)
+    unless_reader_left(stdout.flush())
 }
 
 #[derive(clap::Args)]
@@ -198,16 +224,19 @@ impl Reference {
         let mut machine = Resources::with_threads(threads);
         machine.memory_bytes = self.memory.map_or(machine.memory_bytes, |memory| memory.0);
         ensure!(machine.memory_bytes >= Resources::THREAD_BYTES_MIN, "--memory must be at least 64MB");
+        let cannot_write = || format!("cannot write the result to {}", self.out.display());
+        let staging = Staging::create(&self.out, &[]).with_context(cannot_write)?;
         let root = match user {
-            Some(user) => assay_sandbox::reference(&verbose_sandbox(), &user, &files, &self.out, threads)
+            Some(user) => assay_sandbox::reference(&verbose_sandbox(), &user, &files, &staging.dir, threads)
                 .map(|listing| listing.hash())
                 .map_err(anyhow::Error::from),
             None => {
-                assay_tidewater::reference(&files, params, &self.out, machine).map_err(anyhow::Error::from)
+                assay_tidewater::reference(&files, params, &staging.dir, machine).map_err(anyhow::Error::from)
             }
         };
         bar.finish_and_clear();
         let root = root?;
+        staging.publish(None).with_context(cannot_write)?;
         self.output.print(&json!({ "root": root }), format!("root {root}"))
     }
 }

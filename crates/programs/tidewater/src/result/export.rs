@@ -71,7 +71,7 @@ impl ResultFolder {
             while let Some(block) = blocks.next(&[])? {
                 each(block.bucket, &block.paths).inspect_err(|_| failed_to_write = true)?;
             }
-            Ok(())
+            blocks.finish()
         });
         match read {
             Err(Error::File { cause: Fault::Local(cause), .. }) if failed_to_write => {

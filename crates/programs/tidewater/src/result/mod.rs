@@ -17,7 +17,7 @@ use assay_program::{Fault, Scratch, Workspace};
 #[cfg(feature = "lab")]
 pub use export::export_shard;
 pub use export::{Export, export};
-pub use query::query;
+pub use query::{query, query_checking};
 
 use self::tree::MerkleForest;
 use crate::{

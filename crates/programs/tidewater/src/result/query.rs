@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::File,
-    io::BufReader,
+    io::{self, BufReader},
     path::{Path, PathBuf},
 };
 
@@ -27,6 +27,15 @@ use crate::{
 ///
 /// The folder may hold only some of the shards. A k-mer whose shard is absent is an error, and never a count of 0.
 pub fn query(result: &Path, kmers: &[impl AsRef<str>]) -> Result<Vec<u64>, Error> {
+    query_checking(result, kmers, |_| Ok(()))
+}
+
+/// As [`query`], but shows `check` each shard before a count is taken from it. A shard has no checksum of its own.
+pub fn query_checking(
+    result: &Path,
+    kmers: &[impl AsRef<str>],
+    check: impl Fn(&Path) -> io::Result<()>,
+) -> Result<Vec<u64>, Error> {
     let folder = ResultFolder::open(result)?;
     let (geometry, shards) = (Geometry::new(folder.params.k), folder.shards()?);
     let canonical =
@@ -35,6 +44,7 @@ pub fn query(result: &Path, kmers: &[impl AsRef<str>]) -> Result<Vec<u64>, Error
     let mut buckets: BTreeSet<u32> = canonical.iter().map(|&kmer| geometry.bucket_of_kmer(kmer)).collect();
     while let Some(&bucket) = buckets.first() {
         let shard = find_shard(&shards, bucket)?.ok_or_else(|| Error::ShardAbsent(folder.graph.clone()))?;
+        at(shard, |path| Ok(check(path)?))?;
         at(shard, |path| folder.scan(path, &mut buckets, &mut counts))?;
     }
     Ok(canonical.iter().map(|kmer| counts[kmer]).collect())
@@ -73,9 +83,10 @@ impl ResultFolder {
         require(header.params == self.params, "its parameters are not the summary's")?;
         let wanted: BTreeSet<u32> = buckets.extract_if(header.buckets.clone(), |_| true).collect();
         let mut blocks = BlockReader::new(file, header.buckets, header.params, KmerClass::Solid)?;
-        while let Some(block) = blocks.next(&[])?
-            && Some(&block.bucket) <= wanted.last()
-        {
+        while let Some(block) = blocks.next(&[])? {
+            if Some(&block.bucket) > wanted.last() {
+                return Ok(());
+            }
             if !wanted.contains(&block.bucket) {
                 continue;
             }
@@ -85,6 +96,6 @@ impl ResultFolder {
                 counts.entry(kmer).and_modify(|found| *found = count);
             }
         }
-        Ok(())
+        blocks.finish()
     }
 }

@@ -36,12 +36,13 @@ fn any_changed_missing_or_added_byte_shows() {
 }
 
 #[test]
-fn the_reference_replaces_an_earlier_result_whole() {
+fn the_reference_leaves_an_earlier_result_alone() {
     let text = reads(Shape::Genome, 3000);
     let earlier = TestJob::run(&text, Params::new(21, 1).unwrap(), [1, 5, 5]).fetch();
-    let root =
-        reference(&[file(&text)], Params::default(), earlier.path(), crate::Resources::with_threads(2))
-            .unwrap();
+    let root = root_of(earlier.path()).unwrap();
+    let again =
+        reference(&[file(&text)], Params::default(), earlier.path(), crate::Resources::with_threads(2));
+    assert!(matches!(again, Err(crate::Error::NotEmpty(_))));
     assert_eq!(root_of(earlier.path()).unwrap(), root);
 }
 

@@ -1,0 +1,84 @@
+//! A result after it has left the grid: its folder, its readers, and the verdicts that scripts act on.
+
+use std::process::Command;
+
+use super::*;
+use crate::pipelines::Words;
+
+fn read(command: &str, result: &Path, kmers: &[&str]) -> anyhow::Result<String> {
+    assay().command(command.split(' ')).arg(result).args(kmers).succeed()
+}
+
+#[test]
+fn no_count_is_read_from_a_damaged_shard() {
+    let (cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 1));
+    let result = fetch(&cluster, reads.submit(&cluster, "--wait --reducers 1 --graph-tasks 1"));
+    let exported = read("result export kmers", &result, &[]).unwrap();
+    let kmers: Vec<_> = exported.lines().step_by(50).map(|line| &line[..31]).collect();
+    read("result query", &result, &kmers).unwrap();
+
+    let shard = files_in(&result.join("graph")).remove(0);
+    let whole = fs::read(&shard).unwrap();
+    for at in (1..=20).map(|step| step * whole.len() / 21) {
+        let mut flipped = whole.clone();
+        flipped[at] ^= 1;
+        for damaged in [&flipped, &whole[..at]] {
+            fs::write(&shard, damaged).unwrap();
+            assert!(read("result export kmers", &result, &[]).is_err(), "byte {at}");
+            assert!(read("result query", &result, &kmers).is_err(), "byte {at}");
+        }
+    }
+}
+
+#[test]
+fn a_pipelines_result_does_not_pass_for_the_kmer_jobs() {
+    let (cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 2"), Reads::new("20K", 1));
+    let pipelines = fetch(&cluster, cluster.submit(Words::new().args("--wait")).unwrap());
+    let forged = cluster.dir().join("forged");
+    assay().command(["reference", "--out"]).args([&forged, &reads.file]).succeed().unwrap();
+    fs::copy(pipelines.join("receipt.json"), forged.join("receipt.json")).unwrap();
+
+    let kmer = "A".repeat(31);
+    for refusal in [read("result query", &forged, &[&kmer]), read("result export kmers", &forged, &[])] {
+        assert!(refusal.unwrap_err().to_string().contains("a user's pipeline"));
+    }
+}
+
+/// A power cut keeps what was synced, and may keep any renaming.
+#[test]
+fn every_file_of_a_result_is_synced_before_it_is_moved_into_place() {
+    let (cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("20K", 1));
+    let job = reads.submit(&cluster, "--wait").to_string();
+    for args in [&["job", "fetch", &job][..], &["reference", reads.file.to_str().unwrap()]] {
+        let (out, trace) = (cluster.dir().join(args[0]), cluster.dir().join("trace"));
+        let mut strace = Command::new("strace");
+        strace.args(["-fy", "-e", "trace=fsync,/^rename", "-o"]).arg(&trace).arg(assay().path());
+        strace.args(args).arg("--out").arg(&out);
+        strace
+            .env("ASSAY_API", cluster.manifest().api.join(","))
+            .env("ASSAY_TOKEN", &cluster.manifest().token);
+        strace.succeed().unwrap();
+
+        let trace = fs::read_to_string(trace).unwrap();
+        let (before, after) = trace.split_once(&format!("\"{}/graph\"", out.display())).unwrap();
+        for file in files_in(&out) {
+            let synced = format!("/{}>", file.strip_prefix(&out).unwrap().display());
+            assert!(before.contains(&synced), "{synced} is not in {trace}");
+        }
+        assert!(after.rsplit("rename").next().unwrap().contains(&format!("<{}>", out.display())), "{trace}");
+    }
+}
+
+#[test]
+fn a_failed_job_is_a_failure_though_nobody_reads_the_output() {
+    let (cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 0"), Reads::new("20K", 1));
+    let job = reads.submit(&cluster, "--key once").to_string();
+    cluster.command(["job", "cancel", &job]).succeed().unwrap();
+    let file = reads.file.to_str().unwrap();
+    for args in [&["job", "wait", "--json", &job][..], &["job", "submit", "--wait", "--key", "once", file]] {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let status = cluster.command(args).stdout(writer.try_clone().unwrap()).stderr(writer).status();
+        assert_eq!(status.unwrap().code(), Some(1), "{args:?}");
+    }
+}

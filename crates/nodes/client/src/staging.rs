@@ -1,0 +1,149 @@
+//! The hidden folder into which a result is downloaded, or computed.
+//!
+//! Its files are moved into place at the end, and the receipt last, so a folder that has a receipt is complete. Each
+//! step is on the disk before the next, since a job may be deleted as soon as it is fetched. The folder is locked: otherwise a second fetch would delete the first one's files, taking them for the remains of a
+//! killed fetch.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io,
+    path::{Path, PathBuf},
+};
+
+use assay_api::{RECEIPT_FILE, SignedReceipt};
+use assay_dataflow::ResultFile;
+use assay_program::in_parallel;
+use walkdir::WalkDir;
+
+const STAGING: &str = ".assay-partial";
+/// Syncs that overlap share the file system's commits, and a result may have 400,000 files.
+const SYNCS_AT_ONCE: usize = 32;
+
+/// The hidden folder. If it is dropped before [`publish`](Self::publish), everything that it created is removed.
+pub(crate) struct Staging {
+    pub dir: PathBuf,
+    out: PathBuf,
+    made_out: bool,
+    _lock: File,
+}
+
+impl Staging {
+    pub fn create(out: &Path, files: &[ResultFile]) -> io::Result<Self> {
+        let (made_out, hidden) = (!out.exists(), out.join(STAGING));
+        let staging = Self { _lock: lock(&hidden)?, dir: hidden.join("files"), out: out.into(), made_out };
+        // Another process may have put a whole result there since the caller looked.
+        if !is_empty_folder(out)? {
+            return Err(io::Error::other("it is not empty: name a new folder, or empty this one"));
+        }
+        let _left_by_a_killed_fetch = fs::remove_dir_all(&staging.dir);
+        fs::create_dir_all(&staging.dir)?;
+        let mut folders: Vec<_> = files.iter().flat_map(|file| Path::new(&file.path).parent()).collect();
+        folders.dedup();
+        folders.into_iter().try_for_each(|folder| fs::create_dir_all(staging.dir.join(folder)))?;
+        Ok(staging)
+    }
+
+    pub fn publish(self, receipt: Option<&SignedReceipt>) -> io::Result<()> {
+        let mut names: Vec<_> =
+            fs::read_dir(&self.dir)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
+        // So that a k-mer result with no receipt is complete once it has its summary.
+        names.sort();
+        if let Some(receipt) = receipt {
+            fs::write(self.dir.join(RECEIPT_FILE), receipt.encode())?;
+            names.push(RECEIPT_FILE.into());
+        }
+        sync_tree(&self.dir)?;
+        let move_out = |name| fs::rename(self.dir.join(name), self.out.join(name));
+        if let Some((last, others)) = names.split_last() {
+            others.iter().try_for_each(move_out)?;
+            sync_folder(&self.out)?;
+            move_out(last)?;
+        }
+        sync_way_to(&self.out)
+    }
+}
+
+/// Returns once all that is in `dir` would outlast a power cut.
+pub(crate) fn make_durable(dir: &Path) -> io::Result<()> {
+    sync_tree(dir).and_then(|()| sync_way_to(dir))
+}
+
+fn sync_tree(dir: &Path) -> io::Result<()> {
+    let entries = WalkDir::new(dir).into_iter().collect::<Result<Vec<_>, _>>()?;
+    let sync = |at: u32| match &entries[at as usize] {
+        entry if entry.file_type().is_dir() => sync_folder(entry.path()),
+        // Windows syncs only a file that is open for writing.
+        entry if entry.file_type().is_file() => {
+            File::options().read(true).write(cfg!(windows)).open(entry.path())?.sync_all()
+        }
+        _ => Ok(()),
+    };
+    in_parallel(entries.len() as u32, SYNCS_AT_ONCE, sync).map(drop)
+}
+
+/// Any folder on the way may be as new as `dir`. One that we may not read is not of our making.
+fn sync_way_to(dir: &Path) -> io::Result<()> {
+    fs::canonicalize(dir)?.ancestors().try_for_each(|folder| match sync_folder(folder) {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        synced => synced,
+    })
+}
+
+/// Windows, and some network file systems, cannot sync a folder.
+fn sync_folder(dir: &Path) -> io::Result<()> {
+    use io::ErrorKind::{InvalidInput, ReadOnlyFilesystem, Unsupported};
+    if cfg!(windows) {
+        return Ok(());
+    }
+    match File::open(dir)?.sync_all() {
+        Err(error) if matches!(error.kind(), InvalidInput | ReadOnlyFilesystem | Unsupported) => Ok(()),
+        synced => synced,
+    }
+}
+
+impl Drop for Staging {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(self.out.join(STAGING));
+        if self.made_out {
+            let _fails_unless_empty = fs::remove_dir(&self.out);
+        }
+    }
+}
+
+fn lock(hidden: &Path) -> io::Result<File> {
+    fs::create_dir_all(hidden)?;
+    let file = File::create(hidden.join("lock"))?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => {
+            Err(io::Error::other("another fetch, or `reference`, is writing there"))
+        }
+        // Some network file systems have no locks. Fetching to them is allowed anyway.
+        Ok(()) | Err(TryLockError::Error(_)) => Ok(file),
+    }
+}
+
+/// Whether `dir` holds nothing, apart from what a killed fetch left.
+pub(crate) fn is_empty_folder(dir: &Path) -> io::Result<bool> {
+    match fs::read_dir(dir) {
+        Ok(mut entries) => Ok(entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == STAGING))),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+        Err(error) => Err(error),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_that_was_filled_since_it_was_found_empty_is_refused() {
+        let out = tempfile::tempdir().unwrap();
+        assert!(is_empty_folder(out.path()).unwrap());
+        let quicker = Staging::create(out.path(), &[]).unwrap();
+        fs::write(quicker.dir.join("spectrum.histo"), "1 1").unwrap();
+        quicker.publish(None).unwrap();
+
+        assert!(Staging::create(out.path(), &[]).is_err());
+        assert_eq!(fs::read(out.path().join("spectrum.histo")).unwrap(), b"1 1");
+    }
+}
