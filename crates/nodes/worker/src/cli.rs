@@ -280,6 +280,8 @@ impl RunArgs {
     fn config_for(&self, invitation: Invitation, settings: &Settings) -> anyhow::Result<Config> {
         let mut config = Config::new(invitation, self.dir.folder()?.path().to_owned());
         if let Some(path) = &self.key_file {
+            // The file may be in the folder, which would then no longer be empty.
+            self.dir.folder()?.create()?;
             config.key =
                 Some(key_at(path).with_context(|| format!("cannot use the key file {}", path.display()))?);
         }
