@@ -196,3 +196,22 @@ fn no_worker_command_touches_a_folder_that_holds_other_files() {
         assert_eq!(shell.run("worker set --cores 1 --dir data/assay").0, 0);
     }
 }
+
+#[test]
+fn a_volunteers_choice_to_hide_their_address_is_remembered() {
+    let shell = Shell::new();
+    // It has no invitation, so it saves its settings and waits for one.
+    let mut run = Command::new(env!("CARGO_BIN_EXE_assay"));
+    run.args("worker run --dir pc --relay-only --keep-running --no-page".split(' '))
+        .current_dir(shell.path());
+    let mut worker = run.stderr(std::process::Stdio::null()).spawn().unwrap();
+    while !shell.path().join("pc/settings.toml").exists() {
+        assert!(worker.try_wait().unwrap().is_none());
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+    worker.kill().and_then(|()| worker.wait()).unwrap();
+
+    let is_hidden =
+        |flags| shell.run(&format!("worker set --dir pc {flags}")).1.contains("only through the grid's");
+    assert!(is_hidden("--cores 1") && !is_hidden("--relay-only no"));
+}

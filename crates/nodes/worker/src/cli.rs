@@ -134,9 +134,6 @@ pub struct RunArgs {
     /// The UDP address to use. No port has to be opened
     #[arg(long, help_heading = "Advanced", value_name = "ADDRESS")]
     pub bind: Option<SocketAddr>,
-    /// Use no UDP, and exchange data with other volunteers only through the grid's servers
-    #[arg(long, help_heading = "Advanced")]
-    pub relay_only: bool,
 }
 
 /// Runs a command. `known_answers` makes the self-test, and is called only if a worker is to run.
@@ -289,7 +286,7 @@ impl RunArgs {
             (settings.cores, assay_runner::Limits::task_time(settings.long_tasks));
         (config.limits.memory_bytes, config.limits.disk_bytes) = (settings.memory.0, settings.disk.0);
         (config.upload, config.download) = (settings.upload, settings.download);
-        (config.bind, config.relay_only) = (self.bind, self.relay_only);
+        (config.bind, config.relay_only) = (self.bind, settings.relay_only);
         Ok(config)
     }
 

@@ -18,9 +18,12 @@ const BILLING_DAY_MAX: i8 = 28;
 
 /// The owner's limits and choices. [`Changes`] describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-// Ignoring a misspelt limit would raise it to its default.
-#[serde(default, deny_unknown_fields)]
+// Ignoring a misspelt limit, or one that is cut off, would raise it to its default.
+#[serde(deny_unknown_fields)]
 pub struct Settings {
+    /// Release 0.3.0 did not write this one. It comes first, so that a file which is cut off before it lacks others too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub relay_only: bool,
     pub cores: u32,
     pub memory: Size,
     pub long_tasks: bool,
@@ -83,6 +86,10 @@ pub struct Changes {
     #[arg(long, value_name = "yes|no")]
     #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     pub allow_updates: Option<bool>,
+    /// Whether to hide your address from other volunteers, by using no UDP. A change applies from the next start [default: no]
+    #[arg(long, value_name = "yes|no", num_args = 0..=1, default_missing_value = "yes")]
+    #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    pub relay_only: Option<bool>,
 }
 
 /// The scheduling priority of the worker's threads.
@@ -106,6 +113,7 @@ impl Default for Settings {
         let half_of_the_cores =
             std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32 / 2);
         Self {
+            relay_only: false,
             cores: half_of_the_cores.clamp(1, DEFAULT_CORES_MAX),
             memory: Size(1_000_000_000),
             long_tasks: false,
@@ -127,6 +135,7 @@ impl Settings {
     /// These settings after the changes, if all are then in range.
     pub fn with(self, changes: Changes) -> Result<Self, InvalidSetting> {
         let changed = Self {
+            relay_only: changes.relay_only.unwrap_or(self.relay_only),
             cores: changes.cores.unwrap_or(self.cores),
             memory: changes.memory.unwrap_or(self.memory),
             long_tasks: changes.long_tasks.unwrap_or(self.long_tasks),
@@ -168,6 +177,7 @@ impl Settings {
             (self.hours != Hours::ANY).then(|| format!("only {}", self.hours)),
             self.pause_on_battery.then(|| "not on battery".into()),
             self.pause_when_busy.0.map(|percent| format!("not while the PC is over {percent}% busy")),
+            self.relay_only.then(|| "only through the grid's servers".into()),
         ];
         limits.into_iter().flatten().collect::<Vec<_>>().join(", ")
     }
@@ -206,7 +216,7 @@ mod tests {
             Some(format!("--{} {}", flag.get_long()?, help.split_once("[default: ")?.1.strip_suffix(']')?))
         });
         let stated: Vec<_> = stated.collect();
-        assert_eq!((stated.len(), after(&stated.join(" "))), (12, Settings::default()));
+        assert_eq!((stated.len(), after(&stated.join(" "))), (13, Settings::default()));
     }
 
     #[test]
@@ -219,8 +229,20 @@ mod tests {
     }
 
     #[test]
+    fn a_file_that_is_cut_off_anywhere_is_an_error() {
+        let text = toml::to_string(&after("--relay-only --monthly-data 5GB")).unwrap();
+        for length in 0..text.trim_end().len() {
+            assert!(toml::from_str::<Settings>(&text[..length]).is_err(), "{}", &text[..length]);
+        }
+    }
+
+    #[test]
     fn a_misspelt_or_impossible_limit_in_the_file_is_an_error() {
-        let read = |text: &str| toml::from_str::<Settings>(text).ok()?.validated().ok();
+        let read = |line: &str| {
+            let mut file = toml::Table::try_from(Settings::default()).unwrap();
+            file.extend(line.parse::<toml::Table>().unwrap());
+            toml::from_str::<Settings>(&file.to_string()).ok()?.validated().ok()
+        };
         assert_eq!(read("upload = 2").unwrap().upload, Rate(Some(2.0)));
         for text in ["uplaod = 2", "cores = 0", "download = 0.5", "memory = '1MB'", "billing_day = 31"] {
             assert_eq!(read(text), None, "{text}");

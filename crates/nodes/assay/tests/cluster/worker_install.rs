@@ -130,10 +130,12 @@ fn the_page_installs_and_uninstalls_too() {
     );
     assert!(entry.exists());
     fs::create_dir(user.dir().join("shelf")).unwrap();
+    fs::create_dir(user.dir().join("updates")).unwrap();
     drive(
         link.trim(),
         "await says('Uninstall'); confirm = () => true; uninstall.click(); await says('is uninstalled');",
     );
+    assert!(!user.dir().join("updates").exists());
     user.await_state("stopped");
     assert!([entry, user.dir().join("bin"), user.dir().join("shelf")].iter().all(|path| !path.exists()));
 }

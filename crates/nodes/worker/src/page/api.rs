@@ -114,7 +114,7 @@ async fn uninstall(State(PageApi { folder, .. }): State<PageApi>) -> Result<(), 
     blocking(move || {
         autostart::disable(&folder)?;
         // On Windows the copy is running, and stays. Nothing will start it again.
-        let _ = autostart::remove_program(&folder);
+        let _ = (autostart::remove_program(&folder), crate::update::remove_all(folder.path()));
         folder.set_flag(FlagFile::Uninstalled)?;
         folder.set_flag(FlagFile::Leave)
     })

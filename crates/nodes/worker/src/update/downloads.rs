@@ -57,20 +57,34 @@ impl Downloads {
     ///
     /// A signature is checked only during the download. So without this, an administrator who looked at another user's
     /// worker with `sudo` would run whatever that user had put here. Whoever owns a folder can rename what is in it at
-    /// any moment. So every folder on the way must belong to this user or to root, and they are checked from the top
-    /// down, each inside one that is already known to be safe.
+    /// any moment, and so can whoever may write to it. So every folder on the way must be closed to all but this user and
+    /// root, and they are checked from the top down, each inside one that is already known to be safe.
     #[cfg(unix)]
     pub fn owned(self, version: &Version) -> Result<Self, Error> {
         use std::os::unix::fs::MetadataExt;
-        let (real, trusted) = (Self(fs::canonicalize(&self.0)?), [0, nix::unistd::geteuid().as_raw()]);
-        let program = real.program(version);
+        const STICKY: u32 = 0o1000;
+        let trusted = [0, nix::unistd::geteuid().as_raw()];
+        // The worker's folder may be reached by a link, but a link inside it is nothing that the worker made.
+        let worker_dir = fs::canonicalize(self.0.with_file_name("."))?;
+        if fs::symlink_metadata(&self.0)?.is_symlink() {
+            return Err(Error::OtherOwner(self.0));
+        }
+        let real = Self::in_folder(&worker_dir);
+        let (program, mut others_can_enter) = (real.program(version), true);
         for path in program.ancestors().collect::<Vec<_>>().into_iter().rev() {
-            match fs::symlink_metadata(path) {
-                Ok(found) if trusted.contains(&found.uid()) && !found.is_symlink() => {}
-                Ok(_) => return Err(Error::OtherOwner(path.to_owned())),
-                Err(error) if error.kind() == io::ErrorKind::NotFound && path == program => {}
-                Err(error) => return Err(error.into()),
+            let found = match fs::symlink_metadata(path) {
+                // It is about to be downloaded, and nobody else can put it there.
+                Err(error) if error.kind() == io::ErrorKind::NotFound && path == program => break,
+                found => found?,
+            };
+            let others = if is_own_group(found.gid()) { 0o007 } else { 0o077 };
+            // In a folder like /tmp, others can add names, but can rename nothing of ours.
+            let keeps_our_names = found.mode() & STICKY != 0 && !path.starts_with(&real.0);
+            let is_open = others_can_enter && found.mode() & others & 0o022 != 0 && !keeps_our_names;
+            if is_open || found.is_symlink() || !trusted.contains(&found.uid()) {
+                return Err(Error::OtherOwner(path.to_owned()));
             }
+            others_can_enter &= found.mode() & others & 0o011 != 0;
         }
         Ok(real)
     }
@@ -148,6 +162,16 @@ impl Downloads {
     }
 }
 
+/// Many systems give each user a group of their own, and let that group write to all of the user's folders.
+#[cfg(unix)]
+fn is_own_group(group: u32) -> bool {
+    use nix::unistd::{Group, User, geteuid};
+    let (Ok(Some(user)), Ok(Some(group))) = (User::from_uid(geteuid()), Group::from_gid(group.into())) else {
+        return false;
+    };
+    group.gid == user.gid && group.name == user.name && group.mem.iter().all(|member| *member == user.name)
+}
+
 fn retry_delay(attempts: u32) -> Duration {
     RETRY_MIN.saturating_mul(2u32.saturating_pow(attempts.saturating_sub(1))).min(RETRY_MAX)
 }
@@ -155,6 +179,27 @@ fn retry_delay(attempts: u32) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[cfg(unix)]
+    #[test]
+    fn no_update_is_run_from_where_another_user_could_put_one() {
+        use std::os::unix::fs::{PermissionsExt, symlink};
+        let (dir, version) = (tempfile::tempdir().unwrap(), Version::new(2, 0, 0));
+        let (worker, updates) = (dir.path().join("worker"), dir.path().join("worker/updates"));
+        fs::create_dir_all(&updates).unwrap();
+        let is_trusted = |modes: [u32; 2]| {
+            for (path, mode) in [(dir.path(), 0o755), (&worker, modes[0]), (&updates, modes[1])] {
+                fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+            }
+            Downloads::in_folder(&worker).owned(&version).is_ok()
+        };
+        assert!(is_trusted([0o755, 0o755]) && is_trusted([0o700, 0o777]));
+        assert!(!is_trusted([0o757, 0o755]) && !is_trusted([0o755, 0o1777]));
+
+        fs::rename(&updates, dir.path().join("elsewhere")).unwrap();
+        symlink(dir.path().join("elsewhere"), &updates).unwrap();
+        assert!(!is_trusted([0o755, 0o755]));
+    }
 
     #[test]
     fn a_release_that_always_fails_is_downloaded_14_times_in_a_month() {

@@ -56,7 +56,7 @@ enum Error {
     #[error("the last attempt to update to {0} failed, and it is too soon for another")]
     TriedRecently(Version),
     #[cfg(unix)]
-    #[error("{} belongs to another user or is a link, so nothing there will be run. Give this command as that user", .0.display())]
+    #[error("{} belongs to another user, is open to one, or is a link, so nothing there will be run. Give this command as that user", .0.display())]
     OtherOwner(PathBuf),
     #[error("cannot save the update")]
     Disk(#[from] io::Error),
