@@ -141,6 +141,15 @@ pub enum Command {
         /// The time since that reading, by the leader's monotonic clock.
         elapsed: Duration,
     },
+    /// Records that a coordinator has copied its ledger, or that a notary's store has been saved.
+    BackedUp {
+        /// The [`Backup::id`](crate::Backup::id).
+        backup: u64,
+        /// The coordinator or the notary.
+        node: NodeId,
+    },
+    /// Ends the backup with this id, so that notaries delete again.
+    EndBackup(u64),
 }
 
 impl Command {

@@ -31,6 +31,8 @@ pub struct Tables {
     // One field for each cause, with a blank line between them.
     pub(crate) edits: Edits,
 
+    pub(crate) backup: Option<crate::Backup>,
+
     pub(crate) clock: Clock,
 
     pub(crate) statuses: Statuses,

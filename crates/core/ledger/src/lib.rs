@@ -10,6 +10,7 @@
 #![warn(missing_docs)]
 
 mod acme;
+mod backup;
 mod clock;
 mod command;
 mod conviction;
@@ -37,6 +38,7 @@ use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 pub use acme::{Acme, AcmeAccount, AcmeUpdate, PublicCertificate};
+pub use backup::Backup;
 pub use clock::{UPLOAD_LIFETIME, UPLOAD_NOTE_PERIOD};
 pub use command::{Change, Command, Outcome, Refusal, Silence, UnixTime};
 pub use conviction::{CaughtBy, Conviction, Taint};
@@ -117,6 +119,8 @@ impl Ledger {
             Command::Charge { upload, piece } => self.charge(upload, piece),
             Command::Order(order) => self.order(*order, changes),
             Command::Tick { from, elapsed } => self.tick(from, elapsed, changes),
+            Command::BackedUp { backup, node } => self.note_backed_up(backup, node),
+            Command::EndBackup(backup) => self.end_backup(backup),
             Command::Timed(timing) => self.members.record_timing(timing),
             Command::SignUp(command) => self.sign_up(command),
             Command::Acme(update) => {

@@ -15,8 +15,8 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Admin, Change, Command, Extension, FinishedSource, Format, Ledger, Outcome, Publication, Quota, Refusal,
-    SignUp, Submission, UnixTime, Upload,
+    Admin, Backup, Change, Command, Extension, FinishedSource, Format, Ledger, Outcome, Publication, Quota,
+    Refusal, SignUp, Submission, UnixTime, Upload,
 };
 
 /// How many edits are remembered, at about 100 bytes each. An order that is older than all of them is refused.
@@ -76,12 +76,16 @@ pub enum Action {
         account: String,
         expires: Option<UnixTime>,
     },
+    /// Begins a backup, in place of any that is under way.
+    BeginBackup(Backup),
+    EndBackup(u64),
 }
 
 /// Something that one order can change, and a later one change back.
 #[derive(Serialize)]
 enum Subject<'a> {
     Retention,
+    Backup,
     Project,
     Quota(&'a str),
     Account(&'a str),
@@ -151,6 +155,7 @@ impl Ledger {
     fn subject<'a>(&'a self, action: &'a Action) -> Option<Subject<'a>> {
         match action {
             Action::SetRetention { .. } => Some(Subject::Retention),
+            Action::BeginBackup(_) | Action::EndBackup(_) => Some(Subject::Backup),
             Action::SetProject(_) => Some(Subject::Project),
             Action::SetQuota { owner, .. } => Some(Subject::Quota(owner)),
             Action::Admin(
@@ -195,6 +200,8 @@ impl Ledger {
                 Ok(()) => Command::Admin(Admin::Invite { invitation, account, expires }),
                 Err(refusal) => return Outcome::Refused(refusal),
             },
+            Action::BeginBackup(backup) => return self.begin_backup(backup),
+            Action::EndBackup(id) => Command::EndBackup(id),
             Action::Admin(admin) => Command::Admin(admin),
             Action::Open(upload) => Command::Open(upload),
             Action::FinishSource { upload, index, source } => Command::FinishSource { upload, index, source },

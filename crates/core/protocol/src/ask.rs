@@ -62,6 +62,10 @@ pub enum Ask {
         /// The table's hash.
         root: Root,
     },
+    /// Notaries only: the backup that is under way. Read linearizably.
+    Backup,
+    /// Notaries only: this one's store has been saved for the backup with this id.
+    BackedUp(u64),
 }
 
 /// Something that a notary wants operators and submitters to see. No decision rests on it.
@@ -121,6 +125,19 @@ pub enum Reply {
     EarlyMapper(Option<EarlyMapper>),
     /// Whether the table is that of an output, which is then being made again.
     TableLost(bool),
+    /// While there is a backup, nothing may be deleted from the store.
+    Backup(Option<OpenBackup>),
+    /// False if that backup had ended, so that the store may have lost objects before it was saved.
+    BackedUp(bool),
+}
+
+/// A backup that is under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenBackup {
+    /// Tells it from every other.
+    pub id: u64,
+    /// Whether every coordinator has copied its ledger. No store may be saved before that.
+    pub has_ledgers: bool,
 }
 
 /// All that a notary needs in order to serve and check one mapper, while its job's input is still being uploaded.

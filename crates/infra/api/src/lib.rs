@@ -46,7 +46,7 @@ pub use status::{
     Activity, JobInput, JobProgress, JobStatus, MissingProgram, Phase, StageActivity, StageStatus,
     StatusQuery, numeric_params,
 };
-pub use storage::{NewRetention, Quota, QuotaUsage, Retention};
+pub use storage::{Backup, BackupId, NewRetention, Quota, QuotaUsage, Retention};
 pub use upload::{
     Acknowledged, Admission, Closing, EarlyWork, Extension, NewUpload, SourceParts, Submission, Upload,
     UploadSources, UploadedSource,

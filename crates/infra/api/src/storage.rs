@@ -1,4 +1,4 @@
-//! Quotas, and how long results are kept.
+//! Quotas, how long results are kept, and backups.
 
 use assay_dataflow::JobId;
 use serde::{Deserialize, Serialize};
@@ -48,4 +48,22 @@ pub struct NewRetention {
     /// Confirms that results which are already older may be deleted. Without it, such a period is refused.
     #[serde(default)]
     pub delete_older: bool,
+}
+
+/// A backup that is under way. Until it ends, nothing is deleted from the store.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Backup {
+    /// As it was given at the beginning.
+    pub id: u64,
+    /// The coordinators that have yet to set their ledgers aside, by name. No host can be saved before they have.
+    pub ledgers_due: Vec<String>,
+    /// The notaries whose hosts have yet to be saved, by name.
+    pub stores_due: Vec<String>,
+}
+
+/// Names a backup.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BackupId {
+    /// Any number that no earlier backup of this grid has had.
+    pub id: u64,
 }

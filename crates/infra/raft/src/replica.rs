@@ -231,6 +231,13 @@ impl<M: StateMachine> Replica<M> {
         self.node.force_recovery(written_off.iter().copied().collect()).await
     }
 
+    /// Copies this member's files into the empty folder `to`, as a crash would leave them. They hold every command that it
+    /// has applied. They are not synced. Its log takes no writes meanwhile.
+    pub async fn copy_files(&self, to: PathBuf) -> std::io::Result<()> {
+        let dir = self.node.snapshots.dir().to_owned();
+        self.node.log.at_rest(move || crate::storage::copy(&dir, &to)).await
+    }
+
     /// Waits until this member stops for good, as it does when its disk fails, and says why.
     pub async fn stopped(&self) -> String {
         let mut stopped = self.node.stopped.subscribe();

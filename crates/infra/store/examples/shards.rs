@@ -24,6 +24,10 @@ impl LedgerQueries for Ledger {
         Box::pin(async { Ok(vec![(JOB, self.0)]) })
     }
 
+    fn is_backing_up(&self) -> BoxFuture<'_, Result<bool, Error>> {
+        Box::pin(async { Ok(false) })
+    }
+
     fn input(&self, _: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>> {
         Box::pin(async { Ok(Vec::new()) })
     }

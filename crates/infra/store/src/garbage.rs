@@ -1,7 +1,7 @@
 //! Garbage collection: deleting what ended jobs no longer need.
 //!
 //! An object is deleted only when the ledger explicitly says that its job does not need it. If the ledger cannot be
-//! reached, nothing is deleted.
+//! reached, or a backup is under way, nothing is deleted.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -39,6 +39,9 @@ pub trait LedgerQueries: Send + Sync {
 
     /// The parts and attachments of a running job, and nothing for any other.
     fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>>;
+
+    /// Whether a backup is under way. Its ledgers may rely on what the present one no longer needs.
+    fn is_backing_up(&self) -> BoxFuture<'_, Result<bool, Error>>;
 }
 
 impl Store {
@@ -84,7 +87,12 @@ impl Store {
     }
 
     async fn collect_job(&self, job: JobId, ledger: &dyn LedgerQueries) -> Result<(), Error> {
-        let kept = match ledger.of(job).await? {
+        let needed = ledger.of(job).await?;
+        // In this order: a backup that begins after these two answers has a ledger that needs no more than the first says.
+        if needed != Needed::Everything && ledger.is_backing_up().await? {
+            return Ok(());
+        }
+        let kept = match needed {
             Needed::Everything => return Ok(()),
             Needed::Nothing => return self.volume.erase(job).await,
             Needed::Result { listing } => self.result_files(job, listing).await?,

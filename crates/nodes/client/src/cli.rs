@@ -4,6 +4,7 @@
 
 mod activate;
 mod admin;
+mod backup;
 mod connect;
 mod job;
 mod output;
@@ -35,7 +36,7 @@ pub enum Command {
     /// Start a pipeline of your own, and try it out offline
     #[command(subcommand)]
     Pipeline(pipeline::Command),
-    /// Check the grid's servers and workers, finish an upgrade, or force a recovery
+    /// Check the grid's servers and workers, back it up, finish an upgrade, or force a recovery
     Cluster(GridCommand<admin::ClusterCommand>),
     /// Invite volunteers
     Invitation(GridCommand<admin::InvitationCommand>),

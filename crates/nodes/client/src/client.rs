@@ -210,6 +210,21 @@ impl Client {
         self.post_edit("/v1/retention", &retention).await
     }
 
+    /// The backup that is under way.
+    pub async fn backup(&self) -> Result<Option<assay_api::Backup>, Error> {
+        self.get("/v1/backup").await
+    }
+
+    /// Begins a backup under a new id, in place of any that is under way.
+    pub async fn begin_backup(&self, id: u64) -> Result<(), Error> {
+        self.post_edit("/v1/backup", &assay_api::BackupId { id }).await
+    }
+
+    /// Ends this backup, so that the notaries delete again.
+    pub async fn end_backup(&self, id: u64) -> Result<(), Error> {
+        self.post_edit("/v1/backup/end", &assay_api::BackupId { id }).await
+    }
+
     /// What a job is waiting for, and what each conviction cost it.
     pub async fn explain(&self, job: JobId) -> Result<Explanation, Error> {
         self.get(&format!("/v1/jobs/{job}/explanation")).await

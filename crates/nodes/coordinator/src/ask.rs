@@ -6,7 +6,7 @@ use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_https::{Caller, Postcard, only_for};
 use assay_ledger::{Command, Ledger, Outcome};
-use assay_protocol::{Ask, Credit, EarlyMapper, Finding, Reply, coordinator_path};
+use assay_protocol::{Ask, Credit, EarlyMapper, Finding, OpenBackup, Reply, coordinator_path};
 use assay_raft::Unavailable;
 use assay_website::Ranking;
 use axum::{
@@ -46,14 +46,14 @@ pub(crate) fn routes(shared: Arc<Shared>, public: PublicCache) -> Router {
 
 #[derive(Clone, Copy)]
 enum Requester {
-    Notary,
+    Notary(NodeId),
     Worker(NodeId),
 }
 
 fn requester(shared: &Shared, node: NodeId) -> Option<Requester> {
     let roster = &shared.config.roster;
     if roster.is_notary(node) {
-        Some(Requester::Notary)
+        Some(Requester::Notary(node))
     } else {
         shared.replica.peek(|ledger| ledger.members().account_of(node)).map(|_| Requester::Worker(node))
     }
@@ -68,13 +68,13 @@ async fn answer(
     shared.metrics.asks.inc();
     let replica = &shared.replica;
     Ok(match (requester, ask) {
-        (Requester::Notary, Ask::Job(job)) => {
+        (Requester::Notary(_), Ask::Job(job)) => {
             Reply::Job(replica.read(|ledger| ledger.storage_state(job)).await?)
         }
-        (Requester::Notary, Ask::Persisted { job, skip }) => {
+        (Requester::Notary(_), Ask::Persisted { job, skip }) => {
             replica.read(|ledger| persisted(ledger, job, skip)).await?
         }
-        (Requester::Notary, Ask::EarlyMapper { job, index }) => {
+        (Requester::Notary(_), Ask::EarlyMapper { job, index }) => {
             let mapper = |ledger: &Replicated| {
                 let job = ledger.early_job(job)?;
                 let split = job.splits.get(index)?.into();
@@ -82,10 +82,10 @@ async fn answer(
             };
             Reply::EarlyMapper(replica.read(mapper).await?)
         }
-        (Requester::Notary, Ask::StoredJobs) => {
+        (Requester::Notary(_), Ask::StoredJobs) => {
             Reply::StoredJobs(replica.read(|ledger| ledger.stored_jobs().collect()).await?)
         }
-        (Requester::Notary, Ask::NotariesOnline) => {
+        (Requester::Notary(_), Ask::NotariesOnline) => {
             // A coordinator that is cut off itself would say that nobody is.
             replica.read(|_| ()).await?;
             let notaries = &shared.config.roster.notaries;
@@ -93,7 +93,7 @@ async fn answer(
                 shared.view().notaries.iter().filter_map(|&at| Some(notaries.get(at)?.peer.id)).collect();
             Reply::NotariesOnline(online)
         }
-        (Requester::Notary, Ask::Producers { job, task, skip }) => {
+        (Requester::Notary(_), Ask::Producers { job, task, skip }) => {
             let page = |ledger: &Replicated| {
                 let producers = ledger.running_job(job)?.proven_producers(task)?;
                 Some(producers.skip(skip as usize).take(PAGE_OUTPUTS_MAX).collect())
@@ -101,15 +101,15 @@ async fn answer(
             Reply::Producers(replica.read(page).await?)
         }
         // The format never falls, so an old answer only delays a migration.
-        (Requester::Notary, Ask::Format) => Reply::Format(replica.peek(|ledger| ledger.format())),
-        (Requester::Notary, Ask::Charge { upload, piece }) => {
+        (Requester::Notary(_), Ask::Format) => Reply::Format(replica.peek(|ledger| ledger.format())),
+        (Requester::Notary(_), Ask::Charge { upload, piece }) => {
             match replica.propose(Command::Charge { upload, piece }).await {
                 Ok(Outcome::Refused(refusal)) => Reply::Charged(Err(refusal.to_string())),
                 Ok(_) => Reply::Charged(Ok(())),
                 Err(why) => Reply::Unavailable(why.to_string()),
             }
         }
-        (Requester::Notary, Ask::TableLost { job, root }) => {
+        (Requester::Notary(_), Ask::TableLost { job, root }) => {
             let find = |ledger: &Replicated| {
                 let job = ledger.running_job(job)?;
                 let tasks =
@@ -128,7 +128,19 @@ async fn answer(
                 }
             }
         }
-        (Requester::Notary, Ask::Note(trouble)) => {
+        (Requester::Notary(_), Ask::Backup) => {
+            let open = |ledger: &Replicated| {
+                ledger.backup().map(|it| OpenBackup { id: it.id, has_ledgers: it.ledgers_due.is_empty() })
+            };
+            Reply::Backup(replica.read(open).await?)
+        }
+        (Requester::Notary(node), Ask::BackedUp(backup)) => {
+            match replica.propose(Command::BackedUp { backup, node }).await {
+                Ok(outcome) => Reply::BackedUp(outcome == Outcome::Done),
+                Err(why) => Reply::Unavailable(why.to_string()),
+            }
+        }
+        (Requester::Notary(_), Ask::Note(trouble)) => {
             shared.notary_alerts.note(trouble);
             Reply::Noted
         }

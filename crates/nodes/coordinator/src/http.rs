@@ -6,6 +6,7 @@
 mod activation;
 mod admin;
 mod auth;
+mod backup;
 mod bodies;
 mod dashboard;
 mod explain;
@@ -135,6 +136,8 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(admin::pardon))
         .routes(routes!(admin::recover))
         .routes(routes!(activation::activate))
+        .routes(routes!(backup::backup, backup::begin_backup))
+        .routes(routes!(backup::end_backup))
         .routes(routes!(volunteers::project, volunteers::set_project))
         .routes(routes!(volunteers::requests))
         .routes(routes!(volunteers::approve))

@@ -14,6 +14,7 @@
 #![warn(missing_docs)]
 
 mod ask;
+mod backup;
 mod ballast;
 pub mod cli;
 mod config;
@@ -49,9 +50,12 @@ use assay_raft::Replica;
 use axum::Router;
 use tokio::{sync::watch, task::JoinSet};
 
-pub use crate::config::{Config, WebsiteConfig};
 #[cfg(feature = "lab")]
 pub use crate::weakening::{Assurance, BadAssurance, Weakening};
+pub use crate::{
+    backup::ledger_for_backup,
+    config::{Config, WebsiteConfig},
+};
 use crate::{
     gateway::Gateway,
     http::History,
@@ -121,6 +125,7 @@ impl Coordinator {
         parts.spawn_on(sessions, threads.runners());
         parts.spawn(folder_format::follow_ledger(shared.clone(), stamped));
         parts.spawn(ballast::keep(shared.config.dir.clone()));
+        parts.spawn(backup::take_part(shared.clone()));
         parts.spawn(log_health(shared.clone()));
         parts.spawn(history.record(shared.clone()));
         parts.spawn(leader::run(shared.clone(), links, inbox.clone()));

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use crate::{
     Grid, Node, Secret,
+    backup::BackupHost,
     folder::{OperatorFolder, folder_of},
     host::Host,
 };
@@ -65,6 +66,8 @@ pub enum Command {
     },
     /// Put new secrets to use. It asks the grid, and refuses while a host that is up lacks them
     FinishRotation(Dir),
+    /// Save this host's ledger and store while they run, after `assay cluster begin-backup`
+    BackupHost(BackupHost),
 }
 
 /// Where the operator's folder is.
@@ -119,6 +122,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             dir.say_how_to_install(&dir.folder().drain(&hosts)?, &[]);
             advise!("Then run `assay remove-drained`. It refuses until the other hosts have every copy.");
         }
+        Command::BackupHost(backup) => backup.run().await?,
         Command::RemoveDrained(dir) => remove_drained(&dir).await?,
         Command::Rotate { secret, dir } => {
             dir.say_how_to_install(&dir.folder().change(|grid| grid.begin_rotation(secret))?, &[]);

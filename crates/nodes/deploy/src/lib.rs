@@ -6,6 +6,7 @@
 #![warn(missing_docs)]
 
 mod authority;
+mod backup;
 mod changes;
 pub mod cli;
 mod edits;

@@ -1,8 +1,7 @@
 //! `assay notary`.
 
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
-use anyhow::{Context, anyhow};
 use assay_program::Catalog;
 
 use crate::{Config, NotaryNode};
@@ -20,12 +19,7 @@ pub enum Command {
 
 /// Reads the configuration and runs a notary. It returns only with an error, and SIGINT ends the process.
 pub async fn run(Command::Run { config: path }: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
-    let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let config = toml::from_str::<Config>(&text).map_err(|why| {
-        // The library's own rendering quotes the line, which may hold a secret.
-        let line = why.span().map_or(1, |span| 1 + text[..span.start].matches('\n').count());
-        anyhow!("{}:{line}: this is not a notary's configuration: {}", path.display(), why.message())
-    })?;
+    let config = Config::read(&path)?;
     // A container's first process gets no signal that it does not handle. All that was acknowledged is on the disk, so it
     // exits at once, and does not wait for a disk that may hang.
     tokio::spawn(async { tokio::signal::ctrl_c().await.map(|()| std::process::exit(0)) });

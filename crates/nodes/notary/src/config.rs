@@ -1,8 +1,13 @@
 //! A notary's configuration file. It holds the node's keys, so it lives outside the data directory.
 
-use std::{fmt, net::SocketAddr, path::PathBuf, thread};
+use std::{
+    fmt, fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    thread,
+};
 
-use anyhow::ensure;
+use anyhow::{Context, anyhow, ensure};
 use assay_commitment::{Hash, SecretKey};
 use assay_https::Tls;
 use assay_protocol::Roster;
@@ -89,6 +94,19 @@ impl Config {
         }
         .with_new_tally_secrets(&[])
     }
+
+    /// Reads the file that `assay init` wrote.
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        toml::from_str(&text).map_err(|why| {
+            // The library's own rendering quotes the line, which may hold a secret.
+            let line = why.span().map_or(1, |span| 1 + text[..span.start].matches('\n').count());
+            anyhow!("{}:{line}: this is not a notary's configuration: {}", path.display(), why.message())
+        })
+    }
+
+    /// What of its folder a backup needs, by name. All else is made again.
+    pub const KEPT_FILES: [&str; 2] = [crate::owner::FILE_NAME, "store"];
 
     /// The same, for a grid that has rotated its tally secret.
     pub fn with_new_tally_secrets(mut self, secrets: &[Hash]) -> Self {

@@ -176,6 +176,15 @@ impl LedgerQueries for Notary {
         })
     }
 
+    fn is_backing_up(&self) -> BoxFuture<'_, Result<bool, assay_store::Error>> {
+        Box::pin(async move {
+            match self.asker.ask(&Ask::Backup).await.map_err(store_unavailable)? {
+                Reply::Backup(backup) => Ok(backup.is_some()),
+                _ => Err(store_unavailable(unexpected_reply())),
+            }
+        })
+    }
+
     fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, assay_store::Error>> {
         Box::pin(async move {
             Ok(match self.storage_state(job).await.map_err(store_unavailable)? {

@@ -51,6 +51,8 @@ type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
 enum DiskCommand {
     Write(Vec<Write>, Option<Synced>),
     Shrink,
+    /// Runs while the file is whole, and nothing is written to it.
+    AtRest(Box<dyn FnOnce() + Send>),
     Close,
 }
 
@@ -98,6 +100,13 @@ impl Log {
         self.contents.lock().unwrap().bytes
     }
 
+    /// Runs `work` once all earlier writes are on the disk, and holds the later ones up until it has ended.
+    pub async fn at_rest(&self, work: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {
+        let (done, outcome) = oneshot::channel();
+        self.jobs.send(DiskCommand::AtRest(Box::new(|| _ = done.send(work())))).map_err(|_| closed())?;
+        outcome.await.map_err(|_| closed())?
+    }
+
     /// Returns once the file is closed.
     pub async fn close(&self) {
         self.save_applied();
@@ -131,6 +140,7 @@ async fn write_behind(
     let (mut jobs, mut close) = (Vec::new(), false);
     while !close && queue.recv_many(&mut jobs, usize::MAX).await > 0 {
         let (mut writes, mut waiting, mut shrink) = (Vec::new(), Vec::new(), false);
+        let mut at_rest = Vec::new();
         for job in jobs.drain(..) {
             match job {
                 DiskCommand::Write(more, synced) => {
@@ -138,6 +148,7 @@ async fn write_behind(
                     waiting.extend(synced);
                 }
                 DiskCommand::Shrink => shrink = true,
+                DiskCommand::AtRest(work) => at_rest.push(work),
                 DiskCommand::Close => close = true,
             }
         }
@@ -147,6 +158,9 @@ async fn write_behind(
             waiting.into_iter().for_each(|synced| synced(state.clone().map_err(io::Error::other)));
             if shrink && let Err(error) = disk.shrink() {
                 tracing::warn!(%error, "cannot shrink the log's file");
+            }
+            if state.is_ok() {
+                at_rest.into_iter().for_each(|work| work());
             }
             (disk, state)
         })

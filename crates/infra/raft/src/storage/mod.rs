@@ -62,6 +62,17 @@ pub fn mark_forked(dir: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Copies a member's files as a crash would leave them. Its log must be [at rest](Log::at_rest).
+pub fn copy(dir: &Path, to: &Path) -> io::Result<()> {
+    fs::copy(dir.join(LOG_NAME), to.join(LOG_NAME))?;
+    if snapshots::exists(dir) {
+        // A snapshot is replaced and never changed, so a second name for it is as good as a copy.
+        let (snapshot, copy) = (dir.join(snapshots::NAME), to.join(snapshots::NAME));
+        fs::hard_link(&snapshot, &copy).or_else(|_| fs::copy(&snapshot, &copy).map(drop))?;
+    }
+    Ok(())
+}
+
 pub struct Storage<M: StateMachine> {
     pub dir: PathBuf,
     pub log: Log,

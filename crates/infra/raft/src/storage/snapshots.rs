@@ -43,6 +43,10 @@ impl Snapshots {
         Self { dir: dir.into(), writable: Mutex::new(true) }
     }
 
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
     pub fn bytes(&self) -> u64 {
         fs::metadata(self.dir.join(NAME)).map_or(0, |file| file.len())
     }

@@ -7,7 +7,7 @@ use std::{
     path::PathBuf,
     sync::{
         Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -45,6 +45,7 @@ pub struct World {
     links: Mutex<BTreeMap<usize, Link>>,
     /// What the ledger says of `JOB`. `None` while it cannot be reached.
     pub needed: Mutex<Option<Needed>>,
+    pub is_backing_up: AtomicBool,
     /// The parts of `JOB`, once it runs.
     pub input: Mutex<Vec<PieceRef>>,
     /// Uploads that the ledger knows beside `JOB`.
@@ -128,6 +129,10 @@ impl LedgerQueries for World {
     fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, Error>> {
         let uploads = self.uploads.lock().unwrap().clone().into_iter().map(|job| (job, Needed::Everything));
         self.of(JOB).map(|needed| Ok(uploads.chain([(JOB, needed?)]).collect())).boxed()
+    }
+
+    fn is_backing_up(&self) -> BoxFuture<'_, Result<bool, Error>> {
+        async { Ok(self.is_backing_up.load(Relaxed)) }.boxed()
     }
 
     fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>> {

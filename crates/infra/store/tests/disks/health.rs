@@ -122,6 +122,10 @@ impl LedgerQueries for EndsAmidTheSurvey<'_> {
         Box::pin(async { Ok(vec![(JOB, Needed::Everything)]) })
     }
 
+    fn is_backing_up(&self) -> BoxFuture<'_, Result<bool, Error>> {
+        self.0.world.is_backing_up()
+    }
+
     fn input(&self, _: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>> {
         Box::pin(async { Ok(vec![piece(2, 100).name()]) })
     }

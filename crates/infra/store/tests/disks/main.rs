@@ -290,3 +290,15 @@ async fn a_write_that_fails_or_is_cut_off_leaves_no_partial_file() {
     cluster.start(0);
     assert_eq!(fs::read_dir(cluster.dir(0)).unwrap().count(), 0);
 }
+
+#[tokio::test]
+async fn nothing_is_deleted_during_a_backup() {
+    let cluster = Cluster::of(1);
+    let key = cluster.save_fully(Kind::Input, &piece(1, 100)).await;
+    cluster.ledger_says(Some(Needed::Nothing));
+    for is_backing_up in [true, false] {
+        cluster.world.is_backing_up.store(is_backing_up, std::sync::atomic::Ordering::Relaxed);
+        cluster.node(0).collect(&*cluster.world).await.unwrap();
+        assert_eq!(cluster.holders(key).len(), usize::from(is_backing_up));
+    }
+}

@@ -10,6 +10,8 @@ mod alerts;
 mod applicants;
 #[cfg(target_os = "linux")]
 mod archives;
+#[cfg(unix)]
+mod backups;
 mod changes;
 mod cheats;
 mod checksums;

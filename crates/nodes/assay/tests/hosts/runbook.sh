@@ -41,13 +41,12 @@ assay job list --token "$old_token" 2>/dev/null && fail "the old root token stil
 still_works
 
 say "take a backup, go on working, and restore it on one host"
-for n in 1 2 3; do
-    on "h$n" sh -c "systemctl stop $UNITS && tar -C /var/lib -cf backup$n.tar assay && systemctl start $UNITS"
-    eventually all_ready
-done
+assay cluster begin-backup >/dev/null
+for n in 1 2 3; do on "h$n" assay backup-host "backup$n.tar" 2>/dev/null; done
+assay cluster end-backup >/dev/null
 later=$(submit first.fa)
 expect_result "$later" first.fa
-restore() { on "h$1" sh -c "systemctl stop $UNITS && rm -rf /var/lib/assay/* && tar -C /var/lib -xf backup$1.tar"; }
+restore() { on "h$1" sh -c "systemctl stop $UNITS && rm -rf /var/lib/assay/* && tar -C /var/lib/assay -xf backup$1.tar"; }
 restore 2
 on h2 systemctl start $UNITS
 eventually all_ready

@@ -9,7 +9,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 
-use super::{activate, output::Printer, show};
+use super::{activate, backup, output::Printer, show};
 use crate::Client;
 
 /// Each waits for the log, and a thief may have made tens of thousands.
@@ -24,6 +24,16 @@ pub enum ClusterCommand {
     /// Until this is run, a new release stores and sends everything as the previous one did, and any host can go
     /// back. It is refused unless every coordinator and notary is online and upgraded. Jobs go on meanwhile.
     Activate,
+    /// Begin a backup. Then run `assay backup-host` on every host, and `assay cluster end-backup`
+    ///
+    /// The backup will restore the grid as it is now. Jobs go on, but no disk space is freed until it ends.
+    BeginBackup,
+    /// End a backup. It is refused until every host has been saved
+    EndBackup {
+        /// Give it up, although some hosts have not been saved
+        #[arg(long)]
+        abandon: bool,
+    },
     /// List the workers that are online, with their accounts, releases and platforms
     Workers {
         /// Only this account's
@@ -51,6 +61,8 @@ impl ClusterCommand {
         match self {
             Self::Status => cluster_status(client, output).await,
             Self::Activate => activate::run(client, output).await,
+            Self::BeginBackup => backup::begin(client, output).await,
+            Self::EndBackup { abandon } => backup::end(client, abandon, output).await,
             Self::Workers { account } => list_workers(client, account, output).await,
             Self::Recover { lost_disks, .. } => recover(client, &lost_disks, output).await,
         }

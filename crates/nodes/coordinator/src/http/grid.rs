@@ -68,6 +68,7 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluste
         fleet: view.fleet,
         format,
         store: None,
+        backup: shared.replica.peek(|ledger| super::backup::describe(ledger, roster)),
     }))
 }
 

@@ -29,6 +29,7 @@ async fn serve(overview: serde_json::Value, job: serde_json::Value) -> String {
             fleet,
             format: 1,
             store: None,
+            backup: None,
         }))
     };
     let explanation =

@@ -46,6 +46,7 @@ impl Coordinator {
     fn answer(&self, ask: Ask) -> Reply {
         match ask {
             Ask::Job(job) => Reply::Job(self.jobs.get(&job).cloned().unwrap_or(StorageState::Unknown)),
+            Ask::Backup => Reply::Backup(None),
             Ask::EarlyMapper { .. } => Reply::EarlyMapper(None),
             Ask::Persisted { skip, .. } => {
                 let outputs = self.kept.iter().skip(skip as usize).take(KEPT_PAGE).cloned().collect();

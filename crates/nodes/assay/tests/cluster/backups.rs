@@ -1,0 +1,94 @@
+//! The runbook's backup, taken one host at a time on a grid that works, restores every job that was acknowledged before it.
+
+use std::{fs, process::Command, time::Duration};
+
+use assay_lab::{
+    Cluster, Role, RunToEnd,
+    waiting::{block_on, until},
+};
+use assay_store::{Kind, inventory};
+
+use crate::{Reads, assay, cluster, fetch};
+
+const TIMEOUT: Duration = Duration::from_secs(180);
+
+fn run(cluster: &Cluster, words: &str) -> Result<String, String> {
+    cluster.command(words.split(' ')).succeed().map_err(|why| why.to_string())
+}
+
+fn save_host(cluster: &Cluster, host: usize) -> Result<String, String> {
+    let mut save = assay().command(["backup-host"]);
+    save.arg(cluster.dir().join(format!("host-{host}.tar")));
+    for role in ["coordinator", "notary"] {
+        save.arg(format!("--{role}")).arg(cluster.dir().join(format!("config/{role}-{host}.toml")));
+    }
+    save.succeed().map_err(|why| why.to_string())
+}
+
+fn restore_all(cluster: &mut Cluster, hosts: usize) {
+    let nodes = [cluster.names(Role::Coordinator), cluster.names(Role::Notary)].concat();
+    nodes.iter().for_each(|node| cluster.destroy(node).unwrap());
+    for host in 0..hosts {
+        let unpacked = tempfile::tempdir_in(cluster.dir()).unwrap();
+        let archive = cluster.dir().join(format!("host-{host}.tar"));
+        Command::new("tar").arg("-C").arg(unpacked.path()).arg("-xf").arg(archive).succeed().unwrap();
+        for role in ["coordinator", "notary"] {
+            fs::rename(unpacked.path().join(role), &cluster.node(&format!("{role}-{host}")).unwrap().dir)
+                .unwrap();
+        }
+    }
+    nodes.iter().for_each(|node| cluster.restart(node).unwrap());
+    cluster.await_trusted().unwrap();
+}
+
+/// Between two hosts' backups, one job is finalized, one result is deleted, and one job is submitted.
+fn back_up_and_restore(hosts: usize) {
+    let mut cluster = cluster(&format!("--coordinators {hosts} --notaries {hosts} --workers 1"));
+    let (reads, tasks) = (Reads::new("300K", 1), "--mappers 8 --graph-tasks 40");
+    let deleted = reads.expect_result(&cluster, reads.submit(&cluster, tasks)).id;
+    cluster.kill("worker-0");
+    let running = reads.submit(&cluster, tasks);
+    // A large store is often a link to another disk.
+    let (store, elsewhere) =
+        (cluster.node("notary-0").unwrap().dir.join("store"), cluster.dir().join("elsewhere"));
+    cluster.kill("notary-0");
+    fs::rename(&store, &elsewhere).and_then(|()| std::os::unix::fs::symlink(elsewhere, store)).unwrap();
+    cluster.restart("notary-0").and_then(|()| cluster.await_trusted()).unwrap();
+
+    assert!(save_host(&cluster, 0).unwrap_err().contains("begin-backup"));
+    run(&cluster, "cluster begin-backup").unwrap();
+    for host in 0..hosts {
+        if host == hosts / 2 {
+            run(&cluster, &format!("job delete {deleted}")).unwrap();
+            cluster.restart("worker-0").unwrap();
+            reads.expect_result(&cluster, running);
+            reads.expect_result(&cluster, reads.submit(&cluster, tasks));
+            let refusal = run(&cluster, "cluster end-backup").unwrap_err();
+            assert!(refusal.contains(&format!("notary-{host}")), "{refusal}");
+        }
+        save_host(&cluster, host).unwrap();
+    }
+    assert!(run(&cluster, "cluster status").unwrap().contains("A backup is under way"));
+    assert!(run(&cluster, "cluster end-backup").unwrap().contains("is complete"));
+
+    restore_all(&mut cluster, hosts);
+    for job in [deleted, running] {
+        reads.expect_result(&cluster, job);
+        fetch(&cluster, job);
+    }
+    assert_eq!(block_on(cluster.client().cluster()).unwrap().store.unwrap().lost_jobs, 0);
+    // The restored grid does not believe itself to be still in that backup.
+    let objects = || cluster.nodes(Role::Notary).flat_map(|notary| inventory(&notary.dir.join("store")));
+    let is_freed = || objects().all(|key| key.job != running || key.kind == Kind::Result);
+    until("the input to be freed", TIMEOUT, || Ok(is_freed().then_some(()))).unwrap();
+}
+
+#[test]
+fn a_backup_of_five_busy_hosts_restores_every_job_from_before_it() {
+    back_up_and_restore(5);
+}
+
+#[test]
+fn a_backup_of_one_busy_host_restores_every_job_from_before_it() {
+    back_up_and_restore(1);
+}

@@ -1,0 +1,114 @@
+//! A coordinator's part in a [backup](assay_ledger::Backup): it keeps a copy of its folder from when that began.
+//!
+//! The copy lies in `backup/`, and is what `assay backup-host` saves as this coordinator's folder. It has one more file, which
+//! names the backup. A coordinator that finds that file in its own folder has been restored.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use assay_ledger::{Command, Ledger};
+use assay_protocol::stamp;
+use tokio::task::spawn_blocking;
+
+use crate::shared::Shared;
+
+const COPY_NAME: &str = "backup";
+const DRAFT_NAME: &str = "backup.draft";
+const ID_NAME: &str = "BACKUP";
+/// What a coordinator keeps in its folder beside Raft's files.
+const LABELS: [&str; 2] = [stamp::FILE_NAME, "GRID"];
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+const RETRY_AFTER: Duration = Duration::from_secs(3);
+
+/// The folder in which the coordinator of `dir` has set its ledger aside, and the id of the backup that this is for.
+pub fn ledger_for_backup(dir: &Path) -> Option<(PathBuf, u64)> {
+    let copy = dir.join(COPY_NAME);
+    backup_id(&copy).map(|id| (copy, id))
+}
+
+fn backup_id(dir: &Path) -> Option<u64> {
+    fs::read_to_string(dir.join(ID_NAME)).ok()?.trim().parse().ok()
+}
+
+enum Step {
+    Copy(u64),
+    Report(u64),
+    /// A restored ledger is from the middle of its own backup, which would keep the notaries from deleting for ever.
+    End(u64),
+    RemoveCopy,
+}
+
+/// It never returns.
+pub(crate) async fn take_part(shared: Arc<Shared>) {
+    let (dir, me) = (&shared.config.dir, shared.config.key.id());
+    let (restored, mut copied) = (backup_id(dir), ledger_for_backup(dir).map(|(_, id)| id));
+    loop {
+        tokio::time::sleep(CHECK_EVERY).await;
+        let next_step = |ledger: &Ledger| match ledger.backup() {
+            Some(backup) if restored == Some(backup.id) => Some(Step::End(backup.id)),
+            Some(backup) if copied == Some(backup.id) => {
+                backup.ledgers_due.contains(&me).then_some(Step::Report(backup.id))
+            }
+            Some(backup) if backup.ledgers_due.contains(&me) => Some(Step::Copy(backup.id)),
+            _ => copied.map(|_| Step::RemoveCopy),
+        };
+        // A replica that is catching up passes through backups that ended long ago.
+        if shared.replica.peek(|ledger| next_step(ledger)).is_none() {
+            continue;
+        }
+        let Ok(Some(step)) = shared.replica.read(|ledger| next_step(ledger)).await else { continue };
+        let outcome = match step {
+            Step::Report(backup) => propose(&shared, Command::BackedUp { backup, node: me }).await,
+            Step::End(backup) => propose(&shared, Command::EndBackup(backup)).await,
+            Step::Copy(id) => copy(&shared, id).await.map(|()| copied = Some(id)),
+            Step::RemoveCopy => remove(dir.join(COPY_NAME)).await.map(|()| copied = None),
+        };
+        if let Err(error) = outcome {
+            tracing::warn!(%error, "cannot do this coordinator's part in a backup");
+            remove(dir.join(DRAFT_NAME)).await.ok();
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+async fn propose(shared: &Shared, command: Command) -> io::Result<()> {
+    shared.replica.propose(command).await.map(drop).map_err(io::Error::other)
+}
+
+async fn copy(shared: &Shared, id: u64) -> io::Result<()> {
+    let (dir, draft) = (shared.config.dir.clone(), shared.config.dir.join(DRAFT_NAME));
+    remove(dir.join(COPY_NAME)).await?;
+    remove(draft.clone()).await?;
+    tokio::fs::create_dir(&draft).await?;
+    shared.replica.copy_files(draft.clone()).await?;
+    let finish = move || {
+        for label in LABELS.into_iter().filter(|label| dir.join(label).exists()) {
+            fs::copy(dir.join(label), draft.join(label))?;
+        }
+        fs::write(draft.join(ID_NAME), format!("{id}\n"))?;
+        for file in fs::read_dir(&draft)? {
+            File::options().append(true).open(file?.path())?.sync_all()?;
+        }
+        sync_folder(&draft)?;
+        fs::rename(draft, dir.join(COPY_NAME))?;
+        sync_folder(&dir)
+    };
+    spawn_blocking(finish).await?
+}
+
+/// Windows cannot open a folder, and journals names by itself.
+fn sync_folder(dir: &Path) -> io::Result<()> {
+    if cfg!(unix) { File::open(dir)?.sync_all() } else { Ok(()) }
+}
+
+async fn remove(folder: PathBuf) -> io::Result<()> {
+    match tokio::fs::remove_dir_all(folder).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed,
+    }
+}

@@ -1,0 +1,64 @@
+//! Beginning and ending a [backup](assay_ledger::Backup).
+
+use std::collections::BTreeSet;
+
+use assay_api::{Backup, BackupId};
+use assay_commitment::NodeId;
+use assay_ledger::{self as ledger, Action, Ledger};
+use assay_protocol::{Member, Roster};
+use axum::{Json, extract::State};
+
+use super::{
+    Api, JsonReply,
+    auth::{ActingOperator, Reader},
+};
+
+/// Show the backup that is under way, or null.
+#[utoipa::path(get, path = "/v1/backup", tag = "grid", responses((status = OK, body = Option<Backup>)))]
+pub async fn backup(State(shared): Api, Reader(ledger): Reader) -> Json<Option<Backup>> {
+    Json(describe(&ledger, &shared.config.roster))
+}
+
+/// Begin a backup, in place of any that is under way. The coordinators set their ledgers aside, and nothing is deleted from the
+/// store until it ends.
+#[utoipa::path(post, path = "/v1/backup", tag = "admin", responses((status = OK)))]
+pub async fn begin_backup(
+    State(shared): Api,
+    ActingOperator(operator): ActingOperator,
+    Json(BackupId { id }): Json<BackupId>,
+) -> JsonReply<()> {
+    let roster = &shared.config.roster;
+    let ids = |members: &[Member]| members.iter().map(|member| member.peer.id).collect::<BTreeSet<_>>();
+    let mut backup =
+        ledger::Backup { id, ledgers_due: ids(&roster.coordinators), stores_due: ids(&roster.notaries) };
+    // One that has given up its vote no longer follows the ledger.
+    backup.ledgers_due.retain(|&coordinator| !roster.is_draining(coordinator));
+    operator.order(&shared, Action::BeginBackup(backup)).await?;
+    Ok(Json(()))
+}
+
+/// End this backup, whether or not every host has been saved.
+#[utoipa::path(post, path = "/v1/backup/end", tag = "admin", responses((status = OK)))]
+pub async fn end_backup(
+    State(shared): Api,
+    ActingOperator(operator): ActingOperator,
+    Json(BackupId { id }): Json<BackupId>,
+) -> JsonReply<()> {
+    operator.order(&shared, Action::EndBackup(id)).await?;
+    Ok(Json(()))
+}
+
+pub(super) fn describe(ledger: &Ledger, roster: &Roster) -> Option<Backup> {
+    let name = |&node: &NodeId| {
+        let member = roster.coordinators.iter().chain(&roster.notaries).find(|member| member.peer.id == node);
+        member.map_or_else(|| "a node that has left".to_owned(), |member| member.name.clone())
+    };
+    let names =
+        |nodes: &BTreeSet<NodeId>| nodes.iter().map(name).collect::<BTreeSet<_>>().into_iter().collect();
+    let backup = ledger.backup()?;
+    Some(Backup {
+        id: backup.id,
+        ledgers_due: names(&backup.ledgers_due),
+        stores_due: names(&backup.stores_due),
+    })
+}

@@ -1,0 +1,182 @@
+//! `assay backup-host`: one host's part of a backup, as a tar file.
+//!
+//! It holds the ledger as the coordinator set it aside when the backup began, and the notary's store as it is now. The store
+//! can be read while it is in use: its files never change, a pack only grows, and nothing is deleted during a backup.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufWriter, IsTerminal, Read, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use assay_https::{Asker, Client};
+use assay_protocol::{Ask, OpenBackup, Reply};
+
+const BEGIN: &str = "run `assay cluster begin-backup` first";
+/// The services' user. Where there is one of this name, `tar` gives it the files, whatever its number is.
+const OWNER: &str = "assay";
+const BUFFER_BYTES: usize = 1 << 20;
+
+/// The arguments of `assay backup-host`.
+#[derive(clap::Args)]
+pub struct BackupHost {
+    /// The tar file to write, which must not exist, or - for standard output
+    file: PathBuf,
+    /// The coordinator's settings. Without either option, those in /etc/assay are used
+    #[arg(long, value_name = "FILE")]
+    coordinator: Option<PathBuf>,
+    /// The notary's settings
+    #[arg(long, value_name = "FILE")]
+    notary: Option<PathBuf>,
+    /// For a store in a bucket: confirm that you have copied the bucket since `begin-backup` ended
+    #[arg(long)]
+    bucket_is_copied: bool,
+}
+
+/// What to save, and its name in the archive.
+type Contents = Vec<(PathBuf, PathBuf)>;
+
+impl BackupHost {
+    pub(crate) async fn run(self) -> Result<()> {
+        let installed =
+            |role| Some(PathBuf::from(format!("/etc/assay/{role}.toml"))).filter(|it| it.exists());
+        let (coordinator, notary) = match (self.coordinator, self.notary) {
+            (None, None) => (installed("coordinator"), installed("notary")),
+            given => given,
+        };
+        let coordinator = coordinator.map(|path| assay_coordinator::Config::read(&path)).transpose()?;
+        let notary = notary.map(|path| assay_notary::Config::read(&path)).transpose()?;
+        let asker = notary.as_ref().map(|notary| {
+            let coordinators = notary.roster.coordinators.iter().map(|member| member.peer.clone());
+            Asker::new(Client::new(&notary.key, Default::default()), coordinators)
+        });
+
+        let (mut contents, mut id) = (Contents::new(), None);
+        if let Some((notary, asker)) = notary.as_ref().zip(asker.as_ref()) {
+            id = Some(open_backup(asker).await?);
+            ensure!(
+                notary.store.is_none() || self.bucket_is_copied,
+                "the store is in a bucket, and the ledger is of no use without a copy of that. Copy the bucket now, while \
+                 nothing is deleted from it, and then pass --bucket-is-copied"
+            );
+            let has_store = notary.store.is_some() || notary.dir.join("store").is_dir();
+            ensure!(has_store, "{} holds no store: is its disk mounted?", notary.dir.display());
+            let kept = assay_notary::Config::KEPT_FILES;
+            contents.extend(kept.map(|name| (notary.dir.join(name), Path::new("notary").join(name))));
+        }
+        let ledger_dir = coordinator.filter(|it| !it.roster.is_draining(it.key.id())).map(|it| it.dir);
+        let ledger = || {
+            let copy = assay_coordinator::ledger_for_backup(ledger_dir.as_ref()?);
+            copy.filter(|&(_, copied)| id.is_none_or(|id| id == copied))
+        };
+        let copy = ledger();
+        ensure!(
+            copy.is_some() || ledger_dir.is_none(),
+            "this host has no ledger set aside for a backup: {BEGIN}"
+        );
+        contents.extend(copy.clone().map(|(folder, _)| (folder, "coordinator".into())));
+        let id = id.or(copy.as_ref().map(|&(_, id)| id));
+        let id = id.context("no settings were found in /etc/assay: run this on a host, as root")?;
+
+        let draft =
+            write(&self.file, &contents).with_context(|| format!("cannot write {}", self.file.display()))?;
+        // The file gets its name only if the backup has lasted, and the grid hears of it only once it has that name.
+        let overtaken = "the backup has ended meanwhile, or another has begun, so this one is of no use";
+        ensure!(ledger() == copy, overtaken);
+        if let Some(asker) = &asker {
+            ensure!(open_backup(asker).await.context(overtaken)? == id, overtaken);
+        }
+        draft.map(|draft| keep(draft, &self.file)).transpose()?;
+        if let Some(asker) = &asker {
+            ensure!(asker.ask(&Ask::BackedUp(id)).await? == Reply::BackedUp(true), overtaken);
+        }
+        eprintln!("This host is saved for backup {id}. When all are, run `assay cluster end-backup`.");
+        Ok(())
+    }
+}
+
+async fn open_backup(asker: &Asker) -> Result<u64> {
+    match asker.ask(&Ask::Backup).await.context("cannot ask the coordinators about the backup")? {
+        Reply::Backup(Some(OpenBackup { id, has_ledgers: true })) => Ok(id),
+        Reply::Backup(Some(_)) => {
+            bail!("not every coordinator has copied its ledger: let `begin-backup` finish")
+        }
+        _ => bail!("no backup is under way: {BEGIN}"),
+    }
+}
+
+/// Returns the synced draft of `file`, which only its owner can read, unless it wrote to standard output.
+fn write(file: &Path, contents: &Contents) -> Result<Option<tempfile::NamedTempFile>> {
+    if file == Path::new("-") {
+        ensure!(!io::stdout().is_terminal(), "standard output is a terminal");
+        return archive(io::stdout(), contents).map(|()| None);
+    }
+    ensure!(!file.exists(), "it exists, and an earlier backup must stay until this one is complete");
+    let draft = tempfile::NamedTempFile::new_in(folder_of(file))?;
+    archive(draft.as_file(), contents)?;
+    draft.as_file().sync_all()?;
+    Ok(Some(draft))
+}
+
+fn keep(draft: tempfile::NamedTempFile, file: &Path) -> Result<()> {
+    draft.persist_noclobber(file)?;
+    // Windows cannot open a folder, and journals names by itself.
+    Ok(if cfg!(unix) { File::open(folder_of(file))?.sync_all() } else { Ok(()) }?)
+}
+
+fn folder_of(file: &Path) -> &Path {
+    file.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+fn archive(to: impl Write, contents: &Contents) -> Result<()> {
+    let mut archive = tar::Builder::new(BufWriter::with_capacity(BUFFER_BYTES, to));
+    for (path, name) in contents {
+        // Otherwise `tar` would make the notary's folder for root, and the notary could not write to it.
+        if let Some((folder, name)) = path.parent().zip(name.parent().filter(|it| *it != Path::new(""))) {
+            archive.append_data(&mut header(&fs::metadata(folder)?)?, name, io::empty())?;
+        }
+        add(&mut archive, path, name)?;
+    }
+    Ok(archive.into_inner()?.flush()?)
+}
+
+/// Adds a file or a whole folder. Symbolic links are followed, since a large store is often linked to another disk.
+fn add(archive: &mut tar::Builder<impl Write>, path: &Path, name: &Path) -> Result<()> {
+    let unreadable = || format!("cannot save {}", path.display());
+    let added = match fs::metadata(path) {
+        Ok(found) if found.is_dir() => {
+            archive.append_data(&mut header(&found)?, name, io::empty())?;
+            let entries = match fs::read_dir(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+                entries => entries.with_context(unreadable)?,
+            };
+            for entry in entries {
+                let entry = entry.with_context(unreadable)?.file_name();
+                // Writes that are under way have a `#`. A disk's `lost+found` is not ours.
+                if !entry.as_encoded_bytes().contains(&b'#') && entry != "lost+found" {
+                    add(archive, &path.join(&entry), &name.join(&entry))?;
+                }
+            }
+            return Ok(());
+        }
+        found => found.and_then(|_| File::open(path)),
+    };
+    let file = match added {
+        // It was garbage before the backup began, and was being deleted.
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !path.is_symlink() => return Ok(()),
+        file => file.with_context(unreadable)?,
+    };
+    // A pack may grow meanwhile, or lose a tail that failed to sync. Its reader skips zeros.
+    let found = file.metadata()?;
+    let bytes = file.chain(io::repeat(0)).take(found.len());
+    archive.append_data(&mut header(&found)?, name, bytes).with_context(unreadable)
+}
+
+fn header(file: &fs::Metadata) -> io::Result<tar::Header> {
+    let mut header = tar::Header::new_gnu();
+    header.set_metadata(file);
+    header.set_username(OWNER)?;
+    header.set_groupname(OWNER)?;
+    Ok(header)
+}
