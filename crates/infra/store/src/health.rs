@@ -55,6 +55,8 @@ pub(crate) struct RepairState {
     /// Whether any survey since this process started has seen all that this notary should hold. After that, only a
     /// missed write can leave it short of an object, and the writer reports those.
     pub has_seen_all: bool,
+    /// Whether any round since this process started has ended with nothing missing.
+    pub has_caught_up: bool,
     pub is_unread: bool,
 }
 

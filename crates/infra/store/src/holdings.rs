@@ -21,6 +21,7 @@ use crate::{
     Error, Key, Kind, Store,
     placement::Location,
     presence::Presence,
+    routes::OLD_SETTINGS,
     volume::{Objects, Volume},
 };
 
@@ -153,6 +154,9 @@ impl Store {
         }
         if !short.is_empty() && answered < self.quorum() {
             return Err(failure);
+        }
+        if !short.is_empty() && self.peers.iter().any(|peer| peer.is_ahead()) {
+            return Err(Error::Unavailable(OLD_SETTINGS.into()));
         }
         let mut shortfall = Shortfall::default();
         for (file, copies) in short {

@@ -7,7 +7,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -31,7 +31,7 @@ use crate::{
     body::{IncomingObject, length},
     holdings::{self, Holdings, HoldingsQuery},
     presence::{Presence, SUSPECT_AFTER},
-    routes::{HOLDINGS, OBJECTS, PING, Ping},
+    routes::{HOLDINGS, OBJECTS, PING, Ping, REVISION, revision},
 };
 
 /// Each request that waits for its answer has a connection to itself. This many small objects still share one sync.
@@ -46,12 +46,24 @@ pub(crate) struct PeerStore {
     pub presence: Presence,
     /// The bytes of objects that we have written to it.
     pub sent_bytes: AtomicU64,
+    /// The revision of our settings, which goes with every read.
+    pub own_revision: AtomicU64,
+    /// Whether its settings were newer than ours when it last listed its copies.
+    is_ahead: AtomicBool,
 }
 
 impl PeerStore {
     pub fn new(peer: Peer, client: Client) -> Self {
         let turns = Semaphore::new(REQUESTS_AT_ONCE);
-        Self { peer, client, turns, presence: Presence::new(), sent_bytes: AtomicU64::new(0) }
+        Self {
+            peer,
+            client,
+            turns,
+            presence: Presence::new(),
+            sent_bytes: AtomicU64::new(0),
+            own_revision: AtomicU64::new(0),
+            is_ahead: AtomicBool::new(false),
+        }
     }
 
     pub fn id(&self) -> NodeId {
@@ -60,6 +72,11 @@ impl PeerStore {
 
     pub fn is_silent(&self) -> bool {
         self.presence.is_silent()
+    }
+
+    /// Whether it may know of notaries that we do not.
+    pub fn is_ahead(&self) -> bool {
+        self.is_ahead.load(Relaxed)
     }
 
     /// Returns once the object is synced there.
@@ -92,6 +109,7 @@ impl PeerStore {
         let body = Body::from(postcard::to_stdvec(query).expect("a query always encodes"));
         let request = Request::post(HOLDINGS).body(body).expect("our paths are valid");
         let response = self.wait(self.client.send(&self.peer, request), &Notify::new()).await?;
+        self.is_ahead.store(revision(response.headers()) > self.own_revision.load(Relaxed), Relaxed);
         holdings::receive(response.into_body(), query.jobs.len(), &self.presence).await
     }
 
@@ -101,7 +119,9 @@ impl PeerStore {
     }
 
     async fn read(&self, method: Method, key: Key) -> Result<(u64, Body), Error> {
-        let request = self.client.send(&self.peer, object_request(method, key, Body::empty()));
+        let mut request = object_request(method, key, Body::empty());
+        request.headers_mut().insert(REVISION, self.own_revision.load(Relaxed).into());
+        let request = self.client.send(&self.peer, request);
         let response =
             self.wait(request, &Notify::new()).await.map_err(|failure| Error::about(key, failure))?;
         Ok((length(response.headers())?, response.into_body()))

@@ -100,6 +100,12 @@ impl Store {
         self.writable(key.name).iter().take(self.copies(key.kind)).any(|location| location.peer().is_none())
     }
 
+    /// Whether a save would put a copy here, with the notaries that answer now.
+    pub(crate) fn stands_in(&self, key: Key) -> bool {
+        let answering = self.writable(key.name).into_iter().filter(|location| !location.is_silent());
+        answering.take(self.copies(key.kind)).any(|location| location.peer().is_none())
+    }
+
     fn id_of(&self, location: &Location) -> NodeId {
         location.peer().map_or(self.me, PeerStore::id)
     }

@@ -112,7 +112,9 @@ impl Store {
     ) -> Result<(), Error> {
         let copied = self.copy_here(missing, ledger).await;
         let outcome = failure.map_or(copied, Err);
-        self.repair_state.lock().unwrap().health.obstacle = outcome.clone().err();
+        let repair_state = &mut *self.repair_state.lock().unwrap();
+        repair_state.health.obstacle = outcome.clone().err();
+        repair_state.has_caught_up |= outcome.is_ok();
         outcome
     }
 

@@ -21,7 +21,7 @@ use axum::{
     Router,
     body::Body,
     extract::{FromRequestParts, Path, Request, State},
-    http::{StatusCode, header::CONTENT_LENGTH, request::Parts},
+    http::{HeaderMap, StatusCode, header::CONTENT_LENGTH, request::Parts},
     middleware::{Next, from_fn_with_state},
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -38,6 +38,14 @@ use crate::{
 pub(crate) const OBJECTS: &str = "/store/objects";
 pub(crate) const HOLDINGS: &str = "/store/copies";
 pub(crate) const PING: &str = "/store/ping";
+/// The header with the revision of its sender's settings.
+pub(crate) const REVISION: &str = "assay-revision";
+pub(crate) const OLD_SETTINGS: &str =
+    "a notary with old settings may not know every notary that has copies: install its host's newest folder";
+
+pub(crate) fn revision(headers: &HeaderMap) -> u64 {
+    headers.get(REVISION).and_then(|revision| revision.to_str().ok()?.parse().ok()).unwrap_or(0)
+}
 
 /// What one notary tells another with each ping.
 #[derive(Serialize, Deserialize)]
@@ -83,8 +91,18 @@ async fn write(State(store): State<Arc<Store>>, key: Key, request: Request) -> R
     outcome
 }
 
-async fn read(State(store): State<Arc<Store>>, key: Key) -> Result<impl IntoResponse, Error> {
-    let object = store.volume.get(key).await?;
+async fn read(
+    State(store): State<Arc<Store>>,
+    key: Key,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, Error> {
+    let object = store.volume.get(key).await.map_err(|error| match error {
+        // The reader would add such answers up to a loss.
+        Error::Missing(_) | Error::Corrupt(_) if revision(&headers) < store.revision => {
+            Error::Unavailable(OLD_SETTINGS.into())
+        }
+        other => other,
+    })?;
     let chunks = object.chunks.take_until(store.clone().until_disk_is_hung());
     let counted =
         chunks.inspect_ok(move |chunk| _ = store.served_bytes.fetch_add(chunk.len() as u64, Relaxed));
@@ -95,8 +113,12 @@ async fn confirm(State(store): State<Arc<Store>>, key: Key) -> Result<impl IntoR
     Ok([(CONTENT_LENGTH, store.volume.confirm(key).await?)])
 }
 
-async fn holdings(State(store): State<Arc<Store>>, Postcard(query): Postcard<HoldingsQuery>) -> Body {
-    Body::from_stream(holdings::send(store.volume.clone(), query).take_until(store.until_disk_is_hung()))
+async fn holdings(
+    State(store): State<Arc<Store>>,
+    Postcard(query): Postcard<HoldingsQuery>,
+) -> impl IntoResponse {
+    let frames = holdings::send(store.volume.clone(), query).take_until(store.clone().until_disk_is_hung());
+    ([(REVISION, store.revision)], Body::from_stream(frames))
 }
 
 async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Duration> {

@@ -20,7 +20,7 @@ use assay_https::{Client, ClientOptions};
 use assay_limits::DiskReserve;
 use assay_protocol::Peer;
 use bytes::Bytes;
-use futures::future;
+use futures::{StreamExt, future, stream};
 use object_store::ObjectStoreExt;
 use tokio::{
     sync::{Notify, Semaphore, watch},
@@ -55,6 +55,8 @@ pub struct Store {
     pub(crate) draining: Vec<NodeId>,
     /// What the operator chose, if anything.
     pub(crate) input_copies: Option<usize>,
+    /// The revision of the settings that named the peers.
+    pub(crate) revision: u64,
     pub(crate) collection_wanted: Notify,
     pub(crate) repair_state: Mutex<RepairState>,
     pub(crate) disk: DiskProbe,
@@ -92,6 +94,13 @@ impl Store {
         Self { input_copies, ..self }
     }
 
+    /// Says which revision of the grid's settings named the notaries. A later one may have added some, so while another notary
+    /// runs that, this one calls nothing missing or lost.
+    pub fn at_revision(self, revision: u64) -> Self {
+        self.peers.iter().for_each(|peer| peer.own_revision.store(revision, Relaxed));
+        Self { revision, ..self }
+    }
+
     /// A store in an S3 bucket, which all notaries share. Fails unless the bucket can be both read and written.
     pub async fn in_bucket(bucket: &Bucket, me: NodeId) -> Result<Self, Error> {
         let objects = bucket.connect().await?;
@@ -108,6 +117,7 @@ impl Store {
             peers,
             draining: Vec::new(),
             input_copies: None,
+            revision: 0,
             collection_wanted: Notify::new(),
             repair_state: Mutex::default(),
             disk: DiskProbe::default(),
@@ -234,12 +244,18 @@ impl Store {
     }
 
     /// Streams an object of any size. If a long one breaks off, reading again gets it from another copy.
-    pub async fn read(&self, key: Key) -> Result<Object, Error> {
+    ///
+    /// A copy that is not `bytes` long is read through, so that a bad one is marked and passed over. If it is good, `bytes` is
+    /// wrong, and the object comes with its true length and no contents.
+    pub async fn read(&self, key: Key, bytes: u64) -> Result<Object, Error> {
         self.first_good(key, ReadScope::Everywhere, |object| async move {
-            if object.bytes > CHUNK_BYTES {
-                return Ok(object);
+            match object.bytes {
+                found if found != bytes => {
+                    object.drain().await.map(|()| Object { bytes: found, chunks: stream::empty().boxed() })
+                }
+                ..=CHUNK_BYTES => object.gather().await.map(Object::from_chunk),
+                _ => Ok(object),
             }
-            object.gather().await.map(Object::from_chunk)
         })
         .await
     }

@@ -112,6 +112,8 @@ impl Store {
             .filter_map(|answer| survey.unless_failed(answer))
             .map(Vec::into_iter)
             .collect();
+        let is_outdated = answering.iter().any(|peer| peer.is_ahead());
+        let may_have_stood_in = self.may_have_stood_in();
         // Our own volume is listed last, so that an object which is being saved just now seldom looks missing.
         let ours: Vec<_> = self.volume.clone().holdings(query).collect().await;
         for (OpenQuestion { job, needed, mut required }, ours) in questions.into_iter().zip(ours) {
@@ -131,13 +133,14 @@ impl Store {
                 }
                 survey.may_have_missed_objects |= silent.iter().any(|peer| !peer.presence.is_written_off());
             }
-            let mut lost_objects = 0;
+            let (mut lost_objects, has_heard_all) = (0, lists.len() == self.peers.len() && !is_outdated);
             for (key, bytes) in required.into_iter().filter(|(key, _)| !ours.contains_key(key)) {
-                // An object can be called lost only if every notary has answered.
-                if lists.len() == self.peers.len() && lists.iter().all(|list| list.get(&key) != Some(&bytes))
-                {
+                let copies = lists.iter().filter(|list| list.get(&key) == Some(&bytes)).count();
+                let is_owed =
+                    may_have_stood_in && (1..self.quorum()).contains(&copies) && self.stands_in(key);
+                if copies == 0 && has_heard_all {
                     lost_objects += 1;
-                } else if self.should_hold(key) {
+                } else if is_owed || self.should_hold(key) {
                     survey.missing.insert(key, bytes);
                 }
             }
@@ -194,10 +197,18 @@ impl Store {
                 let files = self.result_files(job, listing).await?;
                 let mut ours = self.volume.good_copies(job, Kind::Result).await?;
                 self.drop_wrong_lengths(&mut ours, &files).await?;
-                let lacks_any = files.keys().any(|&key| !ours.contains_key(&key) && self.should_hold(key));
+                let may_have_stood_in = self.may_have_stood_in();
+                let is_wanted = |key| self.should_hold(key) || may_have_stood_in && self.stands_in(key);
+                let lacks_any = files.keys().any(|&key| !ours.contains_key(&key) && is_wanted(key));
                 Ok(lacks_any.then_some(files))
             }
         }
+    }
+
+    /// Whether this notary may have lost, with its disk, copies that it held for owners who are still away. Nothing records
+    /// those. So until it has first caught up, it takes a stand-in's copy of whatever is short of a quorum.
+    fn may_have_stood_in(&self) -> bool {
+        !self.repair_state.lock().unwrap().has_caught_up && self.peers.iter().any(|peer| peer.is_silent())
     }
 
     /// A corrupt copy is overwritten even on a notary that does not own it, so that no reader tries it again.

@@ -47,7 +47,7 @@ impl Notary {
         let _claim =
             self.disk.claim(if name.bytes > SMALL_INPUT_BYTES_MAX as u64 { name.bytes } else { 0 })?;
         let mut writer = PieceWriter::new(&self.scratch, SMALL_INPUT_BYTES_MAX).expecting(name);
-        let mut chunks = self.store.read(key).await.map_err(|error| self.lost_or(error))?.chunks;
+        let mut chunks = self.store.read(key, name.bytes).await.map_err(|error| self.lost_or(error))?.chunks;
         while let Some(chunk) = chunks.try_next().await? {
             writer = blocking(move || Ok(writer.write_all(&chunk).map(|()| writer)?)).await?;
         }

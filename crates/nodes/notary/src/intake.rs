@@ -22,8 +22,8 @@ impl Notary {
         if !self.store.confirm(job, Kind::Input, name).await {
             self.open_upload(job).await?;
             // The length is the client's word, and must not get a good copy marked as bad.
-            if self.store.read(Kind::Input.key(job, name.hash)).await?.bytes != name.bytes {
-                return Err(Error::Local("a part's copy has another length than was asked for".into()));
+            if self.store.read(Kind::Input.key(job, name.hash), name.bytes).await?.bytes != name.bytes {
+                return Err(Error::Invalid(format!("part {} has another length", name.hash)));
             }
             self.store.save(job, Kind::Input, &self.open_input(job, name).await?).await?;
         }

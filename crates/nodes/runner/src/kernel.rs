@@ -40,10 +40,15 @@ impl KernelRun {
             .filter(|output| output.made_from() == Some(self.identity()))
     }
 
-    /// A hash of the program and the inputs, which together decide the output.
+    /// A hash of the program, the plan and the inputs, which together decide the output. An upload keeps its id through a
+    /// restore of the grid, and may then be planned with other widths.
     fn identity(&self) -> Hash {
-        let names: Vec<_> = self.inputs.iter().map(Piece::name).collect();
-        Hash::of_value("assay run", &(self.assignment.pipeline.program.digest(), names))
+        let (names, pipeline): (Vec<_>, _) =
+            (self.inputs.iter().map(Piece::name).collect(), &self.assignment.pipeline);
+        Hash::of_value(
+            "assay run",
+            &(pipeline.program.digest(), &pipeline.stages, &pipeline.input_ends, names),
+        )
     }
 
     /// Runs the kernel, and stores its output. Blocks.

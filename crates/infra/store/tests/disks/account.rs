@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, fs, time::Duration};
 
-use assay_store::{Kind, Shortfall};
+use assay_commitment::Piece;
+use assay_dataflow::{Listing, ResultFile};
+use assay_store::{Kind, Needed, Shortfall};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -147,4 +149,54 @@ async fn a_results_files_are_counted_by_their_good_copies() {
         cluster.node(0).shortfall(JOB, &files).await,
         Ok(Shortfall { too_few: vec![single.name()], gone })
     );
+}
+
+#[tokio::test]
+async fn a_read_passes_over_a_copy_of_the_wrong_length_and_has_it_replaced() {
+    let (cluster, file) = (Cluster::of(3), piece(1, 3 << 20));
+    let key = cluster.save_fully(Kind::Result, &file).await;
+    cut_in_half(cluster.path(0, key));
+    let object = cluster.node(0).read(key, 3 << 20).await.unwrap();
+    let chunks: Vec<_> = futures::TryStreamExt::try_collect(object.chunks).await.unwrap();
+    assert!(chunks.concat() == file.to_bytes().unwrap());
+    assert_eq!(cluster.node(0).file(key), None);
+    // A reader's false length costs no good copy its standing.
+    assert_eq!(cluster.node(1).read(key, 5).await.unwrap().bytes, 3 << 20);
+    assert!(cluster.node(1).file(key).is_some());
+}
+
+#[tokio::test]
+async fn a_notary_with_old_settings_calls_nothing_lost() {
+    let mut cluster = Cluster::of(6);
+    let (mut seed, mut part) = (0, piece(0, 100));
+    while cluster.holders(cluster.save_fully(Kind::Result, &part).await) != [3, 4, 5] {
+        seed += 1;
+        part = piece(seed, 100);
+    }
+    // Kinds of object rank the notaries alike.
+    let key = cluster.save_fully(Kind::Input, &part).await;
+    *cluster.world.input.lock().unwrap() = vec![part.name()];
+    (1..6).for_each(|at| cluster.start_with_settings(at, 1, 6));
+    cluster.start_with_settings(0, 0, 3);
+    assert!(matches!(cluster.node(0).load(key).await, Err(assay_store::Error::Unavailable(_))));
+    cluster.node(0).repair(&*cluster.world).await.ok();
+    assert_eq!(cluster.node(0).health().lost, [].into());
+}
+
+#[tokio::test]
+async fn a_new_disk_gets_the_copies_that_its_notary_held_for_absent_owners() {
+    let mut cluster = Cluster::of(4);
+    (2..4).for_each(|at| cluster.stop(at));
+    let files: Vec<_> = (0..40).map(|seed| piece(seed, 100)).collect();
+    let named = (0..).zip(&files).map(|(at, file)| ResultFile::new("{}", at, file.name())).collect();
+    let listing = Piece::from_bytes(Listing::new(named).encode());
+    for file in files.iter().chain([&listing]) {
+        cluster.node(0).save(JOB, Kind::Result, file).await.unwrap();
+    }
+    cluster.ledger_says(Some(Needed::Result { listing: listing.name() }));
+    cluster.destroy(0);
+    cluster.start(0);
+    cluster.maintain(0);
+    until(|| cluster.node(0).health().is_caught_up()).await;
+    assert!(files.iter().all(|file| cluster.holders(Kind::Result.key(JOB, file.name().hash)) == [0, 1]));
 }

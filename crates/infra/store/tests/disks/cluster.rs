@@ -164,6 +164,13 @@ impl Cluster {
         self.thaw(at);
     }
 
+    /// Restarts a node with settings of this revision, which name only the first `known` notaries.
+    pub fn start_with_settings(&mut self, at: usize, revision: u64, known: usize) {
+        let store = Store::on_disks(&self.dir(at), &key(at), &self.peers[..known]).unwrap();
+        self.nodes[at] = Some(Arc::new(store.at_revision(revision)));
+        self.thaw(at);
+    }
+
     pub fn maintain(&mut self, at: usize) {
         let (store, world) = (self.nodes[at].clone().unwrap(), self.world.clone());
         self.maintenance.insert(at, tokio::spawn(async move { store.maintain(&*world).await }));

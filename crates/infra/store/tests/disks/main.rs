@@ -162,7 +162,8 @@ async fn corrupt_copies_are_never_read_or_counted() {
         cluster.corrupt(1, key);
         assert_eq!(cluster.node(0).load(key).await.unwrap(), piece.to_bytes().unwrap());
         assert!(!cluster.node(2).is_saved(JOB, Kind::Result, piece.name()).await);
-        let streamed: Vec<_> = cluster.node(1).read(key).await.unwrap().chunks.try_collect().await.unwrap();
+        let streamed: Vec<_> =
+            cluster.node(1).read(key, piece.name().bytes).await.unwrap().chunks.try_collect().await.unwrap();
         assert_eq!(streamed.concat(), piece.to_bytes().unwrap());
         cluster.corrupt(2, key);
         assert!(cluster.node(0).load(key).await.is_err());

@@ -84,6 +84,17 @@ fn back_up_and_restore(hosts: usize) {
 }
 
 #[test]
+fn a_backup_of_a_store_in_a_bucket_asks_for_its_copy() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    run(&cluster, "cluster begin-backup").unwrap();
+    let config = cluster.dir().join("config/notary-0.toml");
+    fs::write(&config, fs::read_to_string(&config).unwrap() + "\n[store]\nname = \"grid\"\n").unwrap();
+    assert!(save_host(&cluster, 0).unwrap_err().contains("--bucket-is-copied"));
+    run(&cluster, "cluster end-backup").unwrap_err();
+    run(&cluster, "cluster end-backup --abandon").unwrap();
+}
+
+#[test]
 fn a_backup_of_five_busy_hosts_restores_every_job_from_before_it() {
     back_up_and_restore(5);
 }

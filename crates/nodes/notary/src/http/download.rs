@@ -93,7 +93,7 @@ async fn prepare(
 
 /// A client may ask for any name, so a file that nobody has is lost only if the listing names it.
 async fn open(notary: &Notary, job: JobId, name: PieceRef) -> Result<Object, Error> {
-    let error = match notary.store.read(Kind::Result.key(job, name.hash)).await {
+    let error = match notary.store.read(Kind::Result.key(job, name.hash), name.bytes).await {
         Ok(file) => return Ok(file),
         Err(error @ (assay_store::Error::Missing(_) | assay_store::Error::Corrupt(_))) => error,
         Err(error) => return Err(error.into()),

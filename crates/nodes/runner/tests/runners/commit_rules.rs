@@ -333,3 +333,17 @@ async fn an_auditor_computes_for_itself_even_if_it_holds_a_copy() {
     grid.assign(&auditor, MAPPER, AttemptKind::Audit, &[grid.upload(0, &part(0))]);
     assert_eq!(auditor.answer().await.commitment.body.root, table_of(&part(0)).root());
 }
+
+/// An upload keeps its id through a restore of the grid, and may then be planned with other widths.
+#[tokio::test]
+async fn an_output_of_another_plan_is_not_signed_again() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut worker = grid.worker().await;
+    let earlier = grid.map(&mut worker, 0, b"reads").await.root;
+    let mut assignment =
+        Box::new(grid.assignment(TaskId::new(0, 0), AttemptKind::Audit, &[grid.upload(0, b"reads")]));
+    Arc::make_mut(&mut assignment.pipeline).stages[1].tasks += 1;
+    let capability = Box::new(grid.key.sign(assignment.capability(worker.key.id(), TIME)));
+    worker.tell(assay_protocol::ToRunner::Assign { assignment, capability });
+    assert_ne!(worker.answer().await.commitment.body.root, earlier);
+}
