@@ -120,7 +120,8 @@ fn write(file: &Path, contents: &Contents) -> Result<Option<tempfile::NamedTempF
 }
 
 fn keep(draft: tempfile::NamedTempFile, file: &Path) -> Result<()> {
-    draft.persist_noclobber(file)?;
+    // The draft's path is absolute, and a relative one may lead to the same folder through another mount.
+    draft.persist_noclobber(std::path::absolute(file)?)?;
     // Windows cannot open a folder, and journals names by itself.
     Ok(if cfg!(unix) { File::open(folder_of(file))?.sync_all() } else { Ok(()) }?)
 }

@@ -42,7 +42,7 @@ still_works
 
 say "take a backup, go on working, and restore it on one host"
 assay cluster begin-backup >/dev/null
-for n in 1 2 3; do on "h$n" assay backup-host "backup$n.tar" 2>/dev/null; done
+for n in 1 2 3; do on "h$n" assay backup-host "backup$n.tar"; done
 assay cluster end-backup >/dev/null
 later=$(submit first.fa)
 expect_result "$later" first.fa
