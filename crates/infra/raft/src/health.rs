@@ -27,6 +27,8 @@ pub struct Leader {
 pub enum MemberHealth {
     /// It is up to date, and in touch with this leader.
     Ready(Leader),
+    /// It hears this leader, but cannot call it, or large packets between the two are lost.
+    LeaderUnreached(Leader),
     /// It was up to date when it last heard, but is in touch with no leader now.
     NoLeader,
     /// It can reach enough members, and is asking to be admitted.
@@ -84,6 +86,11 @@ impl fmt::Display for MemberHealth {
             Self::Ready(Leader { member_id, term }) => {
                 write!(f, "ready; member {member_id} leads in term {term}")
             }
+            Self::LeaderUnreached(Leader { member_id, .. }) => write!(
+                f,
+                "it hears the leader, member {member_id}, but cannot call it, or large packets between the two are lost. \
+                 Check the firewalls and the MTU"
+            ),
             Self::NoLeader => write!(f, "no leader: an election is under way, or no majority can be reached"),
             Self::Rejoining => {
                 write!(

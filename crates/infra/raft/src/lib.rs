@@ -34,6 +34,7 @@ mod link;
 mod maintenance;
 mod member_set;
 mod node;
+mod probes;
 mod quorum;
 pub mod recovery;
 mod rejoin;

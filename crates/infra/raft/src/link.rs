@@ -14,6 +14,7 @@ use openraft::{
 use tokio::{io::AsyncReadExt, sync::watch};
 
 use crate::{
+    probes::Probes,
     recovery::{History, MemberId, RecoveryState},
     transport::Transport,
     types::{Snapshot, Types, Vote, entry_bytes},
@@ -31,6 +32,7 @@ pub struct RaftLinks {
     pub transport: Arc<dyn Transport>,
     pub recovery: watch::Receiver<RecoveryState>,
     pub applied: watch::Receiver<History>,
+    pub probes: Arc<Probes>,
 }
 
 /// openraft's way to call one other member.
@@ -55,7 +57,9 @@ impl RaftLink {
         allowed: impl Fn(&RecoveryState) -> bool,
     ) -> Result<Reply, Unreachable<Types>> {
         let check = || allowed(&self.links.recovery.borrow()).then_some(()).ok_or_else(refused);
-        let timeout = CALL_TIMEOUT + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
+        let timeout = CALL_TIMEOUT
+            + self.links.probes.allowance_for(self.to)
+            + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
         check()?;
         let reply = self.links.transport.call(self.to, request, timeout).await;
         check()?;

@@ -32,7 +32,9 @@ impl<M: StateMachine> RaftNode<M> {
             }
             if self.metrics(|metrics| metrics.state) != ServerState::Leader {
                 last_not_leading = Instant::now();
-            } else if self.silence().unwrap_or_else(|| last_not_leading.elapsed()) > LEADER_SILENCE_MAX {
+            } else if self.silence().unwrap_or_else(|| last_not_leading.elapsed()) > LEADER_SILENCE_MAX
+                && !self.awaits_slow_election()
+            {
                 // Followers may still hear us, and would never elect another.
                 tracing::warn!("no majority answers");
                 self.resign().await;

@@ -17,6 +17,7 @@ use crate::{
     feed::Published,
     incoming::Incoming,
     link::RaftLinks,
+    probes::Probes,
     recovery::{self, MemberId, MemberReport, MemberSet, RecoveryState, Voters},
     storage::{Applier, Log, Snapshots, Storage},
     transport::{CallFailure, Transport},
@@ -52,6 +53,7 @@ pub struct RaftNode<M: StateMachine> {
     pub log: Log,
     pub snapshots: Arc<Snapshots>,
     pub incoming: Incoming,
+    pub probes: Arc<Probes>,
     transport: Arc<dyn Transport>,
 }
 
@@ -90,10 +92,12 @@ impl<M: StateMachine> RaftNode<M> {
     ) -> std::io::Result<Self> {
         let Storage { dir, log, applier, snapshots, published, .. } = storage;
         let recovery = watch::Sender::new(recovery);
+        let probes = Arc::<Probes>::default();
         let links = RaftLinks {
             transport: transport.clone(),
             recovery: recovery.subscribe(),
             applied: published.history(),
+            probes: probes.clone(),
         };
         let config = Arc::new(raft_config().validate().expect("the settings are constants"));
         let raft = Raft::new(member_id as u64, config, links, log.clone(), applier).await;
@@ -111,6 +115,7 @@ impl<M: StateMachine> RaftNode<M> {
             log,
             snapshots,
             incoming: Incoming::default(),
+            probes,
             transport,
         })
     }
@@ -136,7 +141,7 @@ impl<M: StateMachine> RaftNode<M> {
             result = Some(change(recovery));
             // Only on a change: this wakes Raft, which wakes `maintenance`, which comes back here.
             if recovery.is_active() != before.is_active() {
-                self.raft.runtime_config().elect(recovery.is_active());
+                self.allow_campaigns_if_due(recovery);
             }
             *recovery != before
         });
@@ -211,7 +216,12 @@ impl<M: StateMachine> RaftNode<M> {
         }
         let recovery = self.recovery.borrow().clone();
         if let Some(leader) = self.leader.borrow().filter(|_| recovery.is_active()) {
-            return MemberHealth::Ready(leader);
+            let is_unreached = self.probes.is_leader_unreached();
+            return if is_unreached {
+                MemberHealth::LeaderUnreached(leader)
+            } else {
+                MemberHealth::Ready(leader)
+            };
         }
         let reports = self.reports.lock().unwrap();
         if recovery.is_active() {

@@ -49,7 +49,7 @@ impl<M: StateMachine> RaftNode<M> {
                 .ok()
                 .and_then(|recovery| recovery.token());
             let Some(token) = token else { return };
-            match self.call(from, Request::Admit, ADMIT_TIMEOUT).await {
+            match self.call(from, Request::Admit, ADMIT_TIMEOUT + self.commit_allowance()).await {
                 Ok(Reply::Admitted(barrier, theirs)) => self.take_admission(token, barrier, &theirs).await,
                 _ => sleep(RETRY).await,
             }
@@ -101,7 +101,7 @@ impl<M: StateMachine> RaftNode<M> {
     }
 
     fn is_leaderless(&self) -> bool {
-        self.silence().is_none_or(|silence| silence > LEADER_SILENCE_MAX)
+        self.silence().is_none_or(|silence| silence > LEADER_SILENCE_MAX) && !self.awaits_slow_election()
     }
 
     async fn collect_reports(&self) -> Vec<MemberReport> {
@@ -114,7 +114,10 @@ impl<M: StateMachine> RaftNode<M> {
     }
 
     pub async fn ask_each(&self, members: MemberSet, request: Request) -> Vec<MemberReport> {
-        let ask = async |member_id| match self.call(member_id, request.clone(), CALL_TIMEOUT).await {
+        let ask = async |member_id| match self
+            .call(member_id, request.clone(), CALL_TIMEOUT + self.probes.allowance_for(member_id))
+            .await
+        {
             Ok(Reply::Report(report)) if report.member_id == member_id => Some(report),
             _ => None,
         };

@@ -121,6 +121,7 @@ impl<M: StateMachine> Replica<M> {
             tokio::select! {
                 () = node.watch_raft() => {}
                 () = node.rejoin() => {}
+                () = node.probe_members() => {}
                 () = node.manage_voters() => {}
                 () = node.compact(log_bytes_min) => {}
                 () = stop.cancelled() => {}

@@ -2,7 +2,7 @@
 //!
 //! A member that has just booted may have an old disk, so what it answers depends on its [`RecoveryState`]:
 //!
-//! - While *fenced*, it answers only reports, promises, and the vote request of a recovery quorum that includes it.
+//! - While *fenced*, it answers only probes, reports, promises, and the vote request of a recovery quorum that includes it.
 //! - Once it has a barrier it is *catching up*, and also takes entries and snapshots from leaders of the barrier's term or
 //!   later. It does not vote yet.
 //! - Once it has applied the barrier it is *active*, and answers everything.
@@ -43,6 +43,7 @@ impl<M: StateMachine> RaftNode<M> {
             // The second round of a recovery quorum. A fenced member replaces its token, and so will ignore any barrier
             // or recovery vote that is still on its way. Any other member only reports: a promise fences nobody.
             Request::Promise => self.report(RecoveryState::promise).await,
+            Request::Probe(padding) => Some(Reply::Probed(self.answer_probe(padding))),
         };
         reply.unwrap_or(Reply::Refused)
     }

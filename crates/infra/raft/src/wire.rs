@@ -8,6 +8,7 @@ use openraft::raft::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    probes::ProbeAnswer,
     recovery::{History, LogPosition, MemberReport, RecoveryToken},
     types::{EncodedBatch, LogId, Types, Vote},
 };
@@ -39,6 +40,8 @@ pub enum Request {
     Report,
     /// Report again, as the second round of a recovery quorum.
     Promise,
+    /// Say how you are, and send this padding back.
+    Probe(Bytes),
 }
 
 /// A stretch of a snapshot's file. They are sent in order, and an empty one ends the file.
@@ -67,6 +70,7 @@ pub enum Reply {
     /// A barrier, and what the leader has applied, which includes it.
     Admitted(LogPosition, History),
     Report(MemberReport),
+    Probed(ProbeAnswer),
 }
 
 /// openraft's [`AppendResult`], which has no encoding of its own.
@@ -109,7 +113,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn no_bytes_make_a_decoder_panic(variant in 0u8..10, rest: Vec<u8>) {
+        fn no_bytes_make_a_decoder_panic(variant in 0u8..12, rest: Vec<u8>) {
             let bytes = [&[variant][..], &rest].concat();
             let _ = postcard::from_bytes::<Request>(&bytes);
             let _ = postcard::from_bytes::<Reply>(&bytes);

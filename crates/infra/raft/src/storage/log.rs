@@ -26,6 +26,7 @@ use super::{
     disk::{Disk, LogContents, Write},
 };
 use crate::{
+    probes::SLOW_SYNC_MIN,
     recovery::{History, LogPosition},
     types::{Entry, LogId, Types, Vote, entry_bytes},
     wire::MESSAGE_BYTES,
@@ -41,9 +42,17 @@ const HUNG_AFTER: Duration = Duration::from_secs(3);
 pub struct Log {
     contents: Arc<Mutex<LogContents>>,
     jobs: mpsc::UnboundedSender<DiskCommand>,
-    /// When the write that is under way began.
-    writing_since: watch::Receiver<Option<Instant>>,
+    pace: watch::Receiver<Pace>,
+    votes: watch::Sender<Option<(u64, Instant)>>,
     applied: watch::Receiver<History>,
+}
+
+/// How fast the disk is.
+#[derive(Clone, Copy, Default)]
+struct Pace {
+    /// When the write that is under way began.
+    writing_since: Option<Instant>,
+    last_write: Duration,
 }
 
 type Synced = Box<dyn FnOnce(io::Result<()>) + Send>;
@@ -54,19 +63,44 @@ enum DiskCommand {
     /// Runs while the file is whole, and nothing is written to it.
     AtRest(Box<dyn FnOnce() + Send>),
     Close,
+    /// Makes every later write take this long.
+    #[cfg(test)]
+    SlowDown(Duration),
 }
 
 impl Log {
     pub(super) fn start(disk: Disk, contents: LogContents, applied: watch::Receiver<History>) -> Self {
         let (jobs, queue) = mpsc::unbounded_channel();
-        let (writing, writing_since) = watch::channel(None);
+        let (writing, pace) = watch::channel(Pace::default());
         tokio::spawn(write_behind(disk, queue, writing));
-        Self { contents: Arc::new(Mutex::new(contents)), jobs, writing_since, applied }
+        Self {
+            contents: Arc::new(Mutex::new(contents)),
+            jobs,
+            pace,
+            votes: watch::Sender::new(None),
+            applied,
+        }
     }
 
     /// Whether the disk has left a write unanswered for longer than any working disk would.
     pub fn is_hung(&self) -> bool {
-        self.writing_since.borrow().is_some_and(|since| since.elapsed() > HUNG_AFTER)
+        self.pace.borrow().writing_since.is_some_and(|since| since.elapsed() > HUNG_AFTER)
+    }
+
+    /// How long the last write took, or the one that is under way if that is longer.
+    pub fn sync_time(&self) -> Duration {
+        let Pace { writing_since, last_write } = *self.pace.borrow();
+        writing_since.map_or(last_write, |since| since.elapsed().max(last_write))
+    }
+
+    /// The term of the last vote, and when Raft began to save it.
+    pub fn votes(&self) -> watch::Receiver<Option<(u64, Instant)>> {
+        self.votes.subscribe()
+    }
+
+    #[cfg(test)]
+    pub fn slow_down(&self, sync_time: Duration) {
+        let _ = self.jobs.send(DiskCommand::SlowDown(sync_time));
     }
 
     pub fn mark_whole(&self) {
@@ -102,6 +136,7 @@ impl Log {
 
     /// Runs `work` once all earlier writes are on the disk, and holds the later ones up until it has ended.
     pub async fn at_rest(&self, work: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {
+        self.save_applied();
         let (done, outcome) = oneshot::channel();
         self.jobs.send(DiskCommand::AtRest(Box::new(|| _ = done.send(work())))).map_err(|_| closed())?;
         outcome.await.map_err(|_| closed())?
@@ -133,8 +168,10 @@ fn closed() -> io::Error {
 async fn write_behind(
     mut disk: Disk,
     mut queue: mpsc::UnboundedReceiver<DiskCommand>,
-    writing_since: watch::Sender<Option<Instant>>,
+    pace: watch::Sender<Pace>,
 ) {
+    #[cfg(test)]
+    let mut delay = Duration::ZERO;
     // After one failure nothing more is written, or the log on disk could have a hole.
     let mut state: Result<(), String> = Ok(());
     let (mut jobs, mut close) = (Vec::new(), false);
@@ -150,22 +187,31 @@ async fn write_behind(
                 DiskCommand::Shrink => shrink = true,
                 DiskCommand::AtRest(work) => at_rest.push(work),
                 DiskCommand::Close => close = true,
+                #[cfg(test)]
+                DiskCommand::SlowDown(sync_time) => delay = sync_time,
             }
         }
-        writing_since.send_replace(Some(Instant::now()));
-        (disk, state) = blocking(move || {
+        let began = Instant::now();
+        pace.send_modify(|pace| pace.writing_since = Some(began));
+        #[cfg(test)]
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        let last_write;
+        (disk, state, last_write) = blocking(move || {
             let state = state.and_then(|()| disk.write(&writes).map_err(|error| error.to_string()));
             waiting.into_iter().for_each(|synced| synced(state.clone().map_err(io::Error::other)));
+            let took = began.elapsed();
             if shrink && let Err(error) = disk.shrink() {
                 tracing::warn!(%error, "cannot shrink the log's file");
             }
             if state.is_ok() {
                 at_rest.into_iter().for_each(|work| work());
             }
-            (disk, state)
+            (disk, state, took)
         })
         .await;
-        writing_since.send_replace(None);
+        pace.send_replace(Pace { writing_since: None, last_write });
     }
     blocking(move || drop(disk)).await;
 }
@@ -213,6 +259,7 @@ impl RaftLogStorage<Types> for Log {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let (synced, result) = oneshot::channel();
+        self.votes.send_replace(Some((vote.leader_id.term, Instant::now())));
         self.write(Write::Vote(*vote), Some(Box::new(|result| _ = synced.send(result))))?;
         result.await.map_err(|_| closed())?
     }
@@ -229,8 +276,11 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        let before = self.bytes();
         self.write(Write::Purge(last), None)?;
-        if self.bytes() < SHRINK_BELOW_BYTES {
+        // Shrinking takes many syncs, during which nothing is saved. On a slow disk a little room is not worth that.
+        let is_worth_it = self.sync_time() < SLOW_SYNC_MIN || before >= 2 * SHRINK_BELOW_BYTES;
+        if self.bytes() < SHRINK_BELOW_BYTES && is_worth_it {
             self.jobs.send(DiskCommand::Shrink).map_err(|_| closed())?;
         }
         Ok(())

@@ -65,6 +65,10 @@ pub struct World<M: StateMachine> {
     pub cuts: BTreeSet<(MemberId, MemberId)>,
     /// Messages to and from these are held, and arrive however late.
     pub frozen: BTreeSet<MemberId>,
+    /// Requests to these are lost, and replies are not.
+    pub undialled: BTreeSet<MemberId>,
+    /// Messages from these are lost unless they fit into one packet.
+    pub small_only: BTreeSet<MemberId>,
     pub loss: f64,
     pub delay_max: Duration,
     pub snapshots_sent: usize,
@@ -88,6 +92,8 @@ impl<M: StateMachine> Cluster<M> {
             running: vec![None; crate::MEMBER_IDS_MAX],
             cuts: BTreeSet::new(),
             frozen: BTreeSet::new(),
+            undialled: BTreeSet::new(),
+            small_only: BTreeSet::new(),
             loss: 0.0,
             delay_max: Duration::from_millis(2),
             snapshots_sent: 0,
@@ -241,7 +247,8 @@ impl<M: StateMachine> Wire<M> {
     ) -> Option<T> {
         let delay = {
             let world = &mut *self.0.lock().unwrap();
-            let lost = world.cuts.contains(&(from, to)) || world.rng.random_bool(world.loss);
+            let is_too_large = world.small_only.contains(&from) && encode(&message).len() > 1400;
+            let lost = is_too_large || world.cuts.contains(&(from, to)) || world.rng.random_bool(world.loss);
             (!lost).then(|| world.delay_max.mul_f64(world.rng.random()))?
         };
         sleep(delay).await;
@@ -256,7 +263,7 @@ impl<M: StateMachine> Wire<M> {
         let node = self.0.lock().unwrap().running[to].as_ref()?.node.clone();
         // As with the real transport, members talk only if each has the other's key.
         let is_known = self.2.contains(to) && node.plan.listed.contains(self.1);
-        is_known.then_some(())?;
+        (is_known && !self.0.lock().unwrap().undialled.contains(&to)).then_some(())?;
         let reply = node.serve(request).await;
         self.0.lock().unwrap().snapshots_sent += usize::from(matches!(reply, Reply::Installed(_)));
         self.carry(to, self.1, reply).await

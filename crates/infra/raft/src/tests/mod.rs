@@ -5,6 +5,7 @@ mod forces;
 mod harness;
 mod history;
 mod https;
+mod leaders;
 mod members;
 mod rejoin;
 mod replacement;

@@ -1,0 +1,8 @@
+# A leader whose large packets were lost stayed leader, and no job ended
+
+- **Found by** an independent check of the ledger.
+- **How it showed:** Behind an MTU black hole, heartbeats passed and assignments did not. All three coordinators said "ready".
+- **Cause:** Heartbeats fit into one small packet, and nothing else counted.
+- **Fix:** The [probes](unreachable-leader.md) to and from the leader carry 2 KiB each way.
+- **Test:** `a_leader_whose_large_packets_are_lost_makes_way`.
+- **Cost:** About 8 KB a second between the leader and each follower. A black hole above 2 KiB, as with jumbo frames, is not seen.
