@@ -35,6 +35,8 @@ pub struct Tables {
 
     pub(crate) clock: Clock,
 
+    pub(crate) import_shares: imbl::OrdMap<assay_dataflow::JobId, u16>,
+
     pub(crate) statuses: Statuses,
 
     pub(crate) loads: crate::load::Loads,

@@ -143,6 +143,7 @@ impl Ledger {
         self.quotas.close_upload(id);
         self.tombstones.add_id(id);
         self.tables_mut().clock.forget(id);
+        self.tables_mut().import_shares.remove(&id);
         self.early_jobs.remove(&id);
         self.running.remove(&id);
         changes.push(Change::Job(id));
@@ -185,6 +186,7 @@ impl Ledger {
         self.quotas.close_upload(id);
         self.uploads.remove(&id);
         self.tables_mut().clock.forget(id);
+        self.tables_mut().import_shares.remove(&id);
         self.jobs.insert(id, Arc::new(job));
         self.running.insert(id);
         changes.push(Change::Job(id));

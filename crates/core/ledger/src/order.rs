@@ -40,7 +40,8 @@ pub struct Order {
 #[allow(missing_docs)]
 pub enum Action {
     Admin(Admin),
-    Open(Box<Upload>),
+    /// With the number of [shares](Ledger::import_shares) that a new upload is to have.
+    Open(Box<Upload>, u16),
     FinishSource {
         upload: JobId,
         index: u32,
@@ -163,7 +164,7 @@ impl Ledger {
                 | Admin::Pardon { account, .. }
                 | Admin::EditAccount { account, .. },
             ) => Some(Subject::Account(account)),
-            Action::Open(upload) => Some(Subject::Key(&upload.owner, &upload.key)),
+            Action::Open(upload, _) => Some(Subject::Key(&upload.owner, &upload.key)),
             Action::Abandon(id) | Action::Delete(id) | Action::SetPublication(id, _) => {
                 let of_job = self.job(*id).map(|job| Subject::Key(&job.owner, &job.key));
                 of_job.or_else(|| self.upload(*id).map(|upload| Subject::Key(&upload.owner, &upload.key)))
@@ -187,7 +188,7 @@ impl Ledger {
 
     /// Clients that race under one key all find the first one's upload, and need not take turns for that.
     fn only_finds(&self, action: &Action) -> bool {
-        matches!(action, Action::Open(upload) if self.keys.contains_key(&(upload.owner.clone(), upload.key.clone())))
+        matches!(action, Action::Open(upload, _) if self.keys.contains_key(&(upload.owner.clone(), upload.key.clone())))
     }
 
     fn act(&mut self, action: Action, changes: &mut Vec<Change>) -> Outcome {
@@ -203,7 +204,7 @@ impl Ledger {
             Action::BeginBackup(backup) => return self.begin_backup(backup),
             Action::EndBackup(id) => Command::EndBackup(id),
             Action::Admin(admin) => Command::Admin(admin),
-            Action::Open(upload) => Command::Open(upload),
+            Action::Open(upload, shares) => return self.open_with_shares(upload, shares, changes),
             Action::FinishSource { upload, index, source } => Command::FinishSource { upload, index, source },
             Action::Extend(extension) => Command::Extend(extension),
             Action::Abandon(id) => Command::Abandon(id),

@@ -10,7 +10,7 @@ use assay_dataflow::{JobId, PARTS_MAX};
 use assay_program::InputSummary;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ledger, Outcome, Refusal, Upload, load::Load};
+use crate::{Change, Command, Ledger, Outcome, Refusal, Upload, load::Load};
 
 /// As many files as one submission may name.
 const FILES_MAX: usize = 100_000;
@@ -25,6 +25,26 @@ pub struct FinishedSource {
 }
 
 impl Ledger {
+    /// Into how many shares the notaries divide an open upload's imports. The parts depend on that, so it stays as it was at
+    /// the opening, whatever notaries come and go. An upload from release 0.3.0 has none.
+    pub fn import_shares(&self, id: JobId) -> Option<u16> {
+        self.tables().import_shares.get(&id).copied()
+    }
+
+    pub(crate) fn open_with_shares(
+        &mut self,
+        upload: Box<Upload>,
+        shares: u16,
+        changes: &mut Vec<Change>,
+    ) -> Outcome {
+        let fresh = upload.job;
+        let outcome = self.apply(Command::Open(upload), changes);
+        if outcome == Outcome::Opened(fresh) && self.uploads.contains_key(&fresh) {
+            self.tables_mut().import_shares.entry(fresh).or_insert(shares);
+        }
+        outcome
+    }
+
     pub(crate) fn finish_source(&mut self, id: JobId, index: u32, source: FinishedSource) -> Outcome {
         self.keep_upload(id);
         let Some(upload) = self.uploads.get(&id) else { return Outcome::Refused(Refusal::UnknownJob) };

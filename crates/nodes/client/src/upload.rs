@@ -99,6 +99,7 @@ impl Cutter {
 /// Sends one upload's attachments and parts to the notaries, and collects their storage acknowledgements.
 pub(crate) struct Uploader {
     job: JobId,
+    import_shares: u16,
     notaries: NotaryPool,
     progress: ProgressBar,
     pub saved: SavedParts,
@@ -113,7 +114,16 @@ impl Uploader {
     pub fn new(client: &Client, upload: &Upload, progress: &ProgressBar) -> Self {
         let notaries = NotaryPool::new(client, Purpose::Upload(upload.id), upload.admission.clone());
         let (saved, has_begun, is_waiting) = Default::default();
-        Self { job: upload.id, notaries, progress: progress.clone(), saved, has_begun, is_waiting }
+        let import_shares = upload.import_shares.unwrap_or(upload.admission.notaries.len() as u16).max(1);
+        Self {
+            job: upload.id,
+            import_shares,
+            notaries,
+            progress: progress.clone(),
+            saved,
+            has_begun,
+            is_waiting,
+        }
     }
 
     pub async fn attach(&self, attachments: &[Piece]) -> anyhow::Result<Vec<SignedAck>> {

@@ -54,7 +54,8 @@ fn an_upload_expires_a_week_after_its_last_activity() {
     let upload = Box::new(Upload { sources: vec![None], ..grid.upload(1, "key", 0) });
     let source = Box::new(FinishedSource { parts: Vec::new(), inputs: Vec::new() });
     let finish = Action::FinishSource { upload: JobId(1), index: 0, source };
-    for activity in [Action::Open(upload.clone()), finish, Action::KeepUpload(JobId(1)), Action::Open(upload)]
+    for activity in
+        [Action::Open(upload.clone(), 3), finish, Action::KeepUpload(JobId(1)), Action::Open(upload, 3)]
     {
         grid.order(activity);
         grid.let_pass(7 * DAY);

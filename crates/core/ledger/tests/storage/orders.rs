@@ -19,7 +19,7 @@ fn slips(grid: &Grid) -> Vec<(Action, Action)> {
     let edit =
         |is| Action::Admin(Admin::EditAccount { account: "vol".into(), team: None, anonymous: Some(is) });
     let pardon = Admin::Pardon { account: "vol".into(), convictions: 0, suspensions: 9 };
-    let open = |id| Action::Open(grid.upload(id, "2", 0).into());
+    let open = |id| Action::Open(grid.upload(id, "2", 0).into(), 3);
     vec![
         (retention(25), retention(25 * DAY)),
         (Action::SetPublication(JobId(1), Some(page)), Action::SetPublication(JobId(1), None)),
@@ -83,6 +83,6 @@ fn commands_about_other_things_are_not_in_the_way_until_too_many_to_remember_hav
 #[test]
 fn clients_that_race_under_one_key_find_one_upload() {
     let mut grid = Grid::new();
-    let opens = [1, 2].map(|id| grid.draft(Action::Open(grid.upload(id, "key", 0).into())));
+    let opens = [1, 2].map(|id| grid.draft(Action::Open(grid.upload(id, "key", 0).into(), 3)));
     assert_eq!(opens.map(|open| grid.apply(open)), [1, 1].map(|id| Outcome::Opened(JobId(id))));
 }

@@ -217,6 +217,21 @@ fn an_upload_is_closed_while_a_notary_is_down() {
 }
 
 #[test]
+fn a_source_is_imported_into_the_same_parts_after_a_notary_is_added() {
+    let (dir, all) = (tempfile::tempdir().unwrap(), [1, 2, 3, 4].map(|seed| Reads::new("20K", seed)));
+    (0..)
+        .zip(&all)
+        .for_each(|(at, reads)| _ = fs::copy(&reads.file, dir.path().join(format!("{at}.fq"))).unwrap());
+    let bucket = BucketServer::serve(dir.path()).unwrap();
+    let mut cluster = cluster(&format!("--workers 0 --coordinators 1 --bucket {}", bucket.endpoint()));
+    let Acknowledged { id } = cluster.command("job open --sources 2 --json".split(' ')).json().unwrap();
+    let add = format!("job add {id} --source 0 s3://lab/*.fq");
+    cluster.command(add.split(' ')).succeed().unwrap();
+    change(&mut cluster, GridChange::Add { coordinators: 0, notaries: 1 });
+    cluster.command(add.split(' ')).succeed().unwrap();
+}
+
+#[test]
 fn a_job_from_three_sources_is_acknowledged_only_when_each_has_finished() {
     let (piped, local, archived) = (Reads::new("8M", 6), Reads::new("1M", 7), Reads::new("2M", 8));
     let archive = BucketServer::serve(archived.file.parent().unwrap()).unwrap();

@@ -82,7 +82,7 @@ impl Uploader {
         checksums: bool,
         measured: &Measured,
     ) -> anyhow::Result<ImportedParts> {
-        let (locks, count) = (ImportLocks::default(), self.notaries.ids().len().max(1) as u16);
+        let (locks, count) = (ImportLocks::default(), self.import_shares);
         let import_share = |index| {
             let share = InputShare { index, count };
             self.import_share(

@@ -59,19 +59,27 @@ pub async fn open(
         sources: vec![None; sources as usize],
     };
     let try_again = || submitter.try_again("the upload was given up just as it opened; try again");
-    let Outcome::Opened(id) = submitter.order(&shared, Action::Open(Box::new(upload))).await? else {
+    let shares = shared.config.roster.notaries.len() as u16;
+    let Outcome::Opened(id) = submitter.order(&shared, Action::Open(Box::new(upload), shares)).await? else {
         return Err(try_again());
     };
-    let (draft, submitted_input, early) = if id == fresh {
-        (draft, None, None)
+    let ((draft, submitted_input, early), import_shares) = if id == fresh {
+        ((draft, None, None), Some(shares))
     } else {
         let ledger = auth::read(&shared).await?;
         let job = ledger.job(id).map(|job| (job.draft.clone(), Some(job.input.hash), None));
-        job.or_else(|| Some((ledger.upload(id)?.draft.clone(), None, early_work(&ledger, id))))
-            .ok_or_else(try_again)?
+        let found = job.or_else(|| Some((ledger.upload(id)?.draft.clone(), None, early_work(&ledger, id))));
+        (found.ok_or_else(try_again)?, ledger.import_shares(id))
     };
     let admission = admission(&shared, id, Access::Upload, submitter.name);
-    Ok(Json(Upload { id, draft: Arc::unwrap_or_clone(draft), submitted_input, early, admission }))
+    Ok(Json(Upload {
+        id,
+        draft: Arc::unwrap_or_clone(draft),
+        submitted_input,
+        early,
+        import_shares,
+        admission,
+    }))
 }
 
 /// The number of the tally secret for a new job: the newest that this coordinator's settings or any earlier job name.

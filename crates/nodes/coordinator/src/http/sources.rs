@@ -46,6 +46,7 @@ pub async fn list(
             draft,
             submitted_input: None,
             early: early_work(&submitter.ledger, id),
+            import_shares: submitter.ledger.import_shares(id),
             admission,
         },
         sources,
