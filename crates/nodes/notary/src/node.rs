@@ -99,7 +99,7 @@ impl NotaryNode {
         let serving = async {
             loop {
                 let why = tokio::select! {
-                    refusal = runner.stopped() => bail!("the coordinators refuse this notary: {refusal}"),
+                    refusal = runner.stopped() => bail!("this notary cannot work in the grid: {refusal}"),
                     why = notary.until_should_withdraw() => why,
                     never = track_session(&notary, &runner) => match never {},
                     never = announce_parts(&notary, &runner) => match never {},

@@ -2,13 +2,16 @@
 
 use std::{
     io,
+    panic::AssertUnwindSafe,
     sync::{Arc, RwLock},
     time::Instant,
 };
 
 use assay_protocol::{Build, Incompatible, ProgramVersion, Report};
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -94,10 +97,10 @@ impl Runner {
         });
         let (uplink_owner, served) = (node.clone(), node.clone());
         let tasks = [
-            tokio::spawn(async move { uplink_owner.peers.metered.up.dispatch().await }),
-            tokio::spawn(progress::report(node.clone())),
-            tokio::spawn(session::maintain(node.clone())),
-            tokio::spawn(async move { served.role.serve(served.clone()).await }),
+            watched(&node, "uplink", async move { uplink_owner.peers.metered.up.dispatch().await }),
+            watched(&node, "progress reports", progress::report(node.clone())),
+            watched(&node, "session", session::maintain(node.clone())),
+            watched(&node, "serving", async move { served.role.serve(served.clone()).await }),
         ];
         Ok(Self { node, _tasks: tasks.map(AbortOnDropHandle::new) })
     }
@@ -119,7 +122,7 @@ impl Runner {
         .await
     }
 
-    /// Waits until the grid turns the runner away for good. Nothing else stops it.
+    /// Waits until the grid turns the runner away for good, or a part of it has panicked. Nothing else stops it.
     pub async fn stopped(&self) -> JoinError {
         self.wait_for(|session_state| session_state.refusal.clone()).await
     }
@@ -214,6 +217,20 @@ impl Runner {
             session_state.changed().await.expect("the node holds the sender");
         }
     }
+}
+
+/// Spawns a task without which the runner is of no use. If it panics, the runner stops, so that its owner can start another.
+fn watched(node: &Arc<RunnerNode>, part: &'static str, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
+    let node = node.clone();
+    tokio::spawn(async move {
+        if AssertUnwindSafe(task).catch_unwind().await.is_err() {
+            let broken = JoinError::Broken(part);
+            node.session_state.send_modify(|session_state| {
+                session_state.offline = Some(broken.to_string());
+                session_state.refusal.get_or_insert(broken);
+            });
+        }
+    })
 }
 
 impl Drop for Runner {

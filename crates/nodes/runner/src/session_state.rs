@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use assay_commitment::NodeId;
 use assay_protocol::{Build, Incompatible};
 
-/// Why a runner cannot join its grid. Retrying will not help.
+/// Why a runner cannot work in its grid. It does not try again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum JoinError {
     /// A coordinator refused it, for this reason.
@@ -22,6 +22,9 @@ pub enum JoinError {
         /// The key that the coordinator named.
         found: NodeId,
     },
+    /// This part of the runner has panicked.
+    #[error("the task for its {0} has panicked, which is a bug. Starting it again should help")]
+    Broken(&'static str),
 }
 
 /// The state of the session with a coordinator. The session writes it, and the rest of the runner watches it.

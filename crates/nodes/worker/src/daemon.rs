@@ -46,6 +46,8 @@ use crate::{
 pub const TICK: Duration = Duration::from_millis(250);
 /// How soon a worker that keeps running tries again after a refusal or a failed start. It may have been pardoned.
 const RETRY_AFTER: Duration = Duration::from_secs(3600);
+/// The same, after a part of it has panicked.
+const RESTART_AFTER: Duration = Duration::from_secs(10);
 
 /// What the command line decides, apart from the worker's own [`Config`].
 pub struct DaemonOptions {
@@ -165,9 +167,11 @@ async fn answer_status(
         let before = reports.borrow().clone();
         info.refresh(&before).await;
         let report = info.complete(reports.borrow().clone());
-        if let Err(error) =
-            folder.write(StateFile::Status, &report).and(folder.clear_flag(FlagFile::StatusWanted))
-        {
+        // Whoever asked reads the file once the flag is gone, and must not take the last status for this one.
+        let written = folder.write(StateFile::Status, &report);
+        let is_stale = written.is_err() && folder.remove(StateFile::Status).is_err();
+        let answered = if is_stale { Ok(()) } else { folder.clear_flag(FlagFile::StatusWanted) };
+        if let Err(error) = written.and(answered) {
             tracing::warn!(%error, "cannot write the status");
         }
     }
@@ -225,7 +229,9 @@ impl Daemon {
                     has_new_key_for = Some(invitation);
                 }
                 Err(error) if self.options.keep_running => {
-                    let (why, until) = (format!("{error:#}"), Instant::now() + RETRY_AFTER);
+                    let is_broken = matches!(error.downcast_ref(), Some(assay_runner::JoinError::Broken(_)));
+                    let pause = if is_broken { RESTART_AFTER } else { RETRY_AFTER };
+                    let (why, until) = (format!("{error:#}"), Instant::now() + pause);
                     self.blocked = Some(Blocked { why, invitation, until });
                 }
                 outcome => outcome?,

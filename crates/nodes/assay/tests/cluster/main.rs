@@ -25,6 +25,8 @@ mod downloads;
 mod early;
 mod histories;
 mod imports;
+#[cfg(target_os = "linux")]
+mod failed_writes;
 mod input;
 mod intake;
 mod jobs;

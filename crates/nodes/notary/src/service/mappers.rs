@@ -42,7 +42,7 @@ impl Notary {
                 .map(|(to, &expected)| seal.input_bytes_max(to, expected));
             table.0.iter().zip(limits).all(|(piece, limit)| piece.bytes <= limit)
         };
-        let wanted = |table: &PieceTable| if fits(table) { draw(table, &keys) } else { Vec::new() };
+        let wanted = |table: &PieceTable| if fits(table) { draw(table, expected.len(), &keys) } else { Vec::new() };
         let FetchedOutput { root, table, places: drawn, pieces } = attempt.some_of_output(wanted).await?;
         let found = tally_each(attempt, &keys, drawn.clone(), pieces.into()).await?;
         let passed = fits(&table)
@@ -80,9 +80,9 @@ fn matches_expected(found: Option<Tally>, expected: Tally) -> bool {
     found.is_some_and(|found| found.has_same_runs(expected))
 }
 
-/// The pieces that a spot check reads.
-fn draw(table: &PieceTable, keys: &TallyKeys) -> Vec<u32> {
-    let (places, rng) = (0..table.0.len() as u32, &mut StdRng::from_seed(keys.spot_check_seed(table.root())));
+/// The pieces that a spot check reads. They are among those for the `reducers`: a witness may follow them, and has no tally.
+fn draw(table: &PieceTable, reducers: usize, keys: &TallyKeys) -> Vec<u32> {
+    let (places, rng) = (0..table.0.len().min(reducers) as u32, &mut StdRng::from_seed(keys.spot_check_seed(table.root())));
     let mut drawn = places.clone().sample(rng, spot_check_pieces(places.end) as usize);
     let bytes = |at: &u32| table.0[*at as usize].bytes;
     let measure = drawn.iter().map(bytes).max().unwrap_or(0);
@@ -126,7 +126,7 @@ mod tests {
 
     /// What a notary with this tally secret reads.
     fn drawn(table: &PieceTable, secret: u8) -> Vec<u32> {
-        draw(table, &TallyKeys::new(&TallySecret(Hash([secret; 32])), JobId(1), 0))
+        draw(table, table.0.len(), &TallyKeys::new(&TallySecret(Hash([secret; 32])), JobId(1), 0))
     }
 
     #[test]
@@ -136,6 +136,13 @@ mod tests {
         assert_ne!(drawn(&first, 0), drawn(&first, 1), "a mapper can work it out from what it knows");
         second.0[0].hash = Hash([0; 32]);
         assert_ne!(drawn(&first, 0), drawn(&second, 0), "one draw tells a mapper where its next lie is safe");
+    }
+
+    #[test]
+    fn a_mappers_witness_is_never_drawn() {
+        let (mut table, keys) = (table(3), TallyKeys::new(&TallySecret(Hash([0; 32])), JobId(1), 0));
+        table.0[2].bytes = 1 << 30;
+        assert!(draw(&table, 2, &keys).iter().all(|&piece| piece < 2));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Real runners on loopback. Some tests speak the protocol between them, as an attacker would.
 
+mod broken;
 mod churn;
 mod commit_rules;
 mod floods;
