@@ -12,7 +12,7 @@ use crate::{
     Forecast, Outage,
     forecast::ResourceNeeds,
     params::ACTIVE_JOBS_MAX,
-    state::{Awaited, JobState, SlotPool, StageState, State},
+    state::{Awaited, JobState, Room, SlotPool, StageState, State},
 };
 
 /// To show which tasks are running, a stage is divided into at most this many ranges of consecutive tasks.
@@ -25,7 +25,10 @@ pub fn task_range(index: u32, tasks: u32) -> u32 {
 
 /// How many of its submitter's earlier jobs must end before this one becomes active. See [`ACTIVE_JOBS_MAX`].
 pub fn jobs_to_wait_for(ledger: &Ledger, job: &Job) -> usize {
-    let is_ahead = |other: &&Job| other.number < job.number && other.owner_name() == job.owner_name();
+    let is_ahead = |other: &&Job| {
+        other.number < job.number
+            && (other.owner_name(), other.is_open()) == (job.owner_name(), job.is_open())
+    };
     (ledger.running_jobs().filter(is_ahead).count() + 1).saturating_sub(ACTIVE_JOBS_MAX)
 }
 
@@ -71,10 +74,35 @@ pub struct JobActivity {
     pub stages: Vec<StageActivity>,
     /// What the job is waiting out, if anything.
     pub outage: Option<Outage>,
+    /// How it is short of the workers' disks, if it is.
+    pub shortage: Option<DiskShortage>,
     /// `None` until this leader has had a look at the job.
     pub forecast: Option<Forecast>,
     /// The task that it has waited for longest.
     pub longest_wait: Option<LongestWait>,
+}
+
+/// What follows for a job from the workers' disks being full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskShortage {
+    /// No worker has room for its next task.
+    Starved,
+    /// It has given its room up to older jobs, and begins again when it fits.
+    SetAside,
+    /// It does not fit even by itself, so notaries run some of its tasks.
+    Overflows,
+}
+
+impl DiskShortage {
+    fn of(room: &Room) -> Option<Self> {
+        if room.is_set_aside {
+            Some(Self::SetAside)
+        } else if room.overflows {
+            Some(Self::Overflows)
+        } else {
+            room.starved_since.map(|_| Self::Starved)
+        }
+    }
 }
 
 /// A task that a job is waiting for, and whose turn it is.
@@ -90,6 +118,8 @@ pub struct LongestWait {
     pub workers: Vec<NodeId>,
     /// Whether its deadline has passed, and others have been told to run it too.
     pub is_rescued: bool,
+    /// Whether a notary has all the bytes that it needs, and is computing on them or waiting to.
+    pub is_with_notary: bool,
 }
 
 /// What one stage is doing.
@@ -175,6 +205,7 @@ impl JobActivity {
             able_notaries: state.fleet.ranked(id, SlotPool::Notary).len() as u32,
             stages: job.stages.iter().map(stage).collect(),
             outage: job.outage.clone(),
+            shortage: DiskShortage::of(&job.room),
             forecast: job.forecaster.latest(),
             longest_wait: LongestWait::of(state, id, job),
         }
@@ -197,6 +228,8 @@ impl LongestWait {
         workers.retain(|&worker| state.fleet.get(worker).is_some_and(|it| !it.is_notary()));
         let (seconds, is_rescued) =
             ((state.now - wait.since).as_secs(), job.stage(stage).waits.rescues.contains_key(&index));
-        Some(Self { task, awaited: wait.awaited, seconds, workers, is_rescued })
+        let is_with_notary =
+            state.attempts_at(id, task).any(|it| it.pool == SlotPool::Notary && it.fetched.is_some());
+        Some(Self { task, awaited: wait.awaited, seconds, workers, is_rescued, is_with_notary })
     }
 }

@@ -42,7 +42,8 @@ mod throughput;
 use std::time::Duration;
 
 pub use activity::{
-    FleetActivity, JobActivity, LongestWait, StageActivity, TASK_RANGES, jobs_to_wait_for, task_range,
+    DiskShortage, FleetActivity, JobActivity, LongestWait, StageActivity, TASK_RANGES, jobs_to_wait_for,
+    task_range,
 };
 use assay_ledger::Ledger;
 pub use backstop::{GridSize, allowance};

@@ -175,6 +175,15 @@ pub const TINY_SOURCES_MAX: u32 = 32_768;
 /// A home downlink is about this many uplinks wide.
 pub const DOWNLINK_WIDTH: u64 = 4;
 
+// Jobs that do not fit on the workers' disks together (`policy::room`).
+
+/// A job for which no worker has room takes it from others once it has finished nothing for this long.
+pub const STARVED_FOR: Duration = seconds(5);
+/// A job that was set aside goes on once this many times the size of its outputs is left. Its attempts need the rest.
+pub const DISK_OVER_NEED: u64 = 2;
+/// A job does not wait for others that together take less than one part in this many of what it does.
+pub const NEGLIGIBLE_DISK_ONE_IN: u64 = 4;
+
 // Workers that others cannot connect to (`policy::reach`).
 
 /// A job keeps its reducers on connectable workers while one worker in this many is.
@@ -184,7 +193,7 @@ pub const NOTARY_LINK_ASSUMED: f64 = 1e9 / 8.0;
 
 // Sharing the grid (`state::submitters`, `step::attempts`).
 
-/// Only this many of one submitter's jobs are active at once. The later ones wait, in order, and cost the leader's steps
+/// Only this many of one submitter's jobs are active at once, and as many of their open uploads. The later ones wait, in order, and cost the leader's steps
 /// nothing. Each active job may have an attempt on a notary that is full, so it takes 32 submitters to reach a runner's
 /// limit of 8,192 attempts.
 pub const ACTIVE_JOBS_MAX: usize = 256;

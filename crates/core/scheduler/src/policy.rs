@@ -12,6 +12,7 @@ pub(crate) mod placement;
 pub(crate) mod prefetch;
 pub(crate) mod reach;
 pub(crate) mod retry;
+pub(crate) mod room;
 pub(crate) mod shares;
 pub(crate) mod shuffle;
 pub(crate) mod silence;

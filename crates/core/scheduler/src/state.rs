@@ -30,7 +30,7 @@ pub(crate) use self::{
     attempt::{AttemptCost, AttemptState},
     demand::{Credibility, Demand, ReadProgress},
     fleet::{FleetState, RunnerRank},
-    job::{Apportionment, JobState, Queued, StageState, StageSummary, TaskState},
+    job::{Apportionment, JobState, Queued, Room, StageState, StageSummary, TaskState},
     meter::{RateMeter, RateSample},
     prefetch::{PrefetchLease, Prefetches},
     read_order::is_ordered_read,
@@ -201,6 +201,12 @@ impl State {
     /// The ledger's jobs that are running and active, in the order of their ids.
     pub fn active_jobs<'a>(&self, ledger: &'a Ledger) -> Vec<&'a Job> {
         self.jobs.keys().filter_map(|&id| ledger.running_job(id)).collect()
+    }
+
+    /// Those of them that are not set aside, and so may be given attempts.
+    pub fn working_jobs<'a>(&self, ledger: &'a Ledger) -> Vec<&'a Job> {
+        let working = self.jobs.iter().filter(|(_, soft)| !soft.room.is_set_aside);
+        working.filter_map(|(&id, _)| ledger.running_job(id)).collect()
     }
 
     /// The ledger's job, if it is running and active.

@@ -6,6 +6,7 @@ pub(crate) mod early;
 pub(crate) mod prefetch;
 pub(crate) mod presence;
 mod reconsider;
+mod room;
 mod tick;
 
 use assay_ledger::Ledger;
@@ -20,8 +21,9 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
     }
     if state.now >= state.next_tick {
         early::tick(state, ledger);
+        room::tick(state, ledger);
         let elapsed = state.now - state.last_tick;
-        state.active_jobs(ledger).into_iter().for_each(|job| backstop::tick(state, rng, job, elapsed));
+        state.working_jobs(ledger).into_iter().for_each(|job| backstop::tick(state, rng, job, elapsed));
         timing::tick(state, ledger);
         tick::run(state, ledger);
         prefetch::tick(state, ledger);

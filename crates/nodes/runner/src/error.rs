@@ -23,6 +23,8 @@ pub(crate) enum StepError {
     Paused,
     #[error("the task has had a core for {} s, which is this PC's limit", .0.as_secs())]
     TimeLimit(Duration),
+    #[error("its memory was needed for another submitter's code")]
+    Displaced,
     #[error("the attempt was ended")]
     Cancelled,
     #[error("a newer output of the task is here")]
@@ -43,6 +45,7 @@ impl From<StepError> for AttemptError {
         let kind = match error {
             DiskLimit { .. } => FailureKind::DiskFull,
             OutputTooLarge { .. } => FailureKind::OutputTooLarge,
+            Displaced => FailureKind::OutOfMemory,
             NotariesUnavailable { .. } | WrongTable => FailureKind::Unavailable,
             Paused | TimeLimit(_) | Cancelled | Overtaken => FailureKind::Machine,
             Panicked | UnsupportedKind(_) | UnnamedPart | ShortTable => FailureKind::Program,

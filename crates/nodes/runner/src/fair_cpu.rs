@@ -49,6 +49,8 @@ struct State {
     /// Has a token for each computation.
     computations: TaskTracker,
     queue: RunQueue,
+    /// A worker's computations are never displaced: their limit of time gives each slot back.
+    has_time_limits: bool,
     /// For each computation that is still wanted, how to wake it if it is waiting. Dropping the sender cancels it.
     wakers: BTreeMap<ComputationId, Option<oneshot::Sender<()>>>,
 }
@@ -74,7 +76,12 @@ impl FairCpu {
     /// A scheduler that lets this many computations run at once.
     pub fn new(cores: u32) -> Self {
         let queue = RunQueue::new(cores.max(1), Instant::now());
-        Self(Arc::new(Mutex::new(State { computations: TaskTracker::new(), queue, wakers: BTreeMap::new() })))
+        Self(Arc::new(Mutex::new(State {
+            computations: TaskTracker::new(),
+            queue,
+            has_time_limits: false,
+            wakers: BTreeMap::new(),
+        })))
     }
 
     /// Changes the cores, and the memory that one submitter's kernels may hold. A lower limit is reached as they end.
@@ -150,6 +157,11 @@ impl FairCpu {
                 let _ = waker.send(());
             }
         }
+        if !state.has_time_limits
+            && let Some(displaced) = state.queue.displace()
+        {
+            state.wakers.remove(&displaced);
+        }
         changed
     }
 }
@@ -167,6 +179,7 @@ impl Computation {
         self.cpu.update(|state| {
             state.queue.insert(self.id, job, priority, can_pause.then_some(self.bounds.memory_bytes));
             state.wakers.insert(self.id, Some(waker));
+            state.has_time_limits |= self.bounds.time.is_some();
         });
         woken.await.map_err(|_| cancelled())?;
         let thread = tokio::task::spawn_blocking(move || {
@@ -198,7 +211,10 @@ impl Preemptor for Computation {
                 drop(waker);
             }
         });
-        woken.blocking_recv().map_err(|_| cancelled())?;
+        if woken.blocking_recv().is_err() {
+            let is_displaced = self.cpu.0.lock().unwrap().queue.is_displaced(self.id);
+            return Err(if is_displaced { StepError::Displaced.into() } else { cancelled() });
+        }
         clock.slice_start = Some(Instant::now());
         Ok(())
     }
@@ -272,6 +288,30 @@ mod tests {
         let outcome = tokio::time::timeout(Duration::from_secs(60), run).await.expect("it was never stopped");
         assert!(matches!(outcome, Ok(Err(Fault::Local(error))) if error.to_string().contains("limit")));
         cpu.emptied().await;
+    }
+
+    #[tokio::test]
+    async fn three_submitters_with_endless_code_do_not_keep_out_a_fourth() {
+        let (cpu, mut hostile) = (FairCpu::new(1), tokio::task::JoinSet::new());
+        for (number, submitter) in (1..).zip([1, 1, 1, 1, 2, 2, 3]) {
+            let ((started, has_started), cpu) = (oneshot::channel(), cpu.clone());
+            let endless = move |program: &dyn Program| {
+                started.send(()).unwrap();
+                let workspace = Workspace { memory_bytes: 0, scratch: Scratch::unlimited("") };
+                program.run(TaskId::new(0, 0), &[], &mut Vec::new(), &workspace)
+            };
+            let job = JobId::new(number, submitter, 0);
+            hostile.spawn(async move {
+                cpu.run_program(job, Instant::now(), Arc::new(Endless(None)), endless).await
+            });
+            has_started.await.unwrap();
+        }
+        let honest = cpu.run_program(JobId::new(8, 4, 0), Instant::now(), Arc::new(Endless(None)), |_| ());
+        tokio::time::timeout(Duration::from_secs(60), honest).await.expect("it never got a slot").unwrap();
+        let displaced = hostile.join_next().await.unwrap().unwrap();
+        assert!(
+            matches!(displaced, Ok(Err(Fault::Local(error))) if error.to_string().contains("another submitter"))
+        );
     }
 
     #[tokio::test]

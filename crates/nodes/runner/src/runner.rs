@@ -220,7 +220,11 @@ impl Runner {
 }
 
 /// Spawns a task without which the runner is of no use. If it panics, the runner stops, so that its owner can start another.
-fn watched(node: &Arc<RunnerNode>, part: &'static str, task: impl Future<Output = ()> + Send + 'static) -> JoinHandle<()> {
+fn watched(
+    node: &Arc<RunnerNode>,
+    part: &'static str,
+    task: impl Future<Output = ()> + Send + 'static,
+) -> JoinHandle<()> {
     let node = node.clone();
     tokio::spawn(async move {
         if AssertUnwindSafe(task).catch_unwind().await.is_err() {

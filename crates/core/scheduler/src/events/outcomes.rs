@@ -7,7 +7,7 @@ use assay_protocol::{AttemptError, AttemptId, AttemptKind, FailureKind};
 use crate::{
     Outage, ProposalId, backstop,
     params::STALE_ANSWERS_FORGIVEN,
-    policy::{retry, speculation},
+    policy::{retry, room, speculation},
     state::{AttemptState, SlotPool, State},
     step::attempts,
 };
@@ -33,6 +33,7 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
         Some(Outcome::Done) => {
             // Workers can go on finishing tasks while the store is down, so only a notary ends what a notary reported.
             state.job_mut(job).outage.take_if(|outage| pool == SlotPool::Notary || !outage.is_from_notary);
+            state.job_mut(job).room.starved_since = None;
             ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
             // Until the next tick finds the output, its worker must not seem to have nothing to send.
             let made = state.attempts[&id].cost.uplink as f64;
@@ -111,7 +112,13 @@ pub(super) fn gave_up(
         let now = state.now;
         state.job_mut(job).outage_claims.insert(account, now);
     }
-    if !(is_outage && retry::is_outage_believed(state, job)) {
+    let is_starved = error.kind == FailureKind::DiskFull
+        && ledger.running_job(job).is_some_and(|job| room::is_starved(state, job, &state.attempts[&id]));
+    if is_starved {
+        let (now, room) = (state.now, &mut state.job_mut(job).room);
+        room.starved_since.get_or_insert(now);
+        room.refused.push(task);
+    } else if !(is_outage && retry::is_outage_believed(state, job)) {
         state.fleet.penalize(runner, state.now, state.now - started);
     }
     state.avoid(job, task, runner);

@@ -17,6 +17,7 @@ use crate::{
 /// Those of the active `jobs` that may be given attempts: all that have begun, and each submitter's oldest of the rest.
 ///
 /// A job counts only while it has an attempt or is ready for its next, so one that waits for something else holds up no other.
+/// Open uploads are counted apart.
 pub(crate) fn admitted<'a>(state: &State, mut jobs: Vec<&'a Job>) -> Vec<&'a Job> {
     if jobs.len() <= JOBS_UNDER_WAY_MIN {
         return jobs;
@@ -31,7 +32,7 @@ pub(crate) fn admitted<'a>(state: &State, mut jobs: Vec<&'a Job>) -> Vec<&'a Job
     for job in jobs.iter().filter(|job| is_under_way(job) && !job.is_open()) {
         let [narrow, wide, _] = state.jobs[&job.id].running;
         let awaits_first_proof = narrow + wide == 0 && job.stages.iter().all(|stage| stage.proven == 0);
-        let (all, waiting) = counts.entry(job.owner_name()).or_default();
+        let (all, waiting) = counts.entry((job.owner_name(), false)).or_default();
         (*all, *waiting) = (*all + 1, *waiting + usize::from(awaits_first_proof));
     }
     let mut limits = BTreeMap::new();
@@ -41,7 +42,7 @@ pub(crate) fn admitted<'a>(state: &State, mut jobs: Vec<&'a Job>) -> Vec<&'a Job
         if is_under_way(job) || job.progress.committed > 0 || workers.len() == 0 {
             return true;
         }
-        let (all, waiting) = counts.entry(job.owner_name()).or_default();
+        let (all, waiting) = counts.entry((job.owner_name(), job.is_open())).or_default();
         (*all, *waiting) = (*all + 1, *waiting + 1);
         let (all_max, waiting_max) = *limits.entry(workers.len()).or_insert_with(|| limits_for(state, job));
         // Jobs that all began together would move in a convoy, and leave each resource idle while they use the next.

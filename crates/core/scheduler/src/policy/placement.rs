@@ -5,7 +5,7 @@
 //! had their [share](shares) of its stage.
 
 use assay_commitment::NodeId;
-use assay_dataflow::TaskId;
+use assay_dataflow::{JobId, TaskId};
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
@@ -15,7 +15,7 @@ use crate::{
         CANDIDATES_MAX, JOBS_WITH_OWN_SHARE_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY,
         OVERCOMMIT_FOR_REPAIR, RETIMED_IF_SLOWER_BY, SCANNED_MAX, SPECULATION_MARGIN,
     },
-    state::{Apportionment, AttemptCost, Queued, RunnerState, SlotPool, State},
+    state::{Apportionment, AttemptCost, JobState, Queued, RunnerState, SlotPool, State},
 };
 
 /// What to do with the task at the head of a queue.
@@ -94,23 +94,32 @@ fn is_crowded_out(state: &State, job: &Job, pool: SlotPool) -> bool {
     if runners.clone().take(CANDIDATES_MAX).any(|runner| runner.has_slot(pool, 1)) {
         return false;
     }
-    let (submitters, own_jobs) = (state.submitters.count(), state.submitters.active_jobs(job));
+    let (submitters, own_jobs) = (state.submitters.count(job), state.submitters.active_jobs(job));
     let running = |job| state.jobs.get(&job).map_or(0, |soft| soft.running[pool as usize] as usize);
     if pool == SlotPool::Notary {
         let slots: u32 = runners.map(|notary| notary.slots(pool)).sum();
         running(job.id) < (slots as usize).div_ceil(submitters * own_jobs)
     } else if !state.jobs.iter().any(|(id, other)| {
-        let is_collecting = pool == SlotPool::Wide && *id != job.id && state.early_jobs.contains_key(id);
+        let is_collecting = pool == SlotPool::Wide && *id != job.id && lacks_mappers(other);
         (other.has_user_kernels || is_collecting) && other.running[pool as usize] > 0
     }) {
-        // Built-in kernels soon give their slots back, unless they wait for the rest of an upload.
+        // Built-in kernels soon give their slots back, unless they wait for mappers.
         false
     } else if own_jobs <= JOBS_WITH_OWN_SHARE_MAX {
         running(job.id) < runners.len().div_ceil(submitters * own_jobs)
     } else {
         // One attempt for each of hundreds of jobs would bury a small fleet.
-        state.submitters.active(job).map(running).sum::<usize>() < runners.len().div_ceil(submitters)
+        let can_finish = |id: &JobId| state.jobs.get(id).is_some_and(|soft| !lacks_mappers(soft));
+        let passes_waiting = pool == SlotPool::Wide && can_finish(&job.id);
+        let rivals = state.submitters.active(job).filter(|id| !passes_waiting || can_finish(id));
+        rivals.map(running).sum::<usize>() < runners.len().div_ceil(submitters)
     }
+}
+
+/// Whether a job's reducers wait for outputs that nobody holds. That may last for days: for the rest of an upload, for room on a
+/// disk, or for a notary that has a part of the input.
+fn lacks_mappers(job: &JobState) -> bool {
+    job.stages.iter().any(|stage| stage.summary.is_worth_reading && !stage.summary.all_available)
 }
 
 impl<'a> PlacementSearch<'a> {

@@ -29,7 +29,7 @@ pub(crate) fn is_waited_out(state: &State, attempt: &AttemptState, kind: Failure
         _ if attempt.pool == SlotPool::Notary => true,
         _ if attempt.kind == AttemptKind::Audit => false,
         FailureKind::Unavailable => true,
-        // Room will come. A task that does not fit on a disk that is mostly empty counts, and ends up on a notary.
+        // Room will come, or be made (`room`). A task that does not fit on a disk that is mostly empty counts, and ends up on a notary.
         FailureKind::DiskFull => is_disk_crowded(),
         _ => false,
     }

@@ -30,6 +30,7 @@ pub(crate) struct JobState {
     /// The size of each account's outputs that notaries have been told to forward.
     pub forwarded_bytes: BTreeMap<AccountId, u64>,
     pub outage: Option<Outage>,
+    pub room: Room,
     /// The notaries for whose disks a task's output has turned out too large.
     pub too_large_for: BTreeSet<(TaskId, NodeId)>,
     /// The accounts that ran a task, or held its output, when the backstop found it overdue.
@@ -39,6 +40,19 @@ pub(crate) struct JobState {
     /// The last moment at which the notaries were out. No worker is blamed for the time before it.
     pub notaries_out_at: Duration,
     pub forecaster: Forecaster,
+}
+
+/// How a job stands with the workers' disks (`policy::room`).
+#[derive(Default)]
+pub(crate) struct Room {
+    /// Since when no worker has had room for some task, if no attempt has finished since.
+    pub starved_since: Option<Duration>,
+    /// The tasks for which that has been found since the last tick.
+    pub refused: Vec<TaskId>,
+    /// It has given its room up to other jobs, and gets no attempts.
+    pub is_set_aside: bool,
+    /// It does not fit even by itself.
+    pub overflows: bool,
 }
 
 /// A need that waits for a runner. Repairs go before first tries, and producers before their readers.
@@ -209,6 +223,7 @@ impl JobState {
             closing: None,
             forwarded_bytes: BTreeMap::new(),
             outage: None,
+            room: Room::default(),
             too_large_for: BTreeSet::new(),
             overdue_accounts: BTreeSet::new(),
             outage_claims: BTreeMap::new(),
@@ -227,6 +242,7 @@ impl JobState {
         // In a long upload, honest volunteers come and go. That is no reason to give a reducer to a notary.
         self.stages[1].tasks.iter_mut().for_each(|reducer| reducer.failures = 0);
         self.forecaster = fresh.forecaster;
+        self.room = Room { is_set_aside: self.room.is_set_aside, ..fresh.room };
     }
 
     pub fn stage(&self, stage: u8) -> &StageState {

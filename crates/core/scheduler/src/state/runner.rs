@@ -215,6 +215,11 @@ impl RunnerState {
         self.holdings.keys().copied()
     }
 
+    /// The job and the size of each output that it holds.
+    pub fn held_sizes(&self) -> impl Iterator<Item = (JobId, u64)> {
+        self.holdings.iter().map(|(&(job, _), &bytes)| (job, bytes))
+    }
+
     pub fn holds_anything(&self) -> bool {
         !self.holdings.is_empty()
     }

@@ -2,7 +2,9 @@
 //!
 //! Only a submitter's oldest [`ACTIVE_JOBS_MAX`] jobs are *active*. The others wait here and have no other state, so
 //! however many there are, a step does not look at them and no runner hears of them. The rule depends on the ledger alone, and
-//! a job only ever moves forward. So a new leader finds the same jobs active, and no job is ever set aside once begun.
+//! a job only ever moves forward. So a new leader finds the same jobs active, and no job loses its place once begun.
+//!
+//! A submitter's open uploads have a queue of their own. They may stay open for a week, and must take no job's place or share.
 
 use std::collections::BTreeMap;
 
@@ -14,14 +16,21 @@ use crate::params::ACTIVE_JOBS_MAX;
 /// The running jobs of all submitters, active or waiting.
 #[derive(Default)]
 pub(crate) struct Submitters {
-    /// By the submitter's name, and then by [`Job::number`].
-    queues: BTreeMap<String, BTreeMap<u64, JobId>>,
-    /// Each job's keys in `queues`. The ledger may have forgotten a job by the time that the scheduler hears of its end.
-    places: BTreeMap<JobId, (String, u64)>,
+    jobs: Queues,
+    uploads: Queues,
     /// The tasks of each large job in the queues.
     large: BTreeMap<JobId, u64>,
     /// Large jobs that are kept out of the queues, by [`Job::number`].
     deferred: BTreeMap<u64, JobId>,
+}
+
+/// Either all acknowledged jobs, or all open uploads.
+#[derive(Default)]
+struct Queues {
+    /// By the submitter's name, and then by [`Job::number`].
+    queues: BTreeMap<String, BTreeMap<u64, JobId>>,
+    /// Each job's keys in `queues`. The ledger may have forgotten a job by the time that the scheduler hears of its end.
+    places: BTreeMap<JobId, (String, u64)>,
 }
 
 impl Submitters {
@@ -48,15 +57,50 @@ impl Submitters {
 
     /// Puts a job in its submitter's queue, unless it is there. Returns whether it is active.
     pub fn insert(&mut self, job: &Job) -> bool {
-        self.places.insert(job.id, (job.owner_name().into(), job.number));
-        let queue = self.queues.entry(job.owner_name().into()).or_default();
+        let Queues { queues, places } = if job.is_open() { &mut self.uploads } else { &mut self.jobs };
+        places.insert(job.id, (job.owner_name().into(), job.number));
+        let queue = queues.entry(job.owner_name().into()).or_default();
         queue.insert(job.number, job.id);
         queue.values().take(ACTIVE_JOBS_MAX).any(|&id| id == job.id)
     }
 
-    /// Removes a job that has ended. Returns the job that now has its submitter's last active place, if any has.
+    /// Removes a job or an upload. Returns the one that now has its queue's last active place, if any has.
     pub fn remove(&mut self, id: JobId) -> Option<JobId> {
         self.large.remove(&id);
+        self.uploads.remove(id).or(self.jobs.remove(id))
+    }
+
+    /// Takes a job that has been acknowledged out of the uploads. Returns the upload that now has the last active place.
+    pub fn close_upload(&mut self, id: JobId) -> Option<JobId> {
+        self.uploads.remove(id)
+    }
+
+    pub fn contains(&self, id: JobId) -> bool {
+        self.jobs.places.contains_key(&id) || self.uploads.places.contains_key(&id)
+    }
+
+    /// How many submitters this job shares the grid with, its own included. Only an upload counts other uploads.
+    pub fn count(&self, job: &Job) -> usize {
+        self.jobs.queues.len() + if job.is_open() { self.uploads.queues.len() } else { 0 }
+    }
+
+    /// The active jobs of this job's submitter, or their active uploads if it is one.
+    pub fn active(&self, job: &Job) -> impl Iterator<Item = JobId> {
+        self.queue(job).into_iter().flat_map(BTreeMap::values).take(ACTIVE_JOBS_MAX).copied()
+    }
+
+    /// How many of those there are.
+    pub fn active_jobs(&self, job: &Job) -> usize {
+        self.queue(job).map_or(0, BTreeMap::len).min(ACTIVE_JOBS_MAX)
+    }
+
+    fn queue(&self, job: &Job) -> Option<&BTreeMap<u64, JobId>> {
+        if job.is_open() { &self.uploads } else { &self.jobs }.queues.get(job.owner_name())
+    }
+}
+
+impl Queues {
+    fn remove(&mut self, id: JobId) -> Option<JobId> {
         let (name, number) = self.places.remove(&id)?;
         let queue = self.queues.get_mut(&name).expect("a queue lasts as long as its jobs");
         queue.remove(&number);
@@ -65,29 +109,5 @@ impl Submitters {
             self.queues.remove(&name);
         }
         last_active
-    }
-
-    pub fn contains(&self, id: JobId) -> bool {
-        self.places.contains_key(&id)
-    }
-
-    /// How many submitters have a running job.
-    pub fn count(&self) -> usize {
-        self.queues.len()
-    }
-
-    /// The active jobs of this job's submitter.
-    pub fn active(&self, job: &Job) -> impl Iterator<Item = JobId> {
-        self.queues
-            .get(job.owner_name())
-            .into_iter()
-            .flat_map(BTreeMap::values)
-            .take(ACTIVE_JOBS_MAX)
-            .copied()
-    }
-
-    /// How many active jobs this job's submitter has.
-    pub fn active_jobs(&self, job: &Job) -> usize {
-        self.queues.get(job.owner_name()).map_or(0, BTreeMap::len).min(ACTIVE_JOBS_MAX)
     }
 }

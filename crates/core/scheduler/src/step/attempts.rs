@@ -32,7 +32,7 @@ struct Share {
 /// Divides each pool evenly: the next attempt goes to the share that has the fewest, and within it to the job that has the
 /// fewest, the older first.
 pub(super) fn place_queued(state: &mut State, ledger: &Ledger) {
-    let jobs = batches::admitted(state, state.active_jobs(ledger));
+    let jobs = batches::admitted(state, state.working_jobs(ledger));
     for pool in POOLS {
         let mut shares = shares(state, &jobs, pool);
         while let Some(mut share) = shares.pop_first() {
@@ -57,7 +57,8 @@ fn shares(state: &State, jobs: &[&Job], pool: SlotPool) -> BTreeSet<Share> {
     let mut shares = BTreeMap::<_, Share>::new();
     for job in jobs {
         let has_own_share = state.submitters.active_jobs(job) <= JOBS_WITH_OWN_SHARE_MAX;
-        let share = shares.entry((job.owner_name(), has_own_share.then_some(job.id))).or_default();
+        let share =
+            shares.entry((job.owner_name(), job.is_open(), has_own_share.then_some(job.id))).or_default();
         let soft = &state.jobs[&job.id];
         let running = soft.running[pool as usize];
         share.running += running;

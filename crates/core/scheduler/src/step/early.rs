@@ -37,6 +37,9 @@ pub(crate) fn follow_closings(state: &mut State, ledger: &Ledger) {
             tell_reducers(state, job);
         }
         ledger.running_job(job.id).into_iter().for_each(|job| state.open_job(job));
+        // It is among its submitter's jobs now, and leaves its place to their next upload.
+        let next = state.submitters.close_upload(job.id).filter(|next| !state.jobs.contains_key(next));
+        next.and_then(|next| ledger.running_job(next)).into_iter().for_each(|next| state.open_job(next));
     }
 }
 

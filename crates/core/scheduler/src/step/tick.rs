@@ -20,7 +20,7 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) {
     review_runners(state, ledger);
     state.dirty.append(&mut state.parked);
     let outputs = measure::run(state, ledger);
-    for job in state.active_jobs(ledger) {
+    for job in state.working_jobs(ledger) {
         for stage in 0..job.stages.len() as u8 {
             wake_stranded_outputs(state, job, stage);
             state.stage_mut(job.id, stage).shares = None;

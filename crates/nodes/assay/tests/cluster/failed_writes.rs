@@ -19,7 +19,8 @@ fn a_grid_works_although_no_line_of_its_logs_can_be_written() {
 #[test]
 fn a_worker_that_cannot_write_its_status_does_not_answer_with_an_old_one() {
     let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
-    let (invitation, dir) = (cluster.command(["invitation", "create", "ann"]).succeed().unwrap(), cluster.dir().join("ann"));
+    let (invitation, dir) =
+        (cluster.command(["invitation", "create", "ann"]).succeed().unwrap(), cluster.dir().join("ann"));
     let mut run = Command::new("sh");
     run.args(["-c", "trap '' XFSZ; exec \"$@\"", "sh"]).arg(assay().path());
     run.args(["worker", "run", "--cores", "1", "--invitation", invitation.trim(), "--dir"]).arg(&dir);

@@ -23,10 +23,10 @@ mod coordinators;
 mod dashboard;
 mod downloads;
 mod early;
-mod histories;
-mod imports;
 #[cfg(target_os = "linux")]
 mod failed_writes;
+mod histories;
+mod imports;
 mod input;
 mod intake;
 mod jobs;

@@ -10,7 +10,7 @@ use assay_commitment::NodeId;
 use assay_dataflow::{ProofMethod, Stage};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
 use assay_protocol::FailureKind;
-use assay_scheduler::{ACTIVE_JOBS_MAX, Awaited, LongestWait, Outage, jobs_to_wait_for};
+use assay_scheduler::{ACTIVE_JOBS_MAX, Awaited, DiskShortage, LongestWait, Outage, jobs_to_wait_for};
 
 use super::report;
 use crate::shared::Shared;
@@ -69,6 +69,9 @@ fn obstacles(ledger: &Ledger, job: &Job, shared: &Shared) -> Vec<String> {
     if let Some(outage) = view.jobs.get(&job.id).and_then(|job| job.outage.as_ref()) {
         reasons.insert(0, name_outage(outage));
     }
+    if let Some(shortage) = view.jobs.get(&job.id).and_then(|job| job.shortage) {
+        reasons.insert(0, name_shortage(shortage).into());
+    }
     reasons.splice(..0, name_turn(jobs_to_wait_for(ledger, job)).into_iter().chain(warnings));
     if view.fleet.notaries == 0 {
         reasons.insert(0, "No notary is online, and nothing can be proven without one.".into());
@@ -82,6 +85,7 @@ fn obstacles(ledger: &Ledger, job: &Job, shared: &Shared) -> Vec<String> {
 fn name_wait(wait: &LongestWait, stage: &str, workers: &[String]) -> String {
     let awaited = match (wait.awaited, workers.join(", and ")) {
         (Awaited::NotaryRun, _) => "a notary to run it".into(),
+        (Awaited::Bytes, _) if wait.is_with_notary => "a notary to check its output, which it has".into(),
         (_, workers) if workers.is_empty() => "a worker to take it".into(),
         (Awaited::Answer, workers) => format!("an answer from {workers}"),
         (Awaited::Audits, workers) => format!("an audit by {workers}"),
@@ -103,9 +107,26 @@ fn name_turn(jobs_to_wait_for: usize) -> Option<String> {
     })
 }
 
+fn name_shortage(shortage: DiskShortage) -> &'static str {
+    match shortage {
+        DiskShortage::Starved => {
+            "The volunteers' disks are full of running jobs' outputs. The oldest job has the first claim to them."
+        }
+        DiskShortage::SetAside => {
+            "The volunteers' disks cannot hold this job beside the earlier ones, so it has given its room up. \
+             It goes on when they end or more volunteers join, and then makes again what it gave up."
+        }
+        DiskShortage::Overflows => {
+            "The job is too large for the volunteers' disks, so notaries run the tasks that do not fit, which is slow. \
+             More volunteers, or more disk for each, would help."
+        }
+    }
+}
+
 fn name_outage(outage: &Outage) -> String {
     let runner = if outage.is_from_notary { "notary" } else { "worker" };
     let awaited = match outage.error.kind {
+        FailureKind::DiskFull if !outage.is_from_notary => "room on the volunteers' disks",
         FailureKind::DiskFull | FailureKind::OutputTooLarge => "room on a notary's disk",
         FailureKind::OutOfMemory => "a notary with more memory",
         FailureKind::Machine => "a notary's machine to be repaired",
@@ -226,12 +247,28 @@ mod tests {
     #[test]
     fn the_longest_wait_names_its_task_and_its_worker() {
         let (task, awaited) = (assay_dataflow::TaskId::new(1, 7), Awaited::Bytes);
-        let wait = LongestWait { task, awaited, seconds: 95, workers: Vec::new(), is_rescued: false };
+        let wait = LongestWait {
+            task,
+            awaited,
+            seconds: 95,
+            workers: Vec::new(),
+            is_rescued: false,
+            is_with_notary: false,
+        };
         assert_eq!(
             name_wait(&wait, "shuffle", &["worker 0a1b, of account ada".into()]),
             "The longest wait is that of shuffle task 7: 1m 35s, for a notary to get its output from worker 0a1b, of \
              account ada."
         );
+    }
+
+    #[test]
+    fn a_full_disk_is_put_down_to_whoever_has_it() {
+        let error = FailureKind::DiskFull.because("full");
+        let named = |is_from_notary| {
+            name_outage(&Outage { error: error.clone(), is_from_notary, since: 0, latest: 0 })
+        };
+        assert!(named(true).contains("a notary's disk") && named(false).contains("the volunteers' disks"));
     }
 
     #[test]

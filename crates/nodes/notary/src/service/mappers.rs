@@ -42,7 +42,8 @@ impl Notary {
                 .map(|(to, &expected)| seal.input_bytes_max(to, expected));
             table.0.iter().zip(limits).all(|(piece, limit)| piece.bytes <= limit)
         };
-        let wanted = |table: &PieceTable| if fits(table) { draw(table, expected.len(), &keys) } else { Vec::new() };
+        let wanted =
+            |table: &PieceTable| if fits(table) { draw(table, expected.len(), &keys) } else { Vec::new() };
         let FetchedOutput { root, table, places: drawn, pieces } = attempt.some_of_output(wanted).await?;
         let found = tally_each(attempt, &keys, drawn.clone(), pieces.into()).await?;
         let passed = fits(&table)
@@ -82,7 +83,8 @@ fn matches_expected(found: Option<Tally>, expected: Tally) -> bool {
 
 /// The pieces that a spot check reads. They are among those for the `reducers`: a witness may follow them, and has no tally.
 fn draw(table: &PieceTable, reducers: usize, keys: &TallyKeys) -> Vec<u32> {
-    let (places, rng) = (0..table.0.len().min(reducers) as u32, &mut StdRng::from_seed(keys.spot_check_seed(table.root())));
+    let (places, rng) =
+        (0..table.0.len().min(reducers) as u32, &mut StdRng::from_seed(keys.spot_check_seed(table.root())));
     let mut drawn = places.clone().sample(rng, spot_check_pieces(places.end) as usize);
     let bytes = |at: &u32| table.0[*at as usize].bytes;
     let measure = drawn.iter().map(bytes).max().unwrap_or(0);

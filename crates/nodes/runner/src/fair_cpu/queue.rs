@@ -11,6 +11,9 @@
 //! A kernel may be far larger than a seal, so the bytes that it declares are set aside too. One submitter may hold as many
 //! as the limit, and a quarter as many again are kept for the others.
 //!
+//! Several submitters can still take every slot, for hours. So on a notary, one who has none [displaces](RunQueue::displace)
+//! the newest computation of whoever has most. That is a local fault: nothing is signed, and the work is tried again.
+//!
 //! Nothing can deadlock: a computation that holds a core or a slot never waits for a slot.
 
 use std::{
@@ -29,6 +32,9 @@ const SLOTS_PER_CORE: u32 = 3;
 /// So that several submitters fit on a notary with one core.
 const EXTRA_SLOTS: u32 = 4;
 
+/// A submitter's only computation is displaced no sooner than this after its start.
+const TENURE: Duration = Duration::from_secs(10);
+
 /// Names a computation. Later ones have higher numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ComputationId(u64);
@@ -41,6 +47,10 @@ pub struct RunQueue {
     last_id: u64,
     computations: BTreeMap<ComputationId, QueuedComputation>,
     jobs: BTreeMap<JobId, JobUsage>,
+    /// The computations that hold a slot, and since when.
+    slot_holders: BTreeMap<ComputationId, Instant>,
+    /// The computation that has been told to give its slot up, until it has.
+    displaced: Option<ComputationId>,
 }
 
 struct QueuedComputation {
@@ -74,6 +84,8 @@ impl RunQueue {
             last_id: 0,
             computations: BTreeMap::new(),
             jobs: BTreeMap::new(),
+            slot_holders: BTreeMap::new(),
+            displaced: None,
         }
     }
 
@@ -141,6 +153,37 @@ impl RunQueue {
             job.needing_slot.remove(&(entry.priority, id));
         }
         self.computations.remove(&id);
+        self.slot_holders.remove(&id);
+        self.displaced.take_if(|displaced| *displaced == id);
+    }
+
+    /// The computation that must be stopped, if every slot is taken and a submitter who has none is waiting. It is the newest, so
+    /// the older ones end however many submitters there are.
+    pub fn displace(&mut self) -> Option<ComputationId> {
+        if self.displaced.is_some() || self.slot_holders.len() < self.slots_max() as usize {
+            return None;
+        }
+        let mut slots = BTreeMap::<u8, u32>::new();
+        self.jobs.iter().for_each(|(id, job)| *slots.entry(id.submitter_tag()).or_default() += job.slots);
+        let is_shut_out =
+            |(id, job): (&JobId, &JobUsage)| !job.needing_slot.is_empty() && slots[&id.submitter_tag()] == 0;
+        if !self.jobs.iter().any(is_shut_out) {
+            return None;
+        }
+        let rank = |(&id, &since): (&ComputationId, &Instant)| {
+            (slots[&self.computations[&id].job.submitter_tag()], since, id)
+        };
+        let (slots, since, id) = self.slot_holders.iter().map(rank).max()?;
+        self.displaced = (slots > 1 || self.now >= since + TENURE).then_some(id);
+        self.displaced
+    }
+
+    pub fn is_displaced(&self, id: ComputationId) -> bool {
+        self.displaced == Some(id)
+    }
+
+    fn slots_max(&self) -> u32 {
+        SLOTS_PER_CORE * self.cores + EXTRA_SLOTS
     }
 
     /// Gives a free core to the computation that is due one, if there is such a core and such a computation.
@@ -148,12 +191,14 @@ impl RunQueue {
         let id = self.next()?;
         let (entry, job) = self.get(id)?;
         job.ready.remove(&(entry.priority, id));
-        if job.needing_slot.remove(&(entry.priority, id)) {
+        let takes_slot = job.needing_slot.remove(&(entry.priority, id));
+        if takes_slot {
             job.slots += 1;
             job.held_bytes += entry.memory_bytes.unwrap_or(0);
         }
         job.cores += 1;
         (entry.has_started, entry.has_core) = (true, true);
+        self.slot_holders.extend(takes_slot.then_some((id, self.now)));
         Some(id)
     }
 
@@ -161,7 +206,7 @@ impl RunQueue {
         if self.jobs.values().map(|job| job.cores).sum::<u32>() >= self.cores {
             return None;
         }
-        let mut free_slots = SLOTS_PER_CORE * self.cores + EXTRA_SLOTS;
+        let mut free_slots = self.slots_max();
         let mut submitters: BTreeMap<u8, (f64, u32, u64)> = BTreeMap::new();
         for (id, job) in &self.jobs {
             let (load, slots, bytes) = submitters.entry(id.submitter_tag()).or_default();
@@ -341,6 +386,20 @@ mod tests {
         let built_in = machine.add(job(200, 1), false);
         machine.run(TIME_SLICE);
         assert!(machine.running.contains(&built_in));
+    }
+
+    #[test]
+    fn when_every_submitter_has_one_slot_only_the_newest_is_displaced_and_not_at_once() {
+        let mut machine = Machine::new(1);
+        let mut newest = None;
+        for submitter in 1..=machine.queue.slots_max() as u8 {
+            newest = Some(machine.add(job(submitter, 1), true));
+            machine.run(TENURE / 10);
+        }
+        machine.add(job(100, 1), true);
+        assert_eq!(machine.queue.displace(), None);
+        machine.run(TENURE);
+        assert_eq!([machine.queue.displace(), machine.queue.displace()], [newest, None]);
     }
 
     #[test]

@@ -25,7 +25,13 @@ impl Role for Panics {
         false
     }
 
-    async fn ask_worker(&self, _: &RunnerNode, _: &Peer, _: &[u8], _: &(dyn Fn() + Sync)) -> Result<Box<dyn Reply>, Error> {
+    async fn ask_worker(
+        &self,
+        _: &RunnerNode,
+        _: &Peer,
+        _: &[u8],
+        _: &(dyn Fn() + Sync),
+    ) -> Result<Box<dyn Reply>, Error> {
         unreachable!("it reaches nobody")
     }
 
@@ -38,6 +44,7 @@ impl Role for Panics {
 async fn a_runner_stops_and_says_why_when_one_of_its_tasks_panics() {
     let ((grid, _notary), dir) = (Grid::start().await, tempfile::tempdir().unwrap());
     let setup = worker_setup(new_key(), dir.path().into(), grid.roster.invitation(Hash([0; 32]))).await;
-    let runner = Runner::start(RunnerSetup { role: Arc::new(Panics(setup.role.peer())), ..setup }).await.unwrap();
+    let runner =
+        Runner::start(RunnerSetup { role: Arc::new(Panics(setup.role.peer())), ..setup }).await.unwrap();
     assert_eq!(tokio::time::timeout(HANG, runner.stopped()).await.unwrap(), JoinError::Broken("serving"));
 }

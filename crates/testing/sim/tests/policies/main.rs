@@ -6,6 +6,7 @@ mod found_by_seeds;
 mod placement;
 mod reach;
 mod repairs;
+mod room;
 mod shares;
 mod shuffle;
 mod sources;

@@ -1,0 +1,117 @@
+//! Which jobs have the workers' disks, when those cannot hold all of them.
+//!
+//! A mapper's output stays until every reducer is proven, and a reducer needs every mapper. So jobs that each fit may together
+//! fill the disks, with none able to finish. But whatever a worker holds can be made again. So jobs have an order: acknowledged
+//! ones by age, and then open uploads. A job that is stuck for want of room has those behind it *set aside*: they lose all that
+//! they have on workers, and wait until they fit. The oldest job is never set aside, so it ends. If it does not fit even by
+//! itself, notaries run the tasks for which no worker has room.
+
+use std::collections::BTreeMap;
+
+use assay_dataflow::JobId;
+use assay_ledger::Job;
+use assay_protocol::AttemptKind;
+
+use super::{disk, estimate, needs};
+use crate::{
+    params::{DISK_OVER_NEED, NEGLIGIBLE_DISK_ONE_IN, STARVED_FOR},
+    state::{AttemptState, RunnerState, SlotPool, State},
+};
+
+/// What each job takes of the workers' disks, with its outputs and its attempts.
+pub(crate) struct DiskUse(BTreeMap<JobId, u64>);
+
+impl DiskUse {
+    /// It visits every output that a worker holds.
+    pub fn measure(state: &State) -> Self {
+        let mut by_job = BTreeMap::<_, u64>::new();
+        let attempts = state.attempts.values().map(|attempt| (attempt.job, attempt.cost.disk));
+        for (job, bytes) in workers(state).flat_map(RunnerState::held_sizes).chain(attempts) {
+            let sum = by_job.entry(job).or_default();
+            *sum = sum.saturating_add(bytes);
+        }
+        Self(by_job)
+    }
+
+    pub fn of(&self, job: &Job) -> u64 {
+        self.0.get(&job.id).copied().unwrap_or(0)
+    }
+
+    /// Whether the job would gain little if all others were gone.
+    pub fn is_nearly_all_of(&self, job: &Job) -> bool {
+        let others = self.0.iter().filter(|&(&id, _)| id != job.id).map(|(_, &bytes)| bytes);
+        total(others) <= self.of(job) / NEGLIGIBLE_DISK_ONE_IN
+    }
+}
+
+/// Whether a full disk at this attempt is the whole fleet's trouble: no worker that has yet to fail at the task has room for it.
+/// The worker's word alone does not decide that, or it could have other submitters' work thrown away.
+pub(crate) fn is_starved(state: &State, job: &Job, attempt: &AttemptState) -> bool {
+    let avoided = &state.task(job.id, attempt.task).avoided;
+    let could_take = |worker: &RunnerState| {
+        worker.id() != attempt.runner
+            && !avoided.contains(&worker.principal())
+            && disk::room_for(state, job, worker) >= attempt.cost.disk
+    };
+    attempt.pool != SlotPool::Notary && !state.fleet.ranked(job.id, attempt.pool).any(could_take)
+}
+
+/// Whether a starved job has finished nothing for a while, and has nothing left under way that might make room by finishing.
+pub(crate) fn is_stuck(state: &State, job: &Job) -> bool {
+    let Some(since) = state.jobs[&job.id].room.starved_since else { return false };
+    let may_finish = |attempt: &AttemptState| {
+        attempt.job == job.id
+            && attempt.started < since
+            && !attempt.is_late
+            && attempt.kind != AttemptKind::Audit
+            && needs::can_fetch(state, job, attempt.task, attempt.kind)
+    };
+    state.now >= since + STARVED_FOR && !state.attempts.values().any(may_finish)
+}
+
+/// Whether `other` gives its room up to a `job` that is stuck. One that is not starved itself will end, or soon be.
+pub(crate) fn yields_to(state: &State, other: &Job, job: &Job) -> bool {
+    other.number > job.number && state.jobs[&other.id].room.starved_since.is_some()
+}
+
+/// Whether the acknowledged jobs may need disk that open uploads have. It is cheap, and says no if the disks are mostly empty.
+pub(crate) fn are_uploads_in_the_way(state: &State, jobs: &[&Job]) -> bool {
+    if !jobs.iter().any(|job| job.is_open() && !state.jobs[&job.id].room.is_set_aside) {
+        return false;
+    }
+    let free = total(workers(state).map(RunnerState::free_disk_bytes));
+    let needs = jobs.iter().filter(|job| !job.is_open()).map(|job| need_bytes(state, job));
+    free < capacity_bytes(state) / 2 && free < total(needs)
+}
+
+/// Whether a job that was set aside may go on. An upload does so only once it is acknowledged.
+pub(crate) fn may_resume(state: &State, jobs: &[&Job], job: &Job) -> bool {
+    let room = |job: &Job| &state.jobs[&job.id].room;
+    let others = jobs.iter().filter(|it| !it.is_open() && !room(it).is_set_aside);
+    let mut older = others.clone().filter(|it| it.number < job.number);
+    let need = need_bytes(state, job);
+    let left = capacity_bytes(state).saturating_sub(total(others.map(|it| need_bytes(state, it))));
+    let is_first = total(older.clone().map(|it| need_bytes(state, it))) <= need / NEGLIGIBLE_DISK_ONE_IN;
+    !job.is_open()
+        && (is_first || need.saturating_mul(DISK_OVER_NEED) <= left)
+        && older.all(|it| room(it).starved_since.is_none())
+}
+
+/// The size of all of a job's outputs, as far as it can be told.
+fn need_bytes(state: &State, job: &Job) -> u64 {
+    let of_stage =
+        |stage| estimate::output_bytes(state, job, stage).saturating_mul(job.expected_tasks(stage).into());
+    total((0..job.stages.len() as u8).map(of_stage))
+}
+
+fn capacity_bytes(state: &State) -> u64 {
+    total(workers(state).filter(|worker| worker.takes_work()).map(|worker| worker.disk_bytes))
+}
+
+fn workers(state: &State) -> impl Iterator<Item = &RunnerState> {
+    state.fleet.iter().filter(|runner| !runner.is_notary())
+}
+
+fn total(bytes: impl Iterator<Item = u64>) -> u64 {
+    bytes.fold(0, u64::saturating_add)
+}

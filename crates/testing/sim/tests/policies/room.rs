@@ -1,0 +1,94 @@
+//! Jobs and uploads that want the same disks or slots. None may need the backstop.
+
+use assay_scheduler::{ACTIVE_JOBS_MAX, DiskShortage};
+
+use super::*;
+
+/// One job of a gigabase needs about half of these disks.
+fn small_disks() -> Sim {
+    grid_of(4, MachineModel { disk_bytes: 400_000_000, ..MachineModel::HOME })
+}
+
+#[track_caller]
+fn finish_all(grid: &mut Sim, jobs: &[JobId]) -> Vec<DiskShortage> {
+    let mut shortages = Vec::new();
+    let have_ended = grid.run_until(HOUR, |grid| {
+        shortages.extend(grid.activity().jobs.values().filter_map(|job| job.shortage));
+        jobs.iter().all(|&job| grid.job(job).ending.is_some())
+    });
+    assert!(have_ended && jobs.iter().all(|&job| grid.is_right(job)), "{:?}", grid.activity());
+    assert_eq!(grid.totals().rescues, 0);
+    shortages
+}
+
+#[test]
+fn jobs_that_each_fit_on_the_disks_all_end_when_they_run_together() {
+    let mut grid = small_disks();
+    let jobs = [(); 5].map(|()| grid.submit(job(1e9, 40, 40)));
+    assert!(finish_all(&mut grid, &jobs).contains(&DiskShortage::SetAside));
+    let by_notaries: u64 = jobs.iter().map(|&job| grid.job(job).progress.notary_runs).sum();
+    assert!(by_notaries <= 40, "notaries ran {by_notaries} tasks");
+}
+
+#[test]
+fn a_job_that_is_larger_than_all_disks_is_told_so_and_ends_on_the_notaries() {
+    let mut grid = small_disks();
+    let job = grid.submit(job(4e9, 80, 80));
+    assert!(finish_all(&mut grid, &[job]).contains(&DiskShortage::Overflows));
+}
+
+#[test]
+fn an_open_upload_gives_its_disk_up_to_a_job_and_still_ends_once_it_is_acknowledged() {
+    let mut grid = small_disks();
+    let model = JobModel { parts: 80, ..job(3e9, 80, 80) };
+    let upload = grid.open_upload(model);
+    grid.save_parts(upload, 0..80);
+    grid.run_for(5 * MINUTE);
+    let job = grid.submit_as("another", job(1e9, 40, 40));
+    let shortages = finish_all(&mut grid, &[job]);
+    assert!(shortages.contains(&DiskShortage::SetAside) && !shortages.contains(&DiskShortage::Overflows));
+    grid.acknowledge(upload);
+    finish_all(&mut grid, &[upload]);
+}
+
+/// So many uploads have so many of their parts saved, and then their submitter has jobs to run.
+fn run_beside_uploads(uploads: usize, model: JobModel, saved: u32, jobs: usize) {
+    let mut grid = grid(2);
+    for _ in 0..uploads {
+        let upload = grid.open_upload(model.clone());
+        grid.save_parts(upload, 0..saved);
+    }
+    grid.run_for(MINUTE);
+    let jobs: Vec<_> = (0..jobs).map(|_| grid.submit(job(1e7, 4, 4))).collect();
+    finish_all(&mut grid, &jobs);
+}
+
+#[test]
+fn an_uploads_waiting_reducers_do_not_use_up_its_submitters_share() {
+    let model = JobModel { parts: 8, ..job(1e8, 8, 64) };
+    run_beside_uploads(1, model.clone(), 4, 5);
+    run_beside_uploads(8, model, 4, 1);
+}
+
+#[test]
+fn uploads_that_have_yet_to_begin_take_no_jobs_place() {
+    for uploads in [20, ACTIVE_JOBS_MAX + 4] {
+        run_beside_uploads(uploads, JobModel { parts: 32, ..job(1e8, 4, 4) }, 1, 1);
+    }
+}
+
+#[test]
+fn reducers_that_wait_for_a_mapper_keep_no_other_job_from_a_slot() {
+    for (submitter, jobs) in [("another", 1), ("", 5)] {
+        let mut grid = grid(3);
+        let stuck = grid.submit(job(8e9, 3, 200).with_tasks_of(600, 0..1));
+        let holder = producer(&mut grid, stuck, FIRST_MAPPER);
+        wait(&mut grid, |grid| grid.job(stuck).counts(0).current == 3);
+        // It takes ten minutes to make the lost mapper again. The reducers fetch the others in three.
+        grid.kill(holder, true);
+        grid.run_for(5 * MINUTE);
+        let jobs: Vec<_> = (0..jobs).map(|_| grid.submit_as(submitter, job(1e7, 4, 4))).collect();
+        finish_all(&mut grid, &jobs);
+        assert_eq!(grid.activity().jobs[&stuck].stages[0].held, 2);
+    }
+}
