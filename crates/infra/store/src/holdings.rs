@@ -173,7 +173,7 @@ async fn results_at(location: Location, job: JobId) -> Result<Objects, Error> {
     };
     let query = HoldingsQuery { jobs: vec![job], scope: ListScope::Results };
     tokio::select! {
-        holdings = peer.holdings(&query) => holdings?.remove(0),
+        holdings = peer.holdings(&query, &[]) => holdings?.remove(0),
         () = peer.presence.until_silent() => Err(Error::Unavailable("a notary is silent".into())),
     }
 }

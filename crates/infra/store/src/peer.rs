@@ -31,7 +31,7 @@ use crate::{
     body::{IncomingObject, length},
     holdings::{self, Holdings, HoldingsQuery},
     presence::{Presence, SUSPECT_AFTER},
-    routes::{HOLDINGS, OBJECTS, PING, Ping, REVISION, revision},
+    routes::{HOLDINGS, OBJECTS, PING, Ping, REVISION, WRITTEN_OFF, revision},
 };
 
 /// Each request that waits for its answer has a connection to itself. This many small objects still share one sync.
@@ -105,11 +105,16 @@ impl PeerStore {
         Ok(self.read(Method::HEAD, key).await?.0)
     }
 
-    pub async fn holdings(&self, query: &HoldingsQuery) -> Result<Holdings, Error> {
+    /// Its copies. It also says which of the `others` it has written off.
+    pub async fn holdings(&self, query: &HoldingsQuery, others: &[Arc<Self>]) -> Result<Holdings, Error> {
         let body = Body::from(postcard::to_stdvec(query).expect("a query always encodes"));
         let request = Request::post(HOLDINGS).body(body).expect("our paths are valid");
         let response = self.wait(self.client.send(&self.peer, request), &Notify::new()).await?;
         self.is_ahead.store(revision(response.headers()) > self.own_revision.load(Relaxed), Relaxed);
+        let written_off = response.headers().get(WRITTEN_OFF).and_then(|keys| keys.to_str().ok());
+        let is_named =
+            |other: &&Arc<Self>| written_off.is_some_and(|keys| keys.contains(&other.id().to_string()));
+        others.iter().filter(is_named).for_each(|other| other.presence.written_off_by_another());
         holdings::receive(response.into_body(), query.jobs.len(), &self.presence).await
     }
 

@@ -30,6 +30,8 @@ pub(crate) struct Presence {
     started: Instant,
     detector: Mutex<FailureDetector>,
     refuses_pings: AtomicBool,
+    has_answered: AtomicBool,
+    is_written_off_by_another: AtomicBool,
     silent_since: watch::Sender<Option<Instant>>,
     /// How long its disk takes to sync, if it answered the last ping.
     disk_delay: Mutex<Option<Duration>>,
@@ -46,6 +48,8 @@ impl Presence {
             started: Instant::now(),
             detector: Mutex::new(FailureDetector::new(Duration::ZERO, PING_EVERY)),
             refuses_pings: AtomicBool::new(false),
+            has_answered: AtomicBool::new(false),
+            is_written_off_by_another: AtomicBool::new(false),
             silent_since: watch::Sender::new(None),
             disk_delay: Mutex::default(),
             // This process may have crashed before it could report a missed write, so one is assumed.
@@ -57,6 +61,7 @@ impl Presence {
 
     /// Notes a sign of life. Data counts as well as answers to pings, since a full link delays those.
     pub fn heard(&self) {
+        self.has_answered.store(true, Relaxed);
         self.detector.lock().unwrap().heard(self.started.elapsed());
     }
 
@@ -74,7 +79,14 @@ impl Presence {
     }
 
     pub fn is_written_off(&self) -> bool {
-        self.silent_since.borrow().is_some_and(|since| since.elapsed() > WRITE_OFF_AFTER)
+        let is_second_hand = self.is_written_off_by_another.load(Relaxed) && !self.has_answered.load(Relaxed);
+        self.silent_since.borrow().is_some_and(|since| is_second_hand || since.elapsed() > WRITE_OFF_AFTER)
+    }
+
+    /// A notary that restarts has forgotten how long another has been silent, and would wait the whole time again. So it takes
+    /// the others' word, for one that has not answered it since.
+    pub fn written_off_by_another(&self) {
+        self.is_written_off_by_another.store(true, Relaxed);
     }
 
     pub fn disk_delay(&self) -> Option<Duration> {

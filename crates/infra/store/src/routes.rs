@@ -40,6 +40,8 @@ pub(crate) const HOLDINGS: &str = "/store/copies";
 pub(crate) const PING: &str = "/store/ping";
 /// The header with the revision of its sender's settings.
 pub(crate) const REVISION: &str = "assay-revision";
+/// The header with the keys of the notaries that its sender has written off, between commas.
+pub(crate) const WRITTEN_OFF: &str = "assay-written-off";
 pub(crate) const OLD_SETTINGS: &str =
     "a notary with old settings may not know every notary that has copies: install its host's newest folder";
 
@@ -118,7 +120,12 @@ async fn holdings(
     Postcard(query): Postcard<HoldingsQuery>,
 ) -> impl IntoResponse {
     let frames = holdings::send(store.volume.clone(), query).take_until(store.clone().until_disk_is_hung());
-    ([(REVISION, store.revision)], Body::from_stream(frames))
+    let written_off = store.peers.iter().filter(|peer| peer.presence.is_written_off());
+    let written_off: Vec<_> = written_off.map(|peer| peer.id().to_string()).collect();
+    (
+        [(REVISION, store.revision.to_string()), (WRITTEN_OFF, written_off.join(","))],
+        Body::from_stream(frames),
+    )
 }
 
 async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Duration> {

@@ -104,7 +104,7 @@ impl Store {
         let query = HoldingsQuery { jobs, scope: ListScope::Everything };
         let (silent, answering): (Vec<_>, Vec<_>) = self.peers.iter().partition(|peer| peer.is_silent());
         let answers = tokio::select! {
-            answers = join_all(answering.iter().map(|peer| peer.holdings(&query))) => answers,
+            answers = join_all(answering.iter().map(|peer| peer.holdings(&query, &self.peers))) => answers,
             never = self.copy_without_lists(&query, &questions, ledger) => match never {},
         };
         let mut theirs: Vec<_> = answers

@@ -47,7 +47,8 @@ pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
     ensure!(
         forget_store || store(after) == store(before),
         "[store] has changed, and nothing would move the stored results and inputs to the new place. If the grid \
-         has none, or you have moved them, run `assay reconfigure --forget-store`"
+         has none, or you have copied them from one bucket to another, run `assay reconfigure --forget-store`. A store \
+         cannot be copied between disks and a bucket, which lay small objects out differently"
     );
     ensure!(matches!(after.input_copies, None | Some(2 | 3)), "input_copies must be 2 or 3, or left out");
     ensure!(

@@ -200,3 +200,22 @@ async fn a_new_disk_gets_the_copies_that_its_notary_held_for_absent_owners() {
     until(|| cluster.node(0).health().is_caught_up()).await;
     assert!(files.iter().all(|file| cluster.holders(Kind::Result.key(JOB, file.name().hash)) == [0, 1]));
 }
+
+#[tokio::test]
+async fn a_notary_that_restarts_beside_one_long_dead_does_not_wait_for_it_again() {
+    let mut cluster = Cluster::of(3);
+    cluster.stop(2);
+    cluster.hold_listings(1);
+    cluster.maintain(0);
+    // Node 1 answers as it would after ten minutes without node 2.
+    let answer = async {
+        loop {
+            let reply = cluster.carry_out(1, cluster.stalled_request(1).await).await;
+            reply.with_header("assay-written-off", cluster.ids[2].to_string()).deliver();
+        }
+    };
+    tokio::select! {
+        () = answer => {}
+        () = until(|| cluster.node(0).health().is_caught_up()) => {}
+    }
+}

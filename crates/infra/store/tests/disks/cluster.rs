@@ -69,6 +69,11 @@ pub struct ReplyInFlight {
 }
 
 impl ReplyInFlight {
+    pub fn with_header(mut self, name: &'static str, value: String) -> Self {
+        self.response.headers_mut().insert(name, value.try_into().unwrap());
+        self
+    }
+
     pub fn deliver(self) {
         assert!(self.reply.send(self.response).is_ok(), "the request was given up");
     }
@@ -78,8 +83,8 @@ impl ReplyInFlight {
 enum Link {
     Up(Router),
     Frozen,
-    /// It answers everything but writes.
-    HoldingWrites(Router),
+    /// It answers everything but the requests under this path.
+    Holding(&'static str, Router),
 }
 
 pub fn key(at: usize) -> SecretKey {
@@ -106,10 +111,10 @@ impl World {
         let link = self.links.lock().unwrap().get(&at).cloned();
         let response = match link {
             Some(Link::Up(routes)) => routes.oneshot(request).await.ok(),
-            Some(Link::HoldingWrites(routes)) if request.method() != "PUT" => {
+            Some(Link::Holding(path, routes)) if !request.uri().path().starts_with(path) => {
                 routes.oneshot(request).await.ok()
             }
-            Some(Link::Frozen | Link::HoldingWrites(_)) => {
+            Some(Link::Frozen | Link::Holding(..)) => {
                 let (reply, response) = oneshot::channel();
                 self.held_requests.lock().unwrap().push((at, HeldRequest { request, reply }));
                 response.await.ok()
@@ -192,8 +197,12 @@ impl Cluster {
         self.world.links.lock().unwrap().insert(at, Link::Frozen);
     }
 
+    pub fn hold_listings(&self, at: usize) {
+        self.world.links.lock().unwrap().insert(at, Link::Holding("/store/copies", self.node(at).routes()));
+    }
+
     pub fn hold_writes(&self, at: usize) {
-        self.world.links.lock().unwrap().insert(at, Link::HoldingWrites(self.node(at).routes()));
+        self.world.links.lock().unwrap().insert(at, Link::Holding("/store/objects", self.node(at).routes()));
     }
 
     /// Waits until a request has reached the frozen node `at`, and takes it.
