@@ -8,7 +8,7 @@
 use std::{
     fs::{self, File},
     io::{self, Seek, Write},
-    path::Path,
+    path::{Path, PathBuf},
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -96,6 +96,10 @@ struct FileId {
     inode: u64,
 }
 
+fn identities(paths: [Option<PathBuf>; 3]) -> [Option<FileId>; 3] {
+    paths.map(|path| identity(&path?))
+}
+
 #[cfg(unix)]
 fn identity(path: &Path) -> Option<FileId> {
     use std::os::unix::fs::MetadataExt;
@@ -112,12 +116,12 @@ impl Store {
     /// the future is polled. It ends if another disk takes that one's place, and the notary must then start afresh.
     pub fn run_self_checks(self: Arc<Self>, dir: &Path) -> io::Result<impl Future<Output = ()> + use<>> {
         let file = File::options().write(true).create(true).truncate(false).open(dir.join("probe"))?;
-        let (dir, probe) = (dir.to_owned(), identity(&dir.join("probe")));
-        let store = self.volume.dir().and_then(identity);
+        let paths = [Some(dir.to_owned()), Some(dir.join("probe")), self.volume.dir().map(Path::to_owned)];
+        let (dir, at_start) = (dir.to_owned(), identities(paths.clone()));
         Ok(async move {
             tokio::select! {
                 _ = async { tokio::join!(self.disk.keep_probing(file), self.keep_checking()) } => {}
-                () = self.until_disk_is_replaced(&dir, probe, store) => {
+                () = self.until_disk_is_replaced(paths, at_start) => {
                     tracing::error!(?dir, "another disk or folder has taken the place of the notary's own");
                 }
             }
@@ -126,13 +130,16 @@ impl Store {
 
     /// A mount hides the files that are open, the lock and the probe among them, and nothing that was learned of the old
     /// disk holds for the new. If only the store's folder has gone or changed, a survey is enough.
-    async fn until_disk_is_replaced(&self, dir: &Path, probe: Option<FileId>, mut store: Option<FileId>) {
+    ///
+    /// Each path is compared only with itself, since on an overlay a folder and its files have different devices.
+    async fn until_disk_is_replaced(&self, paths: [Option<PathBuf>; 3], at_start: [Option<FileId>; 3]) {
+        let [dir, probe, mut store] = at_start;
         loop {
-            let paths =
-                [Some(dir.to_owned()), Some(dir.join("probe")), self.volume.dir().map(Path::to_owned)];
-            let look = move || paths.map(|path| identity(&path?));
-            let Ok([dir_now, probe_now, store_now]) = spawn_blocking(look).await else { return };
-            let is_other_device = dir_now.zip(probe).is_some_and(|(now, then)| now.device != then.device);
+            let paths = paths.clone();
+            let Ok([dir_now, probe_now, store_now]) = spawn_blocking(|| identities(paths)).await else {
+                return;
+            };
+            let is_other_device = dir_now.zip(dir).is_some_and(|(now, then)| now.device != then.device);
             if is_other_device || probe_now.is_some() && probe_now != probe {
                 return;
             }

@@ -12,7 +12,7 @@ use std::{
 use anyhow::ensure;
 use assay_commitment::NodeId;
 
-/// Holds the grid's first key.
+/// Holds the grid's first key: twice, so that damage does not look like another grid.
 pub(crate) const FILE_NAME: &str = "GRID";
 
 /// Fails if the folder is another grid's. One that names no grid is new, or of release 0.3, or its name is damaged. It is taken
@@ -23,16 +23,17 @@ pub(crate) fn claim(dir: &Path, grid: NodeId) -> anyhow::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         found => found?,
     };
-    if let Ok(owner) = String::from_utf8_lossy(&text).trim().parse::<NodeId>() {
+    let lines = str::from_utf8(&text).ok().and_then(|text| text.trim().split_once('\n'));
+    if let Some(owner) = lines.and_then(|(key, again)| key.parse::<NodeId>().ok().filter(|_| key == again)) {
         ensure!(
             owner == grid,
             "it holds the store of another grid, {owner}, and these settings are for {grid}. If that grid is no longer \
-             needed, empty the folder. Otherwise use another"
+             needed, move this folder away, and start again"
         );
         return Ok(());
     }
-    let named =
-        File::create(path).and_then(|mut file| writeln!(file, "{grid}").and_then(|()| file.sync_all()));
+    let named = File::create(path)
+        .and_then(|mut file| writeln!(file, "{grid}\n{grid}").and_then(|()| file.sync_all()));
     // A notary whose disk is full must still start, and serve what it has. The next start tries again.
     if let Err(error) = named {
         tracing::warn!(%error, "cannot write the grid's name into the notary's folder");

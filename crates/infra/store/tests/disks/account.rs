@@ -219,3 +219,13 @@ async fn a_notary_that_restarts_beside_one_long_dead_does_not_wait_for_it_again(
         () = until(|| cluster.node(0).health().is_caught_up()) => {}
     }
 }
+
+/// As on an overlay of two file systems.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_notary_whose_folder_and_files_have_different_devices_goes_on() {
+    let (cluster, dir) = (Cluster::of(1), tempfile::tempdir().unwrap());
+    std::os::unix::fs::symlink("/dev/null", dir.path().join("probe")).unwrap();
+    let checks = cluster.node(0).clone().run_self_checks(dir.path()).unwrap();
+    timeout(Duration::from_secs(1), checks).await.expect_err("it has stopped");
+}

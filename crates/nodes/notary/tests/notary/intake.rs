@@ -259,3 +259,14 @@ async fn a_notary_refuses_another_grids_folder_and_leaves_it_alone() {
     theirs.start_notary(0).await.unwrap();
     assert_eq!(theirs.stored(0, Kind::Input).len(), 1);
 }
+
+#[tokio::test]
+async fn a_damaged_name_of_the_grid_does_not_keep_a_notary_from_starting() {
+    let mut grid = Grid::start(1).await;
+    grid.stop_notary(0);
+    let path = grid.configs[0].dir.join("GRID");
+    let mut name = fs::read(&path).unwrap();
+    name[0] = if name[0] == b'0' { b'1' } else { b'0' };
+    fs::write(path, name).unwrap();
+    grid.start_notary(0).await.unwrap();
+}
