@@ -45,6 +45,8 @@ with tempfile.TemporaryDirectory() as folder:
     pinned = assay.Grid(grid_key=key).job(job.id).fetch(Path(folder, "pinned"))
     with contextlib.redirect_stderr(io.StringIO()) as warnings:
         assert pinned.verify() == root and warnings.getvalue() == ""
+    Path(folder, "pinned", "receipt.json").unlink()
+    assert "lost its receipt" in raises(assay.Error, pinned.summary)
 
     # A wait ends although each new process takes 3 s to reach the grid, as beside a dead name server.
     program, slow = assay._program.PROGRAM, Path(folder, "slow")

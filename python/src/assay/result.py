@@ -45,4 +45,7 @@ class Result:
         return numpy.array([answer["count"] for answer in answers], dtype=numpy.uint64)
 
     def _run(self, *arguments, stdin=None):
+        # Without it, the program would take the folder for one that `assay reference` wrote, and check nothing.
+        if self._environment is not None and not (self.folder / "receipt.json").exists():
+            raise Error(f"{self.folder} has lost its receipt; fetch the result again")
         return _program.run(["result", *arguments], self._environment, stdin)

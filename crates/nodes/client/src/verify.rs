@@ -129,7 +129,15 @@ pub(crate) struct KmerResultChecker {
 impl KmerResultChecker {
     pub fn open(dir: &Path, pinned: Option<NodeId>) -> anyhow::Result<Self> {
         let signed = match read_receipt(dir, pinned) {
-            Err(Rejection::NoReceipt(_)) => return Ok(Self { dir: dir.into(), listed: None }),
+            Err(Rejection::NoReceipt(_)) => {
+                if pinned.is_some() {
+                    eprintln!(
+                        "warning: {} has no receipt, so nothing shows that it is the grid's",
+                        dir.display()
+                    );
+                }
+                return Ok(Self { dir: dir.into(), listed: None });
+            }
             signed => signed?,
         };
         // A pipeline may write files of any name, with any contents, and has a genuine receipt for them.

@@ -286,7 +286,12 @@ impl Daemon {
     }
 
     async fn work_and_hand_over(&mut self, worker: &Worker, invitation: &Invitation) -> anyhow::Result<()> {
-        self.work(worker, invitation).await?;
+        let relay_only = self.settings.relay_only;
+        self.work(worker, invitation, relay_only).await?;
+        // A hand-over would go on showing an address that the owner has just asked to hide.
+        if self.settings.relay_only != relay_only {
+            return Ok(());
+        }
         let mut hand_over = pin!(worker.hand_over(self.options.drain_timeout));
         loop {
             let (status, data_budget) = self.observe(worker)?;
@@ -305,11 +310,19 @@ impl Daemon {
         Ok(())
     }
 
-    /// Works, pausing when there is a reason to, until it is told to stop, is given another invitation, or has
-    /// used its data.
-    async fn work(&mut self, worker: &Worker, invitation: &Invitation) -> anyhow::Result<()> {
+    /// Works, pausing when there is a reason to, until it is told to stop, is given another invitation or
+    /// another way to connect, or has used its data.
+    async fn work(
+        &mut self,
+        worker: &Worker,
+        invitation: &Invitation,
+        relay_only: bool,
+    ) -> anyhow::Result<()> {
         let mut draining_since = None;
-        while !self.is_stopping() && self.folder.invitation().is_none_or(|saved| saved == *invitation) {
+        while !self.is_stopping()
+            && self.settings.relay_only == relay_only
+            && self.folder.invitation().is_none_or(|saved| saved == *invitation)
+        {
             let (status, data_budget) = self.observe(worker)?;
             let state = self.reason_to_pause(data_budget).unwrap_or(WorkerState::Running);
             let has_drained = draining_since.is_some_and(|since| self.has_drained(&status, since));

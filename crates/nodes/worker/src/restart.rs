@@ -7,13 +7,18 @@ const RESTARTED: &str = "ASSAY_WORKER_RESTARTED";
 
 /// Runs `program` in place of this process, and returns only if that fails.
 pub fn exec(program: &Path) -> io::Error {
-    replace_with(Command::new(program).args(env::args_os().skip(1)).env(RESTARTED, "1"))
+    replace_with(Command::new(program).args(env::args_os().skip(1)).env(RESTARTED, "2"))
 }
 
 /// Whether this process took over from another. The limits and the invitation among its flags were saved then, and
 /// the owner may have changed them since, so they must not be applied again.
 pub fn has_happened() -> bool {
     env::var_os(RESTARTED).is_some()
+}
+
+/// Whether the process before this one was of release 0.3.0, which did not save `--relay-only`.
+pub fn was_from_0_3_0() -> bool {
+    env::var_os(RESTARTED).is_some_and(|mark| mark == "1")
 }
 
 /// Keeps the process id, so a terminal or a service manager notices nothing.

@@ -86,7 +86,7 @@ pub struct Changes {
     #[arg(long, value_name = "yes|no")]
     #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     pub allow_updates: Option<bool>,
-    /// Whether to hide your address from other volunteers, by using no UDP. A change applies from the next start [default: no]
+    /// Whether to hide your address from other volunteers, by using no UDP [default: no]
     #[arg(long, value_name = "yes|no", num_args = 0..=1, default_missing_value = "yes")]
     #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     pub relay_only: Option<bool>,

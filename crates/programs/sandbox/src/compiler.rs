@@ -110,6 +110,8 @@ pub fn engine() -> Result<Engine, Fault> {
         .wasm_features(WasmFeatures::all(), false)
         .wasm_features(admit::FEATURES - WasmFeatures::FLOATS, true)
         .consume_fuel(true)
+        // Otherwise two bytes of data, 16 MiB apart, are cached as 16 MiB, twice over.
+        .memory_guaranteed_dense_image_size(0)
         .max_wasm_stack(rewrite::NATIVE_STACK_BYTES)
         .async_stack_size(rewrite::NATIVE_STACK_BYTES + HOST_STACK_BYTES)
         .wasm_backtrace_max_frames(None);
@@ -133,6 +135,15 @@ mod tests {
     use std::{sync::mpsc, thread, time::Duration};
 
     use super::*;
+
+    #[test]
+    fn sparse_data_takes_no_more_room_in_the_cache_than_in_the_module() {
+        let text = r#"(module (memory (export "memory") 256) (data (i32.const 0) "a") (data (i32.const 16700000) "b"))"#;
+        let compiled =
+            Compiler::default().compile(&Piece::from_bytes(wat::parse_str(text).unwrap())).unwrap();
+        let image = compiled.code.module().image_range();
+        assert!(image.end.addr() - image.start.addr() < 1 << 20);
+    }
 
     #[test]
     fn a_module_that_is_slow_to_compile_holds_up_no_other_and_is_compiled_once() {

@@ -306,3 +306,19 @@ fn an_expired_invitation_stops_the_start_with_advice() {
         pc.log()
     );
 }
+
+#[test]
+fn a_running_worker_hides_its_address_when_it_is_told_to() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let pc = Pc::join(&cluster, "ann", "worker run");
+    let await_hidden = |hidden: u64| {
+        let is_so = || {
+            let fleet = &cluster.command(["cluster", "status", "--json"]).json::<Value>()?["fleet"];
+            Ok((fleet["workers"] == 1 && fleet["reach"]["no_udp"] == hidden).then_some(()))
+        };
+        until("the worker's reach", Duration::from_secs(120), is_so).unwrap()
+    };
+    await_hidden(0);
+    pc.tell("set --relay-only").unwrap();
+    await_hidden(1);
+}
