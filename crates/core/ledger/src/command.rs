@@ -150,6 +150,8 @@ pub enum Command {
     },
     /// Ends the backup with this id, so that notaries delete again.
     EndBackup(u64),
+    /// Records the secrets that a coordinator's settings have replaced.
+    Retire(crate::Retired),
 }
 
 impl Command {

@@ -37,6 +37,8 @@ pub struct Tables {
 
     pub(crate) import_shares: imbl::OrdMap<assay_dataflow::JobId, u16>,
 
+    pub(crate) retired: crate::Retired,
+
     pub(crate) statuses: Statuses,
 
     pub(crate) loads: crate::load::Loads,

@@ -25,6 +25,7 @@ mod members;
 mod order;
 mod publication;
 mod quota;
+mod rotation;
 mod sign_up;
 mod sources;
 mod task;
@@ -53,6 +54,7 @@ pub use members::{Account, AccountId, Admin, InvitationRecord, Members, Scope, T
 pub use order::{Action, EDITS_KEPT_MAX, Order};
 pub use publication::Publication;
 pub use quota::{Quota, Usage};
+pub use rotation::Retired;
 pub use sign_up::{AccountRequest, AccountRequests, SignUp};
 pub use sources::FinishedSource;
 pub use task::{Output, OutputStatus, SealState, Signer, SpotCheck, Task};
@@ -123,6 +125,7 @@ impl Ledger {
             Command::EndBackup(backup) => self.end_backup(backup),
             Command::Timed(timing) => self.members.record_timing(timing),
             Command::SignUp(command) => self.sign_up(command),
+            Command::Retire(retired) => self.retire(retired),
             Command::Acme(update) => {
                 Arc::make_mut(&mut self.acme).apply(*update);
                 Outcome::Done

@@ -7,6 +7,8 @@ use utoipa::ToSchema;
 
 /// In every reply of a coordinator: the revision of the roster that it runs.
 pub const REVISION_HEADER: &str = "assay-revision";
+/// Beside it: that revision's [id](NodeHealth::revision_id), if it has one.
+pub const REVISION_ID_HEADER: &str = "assay-revision-id";
 /// In every reply of a coordinator, once the grid's hosts have changed: the URLs of all coordinators, comma-separated.
 pub const COORDINATORS_HEADER: &str = "assay-coordinators";
 
@@ -133,6 +135,9 @@ pub struct NodeHealth {
     /// The revision of the grid's settings that it runs, if it was asked and has answered.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revision: Option<u64>,
+    /// Tells that revision from another with its number, such as an old copy of the operator's folder makes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision_id: Option<u32>,
     /// Whether it is being retired from the grid.
     #[serde(default)]
     pub draining: bool,

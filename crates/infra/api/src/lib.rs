@@ -31,7 +31,7 @@ pub use edit::{EDIT_HEADER, EditTag, Edits};
 pub use explain::{Explanation, StageTaint, Taint};
 pub use grid::{
     Account, Activation, COORDINATORS_HEADER, ClusterStatus, Conviction, Fleet, FleetReach, NodeHealth,
-    NodeState, OnlineWorker, REVISION_HEADER, StoreHealth,
+    NodeState, OnlineWorker, REVISION_HEADER, REVISION_ID_HEADER, StoreHealth,
 };
 pub use problem::{Cause, Problem};
 pub use public::{

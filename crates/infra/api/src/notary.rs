@@ -137,6 +137,9 @@ pub struct Health {
     /// The revision of the grid's settings that it runs.
     #[serde(default)]
     pub revision: u64,
+    /// That revision's [id](crate::NodeHealth::revision_id), if it has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revision_id: Option<u32>,
 }
 
 /// Payload bytes between this notary and workers, since it started.

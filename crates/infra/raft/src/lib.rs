@@ -26,6 +26,7 @@
 mod error;
 mod feed;
 mod force;
+mod founding;
 mod health;
 mod history;
 mod https;
@@ -56,6 +57,7 @@ pub use crate::storage::fuzzing;
 pub use crate::{
     error::{ForceError, ProposeError, StartError, Unavailable},
     feed::{Feed, Lagged},
+    founding::has_begun,
     health::{Leader, MemberHealth},
     member_set::MEMBER_IDS_MAX,
     replica::{Config, RaftMember, Replica},

@@ -43,6 +43,11 @@ fn a_grid_of_one_host_grows_retires_that_host_and_rotates_its_secrets() {
 }
 
 #[test]
+fn no_edit_full_disk_or_old_copy_of_the_operators_folder_harms_the_grid() {
+    play("folders.sh");
+}
+
+#[test]
 fn the_printed_steps_take_three_hosts_to_five_and_back_through_crashes() {
     play("resize.sh");
 }

@@ -306,6 +306,7 @@ impl Client {
         let asking = async { Ok::<Health, RequestFailure>(send(request).await?.json().await?) };
         let answer = asking.await;
         node.revision = answer.as_ref().ok().map(|health| health.revision);
+        node.revision_id = answer.as_ref().ok().and_then(|health| health.revision_id);
         (node.state, node.detail, node.store) = match answer {
             Ok(Health { not_ready: None, store, .. }) => (NodeState::Ready, None, Some(store)),
             Ok(Health { not_ready, store, .. }) => (NodeState::NotReady, not_ready, Some(store)),
@@ -318,6 +319,10 @@ impl Client {
         let request = self.http.get(format!("{}/healthz", node.url)).timeout(HEALTH_TIMEOUT);
         let answer = send(request).await;
         node.revision = answer.as_ref().ok().and_then(|answer| header(answer, REVISION_HEADER)?.parse().ok());
+        node.revision_id = answer
+            .as_ref()
+            .ok()
+            .and_then(|answer| header(answer, assay_api::REVISION_ID_HEADER)?.parse().ok());
         (node.state, node.detail) = match answer {
             Ok(_) if node.state == NodeState::Leader => (NodeState::Leader, None),
             Ok(_) => (NodeState::Ready, None),

@@ -26,7 +26,15 @@ pub struct ConfigFile {
 /// Runs one subcommand. `catalog` has the programs that submitted jobs may name.
 pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     match command {
-        Command::Format(file) => crate::format(&Config::read(&file.config)?),
+        Command::Format(file) => {
+            let config = Config::read(&file.config)?;
+            anyhow::ensure!(
+                !assay_raft::has_begun(config.raft_members().collect(), &config.key).await,
+                "this grid is not new: the other coordinators have a ledger. Start this one with an empty folder, \
+                 without --new-grid, and it catches up"
+            );
+            crate::format(&config)
+        }
         Command::Run(file) => {
             let mut coordinator = Coordinator::start(Config::read(&file.config)?, catalog).await?;
             let ended = tokio::select! {

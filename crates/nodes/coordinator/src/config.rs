@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, ensure};
-use assay_commitment::SecretKey;
+use assay_commitment::{Hash, SecretKey};
 use assay_dataflow::Pipeline;
 use assay_https::Tls;
 use assay_ledger::AuditPolicy;
@@ -31,6 +31,12 @@ pub struct Config {
     pub grid_key: SecretKey,
     /// An admin token that is in no ledger, and so works on a new grid. All coordinators share it.
     pub root_token: String,
+    /// The [hashes](crate::root_token_hash) of the root tokens that it has replaced.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retired_root_tokens: Vec<Hash>,
+    /// The random ids of the roster's latest revisions. The last is that of these settings.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revision_ids: Vec<u32>,
     /// The data folder, which holds the ledger's log and snapshot.
     pub dir: PathBuf,
     /// The address at which runners connect. It may be that of the API, or of the website.
@@ -71,6 +77,8 @@ impl Config {
             key,
             grid_key,
             root_token,
+            retired_root_tokens: Vec::new(),
+            revision_ids: Vec::new(),
             dir,
             bind,
             raft_peers,
@@ -115,6 +123,10 @@ impl Config {
         ensure!(
             self.root_token.len() >= ROOT_TOKEN_CHARS_MIN,
             "root_token is easy to guess; use at least {ROOT_TOKEN_CHARS_MIN} random characters"
+        );
+        ensure!(
+            !self.retired_root_tokens.contains(&crate::root_token_hash(&self.root_token)),
+            "root_token was replaced earlier, and cannot come back; choose a new one"
         );
         ensure!(
             self.raft_peers.len() == roster.coordinators.len(),

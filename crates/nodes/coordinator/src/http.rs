@@ -181,6 +181,9 @@ fn document_what_all_share(document: &mut openapi::OpenApi) {
 fn roster_headers(config: &crate::Config) -> HeaderMap {
     let (mut headers, roster) = (HeaderMap::new(), &config.roster);
     headers.insert(assay_api::REVISION_HEADER, roster.changes.revision.into());
+    if let Some(&id) = config.revision_ids.last() {
+        headers.insert(assay_api::REVISION_ID_HEADER, id.into());
+    }
     let staying = roster.coordinators.iter().filter(|member| !roster.is_draining(member.peer.id));
     let urls: Vec<_> = staying.map(|member| member.url.as_str()).collect();
     if let Some(urls) = urls.join(",").parse().ok().filter(|_| roster.changes.revision > 0) {
@@ -246,8 +249,8 @@ fn invalid(why: impl ToString) -> Problem {
     Cause::Invalid.because(why)
 }
 
-fn admission(shared: &Shared, job: JobId, access: Access, submitter: String) -> Admission {
-    let capability = shared.config.grid_key.sign(ClientCapability {
+fn admission(shared: &Shared, job: JobId, access: Access, submitter: String) -> Result<Admission, Problem> {
+    let capability = crate::rotation::signing_key(shared)?.sign(ClientCapability {
         job,
         access,
         submitter,
@@ -256,7 +259,7 @@ fn admission(shared: &Shared, job: JobId, access: Access, submitter: String) -> 
     let roster = &shared.config.roster;
     let staying = roster.notaries.iter().filter(|notary| !roster.is_draining(notary.peer.id));
     let (notaries, notary_ids) = staying.map(|notary| (notary.url.clone(), notary.peer.id)).unzip();
-    Admission { notaries, notary_ids, capability: bearer(&capability) }
+    Ok(Admission { notaries, notary_ids, capability: bearer(&capability) })
 }
 
 /// Names end up in the ledger for good, and on other people's terminals.

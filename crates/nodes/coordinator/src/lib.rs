@@ -30,6 +30,7 @@ mod metrics;
 mod notary_alerts;
 mod ports;
 mod public_cache;
+mod rotation;
 mod scrape;
 mod shared;
 #[cfg(test)]
@@ -55,6 +56,7 @@ pub use crate::weakening::{Assurance, BadAssurance, Weakening};
 pub use crate::{
     backup::ledger_for_backup,
     config::{Config, WebsiteConfig},
+    rotation::root_token_hash,
 };
 use crate::{
     gateway::Gateway,
@@ -128,6 +130,7 @@ impl Coordinator {
         parts.spawn(backup::take_part(shared.clone()));
         parts.spawn(log_health(shared.clone()));
         parts.spawn(history.record(shared.clone()));
+        parts.spawn(rotation::record(shared.clone()));
         parts.spawn(leader::run(shared.clone(), links, inbox.clone()));
         parts.spawn(gateway.follow(inbox));
         Ok(Self { shared, parts, _threads: threads })

@@ -36,6 +36,24 @@ pub enum Secret {
 }
 
 impl Grid {
+    /// Makes these settings a new revision.
+    pub fn revise(&mut self) {
+        self.changes.revision += 1;
+        self.revision_ids.push(rand::random());
+    }
+
+    /// Fails if `node` has answered, with other settings than these.
+    fn check_runs_these_settings(&self, node: &NodeHealth) -> Result<()> {
+        let Some(revision) = node.revision else { return Ok(()) };
+        ensure!(
+            has_come_through((self.changes.revision, &self.revision_ids), (revision, node.revision_id)),
+            "{} runs settings that this folder did not write, so this is an older copy of it: use the newest",
+            node.name
+        );
+        ensure!(revision == self.changes.revision, "{}", has_old_settings(node));
+        Ok(())
+    }
+
     /// Adds nodes. Each coordinator gets a member id, its number in Raft, that no other has ever had.
     pub fn add(&mut self, coordinators: Vec<Node>, notaries: Vec<Node>) -> Result<()> {
         let count = self.coordinators.len() + coordinators.len();
@@ -52,7 +70,7 @@ impl Grid {
             self.coordinators.push(Node { member_id, ..coordinator });
         }
         self.notaries.extend(notaries);
-        self.changes.revision += 1;
+        self.revise();
         Ok(())
     }
 
@@ -93,7 +111,7 @@ impl Grid {
                 self.coordinators[place].member_id = Some(self.new_member_id()?);
             }
         }
-        self.changes.revision += 1;
+        self.revise();
         Ok(())
     }
 
@@ -110,7 +128,7 @@ impl Grid {
         self.fix_member_ids();
         self.changes.draining.retain(|node| !nodes.contains(node));
         self.changes.draining.extend(nodes);
-        self.changes.revision += 1;
+        self.revise();
         Ok(())
     }
 
@@ -124,7 +142,7 @@ impl Grid {
         let is_drained = |node: &mut Node| draining.contains(&node.key.id());
         let mut removed: Vec<_> = self.notaries.extract_if(.., is_drained).collect();
         removed.extend(self.coordinators.extract_if(.., is_drained));
-        self.changes.revision += 1;
+        self.revise();
         Ok(removed)
     }
 
@@ -134,7 +152,7 @@ impl Grid {
         let staying = cluster.coordinators.iter().filter(|node| !node.draining).chain(&cluster.notaries);
         // Old settings are named first, since waiting does not mend them.
         for node in staying.clone() {
-            ensure!(node.revision.is_none_or(|it| it == self.changes.revision), "{}", has_old_settings(node));
+            self.check_runs_these_settings(node)?;
         }
         for node in staying {
             let why = node.detail.as_deref().unwrap_or("it does not say why");
@@ -176,9 +194,12 @@ impl Grid {
                 );
                 self.new_tally_secrets.push(Hash(rand::random()));
             }
-            Secret::RootToken => self.root_token = Hash(rand::random()).to_string(),
+            Secret::RootToken => {
+                let old = std::mem::replace(&mut self.root_token, Hash(rand::random()).to_string());
+                self.retired_root_tokens.push(assay_coordinator::root_token_hash(&old));
+            }
         }
-        self.changes.revision += 1;
+        self.revise();
         Ok(())
     }
 
@@ -192,7 +213,7 @@ impl Grid {
             "no rotation is under way: begin with `assay rotate`"
         );
         for node in status.0.iter().flat_map(|answer| answer.coordinators.iter().chain(&answer.notaries)) {
-            ensure!(node.revision.is_none_or(|it| it == self.changes.revision), "{}", has_old_settings(node));
+            self.check_runs_these_settings(node)?;
         }
         if let Some(next) = self.next_grid_key.take() {
             let key = std::mem::replace(&mut self.grid_key, next).id();
@@ -200,7 +221,7 @@ impl Grid {
             self.changes.retired_keys.push(RetiredKey { key, until });
         }
         self.changes.tally_generation = self.new_tally_secrets.len().try_into()?;
-        self.changes.revision += 1;
+        self.revise();
         Ok(())
     }
 
@@ -212,6 +233,12 @@ impl Grid {
     pub(crate) fn is_draining(&self, node: &Node) -> bool {
         self.changes.draining.contains(&node.key.id())
     }
+}
+
+/// Whether the settings with this revision and these [ids](Grid::revision_ids) are the `earlier` ones, or were made from them.
+pub(crate) fn has_come_through((revision, ids): (u64, &[u32]), earlier: (u64, Option<u32>)) -> bool {
+    let steps_back = revision.checked_sub(earlier.0);
+    steps_back.is_some_and(|steps| ids.iter().rev().nth(steps as usize).copied() == earlier.1)
 }
 
 const UNFINISHED: &str = "its last rotation is not finished: run `assay finish-rotation` first";

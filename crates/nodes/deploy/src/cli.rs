@@ -7,6 +7,7 @@ use crate::{
     backup::BackupHost,
     folder::{OperatorFolder, folder_of},
     host::Host,
+    install::CheckInstall,
 };
 
 /// Prints a line of advice. The change itself has been made by then, so a reader that has gone, as in
@@ -24,7 +25,7 @@ pub enum Command {
     Init(Init),
     /// Rewrite the hosts' folders after an edit to grid.toml
     Reconfigure {
-        /// Accept a change to `[store]` in grid.toml, although nothing moves what is stored
+        /// Accept a change to `[store]` or a `dir` in grid.toml, although nothing moves what is stored
         #[arg(long)]
         forget_store: bool,
         /// The operator's folder.
@@ -68,6 +69,9 @@ pub enum Command {
     FinishRotation(Dir),
     /// Save this host's ledger and store while they run, after `assay cluster begin-backup`
     BackupHost(BackupHost),
+    /// For install.sh: refuse a host's folder that would undo a change, or leave data behind
+    #[command(hide = true)]
+    CheckInstall(CheckInstall),
 }
 
 /// Where the operator's folder is.
@@ -109,8 +113,12 @@ pub struct ReplaceHost {
 
 /// Runs a command, and prints what the operator must do next.
 pub async fn run(command: Command) -> anyhow::Result<()> {
+    if let Some(dir) = command.dir() {
+        finish_interrupted(&Dir { dir: dir.clone() })?;
+    }
     match command {
         Command::Init(init) => init.run()?,
+        Command::CheckInstall(check) => check.run()?,
         Command::Reconfigure { forget_store, dir } => {
             let grid = dir.folder().reconfigure(forget_store)?;
             dir.say_how_to_install(&grid, &[]);
@@ -155,6 +163,37 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     Ok(())
 }
 
+impl Command {
+    /// The operator's folder, unless the command is for a host.
+    fn dir(&self) -> Option<&PathBuf> {
+        match self {
+            Self::Init(Init { dir, .. }) | Self::ReplaceHost(ReplaceHost { dir, .. }) => Some(dir),
+            Self::Reconfigure { dir, .. }
+            | Self::AddHost { dir, .. }
+            | Self::DrainHost { dir, .. }
+            | Self::RemoveDrained(dir)
+            | Self::Rotate { dir, .. }
+            | Self::FinishRotation(dir) => Some(&dir.dir),
+            _ => None,
+        }
+    }
+}
+
+/// Fails if there was a change to finish, since this command is most likely the same one again.
+fn finish_interrupted(dir: &Dir) -> anyhow::Result<()> {
+    let Some((grid, hosts)) = dir.folder().finish_interrupted()? else { return Ok(()) };
+    if grid.changes.revision == 0 {
+        advise!("Copy each host's folder to it, and there run as root: sh install.sh --new-grid");
+    } else {
+        hosts.removed.iter().for_each(|host| advise!("{host} has left the grid. If it still runs, stop it."));
+        dir.say_how_to_install(&grid, &hosts.added);
+    }
+    anyhow::bail!(
+        "the last command was cut short, and its change has now been finished: take the steps above. Nothing else \
+         was done, so if this is another command, run it again"
+    )
+}
+
 fn warn_about_copies(grid: &Grid) {
     if let Some(warning) = grid.warning_about_copies() {
         advise!("{warning}");
@@ -168,13 +207,19 @@ impl Dir {
 
     /// Prints the hosts' folders in the order in which to install them, and what to wait for in between. The `new` hosts
     /// come last, since they are refused until the others know them, and none of them is ready until all are up.
-    fn say_how_to_install(&self, grid: &Grid, new: &[Host]) {
+    fn say_how_to_install(&self, grid: &Grid, new: &[String]) {
+        if !new.is_empty() && self.folder().has_outside_authority() {
+            advise!(
+                "First replace tls.crt and tls.key in the folder of {}: clients do not trust the grid's own authority.",
+                new.join(", ")
+            );
+        }
         advise!("Copy each of these folders to its host, and there run as root: sh install.sh");
         advise!(
             "Go in this order. Where a coordinator is named, wait until `assay cluster status` shows it ready,"
         );
         advise!("or tells you to install the next host. Force no recovery in between.");
-        let is_new = |host: &str| new.iter().any(|new| new.name == host);
+        let is_new = |host: &str| new.iter().any(|new| new == host);
         let mut hosts = Vec::new();
         for host in grid.nodes().map(folder_of) {
             if !hosts.contains(&host) {
@@ -195,7 +240,7 @@ impl Dir {
 fn add(dir: &Dir, hosts: &[Host], notary_only: bool) -> anyhow::Result<()> {
     let grid = dir.folder().add(hosts, notary_only)?;
     advise!("Open the same ports on the new hosts as on the old, and put assay in /usr/local/bin.");
-    dir.say_how_to_install(&grid, hosts);
+    dir.say_how_to_install(&grid, &Vec::from_iter(hosts.iter().map(|host| host.name.clone())));
     advise!("Jobs may wait from the first of these steps until the last, so have the new hosts ready.");
     warn_about_copies(&grid);
     advise!("It has grown once `assay cluster status` shows every node ready, and all copies.");
@@ -264,7 +309,7 @@ impl ReplaceHost {
             "First, if the old {} still runs, stop it: systemctl disable --now assay-coordinator assay-notary",
             self.old
         );
-        Dir { dir: self.dir }.say_how_to_install(&grid, std::slice::from_ref(&self.new));
+        Dir { dir: self.dir }.say_how_to_install(&grid, &[self.new.name]);
         Ok(())
     }
 }

@@ -3,21 +3,26 @@
 //! Invitations and receipts are in other people's hands, and cannot be rewritten with the hosts' folders. An
 //! invitation names the grid's key and the coordinators, and a receipt is signed with the grid's key.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use assay_commitment::{NodeId, SecretKey};
 
 use crate::Grid;
 
 impl Grid {
-    /// Fails if these settings differ from `applied` in a way that `assay reconfigure` refuses.
-    pub fn check_edit_of(&self, applied: &Self) -> Result<()> {
-        check(applied, self, false)
+    /// Accepts these settings as an edit of `applied`, unless the grid cannot survive that. With `forget_store`, the
+    /// operator answers for data that is left where it is.
+    pub fn edited_from(mut self, applied: &Self, forget_store: bool) -> Result<Self> {
+        check(applied, &self, forget_store)?;
+        if self.root_token != applied.root_token {
+            self.retired_root_tokens.push(assay_coordinator::root_token_hash(&applied.root_token));
+        }
+        Ok(self)
     }
 }
 
 /// Refuses to go from `before` to `after` if that would lock volunteers out, void receipts or running jobs, or lose
 /// results. With `forget_store`, the operator has accepted the last.
-pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
+fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
     ensure!(
         keys(after) == keys(before),
         "grid_key has changed. Every volunteer would be locked out, and no receipt would match the grid any more. \
@@ -29,8 +34,10 @@ pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
          `assay rotate tally-secret`"
     );
     ensure!(
-        (&after.changes, after.member_ids_used) == (&before.changes, before.member_ids_used),
-        "[changes] or member_ids_used has been edited. They are the record of the operator's commands"
+        (&after.changes, after.member_ids_used) == (&before.changes, before.member_ids_used)
+            && after.revision_ids == before.revision_ids
+            && after.retired_root_tokens == before.retired_root_tokens,
+        "[changes], member_ids_used, revision_ids or retired_root_tokens has been edited. They are the record of the operator's commands"
     );
     ensure!(
         after.coordinators.len() == before.coordinators.len(),
@@ -44,12 +51,9 @@ pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
             old.name
         );
     }
-    ensure!(
-        forget_store || store(after) == store(before),
-        "[store] has changed, and nothing would move the stored results and inputs to the new place. If the grid \
-         has none, or you have copied them from one bucket to another, run `assay reconfigure --forget-store`. A store \
-         cannot be copied between disks and a bucket, which lay small objects out differently"
-    );
+    if !forget_store {
+        check_data_stays(before, after)?;
+    }
     ensure!(matches!(after.input_copies, None | Some(2 | 3)), "input_copies must be 2 or 3, or left out");
     ensure!(
         after.notary_link_mbit.is_none_or(|mbit| mbit > 0.0),
@@ -72,6 +76,31 @@ pub fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
         pairs().any(|(old, new)| new.address == old.address),
         "every coordinator's address has changed, so no invitation would lead to the grid. Move one at a time"
     );
+    Ok(())
+}
+
+fn check_data_stays(before: &Grid, after: &Grid) -> Result<()> {
+    match (store(before), store(after)) {
+        (old, new) if old == new => {}
+        (Some(_), Some(_)) => bail!(
+            "[store] names another bucket, and nothing would copy the stored results and inputs to it. Once you have \
+             stopped the notaries and copied every object, run `assay reconfigure --forget-store`"
+        ),
+        _ => bail!(
+            "[store] has changed between disks and a bucket. They keep objects differently, so neither can read a copy \
+             of the other, and all stored results and inputs would be lost. If the grid has none, run `assay \
+             reconfigure --forget-store`"
+        ),
+    }
+    for old in before.nodes() {
+        ensure!(
+            after.nodes().all(|new| new.key.id() != old.key.id() || new.dir == old.dir),
+            "the dir of {} has changed, and it would start there without its data. For a larger disk, mount that at \
+             {} instead. If you will move the folder yourself, run `assay reconfigure --forget-store`",
+            old.name,
+            old.dir.display()
+        );
+    }
     Ok(())
 }
 

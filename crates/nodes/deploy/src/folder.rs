@@ -10,7 +10,6 @@
 use std::{
     collections::BTreeSet,
     fs,
-    io::{self, Write},
     net::SocketAddr,
     path::{Path, PathBuf},
 };
@@ -18,13 +17,19 @@ use std::{
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use assay_commitment::NodeId;
 use assay_https::Tls;
-use serde::Serialize;
-use tempfile::NamedTempFile;
+use serde::{Deserialize, Serialize};
 
-use crate::{Grid, GridStatus, Node, authority::Authority, edits, host::Host};
+use crate::{
+    Grid, GridStatus, Node,
+    authority::Authority,
+    draft::{self, Draft},
+    host::Host,
+};
 
 const CONFIG_DIR: &str = "/etc/assay";
 const APPLIED: &str = "grid.applied.toml";
+const CLIENT: &str = "client.toml";
+const CA: &str = "ca.crt";
 const DATA_DIR: &str = "/var/lib/assay";
 /// Opens `grid.toml`. Users ask their operator for "the grid key", and the setting of that name is its private half.
 const SECRETS_WARNING: &str = "\
@@ -36,14 +41,15 @@ const ROOT_TOKEN_WARNING: &str = "\
 # Users may have the rest: the addresses, the file ca.crt, and this `grid_key`, which is public.
 ";
 
-/// The path of the operator's folder. Each method makes one change to the grid, and rewrites the hosts' folders.
+/// The path of the operator's folder. Each method makes one change to the grid, and rewrites the hosts' folders,
+/// [all or none](crate::draft).
 pub struct OperatorFolder(pub PathBuf);
 
 #[derive(Serialize)]
 struct ClientFile<'a> {
     api: Vec<String>,
     token: &'a str,
-    ca: &'a str,
+    ca: Option<&'a Path>,
     grid_key: NodeId,
 }
 
@@ -55,6 +61,7 @@ impl OperatorFolder {
             [1, 3, 5].contains(&hosts.len()),
             "name 1, 3 or 5 hosts: an even number survives no more failures"
         );
+        let mut draft = Draft::begin(&self.0);
         let is_unused = fs::read_dir(&self.0).map_or(true, |mut entries| entries.next().is_none());
         ensure!(
             is_unused,
@@ -81,11 +88,18 @@ impl OperatorFolder {
 
         let authority = Authority::generate()?;
         let credentials = authority.credentials()?;
-        self.write("ca.key", &credentials.key)?;
-        self.write("ca.crt", &credentials.certificate)?;
-        hosts.iter().try_for_each(|host| self.certify(&authority, host))?;
-        self.write_grid(&grid)?;
+        draft.write("ca.key", &credentials.key)?;
+        draft.write(CA, &credentials.certificate)?;
+        hosts.iter().try_for_each(|host| certify(&mut draft, &authority, host))?;
+        write_grid(draft, &grid, Some(CA.as_ref()))?;
         Ok(grid)
+    }
+
+    /// Finishes a change that an earlier command had committed when it was cut short, if there is one. Returns the grid,
+    /// and the hosts that the change has added and removed.
+    pub fn finish_interrupted(&self) -> Result<Option<(Grid, draft::ChangedHosts)>> {
+        let Some(hosts) = draft::finish(&self.0)? else { return Ok(None) };
+        Ok(Some((self.parse(APPLIED)?, hosts)))
     }
 
     /// Gives the old host's places to the new, with new keys, so that the old machine is locked out.
@@ -93,15 +107,16 @@ impl OperatorFolder {
         let mut grid = self.read_grid(false)?;
         ensure!(grid.nodes().any(|node| folder_of(node) == old), "this grid has no host {old}");
         grid.replace(|role, place| {
-            (folder_of(place) == old).then(|| node(role, place.name.clone(), new, place.address.port()))
+            let successor = node(role, place.name.clone(), new, place.address.port());
+            (folder_of(place) == old).then(|| Node { dir: place.dir.clone(), ..successor })
         })?;
         ensure_distinct(&grid)?;
-        self.certify(&self.authority()?, new)?;
-        self.write_grid(&grid)?;
+        let mut draft = Draft::begin(&self.0);
+        certify(&mut draft, &self.authority()?, new)?;
         if new.name != old {
-            let _ = fs::remove_dir_all(self.0.join(old));
+            draft.hosts.removed.push(old.to_owned());
         }
-        Ok(grid)
+        write_grid(draft, &grid, self.trusted_authority().as_deref()).map(|()| grid)
     }
 
     /// Adds a notary on each of `hosts`, and a coordinator too unless `notaries_only`.
@@ -138,21 +153,17 @@ impl OperatorFolder {
 
     /// Drops the drained hosts, and returns their names too.
     pub async fn remove_drained(&self) -> Result<(Grid, BTreeSet<String>)> {
-        let (status, mut hosts) = (self.status().await?, BTreeSet::new());
-        let grid = self.change(|grid| {
-            hosts.extend(grid.remove_drained(&status)?.iter().map(|node| folder_of(node).to_owned()));
-            Ok(())
-        })?;
-        for host in &hosts {
-            fs::remove_dir_all(self.0.join(host))
-                .with_context(|| format!("cannot delete the folder of {host}"))?;
-        }
-        Ok((grid, hosts))
+        let (status, mut grid) = (self.status().await?, self.read_grid(false)?);
+        let hosts: BTreeSet<_> =
+            grid.remove_drained(&status)?.iter().map(|node| folder_of(node).to_owned()).collect();
+        let mut draft = Draft::begin(&self.0);
+        draft.hosts.removed.extend(hosts.iter().cloned());
+        self.save_with(draft, &grid).map(|()| (grid, hosts))
     }
 
     /// Asks the running grid how it is.
     pub async fn status(&self) -> Result<GridStatus> {
-        self.read_grid(false)?.status(Some(self.0.join("ca.crt"))).await
+        self.read_grid(false)?.status(self.trusted_authority().map(|ca| self.0.join(ca))).await
     }
 
     /// Makes a change, and writes the hosts' folders anew. If it fails, nothing is written.
@@ -165,21 +176,25 @@ impl OperatorFolder {
     /// Brings the hosts' folders in line with a `grid.toml` that the operator has edited.
     pub fn reconfigure(&self, forget_store: bool) -> Result<Grid> {
         let mut grid = self.read_grid(forget_store)?;
-        grid.changes.revision += 1;
+        grid.revise();
         self.save(&grid).map(|()| grid)
     }
 
-    /// A host that has a certificate keeps it, since it may be from a public authority.
     fn save(&self, grid: &Grid) -> Result<()> {
+        self.save_with(Draft::begin(&self.0), grid)
+    }
+
+    /// A host that has a certificate keeps it, since it may be from a public authority.
+    fn save_with(&self, mut draft: Draft, grid: &Grid) -> Result<()> {
         ensure_distinct(grid)?;
         for node in grid.nodes() {
             let host: Host =
                 format!("{}={}", folder_of(node), node.address.ip()).parse().map_err(Error::msg)?;
-            if !self.0.join(&host.name).join("tls.crt").exists() {
-                self.certify(&self.authority()?, &host)?;
+            if !self.0.join(&host.name).join("tls.crt").exists() && !draft.hosts.added.contains(&host.name) {
+                certify(&mut draft, &self.authority()?, &host)?;
             }
         }
-        self.write_grid(grid)
+        write_grid(draft, grid, self.trusted_authority().as_deref())
     }
 
     fn authority(&self) -> Result<Authority> {
@@ -188,44 +203,30 @@ impl OperatorFolder {
 
     /// Reads `grid.toml`, unless it has been edited in a way that the grid cannot survive.
     fn read_grid(&self, forget_store: bool) -> Result<Grid> {
+        self.parse("grid.toml")?
+            .edited_from(&self.parse(APPLIED)?, forget_store)
+            .map_err(|why| anyhow!("{why}. Nothing was written, and {APPLIED} has the old settings"))
+    }
+
+    fn parse(&self, name: &str) -> Result<Grid> {
         // Only the message: the whole error quotes a line, which may hold a secret.
-        let parse = |name| {
-            toml::from_str(&self.read(name)?).map_err(|why| anyhow!("{name} is wrong: {}", why.message()))
-        };
-        let (edited, applied): (Grid, Grid) = (parse("grid.toml")?, parse(APPLIED)?);
-        edits::check(&applied, &edited, forget_store)
-            .map_err(|why| anyhow!("{why}. Nothing was written, and {APPLIED} has the old settings"))?;
-        Ok(edited)
+        toml::from_str(&self.read(name)?).map_err(|why| anyhow!("{name} is wrong: {}", why.message()))
     }
 
-    fn certify(&self, authority: &Authority, host: &Host) -> Result<()> {
-        let credentials = authority.issue(vec![host.name.clone(), host.ip.to_string()])?;
-        self.write(&format!("{}/tls.crt", host.name), &credentials.certificate)?;
-        self.write(&format!("{}/tls.key", host.name), &credentials.key)
-    }
-
-    fn write_grid(&self, grid: &Grid) -> Result<()> {
-        grid.coordinators.iter().try_for_each(|node| grid.coordinator_config(node).check())?;
-        let settings = format!("{SECRETS_WARNING}{}", toml::to_string(grid)?);
-        ["grid.toml", APPLIED].into_iter().try_for_each(|name| self.write(name, &settings))?;
-        let api = grid.coordinators.iter().map(Node::url).collect();
-        let client =
-            ClientFile { api, token: &grid.root_token, ca: "ca.crt", grid_key: grid.roster().first_key() };
-        self.write("client.toml", &format!("{ROOT_TOKEN_WARNING}{}", toml::to_string(&client)?))?;
-        for node in &grid.coordinators {
-            self.write_role("coordinator", node, &grid.coordinator_config(node))?;
+    /// The authority that the operator's client trusts, or `None` for the system's. The operator edits `client.toml` to
+    /// choose, and that outlasts every change.
+    fn trusted_authority(&self) -> Option<PathBuf> {
+        #[derive(Deserialize)]
+        struct Choice {
+            ca: Option<PathBuf>,
         }
-        for node in &grid.notaries {
-            self.write_role("notary", node, &grid.notary_config(node))?;
-        }
-        Ok(())
+        let choice = self.read(CLIENT).ok().and_then(|text| toml::from_str::<Choice>(&text).ok());
+        choice.map_or_else(|| Some(CA.into()), |choice| choice.ca)
     }
 
-    fn write_role(&self, role: &str, node: &Node, config: &impl Serialize) -> Result<()> {
-        let host = folder_of(node);
-        self.write(&format!("{host}/{role}.toml"), &toml::to_string(config)?)?;
-        self.write(&format!("{host}/assay-{role}.service"), &unit(role))?;
-        self.write(&format!("{host}/install.sh"), include_str!("install.sh"))
+    /// Whether clients would refuse a certificate from the grid's own authority.
+    pub fn has_outside_authority(&self) -> bool {
+        self.trusted_authority().is_none_or(|ca| !ca.ends_with(CA))
     }
 
     fn read(&self, name: &str) -> Result<String> {
@@ -234,19 +235,37 @@ impl OperatorFolder {
             format!("cannot read {}; name the folder that `assay init` wrote", path.display())
         })
     }
+}
 
-    /// Writes a file atomically, since there may be no other copy of a key. Only its owner can read it.
-    fn write(&self, name: &str, text: &str) -> Result<()> {
-        let path = self.0.join(name);
-        let write = |dir: &Path| -> io::Result<()> {
-            fs::create_dir_all(dir)?;
-            let mut draft = NamedTempFile::new_in(dir)?;
-            draft.write_all(text.as_bytes())?;
-            draft.as_file().sync_all()?;
-            Ok(draft.persist(&path).map(drop)?)
-        };
-        write(&path.with_file_name("")).with_context(|| format!("cannot write {}", path.display()))
+fn certify(draft: &mut Draft, authority: &Authority, host: &Host) -> Result<()> {
+    let credentials = authority.issue(vec![host.name.clone(), host.ip.to_string()])?;
+    draft.hosts.added.push(host.name.clone());
+    draft.write(&format!("{}/tls.crt", host.name), &credentials.certificate)?;
+    draft.write(&format!("{}/tls.key", host.name), &credentials.key)
+}
+
+/// Adds all that follows from `grid`, and commits. `ca` is what the operator's client trusts.
+fn write_grid(draft: Draft, grid: &Grid, ca: Option<&Path>) -> Result<()> {
+    grid.coordinators.iter().try_for_each(|node| grid.coordinator_config(node).check())?;
+    let settings = format!("{SECRETS_WARNING}{}", toml::to_string(grid)?);
+    ["grid.toml", APPLIED].into_iter().try_for_each(|name| draft.write(name, &settings))?;
+    let api = grid.coordinators.iter().map(Node::url).collect();
+    let client = ClientFile { api, token: &grid.root_token, ca, grid_key: grid.roster().first_key() };
+    draft.write(CLIENT, &format!("{ROOT_TOKEN_WARNING}{}", toml::to_string(&client)?))?;
+    for node in &grid.coordinators {
+        write_role(&draft, "coordinator", node, &grid.coordinator_config(node))?;
     }
+    for node in &grid.notaries {
+        write_role(&draft, "notary", node, &grid.notary_config(node))?;
+    }
+    draft.commit()
+}
+
+fn write_role(draft: &Draft, role: &str, node: &Node, config: &impl Serialize) -> Result<()> {
+    let host = folder_of(node);
+    draft.write(&format!("{host}/{role}.toml"), &toml::to_string(config)?)?;
+    draft.write(&format!("{host}/assay-{role}.service"), &unit(role))?;
+    draft.write(&format!("{host}/install.sh"), include_str!("install.sh"))
 }
 
 fn unit(role: &str) -> String {
@@ -285,6 +304,12 @@ fn ensure_distinct(grid: &Grid) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    impl OperatorFolder {
+        fn write(&self, name: &str, text: &str) -> Result<()> {
+            Ok(fs::write(self.0.join(name), text)?)
+        }
+    }
 
     fn hosts(list: &str) -> Vec<Host> {
         list.split(' ').map(|host| host.parse().unwrap()).collect()
@@ -370,6 +395,10 @@ mod tests {
         refuses("notary-2", |grid| drop(grid.notaries.pop()));
         refuses("notary-1", |grid| grid.notaries[1].key = other_key());
         refuses("[store]", |grid| grid.store = Some(toml::from_str("name = 'bucket'").unwrap()));
+        refuses("neither can read a copy", |grid| grid.store = Some(toml::from_str("name = 'b'").unwrap()));
+        refuses("dir of notary-1", |grid| grid.notaries[1].dir.push("large"));
+        refuses("dir of coordinator-2", |grid| grid.coordinators[2].dir.push("large"));
+        refuses("revision_ids", |grid| grid.revision_ids.push(1));
         refuses("input_copies", |grid| grid.input_copies = Some(1));
         refuses("notary_link_mbit", |grid| grid.notary_link_mbit = Some(0.0));
         refuses("coordinator-1", |grid| grid.coordinators[1].key = other_key());
@@ -381,6 +410,31 @@ mod tests {
             grid.coordinators[1].address.set_ip([192, 0, 2, 9].into());
         })
         .unwrap();
+    }
+
+    #[test]
+    fn a_root_token_that_is_replaced_by_hand_is_retired_and_cannot_come_back() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = OperatorFolder(dir.path().to_owned());
+        let first = folder.initialize(&hosts("192.0.2.1"), 7400, 443).unwrap().root_token;
+        let replace = |old: &str, new: &str| {
+            folder.write("grid.toml", &folder.read("grid.toml")?.replace(old, new))?;
+            folder.reconfigure(false).map(|grid| grid.retired_root_tokens)
+        };
+        let second = "a-second-root-token";
+        assert_eq!(replace(&first, second).unwrap(), [assay_coordinator::root_token_hash(&first)]);
+        assert!(replace(second, &first).unwrap_err().to_string().contains("cannot come back"));
+    }
+
+    #[test]
+    fn a_replacement_keeps_the_folders_of_the_data() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = OperatorFolder(dir.path().to_owned());
+        folder.initialize(&hosts("192.0.2.1"), 7400, 443).unwrap();
+        folder.write("grid.toml", &folder.read("grid.toml").unwrap().replace(DATA_DIR, "/large")).unwrap();
+        folder.reconfigure(true).unwrap();
+        let grid = folder.replace("192.0.2.1", &hosts("192.0.2.1")[0]).unwrap();
+        assert!(grid.nodes().all(|node| node.dir.starts_with("/large")));
     }
 
     #[test]

@@ -26,6 +26,13 @@ pub struct Grid {
     /// The tally secrets that rotations have added, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub new_tally_secrets: Vec<Hash>,
+    /// The hashes of the root tokens that have been replaced.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub retired_root_tokens: Vec<Hash>,
+    /// A random number for each revision, oldest first, but for revision 0 and those that release 0.3 made. An old copy
+    /// of this file counts on to the same revisions again, and only these tell its settings from the hosts'.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revision_ids: Vec<u32>,
     /// How many coordinators it has had in all, once it has gained or lost any.
     pub member_ids_used: Option<usize>,
     /// How many notaries keep each part of the input: 2 or 3. By default 3 from five notaries.
@@ -88,6 +95,8 @@ impl Grid {
             tally_secret,
             next_grid_key: None,
             new_tally_secrets: Vec::new(),
+            retired_root_tokens: Vec::new(),
+            revision_ids: Vec::new(),
             member_ids_used: None,
             worker_port: None,
             permanent_address: None,
@@ -144,6 +153,8 @@ impl Grid {
         config.bind.set_port(self.worker_port.unwrap_or(node.address.port()));
         config.website = self.website.clone();
         config.tls = node.tls.clone();
+        config.retired_root_tokens = self.retired_root_tokens.clone();
+        config.revision_ids = self.revision_ids.clone();
         config.member_ids = self.coordinators.iter().filter_map(|node| node.member_id).collect();
         config
     }
@@ -160,6 +171,7 @@ impl Grid {
             link_mbit: self.notary_link_mbit,
             imports: self.imports.clone(),
             archives: self.archives.clone(),
+            revision_ids: self.revision_ids.clone(),
             ..config
         }
     }

@@ -1,10 +1,12 @@
 #!/bin/sh
 # Installs this host's part of the grid, and starts or restarts it. Run it as root, once the assay program is at
 # /usr/local/bin/assay. Pass --new-grid when the grid is first created, and never again.
+# Settings that would undo a change, or leave data behind, are refused unless you pass --force.
 set -eu
 cd "$(dirname "$0")"
-case "${1:-}" in "" | --new-grid) ;; *) echo "usage: $0 [--new-grid]" >&2 && exit 2 ;; esac
+case "${1:-}" in "" | --new-grid | --force) ;; *) echo "usage: $0 [--new-grid | --force]" >&2 && exit 2 ;; esac
 [ -x /usr/local/bin/assay ] || { echo "copy the assay program to /usr/local/bin/assay first" >&2 && exit 1; }
+[ "${1:-}" = --force ] || /usr/local/bin/assay check-install . /etc/assay "$@"
 
 id assay >/dev/null 2>&1 || useradd --system --user-group --home-dir /nonexistent --shell /usr/sbin/nologin assay
 install -d -m 750 -g assay /etc/assay
@@ -15,7 +17,9 @@ install -d -m 700 -o assay -g assay /var/lib/assay
 install -m 644 ./*.service /etc/systemd/system
 
 if [ "${1:-}" = --new-grid ]; then
+    rm -f /etc/assay/formatted
     runuser -u assay -- /usr/local/bin/assay coordinator format --config /etc/assay/coordinator.toml
+    touch /etc/assay/formatted
 fi
 systemctl daemon-reload
 for unit in *.service; do

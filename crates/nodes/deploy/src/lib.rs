@@ -9,10 +9,12 @@ mod authority;
 mod backup;
 mod changes;
 pub mod cli;
+mod draft;
 mod edits;
 mod folder;
 mod grid;
 mod host;
+mod install;
 mod status;
 
 pub use changes::Secret;

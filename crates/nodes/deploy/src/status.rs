@@ -19,7 +19,9 @@ impl Grid {
     pub async fn status(&self, ca: Option<PathBuf>) -> Result<GridStatus> {
         let api = self.coordinators.iter().filter(|node| !self.is_draining(node)).map(Node::url).collect();
         let client = Client::new(ClientSettings { api, token: self.root_token.clone(), ca })?;
-        let answer = async || client.cluster().await.context("this step must first ask the running grid");
+        let answer = async || {
+            client.cluster().await.context("this step must first ask the running grid, and trusts the `ca` that the folder's client.toml names")
+        };
         Ok(GridStatus([answer().await?, answer().await?]))
     }
 }

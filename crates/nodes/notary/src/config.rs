@@ -50,6 +50,9 @@ pub struct Config {
     /// The base URLs of the web archives that clients may name, such as `https://ftp.sra.ebi.ac.uk/vol1/`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<String>,
+    /// The random ids of the roster's latest revisions. The last is that of these settings.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub revision_ids: Vec<u32>,
     /// The grid's key, and its trusted nodes.
     pub roster: Roster,
 }
@@ -90,6 +93,7 @@ impl Config {
             input_copies,
             imports,
             archives: Vec::new(),
+            revision_ids: Vec::new(),
             roster,
         }
         .with_new_tally_secrets(&[])

@@ -38,7 +38,7 @@ impl Notary {
             format: self.store.format(),
             unread_disks: share.is_unread.into(),
         };
-        Health { not_ready, store, revision: self.revision }
+        Health { not_ready, store, revision: self.revision, revision_id: self.revision_id }
     }
 
     /// Keeps the coordinators told of what is wrong, so that the dashboard and jobs' statuses show it. It never returns,

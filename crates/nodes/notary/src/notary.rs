@@ -45,6 +45,7 @@ pub(crate) struct Notary {
     pub core_count: usize,
     /// The revision of the roster in its configuration.
     pub revision: u64,
+    pub revision_id: Option<u32>,
     /// Bounds how many stored objects are being verified before they are read.
     pub verifications: Semaphore,
     /// Bounds how many objects are being fetched from other notaries.
@@ -70,6 +71,7 @@ impl Notary {
             saved_parts: broadcast::Sender::new(UNANNOUNCED_MAX),
             core_count: config.cores() as usize,
             revision: config.roster.changes.revision,
+            revision_id: config.revision_ids.last().copied(),
             verifications: Semaphore::new(OPENS_PER_CORE * config.cores() as usize),
             fetches: Semaphore::new(OPENS_PER_CORE * config.cores() as usize),
             tally_secrets: config.tally_secrets(),

@@ -39,6 +39,7 @@ mod machines;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod memory;
 mod names;
+mod old_settings;
 mod outages;
 mod pipelines;
 mod public;

@@ -242,7 +242,13 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
         let detail = node.detail.as_ref().map_or(String::new(), |detail| format!(": {detail}"));
         let release = node.build.as_ref().map_or("?", |build| &build.release);
         let draining = if node.draining { " (draining)" } else { "" };
-        let behind = if node.revision.is_some() && node.revision < newest { " (old settings)" } else { "" };
+        let is_rival =
+            |other: &&NodeHealth| other.revision == newest && other.revision_id != node.revision_id;
+        let behind = match node.revision {
+            Some(_) if node.revision < newest => " (old settings)",
+            Some(_) if nodes.iter().any(is_rival) => " (settings from two different folders)",
+            _ => "",
+        };
         format!("{}\t{}\t{release}\t{state}{draining}{behind}{detail}", node.name, node.url)
     });
     let [workers, cores, accounts] =

@@ -16,7 +16,7 @@ use axum::{
 };
 
 use super::order::edit_tag;
-use crate::shared::Shared;
+use crate::{rotation, shared::Shared};
 
 /// How long a diagnosis waits for a majority before it makes do with this node's own ledger.
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_millis(300);
@@ -116,14 +116,17 @@ pub async fn authorize_diagnosis(shared: &Shared, headers: &HeaderMap) -> Result
     let check = |ledger: &Ledger| check(ledger, shared, token, Scope::Read);
     match tokio::time::timeout(DIAGNOSIS_TIMEOUT, read(shared)).await {
         Ok(Ok(ledger)) => check(&ledger),
-        _ => shared.replica.peek(|ledger| check(ledger)).map_err(|_| {
-            Cause::Unavailable.because("with no majority this token cannot be checked; use the root token")
+        _ => shared.replica.peek(|ledger| check(ledger)).map_err(|problem| match problem.cause {
+            Cause::Unavailable => problem,
+            _ => Cause::Unavailable
+                .because("with no majority this token cannot be checked; use the root token"),
         }),
     }
 }
 
-/// Reads no ledger, since it is for the time when there is none to trust.
+/// Asks no other coordinator, since it is for the time when there is no majority.
 pub fn authorize_root(shared: &Shared, headers: &HeaderMap) -> Result<(), Problem> {
+    shared.replica.peek(|ledger| rotation::check_root_token(&shared.config, ledger))?;
     let is_root = presented(shared, headers)? == root_id(shared);
     is_root.then_some(()).ok_or_else(|| Cause::Forbidden.because("this takes the root token itself"))
 }
@@ -164,6 +167,7 @@ fn presented(shared: &Shared, headers: &HeaderMap) -> Result<Hash, Problem> {
 }
 
 fn check(ledger: &Ledger, shared: &Shared, presented: Hash, needed: Scope) -> Result<(), Problem> {
+    rotation::check_root_token(&shared.config, ledger)?;
     if presented == root_id(shared) {
         return Ok(());
     }

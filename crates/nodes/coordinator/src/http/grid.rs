@@ -27,11 +27,13 @@ const LEADERBOARD_ROWS: usize = 100;
 #[utoipa::path(get, path = "/healthz", tag = "grid", security(()), responses((status = OK, body = String)))]
 pub async fn health(State(shared): Api) -> Result<String, Problem> {
     let health = shared.replica.health();
-    if health.is_ready() {
-        Ok(format!("{health}\n"))
-    } else {
-        Err(Cause::Unavailable.because(shared.config.naming_members(health)))
+    if !health.is_ready() {
+        return Err(Cause::Unavailable.because(shared.config.naming_members(health)));
     }
+    if !crate::rotation::is_recorded(&shared) {
+        return Err(Cause::Unavailable.because("it is telling the other coordinators of a rotation"));
+    }
+    Ok(format!("{health}\n"))
 }
 
 /// List the coordinators and notaries, as this one sees them. It works without a majority.
@@ -82,6 +84,7 @@ fn node(roster: &Roster, view: &View, member: &Member, is_online: bool) -> NodeH
         build: view.builds.get(&member.peer.id).map(|build| build.as_ref().clone()),
         store: None,
         revision: None,
+        revision_id: None,
         draining: roster.is_draining(member.peer.id),
         votes: None,
     }

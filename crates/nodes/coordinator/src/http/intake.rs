@@ -71,7 +71,7 @@ pub async fn open(
         let found = job.or_else(|| Some((ledger.upload(id)?.draft.clone(), None, early_work(&ledger, id))));
         (found.ok_or_else(try_again)?, ledger.import_shares(id))
     };
-    let admission = admission(&shared, id, Access::Upload, submitter.name);
+    let admission = admission(&shared, id, Access::Upload, submitter.name)?;
     Ok(Json(Upload {
         id,
         draft: Arc::unwrap_or_clone(draft),
@@ -82,17 +82,18 @@ pub async fn open(
     }))
 }
 
-/// The number of the tally secret for a new job: the newest that this coordinator's settings or any earlier job name.
-/// Its settings alone may be from before a rotation, and name a secret that was stolen.
+/// The number of the tally secret for a new job: the newest that any coordinator's settings or any earlier job name.
+/// This one's settings alone may be from before a rotation, and name a secret that was stolen.
 fn tally_generation(roster: &Roster, ledger: &Ledger) -> u8 {
     let ids = ledger.jobs().map(|job| job.id).chain(ledger.uploads().map(|upload| upload.job));
-    ids.map(JobId::tally_generation).fold(roster.changes.tally_generation, u8::max)
+    let newest = roster.changes.tally_generation.max(ledger.retired().tally_generation);
+    ids.map(JobId::tally_generation).fold(newest, u8::max)
 }
 
 /// Get a capability to ask a notary how large some objects in a bucket are.
 #[utoipa::path(get, path = "/v1/imports/pass", tag = "submitting", responses((status = OK, body = Admission)))]
 pub async fn measure(State(shared): Api, submitter: Submitter) -> JsonReply<Admission> {
-    Ok(Json(admission(&shared, JobId(0), Access::Measure, submitter.name)))
+    Ok(Json(admission(&shared, JobId(0), Access::Measure, submitter.name)?))
 }
 
 /// Get a fresh capability for an upload, and the notaries that take its parts now.
@@ -102,7 +103,7 @@ pub async fn renew(State(shared): Api, submitter: Submitter, Path(id): Path<JobI
     submitter.may_change(id)?;
     submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
     keep_upload(&shared, &submitter, id).await?;
-    Ok(Json(admission(&shared, id, Access::Upload, submitter.name)))
+    Ok(Json(admission(&shared, id, Access::Upload, submitter.name)?))
 }
 
 /// Parts go to the notaries alone, so it is by its capabilities that the ledger knows an upload to be in use.

@@ -127,7 +127,10 @@ pub async fn receipt(
 /// The receipt, without its list of files.
 pub fn signed_receipt(shared: &Shared, ledger: &Ledger, job: &Job) -> Result<SignedReceipt, Problem> {
     let (root, listing) = result(job)?;
-    let signed = SignedReceipt::sign(report::receipt(ledger, job, root, listing), &shared.config.grid_key);
+    let signed = SignedReceipt::sign(
+        report::receipt(ledger, job, root, listing),
+        crate::rotation::signing_key(shared)?,
+    );
     let key_changes = shared.config.roster.changes.key_changes.up_to(signed.grid_key);
     Ok(SignedReceipt { key_changes, ..signed })
 }
@@ -142,7 +145,7 @@ pub async fn download(
 ) -> JsonReply<Admission> {
     let job = find(&ledger, &id)?;
     result(job)?;
-    Ok(Json(admission(&shared, job.id, Access::Download, String::new())))
+    Ok(Json(admission(&shared, job.id, Access::Download, String::new())?))
 }
 
 /// The root and the listing. Nothing of a result is handed out before it is final.

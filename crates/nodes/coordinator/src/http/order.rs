@@ -9,7 +9,7 @@ use super::{
     auth::{Reader, Submitter},
     invalid, refused, unproposed,
 };
-use crate::shared::Shared;
+use crate::{rotation, shared::Shared};
 
 /// Count the changes so far, for the header that keeps a change from taking effect late.
 #[utoipa::path(get, path = "/v1/edits", tag = "jobs", responses((status = OK, body = Edits)))]
@@ -23,14 +23,21 @@ pub(super) fn edit_tag(headers: &HeaderMap) -> Result<Option<EditTag>, Problem> 
     tag.map(Some).ok_or_else(|| invalid("the header Assay-Edit takes two numbers; see /v1/edits"))
 }
 
+/// A body may come long after its head, and the root token may have been replaced in between.
+fn check_still_current(shared: &Shared) -> Result<(), Problem> {
+    shared.replica.peek(|ledger| rotation::check_root_token(&shared.config, ledger))
+}
+
 impl Submitter {
     /// Has the ledger do this in the caller's name.
     pub async fn order(&self, shared: &Shared, action: Action) -> Result<Outcome, Problem> {
+        check_still_current(shared)?;
         self.check(shared.replica.propose(self.command(action)).await.map_err(unproposed)?)
     }
 
     /// Like [`order`](Self::order), for many actions in one entry of the log.
     pub async fn order_all(&self, shared: &Shared, actions: Vec<Action>) -> Result<(), Problem> {
+        check_still_current(shared)?;
         let commands = actions.into_iter().map(|action| self.command(action)).collect();
         let outcomes = shared.replica.propose_many(commands).await.map_err(unproposed)?;
         outcomes.into_iter().try_for_each(|outcome| self.check(outcome).map(drop))

@@ -154,7 +154,7 @@ impl PublishedResults {
 
     /// Asks the notaries in a random order, those that have a session first.
     async fn read(&self, job: JobId, piece: PieceRef) -> Result<Body, Problem> {
-        let capability = admission(&self.shared, job, Access::Download, String::new()).capability;
+        let capability = admission(&self.shared, job, Access::Download, String::new())?.capability;
         let mut notaries: Vec<_> = self.shared.config.roster.notaries.iter().enumerate().collect();
         notaries.shuffle(&mut rand::rng());
         let view = self.shared.view();

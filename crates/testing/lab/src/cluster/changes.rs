@@ -62,10 +62,9 @@ pub enum GridChange {
 impl GridChange {
     /// Rewrites the configurations and the manifest in `lab`. New nodes get their ports from `ports`.
     pub(crate) fn make(&self, assay: &Assay, lab: &Path, ports: &mut Ports) -> Result<Grid> {
-        let mut grid: Grid = read(lab, GRID)?;
-        grid.check_edit_of(&read(lab, APPLIED)?)?;
+        let mut grid = read::<Grid>(lab, GRID)?.edited_from(&read(lab, APPLIED)?, false)?;
         match self {
-            Self::Reconfigure => grid.changes.revision += 1,
+            Self::Reconfigure => grid.revise(),
             Self::Add { coordinators, notaries } => {
                 let mut nodes = |role, count: u8| {
                     let first =

@@ -1,0 +1,32 @@
+//! Whether a cluster is still new, so that a member's folder may be [formatted](crate::format).
+//!
+//! A formatted folder looks like a whole disk from the cluster's first day. Recovery survives that as it does any old
+//! backup, but a force would count on it, and would not name it as a lost disk.
+
+use std::time::Duration;
+
+use assay_commitment::SecretKey;
+use futures::future::join_all;
+
+use crate::{
+    RaftMember,
+    https::Https,
+    transport::Transport,
+    wire::{Reply, Request},
+};
+
+/// The hosts of a new cluster may not be up yet, and drop every packet.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Whether any of the other `members` answers, and has applied more than the entry that formatting wrote.
+pub async fn has_begun(members: Vec<RaftMember>, key: &SecretKey) -> bool {
+    let (own, others): (Vec<_>, Vec<_>) = members.into_iter().partition(|member| member.peer.id == key.id());
+    let Some(own) = own.first() else { return false };
+    let https = Https::new(key, own.member_id, others.clone());
+    let replies =
+        join_all(others.iter().map(|other| https.call(other.member_id, Request::Report, ANSWER_TIMEOUT)));
+    replies.await.into_iter().any(|reply| match reply {
+        Ok(Reply::Report(report)) => report.applied.is_some_and(|applied| applied.index > 0),
+        _ => false,
+    })
+}

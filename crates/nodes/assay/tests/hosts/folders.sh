@@ -1,0 +1,86 @@
+# The operator's folder is edited, runs out of room and comes back from a backup. None of that may harm the grid.
+. ./world.sh
+HOST=198.51.100.1
+
+# refused WORDS COMMAND...
+refused() {
+    ! "${@:2}" >refusal 2>&1 || fail "${*:2} was accepted"
+    grep -q -- "$1" refusal || fail "${*:2}: $(cat refusal)"
+}
+install_from() { on h1 sh "$1/$HOST/install.sh" "${@:2}" >/dev/null; }
+install_newest() { install_from grid && eventually all_ready; }
+contents() { find grid -type f ! -name filler -exec sha256sum {} + | sort; }
+
+new_grid() {
+    mkdir grid && mount -t tmpfs -o size=400k tmpfs grid
+    assay init $HOST >/dev/null
+    public h1 1
+    install_from grid --new-grid && eventually all_ready
+}
+
+second_format() {
+    say "a host whose data is lost is not formatted again"
+    on h1 sh -c "systemctl stop assay-coordinator && mv /var/lib/assay/coordinator /var/lib/assay/lost"
+    refused "not new" install_from grid --new-grid
+    on h1 mv -T /var/lib/assay/lost /var/lib/assay/coordinator
+    install_newest
+}
+
+old_folder() {
+    say "an old folder undoes no rotation, nor does a change that is made from it"
+    cp -a grid old
+    assay rotate root-token >/dev/null && install_newest
+    refused "older copy" install_from old
+    for _ in 1 2; do
+        assay reconfigure --dir old >/dev/null
+        refused "older copy" install_from old
+    done
+    all_ready
+    say "a folder that was copied in part is refused too"
+    cp -a grid mixed && assay reconfigure --dir mixed >/dev/null && cp grid/$HOST/notary.toml mixed/$HOST
+    refused "different revisions" install_from mixed
+}
+
+moved_data() {
+    say "the data is not left behind in its old folder"
+    reads reads.fa 2000 && submit reads.fa >/dev/null
+    sed -i 's|/var/lib/assay/notary|/var/lib/assay/large|' grid/grid.toml
+    refused "dir of notary-0" assay reconfigure
+    assay reconfigure --forget-store >/dev/null
+    refused "/var/lib/assay/notary has data" install_from grid
+    on h1 sh -c "systemctl stop assay-notary && mv /var/lib/assay/notary /var/lib/assay/large"
+    install_newest
+}
+
+full_disk() {
+    say "on a full disk, a command changes nothing"
+    local before
+    before=$(contents)
+    head -c 12k /dev/zero >grid/room; cat /dev/zero >grid/filler 2>/dev/null || true; rm grid/room
+    refused "No space" assay add-host --notary-only 198.51.100.2
+    rm grid/filler
+    [ "$(contents)" = "$before" ] || fail "a command that failed has changed the folder"
+}
+
+cut_short() {
+    say "a command that is cut short after it has committed is finished by the next"
+    cp -a grid cut && rm cut/$HOST/notary.toml && mkdir cut/$HOST/notary.toml
+    refused "notary.toml" assay replace-host --dir cut $HOST $HOST
+    rmdir cut/$HOST/notary.toml
+    refused "has now been finished" assay replace-host --dir cut $HOST $HOST
+    grep -q "^ *cut/$HOST" refusal || fail "the steps were not printed"
+    [ "$(grep -h '^revision = ' cut/*.toml cut/$HOST/*.toml | uniq -c | awk '{print $1}')" = 4 ] || fail "some file is behind"
+}
+
+public_certificate() {
+    say "a rotation is finished with a certificate from an authority that the system trusts"
+    assay init --dir authority $HOST >/dev/null
+    export SSL_CERT_FILE=$WORK/authority/ca.crt
+    cp authority/$HOST/tls.* grid/$HOST
+    sed -i '/^ca = /d' grid/client.toml
+    assay rotate tally-secret >/dev/null && install_newest
+    assay finish-rotation >/dev/null && install_newest
+}
+
+new_grid
+for part in ${PARTS:-second_format old_folder moved_data full_disk cut_short public_certificate}; do $part; done

@@ -1,0 +1,101 @@
+//! What `install.sh` checks before it replaces a host's settings: that the new ones undo nothing, and leave no data behind.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use assay_protocol::Roster;
+use serde::Deserialize;
+
+use crate::changes::has_come_through;
+
+const ROLES: [&str; 2] = ["coordinator", "notary"];
+/// `install.sh` leaves this beside the settings once it has formatted. It outlasts the loss of the data's disk.
+const FORMATTED: &str = "formatted";
+
+/// The arguments of `assay check-install`.
+#[derive(clap::Args)]
+pub struct CheckInstall {
+    /// The host's folder that is to be installed
+    folder: PathBuf,
+    /// Where the host's present settings are
+    installed: PathBuf,
+    /// The ledger's folder is to be formatted
+    #[arg(long)]
+    new_grid: bool,
+}
+
+/// What the settings of both roles have in common.
+#[derive(Deserialize)]
+struct Settings {
+    dir: PathBuf,
+    #[serde(default)]
+    revision_ids: Vec<u32>,
+    roster: Roster,
+}
+
+impl CheckInstall {
+    pub(crate) fn run(self) -> Result<()> {
+        let mut revisions = Vec::new();
+        for role in ROLES {
+            let Some(new) = Settings::read(&self.folder, role)? else { continue };
+            revisions.push(new.revision());
+            // Settings that are damaged must be replaceable. Another grid's data is refused when the node starts.
+            let old = Settings::read(&self.installed, role).ok().flatten();
+            if let Some(old) = old.filter(|old| old.roster.first_key() == new.roster.first_key()) {
+                ensure!(
+                    !(self.new_grid && self.installed.join(FORMATTED).exists()),
+                    "this grid is not new: it has been installed here before. Leave out --new-grid, and a host with an \
+                     empty disk catches up. Nothing was installed"
+                );
+                new.check_follows(&old).map_err(|why| anyhow!("{why}. Nothing was installed"))?;
+            }
+        }
+        ensure!(
+            revisions.iter().all(|revision| *revision == revisions[0]),
+            "this folder has files of different revisions: copy all of it again. Nothing was installed"
+        );
+        Ok(())
+    }
+}
+
+impl Settings {
+    fn read(folder: &Path, role: &str) -> Result<Option<Self>> {
+        let path = folder.join(format!("{role}.toml"));
+        let text = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            text => text.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        // Only the message: the whole error quotes a line, which may hold a secret.
+        toml::from_str(&text)
+            .map(Some)
+            .map_err(|why| anyhow!("{} is wrong: {}", path.display(), why.message()))
+    }
+
+    fn revision(&self) -> (u64, Option<u32>) {
+        (self.roster.changes.revision, self.revision_ids.last().copied())
+    }
+
+    fn check_follows(&self, old: &Self) -> Result<()> {
+        ensure!(
+            has_come_through((self.roster.changes.revision, &self.revision_ids), old.revision()),
+            "this host has changes that this folder lacks, so it comes from an older copy of the operator's folder. It \
+             could undo a rotation, or drop hosts that hold results. Use the newest, or if that is lost, see \"If the \
+             operator's folder is lost\" in docs/growing.md"
+        );
+        let has_data = |dir: &Path| {
+            fs::read_dir(dir).is_ok_and(|mut names| {
+                names.any(|name| name.is_ok_and(|name| name.file_name() != "lost+found"))
+            })
+        };
+        ensure!(
+            has_data(&self.dir) || !has_data(&old.dir),
+            "{} has data, and the new dir, {}, has none. Stop the host, and move it there",
+            old.dir.display(),
+            self.dir.display()
+        );
+        Ok(())
+    }
+}
