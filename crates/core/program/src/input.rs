@@ -73,8 +73,13 @@ impl InputFile {
 
     /// This process's standard input, which may be a pipe or a file.
     pub fn stdin(name: &str) -> Self {
-        let has_writer = local::stdin_metadata().is_none_or(|metadata| local::is_pipe(&metadata));
-        Self { has_writer, ..Self::new(name, || Ok(Box::new(io::stdin()))) }
+        let stream = Self::new(name, || Ok(Box::new(io::stdin())));
+        let Some((file, metadata)) = local::stdin() else { return Self { has_writer: true, ..stream } };
+        let (identity, version) = (FileIdentity::of(Path::new(name), &metadata), FileVersion::of(&metadata));
+        if !metadata.is_file() {
+            return Self { has_writer: local::is_pipe(&metadata), identity, ..stream };
+        }
+        Self { identity, ..Self::new(name, move || Ok(Box::new(version.watch(file.try_clone()?)))) }
     }
 
     /// A file or a named pipe on this machine. Reading a file fails once it has been changed or replaced.
@@ -88,7 +93,9 @@ impl InputFile {
         let version = FileVersion::of(&metadata);
         Ok(Self {
             identity,
-            ..Self::seekable(name, metadata.len(), move |range| read_range(version.open(&path)?, range))
+            ..Self::seekable(name, metadata.len(), move |range| {
+                read_range(version.watch(File::open(&path)?), range)
+            })
         })
     }
 

@@ -76,6 +76,24 @@ pub fn parse_bearer(word: &str) -> Option<Signed<ClientCapability>> {
     postcard::from_bytes(&BASE64URL_NOPAD.decode(word.as_bytes()).ok()?).ok()
 }
 
+/// A URL without the parameters that sign it. Signatures expire, and a fresh one must not make it other input.
+pub fn without_signature(url: &str) -> String {
+    const WORDS: [&str; 8] =
+        ["sig", "token", "expire", "policy", "accesskey", "key-pair", "x-amz-", "x-goog-"];
+    /// Azure's times.
+    const NAMES: [&str; 4] = ["st", "se", "skt", "ske"];
+    let is_kept = |parameter: &&str| {
+        let name = parameter.split('=').next().unwrap_or_default().to_ascii_lowercase();
+        !WORDS.iter().any(|word| name.contains(word)) && !NAMES.contains(&&*name)
+    };
+    match url.split_once('?').filter(|_| !url.starts_with("s3://")) {
+        Some((place, query)) => {
+            format!("{place}?{}", query.split('&').filter(is_kept).collect::<Vec<_>>().join("&"))
+        }
+        None => url.into(),
+    }
+}
+
 /// Asks a notary to split files that lie in a bucket or an archive into parts, so that they need not pass through the client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Import {

@@ -38,7 +38,8 @@ pub(crate) fn check_names(input: &MeasuredInput) -> anyhow::Result<()> {
     }
 }
 
-/// Refuses a pipe that brought the bytes of another input. Two files that are known to be distinct may well have equal
+/// Refuses a pipe that brought the bytes of another input, and two URLs that did so and differ only in their queries.
+/// Two files that are known to be distinct may well have equal
 /// contents, so those draw a warning.
 pub(crate) fn check_contents(
     input: &MeasuredInput,
@@ -50,7 +51,7 @@ pub(crate) fn check_contents(
     for (at, file) in read.iter().enumerate().filter(|(_, file)| file.records > 0) {
         let Some(first) = file.sha256.and_then(|sha256| seen.insert(sha256, at)) else { continue };
         let equal = format!("{} and {} have the same contents", read[first].name, file.name);
-        if is_pipe(first) || is_pipe(at) {
+        if is_pipe(first) || is_pipe(at) || read[first].name == file.name {
             bail!("{equal}, so one file is given more than once. {ADVICE}");
         }
         if !std::mem::replace(&mut is_warned, true) {

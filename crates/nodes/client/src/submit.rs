@@ -10,7 +10,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, ensure};
-use assay_api::{Cause, Fleet, NewUpload, Submission, Upload, notary::Measured};
+use assay_api::{
+    Cause, Fleet, NewUpload, Submission, Upload,
+    notary::{Measured, without_signature},
+};
 use assay_commitment::{Hash, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
 use assay_program::{Catalog, CutError, Program};
@@ -59,7 +62,9 @@ impl MeasuredInput<'_> {
     pub fn samples(&self) -> Vec<InputSample> {
         match self {
             Self::Files(files) => files.iter().map(|file| (file.bytes, file.head.clone())).collect(),
-            Self::Urls(urls, measured) => vec![(Some(measured.bytes), guess_head(&urls[0]))],
+            Self::Urls(urls, measured) => {
+                vec![(Some(measured.bytes), guess_head(&without_signature(&urls[0])))]
+            }
         }
     }
 }
@@ -95,8 +100,11 @@ impl Client {
         let samples = measured.samples();
         let draft = valid(plan.draft(&samples, fleet))?;
         let program = catalog.load(&draft, plan.attachments())?;
-        let urls =
-            if let MeasuredInput::Urls(urls, found) = &measured { Some((urls, found.version)) } else { None };
+        let urls = if let MeasuredInput::Urls(urls, found) = &measured {
+            Some((Vec::from_iter(urls.iter().map(|url| without_signature(url))), found.version))
+        } else {
+            None
+        };
         let fingerprint = Hash::of_value("assay request", &(plan.choices(), draft.risk, &samples, urls));
         let expected_bytes = plan.stored_bytes_min(&samples);
         let opening = NewUpload { key: key.clone(), fingerprint, draft, expected_bytes, sources: 0 };

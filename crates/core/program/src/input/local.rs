@@ -55,8 +55,8 @@ impl FileVersion {
         }
     }
 
-    pub fn open(self, path: &Path) -> io::Result<Unchanged> {
-        Ok(Unchanged { file: File::open(path)?, version: self })
+    pub fn watch(self, file: File) -> Unchanged {
+        Unchanged { file, version: self }
     }
 }
 
@@ -101,12 +101,13 @@ pub fn is_pipe(metadata: &Metadata) -> bool {
 }
 
 #[cfg(unix)]
-pub fn stdin_metadata() -> Option<Metadata> {
+pub fn stdin() -> Option<(File, Metadata)> {
     use std::os::fd::AsFd;
-    File::from(io::stdin().as_fd().try_clone_to_owned().ok()?).metadata().ok()
+    let file = File::from(io::stdin().as_fd().try_clone_to_owned().ok()?);
+    file.metadata().ok().map(|metadata| (file, metadata))
 }
 
 #[cfg(not(unix))]
-pub fn stdin_metadata() -> Option<Metadata> {
+pub fn stdin() -> Option<(File, Metadata)> {
     None
 }

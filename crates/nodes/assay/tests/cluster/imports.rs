@@ -360,3 +360,49 @@ fn a_large_gzip_file_is_imported_from_a_server_that_knows_no_ranges() {
     let cluster = cluster(&format!("{FLAGS} --bucket {}", site.url));
     reads.expect_result(&cluster, cluster.submit([&site.urls()[1]]).unwrap());
 }
+
+#[test]
+fn an_import_outlasts_its_signature_and_is_resumed_with_a_new_one() {
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    let url = |query| format!("{}?{query}", site.urls()[1]);
+    let deny_after = |allowed| {
+        site.set_for_downloads(move |number, reply| {
+            if number >= allowed {
+                *reply = Reply::empty(403);
+            }
+        })
+    };
+    deny_after(0);
+    assert!(refusal(&cluster, &["--key", "k", &url("file=1&X-Amz-Signature=old")]).contains("are kept"));
+    let other = refusal(&cluster, &["--key", "k", &url("file=2&X-Amz-Signature=old")]);
+    assert!(other.contains("key") && !other.contains("403"), "{other}");
+    deny_after(1);
+    reads
+        .expect_result(&cluster, cluster.submit(["--key", "k", &url("file=1&X-Amz-Signature=new")]).unwrap());
+}
+
+#[test]
+fn urls_that_differ_in_their_queries_are_one_file_only_if_their_bytes_are_equal() {
+    let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
+    site.set(|request, reply| {
+        if request.query == "mate=2" && reply.body.len() > 1 {
+            reply.body[1] = b'!';
+        }
+    });
+    let url = |query| format!("{}?{query}", site.urls()[1]);
+    cluster.submit([url("mate=1"), url("mate=2")]).unwrap();
+    assert!(refusal(&cluster, &[&url("sig=1"), &url("sig=2")]).contains("is given more than once"));
+}
+
+#[test]
+fn a_folder_is_imported_though_its_listing_has_no_tags() {
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    site.set(|request, reply| {
+        if request.key.is_empty() {
+            reply.body = String::from_utf8_lossy(&reply.body).replace("<ETag>\"1\"</ETag>", "").into();
+        }
+    });
+    reads.expect_result(&cluster, cluster.submit(["s3://lab/*.fq"]).unwrap());
+}

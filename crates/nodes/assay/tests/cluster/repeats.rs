@@ -1,6 +1,6 @@
 //! A file counts once unless its user means otherwise, and what is said of it can be trusted as far as it claims.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use assay_lab::BucketServer;
 
@@ -63,6 +63,7 @@ fn a_file_that_is_given_twice_by_any_path_pattern_or_pipe_is_refused_unless_that
         scene.expect_reads(&format!("assay job submit --allow-repeats {twice}"), 2);
     }
     scene.expect_refusal("assay reference --out result a.fa b.fa hard");
+    scene.expect_refusal("assay reference --out result a.fa - < a.fa");
     scene.run("assay reference --out result --allow-repeats a.fa hard").unwrap();
     scene.expect_reads("assay job submit empty a.fa empty b.fa copy 2> said", 3);
     assert!(scene.run("cat said").unwrap().contains("warning: a.fa and copy have the same contents"));
@@ -97,4 +98,21 @@ fn a_files_name_forges_no_line_and_is_said_to_be_the_submitters_word() {
     assert_eq!(shown.matches("a forged line").count(), 2, "{shown}");
     assert!(shown.contains("names, sizes and checksums are the submitter's word"), "{shown}");
     assert!(scene.run("assay result verify --json result").unwrap().contains(r#""inputs_checked":false"#));
+}
+
+#[test]
+fn a_file_on_the_standard_input_that_changes_is_refused() {
+    let (mut scene, coordinator) = (Scene::new(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let path = scene.dir.path().join("a.fa");
+    // The client looks at its input, then calls this stand-in, which never answers, and only then the grid.
+    let api = format!("http://{},{}", coordinator.local_addr().unwrap(), scene.cluster.manifest().api[0]);
+    let mut submit = scene.cluster.command(["job", "submit", "-"]);
+    submit.env("ASSAY_API", api).stdin(fs::File::open(&path).unwrap()).stderr(Stdio::piped());
+    scene.cluster.pause("coordinator-0").unwrap();
+    let client = submit.spawn().unwrap();
+    let _call = coordinator.accept().unwrap();
+    fs::write(&path, format!(">longer\n{READ}\n")).unwrap();
+    scene.cluster.resume("coordinator-0").unwrap();
+    let said = String::from_utf8(client.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("it changed while it was read"), "{said}");
 }

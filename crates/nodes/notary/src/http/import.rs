@@ -22,7 +22,7 @@ use std::{
 
 use assay_api::{
     Cause, Problem, Submission,
-    notary::{Import, Imported, Measured, PART_BYTES_MAX},
+    notary::{Import, Imported, Measured, PART_BYTES_MAX, without_signature},
 };
 use assay_commitment::{Hash, Piece, Signed};
 use assay_dataflow::PARTS_MAX;
@@ -221,7 +221,15 @@ impl Importer {
         let (saved, summaries) = tokio::join!(saving, reading);
         let (summaries, _slot) = saved.and(summaries).map_err(keeping_parts)?;
         if matches!(summaries, Ok(_) | Err(CutError::Malformed { .. })) {
-            self.reading.check_unchanged().await.map_err(cut_problem)?;
+            match self.reading.check_unchanged().await.map_err(cut_problem)? {
+                None => {}
+                Some(denial) if summaries.is_err() => return Err(cut_problem(denial)),
+                // A signature may expire during a long download, and would again during the next.
+                Some(denial) => {
+                    let warning = format!("{denial} now, so a change during its download would go unnoticed");
+                    updates.send(Imported::Warning(warning)).await.ok();
+                }
+            }
         }
         summaries.map_err(cut_problem)
     }
@@ -245,7 +253,7 @@ fn cut_problem(error: CutError) -> Problem {
     let cause = match &error {
         CutError::Malformed { .. } => Cause::Invalid,
         CutError::Unreadable { cause, .. } => match cause.get_ref().and_then(|cause| cause.downcast_ref()) {
-            Some(SourceFailure::Refused(_)) => Cause::Conflict,
+            Some(SourceFailure::Denied(_) | SourceFailure::Changed) => Cause::Conflict,
             Some(SourceFailure::Passing(_) | SourceFailure::WrongRange) => Cause::NotFound,
             None => Cause::Unavailable,
         },
@@ -276,20 +284,22 @@ async fn find(
         }
     }
     Submission::check_file_names(files.iter().map(|(url, _)| shown_name(url)))?;
-    let versions: Vec<_> =
-        files.iter().map(|(url, file)| (url, Some(file.bytes()), file.version())).collect();
+    let versions: Vec<_> = files
+        .iter()
+        .map(|(url, file)| (without_signature(url), Some(file.bytes()), file.version()))
+        .collect();
     let bytes = files.iter().map(|(_, file)| file.bytes()).fold(0, u64::saturating_add);
     let measured =
         Measured { bytes, version: Hash::of_value("assay import", &versions), repeated: repeated(&files) };
     Ok((files, measured))
 }
 
-/// The name of a file that is there twice. The same file may come with two signatures in its query.
+/// The name of a file that is there twice. URLs that differ in their queries may be of different files.
 fn repeated(files: &[(String, RemoteFile)]) -> Option<String> {
     let mut seen = BTreeSet::new();
     let mut is_new = |url: &str, file: &RemoteFile| {
-        let place = if let RemoteFile::Archived(file) = file { shown_name(file.url()) } else { url.into() };
-        file.bytes() == 0 || seen.insert((place, file.bytes(), file.version()))
+        let place = if let RemoteFile::Archived(file) = file { file.url() } else { url };
+        file.bytes() == 0 || seen.insert(place.to_owned())
     };
     files.iter().find(|(url, file)| !is_new(url, file)).map(|(url, _)| shown_name(url))
 }

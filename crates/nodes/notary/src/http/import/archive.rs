@@ -103,7 +103,7 @@ impl Archives {
 
 impl ArchivedFile {
     pub fn url(&self) -> &str {
-        self.url.as_str()
+        self.url.as_str().split('#').next().unwrap_or_default()
     }
 
     /// Reads a range of the very version that was found, since its slices must fit together.
@@ -115,14 +115,14 @@ impl ArchivedFile {
         let status = response.status();
         let answered = || format!("the server answers {status}");
         if is_denial(status) {
-            return Err(SourceFailure::Refused(answered()));
+            return Err(SourceFailure::Denied(answered()));
         }
         // That includes a redirect or a 404, as an archive answers while it is being maintained.
         if !status.is_success() {
             return Err(SourceFailure::Passing(answered()));
         }
         if version_of(&response).as_ref() != Some(&self.version) {
-            return Err(SourceFailure::changed());
+            return Err(SourceFailure::Changed);
         }
         let (is_the_range, sent_bytes) = match status {
             StatusCode::PARTIAL_CONTENT => {

@@ -3,11 +3,11 @@
 use std::{ops::Range, sync::Arc};
 
 use assay_api::{Cause, Problem};
-use futures::{StreamExt, TryStreamExt, future};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
 
 use super::{
-    FILES_MAX,
+    FILES_MAX, LOOKUPS_AT_ONCE,
     pattern::KeyPattern,
     remote::{Chunks, SourceFailure},
 };
@@ -25,7 +25,14 @@ pub struct BucketObject {
 impl BucketObject {
     /// The objects that `key` stands for now, in the order of their keys. `url` is for messages.
     pub async fn find(bucket: &Arc<dyn ObjectStore>, url: &str, key: &str) -> Result<Vec<Self>, Problem> {
-        let objects = list(&**bucket, url, key).await?;
+        // Some servers leave tags out of their listings, and times out of their ranges.
+        let with_tag = async |listed: ObjectMeta| match listed.e_tag {
+            Some(_) => Ok(listed),
+            None => bucket.head(&listed.location).await,
+        };
+        let lookups: Vec<_> = list(&**bucket, url, key).await?.into_iter().map(with_tag).collect();
+        let objects = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE).try_collect::<Vec<_>>().await;
+        let objects = objects.map_err(|why| Cause::Unavailable.because(format!("{url}: {why}")))?;
         if let Some(object) = objects.iter().find(|it| it.e_tag.is_none() && modified(it).is_none()) {
             return Err(invalid(format!("{url}: the server would not say if {} changed", object.location)));
         }
@@ -51,7 +58,7 @@ impl BucketObject {
         let reply = self.bucket.get_opts(self.key(), options).await.map_err(failure)?;
         // Some servers and proxies ignore the condition.
         if !is_same_version(&self.listed, &reply.meta) {
-            return Err(SourceFailure::changed());
+            return Err(SourceFailure::Changed);
         }
         Ok(reply.into_stream().map_err(failure).boxed())
     }
@@ -75,8 +82,8 @@ fn modified(object: &ObjectMeta) -> Option<i64> {
 fn failure(error: object_store::Error) -> SourceFailure {
     use object_store::Error::{PermissionDenied, Precondition, Unauthenticated};
     match error {
-        Precondition { .. } => SourceFailure::changed(),
-        PermissionDenied { .. } | Unauthenticated { .. } => SourceFailure::Refused(error.to_string()),
+        Precondition { .. } => SourceFailure::Changed,
+        PermissionDenied { .. } | Unauthenticated { .. } => SourceFailure::Denied(error.to_string()),
         _ => SourceFailure::Passing(error.to_string()),
     }
 }

@@ -47,15 +47,11 @@ pub enum SourceFailure {
         "the server did not send the range of it that was asked for. If it knows no ranges, use a pipe from curl"
     )]
     WrongRange,
-    /// Only a person can mend it.
+    /// We may not read it, and only a person can change that.
     #[error("{0}")]
-    Refused(String),
-}
-
-impl SourceFailure {
-    pub fn changed() -> Self {
-        Self::Refused("it has changed since the import began".into())
-    }
+    Denied(String),
+    #[error("it has changed since the import began")]
+    Changed,
 }
 
 /// One version of one file.
@@ -121,16 +117,22 @@ impl Reading {
     }
 
     /// Asks for one more byte of each file that was read. A reply's version comes before its body, so only a later reply
-    /// shows that the file was overwritten meanwhile.
-    pub async fn check_unchanged(&self) -> Result<(), CutError> {
+    /// shows that the file was overwritten meanwhile. If all is well but that some may no longer be read, it returns one
+    /// such denial.
+    pub async fn check_unchanged(&self) -> Result<Option<CutError>, CutError> {
         let check = async |file: Arc<NamedFile>| {
-            let checked = Download::of(&file, 0..1).next_chunk().await.map(drop);
-            checked
-                .map_err(|why| CutError::Unreadable { file: file.name.clone(), cause: io::Error::other(why) })
+            let unreadable =
+                |why| CutError::Unreadable { file: file.name.clone(), cause: io::Error::other(why) };
+            match Download::of(&file, 0..1).next_chunk().await {
+                Ok(_) => Ok(None),
+                Err(why @ SourceFailure::Denied(_)) => Ok(Some(unreadable(why))),
+                Err(why) => Err(unreadable(why)),
+            }
         };
         let opened: Vec<_> =
             self.files.iter().filter(|file| file.was_opened.load(Relaxed)).cloned().collect();
-        stream::iter(opened).map(check).buffer_unordered(CHECKS_AT_ONCE).try_collect().await
+        let checks = stream::iter(opened).map(check).buffer_unordered(CHECKS_AT_ONCE);
+        checks.try_fold(None, async |first, denial| Ok(first.or(denial))).await
     }
 }
 
