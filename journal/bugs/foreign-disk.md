@@ -5,4 +5,4 @@
 - **Cause:** Nothing on a disk named its grid, and the newest log won a recovery.
 - **Fix:** A coordinator's folder holds the grid's first key, and another grid's is refused at the start. Behind that stands the check of [histories](abandoned-backup-wins.md).
 - **Test:** `a_coordinator_refuses_the_folder_of_another_grid`; `a_disk_of_another_history_never_wins`.
-- **Cost:** One more file. A folder of 0.3.0 names no grid, and is taken to be ours, so only the check of histories guards against one.
+- **Cost:** One more file. A folder of 0.3.0 names no grid, and is taken to be ours, so only the check of histories guards against one: its snapshot cannot be newer than what this release has applied (`a_foreign_snapshot_that_has_no_history_does_not_pass_for_the_newest`).

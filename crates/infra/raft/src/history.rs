@@ -76,6 +76,15 @@ impl History {
         length(self) >= length(other) && !self.contradicts(other)
     }
 
+    /// Whether its known part begins, for no good reason, after `applied` ends, so that it cannot show that it has those
+    /// entries. A snapshot of release 0.3 is a good reason only until a member has applied the term of a later release,
+    /// since none has been made after that.
+    pub fn hides(&self, applied: &Self) -> bool {
+        let begins_later =
+            self.firsts.first().zip(applied.last).is_some_and(|(first, last)| first.index > last.index);
+        begins_later && self.firsts.len() < TERMS_MAX && applied.firsts.len() > 1
+    }
+
     fn landmarks(&self) -> impl Iterator<Item = LogPosition> {
         self.firsts.iter().copied().chain(self.last)
     }

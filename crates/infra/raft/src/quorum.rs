@@ -108,7 +108,10 @@ fn newest<'a>(reports: impl IntoIterator<Item = &'a MemberReport>) -> Option<&'a
 
 /// The members that have applied something which `log` lacks.
 fn left_out_of(log: &History, reports: &[MemberReport]) -> MemberSet {
-    members(reports, |report| !log.contains(&report.applied_history()))
+    members(reports, |report| {
+        let applied = report.applied_history();
+        !log.contains(&applied) || log.hides(&applied)
+    })
 }
 
 /// If the newest log lacks something that has been applied: whose log that is, and who has applied it.

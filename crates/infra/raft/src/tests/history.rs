@@ -141,6 +141,28 @@ async fn a_member_keeps_what_the_others_lost_however_far_they_have_gone_on() {
     }
 }
 
+/// Rewrites a stopped member's snapshot as release 0.3 would have written it.
+async fn strip_history(cluster: &Cluster, id: MemberId) {
+    let meta = Snapshots::new(&cluster.dir(id)).current().unwrap().unwrap().meta;
+    let storage = Storage::<ValueList>::open(&cluster.dir(id), 3).await.unwrap();
+    let old = encode(&(meta, &*storage.published.machine()));
+    storage.log.close().await;
+    fs::write(cluster.dir(id).join("snapshot"), [&old[..], blake3::hash(&old).as_bytes()].concat()).unwrap();
+}
+
+/// It is ahead in both term and index, and says nothing of what came before.
+#[tokio::test(start_paused = true)]
+async fn a_foreign_snapshot_that_has_no_history_does_not_pass_for_the_newest() {
+    let (cluster, tuesday) = restored_to_monday(true).await;
+    cluster.at(0).propose(7).await.unwrap();
+    cluster.stop(0..3).await;
+    cluster.restore(2, &tuesday);
+    strip_history(&cluster, 2).await;
+    cluster.start(0..3).await;
+    wait(30).await;
+    assert_eq!(cluster.at(0).health(), MemberHealth::Disagreeing { newest: 2, others: vec![0, 1] });
+}
+
 #[tokio::test(start_paused = true)]
 async fn snapshots_that_have_no_history_are_still_read_and_agree() {
     let cluster: Cluster = Cluster::ready(3).await;
@@ -151,12 +173,7 @@ async fn snapshots_that_have_no_history_are_still_read_and_agree() {
     wait(20).await;
     cluster.stop(0..3).await;
     for id in 0..3 {
-        let meta = Snapshots::new(&cluster.dir(id)).current().unwrap().unwrap().meta;
-        let storage = Storage::<ValueList>::open(&cluster.dir(id), 3).await.unwrap();
-        let old = encode(&(meta, &*storage.published.machine()));
-        storage.log.close().await;
-        fs::write(cluster.dir(id).join("snapshot"), [&old[..], blake3::hash(&old).as_bytes()].concat())
-            .unwrap();
+        strip_history(&cluster, id).await;
     }
     cluster.start(0..3).await;
     cluster.settle(0..3).await;

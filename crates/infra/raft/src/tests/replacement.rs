@@ -28,7 +28,10 @@ async fn with_a_write(members: usize) -> Cluster {
 async fn no_vote_is_taken_until_all_who_stay_have_theirs() {
     let mut cluster = with_a_write(3).await;
     cluster.plan = cluster.plan.next(members([0, 1, 2, 3, 4]), members([0, 1]));
-    install(&cluster, members([0, 1, 2])).await;
+    for id in 0..3 {
+        install(&cluster, members([id])).await;
+        eventually("it is back", || cluster.at(id).node.recovery.borrow().is_active()).await;
+    }
     wait(30).await;
     assert_eq!(cluster.at(2).voters(), members([0, 1, 2]));
 
