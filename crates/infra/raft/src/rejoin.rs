@@ -59,10 +59,11 @@ impl<M: StateMachine> RaftNode<M> {
     /// Accepts a leader's barrier. It was committed while we were fenced, so the history that leads to it has all that
     /// we have applied. If it has not, the others have lost entries that we have.
     async fn take_admission(&self, token: RecoveryToken, barrier: LogPosition, theirs: &History) {
-        let is_ours = |ours: &History| {
-            theirs.contains(ours) && ours.last().is_none_or(|last| last.index < barrier.index)
-        };
-        if !self.with_applied(is_ours) && self.recovery.borrow().token() == Some(token) {
+        let is_lost = |entry: LogPosition| entry.index >= barrier.index || theirs.excludes(entry);
+        let has_forked = self.with_applied(|ours| {
+            theirs.contradicts(ours) || theirs.hides(ours) || ours.last().is_some_and(is_lost)
+        }) || self.log.possibly_applied().is_some_and(is_lost);
+        if has_forked && self.recovery.borrow().token() == Some(token) {
             return self.stay_out().await;
         }
         self.with_recovery(|recovery| recovery.admit(token, barrier));

@@ -13,7 +13,7 @@ use std::{
 };
 
 use openraft::{
-    LogState, RaftLogReader,
+    EntryPayload, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
 use tokio::{
@@ -28,7 +28,7 @@ use super::{
 use crate::{
     probes::SLOW_SYNC_MIN,
     recovery::{History, LogPosition},
-    types::{Entry, LogId, Types, Vote, entry_bytes},
+    types::{Entry, LogId, Types, Vote, entry_bytes, position},
     wire::MESSAGE_BYTES,
 };
 
@@ -45,6 +45,8 @@ pub struct Log {
     pace: watch::Receiver<Pace>,
     votes: watch::Sender<Option<(u64, Instant)>>,
     applied: watch::Receiver<History>,
+    /// What the files showed to be applied, and so need not be written down.
+    applied_at_boot: Option<LogPosition>,
 }
 
 /// How fast the disk is.
@@ -73,7 +75,9 @@ impl Log {
         let (jobs, queue) = mpsc::unbounded_channel();
         let (writing, pace) = watch::channel(Pace::default());
         tokio::spawn(write_behind(disk, queue, writing));
+        let applied_at_boot = applied.borrow().last();
         Self {
+            applied_at_boot,
             contents: Arc::new(Mutex::new(contents)),
             jobs,
             pace,
@@ -116,6 +120,17 @@ impl Log {
         (contents.continuing(applied, u64::MAX), last)
     }
 
+    /// The last command of a log that does not say how far it was applied, as release 0.3 left it.
+    pub fn possibly_applied(&self) -> Option<LogPosition> {
+        let contents = self.contents.lock().unwrap();
+        if !contents.whole || contents.applied.is_some() {
+            return None;
+        }
+        let has_commands =
+            |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(batch) if !batch.0.is_empty());
+        contents.entries.values().rfind(has_commands).map(|entry| position(entry.log_id))
+    }
+
     /// Writes down how far the log has been applied. Every other write does so too, at no cost.
     pub fn save_applied(&self) {
         if let Some(write) = self.note_applied(&mut self.contents.lock().unwrap()) {
@@ -124,8 +139,12 @@ impl Log {
     }
 
     fn note_applied(&self, contents: &mut LogContents) -> Option<Write> {
-        let write =
-            Write::Applied(self.applied.borrow().last().filter(|&last| Some(last) > contents.applied)?);
+        let write = Write::Applied(
+            self.applied
+                .borrow()
+                .last()
+                .filter(|&last| Some(last) > contents.applied.max(self.applied_at_boot))?,
+        );
         contents.apply(&write);
         Some(write)
     }

@@ -25,7 +25,7 @@ use crate::{
     feed::Published,
     health::FORKED,
     recovery::DiskTrust,
-    types::{MEMBERS_MAX, Vote, genesis},
+    types::{MEMBERS_MAX, Vote, genesis, position},
 };
 
 const LOG_NAME: &str = "log.redb";
@@ -42,8 +42,9 @@ pub fn format(dir: &Path, members: usize) -> Result<(), StartError> {
     if !disk.load().map_err(failed)?.is_empty() || snapshots::exists(dir) {
         return Err(StartError::AlreadyFormatted(dir.into()));
     }
-    let writes =
-        [Write::Vote(Vote::new_committed(0, 0)), Write::Append(vec![genesis(members)]), Write::Whole];
+    let first = genesis(members);
+    let applied = Write::Applied(position(first.log_id));
+    let writes = [Write::Vote(Vote::new_committed(0, 0)), Write::Append(vec![first]), applied, Write::Whole];
     disk.write(&writes).map_err(failed)
 }
 

@@ -150,6 +150,47 @@ async fn strip_history(cluster: &Cluster, id: MemberId) {
     fs::write(cluster.dir(id).join("snapshot"), [&old[..], blake3::hash(&old).as_bytes()].concat()).unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_log_that_does_not_say_what_was_applied_keeps_all_its_commands() {
+    for is_lost in [false, true] {
+        let cluster: Cluster = Cluster::ready(3).await;
+        wait(20).await;
+        cluster.stop(0..3).await;
+        let backups = [0, 1].map(|id| cluster.back_up(id));
+        cluster.start(0..3).await;
+        cluster.settle(0..3).await;
+        cluster.at(2).propose(7).await.unwrap();
+        wait(1).await;
+        cluster.stop(0..3).await;
+        let log = redb::Database::open(cluster.dir(2).join("log.redb")).unwrap();
+        let edit = log.begin_write().unwrap();
+        edit.open_table(redb::TableDefinition::<&str, &[u8]>::new("facts"))
+            .unwrap()
+            .remove("applied")
+            .unwrap()
+            .unwrap();
+        edit.commit().unwrap();
+        drop(log);
+        // Waiting alone must not make it forget that it does not know.
+        cluster.start([2]).await;
+        wait(5).await;
+        cluster.stop([2]).await;
+
+        if is_lost {
+            (0..2).for_each(|id| cluster.restore(id, &backups[id]));
+        }
+        cluster.start([0, 1]).await;
+        cluster.at(0).force_recovery(&[]).await.unwrap();
+        cluster.settle([0, 1]).await;
+        cluster.start([2]).await;
+        if is_lost {
+            assert_stays_out(&cluster, 2).await;
+        } else {
+            assert_eq!(cluster.at(2).read(values).await, Ok(vec![7]));
+        }
+    }
+}
+
 /// It is ahead in both term and index, and says nothing of what came before.
 #[tokio::test(start_paused = true)]
 async fn a_foreign_snapshot_that_has_no_history_does_not_pass_for_the_newest() {
