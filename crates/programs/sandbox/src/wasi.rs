@@ -66,6 +66,7 @@ const CALLS: &[(&str, &[ValType], SystemCall)] = &[
 const FROM_START: u64 = 0;
 const FROM_HERE: u64 = 1;
 const FROM_END: u64 = 2;
+const OPEN_TRUNCATING: u64 = 1 << 3;
 const FLAG_APPEND: u64 = 1;
 const RIGHT_TO_WRITE: u64 = 1 << 6;
 const DIRECTORY: u8 = 3;
@@ -119,13 +120,16 @@ pub fn has_type(name: &str, params: &[ValType], results: &[ValType]) -> bool {
 pub fn link(linker: &mut Linker<HostState>, module: &Module) -> wasmtime::Result<()> {
     for import in module.imports().filter(|import| import.module() == MODULE) {
         let call = CALLS.iter().find(|(name, ..)| *name == import.name()).map(|&(.., call)| call);
+        let name = import.name().to_owned();
         let complaint = format!("{} is not supported here", printable(import.name().as_bytes()));
         let function = move |mut caller: Caller<HostState>, params: &[Val], results: &mut [Val]| {
             abi::enter(&mut caller, 0)?;
+            let arguments = array::from_fn(|at| params.get(at).map_or(0, unsigned));
             let outcome = match call {
-                Some(call) => call(&mut caller, array::from_fn(|at| params.get(at).map_or(0, unsigned))),
+                Some(call) => call(&mut caller, arguments),
                 None => {
                     caller.data_mut().log.add(complaint.clone());
+                    refuse_if_it_rewrites(&mut caller, &name, arguments)?;
                     Err(Errno::NotSupported.into())
                 }
             };
@@ -254,6 +258,7 @@ fn each_vector(
 fn fd_seek(caller: &mut Caller<HostState>, [fd, by, whence, at, ..]: Arguments) -> Outcome {
     let Descriptor { source, offset, is_output_file } = *caller.data_mut().process.descriptor(fd)?;
     let length = length(caller.data(), source);
+    let offset = written(caller.data(), source).filter(|_| is_output_file).unwrap_or(offset);
     let origin = match whence {
         FROM_START => 0,
         FROM_HERE => offset,
@@ -270,6 +275,44 @@ fn fd_seek(caller: &mut Caller<HostState>, [fd, by, whence, at, ..]: Arguments) 
     }
     caller.data_mut().process.descriptor(fd)?.offset = to;
     put(caller, at, &to.to_le_bytes())
+}
+
+/// A call that is not supported only fails, and few programs check these. They would go on with another output than they
+/// take themselves to have written.
+fn refuse_if_it_rewrites(
+    caller: &mut Caller<HostState>,
+    call: &str,
+    arguments: Arguments,
+) -> wasmtime::Result<()> {
+    let [fd, second, third, ..] = arguments;
+    let source = match call {
+        "fd_pwrite" | "fd_filestat_set_size" => {
+            let descriptor = caller.data_mut().process.descriptor(fd).ok();
+            descriptor.filter(|it| it.is_output_file).map(|it| it.source)
+        }
+        "path_unlink_file" | "path_rename" if third <= PATH_BYTES_MAX => {
+            let path =
+                span(memory(caller), second, third).ok().and_then(|path| String::from_utf8(path.into()).ok());
+            let host = caller.data();
+            path.filter(|path| files::is_output_file(path))
+                .and_then(|path| host.process.find(&path, host.output_count))
+        }
+        _ => None,
+    };
+    let (Some(Source::Output(output)), rewrites) = (source, &caller.data().process.rewrites) else {
+        return Ok(());
+    };
+    let changes_nothing = match call {
+        "fd_filestat_set_size" => rewrites.length(output) == Some(second),
+        "path_unlink_file" => rewrites.length(output) == Some(0),
+        _ => false,
+    };
+    if changes_nothing { Ok(()) } else { Ok(rewrites.refuse(&format!("called {call} on"), output)?) }
+}
+
+/// `None` for what is no output.
+fn written(host: &HostState, source: Source) -> Option<u64> {
+    if let Source::Output(output) = source { host.process.rewrites.length(output) } else { None }
 }
 
 /// `None` for what cannot be read.
@@ -311,7 +354,10 @@ fn path_filestat_get(
 
 fn put_file_status(caller: &mut Caller<HostState>, at: u64, source: Source) -> Outcome {
     let (device, links, time) = (0, 1, 0);
-    let (kind, bytes) = (file_type(source).into(), length(caller.data(), source).unwrap_or(0));
+    let (kind, bytes) = (
+        file_type(source).into(),
+        length(caller.data(), source).or(written(caller.data(), source)).unwrap_or(0),
+    );
     put(
         caller,
         at,
@@ -329,7 +375,7 @@ fn describe_root(caller: &mut Caller<HostState>, fd: u64, at: u64, description: 
 
 fn path_open(
     caller: &mut Caller<HostState>,
-    [root, _, path_at, bytes, _, rights, _, flags, at]: Arguments,
+    [root, _, path_at, bytes, open_flags, rights, _, flags, at]: Arguments,
 ) -> Outcome {
     let source = match (find(caller, root, path_at, bytes)?, rights & RIGHT_TO_WRITE != 0) {
         (None | Some(Source::Inputs | Source::Side(_)), true) => return Err(Errno::ReadOnly.into()),
@@ -342,7 +388,7 @@ fn path_open(
     if let Source::Output(output) = source
         && is_output_file
         && rights & RIGHT_TO_WRITE != 0
-        && flags & FLAG_APPEND == 0
+        && (flags & FLAG_APPEND == 0 || open_flags & OPEN_TRUNCATING != 0)
     {
         process.rewrites.note_reopening(output).map_err(wasmtime::Error::from)?;
     }

@@ -107,8 +107,10 @@ pub const SAMPLES: FuzzTarget = FuzzTarget {
         let stage = "name = 'run', command = ['m.wasm', '{sample}{heat}'], tasks = 'samples', files = ['{}']";
         let file = folder
             .write("pipeline.toml", format!("input.split = 'file'\nstage = [{{ {stage} }}]").as_bytes());
+        let sheet =
+            assay_sandbox::SampleSheet::read(&folder.write("sheet", b"sample,heat,file\nann,1,a")).unwrap();
         let UserPipeline { mut draft, mut attachments, .. } =
-            UserPipeline::read_for(&file, Risk::default(), Samples::Files(&["ann".into()])).unwrap();
+            UserPipeline::read_for(&file, Risk::default(), Samples::Sheet(&sheet)).unwrap();
         attachments[1] = piece(table);
         draft.program.attachments[1] = attachments[1].name();
         let (program, part) = (SANDBOX.load(&draft, &attachments).unwrap(), piece(b"\0\0\0\0text"));

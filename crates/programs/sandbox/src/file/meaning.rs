@@ -45,6 +45,15 @@ fn check_gets_own_sample(earlier: &[&StageEntry], stage: &StageEntry, has_input:
         Some(Edge::FanOut) => producer.tasks == Width::Tasks(1),
         _ => false,
     };
+    // A command's standard output is its output 0, which would make every record the first sample's.
+    let names_outputs = producer.command.iter().any(|argument| argument.contains("/out"));
+    if producer_chooses && producer.is_command() && !names_outputs {
+        return Err(format!(
+            "has tasks = \"samples\", but all that the command of \"{}\" prints would go to the first sample; leave the \
+             edge out, or name /out/N in that command",
+            producer.name
+        ));
+    }
     if producer.is_per_sample() || producer_chooses {
         return Ok(());
     }
@@ -81,7 +90,12 @@ fn check_is_filled_in(word: &str, stage: &StageEntry, columns: &[String]) -> Res
     }
     let is_a_name = word.starts_with(|letter: char| letter.is_alphabetic() || letter == '_')
         && word.chars().all(|letter| letter.is_alphanumeric() || "_-.".contains(letter));
-    if is_a_name || columns.iter().any(|column| !word.is_empty() && column.eq_ignore_ascii_case(word.trim()))
+    let is_formatted = word
+        .split_once(':')
+        .is_some_and(|(name, _)| TASK_FIELDS.contains(&name) || columns.iter().any(|column| column == name));
+    if is_a_name
+        || is_formatted
+        || columns.iter().any(|column| !word.is_empty() && column.eq_ignore_ascii_case(word.trim()))
     {
         let fields: Vec<_> = TASK_FIELDS.into_iter().chain(columns.iter().map(String::as_str)).collect();
         return Err(format!(

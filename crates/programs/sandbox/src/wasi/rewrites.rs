@@ -4,7 +4,7 @@
 //! header, would go on with an output that differs from its native one. Few programs check `rewind`, so an error code is
 //! not enough, and the task is rejected. The standard output is left to behave as a pipe does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use assay_program::Fault;
 
@@ -15,7 +15,8 @@ use crate::fault::rejected;
 pub struct Rewrites {
     /// For jobs of [`LENIENT_VERSION`](crate::params::LENIENT_VERSION).
     pub are_ignored: bool,
-    written: BTreeSet<u32>,
+    /// The length of each output that has any bytes.
+    written: BTreeMap<u32, u64>,
     /// The program takes its place in these to be elsewhere than the end.
     misplaced: BTreeSet<u32>,
 }
@@ -25,7 +26,7 @@ impl Rewrites {
         if bytes.is_empty() {
             return Ok(());
         }
-        self.written.insert(output);
+        *self.written.entry(output).or_default() += bytes.len() as u64;
         if self.misplaced.contains(&output) { self.refuse("wrote after seeking in", output) } else { Ok(()) }
     }
 
@@ -35,10 +36,15 @@ impl Rewrites {
 
     /// The program has opened the output in a way that does not append.
     pub fn note_reopening(&self, output: u32) -> Result<(), Fault> {
-        if self.written.contains(&output) { self.refuse("began again with", output) } else { Ok(()) }
+        if self.written.contains_key(&output) { self.refuse("began again with", output) } else { Ok(()) }
     }
 
-    fn refuse(&self, deed: &str, output: u32) -> Result<(), Fault> {
+    /// Where the output ends, as a program that has opened it as a file is told.
+    pub fn length(&self, output: u32) -> Option<u64> {
+        (!self.are_ignored).then(|| self.written.get(&output).copied().unwrap_or(0))
+    }
+
+    pub fn refuse(&self, deed: &str, output: u32) -> Result<(), Fault> {
         if self.are_ignored {
             return Ok(());
         }

@@ -93,6 +93,19 @@ fn a_command_that_tries_to_rewrite_an_output_is_rejected() {
         assert_eq!(run_built(&[], ("", &then(deed)), &[], 6).unwrap()[1], "oldnew");
     }
     assert_eq!(run_c(&then(r#"fclose(out), out = fopen("/out/1", "a")"#), &[]).unwrap()[1], "oldnew");
+    for deed in [
+        r#"fflush(out), pwrite(fileno(out), "x", 1, 0)"#,
+        "fflush(out), ftruncate(fileno(out), 1)",
+        r#"fflush(out), remove("/out/1")"#,
+        r#"fflush(out), open("/out/1", O_WRONLY | O_TRUNC | O_APPEND)"#,
+    ] {
+        assert_rejected(run_c(&then(deed), &[]).map(|_| Vec::new()), "/out/1, which can only be appended to");
+    }
+    let header_if_empty = r#"for (int i = 0; i < 2; i++) {
+        FILE *out = fopen("/out/1", "a");
+        fseek(out, 0, SEEK_END), fputs(ftell(out) ? "row " : "head row ", out), fclose(out);
+    }"#;
+    assert_eq!(run_c(header_if_empty, &[]).unwrap()[1], "head row row ");
     let as_a_pipe = r#"printf("a"), rewind(stdout), freopen("/dev/stdout", "w", stdout), printf("b");"#;
     assert_eq!(run_c(as_a_pipe, &[]).unwrap()[0], "ab");
 }

@@ -37,6 +37,8 @@ fn a_stage_by_sample_is_refused_after_one_that_mixes_samples() {
     assert_refused(refusal(LINES, &[each, "tasks = 2", each], SHEET), "an even share of \"s1\"");
     let command = "tasks = 8, command = ['m.wasm']";
     assert_refused(refusal(LINES, &[command, gathered], SHEET), "has mixed the samples");
+    let command = "tasks = 'samples', command = ['m.wasm']";
+    assert_refused(refusal(LINES, &[command, gathered], SHEET), "would go to the first sample");
 
     for stages in
         [[each, each], ["tasks = 8", gathered], ["tasks = 1", "tasks = 'samples', edge = 'fan-out'"]]
@@ -63,6 +65,7 @@ fn a_field_that_cannot_be_filled_in_is_refused() {
         "none of the fields, which are task, tasks, sample, Heat",
     );
     assert_refused(sweep(each, "{haet}", "heat", ""), "none of the fields");
+    assert_refused(sweep(each, "{task:03}", "heat", ""), "none of the fields");
     assert_refused(sweep(each, "{task}", "task", ""), "rename that column");
 
     assert_eq!(sweep(each, "{sample}{heat}{task}{tasks} {} a{2,3} {print $1}", "heat", ""), None);
