@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{error::StepError, output_store::OutputStore, progress::ProgressTracker};
+use crate::{error::StepError, inventory, output_store::OutputStore, progress::ProgressTracker};
 
 /// A runner's attempts by id, and the channel on which their reports reach the coordinator.
 pub struct AttemptTable {
@@ -326,6 +326,7 @@ impl AttemptTable {
         peer: impl FnOnce() -> Peer,
         offer: Capacity,
         output_store: &OutputStore,
+        bytes_max: usize,
         outbox: mpsc::UnboundedSender<ToCoordinator>,
     ) {
         let mut state = self.state.lock().unwrap();
@@ -333,8 +334,9 @@ impl AttemptTable {
         let disk_bytes = output_store.disk_bytes_max();
         let cores = if state.draining { 0 } else { state.cores };
         // It is read under the lock, so that a later move cannot be reported before there is an outbox.
-        let inventory =
+        let mut inventory =
             Inventory { peer: peer(), cores, disk_bytes, offer, running, holding: output_store.holdings() };
+        inventory::fit(&mut inventory, bytes_max);
         let _ = outbox.send(ToCoordinator::Inventory(inventory));
         state.outbox = Some(outbox);
         for entry in state.entries.values() {

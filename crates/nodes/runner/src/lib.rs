@@ -22,6 +22,7 @@ mod fault_hooks;
 mod fetch;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod inventory;
 mod kernel;
 mod links;
 mod node;

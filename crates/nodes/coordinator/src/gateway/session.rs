@@ -46,9 +46,11 @@ const JOIN_BYTES_MAX: usize = 1024;
 /// Workers' frames beyond this size wait for a shared pool of memory, which hostile workers can exhaust. So it is above
 /// any ordinary inventory: 5,000 outputs. 500 hostile workers make it 130 MB.
 const UNRATIONED_FRAME_BYTES_MAX: usize = 256 << 10;
-/// An inventory of 200,000 outputs for a worker, and of two million for a notary.
+/// An inventory of 170,000 outputs for a worker, and of two million for a notary. Runners cut theirs to these same limits.
 const WORKER_FRAME_BYTES_MAX: usize = 8 << 20;
 const NOTARY_FRAME_BYTES_MAX: usize = 96 << 20;
+/// The slowest line on which a long frame arrives in time: 400 kbit/s. That is the rate at which a worker pays for it.
+const FRAME_BYTES_PER_SECOND_MIN: u64 = 50 << 10;
 /// Most entries point to a frame that many sessions share. A runner this far behind starts afresh.
 const OUTBOX_MAX: usize = 65_536;
 const BATCH_MESSAGES_MAX: usize = 64;
@@ -304,8 +306,7 @@ impl Session {
     ) -> Result<ToCoordinator, Error> {
         let is_rationed = !self.is_notary && bytes > UNRATIONED_FRAME_BYTES_MAX;
         let _room = gateway.long_frames.acquire_many(if is_rationed { bytes as u32 } else { 0 }).await;
-        // Or else a frame that drips in would hold its room for ever.
-        decode(&timeout(LEASE, read_content(from, bytes)).await.map_err(|_| Error::Timeout(LEASE))??)
+        read_in_time(from, bytes).await
     }
 
     async fn speak(
@@ -379,6 +380,12 @@ impl Session {
     }
 }
 
+/// Without a deadline, a frame that drips in would hold its room for ever.
+async fn read_in_time(from: &mut (impl AsyncRead + Unpin), bytes: usize) -> Result<ToCoordinator, Error> {
+    let allowed = LEASE + Duration::from_secs(bytes as u64 / FRAME_BYTES_PER_SECOND_MIN);
+    decode(&timeout(allowed, read_content(from, bytes)).await.map_err(|_| Error::Timeout(allowed))??)
+}
+
 /// The time that a runner was last told. It counts on from there, and refuses the capabilities that have expired by then.
 struct ToldTime {
     date: u64,
@@ -403,4 +410,23 @@ impl ToldTime {
 
 fn is_running(gateway: &Gateway, job: JobId) -> bool {
     gateway.shared.replica.peek(|ledger| ledger.running_job(job).is_some())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_longest_frame_may_come_over_a_slow_line_but_may_not_drip() {
+        for (bytes_per_second, is_in_time) in [(64_000, true), (6_400, false)] {
+            let (mut theirs, mut ours) = tokio::io::duplex(bytes_per_second);
+            tokio::spawn(async move {
+                while theirs.write_all(&vec![0; bytes_per_second]).await.is_ok() {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+            });
+            let read = read_in_time(&mut ours, WORKER_FRAME_BYTES_MAX).await;
+            assert_eq!(!matches!(read, Err(Error::Timeout(_))), is_in_time);
+        }
+    }
 }
