@@ -5,7 +5,7 @@
 use std::{
     io,
     panic::AssertUnwindSafe,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -47,6 +47,8 @@ pub struct Attempt {
     closing: Option<oneshot::Receiver<Arc<Pipeline>>>,
     job_outputs: Arc<JobOutputs>,
     input_cache: Arc<InputCache>,
+    /// Keeps the job's program loaded, from its first use to the end of this attempt.
+    attachment_cache: OnceLock<Arc<InputCache>>,
     /// The root of the output that a fetched one may take the place of.
     superseded: Option<Root>,
 }
@@ -93,6 +95,7 @@ impl Attempt {
             input_cache: node
                 .output_store
                 .input_cache(is_worth_keeping.then_some((assignment.job, assignment.task))),
+            attachment_cache: OnceLock::new(),
             superseded: None,
             assignment: Arc::new(assignment),
             capability,
@@ -176,9 +179,13 @@ impl Attempt {
     /// The job's program, loaded once for all its attempts.
     pub async fn program(&self) -> io::Result<Arc<dyn Program>> {
         let Assignment { job, pipeline, attachment_holders, .. } = &*self.assignment;
-        let attachments =
-            || Box::pin(self.fetcher().attachments(&pipeline.program.attachments, attachment_holders));
-        self.node.programs.get(*job, pipeline, attachments).await
+        let fetch_into = |cache: Arc<InputCache>| async move {
+            let fetcher = Fetcher { input_cache: &cache, ..self.fetcher() };
+            Box::pin(fetcher.attachments(&pipeline.program.attachments, attachment_holders)).await
+        };
+        let (program, attachment_cache) = self.node.programs.get(*job, pipeline, fetch_into).await?;
+        self.attachment_cache.get_or_init(|| attachment_cache);
+        Ok(program)
     }
 
     /// Fetches what the task reads, waiting for as long as some of it has no holder. Only for attempts that run the
@@ -262,8 +269,10 @@ impl Attempt {
         let (Assignment { job, task, kind, pipeline, .. }, limits) = (&*self.assignment, self.node.limits());
         let budget = pipeline.stage(task.stage).budget.filter(|_| kind.runs_kernel());
         let bounds = Bounds { memory_bytes: budget.map_or(0, |it| it.memory_bytes), time: limits.task_time };
-        let cpu = self.node.cpu.clone();
+        let (cpu, attachment_cache) = (self.node.cpu.clone(), self.attachment_cache.get().cloned());
         let work = move |program: &dyn Program| {
+            // The thread may outlast the attempt.
+            let _in_use = attachment_cache;
             let bytes = match budget {
                 Some(_) => limits.kernels_bytes(),
                 None => limits.built_in_bytes(cpu.held_bytes()),

@@ -38,7 +38,7 @@ pub struct RunnerNode {
     pub(crate) output_store: OutputStore,
     /// The rate limiters. Connections with other workers are kept by the role.
     pub(crate) peers: PeerLinks,
-    pub(crate) programs: ProgramCache,
+    pub(crate) programs: Arc<ProgramCache>,
     pub(crate) cpu: FairCpu,
     pub(crate) memory: MemoryPool,
     /// Held by the attempt that is asking a notary for pieces' names.

@@ -69,7 +69,8 @@ impl Runner {
             .unwrap_or_else(|| setup.membership.first_roster());
         let (dir, limits) = (setup.dir, setup.limits.clone());
         let output_store = tokio::task::spawn_blocking(move || OutputStore::open(&dir, &limits)).await??;
-        let output_store = output_store.keeping(setup.disk_reserve);
+        let programs = Arc::new(ProgramCache::new(setup.catalog.clone()));
+        let output_store = output_store.keeping(setup.disk_reserve).evicting(programs.clone());
         let limits = setup.limits;
         let (started, cpu) = (Instant::now(), FairCpu::new(limits.cores));
         cpu.resize(limits.cores, limits.kernels_bytes());
@@ -89,7 +90,7 @@ impl Runner {
             attempt_table: AttemptTable::new(limits.cores, started),
             output_store,
             peers: PeerLinks::new(setup.up, setup.down),
-            programs: ProgramCache::new(setup.catalog),
+            programs,
             started,
             limits: RwLock::new(limits),
             #[cfg(feature = "lab")]

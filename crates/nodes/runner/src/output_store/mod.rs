@@ -37,7 +37,7 @@ pub use self::{
     output::{HeldOutput, JobOutputs},
     writer::OutputWriter,
 };
-use crate::{Limits, error::StepError};
+use crate::{Limits, error::StepError, programs::ProgramCache};
 
 /// Outputs up to this size are appended to a log that their job shares. Nearly all of a job's 400,000 are so small, and
 /// creating a file would cost more than writing one.
@@ -61,6 +61,7 @@ pub struct OutputStore {
     /// Oldest first.
     input_caches: Mutex<VecDeque<(ReadingTask, Arc<InputCache>)>>,
     prefetched: Mutex<Vec<Prefetched>>,
+    programs: Option<Arc<ProgramCache>>,
     disk: ByteBudget,
     reserve: DiskReserve,
     output_memory: ByteBudget,
@@ -81,6 +82,7 @@ impl OutputStore {
             jobs: Mutex::default(),
             input_caches: Mutex::default(),
             prefetched: Mutex::default(),
+            programs: None,
             disk: ByteBudget::new(limits.disk_bytes),
             reserve: DiskReserve::default(),
             output_memory: ByteBudget::new(limits.cache_bytes()),
@@ -106,6 +108,11 @@ impl OutputStore {
     /// Makes it leave this reserve free.
     pub fn keeping(self, reserve: DiskReserve) -> Self {
         Self { reserve, ..self }
+    }
+
+    /// Makes it unload these programs when they are idle, and their attachments' room is needed.
+    pub fn evicting(self, programs: Arc<ProgramCache>) -> Self {
+        Self { programs: Some(programs), ..self }
     }
 
     pub fn set_limits(&self, limits: &Limits) {
@@ -252,16 +259,19 @@ impl OutputStore {
     }
 
     /// Takes bytes from the disk budget, and claims them of the disk until [`Allocation::note_written`]. Idle input caches
-    /// are evicted to make room, and then prefetched parts.
+    /// are evicted to make room, then prefetched parts, and then idle programs.
     pub fn allocate_disk(&self, bytes: u64) -> io::Result<Allocation> {
         let limit_bytes = self.disk.limit();
+        let evict_program = || self.programs.as_ref().is_some_and(|programs| programs.evict_idle());
         loop {
             let error = match self.disk.allocate(bytes).map(|it| (it, self.reserve.claim(bytes))) {
                 Some((allocation, Ok(claim))) => return Ok(allocation.with_claim(claim)),
                 Some((_, Err(full))) => full,
                 None => StepError::DiskLimit { wanted_bytes: bytes, limit_bytes }.into(),
             };
-            if bytes > limit_bytes || !(self.evict_input_cache() || self.evict_prefetched()) {
+            if bytes > limit_bytes
+                || !(self.evict_input_cache() || self.evict_prefetched() || evict_program())
+            {
                 return Err(error);
             }
         }

@@ -8,6 +8,7 @@ mod grid;
 mod limits;
 mod prefetch;
 mod serving;
+mod side_inputs;
 mod toy;
 
 use assay_dataflow::TaskId;

@@ -130,8 +130,10 @@ impl NotaryService for MemoryNotary {
 
 #[async_trait]
 impl LocalStore for MemoryNotary {
-    async fn input(&self, _: &FetchCapability, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
-        let part = self.parts.lock().unwrap().get(&name).filter(|_| kind == UploadKind::Part).cloned();
+    async fn input(&self, reader: &FetchCapability, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
+        // The usual job has no attachments.
+        let is_known = kind == UploadKind::Part || reader.job != super::grid::JOB;
+        let part = self.parts.lock().unwrap().get(&name).filter(|_| is_known).cloned();
         part.ok_or(io::ErrorKind::NotFound.into())
     }
 
