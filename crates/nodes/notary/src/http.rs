@@ -1,6 +1,7 @@
 //! The HTTP API that [`assay_api::notary`] describes. No route touches a job without a client capability for it.
 
 mod download;
+mod download_slots;
 mod import;
 mod spare_buffers;
 mod upload;
@@ -31,7 +32,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use tower_http::cors::{Any, CorsLayer};
 
 pub(crate) use self::import::ImportOrigins;
-use self::{import::ImportSlots, upload_buffer::UploadBuffer};
+use self::{download_slots::DownloadSlots, import::ImportSlots, upload_buffer::UploadBuffer};
 use crate::notary::Notary;
 
 /// What every route shares.
@@ -41,6 +42,7 @@ struct NotaryApi {
     origins: ImportOrigins,
     upload_buffer: UploadBuffer,
     imports: ImportSlots,
+    downloads: Arc<DownloadSlots>,
 }
 
 pub(crate) fn router(notary: Arc<Notary>, roster: Roster, origins: ImportOrigins) -> Router {
@@ -70,7 +72,14 @@ pub(crate) fn router(notary: Arc<Notary>, roster: Roster, origins: ImportOrigins
         .route(HEALTH_PATH, get(health))
         .route("/healthz", get(is_ready))
         .fallback(async || Cause::NotFound.because("this is a notary, and it has no such route"))
-        .with_state(Arc::new(NotaryApi { notary, roster, origins, upload_buffer, imports }))
+        .with_state(Arc::new(NotaryApi {
+            notary,
+            roster,
+            origins,
+            upload_buffer,
+            imports,
+            downloads: Arc::default(),
+        }))
 }
 
 async fn traffic(State(api): State<Arc<NotaryApi>>) -> Json<Traffic> {
@@ -100,7 +109,11 @@ struct Uploading {
     submitter: String,
 }
 /// Extracts the job in the path, if the request has a capability to download from it.
-struct Downloading(JobId);
+struct Downloading {
+    job: JobId,
+    /// The name of the token that asked for the capability.
+    reader: String,
+}
 /// Extracts the submitter, if the request has a capability to measure objects in a bucket.
 struct Measuring(String);
 /// Extracts the hash and length in the path.
@@ -120,7 +133,9 @@ impl FromRequestParts<Arc<NotaryApi>> for Downloading {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<NotaryApi>) -> Result<Self, Problem> {
-        api.admit(request, Access::Download).await.map(|capability| Self(capability.job))
+        api.admit(request, Access::Download)
+            .await
+            .map(|ClientCapability { job, submitter, .. }| Self { job, reader: submitter })
     }
 }
 

@@ -140,12 +140,12 @@ pub fn signed_receipt(shared: &Shared, ledger: &Ledger, job: &Job) -> Result<Sig
     responses((status = OK, body = Admission)))]
 pub async fn download(
     State(shared): Api,
-    Reader(ledger): Reader,
+    NamedReader(ledger, reader): NamedReader,
     Path(id): Path<String>,
 ) -> JsonReply<Admission> {
     let job = find(&ledger, &id)?;
     result(job)?;
-    Ok(Json(admission(&shared, job.id, Access::Download, String::new())?))
+    Ok(Json(admission(&shared, job.id, Access::Download, reader)?))
 }
 
 /// The root and the listing. Nothing of a result is handed out before it is final.

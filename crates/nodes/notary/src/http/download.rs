@@ -9,7 +9,6 @@ use assay_dataflow::JobId;
 use assay_store::{Kind, Object};
 use axum::{
     Json,
-    body::Body,
     extract::{Path, State, rejection::JsonRejection},
     http::header,
     response::{IntoResponse, Response},
@@ -29,36 +28,41 @@ const SMALL_BYTES_MAX: u64 = 64 << 10;
 
 pub async fn one(
     State(api): State<Arc<NotaryApi>>,
-    Downloading(job): Downloading,
+    downloading: Downloading,
     PieceInPath(name): PieceInPath,
 ) -> Result<Response, Problem> {
-    send(&api, job, vec![name]).await
+    send(&api, downloading, vec![name]).await
 }
 
 pub async fn many(
     State(api): State<Arc<NotaryApi>>,
-    Downloading(job): Downloading,
+    downloading: Downloading,
     names: Result<Json<Vec<PieceRef>>, JsonRejection>,
 ) -> Result<Response, Problem> {
     let Json(names) = names.map_err(invalid)?;
     if names.len() > BATCH_FILES_MAX {
         return Err(invalid(format!("ask for at most {BATCH_FILES_MAX} files at once")));
     }
-    send(&api, job, names).await
+    send(&api, downloading, names).await
 }
 
 pub async fn by_path(
     State(api): State<Arc<NotaryApi>>,
-    Downloading(job): Downloading,
+    downloading: Downloading,
     Path((_, path)): Path<(String, String)>,
 ) -> Result<Response, Problem> {
-    let listing = api.notary.listing(job).await?;
+    let listing = api.notary.listing(downloading.job).await?;
     let found = listing.files().binary_search_by(|file| file.path.cmp(&path));
     let at = found.map_err(|_| Cause::NotFound.because("the result has no such file"))?;
-    send(&api, job, vec![listing.files()[at].piece]).await
+    send(&api, downloading, vec![listing.files()[at].piece]).await
 }
 
-async fn send(api: &NotaryApi, job: JobId, names: Vec<PieceRef>) -> Result<Response, Problem> {
+async fn send(
+    api: &NotaryApi,
+    Downloading { job, reader }: Downloading,
+    names: Vec<PieceRef>,
+) -> Result<Response, Problem> {
+    let slot = api.downloads.take(reader).await?;
     let notary = api.notary.clone();
     check_for_loss(&notary, job, &names).await?;
     let mut files = stream::iter(names)
@@ -72,7 +76,7 @@ async fn send(api: &NotaryApi, job: JobId, names: Vec<PieceRef>) -> Result<Respo
         stream::iter(first.map(Ok)).chain(files).map_ok(|file| file.chunks.err_into::<Error>()).try_flatten();
     let sent = api.notary.metrics.download_bytes.clone();
     let chunks = chunks.inspect_ok(move |chunk| _ = sent.inc_by(chunk.len() as u64));
-    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], Body::from_stream(chunks)).into_response())
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], slot.send(chunks.boxed())).into_response())
 }
 
 /// Reads a small file now, and leaves a large one to be opened when its turn comes.
