@@ -121,6 +121,20 @@ fn only_a_finalized_result_is_published_it_outlasts_retention_and_its_owner_may_
     await_expiry(cited).unwrap();
 }
 
+#[test]
+fn pages_that_are_asked_for_in_turn_read_each_listing_only_once() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 3));
+    let api = cluster.manifest().api[0].clone();
+    let jobs = ["--name one", "--name two"].map(|flags| reads.submit(&cluster, flags));
+    for job in jobs {
+        run(&cluster, &format!("job publish {}", reads.expect_result(&cluster, job).id));
+    }
+    let pages = jobs.map(|job| get(&api, job, ""));
+    assert!(pages.iter().all(|(status, _)| *status == 200));
+    cluster.kill(&cluster.names(Role::Notary)[0]);
+    assert_eq!(jobs.map(|job| get(&api, job, "").0), [200; 2]);
+}
+
 /// A busy machine only makes the downloads slower. Other systems have only one loopback address.
 #[cfg(target_os = "linux")]
 #[test]

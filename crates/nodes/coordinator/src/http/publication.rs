@@ -71,12 +71,13 @@ pub async fn unpublish(State(shared): Api, submitter: Submitter, Path(id): Path<
 pub async fn page(
     State(shared): Api,
     Extension(results): Results,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
     Path(id): Path<String>,
 ) -> Result<impl IntoResponse, Problem> {
     let (ledger, id) = published(&shared, &id).await?;
     let (job, publication) = ledger.published(id).ok_or_else(not_published)?;
-    let opened = results.open(&ledger, id).await?;
-    let page = assay_website::result(&opened.contents, job, publication, ledger.members());
+    let contents = results.contents(&ledger, id, from.ip()).await?;
+    let page = assay_website::result(&contents, job, publication, ledger.members());
     Ok(([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"), (header::CACHE_CONTROL, "no-store")], Json(page)))
 }
 

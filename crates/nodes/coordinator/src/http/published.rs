@@ -3,9 +3,16 @@
 //! A stranger never gets a capability, or a notary's address. The bytes pass through the coordinator, because only it has
 //! a certificate that browsers trust, and so that one place can limit their rate and cut them off.
 
+mod queue;
 mod slots;
 
-use std::{collections::HashMap, io, net::IpAddr, path::Path, sync::Arc};
+use std::{
+    collections::HashMap,
+    io,
+    net::IpAddr,
+    path::Path,
+    sync::{Arc, Mutex},
+};
 
 use assay_api::{
     Cause, Problem, RECEIPT_FILE,
@@ -26,13 +33,12 @@ use axum::{
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
-use tokio::{
-    sync::{Mutex, mpsc},
-    task::spawn_blocking,
-    time::timeout,
-};
+use tokio::{sync::mpsc, task::spawn_blocking, time::timeout};
 
-use self::slots::{Slot, Slots};
+use self::{
+    queue::{OpeningQueue, Turn},
+    slots::{Slot, Slots},
+};
 use super::{admission, jobs::signed_receipt};
 use crate::shared::Shared;
 
@@ -41,6 +47,8 @@ const BYTES_PER_SECOND: u64 = 6_250_000;
 /// Downloads take turns at the rate limiter in pieces of at most this size.
 const TURN_BYTES_MAX: usize = 64 << 10;
 const TAR_BLOCK_BYTES: u64 = 512;
+/// Notaries share their downloads between tokens, and count all strangers as one of this name.
+const STRANGERS: &str = "(the public)";
 
 /// The answer about any job that is not published, whether or not it exists.
 pub(crate) fn not_published() -> Problem {
@@ -54,12 +62,15 @@ pub(crate) struct PublishedResults {
     limiter: RateLimiter,
     slots: Slots,
     /// The results that are being downloaded, and the latest one opened. Each is in memory once, however many want it.
-    opened: Arc<Mutex<HashMap<JobId, Arc<OpenResult>>>>,
+    opened: Mutex<HashMap<JobId, Arc<OpenResult>>>,
+    /// What its page shows of each published result that has ever been opened. That is a few hundred rows.
+    contents: Mutex<HashMap<JobId, Arc<ResultContents>>>,
+    queue: OpeningQueue,
 }
 
 /// What is worked out once for a result. At full size it takes about 100 MB.
-pub(crate) struct OpenResult {
-    pub contents: ResultContents,
+struct OpenResult {
+    contents: Arc<ResultContents>,
     listing: Listing,
     /// The contents of `receipt.json`.
     receipt: Bytes,
@@ -79,18 +90,47 @@ impl PublishedResults {
             notaries: Client::new(&shared.config.key, ClientOptions::default()),
             limiter: RateLimiter::new(Some(BYTES_PER_SECOND)),
             slots: Slots::default(),
-            opened: Arc::default(),
+            opened: Mutex::default(),
+            contents: Mutex::default(),
+            queue: OpeningQueue::default(),
             shared,
         }
     }
 
-    /// Opens one result at a time, so that strangers can keep at most one core busy with this.
-    pub async fn open(&self, ledger: &Ledger, id: JobId) -> Result<Arc<OpenResult>, Problem> {
-        let mut opened = self.opened.clone().lock_owned().await;
-        if let Some(result) = opened.get(&id) {
-            return Ok(result.clone());
+    /// What a result's page shows. Only its first visitors wait.
+    pub async fn contents(
+        self: &Arc<Self>,
+        ledger: &Ledger,
+        id: JobId,
+        from: IpAddr,
+    ) -> Result<Arc<ResultContents>, Problem> {
+        match self.queue.wait(from, || self.contents.lock().unwrap().get(&id).cloned()).await {
+            Ok(contents) => Ok(contents),
+            Err(turn) => Ok(self.open(ledger, id, turn).await?.contents.clone()),
         }
-        opened.retain(|_, result| Arc::strong_count(result) > 1);
+    }
+
+    async fn result(
+        self: &Arc<Self>,
+        ledger: &Ledger,
+        id: JobId,
+        from: IpAddr,
+    ) -> Result<Arc<OpenResult>, Problem> {
+        match self.queue.wait(from, || self.opened.lock().unwrap().get(&id).cloned()).await {
+            Ok(result) => Ok(result),
+            Err(turn) => self.open(ledger, id, turn).await,
+        }
+    }
+
+    async fn open(
+        self: &Arc<Self>,
+        ledger: &Ledger,
+        id: JobId,
+        turn: Turn,
+    ) -> Result<Arc<OpenResult>, Problem> {
+        let unused: Vec<_> =
+            self.opened.lock().unwrap().extract_if(|_, result| Arc::strong_count(result) == 1).collect();
+        drop(unused);
         let (job, _) = ledger.published(id).ok_or_else(not_published)?;
         let Some(assay_ledger::Ending::Finalized { listing: name, .. }) = job.ending else {
             return Err(not_published());
@@ -99,19 +139,25 @@ impl PublishedResults {
         self.limiter.take(name.bytes as usize).await;
         let reading = to_bytes(self.read(id, name).await?, name.bytes as usize);
         let bytes = timeout(LEASE, reading).await.map_err(unreadable)?.map_err(unreadable)?;
-        let (shared, ledger) = (self.shared.clone(), ledger.clone());
-        // The lock goes with the work, so a caller that hangs up cannot make it start again.
+        let (results, ledger) = (self.clone(), ledger.clone());
+        // The turn goes with the work, so a caller that hangs up cannot make it start again.
         let opening = spawn_blocking(move || {
+            let _turn = turn;
             let listing = Listing::decode(&bytes).filter(|_| PieceRef::of(&bytes) == name);
             let listing = listing.ok_or_else(|| unreadable("the listing does not match its hash"))?;
-            let mut signed = signed_receipt(&shared, &ledger, ledger.job(id).ok_or_else(not_published)?)?;
+            let mut signed =
+                signed_receipt(&results.shared, &ledger, ledger.job(id).ok_or_else(not_published)?)?;
             signed.files = listing.files().to_vec();
-            let result = OpenResult {
-                contents: ResultContents::of(&signed),
+            let result = Arc::new(OpenResult {
+                contents: ResultContents::of(&signed).into(),
                 listing,
                 receipt: signed.encode().into(),
-            };
-            Ok(opened.entry(id).or_insert(result.into()).clone())
+            });
+            results.opened.lock().unwrap().insert(id, result.clone());
+            let mut contents = results.contents.lock().unwrap();
+            contents.retain(|&id, _| results.shared.replica.peek(|ledger| ledger.published(id).is_some()));
+            contents.insert(id, result.contents.clone());
+            Ok(result)
         });
         opening.await.map_err(unreadable)?
     }
@@ -126,7 +172,7 @@ impl PublishedResults {
     ) -> Result<Body, Problem> {
         let busy = || Cause::Unavailable.because("too many downloads are under way; try again in a moment");
         let slot = self.slots.take(from).ok_or_else(busy)?;
-        let result = self.open(ledger, job).await?;
+        let result = self.result(ledger, job, from).await?;
         let source = match wanted {
             Wanted::Receipt => Some(result.receipt.clone().into()),
             Wanted::Archive => None,
@@ -154,7 +200,7 @@ impl PublishedResults {
 
     /// Asks the notaries in a random order, those that have a session first.
     async fn read(&self, job: JobId, piece: PieceRef) -> Result<Body, Problem> {
-        let capability = admission(&self.shared, job, Access::Download, String::new())?.capability;
+        let capability = admission(&self.shared, job, Access::Download, STRANGERS.into())?.capability;
         let mut notaries: Vec<_> = self.shared.config.roster.notaries.iter().enumerate().collect();
         notaries.shuffle(&mut rand::rng());
         let view = self.shared.view();
