@@ -1,6 +1,6 @@
 //! Admission: deciding which modules may run.
 //!
-//! The decision depends on the module's bytes alone. The client checks first, so that it can refuse a job with a good
+//! The decision depends only on the module's bytes and the job's version. The client checks first, so that it can refuse a job with a good
 //! message. Runners check again, since anyone with a token can bypass the client.
 //!
 //! An admitted module still goes through `rewrite` before it is compiled.
@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use assay_commitment::Piece;
 use assay_program::Fault;
 use wasmparser::{
-    BinaryReaderError, ElementItems, ElementSectionReader, FunctionBody, Operator, Parser, Payload, ValType,
-    Validator, WasmFeatures,
+    BinaryReaderError, ElementItems, ElementSectionReader, FuncValidator, FunctionBody, Operator, Parser,
+    Payload, ValType, ValidPayload, Validator, ValidatorResources, WasmFeatures,
     types::{EntityType, TypesRef},
 };
 
@@ -25,6 +25,17 @@ pub const FEATURES: WasmFeatures = WasmFeatures::LIME1
     .union(WasmFeatures::BULK_MEMORY)
     .union(WasmFeatures::SIMD)
     .difference(WasmFeatures::GC_TYPES.union(WasmFeatures::EXTENDED_CONST));
+
+/// Which version's rules a module is held to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rules {
+    /// No function or block yields several values, and no block takes any, which C and Rust compilers never ask for. Two
+    /// bytes of code could then make 64 values, and both the compiler's cost and a frame's weight count on at most one a byte.
+    Current,
+    /// For acknowledged jobs of [`LENIENT_VERSION`](crate::params::LENIENT_VERSION): multi-value is admitted, and only
+    /// declared locals count as live values.
+    Lenient,
+}
 
 // Compiling burns no fuel, so these bound what it can cost a volunteer. Some limits grow with the module, and its stage
 // then declares the cost: see `cost_to_compile`.
@@ -111,18 +122,25 @@ pub fn read(module: &Piece) -> Result<Vec<u8>, Fault> {
 }
 
 /// Checks a module against every rule. The error is a phrase whose subject is the module.
-pub fn admit(wasm: &[u8]) -> Result<Admitted<'_>, String> {
+pub fn admit(wasm: &[u8], rules: Rules) -> Result<Admitted<'_>, String> {
     check_size(wasm.len() as u64)?;
     if !Parser::is_core_wasm(wasm) {
         return Err("is not a WebAssembly module; build it with `clang --target=wasm32`".into());
     }
-    let types = Validator::new_with_features(FEATURES).validate_all(wasm).map_err(describe)?;
+    let types = validator(rules).validate_all(wasm).map_err(describe)?;
     let types = types.as_ref();
     check_imports(types)?;
     let mib = size_in_mib(wasm.len() as u64);
     check_shape(types, mib * FUNCTIONS_PER_MIB)?;
-    check_code(wasm, mib)?;
+    check_code(wasm, mib, rules)?;
     Ok(Admitted { wasm, counts: Counts::of(types), exports: Exports::of(types)? })
+}
+
+fn validator(rules: Rules) -> Validator {
+    Validator::new_with_features(match rules {
+        Rules::Current => FEATURES - WasmFeatures::MULTI_VALUE,
+        Rules::Lenient => FEATURES,
+    })
 }
 
 fn check_size(bytes: u64) -> Result<(), String> {
@@ -186,10 +204,12 @@ fn check_shape(types: TypesRef, functions_max: u32) -> Result<(), String> {
     Ok(())
 }
 
-fn check_code(wasm: &[u8], mib: u32) -> Result<(), String> {
-    let mut complexity = 0;
+fn check_code(wasm: &[u8], mib: u32, rules: Rules) -> Result<(), String> {
+    let (mut complexity, mut validator) = (0, validator(rules));
     for payload in Parser::new(0).parse_all(wasm) {
-        match payload.map_err(describe)? {
+        let payload = payload.map_err(describe)?;
+        let valid = validator.payload(&payload).map_err(describe)?;
+        match payload {
             // It would run during instantiation, whose cost in fuel may depend on the operating system.
             Payload::StartSection { .. } => {
                 return Err("has a start function; call it from the kernel".into());
@@ -199,7 +219,9 @@ fn check_code(wasm: &[u8], mib: u32) -> Result<(), String> {
                 check_elements(segments, TABLE_ELEMENTS_MAX.min((mib * FUNCTIONS_PER_MIB).into()) as u32)?
             }
             Payload::CodeSectionEntry(body) => {
-                let own = complexity_of(&body).map_err(describe)?;
+                let ValidPayload::Func(function, _) = valid else { unreachable!("a body is a function's") };
+                let function = function.into_validator(Default::default());
+                let own = complexity_of(&body, function, rules).map_err(describe)?;
                 complexity += own;
                 if body.range().len() > FUNCTION_BYTES_PER_MIB * mib.max(4) as usize
                     || own > FUNCTION_COMPLEXITY_PER_MIB * u64::from(mib.max(2))
@@ -232,12 +254,19 @@ fn check_elements(segments: ElementSectionReader, most: u32) -> Result<(), Strin
     Ok(())
 }
 
-fn complexity_of(body: &FunctionBody) -> wasmparser::Result<u64> {
-    let (mut blocks, mut float_operations) = (1, 0);
-    for operator in body.get_operators_reader()? {
-        let operator = operator?;
-        float_operations += u64::from(floats::computes(&operator));
-        blocks += match operator {
+fn complexity_of(
+    body: &FunctionBody,
+    mut function: FuncValidator<ValidatorResources>,
+    rules: Rules,
+) -> wasmparser::Result<u64> {
+    function.read_locals(&mut body.get_binary_reader())?;
+    // Values on the operand stack are live across a block or a call just as locals are.
+    let (mut blocks, mut float_operations, mut live_operands) = (1, 0, 0);
+    for operator in body.get_operators_reader()?.into_iter_with_offsets() {
+        let (operator, offset) = operator?;
+        function.op(offset, &operator)?;
+        let is_float = u64::from(floats::computes(&operator));
+        let ended = match operator {
             Operator::BrTable { targets } => 1 + u64::from(targets.len()),
             // Each of these ends a basic block, if only to check the fuel or the depth.
             Operator::End | Operator::Else | Operator::Loop { .. } | Operator::BrIf { .. } => 1,
@@ -246,9 +275,14 @@ fn complexity_of(body: &FunctionBody) -> wasmparser::Result<u64> {
             Operator::MemoryGrow { .. } | Operator::TableCopy { .. } | Operator::TableInit { .. } => 1,
             _ => 0,
         };
+        (blocks, float_operations) = (blocks + ended, float_operations + is_float);
+        live_operands += (8 * ended + is_float) * u64::from(function.operand_stack_height());
     }
-    let locals = u64::from(rewrite::locals(body)?);
-    Ok(blocks * (blocks + 8 * locals) + float_operations * (FLOAT_COMPLEXITY + locals))
+    let (locals, live_operands) = match rules {
+        Rules::Current => (u64::from(function.len_locals()), live_operands),
+        Rules::Lenient => (u64::from(rewrite::locals(body)?), 0),
+    };
+    Ok(blocks * (blocks + 8 * locals) + float_operations * (FLOAT_COMPLEXITY + locals) + live_operands)
 }
 
 impl Exports {

@@ -14,7 +14,7 @@ use wasmtime::{Config, Engine, InstancePre, Module, WasmFeatures};
 
 use crate::{
     abi::{self, HostState},
-    admit::{self, Exports},
+    admit::{self, Exports, Rules},
     fault::{local, rejected},
     rewrite,
 };
@@ -41,7 +41,7 @@ pub struct Compiler(Mutex<ModuleCache>);
 struct ModuleCache {
     engine: Option<Engine>,
     /// The most recently used is last.
-    modules: VecDeque<(PieceRef, Arc<CacheSlot>)>,
+    modules: VecDeque<((PieceRef, Rules), Arc<CacheSlot>)>,
 }
 
 /// One module's place in the cache.
@@ -54,17 +54,17 @@ struct CacheSlot {
 
 impl Compiler {
     /// The module, if it is ready. This never waits for a compilation.
-    pub fn cached(&self, module: &Piece) -> Option<Arc<CompiledModule>> {
-        lock(&self.0).slot(module.name()).compiled.get().cloned()
+    pub fn cached(&self, module: &Piece, rules: Rules) -> Option<Arc<CompiledModule>> {
+        lock(&self.0).slot((module.name(), rules)).compiled.get().cloned()
     }
 
-    pub fn compile(&self, module: &Piece) -> Result<Arc<CompiledModule>, Fault> {
-        self.once(module.name(), |engine| compile(engine, module))
+    pub fn compile(&self, module: &Piece, rules: Rules) -> Result<Arc<CompiledModule>, Fault> {
+        self.once((module.name(), rules), |engine| compile(engine, module, rules))
     }
 
     fn once(
         &self,
-        name: PieceRef,
+        name: (PieceRef, Rules),
         compile: impl FnOnce(&Engine) -> Result<CompiledModule, Fault>,
     ) -> Result<Arc<CompiledModule>, Fault> {
         let engine = lock(&self.0).engine()?;
@@ -84,12 +84,12 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl ModuleCache {
-    fn slot(&mut self, name: PieceRef) -> Arc<CacheSlot> {
+    fn slot(&mut self, name: (PieceRef, Rules)) -> Arc<CacheSlot> {
         let known = self.modules.iter().position(|(known, _)| *known == name);
         let slot = known.and_then(|at| self.modules.remove(at)).map(|(_, slot)| slot).unwrap_or_default();
         self.modules.push_back((name, Arc::clone(&slot)));
         while self.modules.len() > CACHED_MODULES_MAX
-            || self.modules.iter().map(|(name, _)| name.bytes).sum::<u64>() > CACHED_BYTES_MAX
+            || self.modules.iter().map(|((name, _), _)| name.bytes).sum::<u64>() > CACHED_BYTES_MAX
         {
             self.modules.pop_front();
         }
@@ -118,9 +118,9 @@ pub fn engine() -> Result<Engine, Fault> {
     Engine::new(&config).map_err(local)
 }
 
-fn compile(engine: &Engine, module: &Piece) -> Result<CompiledModule, Fault> {
+fn compile(engine: &Engine, module: &Piece, rules: Rules) -> Result<CompiledModule, Fault> {
     let wasm = admit::read(module)?;
-    let admitted = admit::admit(&wasm).map_err(rejected)?;
+    let admitted = admit::admit(&wasm, rules).map_err(rejected)?;
     // An admitted module is valid, so a failure from here on is this machine's: another might succeed.
     let module =
         Module::from_binary(engine, &rewrite::rewrite(admitted.wasm, admitted.counts).map_err(local)?)
@@ -139,8 +139,9 @@ mod tests {
     #[test]
     fn sparse_data_takes_no_more_room_in_the_cache_than_in_the_module() {
         let text = r#"(module (memory (export "memory") 256) (data (i32.const 0) "a") (data (i32.const 16700000) "b"))"#;
-        let compiled =
-            Compiler::default().compile(&Piece::from_bytes(wat::parse_str(text).unwrap())).unwrap();
+        let compiled = Compiler::default()
+            .compile(&Piece::from_bytes(wat::parse_str(text).unwrap()), Rules::Current)
+            .unwrap();
         let image = compiled.code.module().image_range();
         assert!(image.end.addr() - image.start.addr() < 1 << 20);
     }
@@ -149,12 +150,13 @@ mod tests {
     fn a_module_that_is_slow_to_compile_holds_up_no_other_and_is_compiled_once() {
         let (compiler, module) =
             (&Compiler::default(), &Piece::from_bytes(&include_bytes!("self_test/mix.wasm")[..]));
-        let (slow, (other_is_done, done)) = (Piece::from_bytes(Vec::new()).name(), mpsc::channel());
+        let (slow, (other_is_done, done)) =
+            ((Piece::from_bytes(Vec::new()).name(), Rules::Current), mpsc::channel());
         thread::scope(|scope| {
             let outlasting_another = |engine: &Engine| {
-                scope.spawn(move || other_is_done.send(compiler.compile(module).is_ok()));
+                scope.spawn(move || other_is_done.send(compiler.compile(module, Rules::Current).is_ok()));
                 assert_eq!(done.recv_timeout(Duration::from_secs(60)), Ok(true), "the other has to wait");
-                compile(engine, module)
+                compile(engine, module, Rules::Current)
             };
             compiler.once(slow, outlasting_another).unwrap();
         });

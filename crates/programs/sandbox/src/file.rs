@@ -375,7 +375,7 @@ impl PipelineParser<'_> {
     ) -> Result<(usize, Exports), String> {
         let in_module = |cause| format!("{}: {cause}", path.display());
         let wasm = read_module(&self.path.with_file_name(path)).map_err(in_module)?;
-        let exports = admit::admit(&wasm).map_err(in_module)?.exports;
+        let exports = admit::admit(&wasm, admit::Rules::Current).map_err(in_module)?.exports;
         if exports.is_reactor {
             return Err(in_module(
                 "is a WASI reactor, whose constructors would not run, and whose buffered output would be lost; link it \

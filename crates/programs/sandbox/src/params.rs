@@ -12,7 +12,7 @@ use crate::{admit, wasi};
 pub const NAME: &str = "wasm";
 /// The sandbox's version. Raise it with any change to admission, to a limit, to a price, or to how wasmtime counts fuel.
 pub const VERSION: u32 = 7;
-/// It is kept so that jobs of release 0.3.0 finish. It differs only in letting a program try to rewrite an output.
+/// It is kept so that jobs of release 0.3.0 finish. It lets a program try to rewrite an output, and admits more modules.
 pub const LENIENT_VERSION: u32 = 6;
 
 /// A notary runs a seal on each of its cores, and must not need a large machine for it.

@@ -16,7 +16,7 @@ use assay_program::{
 use crate::{
     UserPipeline,
     abi::{GuestRole, HostState},
-    admit,
+    admit::{self, Rules},
     compiler::{CompiledModule, Compiler},
     cut,
     fault::{OUT_OF_FUEL, rejected},
@@ -82,7 +82,9 @@ impl Sandbox {
     pub(crate) fn compile_all(&self, user: &UserPipeline) -> Result<(), Fault> {
         let kernels = params_of(&user.draft)?.kernels;
         let mut entries = kernels.iter().flat_map(KernelParams::entries);
-        entries.try_for_each(|entry| self.compiler.compile(&user.attachments[entry.module]).map(drop))
+        entries.try_for_each(|entry| {
+            self.compiler.compile(&user.attachments[entry.module], Rules::Current).map(drop)
+        })
     }
 }
 
@@ -101,7 +103,8 @@ impl Catalog for Sandbox {
             let is_in_it = |entry: &EntryPoint| pipeline.program.attachments[entry.module] == piece.name();
             let entries: Vec<_> = kernels.iter().flat_map(KernelParams::entries).filter(is_in_it).collect();
             if !entries.is_empty() {
-                let exports = admit::admit(&admit::read(piece)?).map_err(rejected)?.exports;
+                // Whatever version a new job names, or naming the old one would get round the rules.
+                let exports = admit::admit(&admit::read(piece)?, Rules::Current).map_err(rejected)?.exports;
                 entries.iter().try_for_each(|entry| exports.check(entry)).map_err(rejected)?;
             }
         }
@@ -154,11 +157,13 @@ impl LoadedPipeline {
 
     pub fn compile(&self, entry: &EntryPoint) -> Result<Arc<CompiledModule>, Fault> {
         let (compiler, wasm) = (&self.sandbox.compiler, &self.attachments[entry.module]);
-        let module = match compiler.cached(wasm) {
+        let rules =
+            if self.pipeline.program.version == LENIENT_VERSION { Rules::Lenient } else { Rules::Current };
+        let module = match compiler.cached(wasm, rules) {
             Some(module) => module,
             None => {
                 self.preemptor.iter().for_each(|preemptor| preemptor.release_core());
-                compiler.compile(wasm)?
+                compiler.compile(wasm, rules)?
             }
         };
         module.exports.check(entry).map_err(rejected)?;

@@ -3,6 +3,7 @@
 mod commands;
 mod cutting;
 mod hostile;
+mod live_values;
 mod meaning;
 mod reference;
 mod refusals;
