@@ -194,10 +194,10 @@ impl Ledger {
         let (first_conviction, at) = (self.convictions.len(), self.no_earlier_than_clock(at));
         let stores_output =
             matches!(finding, Finding::Sealed { holds: true, .. } | Finding::Persisted { .. });
-        let mut liars = Vec::new();
+        let (mut liars, trusts_diagnosis) = (Vec::new(), self.format() < 3);
         let outcome = self.on_task(job, task, changes, |work| match finding {
             Finding::Ran { answer, blame, rejection } => {
-                let verdict = work::Verdict { answer: *answer, blame, rejection, at };
+                let verdict = work::Verdict { answer: *answer, blame, rejection, at, trusts_diagnosis };
                 work.verdict(task, verdict, first_conviction, &mut liars)
             }
             Finding::SpotChecked { root, passed } => work.spot_checked(task, root, passed),

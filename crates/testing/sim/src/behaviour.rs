@@ -61,7 +61,7 @@ pub enum Behaviour {
 
     /// Acknowledges every request, and sends nothing.
     Withholds,
-    /// Says that anybody can reach it, and lets no worker connect.
+    /// Says that anybody can reach it, and lets no worker connect. A notary may do so too.
     FeignsOpenNat,
     /// Sends a notary a reducer's table in this many seconds, but hangs up before its last bytes, every time.
     HangsUpBeforeEnd(f64),

@@ -161,7 +161,12 @@ impl Sim {
     fn can_connect(&self, reader: NodeIndex, holder: NodeIndex) -> bool {
         let (one, other) = (&self.nodes[reader], &self.nodes[holder]);
         let is_shut = other.behaviour == crate::Behaviour::FeignsOpenNat;
-        one.is_notary || other.is_notary || can_connect(one.machine.reach, other.machine.reach) && !is_shut
+        if one.is_notary != other.is_notary {
+            return [one, other]
+                .iter()
+                .all(|it| !it.is_notary || it.behaviour != crate::Behaviour::FeignsOpenNat);
+        }
+        one.is_notary || can_connect(one.machine.reach, other.machine.reach) && !is_shut
     }
 
     /// Puts a request on the pair's connection, which is opened if need be. Returns how many round trips that takes.

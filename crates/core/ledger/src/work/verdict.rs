@@ -13,6 +13,8 @@ pub(crate) struct Verdict {
     pub blame: Option<Vec<u32>>,
     pub rejection: Option<String>,
     pub at: UnixTime,
+    /// Whether a user's job may fail over pieces that no notary has made, as it did before format 3.
+    pub trusts_diagnosis: bool,
 }
 
 impl Work<'_> {
@@ -116,9 +118,18 @@ impl Work<'_> {
             // diagnosis.
             let rests_on_this_seal = self.job.pipeline.is_sealed_against_input(id.stage);
             let Some(blame) = verdict.blame.as_ref().filter(|_| rests_on_this_seal) else { return };
-            let is_suspect =
-                |producer: &TaskId| blame.contains(&producer.index) && !self.job.task(*producer).adjudicated;
-            let suspects: Vec<_> = self.job.pipeline.producers(id).filter(is_suspect).collect();
+            let unchecked = self.job.pipeline.producers(id).filter(|&it| !self.job.task(it).adjudicated);
+            let (mut suspects, others): (Vec<_>, Vec<_>) =
+                unchecked.partition(|it| blame.contains(&it.index));
+            // A user's tally may pass a false piece on which the kernel fails, so all mappers are run before the job is failed.
+            let would_fail = self.job.task(id).is_rejection() || self.job.tally_round > 0;
+            if suspects.is_empty()
+                && would_fail
+                && self.job.pipeline.has_user_seals()
+                && !verdict.trusts_diagnosis
+            {
+                suspects = others;
+            }
             for &suspect in &suspects {
                 self.update(suspect, |task| task.disputed = true);
             }

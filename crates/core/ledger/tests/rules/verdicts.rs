@@ -130,3 +130,36 @@ fn a_users_seal_is_not_doubted_when_it_has_caught_a_lie() {
     assert!(grid.finalizes() && grid.job().tally_round == 0);
     assert_eq!(causes(&grid), [CaughtBy::SpotCheck, CaughtBy::Seal]);
 }
+
+/// Two mappers of a user's job, of which the second signs this variant. A notary's run of their reducer rejects, and blames neither.
+fn with_unexplained_rejection(variant: u8) -> Grid {
+    let stages = [(2, Edge::FanIn, ProofMethod::NextSeal), (1, Edge::AllToAll, ProofMethod::Seal)];
+    let mut grid = Grid::running(with_users_seal(chain(&stages)));
+    grid.answer(0, MAPPERS[0], TRUTH);
+    grid.answer(1, MAPPERS[1], variant);
+    grid.reject(2, LAST);
+    reject_and_blame_nobody(&mut grid);
+    assert_eq!((grid.failure(), MAPPERS.map(|id| grid.task(id).disputed)), ("", [true; 2]));
+    MAPPERS.into_iter().for_each(|id| _ = grid.adjudicate(id, TRUTH));
+    grid
+}
+
+fn reject_and_blame_nobody(grid: &mut Grid) {
+    let answer = grid.rejection(NOTARY, LAST);
+    grid.find(LAST, Finding::Ran { answer, blame: Some(Vec::new()), rejection: None });
+}
+
+#[test]
+fn a_false_piece_that_a_users_tally_passes_and_the_kernel_rejects_does_not_fail_the_job() {
+    let mut grid = with_unexplained_rejection(LIE);
+    grid.answer(2, LAST, TRUTH);
+    grid.seal_task(LAST, true);
+    assert!(grid.finalizes() && grid.convicted() == [node(1)]);
+}
+
+#[test]
+fn a_users_reducer_that_rejects_what_notaries_have_mapped_fails_its_job() {
+    let mut grid = with_unexplained_rejection(TRUTH);
+    reject_and_blame_nobody(&mut grid);
+    assert!(grid.failure().contains("fails on a notary too") && grid.convicted().is_empty());
+}

@@ -14,7 +14,7 @@ use assay_protocol::{AttemptKind, Reach};
 use super::audits;
 use crate::{
     params::{CONNECTABLE_ONE_IN_MIN, GROWTH_BELIEVED, OUTSIZED_BYTES_MIN},
-    state::{RunnerState, SlotPool, State},
+    state::{AttemptState, RunnerState, SlotPool, State},
 };
 
 /// Whether the job cannot do without the workers that are not connectable, as in a grid of three friends.
@@ -85,4 +85,14 @@ pub(crate) fn is_over_cap(state: &State, job: &Job, id: TaskId) -> bool {
     let cap = (job.input.bytes / all.max(own) * own).saturating_mul(GROWTH_BELIEVED).max(OUTSIZED_BYTES_MIN);
     let forwarded = state.jobs[&job.id].forwarded_bytes.get(&signer.account).copied().unwrap_or(0);
     forwarded.saturating_add(output.bytes) > cap
+}
+
+/// Whether a notary's run of a task has received nothing of all that only workers hold. They may be unable to reach it.
+pub(crate) fn is_run_cut_off(state: &State, job: &Job, attempt: &AttemptState) -> bool {
+    let Some(reading) = attempt.reading.as_ref().filter(|_| attempt.kind == AttemptKind::Adjudicate) else {
+        return false;
+    };
+    let is_with_workers = |&id: &TaskId| !state.holders(job, id).any(RunnerState::is_notary);
+    let mut from_workers = job.pipeline.producers(attempt.task).filter(is_with_workers).peekable();
+    from_workers.peek().is_some() && from_workers.all(|id| reading.has_nothing_of(id.index))
 }

@@ -205,6 +205,11 @@ impl ReadProgress {
         self.missing.share(0) == Missing::WHOLE || self.least_missing.is_some()
     }
 
+    /// Whether none of this task's output has arrived.
+    pub fn has_nothing_of(&self, index: u32) -> bool {
+        self.missing.share(index - self.first) == Missing::WHOLE
+    }
+
     /// The tasks whose outputs have not wholly arrived.
     pub fn lacking(&self) -> impl Iterator<Item = u32> {
         self.missing.sources().map(|source| self.first + source)

@@ -9,7 +9,7 @@ use assay_protocol::{AttemptId, AttemptKind, FetchCapability, ToRunner};
 
 use super::{attempts, presence};
 use crate::{
-    Effect,
+    Effect, backstop,
     params::{TICK_EACH, TICK_MIN},
     policy::{audits, balance, disk, estimate, inflow, needs, reach, retry, silence, speculation, sybils},
     state::{AttemptState, ReadProgress, RunnerState, SlotPool, State},
@@ -134,10 +134,11 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
             && !it.kind.runs_kernel()
             && it.reading.as_ref().is_some_and(ReadProgress::is_making_no_progress)
     };
-    for (attempt, notary) in
-        state.attempts_at(job.id, id).filter(is_starved).map(|it| (it.id, it.runner)).collect::<Vec<_>>()
-    {
-        state.avoid(job.id, id, notary);
+    let runs = job.pipeline.consumers(id).flat_map(|reader| state.attempts_at(job.id, reader));
+    let runs = runs.filter(|it| reach::is_run_cut_off(state, job, it) && !backstop::is_rescuer(state, it));
+    let starved = state.attempts_at(job.id, id).filter(is_starved).chain(runs);
+    for (attempt, task, notary) in starved.map(|it| (it.id, it.task, it.runner)).collect::<Vec<_>>() {
+        state.avoid(job.id, task, notary);
         state.end_attempt(attempt);
     }
     state.throughput.take_idle_worker();

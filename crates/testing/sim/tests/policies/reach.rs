@@ -109,3 +109,20 @@ fn one_that_leaves_hands_its_outputs_to_a_notary() {
     finish(&mut grid, job);
     assert_eq!((count(&grid, AttemptKind::Copy), grid.job(job).progress.regenerated), (0, 0));
 }
+
+#[test]
+fn a_notary_that_no_worker_reaches_passes_its_run_on() {
+    let mut has_met_it = false;
+    for notary in 0..3 {
+        let mut grid = grid(16);
+        grid.set_behaviour(notary, Behaviour::FeignsOpenNat);
+        for liar in grid.workers().into_iter().take(6) {
+            grid.set_behaviour(liar, Behaviour::LiesOnce(1, Spread::Rejection));
+        }
+        let job = run(&mut grid, job(1e8, 48, 16));
+        has_met_it |= attempts(&grid, job, 1, AttemptKind::Adjudicate).iter().any(|it| it.who == notary);
+        assert!(grid.job(job).progress.regenerated < 48, "{:?}", grid.job(job).progress);
+        assert_eq!(grid.totals().rescues, 0);
+    }
+    assert!(has_met_it);
+}
