@@ -1,8 +1,8 @@
-# With the store in a bucket, a restore destroyed the jobs that had ended since the backup
+# Restoring the hosts of a grid with a bucket made the notaries erase a finalized result
 
 - **Found by** an independent check of the operator's tools.
-- **How it showed:** Such a job came back as running, with its input deleted. It failed, and its result was then erased too.
-- **Cause:** The runbook's backup did not mention the bucket, so a restore took only the ledger back.
-- **Fix:** The bucket is part of a backup. Nothing is deleted from it during one, `backup-host` is refused until the operator confirms that it has been copied, and the restore copies it back. The tools do not copy it, and cannot check that it was.
-- **Test:** `nothing_is_deleted_during_a_backup`, `a_backup_of_a_store_in_a_bucket_asks_for_its_copy`.
-- **Cost:** A copy of the bucket for each backup.
+- **How it showed:** A job that every backup knew was finalized, and the hosts were restored. It came back without its input, failed, and its intact result was erased from the bucket.
+- **Cause:** As in [lone-coordinator-restore-erases-result](lone-coordinator-restore-erases-result.md).
+- **Fix:** The same. The record is in the bucket, beside the result, so restoring the hosts does not take it back.
+- **Test:** `a_job_that_a_restore_has_taken_back_gets_its_result_again`, on disks, whose code a bucket shares.
+- **Cost:** None beyond that one's.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use assay_commitment::{Hash, NodeId, PieceRef, Root};
 use assay_dataflow::{Budget, JobId, TaskId};
-use assay_protocol::{Answer, AttemptKind, Finding, Project};
+use assay_protocol::{Answer, AttemptKind, Finalization, Finding, Project};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
@@ -152,6 +152,13 @@ pub enum Command {
     EndBackup(u64),
     /// Records the secrets that a coordinator's settings have replaced.
     Retire(crate::Retired),
+    /// Gives a running job the result that it had before the ledger went back in time.
+    FinalizeAgain {
+        /// What the ledger said then. The proposer has checked that it comes from a notary.
+        record: Box<Finalization>,
+        /// Recorded as the time of its end.
+        at: UnixTime,
+    },
 }
 
 impl Command {
@@ -159,6 +166,7 @@ impl Command {
     pub fn may_end_a_job(&self) -> bool {
         match self {
             Self::Order(order) => matches!(order.action, Action::Fail { .. }),
+            Self::FinalizeAgain { .. } => true,
             _ => matches!(self, Self::Fail { .. } | Self::Finding { finding: Finding::Published { .. }, .. }),
         }
     }

@@ -60,12 +60,14 @@ impl Tombstones {
         self.index.contains(&id)
     }
 
-    pub fn add_id(&mut self, id: JobId) {
+    /// Returns the id that had to make room.
+    pub fn add_id(&mut self, id: JobId) -> Option<JobId> {
         self.ids.push_back(id);
         self.index.insert(id);
-        if self.ids.len() > IDS_KEPT_MAX {
-            self.ids.pop_front().map(|oldest| self.index.remove(&oldest));
+        if self.ids.len() <= IDS_KEPT_MAX {
+            return None;
         }
+        self.ids.pop_front().inspect(|oldest| _ = self.index.remove(oldest))
     }
 }
 
@@ -168,7 +170,16 @@ impl Ledger {
             if !oldest.is_deleted {
                 self.keys.remove(&(oldest.owner.clone(), oldest.key.clone()));
             }
-            self.tombstones.add_id(oldest.id);
+            self.keep_only_id(oldest.id, oldest.is_deleted);
+        }
+    }
+
+    pub(crate) fn keep_only_id(&mut self, id: JobId, is_deleted: bool) {
+        if !is_deleted {
+            self.tables_mut().undeleted.insert(id);
+        }
+        if let Some(forgotten) = self.tombstones.add_id(id) {
+            self.tables_mut().undeleted.remove(&forgotten);
         }
     }
 

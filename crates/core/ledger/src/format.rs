@@ -33,6 +33,9 @@ pub struct Tables {
 
     pub(crate) backup: Option<crate::Backup>,
 
+    /// Of the jobs and uploads of which only the id is left, those that nobody has deleted.
+    pub(crate) undeleted: imbl::OrdSet<assay_dataflow::JobId>,
+
     pub(crate) clock: Clock,
 
     pub(crate) import_shares: imbl::OrdMap<assay_dataflow::JobId, u16>,

@@ -141,7 +141,7 @@ impl Ledger {
         self.tables_mut().loads.release(id, &upload.owner);
         self.keys.remove(&(upload.owner, upload.key));
         self.quotas.close_upload(id);
-        self.tombstones.add_id(id);
+        self.keep_only_id(id, false);
         self.tables_mut().clock.forget(id);
         self.tables_mut().import_shares.remove(&id);
         self.early_jobs.remove(&id);

@@ -25,6 +25,7 @@ mod members;
 mod order;
 mod publication;
 mod quota;
+mod restore;
 mod rotation;
 mod sign_up;
 mod sources;
@@ -125,6 +126,7 @@ impl Ledger {
             Command::EndBackup(backup) => self.end_backup(backup),
             Command::Timed(timing) => self.members.record_timing(timing),
             Command::SignUp(command) => self.sign_up(command),
+            Command::FinalizeAgain { record, at } => self.finalize_again(*record, at, changes),
             Command::Retire(retired) => self.retire(retired),
             Command::Acme(update) => {
                 Arc::make_mut(&mut self.acme).apply(*update);

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use assay_commitment::{NodeId, PieceRef, PieceTable, Root, Statement};
+use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Root, Statement};
 use assay_dataflow::{JobId, Pipeline, Splits, TaskId};
 use serde::{Deserialize, Serialize};
 
@@ -66,6 +66,12 @@ pub enum Ask {
     Backup,
     /// Notaries only: this one's store has been saved for the backup with this id.
     BackedUp(u64),
+    /// Notaries only: what has become of this job's result. Read linearizably.
+    Fate(JobId),
+    /// Notaries only: a ledger once gave this record, and the result is still whole.
+    FinalizeAgain(Finalization),
+    /// Notaries only: whether this very coordinator shares the others' ledger.
+    Standing,
 }
 
 /// Something that a notary wants operators and submitters to see. No decision rests on it.
@@ -129,6 +135,49 @@ pub enum Reply {
     Backup(Option<OpenBackup>),
     /// False if that backup had ended, so that the store may have lost objects before it was saved.
     BackedUp(bool),
+    /// What has become of the job's result. It also answers [`Ask::FinalizeAgain`].
+    Fate(Fate),
+    /// Whether this coordinator shares the others' ledger.
+    Standing(Standing),
+}
+
+/// The ledger's record that a job is finalized. Notaries store it, because a restore can make the ledger forget.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finalization {
+    /// The job.
+    pub job: JobId,
+    /// The hash of its input and pipeline. An upload that a restore has opened again may be closed with others.
+    pub plan: Hash,
+    /// The checksum of the whole result.
+    pub root: Hash,
+    /// The name of the result's listing.
+    pub listing: PieceRef,
+    /// The size of one copy of the result.
+    pub bytes: u64,
+}
+
+/// What the ledger says of a job's result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// The job is running, with this [plan](Finalization::plan).
+    Awaited(Hash),
+    /// The result exists.
+    Finalized(Finalization),
+    /// A user or the retention period has deleted the job.
+    Deleted,
+    /// The ledger knows of no result: the job is unknown, still being uploaded, abandoned or failed.
+    NoResult,
+}
+
+/// Whether a coordinator shares the others' ledger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It does.
+    Ready,
+    /// It is not ready, and may yet find that it does not.
+    Unsure,
+    /// It has entries that the others lost, and the operator has yet to choose between the two ledgers.
+    StaysOut,
 }
 
 /// A backup that is under way.

@@ -23,8 +23,8 @@ mod version;
 
 pub use answer::{Answer, Commitment, Finding, INLINE_PIECES_MAX, TableAck, TableLocation, manifest};
 pub use ask::{
-    Access, Ask, ClientCapability, Credit, EarlyMapper, OpenBackup, PersistedOutput, Reply, StorageAck,
-    StorageState, Trouble,
+    Access, Ask, ClientCapability, Credit, EarlyMapper, Fate, Finalization, OpenBackup, PersistedOutput,
+    Reply, Standing, StorageAck, StorageState, Trouble,
 };
 pub use assignment::{Assignment, AttemptId, AttemptKind, FetchCapability, Grant, Source, spot_check_pieces};
 pub use changes::{KeyChain, KeyChange, RetiredKey, RosterChanges};

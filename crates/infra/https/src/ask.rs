@@ -52,9 +52,14 @@ impl Asker {
 
     /// Sends a notification to every coordinator, once. Those that do not answer soon miss it.
     pub async fn tell_all(&self, notification: &Ask) {
+        self.ask_each(notification).await;
+    }
+
+    /// Asks every coordinator once, and returns their replies in order. Those that do not answer soon have none.
+    pub async fn ask_each(&self, ask: &Ask) -> Vec<Option<Reply>> {
         let coordinators = (self.0.coordinators)();
-        let tell = |to| timeout(patience(0), self.call(to, notification));
-        futures::future::join_all(coordinators.iter().map(tell)).await;
+        let calls = coordinators.iter().map(|to| timeout(patience(0), self.call(to, ask)));
+        futures::future::join_all(calls).await.into_iter().map(|reply| reply.ok()?.ok()).collect()
     }
 
     /// Tries every coordinator, three times over. The reply is never [`Reply::Unavailable`].

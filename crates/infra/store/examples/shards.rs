@@ -8,6 +8,7 @@ use assay_commitment::{Piece, PieceRef, SecretKey};
 use assay_dataflow::{JobId, Listing, ResultFile};
 use assay_https::{NodeRoutes, Server};
 use assay_protocol::Peer;
+use assay_protocol::{Fate, Finalization};
 use assay_store::{Error, Kind, LedgerQueries, Needed, Store};
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 
@@ -22,6 +23,18 @@ impl LedgerQueries for Ledger {
 
     fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, Error>> {
         Box::pin(async { Ok(vec![(JOB, self.0)]) })
+    }
+
+    fn fate(&self, _: JobId) -> BoxFuture<'_, Result<Fate, Error>> {
+        Box::pin(async { Ok(Fate::NoResult) })
+    }
+
+    fn finalize_again(&self, _: Finalization) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(async { Ok(()) })
+    }
+
+    fn is_contested(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { false })
     }
 
     fn is_backing_up(&self) -> BoxFuture<'_, Result<bool, Error>> {

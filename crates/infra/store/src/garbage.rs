@@ -1,13 +1,16 @@
 //! Garbage collection: deleting what ended jobs no longer need.
 //!
 //! An object is deleted only when the ledger explicitly says that its job does not need it. If the ledger cannot be
-//! reached, or a backup is under way, nothing is deleted.
+//! reached, or a backup is under way, nothing is deleted. A ledger can go back in time, so a result that was once finalized
+//! goes only when its job is deleted: see [`crate::finalizations`].
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use assay_commitment::PieceRef;
 use assay_dataflow::{JobId, Listing};
+use assay_protocol::{Fate, Finalization};
 use futures::future::BoxFuture;
+use tokio::sync::OnceCell;
 
 use crate::{Error, Key, Kind, Store, volume::Objects};
 
@@ -15,7 +18,7 @@ use crate::{Error, Key, Kind, Store, volume::Objects};
 /// end.
 const COLLECT_EVERY: Duration = Duration::from_secs(15);
 
-/// What the store must hold for a job. It only ever shrinks, so acting on an old answer is safe.
+/// What the store must hold for a job. It only shrinks, unless the ledger is restored, so acting on an old answer is safe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Needed {
     /// Every object: the job is being uploaded or is running.
@@ -42,6 +45,15 @@ pub trait LedgerQueries: Send + Sync {
 
     /// Whether a backup is under way. Its ledgers may rely on what the present one no longer needs.
     fn is_backing_up(&self) -> BoxFuture<'_, Result<bool, Error>>;
+
+    /// What has become of a job's result.
+    fn fate(&self, job: JobId) -> BoxFuture<'_, Result<Fate, Error>>;
+
+    /// Hands back a record that the ledger has forgotten.
+    fn finalize_again(&self, record: Finalization) -> BoxFuture<'_, Result<(), Error>>;
+
+    /// Whether a coordinator may have another ledger, which the operator can still choose over this one.
+    fn is_contested(&self) -> BoxFuture<'_, bool>;
 }
 
 impl Store {
@@ -70,34 +82,79 @@ impl Store {
         }
         // A collected job's result may have been deleted since. Absence from this list deletes nothing: it only
         // makes us ask about that job.
-        let listed: BTreeSet<_> = ledger
-            .jobs()
-            .await?
-            .into_iter()
-            .filter(|(_, needed)| *needed != Needed::Nothing)
-            .map(|(job, _)| job)
-            .collect();
-        if lost.iter().any(|job| !listed.contains(job)) {
+        let mut listed: BTreeMap<_, _> = ledger.jobs().await?.into_iter().collect();
+        listed.retain(|_, needed| *needed != Needed::Nothing);
+        if lost.iter().any(|job| !listed.contains_key(job)) {
             self.volume.repair_trigger.look_again();
         }
-        for job in here.into_iter().filter(|job| !self.volume.is_collected(*job) || !listed.contains(job)) {
-            outcome = outcome.and(self.collect_job(job, ledger).await);
+        // A dead coordinator makes this question slow, so it is put once a round at most.
+        let is_contested = OnceCell::new();
+        for job in here {
+            if !self.volume.is_collected(job) || !matches!(listed.get(&job), Some(Needed::Result { .. })) {
+                outcome = outcome.and(self.collect_job(job, ledger, &is_contested).await);
+            }
         }
         outcome
     }
 
-    async fn collect_job(&self, job: JobId, ledger: &dyn LedgerQueries) -> Result<(), Error> {
+    async fn collect_job(
+        &self,
+        job: JobId,
+        ledger: &dyn LedgerQueries,
+        is_contested: &OnceCell<bool>,
+    ) -> Result<(), Error> {
         let needed = ledger.of(job).await?;
         // In this order: a backup that begins after these two answers has a ledger that needs no more than the first says.
         if needed != Needed::Everything && ledger.is_backing_up().await? {
             return Ok(());
         }
-        let kept = match needed {
-            Needed::Everything => return Ok(()),
-            Needed::Nothing => return self.volume.erase(job).await,
-            Needed::Result { listing } => self.result_files(job, listing).await?,
-        };
-        self.volume.prune(job, |key| kept.contains_key(&key)).await
+        match needed {
+            Needed::Everything => {
+                self.volume.forget_collection(job);
+                self.remind_ledger(job, ledger).await
+            }
+            Needed::Result { listing } => self.keep_only_result(job, listing, ledger).await,
+            Needed::Nothing if *is_contested.get_or_init(|| ledger.is_contested()).await => Ok(()),
+            Needed::Nothing => {
+                let was_finalized = !self.volume.finalization_names(job).await?.is_empty();
+                if was_finalized && ledger.fate(job).await? != Fate::Deleted {
+                    return self.volume.prune(job, |key| key.kind == Kind::Result).await;
+                }
+                self.volume.erase(job).await
+            }
+        }
+    }
+
+    async fn keep_only_result(
+        &self,
+        job: JobId,
+        listing: PieceRef,
+        ledger: &dyn LedgerQueries,
+    ) -> Result<(), Error> {
+        let kept = self.result_files(job, listing).await?;
+        let Fate::Finalized(record) = ledger.fate(job).await? else { return Ok(()) };
+        // An upload that a restore opened again may have had another result.
+        let has_older = self.volume.finalizations(job).await?.iter().any(|older| older.listing != listing);
+        let keep = |key: Key| kept.contains_key(&key) || has_older && key.kind == Kind::Result;
+        match self.volume.put_finalization(record).await {
+            // Only pruning makes room.
+            Err(Error::Full) => {
+                self.volume.prune(job, keep).await?;
+                self.volume
+                    .put_finalization(record)
+                    .await
+                    .inspect_err(|_| self.volume.forget_collection(job))?;
+            }
+            stored => {
+                stored?;
+                self.volume.prune(job, keep).await?;
+            }
+        }
+        // What was lost may have been only the input.
+        if self.health().lost.contains_key(&job) {
+            self.volume.repair_trigger.look_again();
+        }
+        Ok(())
     }
 
     /// Whether the ledger, asked now, still has a use for this object.

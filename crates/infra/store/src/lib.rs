@@ -18,6 +18,7 @@
 mod body;
 mod bucket;
 mod error;
+mod finalizations;
 mod folders;
 mod format;
 #[cfg(feature = "fuzzing")]

@@ -358,7 +358,8 @@ impl Volume {
     /// Deletes all that is here of a job, even a pack that is too damaged to be listed.
     pub async fn erase(&self, job: JobId) -> Result<(), Error> {
         self.prune(job, |_| false).await?;
-        self.collected.lock().unwrap().remove(&job);
+        self.forget_collection(job);
+        self.delete_finalizations(job).await?;
         let Some(folder) = self.dir.as_ref().map(|dir| dir.join(job.to_string())) else { return Ok(()) };
         match tokio::task::spawn_blocking(|| fs::remove_dir_all(folder)).await.map_err(io::Error::other)? {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
@@ -383,6 +384,10 @@ impl Volume {
             packs.remove(job, kind, garbage, self.reserve.clone()).await?;
         }
         Ok(())
+    }
+
+    pub fn forget_collection(&self, job: JobId) {
+        self.collected.lock().unwrap().remove(&job);
     }
 
     pub fn is_collected(&self, job: JobId) -> bool {

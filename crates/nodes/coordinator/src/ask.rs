@@ -6,8 +6,8 @@ use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_https::{Caller, Postcard, only_for};
 use assay_ledger::{Command, Ledger, Outcome};
-use assay_protocol::{Ask, Credit, EarlyMapper, Finding, OpenBackup, Reply, coordinator_path};
-use assay_raft::Unavailable;
+use assay_protocol::{Ask, Credit, EarlyMapper, Finding, OpenBackup, Reply, Standing, coordinator_path};
+use assay_raft::{MemberHealth, Unavailable};
 use assay_website::Ranking;
 use axum::{
     Router,
@@ -140,6 +140,19 @@ async fn answer(
                 Err(why) => Reply::Unavailable(why.to_string()),
             }
         }
+        (Requester::Notary(_), Ask::Fate(job)) => Reply::Fate(replica.read(|ledger| ledger.fate(job)).await?),
+        (Requester::Notary(_), Ask::FinalizeAgain(record)) => {
+            match replica.propose(Command::FinalizeAgain { record: Box::new(record), at: unix_time() }).await
+            {
+                Ok(_) => Reply::Fate(replica.read(|ledger| ledger.fate(record.job)).await?),
+                Err(why) => Reply::Unavailable(why.to_string()),
+            }
+        }
+        (Requester::Notary(_), Ask::Standing) => Reply::Standing(match replica.health() {
+            MemberHealth::Forked => Standing::StaysOut,
+            health if health.is_ready() => Standing::Ready,
+            _ => Standing::Unsure,
+        }),
         (Requester::Notary(_), Ask::Note(trouble)) => {
             shared.notary_alerts.note(trouble);
             Reply::Noted

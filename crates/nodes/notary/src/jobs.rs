@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{JobId, Listing, Pipeline, TaskId};
 use assay_program::Program;
-use assay_protocol::{Ask, Reply, StorageState};
+use assay_protocol::{Ask, Fate, Finalization, Reply, StorageState};
 use assay_store::{Kind, LedgerQueries, Needed};
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tokio::time::{error::Elapsed, timeout};
@@ -183,6 +183,25 @@ impl LedgerQueries for Notary {
                 _ => Err(store_unavailable(unexpected_reply())),
             }
         })
+    }
+
+    fn fate(&self, job: JobId) -> BoxFuture<'_, Result<Fate, assay_store::Error>> {
+        Box::pin(async move {
+            match self.asker.ask(&Ask::Fate(job)).await.map_err(store_unavailable)? {
+                Reply::Fate(fate) => Ok(fate),
+                _ => Err(store_unavailable(unexpected_reply())),
+            }
+        })
+    }
+
+    fn finalize_again(&self, record: Finalization) -> BoxFuture<'_, Result<(), assay_store::Error>> {
+        Box::pin(async move {
+            self.asker.ask(&Ask::FinalizeAgain(record)).await.map(drop).map_err(store_unavailable)
+        })
+    }
+
+    fn is_contested(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async move { self.standings.is_contested(self.asker.ask_each(&Ask::Standing).await) })
     }
 
     fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, assay_store::Error>> {

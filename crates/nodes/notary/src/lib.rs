@@ -27,6 +27,7 @@ mod notary;
 mod owner;
 mod role;
 mod service;
+mod standings;
 mod tables;
 mod tallies;
 mod tally_groups;

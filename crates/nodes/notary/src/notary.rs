@@ -37,6 +37,7 @@ pub(crate) struct Notary {
     pub disk: DiskReserve,
     pub metrics: Metrics,
     pub caches: Caches,
+    pub standings: crate::standings::Standings,
     /// Whether its runner is in touch with a coordinator.
     pub has_session: AtomicBool,
     /// Each part as it is saved, for the runner to announce to the leader.
@@ -67,6 +68,7 @@ impl Notary {
             scratch: config.dir.join("spool"),
             metrics: Metrics::new(config.link_mbit),
             caches: Caches::new(),
+            standings: Default::default(),
             has_session: AtomicBool::new(false),
             saved_parts: broadcast::Sender::new(UNANNOUNCED_MAX),
             core_count: config.cores() as usize,

@@ -1,9 +1,10 @@
-//! What counts as proof, and the one entry that finalizes a job.
+//! What counts as proof, and the entries that finalize a job.
 //!
 //! This file is the whole of the promise that no lie reaches a result. Audits only find liars sooner.
 
 use assay_commitment::{Hash, PieceRef, Root};
 use assay_dataflow::{ProofMethod, TaskId};
+use assay_protocol::Finalization;
 
 use super::Work;
 use crate::{Ending, Job, Outcome, Phase, SealState, UnixTime};
@@ -142,6 +143,29 @@ impl Work<'_> {
         if revision != self.job.revision || !self.job.may_finalize() {
             return Outcome::Stale;
         }
+        self.end_with_result(root, listing, bytes, at)
+    }
+
+    /// Repeats what [`finalize`](Self::finalize) decided before a restore. That proof holds for the same input and pipeline.
+    pub fn finalize_again(&mut self, record: Finalization, at: UnixTime) -> Outcome {
+        if self.job.is_open() || record.plan != self.job.plan() {
+            return Outcome::Stale;
+        }
+        // Who ran the tasks is forgotten, but a finalized job must not be shown as half done.
+        self.job.progress.committed = self.job.progress.tasks;
+        for (stage, counts) in self.job.pipeline.stages.iter().zip(&mut self.job.stages) {
+            (counts.current, counts.committed, counts.proven) = (stage.tasks, stage.tasks, stage.tasks);
+            (counts.auditing, counts.disputed, counts.broken) = (0, 0, 0);
+            if stage.writes_result() {
+                counts.stored = stage.tasks;
+            }
+        }
+        // Only proven runs earn credit, and these were never checked against that result.
+        (self.job.earnings, self.job.vouching_runs) = Default::default();
+        self.end_with_result(record.root, record.listing, record.bytes, at)
+    }
+
+    fn end_with_result(&mut self, root: Hash, listing: PieceRef, bytes: u64, at: UnixTime) -> Outcome {
         (self.job.phase, self.job.stored_bytes) = (Phase::Finalized, bytes);
         self.job.ending = Some(Ending::Finalized { root, listing, at });
         Outcome::Done

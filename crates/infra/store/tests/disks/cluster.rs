@@ -15,7 +15,7 @@ use std::{
 use assay_commitment::{Hash, NodeId, Piece, PieceRef, SecretKey};
 use assay_dataflow::JobId;
 use assay_https::{Caller, NodeRoutes, Server};
-use assay_protocol::Peer;
+use assay_protocol::{Fate, Finalization, Peer};
 use assay_store::{Error, Key, Kind, LedgerQueries, Needed, Store};
 use axum::{
     Router,
@@ -134,6 +134,30 @@ impl LedgerQueries for World {
     fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, Error>> {
         let uploads = self.uploads.lock().unwrap().clone().into_iter().map(|job| (job, Needed::Everything));
         self.of(JOB).map(|needed| Ok(uploads.chain([(JOB, needed?)]).collect())).boxed()
+    }
+
+    fn fate(&self, job: JobId) -> BoxFuture<'_, Result<Fate, Error>> {
+        Box::pin(async move {
+            Ok(match self.of(job).await? {
+                Needed::Everything => Fate::NoResult,
+                Needed::Result { listing } => Fate::Finalized(Finalization {
+                    job,
+                    plan: listing.hash,
+                    root: listing.hash,
+                    listing,
+                    bytes: 0,
+                }),
+                Needed::Nothing => Fate::Deleted,
+            })
+        })
+    }
+
+    fn finalize_again(&self, _: Finalization) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(async { Ok(()) })
+    }
+
+    fn is_contested(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { false })
     }
 
     fn is_backing_up(&self) -> BoxFuture<'_, Result<bool, Error>> {

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use assay_commitment::{Piece, PieceRef};
 use assay_dataflow::{JobId, Listing, ResultFile};
+use assay_protocol::{Fate, Finalization};
 use assay_store::{Error, Kind, LedgerQueries, Needed};
 use futures::future::BoxFuture;
 
@@ -120,6 +121,18 @@ impl LedgerQueries for EndsAmidTheSurvey<'_> {
 
     fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, Error>> {
         Box::pin(async { Ok(vec![(JOB, Needed::Everything)]) })
+    }
+
+    fn fate(&self, job: JobId) -> BoxFuture<'_, Result<Fate, Error>> {
+        self.0.world.fate(job)
+    }
+
+    fn finalize_again(&self, _: Finalization) -> BoxFuture<'_, Result<(), Error>> {
+        Box::pin(async { Ok(()) })
+    }
+
+    fn is_contested(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async { false })
     }
 
     fn is_backing_up(&self) -> BoxFuture<'_, Result<bool, Error>> {

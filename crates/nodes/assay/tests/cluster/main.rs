@@ -45,6 +45,8 @@ mod pipelines;
 mod public;
 mod publish;
 mod repeats;
+#[cfg(unix)]
+mod restores;
 mod results;
 mod samples;
 mod scientist;

@@ -10,8 +10,8 @@ use assay_commitment::{NodeId, SecretKey};
 use assay_dataflow::JobId;
 use assay_https::{Error, NodeRoutes, Postcard, Server, Stream, StreamListener, read_frame, write_frame};
 use assay_protocol::{
-    Ask, AttemptId, PersistedOutput, Reply, Report, Roster, StorageState, ToCoordinator, ToRunner, Welcome,
-    coordinator_path,
+    Ask, AttemptId, Fate, Finalization, PersistedOutput, Reply, Report, Roster, Standing, StorageState,
+    ToCoordinator, ToRunner, Welcome, coordinator_path,
 };
 use axum::{Router, routing::post};
 use tokio::sync::{mpsc, oneshot};
@@ -46,6 +46,18 @@ impl Coordinator {
     fn answer(&self, ask: Ask) -> Reply {
         match ask {
             Ask::Job(job) => Reply::Job(self.jobs.get(&job).cloned().unwrap_or(StorageState::Unknown)),
+            Ask::Standing => Reply::Standing(Standing::Ready),
+            Ask::Fate(job) => Reply::Fate(match self.jobs.get(&job) {
+                Some(&StorageState::Finalized { listing }) => Fate::Finalized(Finalization {
+                    job,
+                    plan: listing.hash,
+                    root: listing.hash,
+                    listing,
+                    bytes: 0,
+                }),
+                Some(StorageState::Discarded) => Fate::Deleted,
+                _ => Fate::NoResult,
+            }),
             Ask::Backup => Reply::Backup(None),
             Ask::EarlyMapper { .. } => Reply::EarlyMapper(None),
             Ask::Persisted { skip, .. } => {
