@@ -104,7 +104,8 @@ pub type Streams = fn(&mut HostState) -> &mut Inputs;
 impl HostState {
     pub fn write(&mut self, output: u32, bytes: &[u8]) -> Result<()> {
         self.role.outputs()?.write(output, bytes)?;
-        Ok(self.process.rewrites.note_write(output, bytes)?)
+        self.process.rewrites.note_write(output, bytes.len());
+        Ok(())
     }
 }
 

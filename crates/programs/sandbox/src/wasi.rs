@@ -66,6 +66,7 @@ const CALLS: &[(&str, &[ValType], SystemCall)] = &[
 const FROM_START: u64 = 0;
 const FROM_HERE: u64 = 1;
 const FROM_END: u64 = 2;
+const OPEN_EXCLUSIVE: u64 = 1 << 2;
 const OPEN_TRUNCATING: u64 = 1 << 3;
 const FLAG_APPEND: u64 = 1;
 const RIGHT_TO_WRITE: u64 = 1 << 6;
@@ -77,6 +78,7 @@ const PATH_BYTES_MAX: u64 = 4096;
 #[derive(Clone, Copy)]
 pub enum Errno {
     BadDescriptor = 8,
+    Exists = 20,
     Invalid = 28,
     TooManyOpenFiles = 33,
     NameTooLong = 37,
@@ -205,7 +207,12 @@ fn read_at(
     offset: u64,
     vectors: (u64, u64),
 ) -> Result<u64, Failure> {
-    let (streams, index): (abi::Streams, _) = match caller.data_mut().process.descriptor(fd)?.source {
+    let Descriptor { source, is_output_file, .. } = *caller.data_mut().process.descriptor(fd)?;
+    let (streams, index): (abi::Streams, _) = match source {
+        Source::Output(output) if is_output_file => {
+            caller.data().process.rewrites.require_length(output, offset, "read from")?;
+            return Ok(0);
+        }
         Source::Inputs => (|host| &mut host.process.inputs, 0),
         Source::Side(side) => (|host| &mut host.sides, side),
         Source::Null => return Ok(0),
@@ -217,7 +224,15 @@ fn read_at(
 }
 
 fn fd_write(caller: &mut Caller<HostState>, [fd, vectors_at, vectors, done_at, ..]: Arguments) -> Outcome {
-    let Descriptor { source, .. } = *caller.data_mut().process.descriptor(fd)?;
+    let Descriptor { source, offset, is_output_file, appends } = *caller.data_mut().process.descriptor(fd)?;
+    let offset = written(caller.data(), source).filter(|_| is_output_file && appends).unwrap_or(offset);
+    if let (Source::Output(output), true) = (source, is_output_file) {
+        caller.data().process.rewrites.require_length(
+            output,
+            offset,
+            "wrote elsewhere than at the end of",
+        )?;
+    }
     let written = each_vector(caller, (vectors_at, vectors), |caller, _, at, bytes| {
         let (memory, host) = abi::enter(caller, BYTE_FUEL * u64::from(bytes))?;
         let text = span(memory, at.into(), bytes.into())?;
@@ -234,7 +249,7 @@ fn fd_write(caller: &mut Caller<HostState>, [fd, vectors_at, vectors, done_at, .
         }
         Ok(bytes)
     })?;
-    caller.data_mut().process.descriptor(fd)?.offset += written;
+    caller.data_mut().process.descriptor(fd)?.offset = offset + written;
     put_u32(caller, done_at, written)
 }
 
@@ -256,20 +271,21 @@ fn each_vector(
 
 /// Outputs can only be appended to.
 fn fd_seek(caller: &mut Caller<HostState>, [fd, by, whence, at, ..]: Arguments) -> Outcome {
-    let Descriptor { source, offset, is_output_file } = *caller.data_mut().process.descriptor(fd)?;
+    let Descriptor { source, offset, is_output_file, .. } = *caller.data_mut().process.descriptor(fd)?;
     let length = length(caller.data(), source);
-    let offset = written(caller.data(), source).filter(|_| is_output_file).unwrap_or(offset);
+    let end = length.or(written(caller.data(), source).filter(|_| is_output_file)).unwrap_or(offset);
     let origin = match whence {
         FROM_START => 0,
         FROM_HERE => offset,
-        FROM_END => length.unwrap_or(offset),
+        FROM_END => end,
         _ => return Err(Errno::Invalid.into()),
     };
     let to =
         origin.checked_add_signed(by as i64).filter(|&to| to <= i64::MAX as u64).ok_or(Errno::Invalid)?;
-    if length.is_none() && to != offset {
-        if let (Source::Output(output), true) = (source, is_output_file) {
-            caller.data_mut().process.rewrites.note_failed_seek(output);
+    if length.is_none() && to != offset && to != end {
+        // The program may not notice the error, and then takes itself to be there.
+        if is_output_file {
+            caller.data_mut().process.descriptor(fd)?.offset = to;
         }
         return Err(Errno::CannotSeek.into());
     }
@@ -349,6 +365,11 @@ fn path_filestat_get(
     [root, _, path_at, bytes, at, ..]: Arguments,
 ) -> Outcome {
     let source = find(caller, root, path_at, bytes)?.ok_or(Errno::NoSuchFile)?;
+    if output_file(caller, source, path_at, bytes)?
+        .is_some_and(|output| !caller.data().process.rewrites.exists(output))
+    {
+        return Err(Errno::NoSuchFile.into());
+    }
     put_file_status(caller, at, source)
 }
 
@@ -382,18 +403,34 @@ fn path_open(
         (None, false) => return Err(Errno::NoSuchFile.into()),
         (Some(source), _) => source,
     };
-    let is_output_file =
-        str::from_utf8(span(memory(caller), path_at, bytes)?).is_ok_and(files::is_output_file);
+    let output_file = output_file(caller, source, path_at, bytes)?;
     let process = &mut caller.data_mut().process;
-    if let Source::Output(output) = source
-        && is_output_file
-        && rights & RIGHT_TO_WRITE != 0
-        && (flags & FLAG_APPEND == 0 || open_flags & OPEN_TRUNCATING != 0)
-    {
-        process.rewrites.note_reopening(output).map_err(wasmtime::Error::from)?;
+    if let Some(output) = output_file {
+        match (process.rewrites.exists(output), rights & RIGHT_TO_WRITE != 0) {
+            (false, false) => return Err(Errno::NoSuchFile.into()),
+            (false, true) => process.rewrites.note_write(output, 0),
+            (true, _) if open_flags & OPEN_EXCLUSIVE != 0 => return Err(Errno::Exists.into()),
+            (true, _) if open_flags & OPEN_TRUNCATING != 0 => {
+                process.rewrites.require_length(output, 0, "emptied")?
+            }
+            (true, _) => {}
+        }
     }
-    let fd = process.open(source, is_output_file)?;
+    let (is_output_file, appends) = (output_file.is_some(), flags & FLAG_APPEND != 0);
+    let fd = process.open(Descriptor { source, offset: 0, is_output_file, appends })?;
     put_u32(caller, at, fd)
+}
+
+/// The output that `source` is, if the path by which it was found makes it pass for a file.
+fn output_file(
+    caller: &mut Caller<HostState>,
+    source: Source,
+    at: u64,
+    bytes: u64,
+) -> Result<Option<u32>, Failure> {
+    let Source::Output(output) = source else { return Ok(None) };
+    let is_file = str::from_utf8(span(memory(caller), at, bytes)?).is_ok_and(files::is_output_file);
+    Ok((is_file && !caller.data().process.rewrites.are_ignored).then_some(output))
 }
 
 fn find(caller: &mut Caller<HostState>, root: u64, at: u64, bytes: u64) -> Result<Option<Source>, Failure> {

@@ -39,6 +39,8 @@ pub struct Descriptor {
     pub offset: u64,
     /// Whether it was opened as `/out/N`, and so passes for a file and not for a pipe.
     pub is_output_file: bool,
+    /// Whether it writes at the end, wherever `offset` is.
+    pub appends: bool,
 }
 
 /// What a path stands for.
@@ -79,7 +81,7 @@ impl Process {
             rewrites: Rewrites::default(),
             command,
             descriptors: at_start
-                .map(|source| Some(Descriptor { source, offset: 0, is_output_file: false }))
+                .map(|source| Some(Descriptor { source, offset: 0, is_output_file: false, appends: false }))
                 .into(),
         }
     }
@@ -102,13 +104,13 @@ impl Process {
     }
 
     /// Returns the lowest descriptor that was free.
-    pub fn open(&mut self, source: Source, is_output_file: bool) -> Result<u64, Errno> {
+    pub fn open(&mut self, descriptor: Descriptor) -> Result<u64, Errno> {
         let fd = self.descriptors.iter().position(Option::is_none).unwrap_or(self.descriptors.len());
         if fd == OPEN_FILES_MAX {
             return Err(Errno::TooManyOpenFiles);
         }
         self.descriptors.resize(self.descriptors.len().max(fd + 1), None);
-        self.descriptors[fd] = Some(Descriptor { source, offset: 0, is_output_file });
+        self.descriptors[fd] = Some(descriptor);
         Ok(fd as u64)
     }
 

@@ -4,7 +4,7 @@
 //! header, would go on with an output that differs from its native one. Few programs check `rewind`, so an error code is
 //! not enough, and the task is rejected. The standard output is left to behave as a pipe does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use assay_program::Fault;
 
@@ -15,33 +15,29 @@ use crate::fault::rejected;
 pub struct Rewrites {
     /// For jobs of [`LENIENT_VERSION`](crate::params::LENIENT_VERSION).
     pub are_ignored: bool,
-    /// The length of each output that has any bytes.
-    written: BTreeMap<u32, u64>,
-    /// The program takes its place in these to be elsewhere than the end.
-    misplaced: BTreeSet<u32>,
+    /// The length of each output that has been created, or written to.
+    lengths: BTreeMap<u32, u64>,
 }
 
 impl Rewrites {
-    pub fn note_write(&mut self, output: u32, bytes: &[u8]) -> Result<(), Fault> {
-        if bytes.is_empty() {
-            return Ok(());
-        }
-        *self.written.entry(output).or_default() += bytes.len() as u64;
-        if self.misplaced.contains(&output) { self.refuse("wrote after seeking in", output) } else { Ok(()) }
+    /// With no bytes, this only creates the output.
+    pub fn note_write(&mut self, output: u32, bytes: usize) {
+        *self.lengths.entry(output).or_default() += bytes as u64;
     }
 
-    pub fn note_failed_seek(&mut self, output: u32) {
-        self.misplaced.insert(output);
-    }
-
-    /// The program has opened the output in a way that does not append.
-    pub fn note_reopening(&self, output: u32) -> Result<(), Fault> {
-        if self.written.contains_key(&output) { self.refuse("began again with", output) } else { Ok(()) }
+    /// Until it does, a program that looks for it must not find it: it might skip its work, or its header.
+    pub fn exists(&self, output: u32) -> bool {
+        self.lengths.contains_key(&output)
     }
 
     /// Where the output ends, as a program that has opened it as a file is told.
     pub fn length(&self, output: u32) -> Option<u64> {
-        (!self.are_ignored).then(|| self.written.get(&output).copied().unwrap_or(0))
+        (!self.are_ignored).then(|| self.lengths.get(&output).copied().unwrap_or(0))
+    }
+
+    /// Refuses a `deed` that would be right only if the output had this length.
+    pub fn require_length(&self, output: u32, length: u64, deed: &str) -> wasmtime::Result<()> {
+        if self.length(output) == Some(length) { Ok(()) } else { Ok(self.refuse(deed, output)?) }
     }
 
     pub fn refuse(&self, deed: &str, output: u32) -> Result<(), Fault> {

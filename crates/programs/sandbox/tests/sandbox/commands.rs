@@ -95,6 +95,8 @@ fn a_command_that_tries_to_rewrite_an_output_is_rejected() {
     assert_eq!(run_c(&then(r#"fclose(out), out = fopen("/out/1", "a")"#), &[]).unwrap()[1], "oldnew");
     for deed in [
         r#"fflush(out), pwrite(fileno(out), "x", 1, 0)"#,
+        r#"fflush(out), getc(fopen("/out/1", "r"))"#,
+        r#"fflush(out), write(open("/out/1", O_WRONLY), "x", 1)"#,
         "fflush(out), ftruncate(fileno(out), 1)",
         r#"fflush(out), remove("/out/1")"#,
         r#"fflush(out), open("/out/1", O_WRONLY | O_TRUNC | O_APPEND)"#,
@@ -106,6 +108,11 @@ fn a_command_that_tries_to_rewrite_an_output_is_rejected() {
         fseek(out, 0, SEEK_END), fputs(ftell(out) ? "row " : "head row ", out), fclose(out);
     }"#;
     assert_eq!(run_c(header_if_empty, &[]).unwrap()[1], "head row row ");
+    let only_if_new = r#"for (int i = 0; i < 2; i++)
+        if (access("/out/1", F_OK) && !fopen("/out/1", "r")) write(open("/out/1", O_WRONLY | O_CREAT), "once", 4);"#;
+    assert_eq!(run_c(only_if_new, &[]).unwrap()[1], "once");
+    let at_the_end = r#"fclose(out), out = fopen("/out/1", "r+"), fseek(out, 0, SEEK_END)"#;
+    assert_eq!(run_c(&then(at_the_end), &[]).unwrap()[1], "oldnew");
     let as_a_pipe = r#"printf("a"), rewind(stdout), freopen("/dev/stdout", "w", stdout), printf("b");"#;
     assert_eq!(run_c(as_a_pipe, &[]).unwrap()[0], "ab");
 }
