@@ -17,7 +17,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 9. [Silence only stops new work](liveness.md), and one failure detector decides who is gone.
 10. [Run users' code as WebAssembly whose outcome is the same everywhere](sandbox.md), [floats included](wasi.md), so that two runs can be compared.
 
-[Our worst guesses](wrong-guesses.md) had one thing in common. Logs of runs and checks are in [`runs/`](#runs-and-checks), and designs that we gave up in [`replaced/`](#replaced-designs).
+[Our worst guesses](wrong-guesses.md) had one thing in common. Each bug that was found has a file in [`bugs/`](bugs/README.md). Logs of runs and checks are in [`runs/`](#runs-and-checks), and designs that we gave up in [`replaced/`](#replaced-designs).
 
 ## All decisions
 
