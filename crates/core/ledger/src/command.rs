@@ -299,7 +299,9 @@ pub enum Refusal {
     #[error("the token was revoked; ask the grid's operator for a new one")]
     TokenRevoked,
     /// Another order about the same thing was decided after this one's sender had looked.
-    #[error("another command about the same thing came in between, so nothing was changed; try again")]
+    #[error(
+        "another command about the same thing came in between, so nothing was changed; look, and try again"
+    )]
     Overtaken,
     /// A retention period would delete results at once, and the operator has not agreed to that.
     #[error(

@@ -3,9 +3,10 @@
 //! A job of a few bytes can have millions of tasks, and quotas count only bytes and jobs. So the ledger also adds up what
 //! uploads and jobs cost the servers, for each submitter and for the grid. An upload counts for its draft from the start, so
 //! that nearly every refusal comes before its input is sent. Nothing that was accepted is taken back.
+//! An upload whose size is unknown has no plan yet, and counts only for its early job.
 
 use assay_commitment::PieceRef;
-use assay_dataflow::{JobId, Pipeline};
+use assay_dataflow::{JobId, Pipeline, ProofMethod};
 use assay_program::InputSummary;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -90,7 +91,11 @@ impl Load {
     /// `early` is its early job's pipeline, and how many parts that has.
     pub fn of_upload(upload: &Upload, early: Option<(&Pipeline, usize)>) -> Self {
         let sources = upload.sources.iter().flatten().map(|it| list_bytes(&it.inputs, it.parts.len())).sum();
-        let drafted = Self::new(&upload.draft, sources);
+        let mut drafted = Self::new(&upload.draft, sources);
+        // A draft that no job may have still counts, so that it is refused before any input is sent.
+        if upload.has_unknown_size() && drafted.fits_one_job() {
+            drafted = Self([TASKS_FOR_A_JOB, 0, sources]);
+        }
         let Some((pipeline, parts)) = early else { return drafted };
         drafted.with(Self::new(pipeline, sources + list_bytes(&[], parts)), u64::max)
     }
@@ -99,6 +104,10 @@ impl Load {
         let program_files = job.program_files.iter().map(|file| (file.name.len() + FILE_BYTES) as u64);
         let lists = list_bytes(&job.inputs, job.splits.parts().len()) + program_files.sum::<u64>();
         if job.ending.is_none() { Self::new(&job.pipeline, lists) } else { Self([0, 0, lists]) }
+    }
+
+    fn fits_one_job(self) -> bool {
+        Resource::ALL.into_iter().zip(self.0).all(|(resource, amount)| amount <= resource.bounds().job)
     }
 
     fn with(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
@@ -193,6 +202,14 @@ impl Ledger {
             .filter(|job| job.has_data())
             .for_each(|job| loads.set(job.id, &job.owner, Load::of_job(job)));
         loads
+    }
+}
+
+impl Upload {
+    /// Whether it comes from sources or pipes. Its draft then says only how wide to tally, and is never scheduled.
+    fn has_unknown_size(&self) -> bool {
+        let is_tallied = self.draft.stages.iter().any(|stage| stage.proof_method == ProofMethod::Seal);
+        !self.sources.is_empty() || self.expected_bytes == 0 && is_tallied
     }
 }
 

@@ -6,7 +6,8 @@
 //!
 //! 1. An order whose token has been revoked is refused.
 //! 2. A copy of an order that was decided already gets the same outcome, and has no effect. That holds for a refusal too.
-//! 3. An order is refused if another has been about the same [`Subject`] since its sender looked.
+//! 3. An order is refused if another has been about the same [`Subject`] since its sender looked. One that only
+//!    carries an upload forward is never refused, but it counts against those that would discard the upload.
 
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
@@ -89,7 +90,10 @@ enum Subject<'a> {
     Backup,
     Project,
     Quota(&'a str),
-    Account(&'a str),
+    /// Whether an account is suspended.
+    Standing(&'a str),
+    /// How an account appears on the public page.
+    Profile(&'a str),
     /// An owner's idempotency key, and with it the upload or job that has the key.
     Key(&'a str, &'a str),
 }
@@ -144,7 +148,7 @@ impl Ledger {
             return self.act(action, changes);
         };
         let is_overtaken = unseen.is_none_or(|unseen| unseen.iter().any(|edit| edit.subject == subject));
-        if is_overtaken && !self.only_finds(&action) {
+        if is_overtaken && !self.undoes_nothing(&action) {
             return Outcome::Refused(Refusal::Overtaken);
         }
         let outcome = self.act(action, changes);
@@ -159,36 +163,44 @@ impl Ledger {
             Action::BeginBackup(_) | Action::EndBackup(_) => Some(Subject::Backup),
             Action::SetProject(_) => Some(Subject::Project),
             Action::SetQuota { owner, .. } => Some(Subject::Quota(owner)),
-            Action::Admin(
-                Admin::Suspend { account }
-                | Admin::Pardon { account, .. }
-                | Admin::EditAccount { account, .. },
-            ) => Some(Subject::Account(account)),
+            Action::Admin(Admin::Suspend { account } | Admin::Pardon { account, .. }) => Some(Subject::Standing(account)),
+            Action::Admin(Admin::EditAccount { account, .. }) => Some(Subject::Profile(account)),
             Action::Open(upload, _) => Some(Subject::Key(&upload.owner, &upload.key)),
-            Action::Abandon(id) | Action::Delete(id) | Action::SetPublication(id, _) => {
-                let of_job = self.job(*id).map(|job| Subject::Key(&job.owner, &job.key));
-                of_job.or_else(|| self.upload(*id).map(|upload| Subject::Key(&upload.owner, &upload.key)))
-            }
+            Action::Fail { job, .. } if self.job(*job).is_some_and(|job| job.ending.is_some()) => None,
+            Action::Delete(id) if self.job(*id).is_some_and(|job| job.is_deleted) => None,
+            Action::Abandon(id)
+            | Action::Delete(id)
+            | Action::SetPublication(id, _)
+            | Action::Fail { job: id, .. }
+            | Action::FinishSource { upload: id, .. }
+            | Action::KeepUpload(id) => self.key_of(*id),
+            Action::Submit(submission) => self.key_of(submission.job),
             Action::Admin(
                 Admin::Invite { .. }
                 | Admin::RevokeInvitation(_)
                 | Admin::IssueToken { .. }
                 | Admin::RevokeToken(_),
             )
-            | Action::FinishSource { .. }
+            // It confirms nothing to a user, and a running upload sends so many that it could hardly be deleted.
             | Action::Extend(_)
-            | Action::Submit(_)
-            | Action::Fail { .. }
             | Action::SignUp(_)
             | Action::Invite { .. }
-            | Action::Activate(_)
-            | Action::KeepUpload(_) => None,
+            | Action::Activate(_) => None,
         }
     }
 
-    /// Clients that race under one key all find the first one's upload, and need not take turns for that.
-    fn only_finds(&self, action: &Action) -> bool {
-        matches!(action, Action::Open(upload, _) if self.keys.contains_key(&(upload.owner.clone(), upload.key.clone())))
+    fn key_of(&self, id: JobId) -> Option<Subject<'_>> {
+        let of_job = self.job(id).map(|job| Subject::Key(&job.owner, &job.key));
+        of_job.or_else(|| self.upload(id).map(|upload| Subject::Key(&upload.owner, &upload.key)))
+    }
+
+    /// Clients that race under one key all find the first one's upload and carry it forward, and need not take turns.
+    fn undoes_nothing(&self, action: &Action) -> bool {
+        match action {
+            Action::Open(upload, _) => self.keys.contains_key(&(upload.owner.clone(), upload.key.clone())),
+            Action::FinishSource { .. } | Action::Submit(_) | Action::KeepUpload(_) => true,
+            _ => false,
+        }
     }
 
     fn act(&mut self, action: Action, changes: &mut Vec<Change>) -> Outcome {

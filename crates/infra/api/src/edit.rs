@@ -2,8 +2,9 @@
 //!
 //! It reads [`Edits`], then whatever its change depends on, and sends the change with an [`EditTag`] in the header
 //! [`EDIT_HEADER`]. However many copies of that request arrive, and however late, at most one takes effect, and none after
-//! another change to the same thing. The reply is then 412, and the client begins again. A request without the header
-//! counts from the moment at which a coordinator reads its head.
+//! another change to the same thing. The reply is then 412. To send it again with a new tag would undo that change, so
+//! the client asks its user, unless it can merge the two. A request without the header counts from the moment at which
+//! a coordinator reads its head.
 
 use std::{fmt, str::FromStr};
 

@@ -23,6 +23,7 @@ use crate::{
     error::{Error, RequestFailure, send},
     failover::Failover,
     known::KnownCoordinators,
+    merge::Merge,
 };
 
 /// Longer than an election, and short enough that a grid with no majority refuses within 10 s.
@@ -152,7 +153,7 @@ impl Client {
 
     /// Stops a job, and returns its status.
     pub async fn cancel(&self, job: JobId) -> Result<JobStatus, Error> {
-        self.post(&format!("/v1/jobs/{job}/cancel"), &()).await
+        self.post_edit(&format!("/v1/jobs/{job}/cancel"), &()).await
     }
 
     /// Frees all that the grid stores for a job that has ended, and returns the status that stays.
@@ -184,17 +185,20 @@ impl Client {
     }
 
     /// Changes the limits of the submitter with this name, and returns the new ones. `change` is called again if somebody
-    /// else changes them meanwhile.
+    /// else changes other limits meanwhile.
     pub async fn change_quota(
         &self,
         name: &str,
         change: &(impl Fn(&mut assay_api::Quota) + Sync),
     ) -> Result<assay_api::QuotaUsage, Error> {
         let unknown = || format!("no token that may submit is named \"{name}\"; see `assay token list`");
-        self.edit(|client| async move {
+        let merge = &Merge::default();
+        self.edit_until_in_turn(|client| async move {
             let found = client.quotas().await?.into_iter().rfind(|usage| usage.quota.owner == name);
             let mut usage = found.ok_or_else(|| Cause::NotFound.because(unknown()))?;
+            let read = usage.quota.clone();
             change(&mut usage.quota);
+            merge.check(&read, &usage.quota)?;
             client.post("/v1/quotas", &usage.quota).await.map(|()| usage)
         })
         .await
@@ -237,7 +241,8 @@ impl Client {
 
     /// Begins an upload, or finds the one that has the same idempotency key.
     pub async fn open_upload(&self, upload: &NewUpload) -> Result<Upload, Error> {
-        self.post_edit("/v1/uploads", upload).await
+        // A new upload has a new id, and brings back nothing that was deleted.
+        self.edit_until_in_turn(|client| async move { client.post("/v1/uploads", upload).await }).await
     }
 
     /// Discards an upload and its parts, unless it has become a job.
@@ -406,14 +411,17 @@ impl Client {
         self.get("/v1/project").await
     }
 
-    /// Changes the project's description, and returns the new one. `change` is called again if somebody else changes it
-    /// meanwhile.
+    /// Changes the project's description, and returns the new one. `change` is called again if somebody else changes
+    /// other fields meanwhile.
     pub async fn change_project(
         &self,
         change: &(impl Fn(Project) -> Project + Sync),
     ) -> Result<Project, Error> {
-        self.edit(|client| async move {
-            let project = change(client.project().await?);
+        let merge = &Merge::default();
+        self.edit_until_in_turn(|client| async move {
+            let read = client.project().await?;
+            let project = change(read.clone());
+            merge.check(&read, &project)?;
             client.post("/v1/project", &project).await.map(|()| project)
         })
         .await
@@ -496,19 +504,28 @@ impl Client {
 
     /// Makes a change that a later one could undo. `change` may read what it likes, and then sends one request that writes.
     /// No copy of that request takes effect twice, or after another change to the same thing: see [`EditTag`].
+    /// If it is overtaken, the user is told: to send it again would undo the later change after all.
     async fn edit<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        change: impl FnOnce(Self) -> F,
+    ) -> Result<T, Error> {
+        let tag = match self.get("/v1/edits").await {
+            Ok(Edits { count }) => Some(EditTag { seen: count, nonce: rand::random() }),
+            // A grid of release 0.3.0.
+            Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => None,
+            Err(error) => return Err(error),
+        };
+        change(Self { tag, ..self.clone() }).await
+    }
+
+    /// Like [`edit`](Self::edit), for a change that may be made afresh, since it takes care to undo nothing.
+    async fn edit_until_in_turn<T, F: Future<Output = Result<T, Error>>>(
         &self,
         change: impl Fn(Self) -> F,
     ) -> Result<T, Error> {
         let mut tries = 1;
         loop {
-            let tag = match self.get("/v1/edits").await {
-                Ok(Edits { count }) => Some(EditTag { seen: count, nonce: rand::random() }),
-                // A grid of release 0.3.0.
-                Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => None,
-                Err(error) => return Err(error),
-            };
-            match change(Self { tag, ..self.clone() }).await {
+            match self.edit(&change).await {
                 Err(Error::Refused(problem))
                     if problem.cause == Cause::Outdated && tries < EDIT_TRIES_MAX =>
                 {

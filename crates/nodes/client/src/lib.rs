@@ -22,6 +22,7 @@ mod failover;
 mod fetch;
 mod input;
 mod known;
+mod merge;
 mod notaries;
 mod plan;
 mod repeats;

@@ -48,6 +48,9 @@ pub struct Config {
     /// and they are numbered from 0.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub member_ids: Vec<usize>,
+    /// How many of those ids the grid has given out. It is here for an operator who has lost their own record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub member_ids_used: Option<usize>,
     /// The address of the clients' API.
     pub http: SocketAddr,
     /// The certificate and key for that API. Without them it is plain HTTP.
@@ -83,6 +86,7 @@ impl Config {
             bind,
             raft_peers,
             member_ids: Vec::new(),
+            member_ids_used: None,
             http: bind,
             tls: None,
             website: None,
@@ -136,6 +140,13 @@ impl Config {
         ensure!(
             self.member_ids.is_empty() || self.member_ids.len() == self.raft_peers.len(),
             "member_ids must have one number for each coordinator, or be left out"
+        );
+        for (place, member_id) in self.member_ids.iter().enumerate() {
+            ensure!(!self.member_ids[..place].contains(member_id), "member id {member_id} is given twice");
+        }
+        ensure!(
+            roster.changes.retired_keys.iter().all(|retired| retired.key != roster.grid_key),
+            "grid_key was replaced earlier, and cannot come back; copy the newest from a coordinator"
         );
         ensure!(!roster.notaries.is_empty(), "the roster lists no notary, and no job can run without one");
         ensure!(

@@ -493,3 +493,82 @@ async fn an_api_with_a_port_of_its_own_does_not_run_on_rafts_threads() {
     stream.write_all(b"GET /v1/openapi.json HTTP/1.1\r\nHost: grid\r\n\r\n").unwrap();
     stream.read_exact(&mut [0; 12]).unwrap();
 }
+
+/// Runs `slip` over a line that stalls at its first POST, until `correction` is done.
+async fn overtake<T>(grid: &Grid, slip: impl AsyncFnOnce(Client) -> T, correction: impl Future) -> T {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let stalled = client(&format!("http://{}", door.local_addr().unwrap()), ROOT_TOKEN);
+    let ((held, mut is_held), (healed, is_healed)) =
+        (tokio::sync::mpsc::unbounded_channel(), tokio::sync::watch::channel(false));
+    let address = grid.url.trim_start_matches("http://").to_owned();
+    tokio::spawn(async move {
+        loop {
+            let (mut from_client, mut to_client) = door.accept().await.unwrap().0.into_split();
+            let (mut from_grid, mut to_grid) =
+                tokio::net::TcpStream::connect(&address).await.unwrap().into_split();
+            let (held, mut is_healed, mut bytes) = (held.clone(), is_healed.clone(), vec![0; 1 << 16]);
+            tokio::spawn(async move { tokio::io::copy(&mut from_grid, &mut to_client).await });
+            tokio::spawn(async move {
+                while let Ok(count @ 1..) = from_client.read(&mut bytes).await {
+                    if bytes.starts_with(b"POST") {
+                        _ = held.send(());
+                        _ = is_healed.wait_for(|&is| is).await;
+                    }
+                    _ = to_grid.write_all(&bytes[..count]).await;
+                }
+            });
+        }
+    });
+    let correct = async {
+        is_held.recv().await;
+        correction.await;
+        healed.send_replace(true);
+    };
+    tokio::join!(slip(stalled), correct).0
+}
+
+#[tokio::test]
+async fn a_client_whose_command_was_overtaken_does_not_send_it_again() {
+    let grid = Grid::start().await;
+    let keep = |seconds| assay_api::NewRetention { seconds: Some(seconds), delete_older: false };
+    let slip =
+        overtake(&grid, async |it| it.set_retention(keep(25)).await, grid.root.set_retention(keep(1 << 20)));
+    assert_eq!(cause(slip.await), Some(Cause::Outdated));
+    assert_eq!(grid.root.retention().await.unwrap().seconds, Some(1 << 20));
+
+    let job = grid.job("key").await;
+    assert_eq!(
+        cause(overtake(&grid, async |it| it.cancel(job).await, grid.job("key")).await),
+        Some(Cause::Outdated)
+    );
+    assert!(!grid.root.status(job).await.unwrap().phase.is_final());
+
+    grid.client(Scope::Submit).await;
+    let jobs = |count| move |quota: &mut assay_api::Quota| quota.jobs_max = Some(count);
+    let (one, hundred) = (jobs(1), jobs(100));
+    // The second correction only repeats the limit that is there.
+    for _ in 0..2 {
+        let correction = grid.root.change_quota("someone", &hundred);
+        let slip = overtake(&grid, async |it| it.change_quota("someone", &one).await, correction);
+        assert_eq!(cause(slip.await), Some(Cause::Conflict));
+    }
+    let bytes = |quota: &mut assay_api::Quota| quota.bytes_max = Some(5);
+    let other_limit = grid.root.change_quota("someone", &bytes);
+    let merged =
+        overtake(&grid, async |it| it.change_quota("someone", &one).await, other_limit).await.unwrap();
+    assert_eq!((merged.quota.jobs_max, merged.quota.bytes_max), (Some(1), Some(5)));
+}
+
+/// Expected to fail: a quota is sent whole, so nothing shows which limits a correction has named and left as they were.
+#[tokio::test]
+#[should_panic(expected = "the correction was undone")]
+async fn a_correction_that_repeats_one_limit_and_changes_another_is_not_undone() {
+    let grid = Grid::start().await;
+    grid.client(Scope::Submit).await;
+    let slip = |quota: &mut assay_api::Quota| quota.jobs_max = Some(1);
+    let both = |quota: &mut assay_api::Quota| (quota.jobs_max, quota.bytes_max) = (None, Some(5));
+    let correction = grid.root.change_quota("someone", &both);
+    let slip = overtake(&grid, async |it| it.change_quota("someone", &slip).await, correction);
+    assert!(slip.await.is_err(), "the correction was undone");
+}

@@ -90,7 +90,14 @@ impl Grid {
         for (place, node) in self.coordinators.iter_mut().enumerate() {
             node.member_id.get_or_insert(place);
         }
-        *self.member_ids_used.get_or_insert(self.coordinators.len())
+        self.member_ids_used = self.first_unused_member_id();
+        self.member_ids_used.unwrap_or(0)
+    }
+
+    /// `None` until the grid gains or loses a coordinator. In a file that was mended by hand, the count may be behind.
+    pub(crate) fn first_unused_member_id(&self) -> Option<usize> {
+        let above_all = self.coordinators.iter().filter_map(|node| node.member_id).max().map(|id| id + 1);
+        above_all.max(self.member_ids_used)
     }
 
     /// Puts a new node in the place of each coordinator and notary for which `successor`, given its role, returns one.
@@ -182,7 +189,10 @@ impl Grid {
     pub fn begin_rotation(&mut self, secret: Secret) -> Result<()> {
         match secret {
             Secret::SigningKey => {
+                self.drop_stale_next_key();
                 ensure!(self.next_grid_key.is_none(), "{UNFINISHED}");
+                // The hosts may know of a next key whose secret was lost with the operator's folder.
+                self.changes.key_changes.0.pop_if(|change| change.signer == self.grid_key.id());
                 let next = self.next_grid_key.insert(SecretKey::from_bytes(rand::random()));
                 self.changes.key_changes.0.push(self.grid_key.sign(KeyChange { successor: next.id() }));
             }
@@ -208,6 +218,7 @@ impl Grid {
     /// A node that is down reports no revision, and does not hold this up. If it comes back with old settings, it
     /// refuses the work that it cannot do.
     pub fn finish_rotation(&mut self, status: &GridStatus) -> Result<()> {
+        self.drop_stale_next_key();
         ensure!(
             self.next_grid_key.is_some() || self.has_unused_tally_secret(),
             "no rotation is under way: begin with `assay rotate`"
@@ -223,6 +234,13 @@ impl Grid {
         self.changes.tally_generation = self.new_tally_secrets.len().try_into()?;
         self.revise();
         Ok(())
+    }
+
+    /// A file that was mended from an old copy may have a next key that is in use by now, or even retired.
+    fn drop_stale_next_key(&mut self) {
+        let announced = self.changes.key_changes.0.last().map(|change| change.body.successor);
+        let awaited = announced.filter(|&key| key != self.grid_key.id());
+        self.next_grid_key.take_if(|next| Some(next.id()) != awaited);
     }
 
     /// Generation 0 is the grid's first tally secret, and generation `n` is the `n`th of `new_tally_secrets`.

@@ -156,6 +156,7 @@ impl Grid {
         config.retired_root_tokens = self.retired_root_tokens.clone();
         config.revision_ids = self.revision_ids.clone();
         config.member_ids = self.coordinators.iter().filter_map(|node| node.member_id).collect();
+        config.member_ids_used = self.first_unused_member_id();
         config
     }
 

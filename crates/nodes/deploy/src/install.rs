@@ -33,6 +33,8 @@ struct Settings {
     dir: PathBuf,
     #[serde(default)]
     revision_ids: Vec<u32>,
+    /// Only a coordinator's settings have it.
+    member_ids_used: Option<usize>,
     roster: Roster,
 }
 
@@ -47,8 +49,10 @@ impl CheckInstall {
             if let Some(old) = old.filter(|old| old.roster.first_key() == new.roster.first_key()) {
                 ensure!(
                     !(self.new_grid && self.installed.join(FORMATTED).exists()),
-                    "this grid is not new: it has been installed here before. Leave out --new-grid, and a host with an \
-                     empty disk catches up. Nothing was installed"
+                    "this grid is not new: it has been installed here before. If another host or a backup has the ledger, leave \
+                     out --new-grid, and catch up or restore. If none has, delete {} on each host, and begin again with \
+                     --new-grid. Nothing was installed",
+                    self.installed.join(FORMATTED).display()
                 );
                 new.check_follows(&old).map_err(|why| anyhow!("{why}. Nothing was installed"))?;
             }
@@ -84,6 +88,11 @@ impl Settings {
             "this host has changes that this folder lacks, so it comes from an older copy of the operator's folder. It \
              could undo a rotation, or drop hosts that hold results. Use the newest, or if that is lost, see \"If the \
              operator's folder is lost\" in docs/growing.md"
+        );
+        ensure!(
+            self.member_ids_used >= old.member_ids_used,
+            "this folder has lost count of the member ids, and could give one to a second machine. Copy member_ids_used \
+             from this host's coordinator.toml, as \"If the operator's folder is lost\" in docs/growing.md says"
         );
         let has_data = |dir: &Path| {
             fs::read_dir(dir).is_ok_and(|mut names| {

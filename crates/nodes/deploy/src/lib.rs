@@ -15,6 +15,8 @@ mod folder;
 mod grid;
 mod host;
 mod install;
+#[cfg(test)]
+mod mended_tests;
 mod status;
 
 pub use changes::Secret;

@@ -89,3 +89,15 @@ fn what_format_2_accepted_stays_and_counts_but_its_long_names_are_cut_once_the_d
     assert!(grid.ledger.jobs().all(|job| job.inputs[0].name.len() == FILE_NAME_BYTES_MAX));
     assert!(matches!(grid.open_for(OWNER, 4, &[1]), Err(Refusal::SubmitterFull { .. })));
 }
+
+#[test]
+fn an_upload_of_unknown_size_does_not_count_for_its_wide_draft() {
+    let mut grid = Grid::new();
+    let mut open = |job: u64, widths: &[u32]| {
+        grid.plan(widths);
+        let upload = Upload { sources: vec![None; 2], ..grid.upload(job, &job.to_string(), 0) };
+        grid.apply(Command::Open(upload.into()))
+    };
+    (0..600).for_each(|job| assert_eq!(open(job, &[2000, 1920]), Outcome::Opened(JobId(job))));
+    assert!(matches!(open(600, &[2000, 65_536]), Outcome::Refused(Refusal::TooLarge { .. })));
+}

@@ -1,6 +1,6 @@
 //! No client's command takes effect late.
 
-use assay_ledger::{EDITS_KEPT_MAX, Publication};
+use assay_ledger::{EDITS_KEPT_MAX, FinishedSource, Publication};
 use assay_protocol::Project;
 
 use super::*;
@@ -85,4 +85,36 @@ fn clients_that_race_under_one_key_find_one_upload() {
     let mut grid = Grid::new();
     let opens = [1, 2].map(|id| grid.draft(Action::Open(grid.upload(id, "key", 0).into(), 3)));
     assert_eq!(opens.map(|open| grid.apply(open)), [1, 1].map(|id| Outcome::Opened(JobId(id))));
+}
+
+#[test]
+fn a_late_deletion_discards_no_source_that_was_saved_after_it_and_sources_need_not_take_turns() {
+    let mut grid = Grid::new();
+    grid.order(Action::Open(Upload { sources: vec![None; 2], ..grid.upload(1, "1", 0) }.into(), 3));
+    let late = grid.draft(Action::Abandon(JobId(1)));
+    let source = || Box::new(FinishedSource { parts: Vec::new(), inputs: Vec::new() });
+    let adds =
+        [0, 1].map(|index| grid.draft(Action::FinishSource { upload: JobId(1), index, source: source() }));
+    assert_eq!(adds.map(|add| grid.apply(add)), [Outcome::Done, Outcome::Done]);
+    assert_eq!(grid.apply(late), OVERTAKEN);
+    assert!(grid.ledger.upload(JobId(1)).is_some());
+}
+
+#[test]
+fn a_late_cancellation_ends_no_job_that_was_acknowledged_after_it() {
+    let mut grid = Grid::new();
+    grid.open(1);
+    grid.submit(1, &[]);
+    let cancel = || Action::Fail { job: JobId(1), reason: "cancelled".into(), at: 0 };
+    let late = grid.draft(cancel());
+    assert_eq!(grid.order(Action::Open(grid.upload(2, "1", 0).into(), 3)), Outcome::Opened(JobId(1)));
+    assert_eq!(grid.apply(late), OVERTAKEN);
+    assert!(grid.ledger.job(JobId(1)).unwrap().ending.is_none());
+
+    // Two that want the same are not in each other's way.
+    for action in [cancel(), Action::Delete(JobId(1))] {
+        let [first, second] = [action.clone(), action].map(|action| grid.draft(action));
+        assert_eq!(grid.apply(first), Outcome::Done);
+        assert_ne!(grid.apply(second), OVERTAKEN);
+    }
 }

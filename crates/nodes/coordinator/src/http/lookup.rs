@@ -75,3 +75,78 @@ fn only<'a>(fitting: &[&'a Job], text: &str, digits_min: usize) -> Result<&'a Jo
 fn no_job(text: &str) -> Problem {
     Cause::NotFound.because(format!("there is no job {text}; `assay job list` shows those there are"))
 }
+
+#[cfg(test)]
+mod tests {
+    use assay_commitment::Hash;
+    use assay_dataflow::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Stage};
+    use assay_ledger::{AuditPolicy, Command, Submission, Upload};
+
+    use super::*;
+
+    fn open(ledger: &mut Ledger, job: JobId) -> Pipeline {
+        let stage = Stage {
+            name: "stage".into(),
+            tasks: 1,
+            edge: Edge::FanIn,
+            extras: vec![Extra::File("file".into())],
+            output_bytes_max: 1,
+            budget: None,
+            proof_method: ProofMethod::NotaryRun,
+        };
+        let (params, attachments, seals) = Default::default();
+        let program = ProgramRef { name: "test".into(), version: 1, params, attachments, seals };
+        let pipeline = Pipeline {
+            program,
+            parts: 0,
+            input_ends: Vec::new(),
+            stages: vec![stage],
+            risk: Default::default(),
+        };
+        let upload = Upload {
+            job,
+            owner: "ada".into(),
+            key: job.to_string(),
+            fingerprint: Hash([0; 32]),
+            draft: pipeline.clone().into(),
+            opened: 0,
+            expected_bytes: 0,
+            sources: Vec::new(),
+        };
+        ledger.apply(Command::Open(upload.into()), &mut Vec::new());
+        pipeline
+    }
+
+    fn submit(ledger: &mut Ledger, job: JobId, name: Option<String>) {
+        let bare = Submission::bare(job, open(ledger, job), Vec::new(), AuditPolicy::Weighted);
+        ledger.apply(Command::Submit(Submission { name, ..bare }.into()), &mut Vec::new());
+    }
+
+    /// Such a name is refused now, but a ledger of release 0.3.0 may have one.
+    #[test]
+    fn a_job_that_is_named_as_anothers_id_never_answers_for_it() {
+        let (mut ledger, [impostor, upload, given_up, job]) =
+            (Ledger::at_start_of_log(), [10, 1, 2, 3].map(JobId));
+        open(&mut ledger, upload);
+        open(&mut ledger, given_up);
+        submit(&mut ledger, job, None);
+        for (named, meant) in (impostor.0..).map(JobId).zip([upload, given_up, job]) {
+            submit(&mut ledger, named, Some(meant.to_string()));
+            assert_eq!(ledger.job(named).unwrap().name, Some(meant.to_string()));
+        }
+        ledger.apply(ledger.overdue_migration().unwrap(), &mut Vec::new());
+        ledger.apply(Command::Abandon(given_up), &mut Vec::new());
+        for (meant, expected) in
+            [(upload, Err(Cause::NotFound)), (given_up, Err(Cause::NotFound)), (job, Ok(job))]
+        {
+            let text = meant.to_string();
+            for found in [
+                find(&ledger, &text),
+                find_to_change(&ledger, "ada", &text),
+                find_to_change(&ledger, "bob", &text),
+            ] {
+                assert_eq!(found.map(|job| job.id).map_err(|problem| problem.cause), expected);
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The operator's folder is lost, and an old copy is brought up to date from the hosts' settings, with omissions.
+
+use std::fs;
+
+use clap::{Args, FromArgMatches};
+
+use crate::{Grid, GridStatus, Node, changes::Secret, install::CheckInstall};
+
+fn node(name: &str) -> Node {
+    Node::new(name.into(), ([127, 0, 0, 1], 7400).into(), "/nonexistent".into())
+}
+
+fn new_grid() -> Grid {
+    Grid::new(["a", "b", "c"].map(node).into(), vec![node("notary")])
+}
+
+fn settings(grid: &Grid) -> assay_coordinator::Config {
+    grid.coordinator_config(&grid.coordinators[0])
+}
+
+fn replace(grid: &mut Grid, name: &str) {
+    grid.replace(|_, old| (old.name == name).then(|| node(name))).unwrap();
+}
+
+fn finish_rotation(grid: &mut Grid) -> anyhow::Result<()> {
+    let nobody = assay_api::ClusterStatus {
+        grid_key: grid.grid_key.id(),
+        coordinators: Vec::new(),
+        notaries: Vec::new(),
+        fleet: Default::default(),
+        format: 3,
+        store: None,
+        backup: None,
+    };
+    grid.finish_rotation(&GridStatus([nobody.clone(), nobody]))
+}
+
+/// Installs `new` on a host that has `old`, and returns the refusal.
+fn refusal_to_install(new: &Grid, old: &Grid, flags: &[&str]) -> Option<String> {
+    let dirs = [new, old].map(|grid| {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join("coordinator.toml"), toml::to_string(&settings(grid)).unwrap()).unwrap();
+        fs::write(dir.path().join("formatted"), "").unwrap();
+        dir
+    });
+    let words = dirs.iter().map(|dir| dir.path().to_str().unwrap()).chain(flags.iter().copied());
+    let matches =
+        CheckInstall::augment_args(clap::Command::new("check").no_binary_name(true)).get_matches_from(words);
+    CheckInstall::from_arg_matches(&matches).unwrap().run().err().map(|why| why.to_string())
+}
+
+#[test]
+fn a_mended_folder_gives_out_no_member_id_twice() {
+    let mut grid = new_grid();
+    replace(&mut grid, "c");
+    for member_ids_used in [None, Some(3)] {
+        let mut mended = Grid { member_ids_used, ..grid.clone() };
+        assert_eq!(refusal_to_install(&mended, &grid, &[]), None);
+        replace(&mut mended, "c");
+        assert_eq!(settings(&mended).member_ids, [0, 1, 4]);
+    }
+
+    // The highest id has left, so only the hosts' count tells of it.
+    grid.add(vec![node("d")], Vec::new()).unwrap();
+    grid.coordinators.pop();
+    let mended = Grid { member_ids_used: None, ..grid.clone() };
+    assert!(refusal_to_install(&mended, &grid, &[]).unwrap().contains("member_ids_used"));
+
+    grid.coordinators[1].member_id = Some(3);
+    assert!(settings(&grid).check().is_err());
+}
+
+#[test]
+fn a_mended_folder_retires_no_key_that_is_in_use_and_can_rotate_again() {
+    let mut grid = new_grid();
+    let first_key = grid.grid_key.clone();
+    grid.begin_rotation(Secret::SigningKey).unwrap();
+    let old_next_key = grid.next_grid_key.clone();
+    // The copy is from before the rotation, from its middle, or from the middle of the one before.
+    let mut copies = vec![Grid { next_grid_key: None, ..grid.clone() }];
+    for _ in 0..2 {
+        finish_rotation(&mut grid).unwrap();
+        copies.push(Grid { next_grid_key: old_next_key.clone(), ..grid.clone() });
+        grid.begin_rotation(Secret::SigningKey).unwrap();
+    }
+    for mut mended in copies {
+        assert!(
+            finish_rotation(&mut mended.clone())
+                .unwrap_err()
+                .to_string()
+                .contains("no rotation is under way")
+        );
+        mended.begin_rotation(Secret::SigningKey).unwrap();
+        finish_rotation(&mut mended).unwrap();
+        settings(&mended).check().unwrap();
+        assert!(mended.roster().descends_from(first_key.id()));
+    }
+    assert!(settings(&Grid { grid_key: first_key, ..grid }).check().is_err());
+}
+
+#[test]
+fn a_grid_that_has_lost_every_ledger_is_told_how_to_begin_again() {
+    let grid = new_grid();
+    assert!(refusal_to_install(&grid, &grid, &["--new-grid"]).unwrap().contains("/formatted on each host"));
+}
