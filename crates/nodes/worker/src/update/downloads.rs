@@ -62,8 +62,8 @@ impl Downloads {
     #[cfg(unix)]
     pub fn owned(self, version: &Version) -> Result<Self, Error> {
         use std::os::unix::fs::MetadataExt;
-        const STICKY: u32 = 0o1000;
         let trusted = [0, nix::unistd::geteuid().as_raw()];
+        const STICKY: u32 = 0o1000;
         // The worker's folder may be reached by a link, but a link inside it is nothing that the worker made.
         let worker_dir = fs::canonicalize(self.0.with_file_name("."))?;
         if fs::symlink_metadata(&self.0)?.is_symlink() {
