@@ -572,3 +572,15 @@ async fn a_correction_that_repeats_one_limit_and_changes_another_is_not_undone()
     let slip = overtake(&grid, async |it| it.change_quota("someone", &slip).await, correction);
     assert!(slip.await.is_err(), "the correction was undone");
 }
+
+#[tokio::test]
+async fn a_late_cancellation_ends_no_job_that_was_closed_again_after_it() {
+    let grid = Grid::start().await;
+    let job = grid.job("key").await;
+    let close_again = async { grid.root.close_sources(job, None, false).await.unwrap() };
+    assert_eq!(
+        cause(overtake(&grid, async |it| it.cancel(job).await, close_again).await),
+        Some(Cause::Outdated)
+    );
+    assert_eq!(grid.root.cancel(job).await.unwrap().phase, Phase::Failed);
+}

@@ -19,7 +19,7 @@ use super::{
     intake::{acknowledge, check_job_name, check_pipeline, checked, early_work, keep_upload, no_upload},
     refused,
 };
-use crate::shared::unix_time;
+use crate::shared::{Shared, unix_time};
 
 /// See which sources of an upload have finished, and get a capability to send it more parts.
 #[utoipa::path(get, path = "/v1/uploads/{id}/sources", tag = "submitting", params(("id" = String, Path)),
@@ -31,6 +31,7 @@ pub async fn list(
 ) -> JsonReply<UploadSources> {
     submitter.may_change(id)?;
     if submitter.ledger.job(id).is_some() {
+        note_closed_again(&shared, &submitter, id).await?;
         let why = format!("upload {id} is closed, and takes no more input; see `assay job status {id}`");
         return Err(Cause::NotFound.because(why));
     }
@@ -91,6 +92,7 @@ pub async fn close(
 ) -> JsonReply<Acknowledged> {
     submitter.may_change(id)?;
     if submitter.ledger.job(id).is_some() {
+        note_closed_again(&shared, &submitter, id).await?;
         return Ok(Json(Acknowledged { id }));
     }
     let upload = submitter.ledger.upload(id).filter(|upload| !upload.sources.is_empty());
@@ -115,6 +117,18 @@ pub async fn close(
         assay_ledger::Submission { job: id, pipeline, parts, inputs, program_files, audits, at, name },
     )
     .await
+}
+
+/// A repeated `job close` acknowledges the job again, so it must overtake a cancellation that is still on its way. The
+/// ledger finds no upload to keep, but it notes the order.
+async fn note_closed_again(shared: &Shared, submitter: &Submitter, id: JobId) -> Result<(), Problem> {
+    if submitter.ledger.job(id).is_some_and(|job| job.ending.is_some()) {
+        return Ok(());
+    }
+    match submitter.order(shared, Action::KeepUpload(id)).await {
+        Err(problem) if problem.cause != Cause::NotFound => Err(problem),
+        _noted => Ok(()),
+    }
 }
 
 fn finished(upload: &assay_ledger::Upload) -> impl Iterator<Item = (u32, &FinishedSource)> {
