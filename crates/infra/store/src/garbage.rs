@@ -84,13 +84,15 @@ impl Store {
         // makes us ask about that job.
         let mut listed: BTreeMap<_, _> = ledger.jobs().await?.into_iter().collect();
         listed.retain(|_, needed| *needed != Needed::Nothing);
-        if lost.iter().any(|job| !listed.contains_key(job)) {
+        let has_result = |job: &JobId| matches!(listed.get(job), Some(Needed::Result { .. }));
+        let has_one_ended = self.repair_state.lock().unwrap().lost_while_running.iter().any(has_result);
+        if has_one_ended || lost.iter().any(|job| !listed.contains_key(job)) {
             self.volume.repair_trigger.look_again();
         }
         // A dead coordinator makes this question slow, so it is put once a round at most.
         let is_contested = OnceCell::new();
         for job in here {
-            if !self.volume.is_collected(job) || !matches!(listed.get(&job), Some(Needed::Result { .. })) {
+            if !self.volume.is_collected(job) || !has_result(&job) {
                 outcome = outcome.and(self.collect_job(job, ledger, &is_contested).await);
             }
         }
@@ -149,10 +151,6 @@ impl Store {
                 stored?;
                 self.volume.prune(job, keep).await?;
             }
-        }
-        // What was lost may have been only the input.
-        if self.health().lost.contains_key(&job) {
-            self.volume.repair_trigger.look_again();
         }
         Ok(())
     }

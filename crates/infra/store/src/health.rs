@@ -4,7 +4,7 @@
 //! its share is complete, so that is what an operator waits for before taking another disk away.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicU64, Ordering::SeqCst},
 };
 
@@ -50,6 +50,8 @@ impl ShareHealth {
 #[derive(Default)]
 pub(crate) struct RepairState {
     pub health: ShareHealth,
+    /// The running jobs in which the last survey found a loss. If they are finalized after all, it may be none.
+    pub lost_while_running: BTreeSet<JobId>,
     /// [`RepairTrigger::reports`] when the last survey began.
     pub reports_examined: u64,
     /// Whether any survey since this process started has seen all that this notary should hold. After that, only a

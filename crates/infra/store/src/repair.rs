@@ -79,6 +79,7 @@ impl Store {
             let why = "a notary that does not answer may hold objects of an unfinished job";
             survey.failure.get_or_insert(Error::Unavailable(why.into()));
         }
+        repair_state.lost_while_running = survey.lost_while_running.clone();
         let earlier = std::mem::take(&mut repair_state.health);
         let mut lost = survey.lost.clone();
         let is_whole = survey.failure.is_none();

@@ -34,6 +34,8 @@ pub(crate) struct Survey {
     pub missing: Objects,
     /// For each job, how many objects the ledger relies on that no notary has a good copy of.
     pub lost: BTreeMap<JobId, u64>,
+    /// Those of them that were running.
+    pub lost_while_running: BTreeSet<JobId>,
     /// A silent notary may hold objects of an unfinished job that nobody else knows of.
     pub may_have_missed_objects: bool,
     /// Why some job could not be surveyed.
@@ -67,7 +69,10 @@ impl Store {
             let answers = join_all(lost.iter().map(|&(job, ..)| ledger.of(job))).await;
             for ((job, needed, objects), answer) in lost.into_iter().zip(answers) {
                 match answer {
-                    Ok(now) if now == needed => drop(survey.lost.insert(job, objects)),
+                    Ok(now) if now == needed => {
+                        survey.lost.insert(job, objects);
+                        survey.lost_while_running.extend((now == Needed::Everything).then_some(job));
+                    }
                     Ok(now) => {
                         survey.missing.retain(|key, _| key.job != job);
                         jobs.push((job, now));
