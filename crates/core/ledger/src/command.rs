@@ -141,12 +141,19 @@ pub enum Command {
         /// The time since that reading, by the leader's monotonic clock.
         elapsed: Duration,
     },
-    /// Records that a coordinator has copied its ledger, or that a notary's store has been saved.
+    /// Records that a notary's store has been saved.
     BackedUp {
         /// The [`Backup::id`](crate::Backup::id).
         backup: u64,
-        /// The coordinator or the notary.
+        /// The notary.
         node: NodeId,
+    },
+    /// Records that a coordinator has copied its ledger for a backup.
+    LedgerCopied {
+        /// Which one.
+        coordinator: NodeId,
+        /// The backup, as that coordinator's settings would have begun it.
+        in_its_view: Box<crate::Backup>,
     },
     /// Ends the backup with this id, so that notaries delete again.
     EndBackup(u64),

@@ -123,6 +123,9 @@ impl Ledger {
             Command::Order(order) => self.order(*order, changes),
             Command::Tick { from, elapsed } => self.tick(from, elapsed, changes),
             Command::BackedUp { backup, node } => self.note_backed_up(backup, node),
+            Command::LedgerCopied { coordinator, in_its_view } => {
+                self.note_ledger_copied(coordinator, *in_its_view)
+            }
             Command::EndBackup(backup) => self.end_backup(backup),
             Command::Timed(timing) => self.members.record_timing(timing),
             Command::SignUp(command) => self.sign_up(command),

@@ -4,6 +4,7 @@
 //! names the backup. A coordinator that finds that file in its own folder has been restored.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io,
     path::{Path, PathBuf},
@@ -11,8 +12,8 @@ use std::{
     time::Duration,
 };
 
-use assay_ledger::{Command, Ledger};
-use assay_protocol::stamp;
+use assay_ledger::{Backup, Command, Ledger};
+use assay_protocol::{Member, Roster, stamp};
 use tokio::task::spawn_blocking;
 
 use crate::shared::Shared;
@@ -33,6 +34,15 @@ pub fn ledger_for_backup(dir: &Path) -> Option<(PathBuf, u64)> {
 
 fn backup_id(dir: &Path) -> Option<u64> {
     fs::read_to_string(dir.join(ID_NAME)).ok()?.trim().parse().ok()
+}
+
+/// A backup of the nodes that `roster` lists, with nothing done yet.
+pub(crate) fn plan(id: u64, roster: &Roster) -> Backup {
+    let ids = |members: &[Member]| members.iter().map(|member| member.peer.id).collect::<BTreeSet<_>>();
+    let (mut ledgers_due, stores_due) = (ids(&roster.coordinators), ids(&roster.notaries));
+    // One that has given up its vote no longer follows the ledger.
+    ledgers_due.retain(|&coordinator| !roster.is_draining(coordinator));
+    Backup { id, revision: roster.changes.revision, ledgers_copied: BTreeSet::new(), ledgers_due, stores_due }
 }
 
 enum Step {
@@ -63,7 +73,10 @@ pub(crate) async fn take_part(shared: Arc<Shared>) {
         }
         let Ok(Some(step)) = shared.replica.read(|ledger| next_step(ledger)).await else { continue };
         let outcome = match step {
-            Step::Report(backup) => propose(&shared, Command::BackedUp { backup, node: me }).await,
+            Step::Report(id) => {
+                let in_its_view = Box::new(plan(id, &shared.config.roster));
+                propose(&shared, Command::LedgerCopied { coordinator: me, in_its_view }).await
+            }
             Step::End(backup) => propose(&shared, Command::EndBackup(backup)).await,
             Step::Copy(id) => copy(&shared, id).await.map(|()| copied = Some(id)),
             Step::RemoveCopy => remove(dir.join(COPY_NAME)).await.map(|()| copied = None),

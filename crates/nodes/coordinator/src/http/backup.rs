@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use assay_api::{Backup, BackupId};
 use assay_commitment::NodeId;
-use assay_ledger::{self as ledger, Action, Ledger};
-use assay_protocol::{Member, Roster};
+use assay_ledger::{Action, Ledger};
+use assay_protocol::Roster;
 use axum::{Json, extract::State};
 
 use super::{
@@ -27,12 +27,7 @@ pub async fn begin_backup(
     ActingOperator(operator): ActingOperator,
     Json(BackupId { id }): Json<BackupId>,
 ) -> JsonReply<()> {
-    let roster = &shared.config.roster;
-    let ids = |members: &[Member]| members.iter().map(|member| member.peer.id).collect::<BTreeSet<_>>();
-    let mut backup =
-        ledger::Backup { id, ledgers_due: ids(&roster.coordinators), stores_due: ids(&roster.notaries) };
-    // One that has given up its vote no longer follows the ledger.
-    backup.ledgers_due.retain(|&coordinator| !roster.is_draining(coordinator));
+    let backup = crate::backup::plan(id, &shared.config.roster);
     operator.order(&shared, Action::BeginBackup(backup)).await?;
     Ok(Json(()))
 }
@@ -51,7 +46,10 @@ pub async fn end_backup(
 pub(super) fn describe(ledger: &Ledger, roster: &Roster) -> Option<Backup> {
     let name = |&node: &NodeId| {
         let member = roster.coordinators.iter().chain(&roster.notaries).find(|member| member.peer.id == node);
-        member.map_or_else(|| "a node that has left".to_owned(), |member| member.name.clone())
+        member.map_or_else(
+            || "a node that this coordinator's settings lack".to_owned(),
+            |member| member.name.clone(),
+        )
     };
     let names =
         |nodes: &BTreeSet<NodeId>| nodes.iter().map(name).collect::<BTreeSet<_>>().into_iter().collect();
