@@ -6,13 +6,15 @@
 //! as dead.
 
 use std::{
+    cmp::Reverse,
     fs::{self, File},
     io::{self, Seek, Write},
     path::{Path, PathBuf},
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
+use assay_commitment::NodeId;
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep},
@@ -41,6 +43,9 @@ pub enum Withdrawal {
         "withdrawn, because too few other notaries answer for anything to be saved: start them, or fix the network"
     )]
     CutOff,
+    /// It could save, but the notaries that it cannot reach are more, and could not read that. It still serves what its side holds.
+    #[error("withdrawn, because the notaries are split, and most are on the other side: fix the network")]
+    Outnumbered,
 }
 
 /// What the probes of our own disk have shown.
@@ -163,12 +168,34 @@ impl Store {
         found.expect("the store holds the sender").clone().expect("that is what was waited for")
     }
 
+    /// Whether those that do not answer are enough to go on as a second store. They may as well be dead.
+    pub fn may_be_split(&self) -> bool {
+        self.peers.iter().filter(|peer| peer.presence.is_suspect()).count() >= self.quorum()
+    }
+
+    /// Tells the store which notaries the coordinators have online, and so which of the silent ones are at work elsewhere.
+    pub fn note_online(&self, online: &[NodeId]) {
+        let ids = |are_suspect| {
+            self.peers
+                .iter()
+                .filter(move |peer| peer.presence.is_suspect() == are_suspect)
+                .map(|peer| peer.id())
+        };
+        let ours: Vec<_> = ids(false).chain([self.me]).collect();
+        let theirs: Vec<_> = ids(true).filter(|id| online.contains(id)).collect();
+        // Of two equal sides, the one with the lowest id goes on.
+        let strength = |side: &[NodeId]| (side.len(), side.iter().min().copied().map(Reverse));
+        self.is_outnumbered
+            .store(theirs.len() >= self.quorum() && strength(&theirs) > strength(&ours), Relaxed);
+    }
+
     async fn keep_checking(&self) {
         loop {
             sleep(CHECK_EVERY).await;
             let in_reach = 1 + self.peers.iter().filter(|peer| !peer.presence.is_suspect()).count();
             let cut_off = (in_reach < self.quorum()).then_some(Withdrawal::CutOff);
-            let withdrawal = self.disk_fault().map(Withdrawal::Disk).or(cut_off);
+            let outnumbered = self.is_outnumbered.load(Relaxed).then_some(Withdrawal::Outnumbered);
+            let withdrawal = self.disk_fault().map(Withdrawal::Disk).or(cut_off).or(outnumbered);
             if withdrawal != self.withdrawal() {
                 if withdrawal.is_none() {
                     // Whatever was saved meanwhile was saved without us.

@@ -60,6 +60,7 @@ pub struct Store {
     pub(crate) collection_wanted: Notify,
     pub(crate) repair_state: Mutex<RepairState>,
     pub(crate) disk: DiskProbe,
+    pub(crate) is_outnumbered: AtomicBool,
     pub(crate) withdrawal: watch::Sender<Option<Withdrawal>>,
     /// The bytes of objects that other notaries have read from this one.
     pub(crate) served_bytes: AtomicU64,
@@ -121,6 +122,7 @@ impl Store {
             collection_wanted: Notify::new(),
             repair_state: Mutex::default(),
             disk: DiskProbe::default(),
+            is_outnumbered: AtomicBool::new(false),
             served_bytes: AtomicU64::new(0),
             format: AtomicU32::new(0),
             withdrawal: watch::Sender::new(None),

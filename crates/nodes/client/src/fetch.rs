@@ -20,7 +20,7 @@ use tokio::io::{AsyncWriteExt, BufWriter};
 
 use crate::{
     Client, Selection,
-    error::{RequestFailure, send},
+    error::{Error, RequestFailure, send},
     notaries::{NotaryEndpoint, NotaryPool, Purpose},
     staging::{self, Staging, is_empty_folder},
     verify::verify_files,
@@ -72,8 +72,18 @@ impl Client {
         let cannot_write = || format!("cannot write the result to {}", out.display());
         let staging = Staging::create(out, &selected).with_context(cannot_write)?;
         let download = async |files: &[ResultFile]| -> anyhow::Result<()> {
-            let written = notaries.run(|notary| get_files(notary, job, files, &staging.dir, progress));
-            written.await?.with_context(cannot_write)
+            let (dir, notaries) = (&staging.dir, &notaries);
+            match notaries.run(|notary| get_files(notary, job, files, dir, progress)).await {
+                // While the notaries are split, each file may be on one side or the other, and none of them can read all.
+                Err(Error::Unavailable(_)) if files.len() > 1 => {
+                    for file in files.chunks(1) {
+                        let written = notaries.run(|notary| get_files(notary, job, file, dir, progress));
+                        written.await?.with_context(cannot_write)?;
+                    }
+                    Ok(())
+                }
+                written => written?.with_context(cannot_write),
+            }
         };
         let downloads: Vec<_> = batches(&selected).map(download).collect();
         stream::iter(downloads).buffer_unordered(BATCHES_IN_FLIGHT).try_collect::<()>().await?;

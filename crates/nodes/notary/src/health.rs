@@ -15,6 +15,7 @@ use crate::notary::Notary;
 
 /// How often a notary looks at its health, to tell of a change or to act on it.
 const RECONSIDER_EVERY: Duration = Duration::from_millis(250);
+const LOOK_FOR_SPLIT_EVERY: Duration = Duration::from_secs(1);
 /// Time enough to get past one dead coordinator.
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -59,6 +60,21 @@ impl Notary {
                 join_all(reports.iter().map(|reports| self.asker.tell_all(reports))).await;
             }
             sleep(RECONSIDER_EVERY).await;
+        }
+    }
+
+    /// With six notaries or more, each side of a split can have enough to save, and then neither can read all that a job needs.
+    /// So the smaller side withdraws. It never returns, and asks nothing while most notaries answer.
+    pub async fn keep_looking_for_a_split(&self) {
+        loop {
+            sleep(LOOK_FOR_SPLIT_EVERY).await;
+            if !self.store.may_be_split() {
+                self.store.note_online(&[]);
+            } else if let Ok(Ok(Reply::NotariesOnline(online))) =
+                timeout(ASK_TIMEOUT, self.asker.ask(&Ask::NotariesOnline)).await
+            {
+                self.store.note_online(&online);
+            }
         }
     }
 

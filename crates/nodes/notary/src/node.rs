@@ -75,6 +75,7 @@ impl NotaryNode {
                 kept.store.maintain(&*kept),
                 kept.caches.keep_sweeping(),
                 kept.keep_store_migrated(),
+                kept.keep_looking_for_a_split(),
                 kept.keep_reporting_troubles()
             );
         });

@@ -1,0 +1,44 @@
+# Six notaries are split in halves, each of which could save. Coordinators, workers and clients still reach all.
+. ./world.sh
+
+status_says() { assay cluster status "${@:2}" | grep "$1"; }
+withdrawn() { [ "$(assay cluster status | grep -c '^notary-.*not ready: withdrawn')" = "$1" ]; }
+# cut_off HOST OTHERS: the host's notary hears nothing from theirs.
+cut_off() {
+    on "h$1" nft -f - <<NFT
+table ip cut {
+    chain in {
+        type filter hook input priority 0
+        ip saddr $2 tcp sport 7401 drop
+        ip saddr $2 tcp dport 7401 drop
+    }
+}
+NFT
+}
+
+init_grid
+assay add-host --notary-only 198.51.100.{4,5,6} >/dev/null
+for n in 4 5 6; do public "h$n" $n; done
+for n in 1 2 3 4 5 6; do on "h$n" sh "grid/198.51.100.$n/install.sh" >/dev/null; done
+assay worker run --dir worker --cores 2 --invitation "$(invitation pc)" >h1/worker.log 2>&1 &
+eventually workers_online 1
+eventually status_says '"notaries":6' --json
+eventually status_says "Every object has all its copies"
+# One file in twenty has all its copies in a given half.
+reads first.fa 200000
+first=$(assay job submit --min-count 1 --mappers 4 --reducers 4 --graph-tasks 120 first.fa 2>/dev/null)
+expect_result "$first" first.fa
+
+say "one half withdraws, a new job ends, and the older result is fetched from both"
+for n in 1 2 3; do cut_off $n 198.51.100.4-198.51.100.6; done
+for n in 4 5 6; do cut_off $n 198.51.100.1-198.51.100.3; done
+eventually withdrawn 3
+eventually status_says '"notaries":3' --json
+reads second.fa 200000
+expect_result "$(submit second.fa)" second.fa
+expect_result "$first" first.fa
+
+say "once the network is whole, that half rejoins"
+for n in 1 2 3 4 5 6; do on "h$n" nft delete table ip cut; done
+eventually status_says '"notaries":6' --json
+eventually status_says "Every object has all its copies"
