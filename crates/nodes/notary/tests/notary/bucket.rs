@@ -165,7 +165,8 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
     let (_, listing) = finish(&mut grid, &worker, &[0, 1]).await;
     grid.set_state(StorageState::Finalized { listing });
     grid.tell(&grid.notary(0), ToRunner::Forget(grid.job)).await;
-    let is_garbage = |key: &String| key.starts_with(&grid.job.to_string()) && !key.contains("/result/");
+    let is_kept = |key: &String| key.contains("/result/") || key.contains("/finalized/");
+    let is_garbage = |key: &String| key.starts_with(&grid.job.to_string()) && !is_kept(key);
     let collected = async {
         while keys(&*objects).await.iter().any(is_garbage) {
             tokio::time::sleep(std::time::Duration::from_millis(50)).await;
@@ -174,6 +175,7 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
     tokio::time::timeout(crate::grid::TIMEOUT, collected).await.expect("the garbage stays");
     assert_eq!(download(&grid, 1, listing).await, toy::shards(&files.concat()).concat());
     assert!(keys(&*objects).await.contains(&"reads/a".into()));
+    assert_eq!(keys(&*objects).await.iter().filter(|key| key.contains("/finalized/")).count(), 1);
 
     grid.set_state(StorageState::Discarded);
     let deleted = async {
