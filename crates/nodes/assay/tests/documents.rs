@@ -174,3 +174,24 @@ fn anchors(text: &str) -> impl Iterator<Item = String> {
         words.trim().replace(' ', "-").to_lowercase()
     })
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_runbooks_restore_never_unpacks_over_the_present_folders() {
+    let mut lines = include_str!("../../../../docs/operating.md").lines();
+    let restore = lines.find(|line| line.contains("tar -xf /mnt/backup/today.tar")).unwrap();
+    let restore = restore.replace("/var/lib/assay", "host").replace("/mnt/backup", "..");
+    let script = format!(
+        "set -e; mkdir host notary; touch notary/saved; tar -cf today.tar notary
+        for time in 1 2 3; do
+            ({})
+            test \"$(ls host/notary)\" = saved
+            touch host/notary/later
+        done",
+        restore.trim_end_matches(" && sync")
+    );
+    let dir = tempfile::tempdir().unwrap();
+    assert!(
+        std::process::Command::new("sh").args(["-c", &script]).current_dir(&dir).status().unwrap().success()
+    );
+}
