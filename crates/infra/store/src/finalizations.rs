@@ -6,12 +6,33 @@
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
 use assay_protocol::{Fate, Finalization};
-use futures::TryStreamExt;
+use futures::{TryStreamExt, future::join_all};
 use object_store::{ObjectStoreExt, path::Path};
 
-use crate::{Error, LedgerQueries, Store, volume::Volume};
+use crate::{Error, Kind, LedgerQueries, Store, volume::Volume};
 
 impl Store {
+    /// Whether our files of a job that has no result in the ledger may be those of one that it has forgotten.
+    pub(crate) async fn may_hold_forgotten_result(
+        &self,
+        job: JobId,
+        ledger: &dyn LedgerQueries,
+    ) -> Result<bool, Error> {
+        let has_record = !self.volume.finalization_names(job).await?.is_empty();
+        let has_no_files = self.volume.names(job, Kind::Result).await.is_ok_and(|names| names.is_empty());
+        if !has_record && has_no_files || ledger.fate(job).await? == Fate::Deleted {
+            return Ok(false);
+        }
+        // We may have missed the job's end. Any notary that has given up its input has not.
+        let others = self.peers.iter().filter(|peer| !peer.presence.is_written_off());
+        Ok(has_record
+            || others.clone().any(|peer| peer.is_silent())
+            || join_all(others.map(|peer| peer.knows_finalized(job)))
+                .await
+                .into_iter()
+                .any(|knows| knows != Ok(false)))
+    }
+
     /// Has a running job finalized again, if it was before.
     pub(crate) async fn remind_ledger(&self, job: JobId, ledger: &dyn LedgerQueries) -> Result<(), Error> {
         let records = self.volume.finalizations(job).await?;

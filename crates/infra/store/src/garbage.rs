@@ -117,13 +117,10 @@ impl Store {
             }
             Needed::Result { listing } => self.keep_only_result(job, listing, ledger).await,
             Needed::Nothing if *is_contested.get_or_init(|| ledger.is_contested()).await => Ok(()),
-            Needed::Nothing => {
-                let was_finalized = !self.volume.finalization_names(job).await?.is_empty();
-                if was_finalized && ledger.fate(job).await? != Fate::Deleted {
-                    return self.volume.prune(job, |key| key.kind == Kind::Result).await;
-                }
-                self.volume.erase(job).await
+            Needed::Nothing if self.may_hold_forgotten_result(job, ledger).await? => {
+                self.volume.prune(job, |key| key.kind == Kind::Result).await
             }
+            Needed::Nothing => self.volume.erase(job).await,
         }
     }
 

@@ -13,6 +13,7 @@ use std::{
 };
 
 use assay_commitment::NodeId;
+use assay_dataflow::JobId;
 use assay_https::Client;
 use assay_liveness::LEASE;
 use assay_protocol::Peer;
@@ -31,7 +32,7 @@ use crate::{
     body::{IncomingObject, length},
     holdings::{self, Holdings, HoldingsQuery},
     presence::{Presence, SUSPECT_AFTER},
-    routes::{HOLDINGS, OBJECTS, PING, Ping, REVISION, WRITTEN_OFF, revision},
+    routes::{FINALIZED, HOLDINGS, OBJECTS, PING, Ping, REVISION, WRITTEN_OFF, revision},
 };
 
 /// Each request that waits for its answer has a connection to itself. This many small objects still share one sync.
@@ -116,6 +117,11 @@ impl PeerStore {
             |other: &&Arc<Self>| written_off.is_some_and(|keys| keys.contains(&other.id().to_string()));
         others.iter().filter(is_named).for_each(|other| other.presence.written_off_by_another());
         holdings::receive(response.into_body(), query.jobs.len(), &self.presence).await
+    }
+
+    /// Whether it has a record that the job was finalized.
+    pub async fn knows_finalized(&self, job: JobId) -> Result<bool, Error> {
+        Ok(self.wait(self.client.call(&self.peer, FINALIZED, &job, PONG_BYTES_MAX), &Notify::new()).await?)
     }
 
     /// It waits for no turn, so that our own queue cannot make the notary look dead.

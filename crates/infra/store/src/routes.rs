@@ -6,6 +6,7 @@
 //! | `GET` of the same | The object. A copy that fails its check breaks off before its last byte. |
 //! | `HEAD` of the same | Its length, once the copy has been read through and found good and durable. |
 //! | `POST /store/copies` | The good copies of each of some jobs, as a stream: see [`holdings`](mod@holdings). |
+//! | `POST /store/finalized` | Whether this notary has a record that a job was finalized. |
 //! | `POST /store/ping` | How long the disk now takes to sync a block. |
 //!
 //! Every answer comes from this notary's own volume. Only the other notaries may ask: a stranger could not forge an
@@ -16,6 +17,7 @@ use std::{
     time::Duration,
 };
 
+use assay_dataflow::JobId;
 use assay_https::{Caller, Postcard, only_for};
 use axum::{
     Router,
@@ -37,6 +39,7 @@ use crate::{
 
 pub(crate) const OBJECTS: &str = "/store/objects";
 pub(crate) const HOLDINGS: &str = "/store/copies";
+pub(crate) const FINALIZED: &str = "/store/finalized";
 pub(crate) const PING: &str = "/store/ping";
 /// The header with the revision of its sender's settings.
 pub(crate) const REVISION: &str = "assay-revision";
@@ -64,6 +67,7 @@ impl Store {
         let routes = Router::new()
             .route(&format!("{OBJECTS}/{{*key}}"), get(read).put(write).head(confirm))
             .route(HOLDINGS, post(holdings))
+            .route(FINALIZED, post(finalized))
             .route(PING, post(ping))
             .route_layer(from_fn_with_state(self.clone(), unless_disk_is_hung))
             .with_state(self.clone());
@@ -126,6 +130,13 @@ async fn holdings(
         [(REVISION, store.revision.to_string()), (WRITTEN_OFF, written_off.join(","))],
         Body::from_stream(frames),
     )
+}
+
+async fn finalized(
+    State(store): State<Arc<Store>>,
+    Postcard(job): Postcard<JobId>,
+) -> Result<Postcard<bool>, Error> {
+    Ok(Postcard(!store.volume.finalization_names(job).await?.is_empty()))
 }
 
 async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Duration> {

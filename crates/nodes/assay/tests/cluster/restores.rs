@@ -69,6 +69,10 @@ fn a_result_outlasts_its_jobs_failure_after_a_restore_until_it_is_deleted() {
     let (mut cluster, job) = forgotten_result(&reads);
     let (result, notaries) = (stored(&cluster, job), cluster.names(Role::Notary));
     notaries.iter().for_each(|notary| cluster.kill(notary));
+    // One notary has missed the job's end.
+    let folder = |notary| cluster.node(notary).unwrap().dir.join(format!("store/{job}/finalized"));
+    let mut records = notaries.iter().map(|notary| folder(notary)).filter(|records| records.exists());
+    records.nth(1).map(fs::remove_dir_all).transpose().unwrap();
     cluster.restart(COORDINATOR).unwrap();
     until("the ledger to answer", TIMEOUT, || Ok(cluster.status(job).ok())).unwrap();
     order(&cluster, "cancel", job);
