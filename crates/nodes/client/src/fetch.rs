@@ -3,7 +3,11 @@
 //! The signed receipt names the listing, and the listing names every file, so each byte is checked as it
 //! arrives and a notary with a corrupt copy is skipped.
 
-use std::{fs, io, path::Path};
+use std::{
+    fs, io,
+    path::Path,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use anyhow::{Context, bail, ensure};
 use assay_api::{
@@ -29,6 +33,9 @@ use crate::{
 /// Small files travel together, up to this much a request.
 const BATCH_BYTES: u64 = 8 << 20;
 const BATCHES_IN_FLIGHT: usize = 8;
+/// After this many failures, a batch's files are asked for one by one, several at once.
+const BATCH_ATTEMPTS_MAX: usize = 3;
+const SINGLE_FILES_IN_FLIGHT: usize = 8;
 
 impl Client {
     /// Writes a finalized job's files and receipt to `out`, which must be new, empty, or this very result.
@@ -72,18 +79,7 @@ impl Client {
         let cannot_write = || format!("cannot write the result to {}", out.display());
         let staging = Staging::create(out, &selected).with_context(cannot_write)?;
         let download = async |files: &[ResultFile]| -> anyhow::Result<()> {
-            let (dir, notaries) = (&staging.dir, &notaries);
-            match notaries.run(|notary| get_files(notary, job, files, dir, progress)).await {
-                // While the notaries are split, each file may be on one side or the other, and none of them can read all.
-                Err(Error::Unavailable(_)) if files.len() > 1 => {
-                    for file in files.chunks(1) {
-                        let written = notaries.run(|notary| get_files(notary, job, file, dir, progress));
-                        written.await?.with_context(cannot_write)?;
-                    }
-                    Ok(())
-                }
-                written => written?.with_context(cannot_write),
-            }
+            get_batch(&notaries, job, files, &staging.dir, progress).await?.with_context(cannot_write)
         };
         let downloads: Vec<_> = batches(&selected).map(download).collect();
         stream::iter(downloads).buffer_unordered(BATCHES_IN_FLIGHT).try_collect::<()>().await?;
@@ -135,6 +131,35 @@ async fn get_listing(notary: NotaryEndpoint, job: JobId, name: PieceRef) -> Resu
 fn stays_inside(listing: &Listing) -> bool {
     let is_plain = |part| matches!(part, std::path::Component::Normal(_));
     listing.files().iter().all(|file| Path::new(&file.path).components().all(is_plain))
+}
+
+/// While the notaries are split, each file may be on one side or the other, and no notary can read a whole batch.
+async fn get_batch(
+    notaries: &NotaryPool,
+    job: JobId,
+    files: &[ResultFile],
+    dir: &Path,
+    progress: &ProgressBar,
+) -> Result<io::Result<()>, Error> {
+    let attempts = &AtomicUsize::new(0);
+    let whole = notaries.run(|notary| async move {
+        if files.len() > 1 && attempts.fetch_add(1, Relaxed) >= BATCH_ATTEMPTS_MAX {
+            return Ok(None);
+        }
+        get_files(notary, job, files, dir, progress).await.map(Some)
+    });
+    if let Some(written) = whole.await? {
+        return Ok(written);
+    }
+    let single = |file| notaries.run(move |notary| get_files(notary, job, file, dir, progress));
+    let singles: Vec<_> = files.chunks(1).map(single).collect();
+    let mut singles = stream::iter(singles).buffer_unordered(SINGLE_FILES_IN_FLIGHT);
+    while let Some(written) = singles.try_next().await? {
+        if written.is_err() {
+            return Ok(written);
+        }
+    }
+    Ok(Ok(()))
 }
 
 /// The outer error is the notary's, and another is tried. The inner one is our own disk's, and ends the fetch.
