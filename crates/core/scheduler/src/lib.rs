@@ -85,6 +85,11 @@ impl Scheduler {
         self.state.known_date = (date, now);
     }
 
+    /// Says how many notaries the roster has. No job fails for want of disk while one that may have room is away.
+    pub fn expect_notaries(&mut self, notaries: usize) {
+        self.state.notaries_listed = notaries;
+    }
+
     /// Records an event. Its consequences come out of the next [`step`](Self::step).
     pub fn handle(&mut self, ledger: &Ledger, now: Duration, event: SchedulerEvent) {
         self.state.now = now;

@@ -179,6 +179,8 @@ pub const DOWNLINK_WIDTH: u64 = 4;
 
 /// A job for which no worker has room takes it from others once it has finished nothing for this long.
 pub const STARVED_FOR: Duration = seconds(5);
+/// No job waits for the room of one that has neither finished anything nor asked for room for this long.
+pub const DORMANT_AFTER: Duration = seconds(60);
 /// A job that was set aside goes on once this many times the size of its outputs is left. Its attempts need the rest.
 pub const DISK_OVER_NEED: u64 = 2;
 /// A job does not wait for others that together take less than one part in this many of what it does.

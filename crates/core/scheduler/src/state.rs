@@ -54,6 +54,8 @@ pub(crate) struct State {
     pub heartbeat: Duration,
     /// A job fails once notaries have failed this often at one of its tasks, in ways that waiting cannot mend.
     pub notary_failures_max: u8,
+    /// How many notaries the grid has, here or not. Zero if that was not said.
+    pub notaries_listed: usize,
     pub takeover: Takeover,
     pub fleet: FleetState,
     pub submitters: Submitters,
@@ -92,6 +94,7 @@ impl State {
             known_date: (start.unix_time, Duration::ZERO),
             heartbeat: Duration::from_millis(400),
             notary_failures_max: NOTARY_FAILURES_MAX,
+            notaries_listed: 0,
             takeover: Takeover::new(ledger, first_attempt),
             fleet: FleetState::default(),
             submitters: Submitters::default(),

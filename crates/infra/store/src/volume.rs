@@ -91,11 +91,13 @@ impl Volume {
     }
 
     /// Stores an object durably. If its stream fails, nothing is left.
-    pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
-        let _claim = self.reserve.claim(object.bytes)?;
-        match self.packs_for(object.bytes) {
-            Some(packs) => packs.add(key, object.gather().await?).await?,
-            None => self.put_alone(key, object).await?,
+    pub async fn put(self: &Arc<Self>, key: Key, object: Object) -> Result<(), Error> {
+        match (self.reserve.claim(object.bytes), self.packs_for(object.bytes)) {
+            (Ok(_claim), Some(packs)) => packs.add(key, object.gather().await?).await?,
+            (Ok(_claim), None) => self.put_alone(key, object).await?,
+            // A save that missed its quorum is made again, and needs no room where it succeeded.
+            (Err(_), _) if self.confirm(key).await == Ok(object.bytes) => {}
+            (Err(full), _) => return Err(full.into()),
         }
         self.corrupt.lock().unwrap().remove(&key);
         self.collected.lock().unwrap().remove(&key.job);
@@ -392,5 +394,28 @@ impl Volume {
 
     pub fn is_collected(&self, job: JobId) -> bool {
         self.collected.lock().unwrap().contains(&job)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use assay_commitment::Piece;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_full_disk_acknowledges_what_it_holds_already_and_nothing_else() {
+        for bytes in [100, 2 * PACKED_BYTES_MAX] {
+            let dir = tempfile::tempdir().unwrap();
+            let put = async |volume: &Arc<Volume>, byte: u8| {
+                let piece = Piece::from_bytes(vec![byte; bytes]);
+                volume.put(Kind::Result.key(JobId(1), piece.name().hash), Object::from_piece(&piece)).await
+            };
+            put(&Arc::new(Volume::on_disk(dir.path()).unwrap()), 1).await.unwrap();
+            // That file system has no room at all.
+            let reserve = DiskReserve::of(Path::new("/proc"));
+            let full = Arc::new(Volume { reserve, ..Volume::on_disk(dir.path()).unwrap() });
+            assert_eq!([put(&full, 1).await, put(&full, 2).await], [Ok(()), Err(Error::Full)]);
+        }
     }
 }

@@ -46,6 +46,8 @@ pub(super) fn take(
         }
         if is_notary {
             retry::forget_back_offs(state);
+            // It may have been given a larger disk.
+            state.jobs.values_mut().for_each(|job| job.too_large_for.retain(|&(_, notary)| notary != id));
         }
     }
     state.fleet.set_build(id, build);

@@ -33,7 +33,8 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
         Some(Outcome::Done) => {
             // Workers can go on finishing tasks while the store is down, so only a notary ends what a notary reported.
             state.job_mut(job).outage.take_if(|outage| pool == SlotPool::Notary || !outage.is_from_notary);
-            state.job_mut(job).room.starved_since = None;
+            let (now, room) = (state.now, &mut state.job_mut(job).room);
+            (room.starved_since, room.moved_at) = (None, now);
             ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
             // Until the next tick finds the output, its worker must not seem to have nothing to send.
             let made = state.attempts[&id].cost.uplink as f64;
@@ -117,6 +118,7 @@ pub(super) fn gave_up(
     if is_starved {
         let (now, room) = (state.now, &mut state.job_mut(job).room);
         room.starved_since.get_or_insert(now);
+        room.refused_at = now;
         room.refused.push(task);
     } else if !(is_outage && retry::is_outage_believed(state, job)) {
         state.fleet.penalize(runner, state.now, state.now - started);

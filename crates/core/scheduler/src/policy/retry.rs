@@ -73,10 +73,12 @@ pub(crate) fn is_too_large(job: &Job, task: TaskId, notary: &RunnerState, failur
         && (failure == FailureKind::OutputTooLarge || failure == FailureKind::DiskFull && cannot_take_in)
 }
 
-/// Whether the task's output has been too large for every notary that is here.
+/// Whether the task's output has been too large for every notary of the grid.
 pub(crate) fn fits_no_notary(state: &State, job: &Job, task: TaskId) -> bool {
     let mut notaries = state.fleet.ranked(job.id, SlotPool::Notary);
-    notaries.len() > 0 && notaries.all(|it| state.jobs[&job.id].too_large_for.contains(&(task, it.id())))
+    let refusals = state.jobs[&job.id].too_large_for.iter().filter(|&&(of, _)| of == task).count();
+    refusals >= state.notaries_listed.max(1)
+        && notaries.all(|it| state.jobs[&job.id].too_large_for.contains(&(task, it.id())))
 }
 
 /// Whether the task reads an output that has yet to be proven, and so may be a lie that will be replaced.

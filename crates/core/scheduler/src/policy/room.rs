@@ -4,7 +4,7 @@
 //! fill the disks, with none able to finish. But whatever a worker holds can be made again. So jobs have an order: acknowledged
 //! ones by age, and then open uploads. A job that is stuck for want of room has those behind it *set aside*: they lose all that
 //! they have on workers, and wait until they fit. The oldest job is never set aside, so it ends. If it does not fit even by
-//! itself, notaries run the tasks for which no worker has room.
+//! itself, notaries run the tasks for which no worker has room. So they do if the room is held by jobs that wait for something else.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use assay_protocol::AttemptKind;
 
 use super::{disk, estimate, needs};
 use crate::{
-    params::{DISK_OVER_NEED, NEGLIGIBLE_DISK_ONE_IN, STARVED_FOR},
+    params::{DISK_OVER_NEED, DORMANT_AFTER, NEGLIGIBLE_DISK_ONE_IN, STARVED_FOR},
     state::{AttemptState, RunnerState, SlotPool, State},
 };
 
@@ -37,9 +37,10 @@ impl DiskUse {
         self.0.get(&job.id).copied().unwrap_or(0)
     }
 
-    /// Whether the job would gain little if all others were gone.
-    pub fn is_nearly_all_of(&self, job: &Job) -> bool {
-        let others = self.0.iter().filter(|&(&id, _)| id != job.id).map(|(_, &bytes)| bytes);
+    /// Whether the job would gain little from the end of all others that are getting anywhere.
+    pub fn is_no_room_to_come(&self, state: &State, job: &Job) -> bool {
+        let others =
+            self.0.iter().filter(|&(&id, _)| id != job.id && !is_dormant(state, id)).map(|(_, &bytes)| bytes);
         total(others) <= self.of(job) / NEGLIGIBLE_DISK_ONE_IN
     }
 }
@@ -69,7 +70,7 @@ pub(crate) fn is_stuck(state: &State, job: &Job) -> bool {
     state.now >= since + STARVED_FOR && !state.attempts.values().any(may_finish)
 }
 
-/// Whether `other` gives its room up to a `job` that is stuck. One that is not starved itself will end, or soon be.
+/// Whether `other` gives its room up to a `job` that is stuck. One that is not starved itself will end, or soon be, or is dormant.
 pub(crate) fn yields_to(state: &State, other: &Job, job: &Job) -> bool {
     other.number > job.number && state.jobs[&other.id].room.starved_since.is_some()
 }
@@ -87,7 +88,8 @@ pub(crate) fn are_uploads_in_the_way(state: &State, jobs: &[&Job]) -> bool {
 /// Whether a job that was set aside may go on. An upload does so only once it is acknowledged.
 pub(crate) fn may_resume(state: &State, jobs: &[&Job], job: &Job) -> bool {
     let room = |job: &Job| &state.jobs[&job.id].room;
-    let others = jobs.iter().filter(|it| !it.is_open() && !room(it).is_set_aside);
+    let others =
+        jobs.iter().filter(|it| !it.is_open() && !room(it).is_set_aside && !is_dormant(state, it.id));
     let mut older = others.clone().filter(|it| it.number < job.number);
     let need = need_bytes(state, job);
     let left = capacity_bytes(state).saturating_sub(total(others.map(|it| need_bytes(state, it))));
@@ -95,6 +97,12 @@ pub(crate) fn may_resume(state: &State, jobs: &[&Job], job: &Job) -> bool {
     !job.is_open()
         && (is_first || need.saturating_mul(DISK_OVER_NEED) <= left)
         && older.all(|it| room(it).starved_since.is_none())
+}
+
+/// Whether a job seems to wait for something other than room: an able worker, a part of its input, or a slow kernel.
+fn is_dormant(state: &State, job: JobId) -> bool {
+    let room = &state.jobs[&job].room;
+    state.now >= room.moved_at.max(room.refused_at) + DORMANT_AFTER
 }
 
 /// The size of all of a job's outputs, as far as it can be told.

@@ -47,7 +47,11 @@ pub(crate) struct JobState {
 pub(crate) struct Room {
     /// Since when no worker has had room for some task, if no attempt has finished since.
     pub starved_since: Option<Duration>,
-    /// The tasks for which that has been found since the last tick.
+    /// When that was last found.
+    pub refused_at: Duration,
+    /// When it last finished an attempt, or began, or went on after being set aside.
+    pub moved_at: Duration,
+    /// The tasks for which no worker has had room since the last tick.
     pub refused: Vec<TaskId>,
     /// It has given its room up to other jobs, and gets no attempts.
     pub is_set_aside: bool,
@@ -223,7 +227,7 @@ impl JobState {
             closing: None,
             forwarded_bytes: BTreeMap::new(),
             outage: None,
-            room: Room::default(),
+            room: Room { moved_at: now, ..Room::default() },
             too_large_for: BTreeSet::new(),
             overdue_accounts: BTreeSet::new(),
             outage_claims: BTreeMap::new(),

@@ -23,7 +23,7 @@ pub(super) fn tick(state: &mut State, ledger: &Ledger) {
     for job in &jobs {
         state.job_mut(job.id).room.refused.clear();
         if state.jobs[&job.id].room.is_set_aside && room::may_resume(state, &jobs, job) {
-            state.job_mut(job.id).room = Room::default();
+            state.job_mut(job.id).room = Room { moved_at: state.now, ..Room::default() };
             state.open_job(job);
         }
     }
@@ -39,7 +39,7 @@ fn make_room(state: &mut State, jobs: &[&Job]) {
         let soft = &state.jobs[&job.id].room;
         if yielding.is_empty() && !soft.refused.is_empty() && (soft.overflows || room::is_stuck(state, job)) {
             yielding.extend(holding().filter(|other| room::yields_to(state, other, job)));
-            let overflows = yielding.is_empty() && used.is_nearly_all_of(job);
+            let overflows = yielding.is_empty() && used.is_no_room_to_come(state, job);
             state.job_mut(job.id).room.overflows = overflows;
             if overflows {
                 leave_to_notaries(state, job);

@@ -117,7 +117,7 @@ fn name_shortage(shortage: DiskShortage) -> &'static str {
              It goes on when they end or more volunteers join, and then makes again what it gave up."
         }
         DiskShortage::Overflows => {
-            "The job is too large for the volunteers' disks, so notaries run the tasks that do not fit, which is slow. \
+            "The job is too large for the room on the volunteers' disks, so notaries run the tasks that do not fit, which is slow. \
              More volunteers, or more disk for each, would help."
         }
     }

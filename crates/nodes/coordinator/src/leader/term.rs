@@ -43,6 +43,7 @@ pub(super) async fn run(shared: Arc<Shared>, term: u64, new_links: mpsc::Receive
         let start = TermStart { term, seed: rand::random(), unix_time: unix_time() };
         let (mut scheduler, routes) = (Scheduler::new(start, &ledger), Routes::default());
         scheduler.expect_accounts(ours.accounts_last_seen.load(Relaxed));
+        scheduler.expect_notaries(ours.config.roster.notaries.len());
         #[cfg(feature = "lab")]
         let scheduler = ours.config.lab.configure(scheduler);
         let term = Term { began: Instant::now(), shared: ours, scheduler, ledger, feed, routes, proposals };

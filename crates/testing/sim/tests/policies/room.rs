@@ -92,3 +92,12 @@ fn reducers_that_wait_for_a_mapper_keep_no_other_job_from_a_slot() {
         assert_eq!(grid.activity().jobs[&stuck].stages[0].held, 2);
     }
 }
+
+#[test]
+fn jobs_that_were_set_aside_do_not_wait_for_an_older_job_that_no_worker_can_run() {
+    let mut grid = small_disks();
+    let heavy = grid.submit(job(4e9, 4, 4).with_tasks_of(3000, 0..1));
+    let jobs = [(); 5].map(|()| grid.submit_as("another", job(1e9, 40, 40)));
+    assert!(finish_all(&mut grid, &jobs).contains(&DiskShortage::SetAside));
+    assert_eq!(grid.job(heavy).progress.committed, 0);
+}

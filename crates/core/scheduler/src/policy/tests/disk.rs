@@ -54,3 +54,18 @@ fn a_copy_is_kept_while_a_task_on_the_same_worker_reads_it() {
     fixture.begin(0, SHARD, AttemptKind::Produce);
     assert!(!is_redundant(&fixture, REDUCER));
 }
+
+#[test]
+fn a_job_does_not_wait_for_disks_that_are_held_by_one_that_waits_for_something_else() {
+    let mut fixture = Fixture::sealed(1);
+    fixture.commit(0, MAPPER, 80 * MB);
+    let mut next = fixture.job.clone();
+    next.id = assay_dataflow::JobId(JOB.0 + 1);
+    let gives_up_waiting = [10, 60].map(|seconds| {
+        fixture.state.now += std::time::Duration::from_secs(seconds);
+        fixture.state.job_mut(JOB).room.moved_at =
+            fixture.state.now - std::time::Duration::from_secs(seconds);
+        crate::policy::room::DiskUse::measure(&fixture.state).is_no_room_to_come(&fixture.state, &next)
+    });
+    assert_eq!(gives_up_waiting, [false, true]);
+}

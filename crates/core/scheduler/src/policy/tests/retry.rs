@@ -67,3 +67,16 @@ fn a_job_cannot_fail_at_a_task_until_its_inputs_are_proven() {
     fixture.seal(REDUCER);
     assert!(!retry::reads_unproven_input(&fixture.job, SHARD));
 }
+
+#[test]
+fn an_output_is_not_said_to_fit_nowhere_while_a_notary_is_away() {
+    let mut fixture = Fixture::sealed(1);
+    let here: Vec<_> =
+        fixture.state.fleet.iter().filter(|it| it.is_notary()).map(|it| (MAPPER, it.id())).collect();
+    fixture.state.job_mut(JOB).too_large_for.extend(&here);
+    let fits_nowhere = [here.len(), here.len() + 1].map(|listed| {
+        fixture.state.notaries_listed = listed;
+        retry::fits_no_notary(&fixture.state, &fixture.job, MAPPER)
+    });
+    assert_eq!(fits_nowhere, [true, false]);
+}
