@@ -1,0 +1,119 @@
+//! Bugs that are still open, each shown on real processes by a script in `tests/known-bugs` and expected to fail.
+//!
+//! A test passes if its bug shows, and also if it does not, since most depend on timing. It fails on any other outcome,
+//! so that no script rots unseen.
+
+#![cfg(all(target_os = "linux", feature = "lab"))]
+
+#[path = "support/skip.rs"]
+mod skip;
+
+use std::{
+    io::{self, Write},
+    process::Command,
+};
+
+const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/known-bugs");
+const PROBE: &str = "ip link add br0 type bridge && nft add table ip t && grep -q overlay /proc/filesystems && losetup --find";
+/// Only a script that hangs gets this far, even on two cores.
+const SECONDS_MAX: &str = "1500";
+
+/// `symptom` is what the script's verdict says when the bug that it is meant for has shown.
+fn expect_failure(script: &str, symptom: &str) {
+    let probe = Command::new("unshare").args(["-nmpf", "--mount-proc", "sh", "-c", PROBE]).output();
+    if !probe.is_ok_and(|probe| probe.status.success()) {
+        return skip::skip("root, network namespaces, overlayfs, loop devices, iproute2 and nftables");
+    }
+    let played = Command::new("timeout")
+        .args(["--signal=KILL", SECONDS_MAX, &format!("{SCRIPTS}/{script}")])
+        .env("ASSAY", env!("CARGO_BIN_EXE_assay"))
+        .env("PYTHONDONTWRITEBYTECODE", "1")
+        .output()
+        .unwrap();
+    let (said, errors) = (String::from_utf8_lossy(&played.stdout), String::from_utf8_lossy(&played.stderr));
+    let verdict = said.lines().last().and_then(|line| line.split_once(": "));
+    let line = match (played.status.code(), verdict) {
+        (Some(1), Some(("BUG", what))) if what.contains(symptom) => {
+            format!("EXPECTED FAILURE {script}: {what}\n")
+        }
+        (Some(0), Some(("HELD", what))) => format!("The known bug {script} did not show: {what}\n"),
+        _ => panic!("{script} did not get to its bug ({}):\n{said}\n{errors}", played.status),
+    };
+    // Not `eprintln!`, whose output the test harness hides when a test passes.
+    io::stderr().write_all(line.as_bytes()).unwrap();
+}
+
+#[test]
+fn an_old_storage_acknowledgement_gets_a_job_without_input_acknowledged() {
+    expect_failure("old-acknowledgement", "after its input had been lost");
+}
+
+#[test]
+fn a_new_machine_is_formatted_while_no_peer_answers() {
+    expect_failure("new-machine-formatted", "a confirmed change is gone");
+}
+
+#[test]
+fn a_ported_thread_works_on_after_pthread_exit() {
+    expect_failure("work-after-pthread-exit", "before after");
+}
+
+#[test]
+fn a_notary_with_old_settings_accepts_a_retired_key() {
+    expect_failure("old-key-at-stale-notary", "a key that the ledger has retired");
+}
+
+#[test]
+fn a_lone_coordinator_with_old_settings_accepts_the_old_root_token() {
+    expect_failure("old-root-token-alone", "still gets the grid's status");
+}
+
+#[test]
+fn the_grids_authority_can_vouch_for_any_site() {
+    expect_failure("authority-signs-any-site", "vouches for");
+}
+
+#[test]
+fn junk_spends_a_volunteers_data_cap() {
+    expect_failure("junk-spends-cap", "out for the month");
+}
+
+#[test]
+fn strangers_can_read_the_metrics() {
+    expect_failure("metrics-need-no-token", "with no token");
+}
+
+#[test]
+fn one_reducer_without_udp_has_the_whole_shuffle_forwarded() {
+    expect_failure("one-reducer-forwards-the-shuffle", "forwarded");
+}
+
+#[test]
+fn workers_behind_one_carriers_nat_are_not_forwarded() {
+    expect_failure("carrier-nat", "is not finalized");
+}
+
+#[test]
+fn jobs_stay_slow_after_an_overload() {
+    expect_failure("slow-after-overload", "after the notaries had recovered");
+}
+
+#[test]
+fn an_endless_output_never_fails_its_job_on_well_filled_disks() {
+    expect_failure("endless-output-never-fails", "the least free space");
+}
+
+#[test]
+fn a_pc_that_was_off_keeps_an_abandoned_upload() {
+    expect_failure("left-upload-stays", "still keeps");
+}
+
+#[test]
+fn uploads_and_copies_ignore_a_notarys_link_limit() {
+    expect_failure("link-limit-ignored", "a notary with a limit");
+}
+
+#[test]
+fn reference_passes_its_limits_on_memory_and_scratch_space() {
+    expect_failure("reference-limits", "over its stated");
+}
