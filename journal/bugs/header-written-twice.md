@@ -1,9 +1,8 @@
-# A command that asks whether its output is new can get a wrong answer
+# A command that appends to an output wrote its header twice
 
-**This bug is open.**
-
-- **Found by** an independent check of the fix of [output-exists-and-reads-empty](output-exists-and-reads-empty.md), which brought its first case.
-- **How it showed:** A program that writes a header if `ftell` says 0 wrote it at every opening. Others lost their header, or their whole output.
-- **Cause:** A descriptor that appends starts at offset 0. An open for writing creates the output even without `O_CREAT`. Removing an empty output does nothing.
-- **Fix:** None yet. Start at the output's length, obey `O_CREAT`, and forget an output that is removed.
-- **Test:** [header-written-twice](../../tests/known-bugs/header-written-twice), which is expected to fail.
+- **Found by** an independent check of the fixes to the sandbox.
+- **How it showed.** After `fopen` with "a", `ftell` said 0. Opening without `O_CREAT` created the output, and `remove` left it there.
+- **Cause.** The fix for [output-exists-and-reads-empty](output-exists-and-reads-empty.md) started every descriptor at 0, and knew nothing of those flags.
+- **Fix.** A descriptor that appends is told the output's end, only `O_CREAT` creates, and removing an empty output forgets it.
+- **Test.** `every_way_to_ask_whether_an_output_is_new_gets_the_native_answer`
+- **Cost.** None.

@@ -1,9 +1,8 @@
-# Another URL is acknowledged under a used key as the first file's job
+# Another URL under a used key was given the first one's job
 
-**This bug is open.**
-
-- **Found by** an independent check of the fix of [signed-url-expires](signed-url-expires.md), which brought it.
-- **How it showed:** Two files of equal size and ETag had URLs that differed in `design=`. The second submission printed the first job's id, and exited with 0.
-- **Cause:** The fingerprint leaves out each parameter whose name contains "sig", "token", "expire" or "policy".
-- **Fix:** None yet. Match whole names, and keep `token`.
-- **Test:** [other-url-same-key](../../tests/known-bugs/other-url-same-key), which is expected to fail.
+- **Found by** an independent check of the fixes for input.
+- **How it showed.** Two files of one size and time, whose URLs differed in `design=`, had one fingerprint.
+- **Cause.** The fix for [signed-url-expires](signed-url-expires.md) left out every parameter whose name contained `sig` or `token`.
+- **Fix.** Only the whole names of signatures' parameters are left out.
+- **Test.** `only_a_signature_is_left_out_of_what_names_a_file`
+- **Cost.** An import cannot be resumed under its key with another `token=`.

@@ -78,13 +78,24 @@ pub fn parse_bearer(word: &str) -> Option<Signed<ClientCapability>> {
 
 /// A URL without the parameters that sign it. Signatures expire, and a fresh one must not make it other input.
 pub fn without_signature(url: &str) -> String {
-    const WORDS: [&str; 8] =
-        ["sig", "token", "expire", "policy", "accesskey", "key-pair", "x-amz-", "x-goog-"];
-    /// Azure's times.
-    const NAMES: [&str; 4] = ["st", "se", "skt", "ske"];
+    const PREFIXES: [&str; 2] = ["x-amz-", "x-goog-"];
+    /// Whole names only: `design`, or a shared link's `token`, says which file is meant. The last four are Azure's times.
+    const NAMES: [&str; 11] = [
+        "sig",
+        "signature",
+        "expires",
+        "policy",
+        "awsaccesskeyid",
+        "googleaccessid",
+        "key-pair-id",
+        "st",
+        "se",
+        "skt",
+        "ske",
+    ];
     let is_kept = |parameter: &&str| {
         let name = parameter.split('=').next().unwrap_or_default().to_ascii_lowercase();
-        !WORDS.iter().any(|word| name.contains(word)) && !NAMES.contains(&&*name)
+        !PREFIXES.iter().any(|prefix| name.starts_with(prefix)) && !NAMES.contains(&&*name)
     };
     match url.split_once('?').filter(|_| !url.starts_with("s3://")) {
         Some((place, query)) => {
@@ -187,5 +198,11 @@ mod tests {
             let accepted = parse_bearer(&word).filter(|signed| signed.verify(key.id()).is_ok());
             prop_assert!(accepted.is_none_or(|signed| signed.body == capability));
         }
+    }
+
+    #[test]
+    fn only_a_signature_is_left_out_of_what_names_a_file() {
+        let named = "https://host/get?design=a&assignment=b&token=c";
+        assert_eq!(without_signature(&format!("{named}&Signature=d&X-Amz-Date=e&Expires=1")), named);
     }
 }

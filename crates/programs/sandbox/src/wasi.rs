@@ -52,7 +52,10 @@ const CALLS: &[(&str, &[ValType], SystemCall)] = &[
     ("fd_sync", &[I32], succeed_if_open),
     ("fd_datasync", &[I32], succeed_if_open),
     ("fd_advise", &[I32, I64, I64, I32], succeed_if_open),
-    ("fd_fdstat_set_flags", &[I32; 2], succeed_if_open),
+    ("fd_fdstat_set_flags", &[I32; 2], |caller, [fd, flags, ..]| {
+        caller.data_mut().process.descriptor(fd)?.appends = flags & FLAG_APPEND != 0;
+        Ok(())
+    }),
     ("fd_fdstat_get", &[I32; 2], fd_fdstat_get),
     ("fd_filestat_get", &[I32; 2], fd_filestat_get),
     ("fd_prestat_get", &[I32; 2], |caller, [fd, at, ..]| {
@@ -66,6 +69,7 @@ const CALLS: &[(&str, &[ValType], SystemCall)] = &[
 const FROM_START: u64 = 0;
 const FROM_HERE: u64 = 1;
 const FROM_END: u64 = 2;
+const OPEN_CREATING: u64 = 1;
 const OPEN_EXCLUSIVE: u64 = 1 << 2;
 const OPEN_TRUNCATING: u64 = 1 << 3;
 const FLAG_APPEND: u64 = 1;
@@ -271,11 +275,12 @@ fn each_vector(
 
 /// Outputs can only be appended to.
 fn fd_seek(caller: &mut Caller<HostState>, [fd, by, whence, at, ..]: Arguments) -> Outcome {
-    let Descriptor { source, offset, is_output_file, .. } = *caller.data_mut().process.descriptor(fd)?;
+    let Descriptor { source, offset, is_output_file, appends } = *caller.data_mut().process.descriptor(fd)?;
     let length = length(caller.data(), source);
     let end = length.or(written(caller.data(), source).filter(|_| is_output_file)).unwrap_or(offset);
     let origin = match whence {
         FROM_START => 0,
+        FROM_HERE if is_output_file && appends => end,
         FROM_HERE => offset,
         FROM_END => end,
         _ => return Err(Errno::Invalid.into()),
@@ -315,12 +320,12 @@ fn refuse_if_it_rewrites(
         }
         _ => None,
     };
-    let (Some(Source::Output(output)), rewrites) = (source, &caller.data().process.rewrites) else {
+    let (Some(Source::Output(output)), rewrites) = (source, &mut caller.data_mut().process.rewrites) else {
         return Ok(());
     };
     let changes_nothing = match call {
         "fd_filestat_set_size" => rewrites.length(output) == Some(second),
-        "path_unlink_file" => rewrites.length(output) == Some(0),
+        "path_unlink_file" => rewrites.remove_if_empty(output),
         _ => false,
     };
     if changes_nothing { Ok(()) } else { Ok(rewrites.refuse(&format!("called {call} on"), output)?) }
@@ -406,14 +411,14 @@ fn path_open(
     let output_file = output_file(caller, source, path_at, bytes)?;
     let process = &mut caller.data_mut().process;
     if let Some(output) = output_file {
-        match (process.rewrites.exists(output), rights & RIGHT_TO_WRITE != 0) {
-            (false, false) => return Err(Errno::NoSuchFile.into()),
-            (false, true) => process.rewrites.note_write(output, 0),
-            (true, _) if open_flags & OPEN_EXCLUSIVE != 0 => return Err(Errno::Exists.into()),
-            (true, _) if open_flags & OPEN_TRUNCATING != 0 => {
+        match process.rewrites.exists(output) {
+            false if open_flags & OPEN_CREATING == 0 => return Err(Errno::NoSuchFile.into()),
+            false => process.rewrites.note_write(output, 0),
+            true if open_flags & OPEN_EXCLUSIVE != 0 => return Err(Errno::Exists.into()),
+            true if open_flags & OPEN_TRUNCATING != 0 => {
                 process.rewrites.require_length(output, 0, "emptied")?
             }
-            (true, _) => {}
+            true => {}
         }
     }
     let (is_output_file, appends) = (output_file.is_some(), flags & FLAG_APPEND != 0);

@@ -30,6 +30,14 @@ impl Rewrites {
         self.lengths.contains_key(&output)
     }
 
+    /// Returns whether the output no longer exists.
+    pub fn remove_if_empty(&mut self, output: u32) -> bool {
+        if self.lengths.get(&output) == Some(&0) {
+            self.lengths.remove(&output);
+        }
+        !self.exists(output)
+    }
+
     /// Where the output ends, as a program that has opened it as a file is told.
     pub fn length(&self, output: u32) -> Option<u64> {
         (!self.are_ignored).then(|| self.lengths.get(&output).copied().unwrap_or(0))

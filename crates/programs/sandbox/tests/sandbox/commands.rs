@@ -118,6 +118,19 @@ fn a_command_that_tries_to_rewrite_an_output_is_rejected() {
 }
 
 #[test]
+fn every_way_to_ask_whether_an_output_is_new_gets_the_native_answer() {
+    for body in [
+        r#"FILE *f = fopen("/out/1", "w"); fputs("head ", f), fclose(f);
+            f = fopen("/out/1", "a"), fputs(ftell(f) ? "row" : "head row", f);"#,
+        r#"FILE *f = fopen("/out/1", "r+"); if (!f) fputs("head ", f = fopen("/out/1", "w")); fputs("row", f);"#,
+        r#"fclose(fopen("/out/1", "a")), remove("/out/1"); FILE *f = fopen("/out/1", "wx"); if (f) fputs("head row", f);"#,
+        r#"FILE *f = fopen("/out/1", "w"); fputs("head ", f), fclose(f), fputs("row", fdopen(open("/out/1", O_WRONLY), "a"));"#,
+    ] {
+        assert_eq!(run_c(body, &[]).unwrap()[1], "head row", "{body}");
+    }
+}
+
+#[test]
 fn sprintf_appends_to_its_own_buffer_in_c_and_in_cpp() {
     let body =
         r#"char text[99] = "gene"; for (int i = 1; i < 4; i++) sprintf(text, "%s;%d", text, i); puts(text);"#;
