@@ -1,1 +1,209 @@
 # Bugs
+
+Release 0.3.0 passed its 1,306 tests. Independent checks then found over a hundred bugs in an hour, by running its programs as users and operators would. None let a lie past
+the k-mer seals. Each bug has a file here: who found it, how it showed, its cause, its fix, its test and what the fix cost. Those that are still open are the
+[known issues](../../README.md#known-issues).
+
+## The causes that recurred
+
+| Cause | For example | Why our tests missed it |
+|---|---|---|
+| We checked the computation, and believed what went into it and came out of it. | [truncated-bam](truncated-bam.md), [damaged-shard-wrong-counts](damaged-shard-wrong-counts.md) | The reference shares the grid's parser, so the two agreed. |
+| A fact was established once, and acted on later. | [late-change](late-change.md), [finalizes-without-its-files](finalizes-without-its-files.md), [two-fetches-one-folder](two-fetches-one-folder.md) | Faults were injected at random, and seldom fell between the check and the act. |
+| A counter, a name or a date stood in for an identity. | [foreign-disk](foreign-disk.md), [old-folder-revision](old-folder-revision.md), [retention-early](retention-early.md) | Tests had one grid, one history and one clock. |
+| Each thing was bounded, but not their sum. | [full-disk-stops-ledger](full-disk-stops-ledger.md), [request-bodies-unbounded](request-bodies-unbounded.md) | Tests ran one job, with the ledger and the store on separate or large disks. |
+| A deadline covered the whole, and a retry began from nothing. | [close-never-ends](close-never-ends.md), [import-never-ends](import-never-ends.md) | Tests were small, and their links fast. |
+| What was ambiguous was given a meaning in silence. | [unfilled-placeholder](unfilled-placeholder.md), [worker-deletes-own-files](worker-deletes-own-files.md) | Tests were written by those who knew what was meant. |
+
+A limit was also often written into the documents where a few lines would have mended it. And the checks of the fixes found further bugs in most of them, so expect more.
+
+## Every bug
+
+| | |
+|---|---|
+| [abandoned-backup-wins](abandoned-backup-wins.md) | One host's backup from a history that had been given up replaced the others' ledger |
+| [absent-notary-fails-job](absent-notary-fails-job.md) | A job failed for want of disk while the notaries that had room were down |
+| [active-upload-expires](active-upload-expires.md) | An upload was deleted a week after it was opened, while it was in use |
+| [add-after-close](add-after-close.md) | `job add` after the close advised making a second job |
+| [archive-blip-discards-upload](archive-blip-discards-upload.md) | An archive's maintenance page made the client throw away all that was imported |
+| [archive-file-rewritten](archive-file-rewritten.md) | A file that was overwritten while an archive sent it was imported as a mixture |
+| [archive-without-ranges](archive-without-ranges.md) | A large gzip file could not be imported from a server that knows no ranges |
+| [authority-signs-any-site](authority-signs-any-site.md) | The grid's certificate authority can vouch for any site |
+| [backup-misses-new-hosts](backup-misses-new-hosts.md) | A backup was called complete without the hosts that had been added last |
+| [bam-loses-mates](bam-loses-mates.md) | A pipeline that read pairs from BAM could not tell a read from its mate |
+| [bam-repeated-names](bam-repeated-names.md) | A read with several primary alignments in a BAM file was counted for each |
+| [broken-fasta-pipe](broken-fasta-pipe.md) | A FASTA pipe that broke off in mid-line gave a short result |
+| [bucket-blip-says-data-lost](bucket-blip-says-data-lost.md) | A short outage of the bucket made the grid call an intact result lost |
+| [bucket-keeps-broken-uploads](bucket-keeps-broken-uploads.md) | An interrupted upload left multipart uploads in the bucket |
+| [bucket-object-changes](bucket-object-changes.md) | An object that was replaced during its import gave a mixed result |
+| [bucket-restore-erases-result](bucket-restore-erases-result.md) | Restoring the hosts of a grid with a bucket made the notaries erase a finalized result |
+| [carrier-nat](carrier-nat.md) | Volunteers behind one carrier's NAT make a job of seconds take minutes |
+| [claimed-checksums](claimed-checksums.md) | A receipt's readers showed a submitter's claims about files as if the grid had checked them |
+| [clock-put-right](clock-put-right.md) | After a coordinator's clock was put right, no worker could run a task |
+| [close-never-ends](close-never-ends.md) | `job close` could never succeed on a store of ordinary speed |
+| [close-waits-for-notary](close-waits-for-notary.md) | `job close` waited ten minutes when one notary was down |
+| [closed-pipe-hides-failure](closed-pipe-hides-failure.md) | A closed standard output turned a failed job into exit 0 |
+| [compile-bomb](compile-bomb.md) | A module of 6 kB took 2.8 GB to compile |
+| [counted-twice](counted-twice.md) | A file that two sources or two patterns named was counted twice in silence |
+| [cpp-sprintf](cpp-sprintf.md) | A C++ command lost text when `sprintf` appended to its own buffer |
+| [cut-off-notary-keeps-its-run](cut-off-notary-keeps-its-run.md) | A notary that workers could not reach kept its run, and every mapper was made five times over |
+| [damaged-settings-raise-limits](damaged-settings-raise-limits.md) | An empty or cut-off settings file removed a volunteer's limits |
+| [damaged-shard-wrong-counts](damaged-shard-wrong-counts.md) | `result query` and `export` gave wrong counts from a damaged shard |
+| [deletes-wrong-job](deletes-wrong-job.md) | `job delete` with one character, or with another owner's name, deleted a result |
+| [dir-edit](dir-edit.md) | Pointing the notaries at a larger disk lost every result |
+| [drain-leaves-one-voter](drain-leaves-one-voter.md) | Draining hosts could leave one voter, whose lost disk ended the grid for good |
+| [emptied-store-all-copies](emptied-store-all-copies.md) | A notary that found its copies gone told nobody |
+| [endless-output-never-fails](endless-output-never-fails.md) | A kernel that writes without end never fails its job on well filled disks |
+| [false-table-fills-notary-disk](false-table-fills-notary-disk.md) | One liar made a notary download a false table of any size |
+| [fast-clock-drops-uploads](fast-clock-drops-uploads.md) | A date that was a week ahead for one minute discarded open uploads |
+| [fasta-with-zeros](fasta-with-zeros.md) | A FASTA file of which a third was zeros was counted as whole |
+| [fastq-after-fasta](fastq-after-fasta.md) | FASTQ that followed FASTA in one stream had its qualities counted as bases |
+| [fetch-not-synced](fetch-not-synced.md) | A power cut after a successful fetch left empty files |
+| [file-name-fills-ledger](file-name-fills-ledger.md) | Each deleted job could keep 12 MB in the ledger |
+| [file-name-forges-lines](file-name-forges-lines.md) | A file name with line breaks forged lines in `result verify` and `job list` |
+| [file-replaced](file-replaced.md) | A file that was replaced during its upload gave a mixture of both versions |
+| [finalized-without-shards](finalized-without-shards.md) | After a restore, a job was finalized without its shards, or stalled |
+| [finalizes-without-its-files](finalizes-without-its-files.md) | A job was finalized although some of its files were gone, and its input was then deleted |
+| [folder-marker-is-a-file](folder-marker-is-a-file.md) | The empty object that stands for a folder was imported as a file |
+| [force-hides-damage](force-hides-damage.md) | The status advised a forced recovery though a coordinator knew that its ledger was gone |
+| [foreign-disk](foreign-disk.md) | A new host with another grid's leftover data replaced the whole ledger |
+| [full-disk-never-freed](full-disk-never-freed.md) | A full notary never freed an ended job's input |
+| [full-disk-stops-ledger](full-disk-stops-ledger.md) | One upload that was too large crashed every coordinator, for good |
+| [glob-picks-wrong-objects](glob-picks-wrong-objects.md) | A pattern for a bucket counted the wrong objects |
+| [half-written-folder](half-written-folder.md) | A command that ran out of room had half changed the grid, and could not be run again |
+| [header-written-twice](header-written-twice.md) | A command that appends to an output wrote its header twice |
+| [import-forbidden-object](import-forbidden-object.md) | One object that could not be read made an import wait for ever |
+| [import-memory](import-memory.md) | An import of `zstd --long` files took a notary well beyond 3 GB |
+| [import-never-ends](import-never-ends.md) | An import from a slightly flaky archive never ended |
+| [import-resumed-after-growth](import-resumed-after-growth.md) | After a notary was added, the same import gave other parts |
+| [j2-lost-piece-tables](j2-lost-piece-tables.md) | After its piece tables were lost, a job made every mapper five times over |
+| [jobs-deadlock-on-disks](jobs-deadlock-on-disks.md) | Jobs that each fitted on the volunteers' disks stood still when they ran together |
+| [junk-spends-cap](junk-spends-cap.md) | Junk datagrams take a volunteer's PC out for the month |
+| [kinship-counts-sex-chromosomes](kinship-counts-sex-chromosomes.md) | The kinship example counted variants that PLINK leaves out |
+| [kinship-drops-last-sample](kinship-drops-last-sample.md) | The kinship example dropped the last sample of a file with no last line end |
+| [large-inventory-locks-worker-out](large-inventory-locks-worker-out.md) | A worker with over 186,000 outputs could never join again |
+| [late-change](late-change.md) | An old `retention set` or `job publish` took effect after its correction |
+| [late-delete-discards-source](late-delete-discards-source.md) | An interrupted `job delete` discarded a source that was saved after it |
+| [late-mount](late-mount.md) | After a disk was mounted late, the status counted the copies that it hid |
+| [late-refusal-discards-import](late-refusal-discards-import.md) | An import of too many files was read to its end, refused, and discarded |
+| [late-retention](late-retention.md) | A `retention set` was applied a second time, after a later one |
+| [leader-loses-large-packets](leader-loses-large-packets.md) | A leader whose large packets were lost stayed leader, and no job ended |
+| [left-upload-stays](left-upload-stays.md) | A PC that was off keeps an abandoned upload's reads for up to a week |
+| [liar-fails-job](liar-fails-job.md) | One lying mapper failed a user's job, and the failure blamed the kernel |
+| [link-limit-ignored](link-limit-ignored.md) | `notary_link_mbit` does not hold uploads, downloads or copies between notaries |
+| [list-flood-deposes-leader](list-flood-deposes-leader.md) | Many `job list` requests at once cost the grid its leader |
+| [listing-cut-short](listing-cut-short.md) | A folder's import had only its first 1,000 objects |
+| [log-write-panics](log-write-panics.md) | After a full disk a worker never rejoined, and said that it was connected |
+| [lone-coordinator-restore-erases-result](lone-coordinator-restore-erases-result.md) | Restoring a grid's only coordinator made the other notaries erase a finalized result |
+| [long-url-list-refused](long-url-list-refused.md) | A list of 22,000 URLs or more could not be imported |
+| [many-pieces-crash-workers](many-pieces-crash-workers.md) | One tiny job with 65,536 reducers put every worker into a loop of restarts |
+| [mended-folder-retires-live-key](mended-folder-retires-live-key.md) | After a lost folder was mended, `finish-rotation` retired the key in use |
+| [mended-folder-splits-grid](mended-folder-splits-grid.md) | After a lost folder was mended, `replace-host` gave out a member id again |
+| [metrics-need-no-token](metrics-need-no-token.md) | Strangers can read the metrics |
+| [module-cache-pins-memory](module-cache-pins-memory.md) | Modules of 70 bytes pinned 2.2 GB on a worker |
+| [moved-store-unreadable](moved-store-unreadable.md) | `reconfigure` offered to move the store to a bucket, where it could not be read |
+| [name-like-an-id](name-like-an-id.md) | A job whose name was 16 hexadecimal digits could not be fetched by it |
+| [new-code-refused-as-revoked](new-code-refused-as-revoked.md) | After a revocation, a valid new code was refused as revoked for ever |
+| [new-machine-formatted](new-machine-formatted.md) | A new machine of an old grid is formatted while no other coordinator answers |
+| [new-token-forgets-hosts](new-token-forgets-hosts.md) | A client with a new token forgot the hosts that it had learned |
+| [no-receipt-no-check](no-receipt-no-check.md) | A result without its receipt was read in silence, although a key was pinned |
+| [notaries-written-off](notaries-written-off.md) | A notary that restarted beside a dead one stayed unready for ten minutes |
+| [notary-foreign-folder](notary-foreign-folder.md) | A notary took another grid's folder for its own |
+| [old-acknowledgement](old-acknowledgement.md) | A job is acknowledged although its input was lost during the upload |
+| [old-backup-replaces-majority](old-backup-replaces-majority.md) | A disk that 0.3.0 had written could still replace the majority's ledger |
+| [old-folder-revision](old-folder-revision.md) | With an old copy of the operator's folder, a drain that never began was said to have ended |
+| [old-key-at-stale-notary](old-key-at-stale-notary.md) | A notary that missed a rotation accepts the old signing key |
+| [old-newest-backup-overwritten](old-newest-backup-overwritten.md) | The newest backup was still overwritten in silence if 0.3.0 had written it |
+| [old-root-token-alone](old-root-token-alone.md) | A coordinator that missed a rotation takes the old root token until it reaches the others |
+| [old-root-token-host](old-root-token-host.md) | A host that missed a new root token locked every client out, and still accepted the old one |
+| [old-settings-say-data-lost](old-settings-say-data-lost.md) | A notary that had missed the growth of its grid called intact results lost |
+| [old-tally-secret](old-tally-secret.md) | A host that missed a rotation gave new jobs the stolen tally secret |
+| [one-address-stalls-published-results](one-address-stalls-published-results.md) | One address stalled every published result for everybody |
+| [one-reducer-forwards-the-shuffle](one-reducer-forwards-the-shuffle.md) | One PC that loses UDP has the whole shuffle forwarded |
+| [open-upload-takes-all-disks](open-upload-takes-all-disks.md) | An upload that was never closed filled the volunteers' disks, and stopped other jobs |
+| [open-uploads-count-as-wide](open-uploads-count-as-wide.md) | An idle grid refused a submitter's 531st `job open` |
+| [orphaned-imports](orphaned-imports.md) | Imports whose clients had gone read on, and exhausted a notary's memory |
+| [other-url-same-key](other-url-same-key.md) | Another URL under a used key was given the first one's job |
+| [output-exists-and-reads-empty](output-exists-and-reads-empty.md) | A command that looked for its output found it there, and empty |
+| [output-fills-notaries](output-fills-notaries.md) | A kernel that wrote without end filled the notaries' disks again and again |
+| [outputs-still-differ](outputs-still-differ.md) | A command that treated an output as a file still wrote other bytes than natively |
+| [overtaken-command-retries](overtaken-command-retries.md) | A held-up `retention set` was refused, and its client then made it win |
+| [page-uninstall-keeps-updates](page-uninstall-keeps-updates.md) | The page's Uninstall button left downloaded updates behind |
+| [paired-pipes-deadlock](paired-pipes-deadlock.md) | Reads and their much longer mates, from one program through two pipes, hung for ever |
+| [passes-for-kmers](passes-for-kmers.md) | `result query` answered from a pipeline's made-up k-mer result |
+| [pipeline-dry-pipe](pipeline-dry-pipe.md) | A pipeline took a pipe whose download had failed for an empty file |
+| [planted-update](planted-update.md) | Another user of a PC could have their program run as a worker's update |
+| [pthread-exit](pthread-exit.md) | A thread went on after `pthread_exit` in an inner function |
+| [public-certificates](public-certificates.md) | With public certificates, no rotation or drain could be finished |
+| [python-forgets-pinned-key](python-forgets-pinned-key.md) | Python's `verify` accepted a stranger's receipt although a key was pinned |
+| [python-query-misaligned](python-query-misaligned.md) | Python's `query` gave counts to the wrong k-mers after an empty entry |
+| [python-wait-hangs](python-wait-hangs.md) | Python's `wait` never returned if connecting took over 2 s |
+| [quota-set-loses-a-limit](quota-set-loses-a-limit.md) | Of two `quota set` commands at once, one was confirmed and lost |
+| [reactor-kernel-loses-output](reactor-kernel-loses-output.md) | A kernel linked as a WASI reactor lost its output after the first line |
+| [reference-limits](reference-limits.md) | `assay reference` passes its limits on memory and scratch space |
+| [reference-overwrites](reference-overwrites.md) | `assay reference` overwrote a fetched result |
+| [relay-only-claimed-early](relay-only-claimed-early.md) | A running worker said that it was hidden before it was |
+| [relay-only-forgotten](relay-only-forgotten.md) | `--relay-only` was dropped when the worker started at login |
+| [remove-drained-with-lost-data](remove-drained-with-lost-data.md) | `remove-drained` told the operator to wipe disks while data was lost |
+| [replace-live-leader](replace-live-leader.md) | The steps of `replace-host` never ended if the replaced host still led |
+| [replaced-host-splits-grid](replaced-host-splits-grid.md) | After `replace-host` the old and the new host shared one vote, and the grid split in two |
+| [replaced-notary-locks-workers-out](replaced-notary-locks-workers-out.md) | After `replace-host`, honest workers were thrown out of every session |
+| [request-bodies-unbounded](request-bodies-unbounded.md) | One token could fill a coordinator's memory with unfinished requests |
+| [restore-after-retirement](restore-after-retirement.md) | Backups from before a host was retired restored to a grid that waited for that host |
+| [restore-convicts-honest-workers](restore-convicts-honest-workers.md) | After a restore, honest workers were convicted for outputs of the forgotten plan |
+| [restore-order](restore-order.md) | The newest backup's ledger was overwritten in silence if its host started last |
+| [result-name-too-long](result-name-too-long.md) | A result was finalized with a file name that no disk can hold |
+| [retention-early](retention-early.md) | A clock that was slow at an election made results expire early |
+| [retention-set-trusts-clock](retention-set-trusts-clock.md) | Lengthening the retention period under a fast clock deleted results |
+| [revoked-token-finishes-request](revoked-token-finishes-request.md) | A revoked admin token issued a new one |
+| [rewritten-output](rewritten-output.md) | A command that emptied or rewound an output appended to it instead |
+| [rolling-backup-loses-job](rolling-backup-loses-job.md) | Restoring five hosts lost a job that was finalized between their backups |
+| [rust-seal-unread-bytes](rust-seal-unread-bytes.md) | A Rust seal accepted up to 64 KiB that it never read |
+| [saved-copy-refused-as-full](saved-copy-refused-as-full.md) | A job waited for room for a result that was saved already |
+| [second-new-grid](second-new-grid.md) | `install.sh --new-grid` on a replaced disk made it pass for a whole one |
+| [second-restore-mixes-folders](second-restore-mixes-folders.md) | The runbook's restore unpacked over the live folders the second time |
+| [set-aside-for-a-waiting-job](set-aside-for-a-waiting-job.md) | Jobs that were set aside never went on, beside a job that waited for something else |
+| [sheet-drops-a-column](sheet-drops-a-column.md) | A sheet with two columns for files lost the second's reads |
+| [short-copy-blocks-fetch](short-copy-blocks-fetch.md) | One truncated copy made `job fetch` fail, though two good ones existed |
+| [short-copy-counted](short-copy-counted.md) | A copy of the wrong length counted as good, so replacing another disk lost input |
+| [side-input-interrupted](side-input-interrupted.md) | A side input that was slow to come failed with "operation interrupted" |
+| [side-input-upload](side-input-upload.md) | A side input's upload neither outlasted an outage nor resumed |
+| [side-inputs-escape-limits](side-inputs-escape-limits.md) | Side inputs took a worker past its disk and memory limits |
+| [signed-url-expires](signed-url-expires.md) | An import failed when its URL's signature expired, and could not be resumed with a new one |
+| [slow-after-overload](slow-after-overload.md) | Jobs stay slow after a minute of overloaded notaries |
+| [slow-disks-elect-nobody](slow-disks-elect-nobody.md) | With one slow disk among three, a leader that restarted was never replaced |
+| [slow-line-times-out](slow-line-times-out.md) | On a slow line, a job with many input files could be neither submitted nor fetched |
+| [slow-listing-blocks-repair](slow-listing-blocks-repair.md) | A replaced disk got no copies while another notary was slow to list its files |
+| [snakemake-attempt](snakemake-attempt.md) | Retrying one sample in the Snakemake example ran every sample again |
+| [staggered-backups](staggered-backups.md) | The runbook's backups, all restored, lost a result from before the newest of them |
+| [stalled-downloads-exhaust-memory](stalled-downloads-exhaust-memory.md) | Downloads that were never read took a notary past its 2 GB |
+| [stand-in-copies-not-restored](stand-in-copies-not-restored.md) | Replacing disks in turn beside absent notaries lost a result |
+| [status-erased](status-erased.md) | A submitter erased others' failed jobs and their keys |
+| [status-stale-on-full-disk](status-stale-on-full-disk.md) | On a full disk, `worker status` printed an old status as the present one |
+| [stays-out-obeys-deletions](stays-out-obeys-deletions.md) | Results were erased while the operator could still choose a ledger that had them |
+| [stdin-file-changes](stdin-file-changes.md) | A file on the standard input that was overwritten was counted as a mixture |
+| [sticky-force](sticky-force.md) | A forced recovery that did nothing stayed armed, and later lost a finalized job |
+| [stranger-shares-account](stranger-shares-account.md) | A stranger who signed up under a name first got its real owner suspended |
+| [stuck-job-keeps-the-disks](stuck-job-keeps-the-disks.md) | A job that waited for its input kept the volunteers' disks from other jobs |
+| [stuck-job-starves-others](stuck-job-starves-others.md) | A job that waited for one part of its input kept every other job from its reducers |
+| [sweep-exhausts-coordinators](sweep-exhausts-coordinators.md) | A few large sweeps exhausted each leader's memory |
+| [third-copy-in-flight](third-copy-in-flight.md) | "Every object has all its copies" was said while third copies were still on their way |
+| [three-notaries-split-the-store](three-notaries-split-the-store.md) | Three notaries that were cut off from the rest stopped every job and fetch |
+| [three-tokens](three-tokens.md) | Three tokens stopped every other sealed pipeline |
+| [truncated-bam](truncated-bam.md) | A BAM or bgzip file whose writer was killed was counted as whole |
+| [two-dead-hosts-one-at-a-time](two-dead-hosts-one-at-a-time.md) | The runbook's "one host at a time" stopped a grid of five with two dead hosts |
+| [two-fetches-one-folder](two-fetches-one-folder.md) | Two fetches into one folder both succeeded, and one replaced the other's result |
+| [unfilled-placeholder](unfilled-placeholder.md) | A sweep was finalized without its parameters |
+| [unreachable-leader](unreachable-leader.md) | A leader that nobody could connect to stayed leader, and the grid stopped |
+| [update-drops-relay-only](update-drops-relay-only.md) | An update from 0.3.0 dropped `--relay-only` |
+| [upload-across-restore](upload-across-restore.md) | An upload that waited out a restore was acknowledged without some of its parts |
+| [uploads-block-jobs](uploads-block-jobs.md) | An upload under way stopped its submitter's jobs on an idle grid |
+| [url-secret](url-secret.md) | The secret in an imported URL was signed into the receipt, and shown to strangers |
+| [urls-differ-in-query](urls-differ-in-query.md) | Two files whose URLs differed only in their queries were refused as one |
+| [wide-jobs-exhaust-coordinators](wide-jobs-exhaust-coordinators.md) | A few tiny jobs with millions of tasks made every coordinator run out of memory |
+| [wide-shuffle-restarts-workers](wide-shuffle-restarts-workers.md) | A wide shuffle of tiny pieces sent workers into a loop of restarts |
+| [wiped-grid-cannot-begin-again](wiped-grid-cannot-begin-again.md) | A grid that had lost every ledger could not begin again |
+| [witness-panics-spot-check](witness-panics-spot-check.md) | A mapper with a witness made the notary's spot check panic |
+| [work-after-pthread-exit](work-after-pthread-exit.md) | A ported thread can still work on after `pthread_exit` |
+| [worker-deletes-own-files](worker-deletes-own-files.md) | The worker deleted its owner's files in a folder that was in use |
+| [wrong-sample-after-fan-in](wrong-sample-after-fan-in.md) | A later stage by sample was given other samples' records |

@@ -44,16 +44,6 @@ fn expect_failure(script: &str, symptom: &str) {
 }
 
 #[test]
-fn a_command_that_asks_whether_its_output_is_new_is_misled() {
-    expect_failure("header-written-twice", "finalized with a wrong output");
-}
-
-#[test]
-fn another_url_is_acknowledged_under_a_used_key() {
-    expect_failure("other-url-same-key", "other reads were acknowledged");
-}
-
-#[test]
 fn an_old_storage_acknowledgement_gets_a_job_without_input_acknowledged() {
     expect_failure("old-acknowledgement", "after its input had been lost");
 }
