@@ -36,6 +36,7 @@ const BATCHES_IN_FLIGHT: usize = 8;
 /// After this many failures, a batch's files are asked for one by one, several at once.
 const BATCH_ATTEMPTS_MAX: usize = 3;
 const SINGLE_FILES_IN_FLIGHT: usize = 8;
+const IS_CORRUPT: &str = "does not match the receipt";
 
 impl Client {
     /// Writes a finalized job's files and receipt to `out`, which must be new, empty, or this very result.
@@ -117,7 +118,7 @@ fn batches(mut files: &[ResultFile]) -> impl Iterator<Item = &[ResultFile]> {
 }
 
 fn corrupt(what: &str) -> RequestFailure {
-    RequestFailure::NoAnswer(format!("its copy of {what} does not match the receipt"))
+    RequestFailure::NoAnswer(format!("its copy of {what} {IS_CORRUPT}"))
 }
 
 async fn get_listing(notary: NotaryEndpoint, job: JobId, name: PieceRef) -> Result<Listing, RequestFailure> {
@@ -143,10 +144,15 @@ async fn get_batch(
 ) -> Result<io::Result<()>, Error> {
     let attempts = &AtomicUsize::new(0);
     let whole = notaries.run(|notary| async move {
-        if files.len() > 1 && attempts.fetch_add(1, Relaxed) >= BATCH_ATTEMPTS_MAX {
+        if files.len() > 1 && attempts.load(Relaxed) >= BATCH_ATTEMPTS_MAX {
             return Ok(None);
         }
-        get_files(notary, job, files, dir, progress).await.map(Some)
+        let written = get_files(notary, job, files, dir, progress).await;
+        // A notary that sent wrong bytes could read the batch, so asking for less would not help.
+        if !matches!(&written, Err(RequestFailure::NoAnswer(why)) if why.ends_with(IS_CORRUPT)) {
+            attempts.fetch_add(1, Relaxed);
+        }
+        written.map(Some)
     });
     if let Some(written) = whole.await? {
         return Ok(written);
