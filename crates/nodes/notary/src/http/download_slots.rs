@@ -10,7 +10,6 @@ use std::{
     time::Duration,
 };
 
-use assay_api::{Cause, Problem};
 use axum::body::Body;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
@@ -42,20 +41,15 @@ pub struct DownloadSlot {
 }
 
 impl DownloadSlots {
-    /// Waits for a slot, for as long as a stalled download could keep one.
-    pub async fn take(self: &Arc<Self>, reader: String) -> Result<DownloadSlot, Problem> {
-        let waiting = async {
-            loop {
-                let freed = self.freed.notified();
-                if self.try_take(&reader) {
-                    return;
-                }
-                freed.await;
+    /// Waits for a slot. That needs no deadline, since every download that has one either moves or is cut.
+    pub async fn take(self: &Arc<Self>, reader: String) -> DownloadSlot {
+        loop {
+            let freed = self.freed.notified();
+            if self.try_take(&reader) {
+                return DownloadSlot { slots: self.clone(), reader };
             }
-        };
-        let busy = |_| Cause::Unavailable.because("too many downloads are under way; try again in a moment");
-        timeout(STALL_MAX, waiting).await.map_err(busy)?;
-        Ok(DownloadSlot { slots: self.clone(), reader })
+            freed.await;
+        }
     }
 
     fn try_take(&self, reader: &str) -> bool {
@@ -118,20 +112,30 @@ mod tests {
     async fn downloads_that_are_never_read_are_bounded_leave_room_for_other_tokens_and_are_cut() {
         let slots = Arc::<DownloadSlots>::default();
         let granted = (0..760).filter_map(|_| slots.take("idler".into()).now_or_never());
-        let mut unread: Vec<_> = granted.map(|slot| slot.unwrap().send(file())).collect();
+        let mut unread: Vec<_> = granted.map(|slot| slot.send(file())).collect();
         assert_eq!(unread.len(), DOWNLOADS_MAX / 2);
 
-        let other = slots.take("other".into()).now_or_never().unwrap().unwrap().send(file());
+        let other = slots.take("other".into()).now_or_never().unwrap().send(file());
         assert_eq!(to_bytes(other, usize::MAX).await.unwrap().len(), 4 * TURN_BYTES_MAX);
 
         sleep(STALL_MAX / 2).await;
-        slots.take("idler".into()).await.expect("a stalled download has made way");
+        timeout(STALL_MAX, slots.take("idler".into())).await.expect("a stalled download has made way");
         assert!(to_bytes(unread.remove(0), usize::MAX).await.is_err());
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_download_waits_for_its_turn_however_long_the_others_take() {
+        let slots = Arc::<DownloadSlots>::default();
+        let mut moving: Vec<_> = (0..760).filter_map(|_| slots.take("lab".into()).now_or_never()).collect();
+        let mut waiting = std::pin::pin!(slots.take("lab".into()));
+        assert!(timeout(10 * STALL_MAX, &mut waiting).await.is_err());
+        moving.pop();
+        drop(waiting.await);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_slow_reader_gets_its_whole_download() {
-        let slot = Arc::<DownloadSlots>::default().take("slow".into()).await.unwrap();
+        let slot = Arc::<DownloadSlots>::default().take("slow".into()).await;
         let (mut body, mut bytes) = (slot.send(file()).into_data_stream(), 0);
         while let Some(turn) = body.next().await {
             bytes += turn.unwrap().len();

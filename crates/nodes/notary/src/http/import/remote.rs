@@ -120,7 +120,8 @@ impl Reading {
     /// shows that the file was overwritten meanwhile. If all is well but that some may no longer be read, it returns one
     /// such denial.
     pub async fn check_unchanged(&self) -> Result<Option<CutError>, CutError> {
-        let check = async |file: Arc<NamedFile>| {
+        // Async closures here crash incremental builds with Rust 1.95.
+        let check = |file: Arc<NamedFile>| async move {
             let unreadable =
                 |why| CutError::Unreadable { file: file.name.clone(), cause: io::Error::other(why) };
             match Download::of(&file, 0..1).next_chunk().await {
@@ -132,7 +133,7 @@ impl Reading {
         let opened: Vec<_> =
             self.files.iter().filter(|file| file.was_opened.load(Relaxed)).cloned().collect();
         let checks = stream::iter(opened).map(check).buffer_unordered(CHECKS_AT_ONCE);
-        checks.try_fold(None, async |first, denial| Ok(first.or(denial))).await
+        checks.try_fold(None, |first, denial| std::future::ready(Ok(first.or(denial)))).await
     }
 }
 
