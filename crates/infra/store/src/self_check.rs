@@ -183,10 +183,7 @@ impl Store {
         };
         let ours: Vec<_> = ids(false).chain([self.me]).collect();
         let theirs: Vec<_> = ids(true).filter(|id| online.contains(id)).collect();
-        // Of two equal sides, the one with the lowest id goes on.
-        let strength = |side: &[NodeId]| (side.len(), side.iter().min().copied().map(Reverse));
-        self.is_outnumbered
-            .store(theirs.len() >= self.quorum() && strength(&theirs) > strength(&ours), Relaxed);
+        self.is_outnumbered.store(is_outnumbered(ours, theirs, &self.draining, self.quorum()), Relaxed);
     }
 
     async fn keep_checking(&self) {
@@ -216,5 +213,32 @@ impl Store {
         let is_withdrawn = matches!(self.withdrawal(), Some(Withdrawal::Disk(_)));
         let limit = if is_withdrawn || quick_peers.count() >= self.quorum() { HUNG_ALONE } else { HUNG };
         (self.disk.waited() > limit).then(|| "does not answer".to_owned())
+    }
+}
+
+/// Draining notaries take no new objects, so they count for neither side. Of two equal sides, that with the lowest id goes on.
+fn is_outnumbered(
+    mut ours: Vec<NodeId>,
+    mut theirs: Vec<NodeId>,
+    draining: &[NodeId],
+    quorum: usize,
+) -> bool {
+    [&mut ours, &mut theirs].into_iter().for_each(|side| side.retain(|id| !draining.contains(id)));
+    let strength = |side: &[NodeId]| (side.len(), side.iter().min().copied().map(Reverse));
+    theirs.len() >= quorum && strength(&theirs) > strength(&ours)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn of_split_notaries_those_that_stay_go_on_however_many_are_draining() {
+        let ids: Vec<_> =
+            (0..7).map(|seed| assay_commitment::SecretKey::from_bytes([seed; 32]).id()).collect();
+        let (few, many) = ids.split_at(3);
+        assert!(is_outnumbered(few.into(), many.into(), &[], 3));
+        assert!(!is_outnumbered(few.into(), many.into(), many, 2));
+        assert!(is_outnumbered(many.into(), few.into(), many, 2));
     }
 }
