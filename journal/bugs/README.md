@@ -49,6 +49,7 @@ A limit was also often written into the documents where a few lines would have m
 | [cut-off-notary-keeps-its-run](cut-off-notary-keeps-its-run.md) | A notary that workers could not reach kept its run, and every mapper was made five times over |
 | [damaged-settings-raise-limits](damaged-settings-raise-limits.md) | An empty or cut-off settings file removed a volunteer's limits |
 | [damaged-shard-wrong-counts](damaged-shard-wrong-counts.md) | `result query` and `export` gave wrong counts from a damaged shard |
+| [deleted-upload-keeps-result](deleted-upload-keeps-result.md) | Deleting an upload that a restore had reopened freed no result |
 | [deletes-wrong-job](deletes-wrong-job.md) | `job delete` with one character, or with another owner's name, deleted a result |
 | [dir-edit](dir-edit.md) | Pointing the notaries at a larger disk lost every result |
 | [drain-leaves-one-voter](drain-leaves-one-voter.md) | Draining hosts could leave one voter, whose lost disk ended the grid for good |
@@ -96,6 +97,7 @@ A limit was also often written into the documents where a few lines would have m
 | [log-write-panics](log-write-panics.md) | After a full disk a worker never rejoined, and said that it was connected |
 | [lone-coordinator-restore-erases-result](lone-coordinator-restore-erases-result.md) | Restoring a grid's only coordinator made the other notaries erase a finalized result |
 | [long-url-list-refused](long-url-list-refused.md) | A list of 22,000 URLs or more could not be imported |
+| [many-fetches-fail](many-fetches-fail.md) | Fetches failed when many shared a slow line |
 | [many-pieces-crash-workers](many-pieces-crash-workers.md) | One tiny job with 65,536 reducers put every worker into a loop of restarts |
 | [mended-folder-retires-live-key](mended-folder-retires-live-key.md) | After a lost folder was mended, `finish-rotation` retired the key in use |
 | [mended-folder-splits-grid](mended-folder-splits-grid.md) | After a lost folder was mended, `replace-host` gave out a member id again |
@@ -152,6 +154,7 @@ A limit was also often written into the documents where a few lines would have m
 | [restore-after-retirement](restore-after-retirement.md) | Backups from before a host was retired restored to a grid that waited for that host |
 | [restore-convicts-honest-workers](restore-convicts-honest-workers.md) | After a restore, honest workers were convicted for outputs of the forgotten plan |
 | [restore-order](restore-order.md) | The newest backup's ledger was overwritten in silence if its host started last |
+| [restored-result-called-lost](restored-result-called-lost.md) | A result that was finalized again was called lost for some seconds |
 | [result-name-too-long](result-name-too-long.md) | A result was finalized with a file name that no disk can hold |
 | [retention-early](retention-early.md) | A clock that was slow at an election made results expire early |
 | [retention-set-trusts-clock](retention-set-trusts-clock.md) | Lengthening the retention period under a fast clock deleted results |
@@ -175,6 +178,7 @@ A limit was also often written into the documents where a few lines would have m
 | [slow-line-times-out](slow-line-times-out.md) | On a slow line, a job with many input files could be neither submitted nor fetched |
 | [slow-listing-blocks-repair](slow-listing-blocks-repair.md) | A replaced disk got no copies while another notary was slow to list its files |
 | [snakemake-attempt](snakemake-attempt.md) | Retrying one sample in the Snakemake example ran every sample again |
+| [split-favours-draining](split-favours-draining.md) | In a split, draining notaries outvoted those that stay |
 | [staggered-backups](staggered-backups.md) | The runbook's backups, all restored, lost a result from before the newest of them |
 | [stalled-downloads-exhaust-memory](stalled-downloads-exhaust-memory.md) | Downloads that were never read took a notary past its 2 GB |
 | [stand-in-copies-not-restored](stand-in-copies-not-restored.md) | Replacing disks in turn beside absent notaries lost a result |

@@ -59,6 +59,16 @@ fn a_ported_thread_works_on_after_pthread_exit() {
 }
 
 #[test]
+fn a_result_that_is_finalized_again_is_called_lost_for_a_while() {
+    expect_failure("restored-result-called-lost", "was called lost");
+}
+
+#[test]
+fn deleting_an_upload_that_a_restore_reopened_frees_no_result() {
+    expect_failure("deleted-upload-keeps-result", "result files stay");
+}
+
+#[test]
 fn a_notary_with_old_settings_accepts_a_retired_key() {
     expect_failure("old-key-at-stale-notary", "a key that the ledger has retired");
 }
