@@ -149,7 +149,8 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
         assert_eq!(import(&grid, url).await.json::<Problem>().await.unwrap().cause, Cause::Conflict, "{url}");
     }
     let last = updates(import(&grid, "s3://commons/bad").await).await.pop();
-    assert!(matches!(last, Some(Imported::Failed(Problem { cause: Cause::Conflict, .. }))));
+    let Some(Imported::Failed(problem)) = last else { panic!("{last:?}") };
+    assert!(problem.cause == Cause::Conflict && problem.message == "a zero", "{problem:?}");
 
     let mut lines = updates(import(&grid, "s3://commons/reads/").await).await;
     assert_eq!(lines[0], Imported::Progress { read_bytes: 0, total_bytes: (10 << 20) + 6 });
