@@ -25,6 +25,7 @@ A limit was also often written into the documents where a few lines would have m
 | [absent-notary-fails-job](absent-notary-fails-job.md) | A job failed for want of disk while the notaries that had room were down |
 | [active-upload-expires](active-upload-expires.md) | An upload was deleted a week after it was opened, while it was in use |
 | [add-after-close](add-after-close.md) | `job add` after the close advised making a second job |
+| [append-flag-lost](append-flag-lost.md) | A command gets other answers than natively about an output that it appends to |
 | [archive-blip-discards-upload](archive-blip-discards-upload.md) | An archive's maintenance page made the client throw away all that was imported |
 | [archive-file-rewritten](archive-file-rewritten.md) | A file that was overwritten while an archive sent it was imported as a mixture |
 | [archive-without-ranges](archive-without-ranges.md) | A large gzip file could not be imported from a server that knows no ranges |
@@ -84,6 +85,7 @@ A limit was also often written into the documents where a few lines would have m
 | [kinship-drops-last-sample](kinship-drops-last-sample.md) | The kinship example dropped the last sample of a file with no last line end |
 | [large-inventory-locks-worker-out](large-inventory-locks-worker-out.md) | A worker with over 186,000 outputs could never join again |
 | [late-change](late-change.md) | An old `retention set` or `job publish` took effect after its correction |
+| [late-delete-after-close](late-delete-after-close.md) | A late deletion erased a result whose job had been closed again since |
 | [late-delete-discards-source](late-delete-discards-source.md) | An interrupted `job delete` discarded a source that was saved after it |
 | [late-mount](late-mount.md) | After a disk was mounted late, the status counted the copies that it hid |
 | [late-refusal-discards-import](late-refusal-discards-import.md) | An import of too many files was read to its end, refused, and discarded |
@@ -141,6 +143,7 @@ A limit was also often written into the documents where a few lines would have m
 | [python-query-misaligned](python-query-misaligned.md) | Python's `query` gave counts to the wrong k-mers after an empty entry |
 | [python-wait-hangs](python-wait-hangs.md) | Python's `wait` never returned if connecting took over 2 s |
 | [quota-set-loses-a-limit](quota-set-loses-a-limit.md) | Of two `quota set` commands at once, one was confirmed and lost |
+| [quota-sets-at-once-fail](quota-sets-at-once-fail.md) | One of two changes to a quota that are made at once may be refused |
 | [reactor-kernel-loses-output](reactor-kernel-loses-output.md) | A kernel linked as a WASI reactor lost its output after the first line |
 | [reference-limits](reference-limits.md) | `assay reference` passes its limits on memory and scratch space |
 | [reference-overwrites](reference-overwrites.md) | `assay reference` overwrote a fetched result |
@@ -172,6 +175,7 @@ A limit was also often written into the documents where a few lines would have m
 | [side-input-interrupted](side-input-interrupted.md) | A side input that was slow to come failed with "operation interrupted" |
 | [side-input-upload](side-input-upload.md) | A side input's upload neither outlasted an outage nor resumed |
 | [side-inputs-escape-limits](side-inputs-escape-limits.md) | Side inputs took a worker past its disk and memory limits |
+| [signature-names](signature-names.md) | A parameter that is named like a signature's is taken for one |
 | [signed-url-expires](signed-url-expires.md) | An import failed when its URL's signature expired, and could not be resumed with a new one |
 | [slow-after-overload](slow-after-overload.md) | Jobs stay slow after a minute of overloaded notaries |
 | [slow-disks-elect-nobody](slow-disks-elect-nobody.md) | With one slow disk among three, a leader that restarted was never replaced |

@@ -20,6 +20,11 @@ const SECONDS_MAX: &str = "1500";
 
 /// `symptom` is what the script's verdict says when the bug that it is meant for has shown.
 fn expect_failure(script: &str, symptom: &str) {
+    play(script, Some(symptom));
+}
+
+/// With no `symptom`, the bug is mended, and must not show.
+fn play(script: &str, symptom: Option<&str>) {
     let probe = Command::new("unshare").args(["-nmpf", "--mount-proc", "sh", "-c", PROBE]).output();
     if !probe.is_ok_and(|probe| probe.status.success()) {
         return skip::skip("root, network namespaces, overlayfs, loop devices, iproute2 and nftables");
@@ -33,14 +38,35 @@ fn expect_failure(script: &str, symptom: &str) {
     let (said, errors) = (String::from_utf8_lossy(&played.stdout), String::from_utf8_lossy(&played.stderr));
     let verdict = said.lines().last().and_then(|line| line.split_once(": "));
     let line = match (played.status.code(), verdict) {
-        (Some(1), Some(("BUG", what))) if what.contains(symptom) => {
+        (Some(1), Some(("BUG", what))) if symptom.is_some_and(|symptom| what.contains(symptom)) => {
             format!("EXPECTED FAILURE {script}: {what}\n")
         }
+        (Some(0), Some(("HELD", _))) if symptom.is_none() => return,
         (Some(0), Some(("HELD", what))) => format!("The known bug {script} did not show: {what}\n"),
-        _ => panic!("{script} did not get to its bug ({}):\n{said}\n{errors}", played.status),
+        _ => panic!("{script} did not end as expected ({}):\n{said}\n{errors}", played.status),
     };
     // Not `eprintln!`, whose output the test harness hides when a test passes.
     io::stderr().write_all(line.as_bytes()).unwrap();
+}
+
+#[test]
+fn a_late_deletion_erases_no_result_whose_job_was_closed_again_after_it() {
+    play("late-delete-after-close", None);
+}
+
+#[test]
+fn a_command_gets_other_answers_about_an_output_that_it_appends_to() {
+    expect_failure("append-flag-lost", "differ from the native run");
+}
+
+#[test]
+fn a_parameter_that_is_named_like_a_signatures_is_taken_for_one() {
+    expect_failure("signature-names", "another file got the first one's job");
+}
+
+#[test]
+fn one_of_two_changes_to_a_quota_is_refused() {
+    expect_failure("quota-sets-at-once-fail", "came in between");
 }
 
 #[test]

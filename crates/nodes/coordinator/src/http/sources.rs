@@ -119,10 +119,11 @@ pub async fn close(
     .await
 }
 
-/// A repeated `job close` acknowledges the job again, so it must overtake a cancellation that is still on its way. The
+/// A repeated `job close` acknowledges the job again, so it must overtake a cancellation or deletion that is still on its way. The
 /// ledger finds no upload to keep, but it notes the order.
 async fn note_closed_again(shared: &Shared, submitter: &Submitter, id: JobId) -> Result<(), Problem> {
-    if submitter.ledger.job(id).is_some_and(|job| job.ending.is_some()) {
+    if submitter.ledger.job(id).is_some_and(|job| job.is_deleted || job.phase == assay_ledger::Phase::Failed)
+    {
         return Ok(());
     }
     match submitter.order(shared, Action::KeepUpload(id)).await {
