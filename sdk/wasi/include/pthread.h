@@ -9,34 +9,51 @@
 #define PTHREAD_CREATE_JOINABLE 0
 #define PTHREAD_ONCE_INIT 0
 
-// Nothing can unwind the stack, so `pthread_exit` returns from the function that calls it. That is right only where the
-// thread then ends. So it returns a mark, and a thread that ends with anything else has gone on, and fails the task.
-struct assay_thread { int has_exited; void *result; };
+// Nothing can unwind the stack, so `pthread_exit` returns from the function that calls it. That is right only in the call
+// that the thread began with, and anywhere else the task fails. The function is known by the name that `pthread_create`
+// was given. It might have called itself, so it is made to take a ballast of stack, and there must be room for only one.
+#define ASSAY_BALLAST_BYTES 32768
+struct assay_thread { const char *arguments; char *stack; };
 __attribute__((weak)) struct assay_thread *assay_running_thread;
 
-static inline void assay_thread_went_on(void) {
-    fputs("a thread went on after pthread_exit, which works only in the function that the thread began in\n", stderr);
-    exit(1);
+// `arguments` is the text of `pthread_create`'s last two, as in "(void *(*)(void *))work, &data".
+static inline int assay_thread_began_in(const char *arguments, const char *function) {
+    const char *end = arguments, *start;
+    while (*end && *end != ',' && *end != '?') end++;
+    if (*end != ',') return 0;
+    while (end > arguments && (end[-1] == ' ' || end[-1] == ')')) end--;
+    for (start = end; start > arguments && !__builtin_strchr(" ()&:", start[-1]);) start--;
+    return !__builtin_strncmp(start, function, end - start) && !function[end - start];
 }
 
-static inline int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*run)(void *), void *with) {
-    struct assay_thread self = {0, 0}, *creator = assay_running_thread;
-    void *returned;
+__attribute__((weak, noinline)) int assay_thread_create(
+    const char *arguments, pthread_t *thread, const pthread_attr_t *attributes, void *(*run)(void *), void *with) {
+    struct assay_thread self = {arguments, (char *)&self}, *creator = assay_running_thread;
     assay_running_thread = &self;
-    returned = run(with);
+    *thread = (pthread_t)run(with);
     assay_running_thread = creator;
-    if (self.has_exited && returned != &self) assay_thread_went_on();
-    *thread = (pthread_t)(self.has_exited ? self.result : returned);
     return 0;
 }
 
-static inline void *assay_thread_exit(void *result) {
-    if (!assay_running_thread) exit(0);
-    if (assay_running_thread->has_exited++) assay_thread_went_on();
-    assay_running_thread->result = result;
-    return assay_running_thread;
+static inline int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*run)(void *), void *with) {
+    return assay_thread_create("", thread, attributes, run, with);
 }
-#define pthread_exit(result) return assay_thread_exit((void *)(result))
+#define ASSAY_TEXT(...) #__VA_ARGS__
+#define pthread_create(thread, attributes, ...) assay_thread_create(ASSAY_TEXT(__VA_ARGS__), thread, attributes, __VA_ARGS__)
+
+__attribute__((weak, noinline)) void *assay_thread_exit(void *result, const char *function, char *ballast, void *frame) {
+    struct assay_thread *self = assay_running_thread;
+    if (!self) exit(0);
+    if (assay_thread_began_in(self->arguments, function) && self->stack - (char *)frame < 2 * ASSAY_BALLAST_BYTES) return result;
+    fprintf(stderr, "a thread would go on after pthread_exit in %s: ", function);
+    fputs("it works only in the function that pthread_create names, with under 30 kB of variables. Return instead\n", stderr);
+    exit(1);
+}
+#define pthread_exit(result) \
+    do { \
+        char assay_ballast[ASSAY_BALLAST_BYTES]; \
+        return assay_thread_exit((void *)(result), __func__, assay_ballast, __builtin_frame_address(0)); \
+    } while (0)
 
 static inline int pthread_join(pthread_t thread, void **result) {
     if (result) *result = (void *)thread;

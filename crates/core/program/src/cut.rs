@@ -30,7 +30,7 @@ use self::{
     parts::Leftovers,
     slices::{FileSlice, Slices},
 };
-use crate::{CutError, InputFile, InputSummary, Sha256, text::InputContents};
+use crate::{CutError, DECODERS_MAX, InputFile, InputSummary, Sha256, text::InputContents};
 
 /// Finding a slice's start costs as much as reading 100 kB.
 const SLICE_BYTES_MIN: u64 = 4 << 20;
@@ -38,7 +38,7 @@ const SLICE_BYTES_MIN: u64 = 4 << 20;
 /// there are fewer threads: 16 at 64 MiB, which can still fill a line of 20 Gbit/s.
 const FILLING_BYTES_MAX: usize = 1 << 30;
 
-/// How to cut an input into parts. Every field but `threads` affects which parts come out.
+/// How to cut an input into parts. Every field but `threads` and `decoders` affects which parts come out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CutOptions {
     /// A part ends with the first unit (see [`PartWriter`]) that brings it to this size.
@@ -51,13 +51,16 @@ pub struct CutOptions {
     pub slice_bytes_min: u64,
     /// How many slices are read at once. Each pipe has a thread besides.
     pub threads: usize,
+    /// How many of those may be files that [need a large decoder](InputFile::needs_large_decoder).
+    pub decoders: usize,
 }
 
 impl CutOptions {
     /// All of the input, on one thread, into parts that do not grow.
     pub fn new(part_bytes: usize) -> Self {
         let (share, slice_bytes_min) = (InputShare::ALL, SLICE_BYTES_MIN);
-        Self { part_bytes, pipe_growth: [Growth::NONE; 2], share, slice_bytes_min, threads: 1 }
+        let pipe_growth = [Growth::NONE; 2];
+        Self { part_bytes, pipe_growth, share, slice_bytes_min, threads: 1, decoders: DECODERS_MAX }
     }
 
     /// Sets the number of threads, which does not change the parts.

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use self::local::FileVersion;
 pub use self::{local::FileIdentity, name::shown_name};
-use crate::Sha256;
+use crate::{Sha256, text::decode::has_large_window};
 
 type Open = dyn Fn(Range<u64>) -> io::Result<Box<dyn Read + Send>> + Send + Sync;
 
@@ -133,6 +133,14 @@ impl InputFile {
     /// Opens the whole file, without decompressing it.
     pub fn open(&self) -> io::Result<Box<dyn Read + Send>> {
         self.open_range(0..u64::MAX)
+    }
+
+    /// Whether this is a file of zstd or xz, whose decoder may take [`DECODER_BYTES_MAX`](crate::DECODER_BYTES_MAX).
+    pub fn needs_large_decoder(&self) -> bool {
+        let mut head = Vec::new();
+        self.bytes().is_some()
+            && self.open_range(0..4).and_then(|raw| raw.take(4).read_to_end(&mut head)).is_ok()
+            && has_large_window(&head)
     }
 
     pub(crate) fn open_range(&self, range: Range<u64>) -> io::Result<Box<dyn Read + Send>> {

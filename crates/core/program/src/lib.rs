@@ -31,3 +31,4 @@ pub use program::{Catalog, Fault, Program, Sink, Workspace};
 pub use scratch::{Scratch, ScratchFile};
 pub use seal::{Seal, Tallied};
 pub use tally::{LANES, Lanes, Tallier, Tally, TallyKey};
+pub use text::decoder_slots::{DECODER_BYTES_MAX, DECODERS_MAX};

@@ -8,7 +8,7 @@
 
 mod bam;
 mod contents;
-mod decode;
+pub(crate) mod decode;
 pub(crate) mod decoder_slots;
 mod junk;
 mod read_ahead;

@@ -17,6 +17,7 @@ mod problem;
 mod public;
 mod publication;
 mod receipt;
+pub mod signed_url;
 mod status;
 mod storage;
 mod upload;

@@ -76,35 +76,6 @@ pub fn parse_bearer(word: &str) -> Option<Signed<ClientCapability>> {
     postcard::from_bytes(&BASE64URL_NOPAD.decode(word.as_bytes()).ok()?).ok()
 }
 
-/// A URL without the parameters that sign it. Signatures expire, and a fresh one must not make it other input.
-pub fn without_signature(url: &str) -> String {
-    const PREFIXES: [&str; 2] = ["x-amz-", "x-goog-"];
-    /// Whole names only: `design`, or a shared link's `token`, says which file is meant. The last four are Azure's times.
-    const NAMES: [&str; 11] = [
-        "sig",
-        "signature",
-        "expires",
-        "policy",
-        "awsaccesskeyid",
-        "googleaccessid",
-        "key-pair-id",
-        "st",
-        "se",
-        "skt",
-        "ske",
-    ];
-    let is_kept = |parameter: &&str| {
-        let name = parameter.split('=').next().unwrap_or_default().to_ascii_lowercase();
-        !PREFIXES.iter().any(|prefix| name.starts_with(prefix)) && !NAMES.contains(&&*name)
-    };
-    match url.split_once('?').filter(|_| !url.starts_with("s3://")) {
-        Some((place, query)) => {
-            format!("{place}?{}", query.split('&').filter(is_kept).collect::<Vec<_>>().join("&"))
-        }
-        None => url.into(),
-    }
-}
-
 /// Asks a notary to split files that lie in a bucket or an archive into parts, so that they need not pass through the client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Import {
@@ -198,11 +169,5 @@ mod tests {
             let accepted = parse_bearer(&word).filter(|signed| signed.verify(key.id()).is_ok());
             prop_assert!(accepted.is_none_or(|signed| signed.body == capability));
         }
-    }
-
-    #[test]
-    fn only_a_signature_is_left_out_of_what_names_a_file() {
-        let named = "https://host/get?design=a&assignment=b&token=c";
-        assert_eq!(without_signature(&format!("{named}&Signature=d&X-Amz-Date=e&Expires=1")), named);
     }
 }

@@ -55,16 +55,6 @@ fn a_late_deletion_erases_no_result_whose_job_was_closed_again_after_it() {
 }
 
 #[test]
-fn a_command_gets_other_answers_about_an_output_that_it_appends_to() {
-    expect_failure("append-flag-lost", "differ from the native run");
-}
-
-#[test]
-fn a_parameter_that_is_named_like_a_signatures_is_taken_for_one() {
-    expect_failure("signature-names", "another file got the first one's job");
-}
-
-#[test]
 fn one_of_two_changes_to_a_quota_is_refused() {
     expect_failure("quota-sets-at-once-fail", "came in between");
 }
@@ -77,11 +67,6 @@ fn an_old_storage_acknowledgement_gets_a_job_without_input_acknowledged() {
 #[test]
 fn a_new_machine_is_formatted_while_no_peer_answers() {
     expect_failure("new-machine-formatted", "a confirmed change is gone");
-}
-
-#[test]
-fn a_ported_thread_works_on_after_pthread_exit() {
-    expect_failure("work-after-pthread-exit", "before after");
 }
 
 #[test]
@@ -150,6 +135,6 @@ fn uploads_and_copies_ignore_a_notarys_link_limit() {
 }
 
 #[test]
-fn reference_passes_its_limits_on_memory_and_scratch_space() {
-    expect_failure("reference-limits", "over its stated");
+fn reference_keeps_to_its_limits_on_memory_and_scratch_space() {
+    play("reference-limits", None);
 }

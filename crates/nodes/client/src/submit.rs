@@ -11,8 +11,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, ensure};
 use assay_api::{
-    Cause, Fleet, NewUpload, Submission, Upload,
-    notary::{Measured, without_signature},
+    Cause, Fleet, NewUpload, Submission, Upload, notary::Measured, signed_url::without_signature,
 };
 use assay_commitment::{Hash, PieceTable};
 use assay_dataflow::{JobId, Pipeline};

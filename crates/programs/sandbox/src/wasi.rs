@@ -133,11 +133,10 @@ pub fn link(linker: &mut Linker<HostState>, module: &Module) -> wasmtime::Result
             let arguments = array::from_fn(|at| params.get(at).map_or(0, unsigned));
             let outcome = match call {
                 Some(call) => call(&mut caller, arguments),
-                None => {
+                None => change_output(&mut caller, &name, arguments).unwrap_or_else(|| {
                     caller.data_mut().log.add(complaint.clone());
-                    refuse_if_it_rewrites(&mut caller, &name, arguments)?;
                     Err(Errno::NotSupported.into())
-                }
+                }),
             };
             results.fill(match outcome {
                 Ok(()) => Val::I32(0),
@@ -228,14 +227,15 @@ fn read_at(
 }
 
 fn fd_write(caller: &mut Caller<HostState>, [fd, vectors_at, vectors, done_at, ..]: Arguments) -> Outcome {
-    let Descriptor { source, offset, is_output_file, appends } = *caller.data_mut().process.descriptor(fd)?;
+    let Descriptor { source, offset, is_output_file, appends, is_removed } =
+        *caller.data_mut().process.descriptor(fd)?;
     let offset = written(caller.data(), source).filter(|_| is_output_file && appends).unwrap_or(offset);
     if let (Source::Output(output), true) = (source, is_output_file) {
-        caller.data().process.rewrites.require_length(
-            output,
-            offset,
-            "wrote elsewhere than at the end of",
-        )?;
+        let rewrites = &caller.data().process.rewrites;
+        if is_removed {
+            rewrites.refuse("wrote to a removed", output)?;
+        }
+        rewrites.require_length(output, offset, "wrote elsewhere than at the end of")?;
     }
     let written = each_vector(caller, (vectors_at, vectors), |caller, _, at, bytes| {
         let (memory, host) = abi::enter(caller, BYTE_FUEL * u64::from(bytes))?;
@@ -275,19 +275,19 @@ fn each_vector(
 
 /// Outputs can only be appended to.
 fn fd_seek(caller: &mut Caller<HostState>, [fd, by, whence, at, ..]: Arguments) -> Outcome {
-    let Descriptor { source, offset, is_output_file, appends } = *caller.data_mut().process.descriptor(fd)?;
+    let Descriptor { source, offset, is_output_file, appends, .. } =
+        *caller.data_mut().process.descriptor(fd)?;
     let length = length(caller.data(), source);
     let end = length.or(written(caller.data(), source).filter(|_| is_output_file)).unwrap_or(offset);
     let origin = match whence {
         FROM_START => 0,
-        FROM_HERE if is_output_file && appends => end,
         FROM_HERE => offset,
         FROM_END => end,
         _ => return Err(Errno::Invalid.into()),
     };
     let to =
         origin.checked_add_signed(by as i64).filter(|&to| to <= i64::MAX as u64).ok_or(Errno::Invalid)?;
-    if length.is_none() && to != offset && to != end {
+    if length.is_none() && to != offset && to != end && !(is_output_file && appends) {
         // The program may not notice the error, and then takes itself to be there.
         if is_output_file {
             caller.data_mut().process.descriptor(fd)?.offset = to;
@@ -298,13 +298,11 @@ fn fd_seek(caller: &mut Caller<HostState>, [fd, by, whence, at, ..]: Arguments) 
     put(caller, at, &to.to_le_bytes())
 }
 
-/// A call that is not supported only fails, and few programs check these. They would go on with another output than they
-/// take themselves to have written.
-fn refuse_if_it_rewrites(
-    caller: &mut Caller<HostState>,
-    call: &str,
-    arguments: Arguments,
-) -> wasmtime::Result<()> {
+/// The outcome of an unsupported call that would change an output, or `None` for any other.
+///
+/// Few programs check these calls, and they would go on with another output than they take themselves to have written. So
+/// one that changes no byte succeeds, and any other ends the run.
+fn change_output(caller: &mut Caller<HostState>, call: &str, arguments: Arguments) -> Option<Outcome> {
     let [fd, second, third, ..] = arguments;
     let source = match call {
         "fd_pwrite" | "fd_filestat_set_size" => {
@@ -320,15 +318,21 @@ fn refuse_if_it_rewrites(
         }
         _ => None,
     };
-    let (Some(Source::Output(output)), rewrites) = (source, &mut caller.data_mut().process.rewrites) else {
-        return Ok(());
+    let (Some(Source::Output(output)), process) = (source, &mut caller.data_mut().process) else {
+        return None;
     };
-    let changes_nothing = match call {
-        "fd_filestat_set_size" => rewrites.length(output) == Some(second),
-        "path_unlink_file" => rewrites.remove_if_empty(output),
-        _ => false,
-    };
-    if changes_nothing { Ok(()) } else { Ok(rewrites.refuse(&format!("called {call} on"), output)?) }
+    let length = process.rewrites.length(output)?;
+    Some(match call {
+        "fd_filestat_set_size" if length == second => Ok(()),
+        "path_unlink_file" | "path_rename" if !process.rewrites.exists(output) => {
+            Err(Errno::NoSuchFile.into())
+        }
+        "path_unlink_file" if length == 0 => {
+            process.remove_output(output);
+            Ok(())
+        }
+        _ => process.rewrites.refuse(&format!("called {call} on"), output).map_err(Failure::End),
+    })
 }
 
 /// `None` for what is no output.
@@ -356,8 +360,10 @@ fn file_type(source: Source) -> u8 {
 /// Every descriptor claims every right. A call that it cannot serve fails all the same.
 fn fd_fdstat_get(caller: &mut Caller<HostState>, [fd, at, ..]: Arguments) -> Outcome {
     const ALL_RIGHTS: u64 = (1 << 30) - 1;
-    let source = caller.data_mut().process.descriptor(fd)?.source;
-    put(caller, at, [file_type(source).into(), ALL_RIGHTS, ALL_RIGHTS].map(u64::to_le_bytes).as_flattened())
+    let Descriptor { source, is_output_file, appends, .. } = *caller.data_mut().process.descriptor(fd)?;
+    let flags = if is_output_file && appends { FLAG_APPEND } else { 0 };
+    let type_and_flags = u64::from(file_type(source)) | flags << 16;
+    put(caller, at, [type_and_flags, ALL_RIGHTS, ALL_RIGHTS].map(u64::to_le_bytes).as_flattened())
 }
 
 fn fd_filestat_get(caller: &mut Caller<HostState>, [fd, at, ..]: Arguments) -> Outcome {
@@ -422,7 +428,7 @@ fn path_open(
         }
     }
     let (is_output_file, appends) = (output_file.is_some(), flags & FLAG_APPEND != 0);
-    let fd = process.open(Descriptor { source, offset: 0, is_output_file, appends })?;
+    let fd = process.open(Descriptor { is_output_file, appends, ..Descriptor::of(source) })?;
     put_u32(caller, at, fd)
 }
 

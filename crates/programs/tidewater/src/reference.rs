@@ -4,6 +4,7 @@
 //! scratch file, of which only the offsets stay in memory, so the memory that is needed hardly grows with the input.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, BufWriter, Read, Seek, SeekFrom, Write},
     ops::Range,
@@ -19,7 +20,10 @@ use std::{
 
 use assay_commitment::{Extent, Hash, Piece, PieceRef};
 use assay_dataflow::{Extra, ResultFile, TaskId};
-use assay_program::{CutOptions, Fault, InputFile, Program, Scratch, Sink, Workspace, in_parallel};
+use assay_program::{
+    CutOptions, DECODER_BYTES_MAX, DECODERS_MAX, Fault, InputFile, Program, Scratch, Sink, Workspace,
+    in_parallel,
+};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
@@ -66,7 +70,7 @@ impl Resources {
 }
 
 /// Writes the result's files to `out`, which must be new or empty, and returns its root. It needs under a byte of scratch space in `out` for each
-/// base. After an error, `out` holds no summary.
+/// base, besides the result. After an error, `out` holds no summary.
 pub fn reference(
     files: &[InputFile],
     params: Params,
@@ -90,15 +94,17 @@ fn run(files: &[InputFile], params: Params, out: &Path, resources: Resources) ->
     let scratch = at(out, |out| Ok(tempfile::Builder::new().prefix(".scratch").tempdir_in(out)?))?;
     let (scratch, staged) = (scratch.path(), &scratch.path().join("result"));
     at(staged, |staged| Ok(fs::create_dir_all(staged.join(SHARD_FOLDER))?))?;
-    let memory_bytes = resources.memory_bytes.max(Resources::THREAD_BYTES_MIN);
-    let threads = (resources.threads as u64).clamp(1, memory_bytes / Resources::THREAD_BYTES_MIN) as usize;
-    let room_bytes = usize::try_from(memory_bytes).unwrap_or(usize::MAX) / threads - THREAD_OVERHEAD_BYTES;
-    let executor = LocalExecutor { scratch, staged, threads, room_bytes };
+    // Decoders get up to half of the memory, or else one of them what it needs.
+    let decoders_max =
+        (resources.memory_bytes / 2 / DECODER_BYTES_MAX).clamp(1, DECODERS_MAX as u64) as usize;
+    let decoders = files.iter().filter(|file| file.needs_large_decoder()).take(decoders_max).count();
+    let memory_bytes = resources.memory_bytes.saturating_sub(decoders as u64 * DECODER_BYTES_MAX);
+    let mapping = LocalExecutor::new(scratch, staged, Resources { memory_bytes, ..resources });
+    let (job, mut outputs) = mapping.map(files, params, decoders)?;
 
-    let (job, mut outputs) = executor.map(files, params)?;
+    let executor = LocalExecutor::new(scratch, staged, resources);
     for stage in SHUFFLE..job.pipeline.stages.len() as u8 {
-        let run = |index| executor.run_on_outputs(&job, TaskId::new(stage, index), &outputs);
-        outputs = in_parallel(job.pipeline.stage(stage).tasks, threads, run)?;
+        outputs = executor.run_stage(&job, stage, &outputs)?;
     }
     let root = outputs[0].read(ROOT_PIECE).map_err(Fault::from)?;
     at(out, |out| Ok(publish(staged, out)?))?;
@@ -115,10 +121,24 @@ struct LocalExecutor<'a> {
     room_bytes: usize,
 }
 
-impl LocalExecutor<'_> {
+impl<'a> LocalExecutor<'a> {
+    fn new(scratch: &'a Path, staged: &'a Path, resources: Resources) -> Self {
+        let memory_bytes = resources.memory_bytes.max(Resources::THREAD_BYTES_MIN);
+        let threads =
+            (resources.threads as u64).clamp(1, memory_bytes / Resources::THREAD_BYTES_MIN) as usize;
+        let room_bytes =
+            usize::try_from(memory_bytes).unwrap_or(usize::MAX) / threads - THREAD_OVERHEAD_BYTES;
+        Self { scratch, staged, threads, room_bytes }
+    }
+
     /// Cuts the files and counts the parts, side by side. Returns a job with as many mappers as that took, and their
     /// outputs. Neither the order of the parts nor which mapper took which shows in the result.
-    fn map(&self, files: &[InputFile], params: Params) -> Result<(KmerJob, Vec<SpooledOutput>), Error> {
+    fn map(
+        &self,
+        files: &[InputFile],
+        params: Params,
+        decoders: usize,
+    ) -> Result<(KmerJob, Vec<SpooledOutput>), Error> {
         let reducers = (REDUCERS_PER_THREAD * self.threads).clamp(REDUCERS_MIN, 2000) as u32;
         let mut widths = Overrides { mappers: Some(1), reducers: Some(reducers), graph_tasks: None };
         let draft = plan::draft(params, 0, FleetSize::default(), widths).pipeline;
@@ -132,11 +152,11 @@ impl LocalExecutor<'_> {
                         self.map_parts(job, &parts, mapped).inspect_err(|_| has_failed.store(true, Relaxed))
                     })
                 }));
-            let cut =
-                job::cut(params, files, &CutOptions::new(PART_BYTES).threads(self.threads), &|_, part| {
-                    let is_sent = !has_failed.load(Relaxed) && sender.send(part).is_ok();
-                    if is_sent { Ok(()) } else { Err(io::Error::other("a mapper failed")) }
-                });
+            let cutting = CutOptions { threads: self.threads, decoders, ..CutOptions::new(PART_BYTES) };
+            let cut = job::cut(params, files, &cutting, &|_, part| {
+                let is_sent = !has_failed.load(Relaxed) && sender.send(part).is_ok();
+                if is_sent { Ok(()) } else { Err(io::Error::other("a mapper failed")) }
+            });
             drop(sender);
             mappers
                 .into_iter()
@@ -177,6 +197,26 @@ impl LocalExecutor<'_> {
             let output = self.run(job, TaskId::new(COUNT, 0), &split, bytes)?;
             mapped.lock().unwrap().extend([(bytes as u64, output)]);
         }
+    }
+
+    /// Runs the tasks from the last to the first. So the files of the stage before are read from their ends, and can be
+    /// cut short as this stage's grow.
+    fn run_stage(
+        &self,
+        job: &KmerJob,
+        stage: u8,
+        before: &[SpooledOutput],
+    ) -> Result<Vec<SpooledOutput>, Fault> {
+        let tasks = job.pipeline.stage(stage).tasks;
+        let mut outputs = in_parallel(tasks, self.threads, |from_last| {
+            let task = TaskId::new(stage, tasks - 1 - from_last);
+            let output = self.run_on_outputs(job, task, before)?;
+            let reads = job.pipeline.reads(task);
+            reads.producers.into_iter().try_for_each(|at| before[at as usize].release(reads.piece))?;
+            Ok::<_, Fault>(output)
+        })?;
+        outputs.reverse();
+        Ok(outputs)
     }
 
     /// Runs a task on the outputs of the stage before. Inputs that take a small share of the room are read in one go.
@@ -223,7 +263,11 @@ impl LocalExecutor<'_> {
         job.run(task, inputs, &mut sink, &workspace)?;
         sink.results.iter_mut().try_for_each(|(_, file)| file.flush())?;
         let file = sink.scratch.into_inner().map_err(io::Error::from)?.into_temp_path().into();
-        Ok(SpooledOutput { file, pieces: sink.pieces })
+        Ok(SpooledOutput {
+            file,
+            pieces: sink.pieces,
+            tail: Mutex::new(Tail { end: sink.end, released: BTreeMap::new() }),
+        })
     }
 }
 
@@ -263,9 +307,35 @@ impl Sink for Spool {
 struct SpooledOutput {
     file: Arc<TempPath>,
     pieces: Vec<Range<u64>>,
+    tail: Mutex<Tail>,
+}
+
+/// How much of a scratch file is still needed.
+struct Tail {
+    end: u64,
+    /// The start of each piece that is not needed, but lies before one that is, by its end.
+    released: BTreeMap<u64, u64>,
 }
 
 impl SpooledOutput {
+    /// Gives up a piece that its one reader has read.
+    fn release(&self, piece: u32) -> io::Result<()> {
+        let Range { start, end } = self.pieces[piece as usize];
+        let tail = &mut *self.tail.lock().unwrap();
+        if start < end {
+            tail.released.insert(end, start);
+        }
+        let before = tail.end;
+        while let Some(start) = tail.released.remove(&tail.end) {
+            tail.end = start;
+        }
+        if tail.end == before {
+            Ok(())
+        } else {
+            File::options().write(true).open(&*self.file)?.set_len(tail.end)
+        }
+    }
+
     fn bytes(&self, piece: u32) -> u64 {
         self.pieces[piece as usize].end - self.pieces[piece as usize].start
     }

@@ -84,7 +84,7 @@ impl<'a> Slices<'a> {
             .zip(slices_of_share(all, cutting.share))
             .map(|(number, slice)| FileSlice { number, ..slice });
         let (seekable, pipes) = ours.partition(|slice| files[slice.file].bytes().is_some());
-        Ok(Self { files, seekable, pipes, splits, decoders: Arc::default() })
+        Ok(Self { files, seekable, pipes, splits, decoders: DecoderSlots::new(cutting.decoders) })
     }
 
     /// The first slice of each file that is split, and whose checksum is this share's to work out.

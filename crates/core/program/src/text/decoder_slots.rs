@@ -6,11 +6,12 @@
 use std::sync::{Arc, Condvar, Mutex};
 
 /// About 1 GB. Eight zstd decoders give more text than a line of 10 Gbit/s takes.
-pub const SLOTS: usize = 8;
+pub const DECODERS_MAX: usize = 8;
+/// The most that one takes.
+pub const DECODER_BYTES_MAX: u64 = 132 << 20;
 
-#[derive(Default)]
 pub struct DecoderSlots {
-    taken: Mutex<usize>,
+    free: Mutex<usize>,
     freed: Condvar,
 }
 
@@ -18,16 +19,20 @@ pub struct DecoderSlots {
 pub struct DecoderSlot(Arc<DecoderSlots>);
 
 impl DecoderSlots {
+    pub fn new(slots: usize) -> Arc<Self> {
+        Arc::new(Self { free: Mutex::new(slots.max(1)), freed: Condvar::new() })
+    }
+
     /// Waits for a slot. A thread reads one file at a time, so none waits while it has one.
     pub fn take(self: Arc<Self>) -> DecoderSlot {
-        *self.freed.wait_while(self.taken.lock().unwrap(), |taken| *taken == SLOTS).unwrap() += 1;
+        *self.freed.wait_while(self.free.lock().unwrap(), |free| *free == 0).unwrap() -= 1;
         DecoderSlot(self)
     }
 }
 
 impl Drop for DecoderSlot {
     fn drop(&mut self) {
-        *self.0.taken.lock().unwrap() -= 1;
+        *self.0.free.lock().unwrap() += 1;
         self.0.freed.notify_one();
     }
 }

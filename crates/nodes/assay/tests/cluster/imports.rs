@@ -383,6 +383,22 @@ fn an_import_outlasts_its_signature_and_is_resumed_with_a_new_one() {
 }
 
 #[test]
+fn a_file_whose_signature_expires_before_it_is_seen_to_be_unchanged_is_refused() {
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    let url = |time| format!("{}?expires={time}&signature={time}", site.urls()[1]);
+    site.set_for_downloads(|number, reply| {
+        if number >= 1 {
+            *reply = Reply::empty(403);
+        }
+    });
+    let refused = refusal(&cluster, &["--key", "k", &url(1)]);
+    assert!(refused.contains("a URL that lasts longer") && refused.contains("are kept"), "{refused}");
+    site.set_for_downloads(|_, _| {});
+    reads.expect_result(&cluster, cluster.submit(["--key", "k", &url(2)]).unwrap());
+}
+
+#[test]
 fn urls_that_differ_in_their_queries_are_one_file_only_if_their_bytes_are_equal() {
     let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
     site.set(|request, reply| {

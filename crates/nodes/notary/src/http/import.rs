@@ -22,7 +22,8 @@ use std::{
 
 use assay_api::{
     Cause, Problem, Submission,
-    notary::{Import, Imported, Measured, PART_BYTES_MAX, without_signature},
+    notary::{Import, Imported, Measured, PART_BYTES_MAX},
+    signed_url::without_signature,
 };
 use assay_commitment::{Hash, Piece, Signed};
 use assay_dataflow::PARTS_MAX;
@@ -221,15 +222,7 @@ impl Importer {
         let (saved, summaries) = tokio::join!(saving, reading);
         let (summaries, _slot) = saved.and(summaries).map_err(keeping_parts)?;
         if matches!(summaries, Ok(_) | Err(CutError::Malformed { .. })) {
-            match self.reading.check_unchanged().await.map_err(cut_problem)? {
-                None => {}
-                Some(denial) if summaries.is_err() => return Err(cut_problem(denial)),
-                // A signature may expire during a long download, and would again during the next.
-                Some(denial) => {
-                    let warning = format!("{denial} now, so a change during its download would go unnoticed");
-                    updates.send(Imported::Warning(warning)).await.ok();
-                }
-            }
+            self.reading.check_unchanged().await.map_err(cut_problem)?;
         }
         summaries.map_err(cut_problem)
     }

@@ -41,6 +41,14 @@ pub struct Descriptor {
     pub is_output_file: bool,
     /// Whether it writes at the end, wherever `offset` is.
     pub appends: bool,
+    /// Whether its output has been removed since it was opened.
+    pub is_removed: bool,
+}
+
+impl Descriptor {
+    pub fn of(source: Source) -> Self {
+        Self { source, offset: 0, is_output_file: false, appends: false, is_removed: false }
+    }
 }
 
 /// What a path stands for.
@@ -80,9 +88,7 @@ impl Process {
             inputs: Inputs::new("input", iter::once(inputs)),
             rewrites: Rewrites::default(),
             command,
-            descriptors: at_start
-                .map(|source| Some(Descriptor { source, offset: 0, is_output_file: false, appends: false }))
-                .into(),
+            descriptors: at_start.map(|source| Some(Descriptor::of(source))).into(),
         }
     }
 
@@ -122,6 +128,14 @@ impl Process {
         self.descriptor(fd)?;
         self.descriptors[fd as usize] = None;
         Ok(())
+    }
+
+    /// Removes an output that is empty.
+    pub fn remove_output(&mut self, output: u32) {
+        self.rewrites.forget(output);
+        for descriptor in self.descriptors.iter_mut().flatten() {
+            descriptor.is_removed |= descriptor.source == Source::Output(output);
+        }
     }
 
     /// Moves an open file to the descriptor of another, as `freopen` does.

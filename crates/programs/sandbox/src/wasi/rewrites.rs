@@ -6,8 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use assay_program::Fault;
-
 use crate::fault::rejected;
 
 /// What one run has done to its outputs.
@@ -30,12 +28,8 @@ impl Rewrites {
         self.lengths.contains_key(&output)
     }
 
-    /// Returns whether the output no longer exists.
-    pub fn remove_if_empty(&mut self, output: u32) -> bool {
-        if self.lengths.get(&output) == Some(&0) {
-            self.lengths.remove(&output);
-        }
-        !self.exists(output)
+    pub fn forget(&mut self, output: u32) {
+        self.lengths.remove(&output);
     }
 
     /// Where the output ends, as a program that has opened it as a file is told.
@@ -45,13 +39,13 @@ impl Rewrites {
 
     /// Refuses a `deed` that would be right only if the output had this length.
     pub fn require_length(&self, output: u32, length: u64, deed: &str) -> wasmtime::Result<()> {
-        if self.length(output) == Some(length) { Ok(()) } else { Ok(self.refuse(deed, output)?) }
+        if self.length(output) == Some(length) { Ok(()) } else { self.refuse(deed, output) }
     }
 
-    pub fn refuse(&self, deed: &str, output: u32) -> Result<(), Fault> {
+    pub fn refuse(&self, deed: &str, output: u32) -> wasmtime::Result<()> {
         if self.are_ignored {
             return Ok(());
         }
-        Err(rejected(format!("{deed} /out/{output}, which can only be appended to")))
+        Err(rejected(format!("{deed} /out/{output}, which can only be appended to")).into())
     }
 }

@@ -99,6 +99,7 @@ fn a_command_that_tries_to_rewrite_an_output_is_rejected() {
         r#"fflush(out), write(open("/out/1", O_WRONLY), "x", 1)"#,
         "fflush(out), ftruncate(fileno(out), 1)",
         r#"fflush(out), remove("/out/1")"#,
+        r#"remove("/out/1")"#,
         r#"fflush(out), open("/out/1", O_WRONLY | O_TRUNC | O_APPEND)"#,
     ] {
         assert_rejected(run_c(&then(deed), &[]).map(|_| Vec::new()), "/out/1, which can only be appended to");
@@ -131,6 +132,25 @@ fn every_way_to_ask_whether_an_output_is_new_gets_the_native_answer() {
 }
 
 #[test]
+fn a_command_that_only_appends_gets_the_native_answers() {
+    let append = r#"FILE *h = fopen("/out/1", "w"); fputs("head ", h), fclose(h);
+        int f = open("/out/1", O_WRONLY | O_APPEND);"#;
+    for (body, natively) in [
+        (r#"fcntl(f, F_SETFL, fcntl(f, F_GETFL) | O_NONBLOCK), write(f, "row", 3);"#, "head row"),
+        (r#"for (int i = 0; i < 2; i++) dprintf(f, "%d", (int)lseek(f, 0, SEEK_CUR));"#, "head 06"),
+        (r#"dprintf(f, "%d", (int)lseek(f, 2, SEEK_SET));"#, "head 2"),
+        (r#"h = fopen("/out/1", "a"), rewind(h), fprintf(h, "%ld", ftell(h));"#, "head 0"),
+        (r#"freopen("/out/1", "a", stdout), printf("%ld", ftell(stdout));"#, "head 5"),
+        (r#"dprintf(f, "%d", ftruncate(f, 5));"#, "head 0"),
+    ] {
+        assert_eq!(run_c(&format!("{append} {body}"), &[]).unwrap()[1], natively, "{body}");
+    }
+    let removals = r#"printf("%d", unlink("/out/1") && errno == ENOENT);
+        fclose(fopen("/out/1", "w")), printf("%d", unlink("/out/1"));"#;
+    assert_eq!(run_c(removals, &[]).unwrap()[0], "10");
+}
+
+#[test]
 fn sprintf_appends_to_its_own_buffer_in_c_and_in_cpp() {
     let body =
         r#"char text[99] = "gene"; for (int i = 1; i < 4; i++) sprintf(text, "%s;%d", text, i); puts(text);"#;
@@ -143,7 +163,9 @@ fn sprintf_appends_to_its_own_buffer_in_c_and_in_cpp() {
 #[test]
 fn a_thread_that_would_go_on_after_pthread_exit_fails_its_task() {
     let functions = r#"void *leave(void *with) { pthread_exit(with); }
-        void *go_on(void *with) { leave(with), puts("too far"); return 0; }"#;
+        void *go_on(void *with) { leave(with), puts("too far"); return 0; }
+        void *hand_on(void *with) { void *result = leave(with); puts("too far"); return result; }
+        void *recur(void *with) { if (!with) pthread_exit("done"); with = recur(0); puts("too far"); return with; }"#;
     let run = |start: &str| {
         let body = format!(
             r#"pthread_t thread; void *result;
@@ -151,8 +173,12 @@ fn a_thread_that_would_go_on_after_pthread_exit_fails_its_task() {
         );
         run_built(&[], (functions, &body), &[], assay_sandbox::VERSION)
     };
-    assert_eq!(run("leave").unwrap()[0], "done\n");
-    assert_rejected(run("go_on").map(|_| Vec::new()), "went on after pthread_exit");
+    for start in ["leave", "(void *(*)(void *))&leave"] {
+        assert_eq!(run(start).unwrap()[0], "done\n");
+    }
+    for start in ["go_on", "hand_on", "recur", "argc ? hand_on : leave"] {
+        assert_rejected(run(start).map(|_| Vec::new()), "go on after pthread_exit");
+    }
 }
 
 #[test]

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use assay_api::signed_url::is_signed_by_a_store;
 use assay_liveness::backoff;
 use assay_program::{CutError, InputFile};
 use bytes::Bytes;
@@ -76,6 +77,14 @@ impl RemoteFile {
         }
     }
 
+    /// An object is replaced whole, so each reply is of the version that it names.
+    fn is_an_object(&self) -> bool {
+        match self {
+            Self::Archived(file) => is_signed_by_a_store(file.url()),
+            Self::InBucket(_) => true,
+        }
+    }
+
     async fn open(&self, range: Range<u64>) -> Result<Chunks, SourceFailure> {
         match self {
             Self::Archived(file) => file.open(range).await,
@@ -117,23 +126,26 @@ impl Reading {
     }
 
     /// Asks for one more byte of each file that was read. A reply's version comes before its body, so only a later reply
-    /// shows that the file was overwritten meanwhile. If all is well but that some may no longer be read, it returns one
-    /// such denial.
-    pub async fn check_unchanged(&self) -> Result<Option<CutError>, CutError> {
+    /// shows that the file was overwritten meanwhile.
+    pub async fn check_unchanged(&self) -> Result<(), CutError> {
         // Async closures here crash incremental builds with Rust 1.95.
         let check = |file: Arc<NamedFile>| async move {
-            let unreadable =
-                |why| CutError::Unreadable { file: file.name.clone(), cause: io::Error::other(why) };
-            match Download::of(&file, 0..1).next_chunk().await {
-                Ok(_) => Ok(None),
-                Err(why @ SourceFailure::Denied(_)) => Ok(Some(unreadable(why))),
-                Err(why) => Err(unreadable(why)),
-            }
+            let why = match Download::of(&file, 0..1).next_chunk().await {
+                Ok(_) => return Ok(()),
+                // A signature may expire during a long download, and would again during the next.
+                Err(SourceFailure::Denied(_)) if file.remote.is_an_object() => return Ok(()),
+                Err(SourceFailure::Denied(why)) => SourceFailure::Denied(format!(
+                    "{why} now, so nothing shows that it stayed the same while it was read. \
+                     Use a URL that lasts longer than the download, or a pipe from curl"
+                )),
+                Err(why) => why,
+            };
+            Err(CutError::Unreadable { file: file.name.clone(), cause: io::Error::other(why) })
         };
         let opened: Vec<_> =
             self.files.iter().filter(|file| file.was_opened.load(Relaxed)).cloned().collect();
         let checks = stream::iter(opened).map(check).buffer_unordered(CHECKS_AT_ONCE);
-        checks.try_fold(None, |first, denial| std::future::ready(Ok(first.or(denial)))).await
+        checks.try_collect().await
     }
 }
 
