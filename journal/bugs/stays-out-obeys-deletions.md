@@ -5,4 +5,4 @@
 - **Cause:** A notary believed whichever coordinator answered, and knew nothing of one that stayed out.
 - **Fix:** Before it erases a job, a notary asks every coordinator, and waits while one stays out. For 20 s after its start it also waits for any that is not ready, since its host's coordinator may be about to find that it must stay out.
 - **Test:** `nothing_is_erased_while_a_coordinator_stays_out`.
-- **Cost:** Deleting frees no space while a coordinator stays out. With a dead coordinator, a round of collection that erases takes a second longer. What was erased before the notary heard of the second ledger is still gone.
+- **Cost:** Deleting frees no space while a coordinator stays out. With a dead coordinator, a round of collection that erases takes a second longer. What an owner deleted before the notary heard of the second ledger [is gone](restore-applies-old-retention.md).

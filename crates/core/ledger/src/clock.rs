@@ -71,8 +71,12 @@ impl Ledger {
 
     /// How much longer a job's result is kept, if there is a retention period and the result is not published.
     pub fn time_left(&self, job: &Job) -> Option<Duration> {
-        let period = Duration::from_secs(self.retention?.seconds);
+        let period = self.period_in_force()?;
         job.can_expire().then(|| period.saturating_sub(self.age(job.id)))
+    }
+
+    fn period_in_force(&self) -> Option<Duration> {
+        self.retention.filter(|_| !self.is_retention_paused()).map(|it| Duration::from_secs(it.seconds))
     }
 
     pub(crate) fn tick(&mut self, from: Duration, elapsed: Duration, changes: &mut Vec<Change>) -> Outcome {
@@ -90,8 +94,7 @@ impl Ledger {
         for id in self.uploads.keys().copied().filter(is_left).collect::<Vec<_>>() {
             self.abandon(id, changes);
         }
-        for id in self.retention.map_or(Vec::new(), |it| self.results_older(Duration::from_secs(it.seconds)))
-        {
+        for id in self.period_in_force().map_or(Vec::new(), |period| self.results_older(period)) {
             self.delete(id);
         }
         Outcome::Done
@@ -111,6 +114,7 @@ impl Ledger {
             }
         }
         self.retention = seconds.map(|seconds| Retention { seconds, clock: 0 });
+        self.tables_mut().setbacks.is_retention_paused = false;
         Outcome::Done
     }
 

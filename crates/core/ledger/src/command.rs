@@ -166,6 +166,8 @@ pub enum Command {
         /// Recorded as the time of its end.
         at: UnixTime,
     },
+    /// Records that the log has begun this epoch, and so may have gone back in time.
+    WentBack(u64),
 }
 
 impl Command {

@@ -38,6 +38,8 @@ pub struct Tables {
 
     pub(crate) clock: Clock,
 
+    pub(crate) setbacks: crate::restore::Setbacks,
+
     pub(crate) import_shares: imbl::OrdMap<assay_dataflow::JobId, u16>,
 
     pub(crate) retired: crate::Retired,

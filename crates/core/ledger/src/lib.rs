@@ -127,6 +127,7 @@ impl Ledger {
                 self.note_ledger_copied(coordinator, *in_its_view)
             }
             Command::EndBackup(backup) => self.end_backup(backup),
+            Command::WentBack(epoch) => self.went_back(epoch),
             Command::Timed(timing) => self.members.record_timing(timing),
             Command::SignUp(command) => self.sign_up(command),
             Command::FinalizeAgain { record, at } => self.finalize_again(*record, at, changes),

@@ -2,12 +2,23 @@
 //!
 //! The ledger can go back in time while the store does not. A job that was finalized meanwhile is then running again, and its
 //! input is gone. So notaries store the ledger's [`Finalization`] before they delete the input, and hand it back.
+//!
+//! The ledger may also have forgotten that a result was published, or that the retention period was lengthened. So nothing expires
+//! until the operator has set that period again.
 
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
 use assay_protocol::{Fate, Finalization};
+use serde::{Deserialize, Serialize};
 
 use crate::{Change, Ending, Job, Ledger, Outcome, UnixTime};
+
+/// What the ledger knows of having gone back in time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Setbacks {
+    epoch: u64,
+    pub is_retention_paused: bool,
+}
 
 impl Job {
     /// The hash of all that decides the job's result.
@@ -17,6 +28,23 @@ impl Job {
 }
 
 impl Ledger {
+    /// The latest epoch of the log that a leader has [recorded](crate::Command::WentBack).
+    pub fn epoch(&self) -> u64 {
+        self.tables().setbacks.epoch
+    }
+
+    /// Whether there is a retention period, which has not been set again since the ledger went back in time.
+    pub fn is_retention_paused(&self) -> bool {
+        self.tables().setbacks.is_retention_paused
+    }
+
+    pub(crate) fn went_back(&mut self, epoch: u64) -> Outcome {
+        if epoch > self.epoch() {
+            self.tables_mut().setbacks = Setbacks { epoch, is_retention_paused: self.retention.is_some() };
+        }
+        Outcome::Done
+    }
+
     /// What has become of the job's result.
     pub fn fate(&self, id: JobId) -> Fate {
         let Some(job) = self.job(id) else {

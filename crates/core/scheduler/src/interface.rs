@@ -104,6 +104,9 @@ pub enum ProposalId {
 pub struct TermStart {
     /// The leader's term. It keeps attempts' names apart from those of other leaders.
     pub term: u64,
+    /// The terms whose attempts it may take over. Those from before a restore are not among them: their job may have another
+    /// plan now, under which an honest answer would be a lie.
+    pub predecessors: Vec<u64>,
     /// Secret and fresh: whoever knows it knows the draws.
     pub seed: [u8; 32],
     /// The date when `now` is zero.

@@ -140,7 +140,10 @@ mod tests {
         const REVIEW: Duration = Duration::from_secs(1);
         const OTHER_STEP: Duration = Duration::from_millis(10);
         let ledger = Ledger::default();
-        let mut scheduler = Scheduler::new(TermStart { term: 1, seed: [0; 32], unix_time: 0 }, &ledger);
+        let mut scheduler = Scheduler::new(
+            TermStart { term: 1, predecessors: Vec::new(), seed: [0; 32], unix_time: 0 },
+            &ledger,
+        );
         let (mut now, mut reviews) = (Duration::ZERO, 0);
         while now < 40 * REVIEW {
             scheduler.step(&ledger, now);
@@ -189,7 +192,10 @@ mod tests {
             }
         }
         let active = |scheduler: &Scheduler| scheduler.state.jobs.keys().map(|job| job.0).collect::<Vec<_>>();
-        let mut scheduler = Scheduler::new(TermStart { term: 1, seed: [0; 32], unix_time: 0 }, &ledger);
+        let mut scheduler = Scheduler::new(
+            TermStart { term: 1, predecessors: Vec::new(), seed: [0; 32], unix_time: 0 },
+            &ledger,
+        );
         assert_eq!(active(&scheduler), [1, 3]);
         ledger.apply(Command::Fail { job: JobId(1), reason: "cancelled".into(), at: 0 }, &mut Vec::new());
         scheduler.handle(&ledger, Duration::ZERO, SchedulerEvent::Changed(Change::Job(JobId(1))));

@@ -64,7 +64,7 @@ pub(crate) struct State {
     /// The jobs, active or waiting, whose input was still being uploaded when last seen, and their numbers.
     pub early_jobs: BTreeMap<JobId, u64>,
     pub attempts: BTreeMap<AttemptId, AttemptState>,
-    /// The latest id that was given out. Its high bits are the term, so two leaders never give out the same.
+    /// The latest id that was given out. Its high bits are the term's low ones, which tells it from other leaders'.
     pub last_attempt: AttemptId,
     pub throughput: Throughput,
     pub prefetches: Prefetches,
@@ -88,20 +88,19 @@ pub(crate) struct State {
 
 impl State {
     pub fn new(start: &TermStart, ledger: &Ledger) -> Self {
-        let first_attempt = AttemptId(start.term << 40);
         Self {
             now: Duration::ZERO,
             known_date: (start.unix_time, Duration::ZERO),
             heartbeat: Duration::from_millis(400),
             notary_failures_max: NOTARY_FAILURES_MAX,
             notaries_listed: 0,
-            takeover: Takeover::new(ledger, first_attempt),
+            takeover: Takeover::new(ledger, &start.predecessors),
             fleet: FleetState::default(),
             submitters: Submitters::default(),
             jobs: BTreeMap::new(),
             early_jobs: BTreeMap::new(),
             attempts: BTreeMap::new(),
-            last_attempt: first_attempt,
+            last_attempt: takeover::first_attempt(start.term),
             throughput: Throughput::default(),
             prefetches: Prefetches::default(),
             dirty: BTreeSet::new(),

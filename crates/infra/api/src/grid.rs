@@ -69,6 +69,9 @@ pub struct ClusterStatus {
     /// The backup that is under way, as far as this coordinator has heard.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backup: Option<crate::Backup>,
+    /// Whether the retention period is [paused](crate::Retention::paused), as far as this coordinator has heard.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub retention_paused: bool,
 }
 
 /// A format to activate, or the one that is active afterwards.

@@ -38,6 +38,9 @@ pub struct QuotaUsage {
 pub struct Retention {
     /// Counted from a job's finalization. Null keeps results until somebody deletes them.
     pub seconds: Option<u64>,
+    /// After a restore nothing expires until the period is set again, since the grid may have forgotten a later one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub paused: bool,
 }
 
 /// A new retention period.

@@ -1,7 +1,6 @@
 //! Whether a cluster is still new, so that a member's folder may be [formatted](crate::format).
 //!
-//! A formatted folder looks like a whole disk from the cluster's first day. Recovery survives that as it does any old
-//! backup, but a force would count on it, and would not name it as a lost disk.
+//! It only tells the operator of a mistake. A folder that is formatted all the same counts as a lost disk.
 
 use std::time::Duration;
 

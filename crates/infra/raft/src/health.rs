@@ -21,6 +21,13 @@ pub struct Leader {
     pub term: u64,
 }
 
+impl Leader {
+    /// Rises whenever the log may have gone back in time. See [`epoch`](crate::recovery::epoch).
+    pub fn epoch(self) -> u64 {
+        crate::recovery::epoch(self.term)
+    }
+}
+
 /// Whether a member can serve, and if not, why not. Its `Display` is written for operators.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -71,6 +78,11 @@ pub enum MemberHealth {
     Stopped(String),
     /// It is listed as leaving, and has given up its vote.
     Retired,
+    /// It is formatted, and so are the others that answer, or empty.
+    Founding {
+        /// The members that do not answer, and might know that the cluster is not new.
+        absent: Vec<MemberId>,
+    },
 }
 
 impl MemberHealth {
@@ -154,6 +166,11 @@ impl fmt::Display for MemberHealth {
                 "waiting: most members have empty disks. For a new cluster, stop and format every member. \
                  Otherwise restore their disks from backups. Going on without them can lose acknowledged jobs: see \
                  `assay cluster recover --help`"
+            ),
+            Self::Founding { absent } => write!(
+                f,
+                "waiting: a new grid begins once every host is installed, and members {absent:?} (counted from 0) do \
+                 not answer. Install or start them"
             ),
             Self::DiskHung => write!(f, "its disk does not answer, so it cannot help to make a majority"),
             Self::Retired => write!(f, "retired: it no longer votes or answers"),

@@ -9,6 +9,21 @@ use serde::{Deserialize, Serialize};
 /// The terms that are remembered, which bounds a message to some kilobytes. Beyond it the oldest are forgotten.
 const TERMS_MAX: usize = 4096;
 
+/// The low bits of a term count elections, and the rest are its [`epoch`].
+const EPOCH_SHIFT: u32 = 48;
+
+/// A term's epoch, which rises whenever the cluster goes on without knowing that it has every commit: after most disks
+/// were restored, or lost and given up.
+pub fn epoch(term: u64) -> u64 {
+    term >> EPOCH_SHIFT
+}
+
+/// A term at the beginning of the epoch after that of `term`.
+pub(crate) fn in_next_epoch(term: u64) -> u64 {
+    // A candidate also uses the term before its own.
+    (epoch(term) + 1).saturating_mul(1 << EPOCH_SHIFT).saturating_add(1)
+}
+
 /// A position in the log. Positions are ordered as in a Raft election: by term, and then by index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogPosition {
@@ -30,6 +45,11 @@ impl History {
     /// The last entry, if there is any.
     pub fn last(&self) -> Option<LogPosition> {
         self.last
+    }
+
+    /// The terms that have written entries, oldest first.
+    pub fn terms(&self) -> impl Iterator<Item = u64> {
+        self.firsts.iter().map(|first| first.term)
     }
 
     /// Adds the next entry. If it is not the next, all that came before it is unknown.
@@ -62,6 +82,12 @@ impl History {
             Some(first) => entry.term != first.term,
             None => entry.term > self.firsts.first().unwrap_or(&last).term,
         }
+    }
+
+    /// Whether it lacks `entry` because a new epoch came next. An ordinary election drops only what was never committed.
+    pub fn has_forgotten(&self, entry: LogPosition) -> bool {
+        let next = self.firsts.iter().find(|first| first.term > entry.term);
+        self.excludes(entry) && next.is_some_and(|next| epoch(next.term) > epoch(entry.term))
     }
 
     /// Whether the two have parted ways, so that neither can grow into the other.

@@ -254,6 +254,9 @@ impl<M: StateMachine> RaftNode<M> {
     }
 
     fn shortfall(&self, reports: &[MemberReport]) -> MemberHealth {
+        if recovery::are_blank(reports) && self.is_formatted(reports) && !recovery::is_new(reports) {
+            return MemberHealth::Founding { absent: recovery::absent(reports) };
+        }
         if recovery::is_mostly_wiped(reports) {
             return MemberHealth::Unformatted;
         }

@@ -26,8 +26,8 @@ use crate::{
 };
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// More than a full packet of Ethernet.
-static PADDING: [u8; 2048] = [0; 2048];
+/// More than a jumbo frame of Ethernet, which is the largest packet that a real line carries.
+static PADDING: [u8; 9216] = [0; 9216];
 /// Probes must fail for this long while heartbeats pass, since after an outage heartbeats may be the first to.
 const CUT_OFF_MIN: Duration = Duration::from_secs(4);
 /// A leader that has made way does not campaign for this long, which leaves the others several elections.

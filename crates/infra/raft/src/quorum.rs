@@ -49,6 +49,25 @@ pub fn is_mostly_wiped(reports: &[MemberReport]) -> bool {
     voters.sets().any(|set| (set & wiped).len() >= majority(set.len()))
 }
 
+/// Whether none of these members has an entry beyond the one that formatting writes.
+pub fn are_blank(reports: &[MemberReport]) -> bool {
+    let is_blank = |report: &MemberReport| report.last().is_none_or(|last| last.index == 0);
+    reports.iter().all(|report| report.trust != DiskTrust::Forked && is_blank(report))
+}
+
+/// Whether every member answers, and is blank. Only that shows that a formatted disk has forgotten nothing: it could as
+/// well be a new machine in an old cluster.
+pub fn is_new(reports: &[MemberReport]) -> bool {
+    missing(reports).is_empty() && are_blank(reports)
+}
+
+/// Whether a whole quorum could consist of voters that are absent, or whose disks are lost or restored. What it committed
+/// is then in none of these logs.
+pub fn may_have_forgotten(reports: &[MemberReport]) -> bool {
+    let intact = members(reports, |report| matches!(report.trust, DiskTrust::Unproven | DiskTrust::Proven));
+    Voters::newest(reports).sets().any(|set| (set - intact).len() >= majority(set.len()))
+}
+
 /// The members that recovery is waiting for: the absent voters, or if there are none, all who might have become voters.
 pub fn absent(reports: &[MemberReport]) -> Vec<MemberId> {
     let voters = Voters::newest(reports).any() & missing(reports);

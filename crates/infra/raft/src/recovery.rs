@@ -35,12 +35,14 @@
 //! contradicts is [forked](DiskTrust::Forked), and the rest go on as if its disk were empty. Without such a majority
 //! they wait for the operator.
 //!
+//! A recovery that [may have forgotten](may_have_forgotten) a commit begins a new [`epoch`].
+//!
 //! This module does no I/O, so the model checker in `tests/model.rs` runs this very code. `rejoin` drives it.
 
 use serde::{Deserialize, Serialize};
 
 pub use crate::{
-    history::{History, LogPosition},
+    history::{History, LogPosition, epoch},
     member_set::{MemberId, MemberSet},
     quorum::*,
 };
@@ -51,8 +53,10 @@ pub type Nonce = u64;
 /// How far a member's disk can be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DiskTrust {
-    /// The disk was found empty, and the member has not caught up since.
+    /// The disk was found empty, or only formatted, and the member has not caught up since.
     Wiped,
+    /// The disk looks complete, but its files are copies. They may be a backup, or may only have been moved.
+    Restored,
     /// The disk looks complete, but so would an old backup.
     Unproven,
     /// The member has been active since this process started, so its disk has lost nothing that matters.
@@ -64,7 +68,7 @@ pub enum DiskTrust {
 impl DiskTrust {
     /// Whether the disk may have all that its member has acknowledged.
     pub fn is_whole(self) -> bool {
-        matches!(self, Self::Unproven | Self::Proven)
+        matches!(self, Self::Restored | Self::Unproven | Self::Proven)
     }
 }
 
@@ -255,6 +259,15 @@ impl RecoveryState {
     /// Fences the member again. That is always safe: it is like a reboot that forgets nothing.
     pub fn fence(&mut self, nonce: Nonce) {
         self.phase = RecoveryPhase::Fenced(RecoveryToken { nonce, promises: 0 });
+    }
+
+    /// Trusts a formatted disk, now that [the cluster is new](is_new). Returns whether it did not before.
+    pub fn found(&mut self) -> bool {
+        let is_formatted = self.trust == DiskTrust::Wiped;
+        if is_formatted {
+            self.trust = DiskTrust::Unproven;
+        }
+        is_formatted
     }
 
     /// Takes the operator's word, or with `None` withdraws it. It holds at most until this member next becomes active.

@@ -12,10 +12,12 @@ use tokio::time::{Instant, sleep};
 use crate::{
     StateMachine,
     health::FORKED,
+    history::in_next_epoch,
     link::CALL_TIMEOUT,
     node::{LEADER_SILENCE_MAX, NOBODY, RaftNode},
     recovery::{
-        self, History, LogPosition, MemberId, MemberReport, MemberSet, RecoveryQuorum, RecoveryToken, Voters,
+        self, History, LogPosition, MemberId, MemberReport, MemberSet, RecoveryQuorum, RecoveryState,
+        RecoveryToken, Voters,
     },
     storage::{self, blocking},
     types::{Entry, LogId, Vote},
@@ -27,8 +29,8 @@ const ADMIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A candidate skips a random number of terms, up to this many. If more disks were rolled back than recovery survives,
 /// an absent member may have seen the next term already, with other entries. A random term is almost surely a new one,
-/// so that member will notice the fork and stop.
-const TERMS_SKIPPED_MAX: u64 = 1024;
+/// so that member will notice the fork and stop. An epoch has room for over 100,000 such skips.
+const TERMS_SKIPPED_MAX: u64 = 1 << 32;
 
 impl<M: StateMachine> RaftNode<M> {
     pub async fn rejoin(&self) {
@@ -62,15 +64,22 @@ impl<M: StateMachine> RaftNode<M> {
         let is_lost = |entry: LogPosition| entry.index >= barrier.index || theirs.excludes(entry);
         let has_forked = self.with_applied(|ours| {
             theirs.contradicts(ours) || theirs.hides(ours) || ours.last().is_some_and(is_lost)
-        }) || self.log.possibly_applied().is_some_and(is_lost);
+        }) || self.log.possibly_applied().is_some_and(is_lost)
+            || self.is_forgotten_by(theirs);
         if has_forked && self.recovery.borrow().token() == Some(token) {
             return self.stay_out().await;
         }
         self.with_recovery(|recovery| recovery.admit(token, barrier));
     }
 
+    /// Whether our last command may have been acknowledged, and `theirs` has lost it. We need not remember having applied
+    /// it: we may have been killed at once, or never have heard of its commit.
+    pub fn is_forgotten_by(&self, theirs: &History) -> bool {
+        self.log.last_command().is_some_and(|entry| theirs.has_forgotten(entry))
+    }
+
     /// Marks the folder as forked, and stops. From its next boot the member only tells the operator and the others so.
-    async fn stay_out(&self) {
+    pub async fn stay_out(&self) {
         let dir = self.dir.clone();
         if let Err(error) = blocking(move || storage::mark_forked(&dir)).await {
             tracing::error!(%error, "cannot mark the folder as forked");
@@ -111,7 +120,18 @@ impl<M: StateMachine> RaftNode<M> {
         if recovery::is_outvoted(&reports, self.member_id) {
             self.stay_out().await;
         }
+        if recovery::is_new(&reports)
+            && self.is_formatted(&reports)
+            && self.with_recovery(RecoveryState::found)
+        {
+            self.log.mark_whole();
+        }
         reports
+    }
+
+    /// Whether our own report, among blank ones, is of a formatted disk and not of an empty one.
+    pub fn is_formatted(&self, blank: &[MemberReport]) -> bool {
+        blank.iter().any(|report| report.member_id == self.member_id && report.last().is_some())
     }
 
     pub async fn ask_each(&self, members: MemberSet, request: Request) -> Vec<MemberReport> {
@@ -137,9 +157,14 @@ impl<M: StateMachine> RaftNode<M> {
 
     async fn campaign(&self, called: RecoveryQuorum) {
         let members = called.present.iter().map(|&(member_id, _)| member_id).collect();
-        let promises = self.ask_each(members, Request::Promise).await;
+        let mut promises = self.ask_each(members, Request::Promise).await;
         let Some(mut quorum) = called.confirm(&promises) else { return };
-        quorum.term += rand::random_range(0..TERMS_SKIPPED_MAX);
+        promises.retain(|report| quorum.present.iter().any(|&(member_id, _)| member_id == report.member_id));
+        if recovery::may_have_forgotten(&promises) {
+            tracing::warn!("most disks are restored, lost or absent, so the log may have gone back in time");
+            quorum.term = in_next_epoch(quorum.term);
+        }
+        quorum.term = quorum.term.saturating_add(rand::random_range(0..TERMS_SKIPPED_MAX));
         let (term, present, new_voters) = (quorum.term, quorum.present.len(), quorum.new_voters);
         if self.with_recovery(|recovery| recovery.campaign(quorum)) {
             tracing::info!(

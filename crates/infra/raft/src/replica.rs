@@ -20,7 +20,7 @@ use crate::{
     https::Https,
     maintenance::LOG_BYTES_MIN,
     node::RaftNode,
-    recovery::{MemberId, MemberSet, RecoveryState},
+    recovery::{MemberId, MemberSet, RecoveryState, epoch},
     requests::{QUEUED_MAX, QueuedProposal, QueuedRead, REQUEST_TIMEOUT},
     storage::Storage,
     transport::Transport,
@@ -206,6 +206,12 @@ impl<M: StateMachine> Replica<M> {
     /// of earlier terms, and withdrawn after two seconds without a majority. Until then two may both believe it.
     pub fn leader(&self) -> watch::Receiver<Option<Leader>> {
         self.node.leader.subscribe()
+    }
+
+    /// The terms before `term` whose work it goes on with: those in this member's log since that last went back in time.
+    pub fn terms_before(&self, term: u64) -> Vec<u64> {
+        let is_continued = |&earlier: &u64| earlier < term && epoch(earlier) == epoch(term);
+        self.node.with_applied(|history| history.terms().filter(is_continued).collect())
     }
 
     /// The machine now, and a feed of every change from now on. Any earlier feed fails with [`Lagged`](crate::Lagged).

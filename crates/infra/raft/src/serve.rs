@@ -32,6 +32,10 @@ impl<M: StateMachine> RaftNode<M> {
             Request::PreVote(_, applied) | Request::Vote { applied, .. } if self.contradicts(&applied) => {
                 None
             }
+            Request::Vote { applied, recovery_vote: Some(_), .. } if self.is_forgotten_by(&applied) => {
+                self.stay_out().await;
+                None
+            }
             Request::PreVote(request, _) => self.pre_vote(request).await,
             Request::Vote { request, recovery_vote, .. } => self.vote(request, recovery_vote).await,
             Request::Snapshot(chunk) => self.receive_snapshot_chunk(chunk).await,

@@ -75,7 +75,8 @@ impl Store {
         {
             tracing::error!(%job, objects, "DATA IS LOST: no notary has a good copy; restore one from a backup");
         }
-        if survey.may_have_missed_objects && !repair_state.has_seen_all {
+        // A disk that was in use lacks only the writes that it missed. It is ready, and confirms nothing until all have answered.
+        if survey.may_have_missed_objects && self.volume.is_new && !repair_state.has_seen_all {
             let why = "a notary that does not answer may hold objects of an unfinished job";
             survey.failure.get_or_insert(Error::Unavailable(why.into()));
         }

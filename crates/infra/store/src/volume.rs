@@ -55,12 +55,15 @@ pub(crate) struct Volume {
     /// Prefixes whose own directory entries are known to be on disk.
     synced: Mutex<BTreeSet<(JobId, Kind)>>,
     pub repair_trigger: Arc<RepairTrigger>,
+    /// Whether this process found the folder empty, as on a new disk.
+    pub is_new: bool,
 }
 
 impl Volume {
     pub fn on_disk(dir: &Path) -> Result<Self, Error> {
         fs::create_dir_all(dir)?;
         let dir = dir.canonicalize()?;
+        let is_new = fs::read_dir(&dir)?.flatten().all(|entry| entry.file_name() == "lost+found");
         sync_folders(&dir.join("JOB"))?;
         remove_unfinished(&dir)?;
         // By default `object_store` syncs nothing. With this it syncs the file, renames it, and syncs the folder.
@@ -70,6 +73,7 @@ impl Volume {
             packs: Some(Packs::new(&dir, volume.repair_trigger.clone())),
             reserve: DiskReserve::of(&dir),
             dir: Some(dir),
+            is_new,
             writes: Semaphore::new(DISK_WRITES_AT_ONCE),
             ..volume
         })
@@ -87,6 +91,7 @@ impl Volume {
             collected,
             synced,
             repair_trigger,
+            is_new: false,
         }
     }
 

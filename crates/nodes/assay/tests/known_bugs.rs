@@ -65,11 +65,6 @@ fn an_old_storage_acknowledgement_gets_a_job_without_input_acknowledged() {
 }
 
 #[test]
-fn a_new_machine_is_formatted_while_no_peer_answers() {
-    expect_failure("new-machine-formatted", "a confirmed change is gone");
-}
-
-#[test]
 fn a_result_that_is_finalized_again_is_called_lost_for_a_while() {
     expect_failure("restored-result-called-lost", "was called lost");
 }

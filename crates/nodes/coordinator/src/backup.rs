@@ -60,7 +60,10 @@ pub(crate) async fn take_part(shared: Arc<Shared>) {
     loop {
         tokio::time::sleep(CHECK_EVERY).await;
         let next_step = |ledger: &Ledger| match ledger.backup() {
-            Some(backup) if restored == Some(backup.id) => Some(Step::End(backup.id)),
+            // Each copy lacks its own report. If none is due, only this host was restored, and the backup goes on.
+            Some(backup) if restored == Some(backup.id) => {
+                (!backup.ledgers_due.is_empty()).then_some(Step::End(backup.id))
+            }
             Some(backup) if copied == Some(backup.id) => {
                 backup.ledgers_due.contains(&me).then_some(Step::Report(backup.id))
             }

@@ -69,7 +69,7 @@ async fn lead_when_elected(shared: &Arc<Shared>, inbox: &LeaderInbox) {
                     return tracing::error!(%lagged, "the scheduler cannot keep up, so another node should lead");
                 }
             }
-            () = keep_time(shared) => {}
+            () = keep_time(shared, elected.epoch()) => {}
             () = acme::keep_renewed(shared) => {}
         }
         tracing::info!(term = elected.term, "no longer leading");
@@ -77,7 +77,12 @@ async fn lead_when_elected(shared: &Arc<Shared>, inbox: &LeaderInbox) {
 }
 
 /// Moves the ledger's clock on, by which results and uploads expire. It never looks at the date.
-async fn keep_time(shared: &Shared) {
+async fn keep_time(shared: &Shared, epoch: u64) {
+    while shared.replica.peek(|ledger| ledger.epoch()) < epoch {
+        if shared.replica.propose(Command::WentBack(epoch)).await.is_err() {
+            tokio::time::sleep(CLOCK_POLL).await;
+        }
+    }
     let clock = || shared.replica.peek(|ledger| ledger.clock());
     let (mut from, mut read_at) = (clock(), Instant::now());
     loop {

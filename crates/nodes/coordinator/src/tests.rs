@@ -83,6 +83,38 @@ async fn a_running_task_outlives_the_leader_that_assigned_it() {
     until(|| committed(&grid, follower) == 1).await;
 }
 
+/// The job might have been closed again since, under a plan for which the answer would be a lie.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_task_outlives_a_power_cut_but_not_a_restore() {
+    for is_restored in [false, true] {
+        let (mut grid, key) = (Grid::start().await, fresh_key());
+        let mut worker = grid.join(0, key.clone(), Some(grid.invite(None).await)).await;
+        grid.submit(1).await;
+        let Some(ToRunner::Assign { assignment, capability }) = worker.hear().await else {
+            panic!("no assignment")
+        };
+        grid.restart(|dir| {
+            let (log, copy) = (dir.join("log.redb"), dir.join("copy"));
+            if is_restored {
+                std::fs::copy(&log, &copy).and_then(|_| std::fs::rename(copy, log)).unwrap();
+            }
+        })
+        .await;
+
+        let mut worker = grid.dial(0, key, Join { build: build(), invitation: None }).await;
+        while worker.hear().await.unwrap() != ToRunner::TakeInventory {}
+        worker.say(ToCoordinator::Inventory(Inventory { running: vec![*capability], ..worker.inventory() }));
+        worker.say(answer(&worker.key, &assignment));
+        if is_restored {
+            assert_eq!(worker.hear().await, Some(ToRunner::End(assignment.attempt)));
+            assert!(matches!(worker.hear().await, Some(ToRunner::End(_) | ToRunner::Assign { .. })));
+            assert_eq!(committed(&grid, 0), 0);
+        } else {
+            until(|| committed(&grid, 0) == 1).await;
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_capability_runs_out_and_is_renewed_while_its_attempt_is_open() {
     let grid = Grid::start().await;

@@ -31,6 +31,7 @@ fn finish_rotation(grid: &mut Grid) -> anyhow::Result<()> {
         format: 3,
         store: None,
         backup: None,
+        retention_paused: false,
     };
     grid.finish_rotation(&GridStatus([nobody.clone(), nobody]))
 }

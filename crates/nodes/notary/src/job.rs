@@ -7,12 +7,12 @@ use std::{
 
 use assay_commitment::{PieceRef, Root};
 use assay_dataflow::{JobId, Pipeline, Splits};
-use assay_protocol::{AttemptId, EarlyMapper};
+use assay_protocol::{AttemptId, EarlyMapper, StorageState};
 
 use crate::error::Error;
 
-/// A job that was running when the notary last asked. The facts that come from the ledger never change, so they are safe
-/// to cache.
+/// A job that was running when the notary last asked. The facts that come from the ledger change only if that goes back in
+/// time, so they are safe to cache until a fresh answer [undoes](Self::is_undone_by) them.
 pub(crate) struct RunningJob {
     pub id: JobId,
     pub pipeline: Arc<Pipeline>,
@@ -56,6 +56,17 @@ impl RunningJob {
             input: KnownInput::OneSplit(index, split),
             sorted_parts,
             table_uploads: Mutex::default(),
+        }
+    }
+
+    /// Whether the ledger has reopened this acknowledged job's upload, or closed it again in another way.
+    pub fn is_undone_by(&self, state: &StorageState) -> bool {
+        match state {
+            StorageState::Running { pipeline, splits, .. } => {
+                *pipeline != self.pipeline || !self.whole_input().is_ok_and(|ours| ours == &**splits)
+            }
+            StorageState::Unknown | StorageState::Uploading { .. } => true,
+            StorageState::Finalized { .. } | StorageState::Discarded => false,
         }
     }
 

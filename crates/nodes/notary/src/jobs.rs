@@ -30,10 +30,11 @@ pub(crate) struct OpenUpload {
 
 impl Notary {
     async fn storage_state(&self, job: JobId) -> Result<StorageState, Error> {
-        match self.asker.ask(&Ask::Job(job)).await? {
-            Reply::Job(state) => Ok(state),
-            _ => Err(unexpected_reply()),
+        let Reply::Job(state) = self.asker.ask(&Ask::Job(job)).await? else { return Err(unexpected_reply()) };
+        if self.caches.jobs.peek(job, None).await.is_some_and(|cached| cached.is_undone_by(&state)) {
+            self.caches.evict(job);
         }
+        Ok(state)
     }
 
     /// Asked afresh each time, so that no storage acknowledgement is signed for an upload that was abandoned.

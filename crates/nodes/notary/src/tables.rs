@@ -141,6 +141,16 @@ mod tests {
         RunningJob::new(JobId(1), pipeline.clone().into(), pipeline.into(), Arc::default())
     }
 
+    #[test]
+    fn a_cached_job_is_undone_by_a_reopened_upload_or_another_plan() {
+        use assay_protocol::StorageState::{Running, Uploading};
+        let job = job();
+        let running = |pipeline| Running { pipeline, draft: job.draft.clone(), splits: Arc::default() };
+        assert!(!job.is_undone_by(&running(job.pipeline.clone())));
+        assert!(job.is_undone_by(&running(Pipeline { parts: 2, ..(*job.pipeline).clone() }.into())));
+        assert!(job.is_undone_by(&Uploading { draft: job.draft.clone(), is_metered: false }));
+    }
+
     fn is_admitted(job: &RunningJob, attempt: u64, index: u32, sizes: &[u64]) -> bool {
         let (task, attempt, bearer) =
             (TaskId::new(0, index), AttemptId(attempt), NodeId::from_bytes([0; 32]));

@@ -351,7 +351,10 @@ impl FuzzedLeader {
 }
 
 fn scheduler(term: u64, ledger: &Ledger) -> Scheduler {
-    Scheduler::new(TermStart { term, seed: [term as u8; 32], unix_time: 0 }, ledger)
+    Scheduler::new(
+        TermStart { term, predecessors: (0..term).collect(), seed: [term as u8; 32], unix_time: 0 },
+        ledger,
+    )
 }
 
 fn peer(number: u8) -> Peer {

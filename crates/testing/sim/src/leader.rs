@@ -66,7 +66,10 @@ impl SimLeader {
 }
 
 fn scheduler(term: u64, now: Duration, rng: &mut StdRng, ledger: &Ledger) -> Scheduler {
-    Scheduler::new(TermStart { term, seed: rng.random(), unix_time: now.as_secs() }, ledger)
+    Scheduler::new(
+        TermStart { term, predecessors: (0..term).collect(), seed: rng.random(), unix_time: now.as_secs() },
+        ledger,
+    )
 }
 
 impl Sim {

@@ -109,7 +109,7 @@ impl Fixture {
 
     fn new(pipeline: Pipeline) -> Self {
         let mut ledger = Ledger::default();
-        let start = TermStart { term: 1, seed: [0; 32], unix_time: 1000 };
+        let start = TermStart { term: 1, predecessors: Vec::new(), seed: [0; 32], unix_time: 1000 };
         let mut state = State::new(&start, &ledger);
         let upload = upload(&pipeline);
         let parts = vec![PieceRef { hash: Hash([0; 32]), bytes: PART_BYTES }; pipeline.parts as usize];

@@ -10,28 +10,38 @@ use assay_protocol::AttemptId;
 
 use crate::params::{LISTENING_LULL, LISTENING_MAX, LISTENING_MIN};
 
+/// The low bits of an attempt's id count one leader's attempts. The rest are the end of its term: an election adds one to that,
+/// and a cold start draws it afresh.
+const ATTEMPT_COUNT_BITS: u32 = 40;
+
+/// The id from which the leader of `term` counts its attempts.
+pub(crate) fn first_attempt(term: u64) -> AttemptId {
+    AttemptId(term << ATTEMPT_COUNT_BITS)
+}
+
 /// What a new leader must remember while it takes over its predecessor's jobs.
 pub(crate) struct Takeover {
     pub has_inherited_jobs: bool,
     /// How many accounts an earlier leader had, or zero once every coordinator has been heard from.
     pub accounts_expected: u64,
     listen_until: Duration,
-    /// Attempts before this one are earlier leaders', and these are those of them that runners have brought.
-    first_attempt: AttemptId,
+    /// The [`first_attempt`] of each leader whose attempts may be adopted.
+    predecessors: BTreeSet<AttemptId>,
+    /// Those of their attempts that runners have brought.
     adopted: BTreeSet<AttemptId>,
     /// How many attempts this leader has placed on workers.
     pub assignments: u64,
 }
 
 impl Takeover {
-    pub fn new(ledger: &Ledger, first_attempt: AttemptId) -> Self {
+    pub fn new(ledger: &Ledger, predecessors: &[u64]) -> Self {
         let has_inherited_jobs = ledger.running_jobs().next().is_some();
         let listen_until = if has_inherited_jobs { LISTENING_MIN } else { Duration::ZERO };
         Self {
             has_inherited_jobs,
             accounts_expected: 0,
             listen_until,
-            first_attempt,
+            predecessors: predecessors.iter().copied().map(first_attempt).collect(),
             adopted: BTreeSet::new(),
             assignments: 0,
         }
@@ -51,6 +61,7 @@ impl Takeover {
     /// Whether an attempt that is not open may be adopted. A fetch capability is good for one try, so one that this leader
     /// issued, or has adopted before, is spent.
     pub fn adopt(&mut self, attempt: AttemptId) -> bool {
-        attempt < self.first_attempt && self.adopted.insert(attempt)
+        self.predecessors.contains(&first_attempt(attempt.0 >> ATTEMPT_COUNT_BITS))
+            && self.adopted.insert(attempt)
     }
 }

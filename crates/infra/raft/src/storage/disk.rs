@@ -1,7 +1,8 @@
 //! The log's durable copy, in redb. It is read once, at boot.
 
-use std::{collections::BTreeMap, io, panic::catch_unwind, path::Path};
+use std::{collections::BTreeMap, fs, io, panic::catch_unwind, path::Path, time::SystemTime};
 
+use bytes::Bytes;
 use redb::{
     CompactionMode, Database, DatabaseError, ReadableDatabase, ReadableTable, StorageError, TableDefinition,
 };
@@ -19,12 +20,17 @@ const VOTE: &str = "vote";
 const PURGED: &str = "purged";
 const WHOLE: &str = "whole";
 const APPLIED: &str = "applied";
+/// The [`identity`] of the file in which the log was last whole.
+const FILE: &str = "file";
 /// The version of redb's file format that our first release wrote.
 const FIRST_REDB_FORMAT: u8 = 3;
 /// Only the pages being written are ever wanted again.
 const CACHE_BYTES: usize = 16 << 20;
 
-pub struct Disk(Database);
+pub struct Disk {
+    database: Database,
+    identity: Bytes,
+}
 
 #[derive(Default)]
 pub struct LogContents {
@@ -33,8 +39,10 @@ pub struct LogContents {
     pub entries: BTreeMap<u64, Entry>,
     /// The size of `entries`.
     pub bytes: u64,
-    /// Whether this disk was formatted, or has caught up at some time.
+    /// Whether this disk has helped to found the cluster, or has caught up at some time.
     pub whole: bool,
+    /// Whether it has been copied since, as it is in a restore.
+    pub is_copy: bool,
     /// The last entry that is known to have been applied. Without it a restarted member would take all that follows its
     /// snapshot for uncommitted, and let another history overwrite it.
     pub applied: Option<LogPosition>,
@@ -95,7 +103,7 @@ impl Disk {
             || Database::builder().set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path);
         // redb takes some kinds of damage for bugs of its own.
         let opened = catch_unwind(open).map_err(|_| damage("the log makes redb panic"))?;
-        let mut disk = Self(opened.map_err(|error| match error {
+        let database = opened.map_err(|error| match error {
             DatabaseError::DatabaseAlreadyOpen => io::ErrorKind::ResourceBusy.into(),
             // redb reads the version before it checks the header's checksum, and no release wrote one so old.
             DatabaseError::UpgradeRequired(..FIRST_REDB_FORMAT) => damage("the log's header is damaged"),
@@ -107,7 +115,8 @@ impl Disk {
             }
             DatabaseError::Storage(StorageError::Io(error)) => error,
             error => io::Error::other(error),
-        })?);
+        })?;
+        let mut disk = Self { database, identity: identity(&fs::metadata(path)?) };
         // Creates the tables, and shows now that the disk can be written.
         disk.write(&[])?;
         Ok(disk)
@@ -124,17 +133,18 @@ impl Disk {
 
     /// Gives free pages back to the file system. Takes time in proportion to what is left.
     pub fn shrink(&mut self) -> io::Result<()> {
-        self.0.compact(CompactionMode::Balanced).map(drop).map_err(io::Error::other)
+        self.database.compact(CompactionMode::Balanced).map(drop).map_err(io::Error::other)
     }
 
     fn try_load(&self) -> Result<LogContents, redb::Error> {
-        let transaction = self.0.begin_read()?;
+        let transaction = self.database.begin_read()?;
         let facts = transaction.open_table(FACTS)?;
         let mut contents = LogContents {
             vote: facts.get(VOTE)?.map(|vote| decode(vote.value())).transpose()?,
             purged: facts.get(PURGED)?.map(|purged| decode(purged.value())).transpose()?,
             applied: facts.get(APPLIED)?.map(|applied| decode(applied.value())).transpose()?,
             whole: facts.get(WHOLE)?.is_some(),
+            is_copy: facts.get(FILE)?.is_some_and(|file| file.value() != self.identity),
             ..LogContents::default()
         };
         for row in transaction.open_table(ENTRIES)?.iter()? {
@@ -144,7 +154,7 @@ impl Disk {
     }
 
     fn try_write(&self, writes: &[Write]) -> Result<(), redb::Error> {
-        let transaction = self.0.begin_write()?;
+        let transaction = self.database.begin_write()?;
         let (mut log, mut facts) = (transaction.open_table(ENTRIES)?, transaction.open_table(FACTS)?);
         for write in writes {
             match write {
@@ -159,13 +169,27 @@ impl Disk {
                     log.retain_in(..=last.index, |_, _| false)?;
                     facts.insert(PURGED, &*encode(last))?;
                 }
-                Write::Whole => drop(facts.insert(WHOLE, &[][..])?),
+                Write::Whole => {
+                    facts.insert(WHOLE, &[][..])?;
+                    facts.insert(FILE, &*self.identity)?;
+                }
                 Write::Applied(last) => drop(facts.insert(APPLIED, &*encode(last))?),
             }
         }
         drop((log, facts));
         Ok(transaction.commit()?)
     }
+}
+
+/// What tells a file from its copies: when it was made, or where that is not recorded, its inode. A snapshot of the whole
+/// disk keeps both.
+fn identity(file: &fs::Metadata) -> Bytes {
+    let made = file.created().ok().and_then(|at| at.duration_since(SystemTime::UNIX_EPOCH).ok());
+    #[cfg(unix)]
+    let inode = std::os::unix::fs::MetadataExt::ino(file);
+    #[cfg(not(unix))]
+    let inode = 0u64;
+    encode(&made.ok_or(inode))
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {

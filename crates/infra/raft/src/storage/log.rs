@@ -123,9 +123,14 @@ impl Log {
     /// The last command of a log that does not say how far it was applied, as release 0.3 left it.
     pub fn possibly_applied(&self) -> Option<LogPosition> {
         let contents = self.contents.lock().unwrap();
-        if !contents.whole || contents.applied.is_some() {
-            return None;
-        }
+        let is_unknown = contents.whole && contents.applied.is_none();
+        drop(contents);
+        self.last_command().filter(|_| is_unknown)
+    }
+
+    /// The last entry that holds a command, unless that has passed into the snapshot.
+    pub fn last_command(&self) -> Option<LogPosition> {
+        let contents = self.contents.lock().unwrap();
         let has_commands =
             |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(batch) if !batch.0.is_empty());
         contents.entries.values().rfind(has_commands).map(|entry| position(entry.log_id))

@@ -35,7 +35,8 @@ const DAMAGED_NAME: &str = "damaged";
 const FORKED_NAME: &str = "FORKED";
 
 /// Prepares one member's folder for a brand-new cluster. Do it once on each member, and never again: an empty
-/// folder is otherwise taken for a lost disk, which is what keeps a wiped cluster from quietly starting afresh.
+/// folder is otherwise taken for a lost disk, which is what keeps a wiped cluster from quietly starting afresh. So is a
+/// formatted one, until its member has heard from every other that [the cluster is new](crate::recovery::is_new).
 pub fn format(dir: &Path, members: usize) -> Result<(), StartError> {
     let mut disk = open_disk(dir, members)?;
     let failed = |source| StartError::Storage { dir: dir.into(), source };
@@ -44,7 +45,7 @@ pub fn format(dir: &Path, members: usize) -> Result<(), StartError> {
     }
     let first = genesis(members);
     let applied = Write::Applied(position(first.log_id));
-    let writes = [Write::Vote(Vote::new_committed(0, 0)), Write::Append(vec![first]), applied, Write::Whole];
+    let writes = [Write::Vote(Vote::new_committed(0, 0)), Write::Append(vec![first]), applied];
     disk.write(&writes).map_err(failed)
 }
 
@@ -116,10 +117,12 @@ impl<M: StateMachine> Storage<M> {
         }
         let trust = if dir.join(FORKED_NAME).exists() {
             DiskTrust::Forked
-        } else if contents.whole {
-            DiskTrust::Unproven
-        } else {
+        } else if !contents.whole {
             DiskTrust::Wiped
+        } else if contents.is_copy {
+            DiskTrust::Restored
+        } else {
+            DiskTrust::Unproven
         };
         let log = Log::start(disk, contents, published.history());
         Ok(Self { dir: dir.into(), log, applier, snapshots, published, trust })

@@ -69,6 +69,8 @@ pub struct World<M: StateMachine> {
     pub undialled: BTreeSet<MemberId>,
     /// Messages from these are lost unless they fit into one packet.
     pub small_only: BTreeSet<MemberId>,
+    /// The size of that packet.
+    pub packet_bytes: usize,
     pub loss: f64,
     pub delay_max: Duration,
     pub snapshots_sent: usize,
@@ -94,6 +96,7 @@ impl<M: StateMachine> Cluster<M> {
             frozen: BTreeSet::new(),
             undialled: BTreeSet::new(),
             small_only: BTreeSet::new(),
+            packet_bytes: 1400,
             loss: 0.0,
             delay_max: Duration::from_millis(2),
             snapshots_sent: 0,
@@ -247,7 +250,8 @@ impl<M: StateMachine> Wire<M> {
     ) -> Option<T> {
         let delay = {
             let world = &mut *self.0.lock().unwrap();
-            let is_too_large = world.small_only.contains(&from) && encode(&message).len() > 1400;
+            let is_too_large =
+                world.small_only.contains(&from) && encode(&message).len() > world.packet_bytes;
             let lost = is_too_large || world.cuts.contains(&(from, to)) || world.rng.random_bool(world.loss);
             (!lost).then(|| world.delay_max.mul_f64(world.rng.random()))?
         };

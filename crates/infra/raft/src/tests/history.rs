@@ -7,15 +7,17 @@ use tempfile::TempDir;
 use super::harness::{Cluster, ValueList, eventually, values, wait};
 use crate::{
     ForceError, MemberHealth,
-    recovery::MemberId,
+    recovery::{MemberId, epoch},
     storage::{Snapshots, Storage},
     types::encode,
 };
 
-/// Restarts every member until the term is far above any that one more recovery can reach from `term`.
+/// Restarts every member on a copy of its disk, until the term is above any that one more recovery can reach from `term`.
 async fn raise_the_term(cluster: &Cluster, term: u64) {
-    while term_of(cluster).await < term + 1100 {
+    while epoch(term_of(cluster).await) < epoch(term) + 2 {
+        wait(1).await;
         cluster.stop(0..cluster.members).await;
+        (0..cluster.members).for_each(|id| cluster.restore(id, &cluster.back_up(id)));
         cluster.start(0..cluster.members).await;
     }
 }

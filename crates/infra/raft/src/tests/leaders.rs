@@ -41,6 +41,15 @@ async fn a_leader_whose_large_packets_are_lost_makes_way() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_does_one_whose_line_loses_only_jumbo_frames() {
+    assert_makes_way(|world, id| {
+        world.packet_bytes = 8900;
+        SMALL_ONLY(world, id)
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_follower_that_cannot_call_its_leader_says_so_and_deposes_nobody() {
     let cluster: Cluster = Cluster::ready(3).await;
     let [leader, follower, other] = cluster.roles().await;

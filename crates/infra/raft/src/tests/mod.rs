@@ -1,5 +1,6 @@
 //! Whole members with real disks. All but `https` run in virtual time, over a network that fails on demand.
 
+mod epochs;
 mod faults;
 mod forces;
 mod harness;

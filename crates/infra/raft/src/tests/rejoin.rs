@@ -300,8 +300,8 @@ async fn a_member_that_is_admitted_but_behind_does_not_answer() {
 async fn a_fenced_member_refuses_everything_but_a_report() {
     let cluster = stopped_after_a_write(3).await;
     cluster.start([0]).await;
-    let (node, vote) = (cluster.at(0).node, Vote::new_committed(99_999, 1));
-    let ballot = VoteRequest::new(Vote::new(99_999, 1), Some(LogId::new_term_index(99_998, 0)));
+    let (node, vote) = (cluster.at(0).node, Vote::new_committed(99_999 << 32, 1));
+    let ballot = VoteRequest::new(Vote::new(99_999 << 32, 1), Some(LogId::new_term_index(99_998, 0)));
     let requests = [
         Request::PreVote(ballot.clone(), History::default()),
         Request::Vote { request: ballot, applied: History::default(), recovery_vote: None },
@@ -326,7 +326,7 @@ async fn a_fenced_member_refuses_everything_but_a_report() {
     for request in requests {
         assert!(matches!(node.serve(request.clone()).await, Reply::Refused), "{request:?}");
     }
-    assert!(matches!(node.serve(Request::Report).await, Reply::Report(report) if report.term < 99_999));
+    assert!(matches!(node.serve(Request::Report).await, Reply::Report(report) if report.term < 99_999 << 32));
 }
 
 /// Backups are made one after another, so the last is the newest.

@@ -88,6 +88,19 @@ async fn a_notary_that_starts_amid_an_upload_must_hear_from_every_other() {
 }
 
 #[tokio::test]
+async fn one_that_restarts_on_its_own_disk_beside_a_dead_one_is_ready_and_confirms_nothing() {
+    let mut cluster = Cluster::of(3);
+    cluster.save_fully(Kind::Result, &piece(1, 100)).await;
+    [2, 0].into_iter().for_each(|at| cluster.stop(at));
+    cluster.start(0);
+    cluster.maintain(0);
+    until(|| cluster.node(0).health().is_caught_up()).await;
+    assert!(!cluster.node(0).health().is_confirmed);
+    cluster.start(2);
+    until(|| cluster.node(0).health().is_complete()).await;
+}
+
+#[tokio::test]
 async fn after_a_missed_write_some_notary_says_that_copies_are_short_until_it_is_made_good() {
     let mut cluster = Cluster::of(3);
     (0..3).for_each(|at| cluster.maintain(at));

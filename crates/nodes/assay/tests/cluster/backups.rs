@@ -25,8 +25,9 @@ fn save_host(cluster: &Cluster, host: usize) -> Result<String, String> {
     save.succeed().map_err(|why| why.to_string())
 }
 
-fn restore_all(cluster: &mut Cluster, hosts: usize) {
-    let nodes = [cluster.names(Role::Coordinator), cluster.names(Role::Notary)].concat();
+/// Restores the first `hosts` hosts.
+fn restore(cluster: &mut Cluster, hosts: usize) {
+    let nodes = [&cluster.names(Role::Coordinator)[..hosts], &cluster.names(Role::Notary)[..hosts]].concat();
     nodes.iter().for_each(|node| cluster.destroy(node).unwrap());
     for host in 0..hosts {
         let unpacked = tempfile::tempdir_in(cluster.dir()).unwrap();
@@ -71,7 +72,7 @@ fn back_up_and_restore(hosts: usize) {
     assert!(run(&cluster, "cluster status").unwrap().contains("A backup is under way"));
     assert!(run(&cluster, "cluster end-backup").unwrap().contains("is complete"));
 
-    restore_all(&mut cluster, hosts);
+    restore(&mut cluster, hosts);
     for job in [deleted, running] {
         reads.expect_result(&cluster, job);
         fetch(&cluster, job);
@@ -102,4 +103,16 @@ fn a_backup_of_five_busy_hosts_restores_every_job_from_before_it() {
 #[test]
 fn a_backup_of_one_busy_host_restores_every_job_from_before_it() {
     back_up_and_restore(1);
+}
+
+#[test]
+fn a_backup_goes_on_when_one_host_is_restored_from_it() {
+    let mut cluster = cluster("--coordinators 3 --notaries 3 --workers 0");
+    run(&cluster, "cluster begin-backup").unwrap();
+    save_host(&cluster, 0).unwrap();
+    restore(&mut cluster, 1);
+    // Several times as long as the restored coordinator takes to look at the backup.
+    std::thread::sleep(Duration::from_secs(1));
+    (1..3).for_each(|host| _ = save_host(&cluster, host).unwrap());
+    assert!(run(&cluster, "cluster end-backup").unwrap().contains("is complete"));
 }

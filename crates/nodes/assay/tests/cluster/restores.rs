@@ -116,3 +116,27 @@ fn nothing_is_erased_while_a_coordinator_stays_out() {
     cluster.destroy(COORDINATOR).and_then(|()| cluster.restart(COORDINATOR)).unwrap();
     await_erasure(&cluster, job);
 }
+
+#[test]
+fn after_a_restore_nothing_expires_until_the_period_is_set_again() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
+    let run = |cluster: &Cluster, words: &str| cluster.command(words.split(' ')).succeed().unwrap();
+    run(&cluster, "retention set 1s");
+    let (ledger, copy) = (cluster.node(COORDINATOR).unwrap().dir.clone(), cluster.dir().join("backup"));
+    cluster.kill(COORDINATOR);
+    Command::new("cp").arg("-a").arg(&ledger).arg(&copy).succeed().unwrap();
+    cluster.restart(COORDINATOR).and_then(|()| cluster.await_trusted()).unwrap();
+    assert!(!run(&cluster, "retention show").contains("No result expires"));
+    run(&cluster, "retention off");
+
+    cluster.destroy(COORDINATOR).unwrap();
+    fs::rename(copy, ledger).unwrap();
+    cluster.restart(COORDINATOR).and_then(|()| cluster.await_trusted()).unwrap();
+    let reads = Reads::new("100K", 1);
+    let job = reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 4")).id;
+    std::thread::sleep(Duration::from_secs(4));
+    fetch(&cluster, job);
+    assert!(run(&cluster, "cluster status").contains("No result expires"));
+    assert!(!run(&cluster, "retention set 1s --delete-older").contains("No result expires"));
+    await_erasure(&cluster, job);
+}

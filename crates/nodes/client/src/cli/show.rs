@@ -253,7 +253,11 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
     });
     let [workers, cores, accounts] =
         [count(fleet.workers, "worker"), count(fleet.cores, "core"), count(fleet.accounts, "account")];
-    let store = store.map_or(String::new(), store_health) + &super::backup::describe(cluster.backup.as_ref());
+    let mut store =
+        store.map_or(String::new(), store_health) + &super::backup::describe(cluster.backup.as_ref());
+    if cluster.retention_paused {
+        store += &format!("{}\n", super::storage::RETENTION_PAUSED);
+    }
     let format = super::activate::describe(cluster);
     let reach = reach(fleet);
     format!(

@@ -126,7 +126,7 @@ impl RetentionCommand {
             Some(seconds) if seconds % DAY_S == 0 => expiry_rule(show::count(seconds / DAY_S, "day")),
             Some(seconds) => expiry_rule(humantime::format_duration(Duration::from_secs(seconds))),
         };
-        output.print(&retention, text)
+        output.print(&retention, if retention.paused { format!("{text} {RETENTION_PAUSED}") } else { text })
     }
 }
 
@@ -136,6 +136,9 @@ fn parse_period(text: &str) -> anyhow::Result<Duration> {
     ensure!(!units.any(|unit| unit == "m"), "m could mean months or minutes: write one of those in full");
     Ok(humantime::parse_duration(text)?)
 }
+
+pub(super) const RETENTION_PAUSED: &str = "No result expires until you run `assay retention set` again: a restore or a forced \
+    recovery may have forgotten a longer period, or that a result was published.";
 
 const DAY_S: u64 = 24 * 3600;
 

@@ -71,6 +71,7 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluste
         format,
         store: None,
         backup: shared.replica.peek(|ledger| super::backup::describe(ledger, roster)),
+        retention_paused: shared.replica.peek(|ledger| ledger.is_retention_paused()),
     }))
 }
 

@@ -73,7 +73,10 @@ pub async fn set_quota(
 /// Show how long results are kept.
 #[utoipa::path(get, path = "/v1/retention", tag = "jobs", responses((status = OK, body = Retention)))]
 pub async fn retention(Reader(ledger): Reader) -> Json<Retention> {
-    Json(Retention { seconds: ledger.retention().map(|retention| retention.seconds) })
+    Json(Retention {
+        seconds: ledger.retention().map(|retention| retention.seconds),
+        paused: ledger.is_retention_paused(),
+    })
 }
 
 /// Set how long results are kept. It applies to those that exist, too.

@@ -40,7 +40,8 @@ pub(super) async fn run(shared: Arc<Shared>, term: u64, new_links: mpsc::Receive
     let (stop, runtime, ours) = (CancellationToken::new(), Handle::current(), shared.clone());
     let _stop_when_dropped = stop.clone().drop_guard();
     let thread = tokio::task::spawn_blocking(move || {
-        let start = TermStart { term, seed: rand::random(), unix_time: unix_time() };
+        let predecessors = ours.replica.terms_before(term);
+        let start = TermStart { term, predecessors, seed: rand::random(), unix_time: unix_time() };
         let (mut scheduler, routes) = (Scheduler::new(start, &ledger), Routes::default());
         scheduler.expect_accounts(ours.accounts_last_seen.load(Relaxed));
         scheduler.expect_notaries(ours.config.roster.notaries.len());

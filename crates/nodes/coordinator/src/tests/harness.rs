@@ -105,6 +105,28 @@ impl Grid {
         self.coordinators[member_id] = None;
     }
 
+    /// Stops every coordinator, does `meanwhile` to each one's folder, and starts them again.
+    pub async fn restart(&mut self, meanwhile: impl Fn(&std::path::Path)) {
+        let mut configs = Vec::new();
+        for coordinator in self.coordinators.drain(..).flatten() {
+            configs.push(coordinator.shared.config.clone());
+            coordinator.shutdown().await;
+        }
+        for config in configs {
+            meanwhile(&config.dir);
+            // The threads that held its ports end in their own time.
+            let start = async || loop {
+                match Coordinator::start(config.clone(), Arc::new(NoPrograms)).await {
+                    Ok(coordinator) => break coordinator,
+                    Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+                }
+            };
+            self.coordinators
+                .push(Some(tokio::time::timeout(Duration::from_secs(30), start()).await.unwrap()));
+        }
+        until(|| (0..3).all(|member_id| self.node(member_id).view().gateways.len() == 3)).await;
+    }
+
     /// Keeps every thread that serves runners busy, on all coordinators but one, until the result is dropped.
     pub async fn swamp_all_but(&self, spared: usize) -> impl Sized + use<> {
         let mut releases = Vec::new();

@@ -30,6 +30,7 @@ async fn serve(overview: serde_json::Value, job: serde_json::Value) -> String {
             format: 1,
             store: None,
             backup: None,
+            retention_paused: false,
         }))
     };
     let explanation =
