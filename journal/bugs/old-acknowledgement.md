@@ -1,9 +1,8 @@
-# A job is acknowledged although its input was lost during the upload
-
-**This bug is open.**
+# A job was acknowledged although its input was lost during the upload
 
 - **Found by** reading the fix of [upload-across-restore](upload-across-restore.md).
 - **How it showed:** A submission was sent again after the only notary's disk had been replaced. It was acknowledged, and the job did not end.
-- **Cause:** A storage acknowledgement is good for ever. Only our own client, since 0.4.0, has its parts confirmed just before it submits.
-- **Fix:** None yet. Let the coordinator demand recent acknowledgements.
-- **Test:** [old-acknowledgement](../../tests/known-bugs/old-acknowledgement), which is expected to fail.
+- **Cause:** A storage acknowledgement is good for ever. Only our own client had its parts confirmed just before it submitted.
+- **Fix:** Before a coordinator acknowledges a job or a source, it has a notary count the copies of every part. One that is short of copies is saved again, and one that is gone gets the request refused with 410.
+- **Test:** `no_job_is_acknowledged_on_a_notarys_old_word`, and [old-acknowledgement](../../tests/known-bugs/old-acknowledgement), which must now pass.
+- **Cost:** One listing of the upload on each notary. A coordinator that reaches no notary acknowledges nothing, and sends the client on. Large parts count by their length here: only our own client also has them read back.

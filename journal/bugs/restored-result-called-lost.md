@@ -1,9 +1,8 @@
 # A result that was finalized again was called lost for some seconds
 
-**This bug is open.**
-
 - **Found by** an independent check of the fix for [lone-coordinator-restore-erases-result](lone-coordinator-restore-erases-result.md).
 - **How it showed:** After the only coordinator was restored, `job status` said "DATA IS LOST" for about 9 s of a job whose result was whole.
-- **Cause:** Probably a notary's report that the running job's input is gone outlasts the job's second finalization.
-- **Fix:** None yet. Drop that report when the job is finalized.
-- **Test:** [restored-result-called-lost](../../tests/known-bugs/restored-result-called-lost), which is expected to fail.
+- **Cause:** A notary's survey missed the running job's input before its collector had reminded the ledger of the result. The alert then outlasted the second finalization.
+- **Fix:** The survey reminds the ledger before it calls anything lost. An alert about a running job, as from a notary that missed the job's end, does not count once that is finalized.
+- **Test:** `a_job_that_a_restore_has_taken_back_is_never_called_lost`
+- **Cost:** A new kind of alert.

@@ -92,7 +92,7 @@ impl Ledger {
         }
         let is_left = |id: &JobId| self.age(*id) >= UPLOAD_LIFETIME + UPLOAD_GRACE;
         for id in self.uploads.keys().copied().filter(is_left).collect::<Vec<_>>() {
-            self.abandon(id, changes);
+            self.abandon(id, false, changes);
         }
         for id in self.period_in_force().map_or(Vec::new(), |period| self.results_older(period)) {
             self.delete(id);

@@ -136,12 +136,13 @@ impl Ledger {
         Outcome::Opened(id)
     }
 
-    pub(crate) fn abandon(&mut self, id: JobId, changes: &mut Vec<Change>) -> Outcome {
+    /// An upload that a restore has opened again may have had a result. That is erased only if its user `is_deleting` it.
+    pub(crate) fn abandon(&mut self, id: JobId, is_deleting: bool, changes: &mut Vec<Change>) -> Outcome {
         let Some(upload) = self.uploads.remove(&id) else { return Outcome::Stale };
         self.tables_mut().loads.release(id, &upload.owner);
         self.keys.remove(&(upload.owner, upload.key));
         self.quotas.close_upload(id);
-        self.keep_only_id(id, false);
+        self.keep_only_id(id, is_deleting);
         self.tables_mut().clock.forget(id);
         self.tables_mut().import_shares.remove(&id);
         self.early_jobs.remove(&id);

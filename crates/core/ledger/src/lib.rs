@@ -95,7 +95,7 @@ impl Ledger {
             Command::Activate(format) => self.activate(format),
             Command::FinishSource { upload, index, source } => self.finish_source(upload, index, *source),
             Command::Extend(extension) => self.extend(*extension, changes),
-            Command::Abandon(job) => self.abandon(job, changes),
+            Command::Abandon(job) => self.abandon(job, true, changes),
             Command::Submit(submission) => self.submit(*submission, changes),
             Command::Fail { job, reason, at } => self.on_job(job, changes, |work| work.fail(reason, at)),
             Command::Answer { answer, kind } => self.answer(*answer, kind, changes),

@@ -77,7 +77,7 @@ pub enum Ask {
 /// Something that a notary wants operators and submitters to see. No decision rests on it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Trouble {
-    /// No copy is left of some file of each of these jobs.
+    /// No copy is left of some file of each of these jobs' results.
     Lost(Vec<JobId>),
     /// The notary that sends it is not ready, or with `None`, is ready again.
     NotReady {
@@ -86,6 +86,8 @@ pub enum Trouble {
         /// The reason, in words for an operator.
         why: Option<String>,
     },
+    /// No copy is left of something that each of these jobs needs while it runs.
+    LostWhileRunning(Vec<JobId>),
 }
 
 impl Trouble {
@@ -163,9 +165,9 @@ pub enum Fate {
     Awaited(Hash),
     /// The result exists.
     Finalized(Finalization),
-    /// A user or the retention period has deleted the job.
+    /// A user or the retention period has deleted the job, or a user its upload.
     Deleted,
-    /// The ledger knows of no result: the job is unknown, still being uploaded, abandoned or failed.
+    /// The ledger knows of no result: the job is unknown, still being uploaded, expired as an upload, or failed.
     NoResult,
 }
 

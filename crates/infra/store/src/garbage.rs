@@ -85,7 +85,7 @@ impl Store {
         let mut listed: BTreeMap<_, _> = ledger.jobs().await?.into_iter().collect();
         listed.retain(|_, needed| *needed != Needed::Nothing);
         let has_result = |job: &JobId| matches!(listed.get(job), Some(Needed::Result { .. }));
-        let has_one_ended = self.repair_state.lock().unwrap().lost_while_running.iter().any(has_result);
+        let has_one_ended = self.health().lost_while_running.iter().any(has_result);
         if has_one_ended || lost.iter().any(|job| !listed.contains_key(job)) {
             self.volume.repair_trigger.look_again();
         }

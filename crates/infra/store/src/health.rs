@@ -30,6 +30,8 @@ pub struct ShareHealth {
     pub missing_bytes: u64,
     /// For each job, how many objects of its input or result no notary has any more.
     pub lost: BTreeMap<JobId, u64>,
+    /// Those of these jobs that were running. If they are finalized after all, they have lost nothing.
+    pub lost_while_running: BTreeSet<JobId>,
     /// Why the last round of repair did not finish.
     pub obstacle: Option<Error>,
 }
@@ -50,8 +52,6 @@ impl ShareHealth {
 #[derive(Default)]
 pub(crate) struct RepairState {
     pub health: ShareHealth,
-    /// The running jobs in which the last survey found a loss. If they are finalized after all, it may be none.
-    pub lost_while_running: BTreeSet<JobId>,
     /// [`RepairTrigger::reports`] when the last survey began.
     pub reports_examined: u64,
     /// Whether any survey since this process started has seen all that this notary should hold. After that, only a

@@ -46,8 +46,10 @@ pub(crate) struct HoldingsQuery {
 pub(crate) enum ListScope {
     /// Objects of every kind.
     Everything,
-    /// Only result files. The packed ones are read afresh, since their index says nothing of what is on the disk now.
+    /// Only result files, each of which is read back first.
     Results,
+    /// Only the input. The packed parts are read afresh, since their index says nothing of what is on the disk now.
+    Input,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,7 +74,12 @@ impl Volume {
             }
             ListScope::Results => {
                 self.read_pack_again(job, Kind::Result).await?;
+                self.read_files_again(job, Kind::Result).await?;
                 self.good_copies(job, Kind::Result).await
+            }
+            ListScope::Input => {
+                self.read_pack_again(job, Kind::Input).await?;
+                self.good_copies(job, Kind::Input).await
             }
         }
     }
@@ -118,7 +125,7 @@ pub(crate) async fn receive(body: Body, jobs: usize, presence: &Presence) -> Res
     Ok(holdings)
 }
 
-/// The files of a result that do not count as saved.
+/// The files of a result, or the parts of an input, that do not count as saved.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Shortfall {
     /// These have a copy, and can be saved again from it.
@@ -130,15 +137,21 @@ pub struct Shortfall {
 impl Store {
     /// Counts the copies of a result's files, and waits for no more notaries than it takes to find enough.
     ///
-    /// A copy that is a file of its own counts if it has the right length, since reading terabytes back would take hours.
-    /// The others' copies stand behind it. On the disk of a grid's only notary none does, so there it is read.
+    /// A copy on a disk counts only if it has just been read back, since the job's input is about to be deleted.
     pub async fn shortfall(&self, job: JobId, files: &BTreeSet<PieceRef>) -> Result<Shortfall, Error> {
-        if self.peers.is_empty() && self.volume.is_on_disk() {
-            self.scrub_kind(job, Kind::Result).await?;
-        }
+        self.count_copies(job, Kind::Result, ListScope::Results, files).await
+    }
+
+    /// Like [`shortfall`](Self::shortfall), for an upload's parts. A client waits for this, so a copy that is a file of its own
+    /// counts if it has the right length.
+    pub async fn input_shortfall(&self, job: JobId, parts: &BTreeSet<PieceRef>) -> Result<Shortfall, Error> {
+        self.count_copies(job, Kind::Input, ListScope::Input, parts).await
+    }
+
+    async fn count_copies(&self, job: JobId, kind: Kind, scope: ListScope, files: &BTreeSet<PieceRef>) -> Result<Shortfall, Error> {
         let peers = self.peers.iter().filter(|peer| !peer.is_silent()).cloned().map(Location::Remote);
         let locations = peers.chain([Location::Local(self.volume.clone())]);
-        let mut lists: FuturesUnordered<_> = locations.map(|location| results_at(location, job)).collect();
+        let mut lists: FuturesUnordered<_> = locations.map(|location| copies_at(location, job, scope)).collect();
         let mut short: Vec<_> = files.iter().map(|&file| (file, 0)).collect();
         let (mut answered, mut failure) = (0, Error::Unavailable("too few notaries".into()));
         while !short.is_empty()
@@ -147,7 +160,7 @@ impl Store {
             let Ok(list) = list.map_err(|error| failure = error) else { continue };
             answered += 1;
             for (file, copies) in &mut short {
-                *copies += usize::from(list.get(&Kind::Result.key(job, file.hash)) == Some(&file.bytes));
+                *copies += usize::from(list.get(&kind.key(job, file.hash)) == Some(&file.bytes));
             }
             let quorum = self.quorum();
             short.retain(|&(_, copies)| copies < quorum);
@@ -166,12 +179,12 @@ impl Store {
     }
 }
 
-async fn results_at(location: Location, job: JobId) -> Result<Objects, Error> {
+async fn copies_at(location: Location, job: JobId, scope: ListScope) -> Result<Objects, Error> {
     let peer = match location {
-        Location::Local(volume) => return volume.holdings_of(job, ListScope::Results).await,
+        Location::Local(volume) => return volume.holdings_of(job, scope).await,
         Location::Remote(peer) => peer,
     };
-    let query = HoldingsQuery { jobs: vec![job], scope: ListScope::Results };
+    let query = HoldingsQuery { jobs: vec![job], scope };
     tokio::select! {
         holdings = peer.holdings(&query, &[]) => holdings?.remove(0),
         () = peer.presence.until_silent() => Err(Error::Unavailable("a notary is silent".into())),

@@ -11,7 +11,7 @@ use futures::{StreamExt, future::ready, stream};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Error, Key, Kind, LedgerQueries, ShareHealth, Store, store::ReadScope, survey::Survey, volume::Objects,
+    Error, Key, Kind, LedgerQueries, Needed, ShareHealth, Store, store::ReadScope, survey::Survey, volume::Objects,
 };
 
 /// After a report of damage, rounds follow at growing intervals. They find damage that nobody has reported, such as
@@ -80,9 +80,8 @@ impl Store {
             let why = "a notary that does not answer may hold objects of an unfinished job";
             survey.failure.get_or_insert(Error::Unavailable(why.into()));
         }
-        repair_state.lost_while_running = survey.lost_while_running.clone();
         let earlier = std::mem::take(&mut repair_state.health);
-        let mut lost = survey.lost.clone();
+        let (mut lost, mut lost_while_running) = (survey.lost.clone(), survey.lost_while_running.clone());
         let is_whole = survey.failure.is_none();
         if is_whole {
             (repair_state.reports_examined, repair_state.has_seen_all) = (reports, true);
@@ -91,8 +90,13 @@ impl Store {
         let is_checked = is_whole || earlier.is_caught_up();
         let is_confirmed = is_whole && all_answered && all_answer() && !survey.may_have_missed_objects;
         if !is_confirmed {
-            // An earlier loss stays on record until a survey hears from every notary, or the job is deleted.
-            let is_needed = |job: &JobId| survey.listed.as_ref().is_none_or(|listed| listed.contains(job));
+            // An earlier loss stays on record until a survey hears from every notary, or the job has no more use for what it lost.
+            let is_needed = |job: &JobId| match survey.listed.as_ref().map(|listed| listed.get(job)) {
+                None | Some(Some(Needed::Everything)) => true,
+                Some(Some(Needed::Result { .. })) => !earlier.lost_while_running.contains(job),
+                Some(Some(Needed::Nothing) | None) => false,
+            };
+            lost_while_running.extend(earlier.lost_while_running.iter().copied().filter(is_needed));
             lost.extend(earlier.lost.into_iter().filter(|(job, _)| is_needed(job)));
         }
         repair_state.health = ShareHealth {
@@ -102,6 +106,7 @@ impl Store {
             missing_objects: survey.missing.len() as u64,
             missing_bytes: survey.missing.values().sum(),
             lost,
+            lost_while_running,
             obstacle: survey.failure.clone(),
         };
         survey
@@ -202,7 +207,7 @@ impl Store {
         outcome
     }
 
-    pub(crate) async fn scrub_kind(&self, job: JobId, kind: Kind) -> Result<(), Error> {
+    async fn scrub_kind(&self, job: JobId, kind: Kind) -> Result<(), Error> {
         for name in self.volume.names(job, kind).await? {
             // The volume takes note of a bad copy.
             self.volume.is_good(kind.key(job, name.hash)).await?;

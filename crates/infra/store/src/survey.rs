@@ -41,7 +41,7 @@ pub(crate) struct Survey {
     /// Why some job could not be surveyed.
     pub failure: Option<Error>,
     /// The jobs that the ledger needs something for, if it answered.
-    pub listed: Option<BTreeSet<JobId>>,
+    pub listed: Option<BTreeMap<JobId, Needed>>,
 }
 
 /// A job that the other notaries must be asked about.
@@ -60,13 +60,13 @@ impl Store {
             Err(error) => return Survey { failure: Some(error), ..Survey::default() },
         };
         let mut survey =
-            Survey { listed: Some(jobs.iter().map(|&(job, _)| job).collect()), ..Survey::default() };
+            Survey { listed: Some(jobs.iter().copied().collect()), ..Survey::default() };
         while !jobs.is_empty() {
             let batch = jobs.split_off(jobs.len().saturating_sub(JOBS_AT_ONCE));
             let lost = self.survey_batch(&mut survey, batch, ledger).await;
             // A job that ended meanwhile has had objects deleted, which is no loss. It is surveyed again as what it has
             // become, which happens twice at most, since what a job needs only shrinks.
-            let answers = join_all(lost.iter().map(|&(job, ..)| ledger.of(job))).await;
+            let answers = join_all(lost.iter().map(|&(job, needed, _)| self.needed_now(job, needed, ledger))).await;
             for ((job, needed, objects), answer) in lost.into_iter().zip(answers) {
                 match answer {
                     Ok(now) if now == needed => {
@@ -82,6 +82,15 @@ impl Store {
             }
         }
         survey
+    }
+
+    /// What a job needs that seems to have lost objects. If a restore has taken it back, its input is gone only because it was
+    /// finalized, so the ledger is reminded of that first.
+    async fn needed_now(&self, job: JobId, surveyed: Needed, ledger: &dyn LedgerQueries) -> Result<Needed, Error> {
+        if surveyed == Needed::Everything && let Err(error @ Error::Unavailable(_)) = self.remind_ledger(job, ledger).await {
+            return Err(error);
+        }
+        ledger.of(job).await
     }
 
     /// Adds what is missing to `survey`. Returns the jobs that seem to have lost objects, and how many.

@@ -34,6 +34,8 @@ const UPLOAD_PARTS_MAX: u64 = 10_000;
 const UPLOAD_PARTS_AT_ONCE: usize = 2;
 /// Creating a file locks its folder. More writers than this only spin on that lock, each on a thread of its own.
 const DISK_WRITES_AT_ONCE: usize = 8;
+/// Each hashes on a core of its own.
+const DISK_READS_AT_ONCE: usize = 4;
 const BUCKET_WRITES_AT_ONCE: usize = 256;
 
 /// Objects and their sizes.
@@ -320,6 +322,16 @@ impl Volume {
             Some(packs) => packs.read_again(job, kind).await,
             None => Ok(()),
         }
+    }
+
+    /// Reads each copy that is a file of its own, and marks the bad ones. A bucket looks after its objects.
+    pub async fn read_files_again(self: &Arc<Self>, job: JobId, kind: Kind) -> Result<(), Error> {
+        if !self.is_on_disk() {
+            return Ok(());
+        }
+        let names = stream::iter(self.names_alone(job, kind).await?).map(Ok);
+        let read = |name: PieceRef| async move { self.is_good(kind.key(job, name.hash)).await.map(drop) };
+        names.try_for_each_concurrent(DISK_READS_AT_ONCE, read).await
     }
 
     /// Forgets what is known of the folders, because they have been removed or replaced.

@@ -60,18 +60,8 @@ fn one_of_two_changes_to_a_quota_is_refused() {
 }
 
 #[test]
-fn an_old_storage_acknowledgement_gets_a_job_without_input_acknowledged() {
-    expect_failure("old-acknowledgement", "after its input had been lost");
-}
-
-#[test]
-fn a_result_that_is_finalized_again_is_called_lost_for_a_while() {
-    expect_failure("restored-result-called-lost", "was called lost");
-}
-
-#[test]
-fn deleting_an_upload_that_a_restore_reopened_frees_no_result() {
-    expect_failure("deleted-upload-keeps-result", "result files stay");
+fn an_old_storage_acknowledgement_gets_no_job_without_input_acknowledged() {
+    play("old-acknowledgement", None);
 }
 
 #[test]

@@ -22,6 +22,7 @@ mod rate_limit;
 mod report;
 mod sources;
 mod storage;
+mod stored;
 mod volunteers;
 
 use std::sync::Arc;

@@ -20,6 +20,7 @@ const ALERT_LIFETIME: Duration = Trouble::TOLD_EVERY.saturating_mul(5);
 #[derive(Default)]
 pub(crate) struct NotaryAlerts {
     lost: Mutex<BTreeMap<JobId, Instant>>,
+    lost_while_running: Mutex<BTreeMap<JobId, Instant>>,
     not_ready: Mutex<BTreeMap<NodeId, (Option<String>, Instant)>>,
 }
 
@@ -28,14 +29,17 @@ impl NotaryAlerts {
         let now = Instant::now();
         match trouble {
             Trouble::Lost(jobs) => self.lost.lock().unwrap().extend(jobs.into_iter().map(|job| (job, now))),
+            Trouble::LostWhileRunning(jobs) => self.lost_while_running.lock().unwrap().extend(jobs.into_iter().map(|job| (job, now))),
             Trouble::NotReady { notary, why } => {
                 _ = self.not_ready.lock().unwrap().insert(notary, (why, now))
             }
         }
     }
 
-    pub fn has_lost_data(&self, job: JobId) -> bool {
-        self.lost.lock().unwrap().get(&job).is_some_and(|told| told.elapsed() < ALERT_LIFETIME)
+    /// A job is finalized only with all its files, so an alert from the time when it was running says nothing of its result.
+    pub fn has_lost_data(&self, job: JobId, is_finalized: bool) -> bool {
+        let is_in = |alerts: &Mutex<BTreeMap<_, Instant>>| alerts.lock().unwrap().get(&job).is_some_and(|told| told.elapsed() < ALERT_LIFETIME);
+        is_in(&self.lost) || !is_finalized && is_in(&self.lost_while_running)
     }
 
     pub fn why_not_ready(&self, notary: NodeId) -> Option<String> {

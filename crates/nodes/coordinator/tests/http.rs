@@ -1,4 +1,4 @@
-//! The clients' API, on a grid of one coordinator. The tests hold the notary's key, and sign its storage acknowledgements.
+//! The clients' API, on a grid of one coordinator. The tests hold the notary's key, and answer for it.
 
 use std::{io, net::TcpListener, sync::Arc, time::Duration};
 
@@ -7,8 +7,10 @@ use assay_client::{Client, ClientSettings, Error};
 use assay_commitment::{Hash, Piece, PieceRef, SecretKey};
 use assay_coordinator::{Config, Coordinator};
 use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Stage};
+use assay_https::{NodeRoutes, Postcard, Server};
 use assay_program::{Catalog, Fault, Program};
 use assay_protocol::{Invitation, Member, Peer, Roster, StorageAck};
+use axum::Router;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -38,7 +40,19 @@ struct Grid {
     root: Client,
     url: String,
     _node: Coordinator,
+    _notary: tokio_util::task::AbortOnDropHandle<()>,
     dir: TempDir,
+}
+
+/// A notary that has every piece but this one.
+const LOST_PART: &[u8] = b"lost";
+
+async fn serve_as_notary(server: Server) {
+    let confirm = async |Postcard((_, names)): Postcard<(JobId, Vec<PieceRef>)>| {
+        Postcard(if names.contains(&PieceRef::of(LOST_PART)) { Err(Cause::Lost.because("lost")) } else { Ok(()) })
+    };
+    let routes = Router::new().route(assay_api::notary::CONFIRM_INPUT_PATH, axum::routing::post(confirm));
+    server.with_nodes(NodeRoutes::new(notary(), routes)).serve(Router::new()).await;
 }
 
 impl Grid {
@@ -59,13 +73,16 @@ impl Grid {
     async fn try_start(has_api_port: bool) -> anyhow::Result<Self> {
         let (dir, address) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0")?.local_addr()?);
         let url = format!("http://{address}");
-        let member = |name: &str, key: SecretKey| Member {
+        let notarys_address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
+        let serving = tokio::spawn(serve_as_notary(Server::bind(notarys_address, None).await?));
+        let _notary = tokio_util::task::AbortOnDropHandle::new(serving);
+        let member = |name: &str, key: SecretKey, address| Member {
             name: name.into(),
             peer: Peer::open(key.id(), vec![address]),
             url: url.clone(),
         };
         let (coordinators, notaries) =
-            (vec![member("coordinator", key(2))], vec![member("notary", notary())]);
+            (vec![member("coordinator", key(2), address)], vec![member("notary", notary(), notarys_address)]);
         let roster = Roster::new(key(1).id(), coordinators, notaries);
         let raft_peers = vec![(address.ip(), 0).into()];
         let config =
@@ -75,7 +92,7 @@ impl Grid {
         let _node = Coordinator::start(config, Arc::new(NoPrograms)).await?;
         let root = client(&url, ROOT_TOKEN);
         while root.fleet().await.is_err() {}
-        Ok(Self { root, url, _node, dir })
+        Ok(Self { root, url, _node, _notary, dir })
     }
 
     async fn client(&self, scope: Scope) -> Client {
@@ -282,6 +299,14 @@ async fn no_job_is_acknowledged_without_a_notarys_word_for_every_byte() {
     let mut by_stranger = submission(id, b"reads");
     by_stranger.parts[0] = key(9).sign(by_stranger.parts[0].body.clone());
     assert_eq!(cause(grid.root.submit_upload(&by_stranger).await), Some(Cause::Outdated));
+    assert_eq!(grid.root.jobs().await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn no_job_is_acknowledged_on_a_notarys_old_word() {
+    let grid = Grid::start().await;
+    let id = grid.open("key", pipeline()).await.unwrap().id;
+    assert_eq!(cause(grid.root.submit_upload(&submission(id, LOST_PART)).await), Some(Cause::Lost));
     assert_eq!(grid.root.jobs().await.unwrap(), []);
 }
 

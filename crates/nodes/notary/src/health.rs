@@ -54,8 +54,10 @@ impl Notary {
                 next_repeat = Instant::now() + Trouble::TOLD_EVERY;
                 let readiness =
                     (has_changed || why.is_some()).then(|| Trouble::NotReady { notary: self.key.id(), why });
-                let lost: Vec<_> = self.store.health().lost.into_keys().collect();
-                let losses = lost.chunks(Trouble::JOBS_MAX).map(|jobs| Trouble::Lost(jobs.into()));
+                let share = self.store.health();
+                let (running, ended): (Vec<_>, Vec<_>) = share.lost.keys().partition(|job| share.lost_while_running.contains(job));
+                let losses = ended.chunks(Trouble::JOBS_MAX).map(|jobs| Trouble::Lost(jobs.into()));
+                let losses = losses.chain(running.chunks(Trouble::JOBS_MAX).map(|jobs| Trouble::LostWhileRunning(jobs.into())));
                 let reports: Vec<_> = readiness.into_iter().chain(losses).map(Ask::Note).collect();
                 join_all(reports.iter().map(|reports| self.asker.tell_all(reports))).await;
             }

@@ -5,9 +5,13 @@ use std::sync::Arc;
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{JobId, Pipeline};
 use assay_protocol::{StorageAck, is_shared_attachment};
-use assay_store::Kind;
+use assay_store::{Kind, Shortfall};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{error::Error, notary::Notary};
+
+/// Each is a part that has lost a copy, and may be held in memory.
+const SAVES_AT_ONCE: usize = 4;
 
 impl Notary {
     /// A new storage acknowledgement for a part that an earlier try saved.
@@ -28,6 +32,18 @@ impl Notary {
             self.store.save(job, Kind::Input, &self.open_input(job, name).await?).await?;
         }
         Ok(self.key.sign(StorageAck { job, piece: name }))
+    }
+
+    /// Succeeds if each of an upload's pieces has its copies now, whatever was acknowledged earlier.
+    pub async fn confirm_whole_input(&self, job: JobId, names: Vec<PieceRef>) -> Result<(), Error> {
+        let Shortfall { too_few, gone } = self.store.input_shortfall(job, &names.into_iter().collect()).await?;
+        let confirm = |name: PieceRef| async move {
+            match self.confirm_input(job, name).await {
+                Err(error) if error.is_loss() => Err(Error::Lost(Kind::Input.key(job, name.hash))),
+                confirmed => confirmed.map(drop),
+            }
+        };
+        stream::iter([gone, too_few].concat()).map(Ok).try_for_each_concurrent(SAVES_AT_ONCE, confirm).await
     }
 
     /// Tallies and saves an uploaded part. Tallying comes first, since it also checks the part's form, and a malformed

@@ -20,3 +20,17 @@ fn no_submitter_pushes_out_anothers_status_also_one_from_format_2() {
         assert_eq!(grid.open_as(4, &job.to_string(), 0), Outcome::Opened(JobId(job)));
     }
 }
+
+/// After a restore it may have a result in the store, which notaries erase only if it is deleted.
+#[test]
+fn an_upload_that_its_user_gives_up_counts_as_deleted_and_one_that_expires_does_not() {
+    let mut grid = Grid::new();
+    grid.open(1);
+    grid.open(2);
+    grid.order(Action::Abandon(JobId(1)));
+    for _ in 0..2 {
+        grid.apply(Command::Tick { from: grid.ledger.clock(), elapsed: 2 * assay_ledger::UPLOAD_LIFETIME });
+    }
+    assert_eq!(grid.ledger.uploads().count(), 0);
+    assert_eq!([1, 2].map(|id| grid.ledger.fate(JobId(id))), [assay_protocol::Fate::Deleted, assay_protocol::Fate::NoResult]);
+}

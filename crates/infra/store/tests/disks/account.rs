@@ -152,6 +152,19 @@ async fn a_results_files_are_counted_by_their_good_copies() {
 }
 
 #[tokio::test]
+async fn a_results_large_file_that_has_rotted_does_not_count_for_its_length() {
+    let (cluster, [single, gone]) = (Cluster::of(3), [piece(1, 50_000), piece(2, 50_000)]);
+    for (file, rotten) in [(&single, 0..2), (&gone, 0..3)] {
+        let key = cluster.save_fully(Kind::Result, file).await;
+        rotten.for_each(|at| cluster.corrupt(at, key));
+    }
+    assert_eq!(
+        cluster.node(0).shortfall(JOB, &[single.name(), gone.name()].into()).await,
+        Ok(Shortfall { too_few: vec![single.name()], gone: vec![gone.name()] })
+    );
+}
+
+#[tokio::test]
 async fn a_read_passes_over_a_copy_of_the_wrong_length_and_has_it_replaced() {
     let (cluster, file) = (Cluster::of(3), piece(1, 3 << 20));
     let key = cluster.save_fully(Kind::Result, &file).await;

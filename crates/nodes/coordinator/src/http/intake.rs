@@ -1,6 +1,6 @@
 //! From an upload to an acknowledged job.
 //!
-//! No promise rests on what a client claims: a notary must have signed for every part, and
+//! No promise rests on what a client claims: a notary must have signed for every part and still hold it, and
 //! the pipeline's proof methods must really bring the job under its risk.
 
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use axum::{
 use super::{
     Api, JsonReply, admission,
     auth::{self, Submitter},
-    check_name, refused,
+    check_name, refused, stored,
 };
 use crate::shared::{Shared, unix_time};
 
@@ -194,13 +194,15 @@ pub async fn submit(
     acknowledge(&shared, &submitter, submission).await
 }
 
-/// Logs a submission whose parts are known to be saved.
+/// Logs a submission whose parts notaries have signed for, if they are still stored.
 pub(super) async fn acknowledge(
     shared: &Shared,
     submitter: &Submitter,
     submission: assay_ledger::Submission,
 ) -> JsonReply<Acknowledged> {
     let (id, input) = (submission.job, PieceTable(submission.parts.clone()).root().0);
+    let pieces = [&submission.parts[..], &submission.pipeline.program.attachments].concat();
+    stored::confirm(shared, id, &pieces).await?;
     match submitter.order(shared, Action::Submit(Box::new(submission))).await {
         Err(problem) if problem.cause == Cause::NotFound => return Err(no_upload(id)),
         outcome => outcome?,

@@ -17,7 +17,7 @@ use super::{
     Api, JsonReply, admission,
     auth::Submitter,
     intake::{acknowledge, check_job_name, check_pipeline, checked, early_work, keep_upload, no_upload},
-    refused,
+    refused, stored,
 };
 use crate::shared::{Shared, unix_time};
 
@@ -77,6 +77,7 @@ pub async fn finish(
         finished(upload).for_each(|(at, other)| _ = seen.add(at, other));
         seen.add(index, &source)?;
     }
+    stored::confirm(&shared, id, &source.parts).await?;
     submitter.order(&shared, Action::FinishSource { upload: id, index, source }).await?;
     Ok(Json(()))
 }
