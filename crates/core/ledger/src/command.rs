@@ -360,6 +360,12 @@ pub enum Refusal {
          you know that it is this person's"
     )]
     ApplicantsAccount(String),
+    /// The order does not say how much its sender had seen, and may have been overtaken.
+    #[error(
+        "if this request was held up, it could undo a later one, so nothing was changed. Use `assay` 0.4.0 or later, or send \
+         the header Assay-Edit: see /v1/edits in /v1/openapi.json"
+    )]
+    Untagged,
 }
 
 /// Something for the scheduler to look at again. It says where, not what: the ledger has the facts.

@@ -175,6 +175,7 @@ impl Ledger {
     }
 
     pub(crate) fn keep_only_id(&mut self, id: JobId, is_deleted: bool) {
+        self.tables_mut().edits.taken_up.remove(&id);
         if !is_deleted {
             self.tables_mut().undeleted.insert(id);
         }

@@ -184,6 +184,7 @@ impl Ledger {
         }
         self.early_jobs.remove(&id);
         self.job_count += 1;
+        self.tables_mut().edits.taken_up.remove(&id);
         self.quotas.close_upload(id);
         self.uploads.remove(&id);
         self.tables_mut().clock.forget(id);

@@ -8,11 +8,13 @@
 //! 2. A copy of an order that was decided already gets the same outcome, and has no effect. That holds for a refusal too.
 //! 3. An order is refused if another has been about the same [`Subject`] since its sender looked. One that only
 //!    carries an upload forward is never refused, but it counts against those that would discard the upload.
+//! 4. An order whose sender has not said how much it had seen may be of any age. It is refused unless nothing can have
+//!    overtaken it.
 
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
-use assay_protocol::Project;
-use imbl::Vector;
+use assay_protocol::{Project, ProjectField, QuotaField};
+use imbl::{OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -32,6 +34,8 @@ pub struct Order {
     pub request: Hash,
     /// [`Ledger::edit_count`], from before anything was read that the action depends on.
     pub edits_seen: u64,
+    /// Whether that is the sender's count. Otherwise it is the coordinator's, from when the request arrived.
+    pub is_tagged: bool,
     /// What to do.
     pub action: Action,
 }
@@ -56,14 +60,17 @@ pub enum Action {
         reason: String,
         at: UnixTime,
     },
-    SetProject(Box<Project>),
+    /// Changes only these fields.
+    SetProject(Box<Project>, Vec<ProjectField>),
     SignUp(SignUp),
     Activate(Format),
     Delete(JobId),
     SetPublication(JobId, Option<Publication>),
+    /// Changes only these fields.
     SetQuota {
         owner: String,
         quota: Quota,
+        fields: Vec<QuotaField>,
     },
     /// Sets how long results are kept. Unless `delete_older` is set, it is refused if some are that old already.
     SetRetention {
@@ -81,6 +88,17 @@ pub enum Action {
     /// Begins a backup, in place of any that is under way.
     BeginBackup(Backup),
     EndBackup(u64),
+}
+
+impl Action {
+    /// A bit for each field of its [`Subject`] that it is about.
+    fn fields(&self) -> u8 {
+        match self {
+            Self::SetProject(_, fields) => fields.iter().fold(0, |bits, &field| bits | 1 << field as u8),
+            Self::SetQuota { fields, .. } => fields.iter().fold(0, |bits, &field| bits | 1 << field as u8),
+            _ => u8::MAX,
+        }
+    }
 }
 
 /// Something that one order can change, and a later one change back.
@@ -103,11 +121,14 @@ enum Subject<'a> {
 pub(crate) struct Edits {
     forgotten: u64,
     kept: Vector<Edit>,
+    /// The uploads that have been taken up since they were opened, and the jobs that have since they were acknowledged.
+    pub taken_up: OrdSet<JobId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Edit {
     subject: Hash,
+    fields: u8,
     request: Hash,
     outcome: Outcome,
 }
@@ -135,7 +156,7 @@ impl Ledger {
     }
 
     pub(crate) fn order(&mut self, order: Order, changes: &mut Vec<Change>) -> Outcome {
-        let Order { token, request, edits_seen, action } = order;
+        let Order { token, request, edits_seen, is_tagged, action } = order;
         let is_revoked = self.members.tokens().get(&token).is_some_and(|token| token.revoked);
         if is_revoked {
             return Outcome::Refused(Refusal::TokenRevoked);
@@ -147,13 +168,45 @@ impl Ledger {
         let Some(subject) = self.subject(&action).map(|it| Hash::of_value("assay subject", &it)) else {
             return self.act(action, changes);
         };
-        let is_overtaken = unseen.is_none_or(|unseen| unseen.iter().any(|edit| edit.subject == subject));
+        if !is_tagged && !self.is_safe_at_any_age(&action) {
+            return Outcome::Refused(Refusal::Untagged);
+        }
+        let fields = action.fields();
+        let is_about_same = |edit: &Edit| edit.subject == subject && edit.fields & fields != 0;
+        let is_overtaken = unseen.is_none_or(|unseen| unseen.iter().any(is_about_same));
         if is_overtaken && !self.undoes_nothing(&action) {
             return Outcome::Refused(Refusal::Overtaken);
         }
+        if let Some(id) = self.taken_up_by(&action) {
+            self.tables_mut().edits.taken_up.insert(id);
+        }
         let outcome = self.act(action, changes);
-        self.tables_mut().edits.add(Edit { subject, request, outcome: outcome.clone() });
+        self.tables_mut().edits.add(Edit { subject, fields, request, outcome: outcome.clone() });
         outcome
+    }
+
+    /// Whoever names an upload or a job has seen it begin. A late opening makes a new upload, and brings nothing back.
+    fn is_safe_at_any_age(&self, action: &Action) -> bool {
+        match action {
+            Action::Abandon(id) | Action::Delete(id) | Action::Fail { job: id, .. } => {
+                !self.tables().edits.taken_up.contains(id)
+            }
+            Action::Open(..) => true,
+            _ => self.undoes_nothing(action),
+        }
+    }
+
+    /// The existing upload or job that the action's sender wants to keep.
+    fn taken_up_by(&self, action: &Action) -> Option<JobId> {
+        let id = match action {
+            Action::Open(upload, _) => *self.keys.get(&(upload.owner.clone(), upload.key.clone()))?,
+            Action::Submit(submission) => submission.job,
+            Action::FinishSource { upload: id, .. }
+            | Action::KeepUpload(id)
+            | Action::SetPublication(id, _) => *id,
+            _ => return None,
+        };
+        self.owner(id).map(|_| id)
     }
 
     /// `None` for an action that no later one undoes, so that it does the same harm or good whenever it comes.
@@ -161,7 +214,7 @@ impl Ledger {
         match action {
             Action::SetRetention { .. } => Some(Subject::Retention),
             Action::BeginBackup(_) | Action::EndBackup(_) => Some(Subject::Backup),
-            Action::SetProject(_) => Some(Subject::Project),
+            Action::SetProject(..) => Some(Subject::Project),
             Action::SetQuota { owner, .. } => Some(Subject::Quota(owner)),
             Action::Admin(Admin::Suspend { account } | Admin::Pardon { account, .. }) => Some(Subject::Standing(account)),
             Action::Admin(Admin::EditAccount { account, .. }) => Some(Subject::Profile(account)),
@@ -222,12 +275,14 @@ impl Ledger {
             Action::Abandon(id) => Command::Abandon(id),
             Action::Submit(submission) => Command::Submit(submission),
             Action::Fail { job, reason, at } => Command::Fail { job, reason, at },
-            Action::SetProject(project) => Command::SetProject(project),
+            Action::SetProject(new, fields) => Command::SetProject(self.project.with(&new, &fields).into()),
             Action::SignUp(sign_up) => Command::SignUp(sign_up),
             Action::Activate(format) => Command::Activate(format),
             Action::Delete(id) => Command::Delete(id),
             Action::SetPublication(id, publication) => Command::SetPublication(id, publication),
-            Action::SetQuota { owner, quota } => Command::SetQuota { owner, quota },
+            Action::SetQuota { owner, quota, fields } => {
+                Command::SetQuota { quota: self.quota(&owner).with(quota, &fields), owner }
+            }
         };
         self.apply(command, changes)
     }

@@ -6,6 +6,7 @@
 
 use assay_commitment::PieceRef;
 use assay_dataflow::{JobId, PARTS_MAX, Pipeline};
+use assay_protocol::QuotaField;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +24,18 @@ pub struct Quota {
     pub jobs: Option<u32>,
     /// Whether they may submit [heavy](Pipeline::is_heavy) pipelines.
     pub heavy_tasks: bool,
+}
+
+impl Quota {
+    /// This quota, with these limits taken from `new`.
+    pub(crate) fn with(self, new: Self, fields: &[QuotaField]) -> Self {
+        let source = |field| if fields.contains(&field) { new } else { self };
+        Self {
+            bytes: source(QuotaField::BytesMax).bytes,
+            jobs: source(QuotaField::JobsMax).jobs,
+            heavy_tasks: source(QuotaField::HeavyTasks).heavy_tasks,
+        }
+    }
 }
 
 /// What counts against a [`Quota`].

@@ -11,6 +11,7 @@ mod ask;
 mod assignment;
 mod changes;
 mod failure;
+mod fields;
 mod grid;
 pub mod placement;
 mod prefetch;
@@ -29,6 +30,7 @@ pub use ask::{
 pub use assignment::{Assignment, AttemptId, AttemptKind, FetchCapability, Grant, Source, spot_check_pieces};
 pub use changes::{KeyChain, KeyChange, RetiredKey, RosterChanges};
 pub use failure::{AttemptError, FailureKind};
+pub use fields::{ProjectField, QuotaField};
 pub use grid::{ADDRESSES_MAX, BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};
 pub use prefetch::{Prefetch, is_shared_attachment};
 pub use progress::{Missing, Progress};

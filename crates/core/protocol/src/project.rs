@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::ProjectField;
+
 /// The operator's description of the project. All of it is public, and none of it affects a job.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Project {
@@ -15,6 +17,20 @@ pub struct Project {
     pub releases: Option<String>,
     /// Whether the public page takes requests for accounts.
     pub sign_up_open: bool,
+}
+
+impl Project {
+    /// This description, with these fields taken from `new`.
+    pub fn with(&self, new: &Self, fields: &[ProjectField]) -> Self {
+        let source = |field| if fields.contains(&field) { new } else { self };
+        Self {
+            name: source(ProjectField::Name).name.clone(),
+            description: source(ProjectField::Description).description.clone(),
+            website: source(ProjectField::Website).website.clone(),
+            releases: source(ProjectField::Releases).releases.clone(),
+            sign_up_open: source(ProjectField::SignUpOpen).sign_up_open,
+        }
+    }
 }
 
 impl Default for Project {

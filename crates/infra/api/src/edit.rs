@@ -3,11 +3,11 @@
 //! It reads [`Edits`], then whatever its change depends on, and sends the change with an [`EditTag`] in the header
 //! [`EDIT_HEADER`]. However many copies of that request arrive, and however late, at most one takes effect, and none after
 //! another change to the same thing. The reply is then 412. To send it again with a new tag would undo that change, so
-//! the client asks its user, unless it can merge the two. A request without the header counts from the moment at which
-//! a coordinator reads its head.
+//! the client asks its user. A request without the header may be of any age, so it is refused if it could undo anything.
 
 use std::{fmt, str::FromStr};
 
+use assay_protocol::{Project, ProjectField};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -19,7 +19,19 @@ pub const EDIT_HEADER: &str = "assay-edit";
 pub struct Edits {
     /// How many changes there have been. Send a change with the header `Assay-Edit: COUNT NONCE`, where NONCE is a random
     /// 64-bit number, and it takes effect at most once, and never after a later change to the same thing.
+    /// Changes to settings, accounts' standing and publications need it. So does cancelling or deleting, by name or after a retry of the submission.
     pub count: u64,
+}
+
+/// A new description of the project.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewProject {
+    /// The description.
+    #[serde(flatten)]
+    pub project: Project,
+    /// The fields to set. The others stay as they are. `None` sets all.
+    #[serde(default)]
+    pub only: Option<Vec<ProjectField>>,
 }
 
 /// Names one request, and says what its sender had seen.

@@ -28,7 +28,7 @@ pub use admin::{
     AccountEdit, InvitationInfo, IssuedInvitation, IssuedToken, NewInvitation, NewToken, Pardon, Scope,
     Suspension, TokenInfo,
 };
-pub use edit::{EDIT_HEADER, EditTag, Edits};
+pub use edit::{EDIT_HEADER, EditTag, Edits, NewProject};
 pub use explain::{Explanation, StageTaint, Taint};
 pub use grid::{
     Account, Activation, COORDINATORS_HEADER, ClusterStatus, Conviction, Fleet, FleetReach, NodeHealth,
@@ -47,7 +47,7 @@ pub use status::{
     Activity, JobInput, JobProgress, JobStatus, MissingProgram, Phase, StageActivity, StageStatus,
     StatusQuery, numeric_params,
 };
-pub use storage::{Backup, BackupId, NewRetention, Quota, QuotaUsage, Retention};
+pub use storage::{Backup, BackupId, NewQuota, NewRetention, Quota, QuotaUsage, Retention};
 pub use upload::{
     Acknowledged, Admission, Closing, EarlyWork, Extension, NewUpload, SourceParts, Submission, Upload,
     UploadSources, UploadedSource,

@@ -1,6 +1,7 @@
 //! Quotas, how long results are kept, and backups.
 
 use assay_dataflow::JobId;
+use assay_protocol::QuotaField;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -16,6 +17,18 @@ pub struct Quota {
     /// Whether their tasks may compute for up to an hour in 4 GiB, and not just for 10 minutes in 448 MiB.
     #[serde(default)]
     pub heavy_tasks: bool,
+}
+
+/// New limits for a submitter.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NewQuota {
+    /// The limits.
+    #[serde(flatten)]
+    pub quota: Quota,
+    /// The names of the limits to set. The others stay as they are. Null sets all.
+    #[serde(default)]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub only: Option<Vec<QuotaField>>,
 }
 
 /// A submitter's limits, and what counts against them.

@@ -148,10 +148,17 @@ impl Store {
         self.count_copies(job, Kind::Input, ListScope::Input, parts).await
     }
 
-    async fn count_copies(&self, job: JobId, kind: Kind, scope: ListScope, files: &BTreeSet<PieceRef>) -> Result<Shortfall, Error> {
+    async fn count_copies(
+        &self,
+        job: JobId,
+        kind: Kind,
+        scope: ListScope,
+        files: &BTreeSet<PieceRef>,
+    ) -> Result<Shortfall, Error> {
         let peers = self.peers.iter().filter(|peer| !peer.is_silent()).cloned().map(Location::Remote);
         let locations = peers.chain([Location::Local(self.volume.clone())]);
-        let mut lists: FuturesUnordered<_> = locations.map(|location| copies_at(location, job, scope)).collect();
+        let mut lists: FuturesUnordered<_> =
+            locations.map(|location| copies_at(location, job, scope)).collect();
         let mut short: Vec<_> = files.iter().map(|&file| (file, 0)).collect();
         let (mut answered, mut failure) = (0, Error::Unavailable("too few notaries".into()));
         while !short.is_empty()

@@ -11,7 +11,8 @@ use futures::{StreamExt, future::ready, stream};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Error, Key, Kind, LedgerQueries, Needed, ShareHealth, Store, store::ReadScope, survey::Survey, volume::Objects,
+    Error, Key, Kind, LedgerQueries, Needed, ShareHealth, Store, store::ReadScope, survey::Survey,
+    volume::Objects,
 };
 
 /// After a report of damage, rounds follow at growing intervals. They find damage that nobody has reported, such as

@@ -59,14 +59,14 @@ impl Store {
             Ok(jobs) => jobs,
             Err(error) => return Survey { failure: Some(error), ..Survey::default() },
         };
-        let mut survey =
-            Survey { listed: Some(jobs.iter().copied().collect()), ..Survey::default() };
+        let mut survey = Survey { listed: Some(jobs.iter().copied().collect()), ..Survey::default() };
         while !jobs.is_empty() {
             let batch = jobs.split_off(jobs.len().saturating_sub(JOBS_AT_ONCE));
             let lost = self.survey_batch(&mut survey, batch, ledger).await;
             // A job that ended meanwhile has had objects deleted, which is no loss. It is surveyed again as what it has
             // become, which happens twice at most, since what a job needs only shrinks.
-            let answers = join_all(lost.iter().map(|&(job, needed, _)| self.needed_now(job, needed, ledger))).await;
+            let answers =
+                join_all(lost.iter().map(|&(job, needed, _)| self.needed_now(job, needed, ledger))).await;
             for ((job, needed, objects), answer) in lost.into_iter().zip(answers) {
                 match answer {
                     Ok(now) if now == needed => {
@@ -86,8 +86,15 @@ impl Store {
 
     /// What a job needs that seems to have lost objects. If a restore has taken it back, its input is gone only because it was
     /// finalized, so the ledger is reminded of that first.
-    async fn needed_now(&self, job: JobId, surveyed: Needed, ledger: &dyn LedgerQueries) -> Result<Needed, Error> {
-        if surveyed == Needed::Everything && let Err(error @ Error::Unavailable(_)) = self.remind_ledger(job, ledger).await {
+    async fn needed_now(
+        &self,
+        job: JobId,
+        surveyed: Needed,
+        ledger: &dyn LedgerQueries,
+    ) -> Result<Needed, Error> {
+        if surveyed == Needed::Everything
+            && let Err(error @ Error::Unavailable(_)) = self.remind_ledger(job, ledger).await
+        {
             return Err(error);
         }
         ledger.of(job).await

@@ -55,11 +55,6 @@ fn a_late_deletion_erases_no_result_whose_job_was_closed_again_after_it() {
 }
 
 #[test]
-fn one_of_two_changes_to_a_quota_is_refused() {
-    expect_failure("quota-sets-at-once-fail", "came in between");
-}
-
-#[test]
 fn an_old_storage_acknowledgement_gets_no_job_without_input_acknowledged() {
     play("old-acknowledgement", None);
 }

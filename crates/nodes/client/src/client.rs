@@ -12,7 +12,7 @@ use assay_api::{
 };
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
-use assay_protocol::Project;
+use assay_protocol::{Project, ProjectField, QuotaField};
 use bytes::Bytes;
 use futures::future::join_all;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -23,7 +23,6 @@ use crate::{
     error::{Error, RequestFailure, send},
     failover::Failover,
     known::KnownCoordinators,
-    merge::Merge,
 };
 
 /// Longer than an election, and short enough that a grid with no majority refuses within 10 s.
@@ -184,24 +183,26 @@ impl Client {
         self.get("/v1/quotas").await
     }
 
-    /// Changes the limits of the submitter with this name, and returns the new ones. `change` is called again if somebody
-    /// else changes other limits meanwhile.
+    /// Sets these limits of the submitter with this name, to what `change` makes of them, and returns the new quota.
     pub async fn change_quota(
         &self,
         name: &str,
-        change: &(impl Fn(&mut assay_api::Quota) + Sync),
+        fields: &[QuotaField],
+        change: impl FnOnce(&mut assay_api::Quota),
     ) -> Result<assay_api::QuotaUsage, Error> {
-        let unknown = || format!("no token that may submit is named \"{name}\"; see `assay token list`");
-        let merge = &Merge::default();
-        self.edit_until_in_turn(|client| async move {
-            let found = client.quotas().await?.into_iter().rfind(|usage| usage.quota.owner == name);
-            let mut usage = found.ok_or_else(|| Cause::NotFound.because(unknown()))?;
-            let read = usage.quota.clone();
-            change(&mut usage.quota);
-            merge.check(&read, &usage.quota)?;
-            client.post("/v1/quotas", &usage.quota).await.map(|()| usage)
+        self.edit(|client| async move {
+            let mut quota = client.quota(name).await?.quota;
+            change(&mut quota);
+            client.post::<()>("/v1/quotas", &assay_api::NewQuota { quota, only: Some(fields.into()) }).await
         })
-        .await
+        .await?;
+        self.quota(name).await
+    }
+
+    async fn quota(&self, name: &str) -> Result<assay_api::QuotaUsage, Error> {
+        let unknown = || format!("no token that may submit is named \"{name}\"; see `assay token list`");
+        let found = self.quotas().await?.into_iter().rfind(|usage| usage.quota.owner == name);
+        Ok(found.ok_or_else(|| Cause::NotFound.because(unknown()))?)
     }
 
     /// How long the grid keeps results.
@@ -411,20 +412,20 @@ impl Client {
         self.get("/v1/project").await
     }
 
-    /// Changes the project's description, and returns the new one. `change` is called again if somebody else changes
-    /// other fields meanwhile.
+    /// Sets these fields of the project's description, to what `change` makes of them, and returns the new one.
     pub async fn change_project(
         &self,
-        change: &(impl Fn(Project) -> Project + Sync),
+        fields: &[ProjectField],
+        change: impl FnOnce(Project) -> Project,
     ) -> Result<Project, Error> {
-        let merge = &Merge::default();
-        self.edit_until_in_turn(|client| async move {
-            let read = client.project().await?;
-            let project = change(read.clone());
-            merge.check(&read, &project)?;
-            client.post("/v1/project", &project).await.map(|()| project)
+        self.edit(|client| async move {
+            let project = change(client.project().await?);
+            client
+                .post::<()>("/v1/project", &assay_api::NewProject { project, only: Some(fields.into()) })
+                .await
         })
-        .await
+        .await?;
+        self.project().await
     }
 
     /// The pending requests for accounts, oldest first.

@@ -22,7 +22,6 @@ mod failover;
 mod fetch;
 mod input;
 mod known;
-mod merge;
 mod notaries;
 mod plan;
 mod repeats;

@@ -29,7 +29,9 @@ impl NotaryAlerts {
         let now = Instant::now();
         match trouble {
             Trouble::Lost(jobs) => self.lost.lock().unwrap().extend(jobs.into_iter().map(|job| (job, now))),
-            Trouble::LostWhileRunning(jobs) => self.lost_while_running.lock().unwrap().extend(jobs.into_iter().map(|job| (job, now))),
+            Trouble::LostWhileRunning(jobs) => {
+                self.lost_while_running.lock().unwrap().extend(jobs.into_iter().map(|job| (job, now)))
+            }
             Trouble::NotReady { notary, why } => {
                 _ = self.not_ready.lock().unwrap().insert(notary, (why, now))
             }
@@ -38,7 +40,9 @@ impl NotaryAlerts {
 
     /// A job is finalized only with all its files, so an alert from the time when it was running says nothing of its result.
     pub fn has_lost_data(&self, job: JobId, is_finalized: bool) -> bool {
-        let is_in = |alerts: &Mutex<BTreeMap<_, Instant>>| alerts.lock().unwrap().get(&job).is_some_and(|told| told.elapsed() < ALERT_LIFETIME);
+        let is_in = |alerts: &Mutex<BTreeMap<_, Instant>>| {
+            alerts.lock().unwrap().get(&job).is_some_and(|told| told.elapsed() < ALERT_LIFETIME)
+        };
         is_in(&self.lost) || !is_finalized && is_in(&self.lost_while_running)
     }
 

@@ -9,7 +9,7 @@ use assay_coordinator::{Config, Coordinator};
 use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Stage};
 use assay_https::{NodeRoutes, Postcard, Server};
 use assay_program::{Catalog, Fault, Program};
-use assay_protocol::{Invitation, Member, Peer, Roster, StorageAck};
+use assay_protocol::{Invitation, Member, Peer, QuotaField::*, Roster, StorageAck};
 use axum::Router;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -49,7 +49,11 @@ const LOST_PART: &[u8] = b"lost";
 
 async fn serve_as_notary(server: Server) {
     let confirm = async |Postcard((_, names)): Postcard<(JobId, Vec<PieceRef>)>| {
-        Postcard(if names.contains(&PieceRef::of(LOST_PART)) { Err(Cause::Lost.because("lost")) } else { Ok(()) })
+        Postcard(if names.contains(&PieceRef::of(LOST_PART)) {
+            Err(Cause::Lost.because("lost"))
+        } else {
+            Ok(())
+        })
     };
     let routes = Router::new().route(assay_api::notary::CONFIRM_INPUT_PATH, axum::routing::post(confirm));
     server.with_nodes(NodeRoutes::new(notary(), routes)).serve(Router::new()).await;
@@ -449,7 +453,9 @@ async fn a_request_that_is_held_up_does_not_undo_a_later_one() {
     let seconds = Some(25 * 86_400);
     grid.root.set_retention(assay_api::NewRetention { seconds, delete_older: false }).await.unwrap();
 
-    assert_eq!(held_in_a_coordinator.await, "HTTP/1.1 503 Service Unavailable");
+    assert_eq!(held_in_a_coordinator.await, "HTTP/1.1 400 Bad Request");
+    let with_no_tag = begin_post(&grid, "/v1/retention", ROOT_TOKEN, slip).await;
+    assert_eq!(with_no_tag.await, "HTTP/1.1 400 Bad Request");
     let reply = held_on_its_way.json(&serde_json::from_str::<Value>(slip).unwrap()).send().await.unwrap();
     assert_eq!((reply.status().as_u16(), grid.root.retention().await.unwrap().seconds), (412, seconds));
 }
@@ -458,10 +464,17 @@ async fn a_request_that_is_held_up_does_not_undo_a_later_one() {
 async fn changes_to_one_quota_that_are_made_at_once_all_stand() {
     let grid = Grid::start().await;
     grid.client(Scope::Submit).await;
-    let add_one = |quota: &mut assay_api::Quota| quota.jobs_max = Some(quota.jobs_max.unwrap_or(0) + 1);
-    let changes = (0..10).map(|_| grid.root.change_quota("someone", &add_one));
-    futures::future::try_join_all(changes).await.unwrap();
-    assert_eq!(grid.root.quotas().await.unwrap().pop().unwrap().quota.jobs_max, Some(10));
+    for round in 1..=10 {
+        let (jobs, bytes, heavy) = (Some(round), Some(round.into()), round % 2 == 1);
+        tokio::try_join!(
+            grid.root.change_quota("someone", &[JobsMax], |quota| quota.jobs_max = jobs),
+            grid.root.change_quota("someone", &[BytesMax], |quota| quota.bytes_max = bytes),
+            grid.root.change_quota("someone", &[HeavyTasks], |quota| quota.heavy_tasks = heavy),
+        )
+        .unwrap();
+        let quota = grid.root.quotas().await.unwrap().pop().unwrap().quota;
+        assert_eq!((quota.jobs_max, quota.bytes_max, quota.heavy_tasks), (jobs, bytes, heavy));
+    }
 }
 
 #[tokio::test]
@@ -519,8 +532,17 @@ async fn an_api_with_a_port_of_its_own_does_not_run_on_rafts_threads() {
     stream.read_exact(&mut [0; 12]).unwrap();
 }
 
-/// Runs `slip` over a line that stalls at its first POST, until `correction` is done.
 async fn overtake<T>(grid: &Grid, slip: impl AsyncFnOnce(Client) -> T, correction: impl Future) -> T {
+    overtake_at("POST", grid, slip, correction).await
+}
+
+/// Runs `slip` over a line that stalls at its first `request`, until `correction` is done.
+async fn overtake_at<T>(
+    request: &'static str,
+    grid: &Grid,
+    slip: impl AsyncFnOnce(Client) -> T,
+    correction: impl Future,
+) -> T {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let stalled = client(&format!("http://{}", door.local_addr().unwrap()), ROOT_TOKEN);
@@ -536,7 +558,7 @@ async fn overtake<T>(grid: &Grid, slip: impl AsyncFnOnce(Client) -> T, correctio
             tokio::spawn(async move { tokio::io::copy(&mut from_grid, &mut to_client).await });
             tokio::spawn(async move {
                 while let Ok(count @ 1..) = from_client.read(&mut bytes).await {
-                    if bytes.starts_with(b"POST") {
+                    if bytes.starts_with(request.as_bytes()) {
                         _ = held.send(());
                         _ = is_healed.wait_for(|&is| is).await;
                     }
@@ -574,27 +596,26 @@ async fn a_client_whose_command_was_overtaken_does_not_send_it_again() {
     let (one, hundred) = (jobs(1), jobs(100));
     // The second correction only repeats the limit that is there.
     for _ in 0..2 {
-        let correction = grid.root.change_quota("someone", &hundred);
-        let slip = overtake(&grid, async |it| it.change_quota("someone", &one).await, correction);
-        assert_eq!(cause(slip.await), Some(Cause::Conflict));
+        let correction = grid.root.change_quota("someone", &[JobsMax], hundred);
+        let slip = overtake(&grid, async |it| it.change_quota("someone", &[JobsMax], one).await, correction);
+        assert_eq!(cause(slip.await), Some(Cause::Outdated));
     }
     let bytes = |quota: &mut assay_api::Quota| quota.bytes_max = Some(5);
-    let other_limit = grid.root.change_quota("someone", &bytes);
-    let merged =
-        overtake(&grid, async |it| it.change_quota("someone", &one).await, other_limit).await.unwrap();
+    let other_limit = grid.root.change_quota("someone", &[BytesMax], bytes);
+    let merged = overtake(&grid, async |it| it.change_quota("someone", &[JobsMax], one).await, other_limit)
+        .await
+        .unwrap();
     assert_eq!((merged.quota.jobs_max, merged.quota.bytes_max), (Some(1), Some(5)));
 }
 
-/// Expected to fail: a quota is sent whole, so nothing shows which limits a correction has named and left as they were.
 #[tokio::test]
-#[should_panic(expected = "the correction was undone")]
 async fn a_correction_that_repeats_one_limit_and_changes_another_is_not_undone() {
     let grid = Grid::start().await;
     grid.client(Scope::Submit).await;
     let slip = |quota: &mut assay_api::Quota| quota.jobs_max = Some(1);
     let both = |quota: &mut assay_api::Quota| (quota.jobs_max, quota.bytes_max) = (None, Some(5));
-    let correction = grid.root.change_quota("someone", &both);
-    let slip = overtake(&grid, async |it| it.change_quota("someone", &slip).await, correction);
+    let correction = grid.root.change_quota("someone", &[JobsMax, BytesMax], both);
+    let slip = overtake(&grid, async |it| it.change_quota("someone", &[JobsMax], slip).await, correction);
     assert!(slip.await.is_err(), "the correction was undone");
 }
 
@@ -608,4 +629,38 @@ async fn a_late_cancellation_ends_no_job_that_was_closed_again_after_it() {
         Some(Cause::Outdated)
     );
     assert_eq!(grid.root.cancel(job).await.unwrap().phase, Phase::Failed);
+}
+
+#[tokio::test]
+async fn a_change_to_one_limit_is_not_refused_for_a_change_to_another_that_came_before_it_read() {
+    let grid = Grid::start().await;
+    grid.client(Scope::Submit).await;
+    let jobs =
+        async |it: Client| it.change_quota("someone", &[JobsMax], |quota| quota.jobs_max = Some(7)).await;
+    let bytes = grid.root.change_quota("someone", &[BytesMax], |quota| quota.bytes_max = Some(5));
+    let quota = overtake_at("GET /v1/quotas", &grid, jobs, bytes).await.unwrap().quota;
+    assert_eq!((quota.jobs_max, quota.bytes_max), (Some(7), Some(5)));
+}
+
+#[tokio::test]
+async fn a_late_deletion_discards_no_upload_to_which_a_source_has_begun_to_add() {
+    let grid = Grid::start().await;
+    let id = grid.open("key", pipeline()).await.unwrap().id;
+    let begin_to_add = async { grid.root.upload_sources(id).await.unwrap() };
+    let deletion = overtake_at("DELETE", &grid, async |it| it.abandon_upload(id).await, begin_to_add);
+    assert_eq!(cause(deletion.await), Some(Cause::Outdated));
+}
+
+#[tokio::test]
+async fn a_cancellation_with_no_tag_takes_an_id_since_a_name_may_have_passed_to_a_later_job() {
+    let grid = Grid::start().await;
+    let id = grid.open("key", pipeline()).await.unwrap().id;
+    let post = async |path: String, body: Value| {
+        let request = reqwest::Client::new().post(format!("{}/v1/jobs{path}", grid.url));
+        request.bearer_auth(ROOT_TOKEN).json(&body).send().await.unwrap().status().as_u16()
+    };
+    let named = Submission { name: Some("nightly".into()), ..submission(id, b"reads") };
+    assert_eq!(post(String::new(), serde_json::to_value(named).unwrap()).await, 200);
+    assert_eq!(post("/nightly/cancel".into(), Value::Null).await, 400);
+    assert_eq!(post(format!("/{id}/cancel"), Value::Null).await, 200);
 }

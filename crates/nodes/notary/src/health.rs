@@ -55,9 +55,12 @@ impl Notary {
                 let readiness =
                     (has_changed || why.is_some()).then(|| Trouble::NotReady { notary: self.key.id(), why });
                 let share = self.store.health();
-                let (running, ended): (Vec<_>, Vec<_>) = share.lost.keys().partition(|job| share.lost_while_running.contains(job));
+                let (running, ended): (Vec<_>, Vec<_>) =
+                    share.lost.keys().partition(|job| share.lost_while_running.contains(job));
                 let losses = ended.chunks(Trouble::JOBS_MAX).map(|jobs| Trouble::Lost(jobs.into()));
-                let losses = losses.chain(running.chunks(Trouble::JOBS_MAX).map(|jobs| Trouble::LostWhileRunning(jobs.into())));
+                let losses = losses.chain(
+                    running.chunks(Trouble::JOBS_MAX).map(|jobs| Trouble::LostWhileRunning(jobs.into())),
+                );
                 let reports: Vec<_> = readiness.into_iter().chain(losses).map(Ask::Note).collect();
                 join_all(reports.iter().map(|reports| self.asker.tell_all(reports))).await;
             }

@@ -36,7 +36,8 @@ impl Notary {
 
     /// Succeeds if each of an upload's pieces has its copies now, whatever was acknowledged earlier.
     pub async fn confirm_whole_input(&self, job: JobId, names: Vec<PieceRef>) -> Result<(), Error> {
-        let Shortfall { too_few, gone } = self.store.input_shortfall(job, &names.into_iter().collect()).await?;
+        let Shortfall { too_few, gone } =
+            self.store.input_shortfall(job, &names.into_iter().collect()).await?;
         let confirm = |name: PieceRef| async move {
             match self.confirm_input(job, name).await {
                 Err(error) if error.is_loss() => Err(Error::Lost(Kind::Input.key(job, name.hash))),

@@ -69,7 +69,8 @@ impl NotaryNode {
         let runner = start_runner(&notary, &role, &config).await.with_context(unusable)?;
 
         let for_clients = http::router(notary.clone(), roster.clone(), origins);
-        let runner_routes = runner_routes.merge(for_coordinators(notary.clone(), for_clients.clone(), &config));
+        let runner_routes =
+            runner_routes.merge(for_coordinators(notary.clone(), for_clients.clone(), &config));
         let server = server.with_nodes(node_routes(notary.store.routes().merge(runner_routes), &config));
         services.spawn(server.serve(for_clients));
         let kept = notary.clone();
@@ -131,7 +132,10 @@ fn for_coordinators(notary: Arc<Notary>, for_clients: Router, config: &Config) -
         Postcard(notary.confirm_whole_input(job, names).await.map_err(assay_api::Problem::from))
     };
     let routes = Router::new()
-        .route(assay_api::notary::CONFIRM_INPUT_PATH, post(confirm).layer(DefaultBodyLimit::max(NAMES_BYTES_MAX)))
+        .route(
+            assay_api::notary::CONFIRM_INPUT_PATH,
+            post(confirm).layer(DefaultBodyLimit::max(NAMES_BYTES_MAX)),
+        )
         .nest_service(assay_api::notary::FOR_COORDINATORS_PATH, for_clients);
     assay_https::only_for(move |key| roster.is_coordinator(key), routes)
 }

@@ -154,7 +154,7 @@ impl Grid {
     fn draft(&mut self, action: Action) -> Command {
         self.requests += 1;
         let (request, edits_seen) = (Hash::of_value("request", &self.requests), self.ledger.edit_count());
-        Command::Order(Box::new(Order { token: Hash([2; 32]), request, edits_seen, action }))
+        Command::Order(Box::new(Order { token: Hash([2; 32]), request, edits_seen, is_tagged: true, action }))
     }
 
     fn order(&mut self, action: Action) -> Outcome {

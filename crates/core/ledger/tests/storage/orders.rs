@@ -1,7 +1,7 @@
 //! No client's command takes effect late.
 
 use assay_ledger::{EDITS_KEPT_MAX, FinishedSource, Publication};
-use assay_protocol::Project;
+use assay_protocol::{Project, ProjectField, QuotaField};
 
 use super::*;
 
@@ -14,8 +14,17 @@ fn retention(seconds: u64) -> Action {
 /// Actions, each with its correction.
 fn slips(grid: &Grid) -> Vec<(Action, Action)> {
     let page = Publication { title: "title".into(), description: String::new(), at: 0 };
-    let quota = |jobs| Action::SetQuota { owner: OWNER.into(), quota: Quota { jobs, ..Quota::default() } };
-    let project = |name: &str| Action::SetProject(Project { name: name.into(), ..Project::default() }.into());
+    let quota = |jobs| Action::SetQuota {
+        owner: OWNER.into(),
+        quota: Quota { jobs, ..Quota::default() },
+        fields: QuotaField::ALL.into(),
+    };
+    let project = |name: &str| {
+        Action::SetProject(
+            Project { name: name.into(), ..Project::default() }.into(),
+            ProjectField::ALL.into(),
+        )
+    };
     let edit =
         |is| Action::Admin(Admin::EditAccount { account: "vol".into(), team: None, anonymous: Some(is) });
     let pardon = Admin::Pardon { account: "vol".into(), convictions: 0, suspensions: 9 };
@@ -74,8 +83,10 @@ fn a_deletion_that_was_refused_does_not_succeed_later() {
 #[test]
 fn commands_about_other_things_are_not_in_the_way_until_too_many_to_remember_have_come() {
     let mut grid = Grid::new();
-    let quota = || Action::SetQuota { owner: OWNER.into(), quota: Quota::default() };
-    let [in_time, too_late] = [retention(DAY), Action::SetProject(Box::default())].map(|it| grid.draft(it));
+    let quota =
+        || Action::SetQuota { owner: OWNER.into(), quota: Quota::default(), fields: QuotaField::ALL.into() };
+    let [in_time, too_late] = [retention(DAY), Action::SetProject(Box::default(), ProjectField::ALL.into())]
+        .map(|it| grid.draft(it));
     (0..EDITS_KEPT_MAX).for_each(|_| assert_eq!(grid.order(quota()), Outcome::Done));
     assert_eq!([grid.apply(in_time), grid.apply(too_late)], [Outcome::Done, OVERTAKEN]);
 }
@@ -117,4 +128,49 @@ fn a_late_cancellation_ends_no_job_that_was_acknowledged_after_it() {
         assert_eq!(grid.apply(first), Outcome::Done);
         assert_ne!(grid.apply(second), OVERTAKEN);
     }
+}
+
+/// An order that has been held up for who knows how long, and whose count is the coordinator's.
+fn untagged(grid: &mut Grid, action: Action) -> Outcome {
+    let Command::Order(order) = grid.draft(action) else { unreachable!() };
+    grid.apply(Command::Order(Order { is_tagged: false, ..*order }.into()))
+}
+
+#[test]
+fn an_order_of_unknown_age_is_taken_only_if_nothing_can_have_overtaken_it() {
+    let (mut grid, refused) = (Grid::new(), Outcome::Refused(Refusal::Untagged));
+    assert_eq!(untagged(&mut grid, retention(25)), refused);
+    let cancel = |id| Action::Fail { job: JobId(id), reason: "cancelled".into(), at: 0 };
+    for id in 1..=4 {
+        let open = Action::Open(grid.upload(id, &id.to_string(), 0).into(), 3);
+        assert_eq!(untagged(&mut grid, open), Outcome::Opened(JobId(id)));
+    }
+    (1..=3).for_each(|id| _ = grid.order(Action::KeepUpload(JobId(id))));
+    assert_eq!(
+        [3, 4].map(|id| untagged(&mut grid, Action::Abandon(JobId(id)))),
+        [refused.clone(), Outcome::Done]
+    );
+
+    (1..=2).for_each(|id| _ = grid.submit(id, &[]));
+    assert_eq!(grid.order(Action::Open(grid.upload(9, "1", 0).into(), 3)), Outcome::Opened(JobId(1)));
+    assert_eq!([1, 2].map(|id| untagged(&mut grid, cancel(id))), [refused.clone(), Outcome::Done]);
+    grid.finish(1, 0);
+    assert_eq!([1, 2].map(|id| untagged(&mut grid, Action::Delete(JobId(id)))), [refused, Outcome::Done]);
+}
+
+#[test]
+fn a_late_change_to_the_project_is_overtaken_only_in_the_fields_that_it_names() {
+    let mut grid = Grid::new();
+    let new = Project {
+        name: "slip".into(),
+        description: "slip".into(),
+        sign_up_open: false,
+        ..Project::default()
+    };
+    let [name, sign_up] = [ProjectField::Name, ProjectField::SignUpOpen]
+        .map(|field| grid.draft(Action::SetProject(new.clone().into(), vec![field])));
+    let meant = Project { description: "meant".into(), ..Project::default() };
+    grid.order(Action::SetProject(meant.clone().into(), vec![ProjectField::Name, ProjectField::Description]));
+    assert_eq!([grid.apply(name), grid.apply(sign_up)], [OVERTAKEN, Outcome::Done]);
+    assert_eq!(*grid.ledger.project(), Project { sign_up_open: false, ..meant });
 }

@@ -32,5 +32,8 @@ fn an_upload_that_its_user_gives_up_counts_as_deleted_and_one_that_expires_does_
         grid.apply(Command::Tick { from: grid.ledger.clock(), elapsed: 2 * assay_ledger::UPLOAD_LIFETIME });
     }
     assert_eq!(grid.ledger.uploads().count(), 0);
-    assert_eq!([1, 2].map(|id| grid.ledger.fate(JobId(id))), [assay_protocol::Fate::Deleted, assay_protocol::Fate::NoResult]);
+    assert_eq!(
+        [1, 2].map(|id| grid.ledger.fate(JobId(id))),
+        [assay_protocol::Fate::Deleted, assay_protocol::Fate::NoResult]
+    );
 }

@@ -4,7 +4,7 @@ use std::{collections::HashMap, net::IpAddr};
 
 use assay_api::PendingRequest;
 use assay_commitment::Hash;
-use assay_protocol::network_of;
+use assay_protocol::{ProjectField, network_of};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
 use super::{admin::find, output::Printer, show};
@@ -43,13 +43,24 @@ impl ProjectCommand {
     pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         let project = match self {
             Self::Show => client.project().await?,
-            Self::Set(edit) => client.change_project(&|old| edit.clone().applied_to(old)).await?,
+            Self::Set(edit) => client.change_project(&edit.fields(), |old| edit.applied_to(old)).await?,
         };
         output.print(&project, show::project(&project))
     }
 }
 
 impl ProjectEdit {
+    fn fields(&self) -> Vec<ProjectField> {
+        let given = [
+            self.name.as_ref().map(|_| ProjectField::Name),
+            self.description.as_ref().map(|_| ProjectField::Description),
+            self.website.as_ref().map(|_| ProjectField::Website),
+            self.releases.as_ref().map(|_| ProjectField::Releases),
+            self.sign_up.map(|_| ProjectField::SignUpOpen),
+        ];
+        given.into_iter().flatten().collect()
+    }
+
     fn applied_to(self, old: assay_protocol::Project) -> assay_protocol::Project {
         let url = |new: Option<String>, old| new.or(old).filter(|url| !url.is_empty());
         assay_protocol::Project {

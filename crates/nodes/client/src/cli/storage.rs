@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use assay_api::{Cause, NewRetention, Quota, QuotaUsage};
 use assay_dataflow::JobId;
+use assay_protocol::QuotaField;
 use bytesize::ByteSize;
 use clap::builder::BoolishValueParser;
 use serde_json::json;
@@ -74,7 +75,12 @@ impl QuotaCommand {
             quota.jobs_max = jobs.map_or(quota.jobs_max, |Limit(jobs)| jobs);
             quota.heavy_tasks = heavy_tasks.unwrap_or(quota.heavy_tasks);
         };
-        let usage = client.change_quota(&name, &change).await?;
+        let given = [
+            bytes.map(|_| QuotaField::BytesMax),
+            jobs.map(|_| QuotaField::JobsMax),
+            heavy_tasks.map(|_| QuotaField::HeavyTasks),
+        ];
+        let usage = client.change_quota(&name, &Vec::from_iter(given.into_iter().flatten()), change).await?;
         output.print(&usage, quota_table(std::slice::from_ref(&usage)))
     }
 }

@@ -107,10 +107,14 @@ pub async fn renew(State(shared): Api, submitter: Submitter, Path(id): Path<JobI
 }
 
 /// Parts go to the notaries alone, so it is by its capabilities that the ledger knows an upload to be in use.
-pub(super) async fn keep_upload(shared: &Shared, submitter: &Submitter, id: JobId) -> Result<(), Problem> {
+async fn keep_upload(shared: &Shared, submitter: &Submitter, id: JobId) -> Result<(), Problem> {
     if submitter.ledger.age(id) < UPLOAD_NOTE_PERIOD {
         return Ok(());
     }
+    note_in_use(shared, submitter, id).await
+}
+
+pub(super) async fn note_in_use(shared: &Shared, submitter: &Submitter, id: JobId) -> Result<(), Problem> {
     match submitter.order(shared, Action::KeepUpload(id)).await {
         Err(problem) if problem.cause == Cause::NotFound => Err(no_upload(id)),
         outcome => outcome.map(drop),

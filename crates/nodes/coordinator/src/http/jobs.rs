@@ -85,8 +85,7 @@ pub async fn cancel(
     submitter: Submitter,
     Path(id): Path<String>,
 ) -> JsonReply<JobStatus> {
-    let job = find_to_change(&submitter.ledger, &submitter.name, &id)?.id;
-    submitter.may_change(job)?;
+    let job = submitter.job_to_change(&id)?;
     let cancel = Action::Fail { job, reason: JobStatus::CANCELLED.into(), at: unix_time() };
     match submitter.order(&shared, cancel).await {
         Err(problem) if problem.cause != Cause::Conflict => return Err(problem),

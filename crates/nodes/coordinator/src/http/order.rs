@@ -2,12 +2,15 @@
 
 use assay_api::{Cause, EDIT_HEADER, EditTag, Edits, Problem};
 use assay_commitment::Hash;
+use assay_dataflow::JobId;
 use assay_ledger::{Action, Command, Order, Outcome, Refusal};
 use axum::{Json, http::HeaderMap};
 
 use super::{
     auth::{Reader, Submitter},
-    invalid, refused, unproposed,
+    invalid,
+    lookup::find_to_change,
+    refused, unproposed,
 };
 use crate::{rotation, shared::Shared};
 
@@ -48,7 +51,22 @@ impl Submitter {
         let EditTag { seen, nonce } = self.tag.unwrap_or(EditTag { seen: read, nonce: rand::random() });
         // One token cannot pass its request off as a copy of another's.
         let request = Hash::of_value("assay request", &(self.token, nonce));
-        Command::Order(Box::new(Order { token: self.token, request, edits_seen: seen.min(read), action }))
+        Command::Order(Box::new(Order {
+            token: self.token,
+            request,
+            edits_seen: seen.min(read),
+            is_tagged: self.tag.is_some(),
+            action,
+        }))
+    }
+
+    /// The job that `text` names, if the caller may change it. A name may have passed to another job while a request was held
+    /// up, so it takes a tag.
+    pub fn job_to_change(&self, text: &str) -> Result<JobId, Problem> {
+        let id = find_to_change(&self.ledger, &self.name, text)?.id;
+        self.may_change(id)?;
+        let is_by_id = id.to_string().starts_with(&text.to_ascii_lowercase());
+        if is_by_id || self.tag.is_some() { Ok(id) } else { Err(refused(Refusal::Untagged)) }
     }
 
     /// Tells the client that its request has had no lasting effect, and is to be made afresh.

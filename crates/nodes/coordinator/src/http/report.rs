@@ -75,7 +75,8 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
     let soft = view.jobs.get(&job.id).filter(|_| job.ending.is_none()).cloned().unwrap_or_default();
     let running = |stage: usize| soft.stages.get(stage).map_or(0, |stage| stage.running);
     Activity {
-        data_lost: !job.is_deleted && shared.notary_alerts.has_lost_data(job.id, job.phase == ledger::Phase::Finalized),
+        data_lost: !job.is_deleted
+            && shared.notary_alerts.has_lost_data(job.id, job.phase == ledger::Phase::Finalized),
         stored_bytes: job.charged_bytes(),
         expires_at: shared
             .replica

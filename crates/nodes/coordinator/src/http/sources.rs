@@ -16,7 +16,7 @@ use axum::{
 use super::{
     Api, JsonReply, admission,
     auth::Submitter,
-    intake::{acknowledge, check_job_name, check_pipeline, checked, early_work, keep_upload, no_upload},
+    intake::{acknowledge, check_job_name, check_pipeline, checked, early_work, no_upload, note_in_use},
     refused, stored,
 };
 use crate::shared::{Shared, unix_time};
@@ -36,7 +36,8 @@ pub async fn list(
         return Err(Cause::NotFound.because(why));
     }
     let upload = submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
-    keep_upload(&shared, &submitter, id).await?;
+    // A `job add` begins here, and must overtake a deletion that is still on its way.
+    note_in_use(&shared, &submitter, id).await?;
     let parts_of = |source: &Option<_>| source.as_deref().map(|source: &FinishedSource| source.parts.clone());
     let (draft, sources) = (upload.draft.as_ref().clone(), upload.sources.iter().map(parts_of));
     let sources = sources.map(|parts| parts.map(|parts| SourceParts { parts })).collect();

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use assay_api::{Cause, JobStatus, NewRetention, Quota, QuotaUsage, Retention};
+use assay_api::{Cause, JobStatus, NewQuota, NewRetention, Quota, QuotaUsage, Retention};
 use assay_ledger::{self as ledger, Action, Scope};
+use assay_protocol::QuotaField;
 use axum::{
     Json,
     extract::{Path, State},
@@ -12,7 +13,7 @@ use axum::{
 use super::{
     Api, JsonReply,
     auth::{self, ActingOperator, Reader, Submitter},
-    lookup::{find, find_to_change},
+    lookup::find,
     report,
 };
 
@@ -24,8 +25,7 @@ pub async fn delete(
     submitter: Submitter,
     Path(id): Path<String>,
 ) -> JsonReply<JobStatus> {
-    let job = find_to_change(&submitter.ledger, &submitter.name, &id)?.id;
-    submitter.may_change(job)?;
+    let job = submitter.job_to_change(&id)?;
     submitter.order(&shared, Action::Delete(job)).await?;
     Ok(Json(report::status(find(&auth::read(&shared).await?, &job.to_string())?, &shared)))
 }
@@ -63,10 +63,11 @@ pub async fn quotas(Reader(ledger): Reader) -> Json<Vec<QuotaUsage>> {
 pub async fn set_quota(
     State(shared): Api,
     ActingOperator(operator): ActingOperator,
-    Json(new): Json<Quota>,
+    Json(NewQuota { quota: new, only }): Json<NewQuota>,
 ) -> JsonReply<()> {
     let quota = ledger::Quota { bytes: new.bytes_max, jobs: new.jobs_max, heavy_tasks: new.heavy_tasks };
-    operator.order(&shared, Action::SetQuota { owner: new.owner, quota }).await?;
+    let fields = only.unwrap_or(QuotaField::ALL.into());
+    operator.order(&shared, Action::SetQuota { owner: new.owner, quota, fields }).await?;
     Ok(Json(()))
 }
 

@@ -39,19 +39,30 @@ pub(super) async fn confirm(shared: &Shared, upload: JobId, pieces: &[PieceRef])
 
 async fn ask_notaries(shared: &Shared, upload: JobId, pieces: &[PieceRef]) -> Result<(), Problem> {
     let (client, question) = (Client::new(&shared.config.key, ClientOptions::default()), (upload, pieces));
-    let (mut notaries, view) = (Vec::from_iter(shared.config.roster.notaries.iter().enumerate()), shared.view());
+    let (mut notaries, view) =
+        (Vec::from_iter(shared.config.roster.notaries.iter().enumerate()), shared.view());
     notaries.shuffle(&mut rand::rng());
     notaries.sort_by_key(|(place, _)| !view.notaries.contains(place));
     let requests: Vec<_> = notaries
         .iter()
-        .map(|(_, notary)| client.call::<_, Result<(), Problem>>(&notary.peer, CONFIRM_INPUT_PATH, &question, REPLY_BYTES_MAX))
+        .map(|(_, notary)| {
+            client.call::<_, Result<(), Problem>>(
+                &notary.peer,
+                CONFIRM_INPUT_PATH,
+                &question,
+                REPLY_BYTES_MAX,
+            )
+        })
         .collect();
-    let (mut hedged, mut why) = (Hedged::start(requests.into_iter(), 1, HEDGE_AFTER), "none answers".to_owned());
+    let (mut hedged, mut why) =
+        (Hedged::start(requests.into_iter(), 1, HEDGE_AFTER), "none answers".to_owned());
     while let Ok(Some(reply)) = timeout(WAIT_MAX, hedged.next()).await {
         why = match reply {
             Ok(Ok(())) => return Ok(()),
             Ok(Err(problem)) if problem.cause == Cause::Lost => {
-                let why = format!("a part of upload {upload} was lost with the disks that held it; send its files again");
+                let why = format!(
+                    "a part of upload {upload} was lost with the disks that held it; send its files again"
+                );
                 return Err(Cause::Lost.because(why));
             }
             Ok(Err(problem)) => problem.message,

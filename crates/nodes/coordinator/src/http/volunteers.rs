@@ -1,9 +1,9 @@
 //! The operator's routes for the public page and for volunteers: the project, requests for accounts, and accounts.
 
-use assay_api::{AccountEdit, ApprovedRequest, Cause, PendingRequest, Problem, Suspension};
+use assay_api::{AccountEdit, ApprovedRequest, Cause, NewProject, PendingRequest, Problem, Suspension};
 use assay_commitment::Hash;
 use assay_ledger::{Action, Admin, SignUp};
-use assay_protocol::Project;
+use assay_protocol::{Project, ProjectField};
 use assay_website::text::{check_name, check_project};
 use axum::{Json, extract::State};
 
@@ -20,15 +20,17 @@ pub async fn project(Operator(ledger): Operator) -> Json<Project> {
     Json(ledger.project().clone())
 }
 
-/// Replace the project's description.
+/// Replace the project's description, or the fields that are listed in `only`.
 #[utoipa::path(post, path = "/v1/project", tag = "admin", request_body = Object, responses((status = OK)))]
 pub async fn set_project(
     State(shared): Api,
     ActingOperator(operator): ActingOperator,
-    Json(project): Json<Project>,
+    Json(NewProject { project, only }): Json<NewProject>,
 ) -> JsonReply<()> {
     check_project(&project).map_err(invalid)?;
-    operator.order(&shared, Action::SetProject(Box::new(project))).await?;
+    operator
+        .order(&shared, Action::SetProject(Box::new(project), only.unwrap_or(ProjectField::ALL.into())))
+        .await?;
     Ok(Json(()))
 }
 
