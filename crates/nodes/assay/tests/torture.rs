@@ -36,6 +36,18 @@ fn the_promises_hold_under_random_faults() {
     }
 }
 
+/// With no seconds for periods of faults, this is each scenario once.
+#[test]
+fn the_promises_hold_through_full_disks_wrong_clocks_late_commands_deletion_and_a_restore() {
+    let summary = torture("--scenarios --seconds 0 --coordinators 3 --workers 8 --clients 3 --bases 1000000");
+
+    assert_eq!(summary["violations"], Value::Array(Vec::new()), "{summary:#}");
+    for kind in ["late command", "deletion with a notary down", "workers' disks small", "whole grid restored"]
+    {
+        assert!(summary["faults_by_kind"][kind].as_u64() > Some(0), "{summary:#}");
+    }
+}
+
 /// With no seconds for periods of faults, this is one change of each kind, under load and the faults that come with changes.
 #[test]
 fn the_promises_hold_while_the_grid_is_changed() {

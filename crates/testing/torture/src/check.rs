@@ -4,6 +4,7 @@
 //! effect in either order, and a call that got no answer may have taken effect or not.
 
 mod jobs;
+mod restores;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -36,6 +37,10 @@ pub enum Promise {
     NeverBackward,
     /// A job whose cancellation was confirmed has failed.
     CancelHolds,
+    /// The result of a job whose deletion was confirmed cannot be fetched.
+    DeletionHolds,
+    /// No command undoes one that was given after it.
+    NoLateEffect,
     /// Only a worker that lied is convicted. A consumer that used a bad chunk would be, too.
     HonestNeverConvicted,
     ConvictionsPermanent,
@@ -68,6 +73,7 @@ pub struct Violation {
 const REFUSAL_MAX: Time = 10 * SECOND;
 
 pub fn check(record: &[RecordEntry]) -> Vec<Violation> {
+    let record = &restores::without_forgotten(record);
     let mut found = Findings::default();
     let history = jobs::RecordIndex::of(record);
     history.check(&mut found);
@@ -177,6 +183,9 @@ fn on_its_own(entry: &RecordEntry, found: &mut Findings) {
             let promise = if *what == Recovery::Drain { Promise::Finishes } else { Promise::HealsItself };
             let seconds = (entry.end - entry.start) / SECOND;
             found.add(promise, at, &format!("{what:?} at {at}"), format!("not done after {seconds} s"));
+        }
+        RecordedEvent::LateCommand { took_effect: true } => {
+            found.add(Promise::NoLateEffect, at, "a late command", "undid its correction");
         }
         RecordedEvent::Exited { node, status } => found.add(Promise::StaysUp, at, node, status),
         // A coordinator that cannot read the ledger cannot tell a token from a stranger's.

@@ -4,7 +4,10 @@
 
 mod slow_upload;
 
-use std::{cell::RefCell, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, future::join_all, stream};
@@ -44,6 +47,8 @@ pub struct Clients<'a> {
     piped_reads: [JobInput; 2],
     /// Each acknowledged job, oldest first.
     jobs: RefCell<Vec<AcknowledgedJob>>,
+    /// How many of those no client is busy with any more.
+    jobs_left_behind: Cell<usize>,
 }
 
 struct AcknowledgedJob {
@@ -82,6 +87,7 @@ impl<'a> Clients<'a> {
             slow_rng: slow_rng.into(),
             piped_reads,
             jobs: RefCell::default(),
+            jobs_left_behind: Cell::default(),
         })
     }
 
@@ -195,6 +201,30 @@ impl<'a> Clients<'a> {
             })
         };
         futures::future::select_all((0..self.grid.coordinators()).map(poll)).await.0
+    }
+
+    /// Returns once every job has ended, or is denied. Those that are denied are not asked after again.
+    pub async fn await_every_job(&self) {
+        let jobs: Vec<_> = self.jobs.borrow().iter().map(|job| job.id.clone()).collect();
+        for job in &jobs {
+            let has_ended = || async {
+                let reply = self.grid.status(0, job).await;
+                if matches!(reply, Reply::Missing) {
+                    self.jobs.borrow_mut().retain(|it| it.id != *job);
+                }
+                matches!(reply, Reply::Missing) || reply.ok().is_some_and(|status| status.phase.is_final())
+            };
+            until(has_ended).await;
+        }
+    }
+
+    /// No client may be at work.
+    pub fn begin_round(&self) {
+        self.jobs_left_behind.set(self.jobs.borrow().len());
+    }
+
+    pub fn jobs_of_earlier_rounds(&self) -> Vec<String> {
+        self.jobs.borrow()[..self.jobs_left_behind.get()].iter().map(|job| job.id.clone()).collect()
     }
 
     /// Polls every coordinator for ever about the newest job, whatever has become of it. So a coordinator that is cut

@@ -7,9 +7,13 @@ mod changes;
 mod coordinators;
 mod notaries;
 mod outages;
+mod scenarios;
 mod workers;
 
-use std::{cell::RefCell, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    time::Duration,
+};
 
 use anyhow::Result;
 use futures::future::try_join_all;
@@ -20,13 +24,13 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-pub use self::changes::ScheduledChange;
+pub use self::{changes::ScheduledChange, scenarios::Scenario};
 use crate::{
     clients::{Clients, JobOrder},
     grid::GridClient,
     lab::Node,
     network::{DropRule, Network, PacketFilter, Tag},
-    record::RecordedEvent,
+    record::{RecordedEvent, Time},
 };
 
 /// The fault injector. It owns the processes of all nodes.
@@ -41,6 +45,7 @@ pub struct Faults<'a> {
     invitations: RefCell<Vec<String>>,
     /// Submissions that were tried during an outage, and are still to be retried and run to their end.
     pub refused: RefCell<Vec<JobOrder>>,
+    backup_began: Cell<Time>,
 }
 
 /// A fault of one node. The record names each by its variant, in lower case.
@@ -114,6 +119,7 @@ impl<'a> Faults<'a> {
             workers: workers.into_iter().map(Mutex::new).collect(),
             invitations: RefCell::new(workers::invitations(grid, "newcomer").await?),
             refused: RefCell::default(),
+            backup_began: Cell::default(),
         })
     }
 

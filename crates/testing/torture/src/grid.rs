@@ -349,6 +349,17 @@ impl GridClient {
         response.is_ok_and(|response| response.status().is_success())
     }
 
+    /// Runs an operator's command, and returns what it printed.
+    pub async fn operate(&self, words: &str) -> Result<Value> {
+        let printed = output(self.command(self.token(), 0, words).arg("--json")).await?;
+        Ok(serde_json::from_slice(&printed)?)
+    }
+
+    /// The host and port of a coordinator of a lab.
+    pub fn address(&self, via: usize) -> String {
+        self.api.borrow()[via].trim_start_matches("http://").to_owned()
+    }
+
     /// What `assay cluster status` tells an operator, if it says anything.
     pub async fn cluster_status(&self) -> Option<Value> {
         let printed = self.command(self.token(), 0, "cluster status --json").output().await.ok()?;

@@ -46,6 +46,9 @@ pub struct Node {
     argv: Vec<String>,
     #[serde(skip)]
     log: PathBuf,
+    /// The library that makes its date wrong, if it is started with one.
+    #[serde(skip)]
+    faketime: Option<String>,
     #[serde(skip)]
     child: Option<Child>,
     /// Set if the network can be cut.
@@ -98,6 +101,12 @@ impl Node {
         if let Some(tag) = self.tag() {
             command.gid(tag);
         }
+        if let Some(library) = &self.faketime {
+            command
+                .env("LD_PRELOAD", library)
+                .env("FAKETIME_TIMESTAMP_FILE", self.dir.with_extension("clock"));
+            command.env("FAKETIME_CACHE_DURATION", "1").env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+        }
         self.child =
             Some(command.kill_on_drop(true).spawn().with_context(|| format!("{} won't start", self.name))?);
         self.tell_network();
@@ -142,6 +151,29 @@ impl Node {
         value.with_context(|| format!("{} is started without {name}", self.name))
     }
 
+    /// Sets one of its options, from its next start on.
+    pub fn set_option(&mut self, name: &str, value: &str) {
+        match self.option(name) {
+            Ok(given) => *given = value.into(),
+            Err(_) => self.argv.extend([name.into(), value.into()]),
+        }
+    }
+
+    /// Restarts the node under this libfaketime, for [`Self::set_clock`], or without.
+    pub async fn restart_with_clock(&mut self, library: Option<&str>) -> Result<()> {
+        self.kill().await?;
+        self.faketime = library.map(String::from);
+        self.set_clock(0)?;
+        self.start()
+    }
+
+    /// Within a second, its date is off by so many days.
+    pub fn set_clock(&self, days: i64) -> Result<()> {
+        let new = self.dir.with_extension("new-clock");
+        fs::write(&new, format!("{days:+}d\n"))?;
+        Ok(fs::rename(new, self.dir.with_extension("clock"))?)
+    }
+
     /// Every file in the node's folder, by its path within it.
     pub fn files(&self) -> Vec<PathBuf> {
         files(&self.dir)
@@ -163,18 +195,34 @@ impl Node {
     /// Restarts the node with its files on a small file system. That takes a mount namespace of our own.
     pub async fn move_to_small_disk(&mut self) -> Result<()> {
         self.kill().await?;
-        let used: u64 = self
-            .files()
+        self.change_disk(mount_in_memory(self.used_bytes() + SPARE_BYTES)).await
+    }
+
+    /// The same for several nodes, with one file system at `disk` for all.
+    pub async fn move_to_shared_disk(nodes: &mut [&mut Self], disk: &Path) -> Result<()> {
+        fs::create_dir_all(disk)?;
+        // A coordinator holds back twice its ledger's size.
+        let bytes = nodes.iter().map(|node| 3 * node.used_bytes() + SPARE_BYTES).sum();
+        output(mount_in_memory(bytes).arg(disk)).await?;
+        for node in nodes {
+            node.kill().await?;
+            fs::create_dir(disk.join(&node.name))?;
+            let mut mount = Command::new("mount");
+            mount.arg("--bind").arg(disk.join(&node.name));
+            node.change_disk(mount).await?;
+        }
+        Ok(())
+    }
+
+    fn used_bytes(&self) -> u64 {
+        self.files()
             .iter()
             .flat_map(|file| self.dir.join(file).metadata())
             .map(|file| file.len() + 4096)
-            .sum();
-        let mut mount = Command::new("mount");
-        mount.args(["-t", "tmpfs", "-o", &format!("size={}", used + SPARE_BYTES), "tmpfs"]);
-        self.change_disk(mount).await
+            .sum()
     }
 
-    /// Undoes [`Self::move_to_small_disk`], and keeps what was written since.
+    /// Undoes a move to a small or shared disk, and keeps what was written since.
     pub async fn move_back(&mut self) -> Result<()> {
         self.kill().await?;
         self.change_disk(Command::new("umount")).await
@@ -204,6 +252,13 @@ impl Node {
     pub fn free_disk(&self) -> Result<()> {
         Ok(fs::remove_file(self.dir.join(FILLER_FILE))?)
     }
+}
+
+/// It still lacks its mount point.
+fn mount_in_memory(bytes: u64) -> Command {
+    let mut mount = Command::new("mount");
+    mount.args(["-t", "tmpfs", "-o", &format!("size={bytes}"), "tmpfs"]);
+    mount
 }
 
 fn files(dir: &Path) -> Vec<PathBuf> {

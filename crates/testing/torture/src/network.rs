@@ -72,6 +72,8 @@ pub struct DropRule {
 pub struct PacketFilter {
     table: String,
     is_total: bool,
+    /// For a cut that has no witness.
+    must_drop: bool,
 }
 
 impl Network {
@@ -134,7 +136,27 @@ impl Network {
             }}"
         ))
         .await?;
-        Ok(PacketFilter { table, is_total: rules.iter().all(|rule| rule.percent == 100) })
+        Ok(PacketFilter { table, is_total: rules.iter().all(|rule| rule.percent == 100), must_drop: false })
+    }
+
+    /// Drops what other nodes send to the TCP ports on which this one listens. What it dials itself goes on working.
+    pub async fn refuse_dials(&self, tag: Tag) -> Result<PacketFilter> {
+        let table = format!("inet cut{}", self.cuts.replace(self.cuts.get() + 1));
+        let sockets = self.sockets()?;
+        let ports = sockets.listening(|owner| owner == tag).filter(|port| port.protocol == "tcp");
+        let ports = set(ports.map(|port| port.number)).context("the node listens on no port")?;
+        nft(&format!(
+            "table {table} {{
+                counter dropped {{}}
+                counter passed {{}}
+                chain dropping {{
+                    type filter hook input priority 0
+                    ct direction original tcp dport {ports} ct mark & {DIALLER} != 0 counter name dropped drop
+                }}
+            }}"
+        ))
+        .await?;
+        Ok(PacketFilter { table, is_total: false, must_drop: true })
     }
 
     fn sockets(&self) -> Result<Sockets> {
@@ -185,7 +207,7 @@ impl PacketFilter {
         let (dropped, passed) = packets("dropped").zip(packets("passed")).context("a cut has no counters")?;
         let has_held = if self.is_total { passed == 0 } else { dropped > 0 || passed < PACKETS_TO_SHOW_LOSS };
         ensure!(
-            has_held,
+            has_held && (dropped > 0 || !self.must_drop),
             "a cut of the network did not hold: it dropped {dropped} packets, and {passed} passed"
         );
         Ok(())

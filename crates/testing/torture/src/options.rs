@@ -33,6 +33,9 @@ pub(crate) struct ClusterOptions {
     /// Start with one host instead. Between periods of faults, grow, retire hosts and rotate secrets, each at least once
     #[arg(long, conflicts_with = "coordinators")]
     pub changes: bool,
+    /// Between periods of faults, play full disks, wrong clocks, late commands, deletion, a restore and more, each at least once
+    #[arg(long, conflicts_with = "changes")]
+    pub scenarios: bool,
     #[arg(long, default_value_t = 16)]
     workers: usize,
     /// The first liars. Each that is thrown out is followed by one of a random kind
@@ -60,7 +63,7 @@ impl LoadOptions {
 
 impl ClusterOptions {
     pub fn options(&self, seed: u64) -> String {
-        let Self { coordinators, changes, workers, liars, link, assurance, failures_max } = self;
+        let Self { coordinators, changes, workers, liars, link, assurance, failures_max, .. } = self;
         let trusted = if *changes { "1 --notaries 1".to_owned() } else { coordinators.to_string() };
         let nodes = format!("--coordinators {trusted} --workers {workers} --liars {liars}");
         format!("{nodes} --link {link} --assurance {assurance} --failures-max {failures_max} --seed {seed}")

@@ -100,6 +100,16 @@ pub enum RecordedEvent {
     },
     /// Throughout this entry, no majority of the coordinators could talk to each other.
     NoMajority,
+    /// This entry lasts from the beginning of a backup until the whole grid was restored from it.
+    Forgotten,
+    /// The grid has confirmed that this job is deleted.
+    Deleted {
+        job: String,
+    },
+    /// A command was delivered after the one that corrected it had been confirmed.
+    LateCommand {
+        took_effect: bool,
+    },
     /// How long the grid took to do what it must do by itself, or how long we waited in vain.
     Awaited {
         what: Recovery,
@@ -134,6 +144,8 @@ pub enum Recovery {
     Repair,
     /// `cluster status` shows that a node with a hung disk, or a notary that is cut off, is not ready.
     Withdrawal,
+    /// No notary has a copy of anything of a deleted job.
+    Erasure,
     /// With no more faults coming, every job ends.
     Drain,
     /// The operator's next step is accepted once the last is installed, and a harmful edit is refused.

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
     clients::Clients,
-    faults::{Faults, ScheduledChange},
+    faults::{Faults, Scenario, ScheduledChange},
     grid::{GridAccess, GridClient, until},
     lab::LabManifest,
     network::Network,
@@ -55,7 +55,23 @@ pub async fn torture(
     if cluster.changes {
         grid.pin_key().await?;
     }
+    let mut scenarios = Scenario::ALL.into_iter().cycle();
+    if cluster.scenarios {
+        changes_owed = Scenario::ALL.len();
+    }
     while healthy && (!left.is_zero() || changes_owed > 0) {
+        if let Some(scenario) = scenarios.next().filter(|_| cluster.scenarios) {
+            let mut scenario_rng = StdRng::from_rng(rng);
+            clients.begin_round();
+            let playing = faults.play(scenario, dir, &mut scenario_rng);
+            healthy = under_load(grid, clients, &faults, load, rng, playing).await?
+                && faults.conclude(scenario, dir).await?;
+            changes_owed = changes_owed.saturating_sub(1);
+            eprintln!("A scenario is done: {scenario:?}");
+            if !healthy || left.is_zero() {
+                continue;
+            }
+        }
         if let Some(change) = changes.next().filter(|_| cluster.changes) {
             let (began, mut change_rng) = (Instant::now(), StdRng::from_rng(rng));
             let changing = faults.change(change, dir, &mut change_rng);

@@ -34,6 +34,7 @@ pub struct JobHistory<'a> {
     pub statuses: Vec<(&'a RecordEntry, &'a Status)>,
     keys: BTreeSet<&'a str>,
     acknowledged: Option<Time>,
+    deleted: Option<Time>,
     denials: Vec<&'a RecordEntry>,
     cancels: Vec<&'a RecordEntry>,
     fetches: Vec<(&'a RecordEntry, &'a Fetched)>,
@@ -74,6 +75,7 @@ impl<'a> RecordIndex<'a> {
                 job.keys.insert(key);
                 job.acknowledged = Some(job.acknowledged.map_or(entry.end, |at| at.min(entry.end)));
             }
+            RecordedEvent::Deleted { job } => _ = self.job(job).deleted.get_or_insert(entry.end),
             RecordedEvent::Status { job, reply, .. } => self.job(job).answered(entry, reply),
             RecordedEvent::Cancel { job, reply, .. } => {
                 self.job(job).cancels.push(entry);
@@ -150,8 +152,15 @@ impl<'a> RecordIndex<'a> {
             found.add(Promise::Finishes, settled, id, format!("coordinator {via} does not show it as ended"));
         }
         let finalized = job.in_phase(Phase::Finalized).next().is_some();
-        if finalized && !job.fetches.iter().any(|(entry, _)| entry.start >= settled) {
-            found.add(Promise::ResultKept, settled, id, "finalized, but its result cannot be fetched");
+        let is_fetched_since = |time| job.fetches.iter().any(|(entry, _)| entry.start >= time);
+        match job.deleted {
+            Some(deleted) if is_fetched_since(deleted) => {
+                found.add(Promise::DeletionHolds, deleted, id, "deleted, but its result can be fetched");
+            }
+            None if finalized && !is_fetched_since(settled) => {
+                found.add(Promise::ResultKept, settled, id, "finalized, but its result cannot be fetched");
+            }
+            _ => {}
         }
     }
 }

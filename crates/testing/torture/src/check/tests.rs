@@ -99,6 +99,38 @@ fn a_faultless_record_passes_and_an_empty_one_does_not() {
 }
 
 #[test]
+fn a_result_is_gone_exactly_if_it_was_deleted() {
+    let deleted = || Record::faultless().with(55, 55, json!({"event": "deleted", "job": "job"}));
+    deleted().without(65).breaks(&[]);
+    deleted().breaks(&[DeletionHolds]);
+}
+
+#[test]
+fn a_late_command_may_not_take_effect() {
+    let late = |took_effect| json!({"event": "late_command", "took_effect": took_effect});
+    Record::faultless().with(55, 55, late(false)).breaks(&[]);
+    Record::faultless().with(55, 55, late(true)).breaks(&[NoLateEffect]);
+}
+
+#[test]
+fn a_restore_may_forget_only_what_came_after_its_backup_began() {
+    let restored = |backup_began| Record::faultless().with(backup_began, 55, json!({"event": "forgotten"}));
+    let running_again = |runs| poll(0, status("running", runs));
+    restored(35).with(57, 58, running_again(2)).breaks(&[]);
+    restored(35).with(57, 58, running_again(1)).breaks(&[NeverBackward]);
+
+    let with_a_later_job = |backup_began| {
+        let denial = json!({"event": "status", "via": 1, "job": "later", "reply": "missing"});
+        restored(backup_began)
+            .with(32, 32, json!({"event": "intent", "key": "other", "root": "right"}))
+            .with(33, 36, submit("other", json!({"ok": "later"})))
+            .with(57, 58, denial)
+    };
+    with_a_later_job(35).breaks(&[]);
+    with_a_later_job(37).breaks(&[NeverLost, Finishes]);
+}
+
+#[test]
 fn a_job_may_be_denied_only_until_it_is_acknowledged() {
     let denial = json!({"event": "status", "via": 1, "job": "job", "reply": "missing"});
     let empty_list = json!({"event": "list", "via": 1, "reply": {"ok": []}});

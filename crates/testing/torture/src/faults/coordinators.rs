@@ -188,7 +188,7 @@ impl Faults<'_> {
         hidden.heal(&mut nodes[last_copy]).await
     }
 
-    async fn expect_failover(&self, survivors: &[usize]) {
+    pub(super) async fn expect_failover(&self, survivors: &[usize]) {
         let write = async |index| self.grid.invite(index, ["probe".to_owned()]).await.ok().is_some();
         let writes = survivors.iter().map(|&index| Box::pin(until(move || write(index))));
         self.grid.expect(Recovery::Failover, select_all(writes)).await;

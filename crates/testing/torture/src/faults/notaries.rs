@@ -23,7 +23,7 @@ const STORE: &str = "store";
 pub(super) struct NotaryNodes {
     pub nodes: Vec<Node>,
     /// The notary that last lost its disk, and the objects that the others had when it came back.
-    pending_repair: Option<(usize, BTreeSet<Key>)>,
+    pub pending_repair: Option<(usize, BTreeSet<Key>)>,
 }
 
 impl NotaryNodes {
@@ -48,7 +48,7 @@ impl NotaryNodes {
     }
 }
 
-fn stored(node: &Node) -> BTreeSet<Key> {
+pub(super) fn stored(node: &Node) -> BTreeSet<Key> {
     assay_store::inventory(&node.dir.join(STORE))
 }
 
