@@ -33,12 +33,15 @@ pub struct Bucket {
 impl Bucket {
     /// Connects, and makes sure that the bucket can be listed.
     pub async fn connect(&self) -> Result<Arc<dyn ObjectStore>, Error> {
-        let reached = async {
-            // A server that cannot list all of a large bucket may still serve its objects and small folders.
-            self.builder().build()?.list(None).next().await.transpose()?;
-            Ok(Arc::new(self.builder().with_http_connector(WholeListings).build()?) as _)
-        };
-        reached.await.map_err(|cause: object_store::Error| self.unusable(&cause))
+        let objects = self.client()?;
+        objects.list(None).next().await.transpose().map_err(|cause| self.unusable(&cause))?;
+        Ok(objects)
+    }
+
+    /// Sends no request. A listed key that has [`ODD_KEY_MARK`](crate::ODD_KEY_MARK) in it cannot be read.
+    pub fn client(&self) -> Result<Arc<dyn ObjectStore>, Error> {
+        let built = self.builder().with_http_connector(WholeListings).build();
+        Ok(Arc::new(built.map_err(|cause| self.unusable(&cause))?))
     }
 
     pub(crate) fn unusable(&self, cause: &dyn fmt::Display) -> Error {

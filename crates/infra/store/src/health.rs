@@ -9,6 +9,7 @@ use std::{
 };
 
 use assay_dataflow::JobId;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::{Error, Store};
@@ -48,6 +49,17 @@ impl ShareHealth {
     }
 }
 
+/// What the other notaries are told of a share. They stand in for a notary that does not have its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ShareState {
+    Whole,
+    /// It lacks copies, or has not looked yet.
+    #[default]
+    Lacking,
+    /// It lacks copies, and has no room for them.
+    Full,
+}
+
 /// What the rounds of repair have found so far.
 #[derive(Default)]
 pub(crate) struct RepairState {
@@ -60,6 +72,8 @@ pub(crate) struct RepairState {
     /// Whether any round since this process started has ended with nothing missing.
     pub has_caught_up: bool,
     pub is_unread: bool,
+    /// Whether the last round ran out of room.
+    pub is_full: bool,
 }
 
 /// Wakes the repair loop, and counts the reports that this volume lacks something.
@@ -101,6 +115,16 @@ impl Store {
         health.is_checked &= repair_state.reports_examined == self.volume.repair_trigger.reports();
         health.is_confirmed &= self.peers.iter().all(|peer| !peer.is_silent() && !peer.presence.is_behind());
         health
+    }
+
+    pub(crate) fn share_state(&self) -> ShareState {
+        if self.repair_state.lock().unwrap().is_full {
+            ShareState::Full
+        } else if self.health().is_caught_up() {
+            ShareState::Whole
+        } else {
+            ShareState::Lacking
+        }
     }
 
     /// Waits a moment for the last copies of what has been saved so far, so that [`health`](Self::health) then covers them.

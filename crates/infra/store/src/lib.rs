@@ -56,3 +56,4 @@ pub use object::Object;
 pub use placement::default_input_copies;
 pub use self_check::Withdrawal;
 pub use store::Store;
+pub use whole_listings::ODD_KEY_MARK;

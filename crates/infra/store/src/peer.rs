@@ -32,7 +32,7 @@ use crate::{
     body::{IncomingObject, length},
     holdings::{self, Holdings, HoldingsQuery},
     presence::{Presence, SUSPECT_AFTER},
-    routes::{FINALIZED, HOLDINGS, OBJECTS, PING, Ping, REVISION, WRITTEN_OFF, revision},
+    routes::{FINALIZED, HOLDINGS, OBJECTS, PING, Ping, Pong, REVISION, WRITTEN_OFF, revision},
 };
 
 /// Each request that waits for its answer has a connection to itself. This many small objects still share one sync.
@@ -125,7 +125,7 @@ impl PeerStore {
     }
 
     /// It waits for no turn, so that our own queue cannot make the notary look dead.
-    pub async fn ping(&self, ping: Ping) -> Result<Duration, Error> {
+    pub async fn ping(&self, ping: Ping) -> Result<Pong, Error> {
         Ok(self.client.call(&self.peer, PING, &ping, PONG_BYTES_MAX).await?)
     }
 

@@ -100,10 +100,10 @@ impl Store {
         self.writable(key.name).iter().take(self.copies(key.kind)).any(|location| location.peer().is_none())
     }
 
-    /// Whether a save would put a copy here, with the notaries that answer now.
-    pub(crate) fn stands_in(&self, key: Key) -> bool {
-        let answering = self.writable(key.name).into_iter().filter(|location| !location.is_silent());
-        answering.take(self.copies(key.kind)).any(|location| location.peer().is_none())
+    /// Whether a save would put a copy here, if the notaries in `passed_over` took none.
+    pub(crate) fn stands_in(&self, key: Key, passed_over: &[NodeId]) -> bool {
+        let taking = self.writable(key.name).into_iter().filter(|it| !passed_over.contains(&self.id_of(it)));
+        taking.take(self.copies(key.kind)).any(|location| location.peer().is_none())
     }
 
     fn id_of(&self, location: &Location) -> NodeId {

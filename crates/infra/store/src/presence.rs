@@ -18,7 +18,12 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{peer::PeerStore, routes::Ping, volume::Volume};
+use crate::{
+    health::ShareState,
+    peer::PeerStore,
+    routes::{Ping, Pong},
+    volume::Volume,
+};
 
 const PING_EVERY: Duration = Duration::from_millis(750);
 /// How long the detector takes to suspect a notary.
@@ -35,6 +40,8 @@ pub(crate) struct Presence {
     silent_since: watch::Sender<Option<Instant>>,
     /// How long its disk takes to sync, if it answered the last ping.
     disk_delay: Mutex<Option<Duration>>,
+    /// What it last said of its share.
+    share: Mutex<ShareState>,
     /// How many writes of ours it has missed, and not been told of yet.
     missed_writes: AtomicU64,
     restarts: AtomicU64,
@@ -52,6 +59,7 @@ impl Presence {
             is_written_off_by_another: AtomicBool::new(false),
             silent_since: watch::Sender::new(None),
             disk_delay: Mutex::default(),
+            share: Mutex::default(),
             // This process may have crashed before it could report a missed write, so one is assumed.
             missed_writes: AtomicU64::new(1),
             restarts: AtomicU64::new(0),
@@ -93,6 +101,10 @@ impl Presence {
         *self.disk_delay.lock().unwrap()
     }
 
+    pub fn share(&self) -> ShareState {
+        *self.share.lock().unwrap()
+    }
+
     pub fn missed_a_write(&self) {
         self.missed_writes.fetch_add(1, Relaxed);
     }
@@ -131,9 +143,13 @@ impl PeerStore {
             // A ping whose packets were lost may wait long for TCP to send them again, so a new one takes its place.
             let answer = timeout(SUSPECT_AFTER, self.ping(Ping { is_behind: missed > 0, has_started })).await;
             presence.refuses_pings.store(matches!(answer, Ok(Err(_))), Relaxed);
-            let disk_delay = answer.ok().and_then(Result::ok);
-            *presence.disk_delay.lock().unwrap() = disk_delay;
-            if disk_delay.is_some() {
+            let pong = answer.ok().and_then(Result::ok);
+            *presence.disk_delay.lock().unwrap() = pong.as_ref().map(|pong| pong.disk_delay);
+            if let Some(Pong { share, .. }) = pong {
+                let before = std::mem::replace(&mut *presence.share.lock().unwrap(), share);
+                if share == ShareState::Full && before != share {
+                    volume.repair_trigger.look_again();
+                }
                 has_started = false;
                 presence.heard();
                 presence.missed_writes.fetch_sub(missed, Relaxed);

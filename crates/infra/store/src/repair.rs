@@ -119,8 +119,9 @@ impl Store {
         ledger: &dyn LedgerQueries,
     ) -> Result<(), Error> {
         let copied = self.copy_here(missing, ledger).await;
-        let outcome = failure.map_or(copied, Err);
         let repair_state = &mut *self.repair_state.lock().unwrap();
+        repair_state.is_full = copied == Err(Error::Full);
+        let outcome = failure.map_or(copied, Err);
         repair_state.health.obstacle = outcome.clone().err();
         repair_state.has_caught_up |= outcome.is_ok();
         outcome
@@ -137,7 +138,12 @@ impl Store {
         stream::iter(missing)
             .map(|(key, bytes)| self.restore_one(key, bytes, ledger))
             .buffer_unordered(COPIES_AT_ONCE)
-            .fold(Ok(()), |outcome, copied| ready(outcome.and(copied)))
+            .fold(Ok(()), |outcome: Result<(), Error>, copied| {
+                ready(match (outcome, copied) {
+                    (Err(one), Err(other)) => Err(one.worse(other)),
+                    (outcome, copied) => outcome.and(copied),
+                })
+            })
             .await
     }
 

@@ -7,7 +7,7 @@
 //! | `HEAD` of the same | Its length, once the copy has been read through and found good and durable. |
 //! | `POST /store/copies` | The good copies of each of some jobs, as a stream: see [`holdings`](mod@holdings). |
 //! | `POST /store/finalized` | Whether this notary has a record that a job was finalized. |
-//! | `POST /store/ping` | How long the disk now takes to sync a block. |
+//! | `POST /store/ping` | A [`Pong`]. |
 //!
 //! Every answer comes from this notary's own volume. Only the other notaries may ask: a stranger could not forge an
 //! object, but could read any job's data, or fill the disk.
@@ -34,6 +34,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error, Key, Store, Withdrawal,
     body::{IncomingObject, length},
+    health::ShareState,
     holdings::{self, HoldingsQuery},
 };
 
@@ -59,6 +60,14 @@ pub(crate) struct Ping {
     pub is_behind: bool,
     /// The receiver has not answered a ping since the sender started.
     pub has_started: bool,
+}
+
+/// The answer to a ping.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Pong {
+    /// How long its disk now takes to sync a block.
+    pub disk_delay: Duration,
+    pub share: ShareState,
 }
 
 impl Store {
@@ -139,7 +148,7 @@ async fn finalized(
     Ok(Postcard(!store.volume.finalization_names(job).await?.is_empty()))
 }
 
-async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Duration> {
+async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Pong> {
     let Postcard(Ping { is_behind, has_started }) = ping;
     if has_started && let Some(peer) = store.peers.iter().find(|peer| peer.id() == caller.id) {
         peer.presence.has_restarted();
@@ -147,7 +156,7 @@ async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Pi
     if is_behind {
         store.volume.repair_trigger.report();
     }
-    Postcard(store.disk.delay())
+    Postcard(Pong { disk_delay: store.disk.delay(), share: store.share_state() })
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Key {

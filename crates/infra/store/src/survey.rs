@@ -8,16 +8,19 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
+    sync::Arc,
     time::Duration,
 };
 
-use assay_commitment::PieceRef;
+use assay_commitment::{NodeId, PieceRef};
 use assay_dataflow::JobId;
 use futures::{StreamExt, future::join_all};
 
 use crate::{
     Error, Key, Kind, LedgerQueries, Needed, Store,
+    health::ShareState,
     holdings::{HoldingsQuery, ListScope},
+    peer::PeerStore,
     volume::Objects,
 };
 
@@ -134,7 +137,7 @@ impl Store {
             .map(Vec::into_iter)
             .collect();
         let is_outdated = answering.iter().any(|peer| peer.is_ahead());
-        let may_have_stood_in = self.may_have_stood_in();
+        let passed_over = self.passed_over();
         // Our own volume is listed last, so that an object which is being saved just now seldom looks missing.
         let ours: Vec<_> = self.volume.clone().holdings(query).collect().await;
         for (OpenQuestion { job, needed, mut required }, ours) in questions.into_iter().zip(ours) {
@@ -157,8 +160,7 @@ impl Store {
             let (mut lost_objects, has_heard_all) = (0, lists.len() == self.peers.len() && !is_outdated);
             for (key, bytes) in required.into_iter().filter(|(key, _)| !ours.contains_key(key)) {
                 let copies = lists.iter().filter(|list| list.get(&key) == Some(&bytes)).count();
-                let is_owed =
-                    may_have_stood_in && (1..self.quorum()).contains(&copies) && self.stands_in(key);
+                let is_owed = (1..self.quorum()).contains(&copies) && self.stands_in(key, &passed_over);
                 if copies == 0 && has_heard_all {
                     lost_objects += 1;
                 } else if is_owed || self.should_hold(key) {
@@ -218,18 +220,29 @@ impl Store {
                 let files = self.result_files(job, listing).await?;
                 let mut ours = self.volume.good_copies(job, Kind::Result).await?;
                 self.drop_wrong_lengths(&mut ours, &files).await?;
-                let may_have_stood_in = self.may_have_stood_in();
-                let is_wanted = |key| self.should_hold(key) || may_have_stood_in && self.stands_in(key);
+                let passed_over = self.passed_over();
+                let is_wanted = |key| {
+                    self.should_hold(key) || !passed_over.is_empty() && self.stands_in(key, &passed_over)
+                };
                 let lacks_any = files.keys().any(|&key| !ours.contains_key(&key) && is_wanted(key));
                 Ok(lacks_any.then_some(files))
             }
         }
     }
 
-    /// Whether this notary may have lost, with its disk, copies that it held for owners who are still away. Nothing records
-    /// those. So until it has first caught up, it takes a stand-in's copy of whatever is short of a quorum.
-    fn may_have_stood_in(&self) -> bool {
-        !self.repair_state.lock().unwrap().has_caught_up && self.peers.iter().any(|peer| peer.is_silent())
+    /// The notaries in whose place this one takes a copy of whatever is short of a quorum.
+    ///
+    /// It may have lost, with its disk, copies that it held for others, and nothing records those. So until it has first
+    /// caught up, these are all that are not known to have their shares. After that it stands in only for those that are
+    /// full, and not while another may be rebooting, whose whole share would seem short.
+    fn passed_over(&self) -> Vec<NodeId> {
+        let has_caught_up = self.repair_state.lock().unwrap().has_caught_up;
+        let is_any_away = self.peers.iter().any(|peer| peer.is_silent() && !peer.presence.is_written_off());
+        let is_passed_over = |peer: &&Arc<PeerStore>| match has_caught_up {
+            false => peer.is_silent() || peer.presence.share() != ShareState::Whole,
+            true => peer.presence.share() == ShareState::Full && !is_any_away,
+        };
+        self.peers.iter().filter(is_passed_over).map(|peer| peer.id()).collect()
     }
 
     /// A corrupt copy is overwritten even on a notary that does not own it, so that no reader tries it again.

@@ -3,7 +3,8 @@
 //! A server that has only the first version of ListObjects says `IsTruncated` and gives a marker, where we ask for a
 //! continuation token. `object_store` takes any page with no token for the last, and does not show us the flag.
 //!
-//! It also strips a key's last slash, after which the empty object that stands for a folder looks like a file.
+//! It also strips a key's last slash, after which the empty object that stands for a folder looks like a file. And it
+//! fails a whole page for one key that is no path, such as `a//b`, whether or not anybody wants that object.
 
 use futures::future::BoxFuture;
 use object_store::{
@@ -16,6 +17,9 @@ use object_store::{
 
 const CUT_SHORT: &str =
     "the server cut its listing short, and gave no way to go on: it must support ListObjectsV2";
+
+/// Stands in a listed key wherever that would be no path: before a name that is empty, `.` or `..`, and for a control character.
+pub const ODD_KEY_MARK: char = '\u{e000}';
 
 #[derive(Debug)]
 pub struct WholeListings;
@@ -46,7 +50,7 @@ impl HttpService for CheckingClient {
             {
                 return Err(HttpError::new_boxed(HttpErrorKind::Decode, CUT_SHORT.into()));
             }
-            Ok(HttpResponse::from_parts(head, without_folders(&text).into()))
+            Ok(HttpResponse::from_parts(head, with_odd_keys_marked(&without_folders(&text)).into()))
         })
     }
 }
@@ -60,6 +64,35 @@ fn without_folders(page: &str) -> String {
         _ => piece,
     });
     kept.collect()
+}
+
+fn with_odd_keys_marked(page: &str) -> String {
+    let mut pieces = page.split("<Key>");
+    let mut marked = pieces.next().unwrap_or_default().to_owned();
+    for piece in pieces {
+        let (key, rest) = piece.split_at(piece.find('<').unwrap_or(piece.len()));
+        let names = key.split('/').map(|name| match name {
+            "" | "." | ".." => format!("{ODD_KEY_MARK}{name}"),
+            _ => name.split_inclusive(';').map(without_controls).collect(),
+        });
+        marked.extend(["<Key>", &Vec::from_iter(names).join("/"), rest]);
+    }
+    marked
+}
+
+/// `text` may end with one of XML's references to a character.
+fn without_controls(text: &str) -> String {
+    let code = |digits: &str| match digits.strip_prefix('x') {
+        Some(digits) => u8::from_str_radix(digits, 16),
+        None => digits.parse(),
+    };
+    let text = match text.strip_suffix(';').and_then(|text| text.rsplit_once("&#")) {
+        Some((before, digits)) if code(digits).is_ok_and(|code| code.is_ascii_control()) => {
+            &format!("{before}\0")
+        }
+        _ => text,
+    };
+    text.chars().map(|letter| if letter.is_ascii_control() { ODD_KEY_MARK } else { letter }).collect()
 }
 
 fn object_key(object: &str) -> Option<&str> {

@@ -52,7 +52,7 @@ impl NotaryNode {
         store.check_format().await.context("cannot use the store")?;
         let mut services = JoinSet::new();
         services.spawn(store.clone().run_self_checks(&config.dir).with_context(unusable)?);
-        let origins = http::ImportOrigins::open(&config).await?;
+        let origins = http::ImportOrigins::open(&config)?;
         let server = Server::bind(config.http, config.tls.as_ref()).await?;
         let introducer = Introducer::start(config.bind, &config.key)?;
 

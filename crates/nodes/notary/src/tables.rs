@@ -51,27 +51,27 @@ impl Notary {
             pieces: table.0.len() as u32,
             bytes: table.bytes(),
             witness_bytes: job.pipeline.witness_bytes(capability.task, &table),
-            changed: self.changes(job.id, &table, replaces).await,
+            changed: self.changes(job.id, &table, replaces).await?,
         };
         self.caches.tables.insert(job.id, root, Arc::new(table)).await;
         self.metrics.tables_stored.inc();
         Ok(self.key.sign(ack))
     }
 
-    /// Which pieces differ from those of the table that this one replaces. `None` is always safe: the ledger then refuses
-    /// the replacement.
+    /// Which pieces differ from those of the table that this one replaces. Without that the ledger would refuse the
+    /// replacement, and count it against the job. So while that table is out of reach, this one is not acknowledged.
     async fn changes(
         &self,
         job: JobId,
         table: &PieceTable,
         replaces: Option<Root>,
-    ) -> Option<(Root, Vec<u32>)> {
-        let earlier = replaces.filter(|&root| root != Root::REJECTED)?;
+    ) -> Result<Option<(Root, Vec<u32>)>, Error> {
+        let Some(earlier) = replaces.filter(|&root| root != Root::REJECTED) else { return Ok(None) };
         match self.stored_table(job, earlier).await {
-            Ok(before) => Some((earlier, table.changed_since(&before))),
+            Ok(before) => Ok(Some((earlier, table.changed_since(&before)))),
             // It will never be back, so any piece may have changed.
-            Err(error) if error.is_loss() => Some((earlier, (0..table.0.len() as u32).collect())),
-            Err(_) => None,
+            Err(error) if error.is_loss() => Ok(Some((earlier, (0..table.0.len() as u32).collect()))),
+            Err(error) => Err(error),
         }
     }
 }

@@ -215,6 +215,23 @@ async fn a_new_disk_gets_the_copies_that_its_notary_held_for_absent_owners() {
 }
 
 #[tokio::test]
+async fn a_new_disk_gets_the_copies_that_its_notary_held_for_an_owner_that_answers_but_has_not_caught_up() {
+    let mut cluster = Cluster::of(3);
+    cluster.stop(2);
+    let parts: Vec<_> = (0..40).map(|seed| piece(seed, 100)).collect();
+    for part in &parts {
+        cluster.node(0).save(JOB, Kind::Input, part).await.unwrap();
+    }
+    cluster.destroy(0);
+    [0, 2].into_iter().for_each(|at| cluster.start(at));
+    cluster.maintain(0);
+    until(|| cluster.node(0).health().is_caught_up()).await;
+    assert!(
+        parts.iter().all(|part| cluster.holders(Kind::Input.key(JOB, part.name().hash)).starts_with(&[0, 1]))
+    );
+}
+
+#[tokio::test]
 async fn a_notary_that_restarts_beside_one_long_dead_does_not_wait_for_it_again() {
     let mut cluster = Cluster::of(3);
     cluster.stop(2);

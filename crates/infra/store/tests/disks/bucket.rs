@@ -5,11 +5,12 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use assay_store::{Bucket, Kind, Store};
+use assay_store::{Bucket, Error, Kind, Store};
 use axum::{
     Router,
     body::{Body, to_bytes},
     extract::Request,
+    http::StatusCode,
     response::{IntoResponse, Response},
 };
 use futures::{StreamExt, stream};
@@ -17,6 +18,9 @@ use futures::{StreamExt, stream};
 use crate::cluster::{JOB, World, key, piece, until};
 
 const PART_BYTES: usize = 50_000;
+
+/// Once this is in the log, every request is answered with 404.
+const GONE: &str = "gone";
 
 /// Every request's method and query.
 type Log = Arc<Mutex<Vec<String>>>;
@@ -41,6 +45,9 @@ async fn answer(request: Request, log: Log) -> Response {
     let asked = format!("{} {}", request.method(), request.uri().query().unwrap_or_default());
     let body = to_bytes(request.into_body(), usize::MAX).await.unwrap_or_default();
     log.lock().unwrap().push(asked.clone());
+    if has_seen(&log, GONE) {
+        return StatusCode::NOT_FOUND.into_response();
+    }
     let date = [("etag", "\"1\""), ("last-modified", "Sat, 01 Jan 2000 00:00:00 GMT")];
     let text = match asked.as_str() {
         "GET " | "HEAD " => {
@@ -79,6 +86,14 @@ async fn a_read_from_a_bucket_that_breaks_off_is_no_loss() {
     store.load(Kind::Input.key(JOB, part.hash)).await.unwrap_err();
     store.repair(&world).await.unwrap();
     assert_eq!(store.health().lost, [].into());
+}
+
+#[tokio::test]
+async fn a_bucket_that_answers_everything_with_404_has_lost_nothing() {
+    let (store, log) = store_in_bucket().await;
+    log.lock().unwrap().push(GONE.into());
+    let read = store.load(Kind::Input.key(JOB, piece(1, PART_BYTES).name().hash)).await;
+    assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
 }
 
 #[tokio::test]

@@ -399,6 +399,44 @@ fn a_file_whose_signature_expires_before_it_is_seen_to_be_unchanged_is_refused()
 }
 
 #[test]
+fn a_url_that_is_signed_only_for_get_is_imported() {
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    site.set(|request, reply| {
+        if request.is_head {
+            *reply = Reply::empty(403);
+        }
+    });
+    reads.expect_result(&cluster, cluster.submit([&site.urls()[1]]).unwrap());
+}
+
+#[test]
+fn a_notary_starts_while_a_bucket_for_imports_refuses_it() {
+    let reads = Reads::new("100K", 1);
+    let (site, mut cluster) = Site::with_grid(&reads);
+    site.set(|_, reply| *reply = Reply::empty(403));
+    cluster.kill("notary-0");
+    cluster.restart("notary-0").unwrap();
+    cluster.await_trusted().unwrap();
+    reads.expect_result(&cluster, cluster.submit([&reads.file]).unwrap());
+}
+
+#[test]
+fn a_key_that_is_no_path_is_refused_by_its_name_and_only_if_it_is_asked_for() {
+    let reads = Reads::new("100K", 1);
+    let odd = ["a//b.txt", "a/./c.txt", "a/d&#x1;.txt"].map(|key| (key.into(), b"text".into()));
+    let site = Site::serve(odd.into_iter().chain([("reads.fq".into(), fs::read(&reads.file).unwrap())]));
+    let cluster = cluster(&format!("{FLAGS} --bucket {}", site.url));
+    reads.expect_result(&cluster, cluster.submit(["s3://lab/*.fq"]).unwrap());
+    for (url, key) in
+        [("s3://lab/", "a/./c.txt"), ("s3://lab/*/*/b.txt", "a//b.txt"), ("s3://lab/a/d*", "a/d.txt")]
+    {
+        let refused = refusal(&cluster, &[url]);
+        assert!(refused.contains(&format!("{key} cannot be read")), "{refused}");
+    }
+}
+
+#[test]
 fn urls_that_differ_in_their_queries_are_one_file_only_if_their_bytes_are_equal() {
     let (site, cluster) = Site::with_grid(&Reads::new("100K", 1));
     site.set(|request, reply| {

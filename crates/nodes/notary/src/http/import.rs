@@ -85,10 +85,11 @@ pub struct ImportOrigins {
 }
 
 impl ImportOrigins {
-    pub async fn open(config: &Config) -> anyhow::Result<Self> {
+    /// Asks nothing of them. They are other people's, and a notary must start while they are down.
+    pub fn open(config: &Config) -> anyhow::Result<Self> {
         let mut buckets = BTreeMap::new();
         for bucket in &config.imports {
-            buckets.insert(bucket.name.clone(), bucket.connect().await?);
+            buckets.insert(bucket.name.clone(), bucket.client()?);
         }
         Ok(Self { buckets, archives: Archives::new(&config.archives)? })
     }

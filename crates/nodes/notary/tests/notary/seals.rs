@@ -127,6 +127,16 @@ async fn a_lie_breaks_the_seal_and_implies_nothing() {
 }
 
 #[tokio::test]
+async fn a_replacement_waits_while_the_table_that_it_replaces_is_out_of_reach() {
+    let (mut grid, _worker) = mapped(3).await;
+    grid.stop_notary(0);
+    // For all that the others know, the absent notary has this table.
+    grid.outputs.get_mut(&MAPPER).unwrap().root.0 = assay_commitment::Hash([7; 32]);
+    let report = grid.attempt(&grid.notary(2), AttemptKind::Adjudicate, MAPPER).await;
+    assert!(format!("{report:?}").contains("Unavailable"), "{report:?}");
+}
+
+#[tokio::test]
 async fn a_lying_mapper_is_named_and_only_its_changed_piece_is_reported() {
     let (mut grid, worker) = mapped(3).await;
     let truth = grid.outputs[&MAPPER].root;

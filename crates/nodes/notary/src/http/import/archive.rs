@@ -50,7 +50,9 @@ impl Archives {
                 attempt.stop()
             }
         });
-        let mut client = Client::builder().redirect(redirects).connect_timeout(LEASE).read_timeout(LEASE);
+        // `Referer` would give a URL's secret to the server that it redirects to.
+        let mut client =
+            Client::builder().redirect(redirects).referer(false).connect_timeout(LEASE).read_timeout(LEASE);
         if !bases.iter().any(|base| base.scheme() == "https") {
             // A host may have no certificate authorities installed, and then needs none.
             client = client.tls_certs_only([]);
@@ -82,9 +84,14 @@ impl Archives {
             return Err(refused(advice));
         }
         let no_answer = |why| unavailable(&root_cause(why));
-        let response = self.client.head(parsed.clone()).send().await.map_err(no_answer)?;
+        let mut response = self.client.head(parsed.clone()).send().await.map_err(no_answer)?;
+        // A store's signature covers the method too, and some servers know no HEAD.
+        if response.status().is_client_error() || response.status() == StatusCode::NOT_IMPLEMENTED {
+            let first_byte = self.client.get(parsed.clone()).header(header::RANGE, "bytes=0-0");
+            response = first_byte.send().await.map_err(no_answer)?;
+        }
         match response.status() {
-            StatusCode::OK => {}
+            StatusCode::OK | StatusCode::PARTIAL_CONTENT | StatusCode::RANGE_NOT_SATISFIABLE => {}
             status if status.is_redirection() => {
                 return Err(refused("it redirects to a site that is not allowed"));
             }
@@ -93,7 +100,11 @@ impl Archives {
             status => return Err(unavailable(&status)),
         }
         // Some servers give every HEAD a length of zero. Such a file would never be asked for, so nothing would show the loss.
-        let bytes = text_of(&response, header::CONTENT_LENGTH).parse().ok().filter(|&bytes| bytes > 0);
+        let bytes = match response.status() {
+            StatusCode::OK => text_of(&response, header::CONTENT_LENGTH),
+            _ => text_of(&response, header::CONTENT_RANGE).strip_prefix("bytes 0-0/").unwrap_or_default(),
+        };
+        let bytes = bytes.parse().ok().filter(|&bytes| bytes > 0);
         let bytes = bytes.ok_or_else(|| refused("it is empty, or the server does not say how long it is"))?;
         let version =
             version_of(&response).ok_or_else(|| refused("the server would not say if it changed"))?;
@@ -226,6 +237,16 @@ mod tests {
         let routes = Router::new().route("/reads/file", get((tag, "ACGT")).head(with_no_length));
         let (base, archives) = archive(routes).await;
         assert!(archives.find(&format!("{base}file")).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_redirect_takes_no_secret_with_it() {
+        let mirror = async |headers: header::HeaderMap| {
+            ([(header::ETAG, headers.contains_key(header::REFERER).to_string())], "ACGT")
+        };
+        let routes = Router::new().route("/reads/mirror", get(mirror));
+        let (base, archives) = archive(routes.route("/reads/file", get(Redirect::to("/reads/mirror")))).await;
+        assert_eq!(archives.find(&format!("{base}file?token=secret")).await.unwrap().version, "false");
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use assay_api::{Cause, Problem};
+use assay_store::ODD_KEY_MARK;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
 
@@ -96,7 +97,10 @@ async fn list(bucket: &dyn ObjectStore, url: &str, key: &str) -> Result<Vec<Obje
     let listed = if wildcard.is_some() {
         let (pattern, mut seen) = (KeyPattern::new(key), 0);
         let keys = bucket.list(Some(&path)).take(KEYS_LISTED_MAX + 1).inspect(|_| seen += 1);
-        let matches = keys.try_filter(|object| future::ready(pattern.matches(object.location.as_ref())));
+        let matches = keys.try_filter(|object| {
+            let key = object.location.as_ref();
+            future::ready(pattern.matches(key) || pattern.matches(&key.replace(ODD_KEY_MARK, "")))
+        });
         let listed = matches.take(FILES_MAX + 1).try_collect().await;
         if seen > KEYS_LISTED_MAX {
             return Err(misspelt(&format!(
@@ -111,6 +115,13 @@ async fn list(bucket: &dyn ObjectStore, url: &str, key: &str) -> Result<Vec<Obje
     };
     match listed {
         Ok(mut objects) if !objects.is_empty() => {
+            if let Some(odd) = objects.iter().find(|object| object.location.as_ref().contains(ODD_KEY_MARK)) {
+                let key = odd.location.as_ref().replace(ODD_KEY_MARK, "");
+                return Err(misspelt(&format!(
+                    "{key} cannot be read, since its key has an empty name, dots for a name, or a control character. \
+                     Rename it, or leave it out with a pattern"
+                )));
+            }
             objects.sort_by(|one, other| one.location.cmp(&other.location));
             Ok(objects)
         }
