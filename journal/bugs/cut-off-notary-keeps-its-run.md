@@ -5,4 +5,4 @@
 - **Cause:** a notary that received nothing was replaced only if its attempt ran no kernel.
 - **Fix:** its run of a task also goes to another notary, if it has received nothing of all that only workers hold.
 - **Test:** `a_notary_that_no_worker_reaches_passes_its_run_on`.
-- **Cost:** each time, one output is still made again, and its holder put on probation. Such a notary still counts as ready and is given more work, so the script's jobs take 30 to 50 s, against 5 s with nothing cut.
+- **Cost:** each time, one output is still made again, and its holder put on probation. A notary that no worker reaches at all [is now found, and passed over](cut-off-notary-shows-as-ready.md).

@@ -49,13 +49,15 @@ pub struct Inventory {
     pub offer: Capacity,
     /// The capabilities of its open attempts, which prove that it was given them.
     pub running: Vec<Signed<FetchCapability>>,
-    /// The outputs on its disk.
+    /// The outputs on its disk. If this is a full [page](Self::PAGE), the others follow as [`Report::Holdings`].
     pub holding: Vec<Holding>,
 }
 
 impl Inventory {
     /// The most attempts that it may list. A coordinator takes half a second to check so many.
     pub const RUNNING_MAX: usize = 8192;
+    /// How many outputs are listed at a time. That is under 50 kB, which arrives in time over 13 kbit/s.
+    pub const PAGE: usize = 1000;
 }
 
 /// An output that a runner has on its disk, and will serve.
@@ -137,6 +139,19 @@ pub enum Report {
         /// The same for each repetition, so that the worker calls only once.
         id: u64,
     },
+    /// Workers only: its dials to another worker keep failing, or one has succeeded after it said so. Each further failure
+    /// is reported too, so a new leader soon knows.
+    Dialled {
+        /// The worker that it dialled.
+        holder: NodeId,
+        /// Whether the latest dial succeeded.
+        is_connected: bool,
+    },
+    /// Notaries only. With `false`, a summons has gone unanswered, and no other worker has called since. That is repeated with
+    /// the summons. With `true`, a worker has called after all.
+    Called(bool),
+    /// More of the outputs of the latest inventory. The first page that is not [full](Inventory::PAGE) is the last.
+    Holdings(Vec<Holding>),
 }
 
 /// A message from a coordinator on a session.

@@ -47,12 +47,16 @@ pub struct FleetActivity {
     pub accounts: u32,
     /// Workers that are paused, leaving, or between coordinators.
     pub resting: u32,
+    /// Workers that take work, and get it only when others have no room.
+    pub on_probation: u32,
     /// The median worker's uplink, in bytes a second.
     pub typical_uplink: u64,
     /// What the notaries' links carry together, likewise.
     pub notary_rate: u64,
     /// Notaries that take work.
     pub notaries: u32,
+    /// The notaries that workers cannot connect to.
+    pub cut_off_notaries: Vec<NodeId>,
     /// The build of each notary that has a session.
     pub notary_builds: BTreeMap<NodeId, Arc<Build>>,
     /// Every running job, but for those that [wait for their turn](jobs_to_wait_for).
@@ -150,11 +154,13 @@ impl FleetActivity {
             if runner.is_notary() && runner.suspect_since.is_none() {
                 activity.notary_builds.insert(runner.id(), runner.build.clone());
             }
+            activity.cut_off_notaries.extend(runner.is_cut_off().then_some(runner.id()));
             match (runner.account, runner.takes_work()) {
                 (None, is_here) => activity.notaries += u32::from(is_here),
                 (Some(_), false) => activity.resting += 1,
                 (Some(_), true) => {
                     activity.workers += 1;
+                    activity.on_probation += u32::from(runner.is_on_probation);
                     activity.workers_by_reach[runner.peer.reach as usize] += 1;
                     activity.cores += u64::from(runner.credible_cores());
                 }

@@ -40,6 +40,22 @@ pub const CONGESTED_SHARE: f64 = 0.75;
 pub const PROBATION_FACTOR: u32 = 20;
 pub const PROBATION_MIN: Duration = seconds(60);
 pub const PROBATION_MAX: Duration = seconds(24 * 3600);
+/// An outage is noticed late, so it excuses the delays of this long before.
+pub const EXCUSED_BEFORE_OUTAGE: Duration = seconds(60);
+/// If most accounts are blamed within that time, and at least this many, the cause is taken to be an outage.
+pub const BLAMED_IN_OUTAGE_MIN: usize = 4;
+/// An account's delays are kept apart up to this many. Earlier ones are merged, and can no longer be excused one by one.
+pub const BLAMES_MAX: usize = 64;
+
+// Notaries that workers cannot connect to (`step::cut_off`).
+
+/// While a notary's summonses go unanswered, this many random accounts are asked to call it, at least this far apart.
+pub const CALLS_PER_ROUND: usize = 2;
+pub const CALL_ROUND_MIN: Duration = seconds(1);
+/// It is cut off once this many rounds have brought no call. With 2% of the accounts hostile, that is never by their doing.
+pub const CALL_ROUNDS: u32 = 3;
+/// The rounds are this many times as far apart from then on.
+pub const CUT_OFF_ROUND_FACTOR: u32 = 5;
 
 // The deadlines that hold whatever workers do (`backstop`).
 
@@ -183,6 +199,10 @@ pub const STARVED_FOR: Duration = seconds(5);
 pub const DORMANT_AFTER: Duration = seconds(60);
 /// A job that was set aside goes on once this many times the size of its outputs is left. Its attempts need the rest.
 pub const DISK_OVER_NEED: u64 = 2;
+/// Before a built-in job has any output, its need is guessed about this many times too high.
+pub const NEED_OVERESTIMATED: f64 = 1.5;
+/// A job that needs less than one part in this many of the disks begins whatever others need.
+pub const SMALL_JOB_DISK_ONE_IN: u64 = 8;
 /// A job does not wait for others that together take less than one part in this many of what it does.
 pub const NEGLIGIBLE_DISK_ONE_IN: u64 = 4;
 
@@ -190,6 +210,10 @@ pub const NEGLIGIBLE_DISK_ONE_IN: u64 = 4;
 
 /// A job keeps its reducers on connectable workers while one worker in this many is.
 pub const CONNECTABLE_ONE_IN_MIN: usize = 4;
+/// A holder is remembered to be out of a reader's reach for this long, unless it moves or the reader gets through.
+pub const FAILED_DIAL_LIFETIME: Duration = seconds(600);
+/// That is remembered of this many readers, the latest. One is enough to have an output forwarded, and all repeat it.
+pub const FAILED_DIALS_MAX: usize = 16;
 /// What a notary's link is taken to carry unless its operator has set a limit, in bytes a second.
 pub const NOTARY_LINK_ASSUMED: f64 = 1e9 / 8.0;
 

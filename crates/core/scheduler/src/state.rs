@@ -7,6 +7,7 @@ mod invariants;
 mod job;
 mod meter;
 mod prefetch;
+mod probation;
 mod ranking;
 mod read_order;
 mod runner;
@@ -33,8 +34,9 @@ pub(crate) use self::{
     job::{Apportionment, JobState, Queued, Room, StageState, StageSummary, TaskState},
     meter::{RateMeter, RateSample},
     prefetch::{PrefetchLease, Prefetches},
+    probation::{Blame, Excuse},
     read_order::is_ordered_read,
-    runner::{POOLS, Principal, RunnerState, SlotPool},
+    runner::{CallRounds, POOLS, Principal, RunnerState, SlotPool},
     submitters::Submitters,
     takeover::Takeover,
     waits::{RescueStep, Waits},
@@ -293,7 +295,12 @@ impl State {
     pub fn set_peer(&mut self, peer: Peer) {
         let Some(runner) = self.fleet.get(peer.id).filter(|runner| runner.peer != peer) else { return };
         let (id, reach) = (peer.id, (!runner.is_notary()).then_some(peer.reach));
-        self.fleet.update(id, |runner| runner.peer = peer);
+        self.fleet.update(id, |runner| {
+            if runner.peer.addresses != peer.addresses {
+                runner.failed_dials.clear();
+            }
+            runner.peer = peer;
+        });
         for (job, task) in self.holdings_of(id) {
             self.task_mut(job, task).holders_changed = true;
             self.dirty.insert((job, task));

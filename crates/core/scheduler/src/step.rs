@@ -2,9 +2,12 @@
 
 mod announce;
 pub(crate) mod attempts;
+mod cut_off;
 pub(crate) mod early;
+mod forwarding;
 pub(crate) mod prefetch;
 pub(crate) mod presence;
+pub(crate) mod probation;
 mod reconsider;
 mod room;
 mod tick;
@@ -20,6 +23,7 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
         return;
     }
     if state.now >= state.next_tick {
+        cut_off::tick(state, rng);
         early::tick(state, ledger);
         room::tick(state, ledger);
         let elapsed = state.now - state.last_tick;

@@ -149,6 +149,11 @@ pub struct NodeHealth {
     pub votes: Option<bool>,
 }
 
+impl NodeHealth {
+    /// The `detail` of a notary that is well, but that volunteers' PCs do not get through to.
+    pub const CUT_OFF: &str = "workers cannot connect to it: check its firewall and its public address";
+}
+
 /// Whether a coordinator or notary can do its work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]

@@ -18,6 +18,6 @@ mod wire;
 
 pub use connections::{ConnectionLimiter, Origin};
 pub use disk::{DiskClaim, DiskReserve};
-pub use rate::{BURST, LinkDirection, RateLimiter};
+pub use rate::{BURST, Link, LinkDirection, RateLimiter};
 pub use token_bucket::TokenBucket;
 pub use wire::WireBytes;

@@ -20,11 +20,16 @@ use std::{
     time::Duration,
 };
 
+use futures::{
+    Stream, StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use tokio::{
     io::{AsyncWrite, AsyncWriteExt},
     sync::{Mutex, Notify},
     time::{Instant, sleep_until},
 };
+use tokio_util::bytes::Bytes;
 
 use crate::{TokenBucket, WireBytes};
 
@@ -59,7 +64,7 @@ const HEADROOM_ONE_IN: u64 = 5;
 ///
 /// The default has no limit, and only counts.
 #[derive(Clone)]
-pub struct RateLimiter(Arc<Shared>);
+pub struct RateLimiter(Arc<Shared>, Arc<AtomicU64>);
 
 struct Shared {
     /// In bytes a second. Each is zero while there is none.
@@ -73,7 +78,6 @@ struct Shared {
     wire: Option<WireCounter>,
     /// How much of the wire's count has been paid for. It changes only under the bucket's lock.
     paid_bytes: AtomicU64,
-    passed_bytes: AtomicU64,
     /// The wire's count at each settling, oldest first. Only the first is older than [`AVERAGING_PERIOD`].
     wire_history: std::sync::Mutex<VecDeque<(Instant, u64)>>,
 }
@@ -88,6 +92,15 @@ impl WireCounter {
     fn read(&self) -> u64 {
         if self.direction == LinkDirection::Up { self.bytes.sent() } else { self.bytes.received() }
     }
+}
+
+/// Both directions of a server's link. Clones share the limits.
+#[derive(Clone, Default)]
+pub struct Link {
+    /// What it sends.
+    pub up: RateLimiter,
+    /// What it receives.
+    pub down: RateLimiter,
 }
 
 /// A direction of a node's link to the internet.
@@ -118,7 +131,7 @@ impl RateLimiter {
     }
 
     fn with(bytes_per_second: Option<u64>, wire: Option<WireCounter>) -> Self {
-        Self(Arc::new(Shared {
+        let shared = Shared {
             ceiling: encode(bytes_per_second).into(),
             line: 0.into(),
             is_used: Notify::new(),
@@ -126,9 +139,33 @@ impl RateLimiter {
             socket_queue: Mutex::default(),
             wire,
             paid_bytes: 0.into(),
-            passed_bytes: 0.into(),
             wire_history: Default::default(),
-        }))
+        };
+        Self(Arc::new(shared), Arc::default())
+    }
+
+    /// Shares this limit, and has a [count](Self::bytes) of its own.
+    pub fn counted_apart(&self) -> Self {
+        Self(self.0.clone(), Arc::default())
+    }
+
+    /// Passes a stream on a quantum at a time, so that it never falls silent for long, however many share the limit.
+    pub fn pace<E: Send + 'static>(
+        &self,
+        chunks: impl Stream<Item = Result<Bytes, E>> + Send + 'static,
+    ) -> BoxStream<'static, Result<Bytes, E>> {
+        if self.bytes_per_second().is_none() {
+            return chunks.boxed();
+        }
+        let limiter = self.clone();
+        let in_quanta = move |chunk| {
+            stream::unfold((limiter.clone(), chunk), |(limiter, mut rest): (Self, Bytes)| async move {
+                let quantum = rest.split_to(limiter.quantum().min(rest.len()));
+                limiter.take(quantum.len()).await;
+                (!quantum.is_empty()).then(|| (Ok(quantum), (limiter, rest)))
+            })
+        };
+        chunks.map_ok(in_quanta).try_flatten().boxed()
     }
 
     /// The limit, if there is one.
@@ -181,7 +218,7 @@ impl RateLimiter {
 
     /// How many bytes have been passed through [`take`](Self::take) so far. It leaves out the overhead on the wire.
     pub fn bytes(&self) -> u64 {
-        self.0.passed_bytes.load(Relaxed)
+        self.1.load(Relaxed)
     }
 
     /// All that has crossed the wire in this direction, or zero without a count of it.
@@ -236,7 +273,7 @@ impl RateLimiter {
             if let Some(rate) = self.target_bytes_per_second() {
                 self.pay(quantum as u64, rate).await;
             }
-            self.0.passed_bytes.fetch_add(quantum as u64, Relaxed);
+            self.1.fetch_add(quantum as u64, Relaxed);
             bytes -= quantum;
         }
     }

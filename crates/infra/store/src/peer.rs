@@ -15,6 +15,7 @@ use std::{
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_https::Client;
+use assay_limits::Link;
 use assay_liveness::LEASE;
 use assay_protocol::Peer;
 use axum::{
@@ -43,6 +44,7 @@ const PONG_BYTES_MAX: usize = 32;
 pub(crate) struct PeerStore {
     peer: Peer,
     client: Client,
+    link: Link,
     turns: Semaphore,
     pub presence: Presence,
     /// The bytes of objects that we have written to it.
@@ -54,11 +56,12 @@ pub(crate) struct PeerStore {
 }
 
 impl PeerStore {
-    pub fn new(peer: Peer, client: Client) -> Self {
+    pub fn new(peer: Peer, client: Client, link: Link) -> Self {
         let turns = Semaphore::new(REQUESTS_AT_ONCE);
         Self {
             peer,
             client,
+            link,
             turns,
             presence: Presence::new(),
             sent_bytes: AtomicU64::new(0),
@@ -84,7 +87,7 @@ impl PeerStore {
     pub async fn put(self: &Arc<Self>, key: Key, object: Object) -> Result<(), Error> {
         let progress = Arc::new(Notify::new());
         let (this, taken) = (self.clone(), progress.clone());
-        let chunks = object.chunks.inspect_ok(move |chunk| {
+        let chunks = self.link.up.pace(object.chunks).inspect_ok(move |chunk| {
             this.sent_bytes.fetch_add(chunk.len() as u64, Relaxed);
             taken.notify_one();
         });
@@ -97,7 +100,9 @@ impl PeerStore {
     pub async fn get(self: &Arc<Self>, key: Key) -> Result<Object, Error> {
         let (bytes, body) = self.read(Method::GET, key).await?;
         let this = self.clone();
-        let body = Body::from_stream(body.into_data_stream().inspect_ok(move |_| this.presence.heard()));
+        let body = Body::from_stream(
+            self.link.down.pace(body.into_data_stream()).inspect_ok(move |_| this.presence.heard()),
+        );
         Ok(IncomingObject::new(bytes, body).object(key))
     }
 

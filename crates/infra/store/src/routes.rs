@@ -99,7 +99,9 @@ async fn unless_disk_is_hung(State(store): State<Arc<Store>>, request: Request, 
 }
 
 async fn write(State(store): State<Arc<Store>>, key: Key, request: Request) -> Result<(), Error> {
-    let incoming = IncomingObject::new(length(request.headers())?, request.into_body());
+    let bytes = length(request.headers())?;
+    let body = Body::from_stream(store.link.down.pace(request.into_body().into_data_stream()));
+    let incoming = IncomingObject::new(bytes, body);
     let outcome = store.volume.put(key, incoming.object(key)).await;
     // Answering in mid-body would reset the connection, and the writer would never learn that our disk is full.
     incoming.skip_the_rest().await;
@@ -118,7 +120,7 @@ async fn read(
         }
         other => other,
     })?;
-    let chunks = object.chunks.take_until(store.clone().until_disk_is_hung());
+    let chunks = store.link.up.pace(object.chunks).take_until(store.clone().until_disk_is_hung());
     let counted =
         chunks.inspect_ok(move |chunk| _ = store.served_bytes.fetch_add(chunk.len() as u64, Relaxed));
     Ok(([(CONTENT_LENGTH, object.bytes)], Body::from_stream(counted)))

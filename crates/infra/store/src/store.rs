@@ -18,6 +18,7 @@ use assay_commitment::{Hash, NodeId, Piece, PieceRef, SecretKey};
 use assay_dataflow::JobId;
 use assay_https::{Client, ClientOptions};
 use assay_limits::DiskReserve;
+use assay_limits::Link;
 use assay_protocol::Peer;
 use bytes::Bytes;
 use futures::{StreamExt, future, stream};
@@ -69,6 +70,8 @@ pub struct Store {
     pub(crate) trailing: TrailingCopies,
     /// Objects of our share that a read did not find here, and got from another notary.
     pub(crate) read_misses: Mutex<BTreeSet<Key>>,
+    /// Copies to and from other notaries keep within it. It has no limit until the notary sets one, for all its traffic.
+    pub link: Link,
     confirmations: Semaphore,
     hedges: Hedges,
 }
@@ -79,8 +82,11 @@ impl Store {
         let client =
             Client::new(key, ClientOptions { read_buffer_bytes: READ_BUFFER_BYTES, ..Default::default() });
         let others = notaries.iter().filter(|notary| notary.id != key.id());
-        let peers = others.map(|notary| Arc::new(PeerStore::new(notary.clone(), client.clone())));
-        Ok(Self::new(key.id(), Volume::on_disk(dir)?, peers.collect()))
+        let link = Link::default();
+        let peers =
+            others.map(|notary| Arc::new(PeerStore::new(notary.clone(), client.clone(), link.clone())));
+        let peers = peers.collect();
+        Ok(Self { link, ..Self::new(key.id(), Volume::on_disk(dir)?, peers) })
     }
 
     /// Drains these notaries: they own nothing and are sent nothing, but are still read from. So the others copy their
@@ -130,6 +136,7 @@ impl Store {
             read_misses: Mutex::default(),
             confirmations: Semaphore::new(CONFIRMATIONS_AT_ONCE),
             hedges: Hedges::new(),
+            link: Link::default(),
         }
     }
 

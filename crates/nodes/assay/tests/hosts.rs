@@ -63,6 +63,11 @@ fn a_notary_that_is_cut_off_from_its_peers_withdraws_but_still_serves_results() 
 }
 
 #[test]
+fn a_notary_whose_firewall_keeps_out_the_workers_is_named_and_jobs_go_on_without_it() {
+    play("firewall.sh");
+}
+
+#[test]
 fn of_six_notaries_that_are_split_in_halves_one_half_withdraws_and_jobs_and_fetches_go_on() {
     play("split.sh");
 }

@@ -85,33 +85,8 @@ fn strangers_can_read_the_metrics() {
 }
 
 #[test]
-fn one_reducer_without_udp_has_the_whole_shuffle_forwarded() {
-    expect_failure("one-reducer-forwards-the-shuffle", "forwarded");
-}
-
-#[test]
-fn workers_behind_one_carriers_nat_are_not_forwarded() {
-    expect_failure("carrier-nat", "is not finalized");
-}
-
-#[test]
-fn jobs_stay_slow_after_an_overload() {
-    expect_failure("slow-after-overload", "after the notaries had recovered");
-}
-
-#[test]
 fn an_endless_output_never_fails_its_job_on_well_filled_disks() {
     expect_failure("endless-output-never-fails", "the least free space");
-}
-
-#[test]
-fn a_pc_that_was_off_keeps_an_abandoned_upload() {
-    expect_failure("left-upload-stays", "still keeps");
-}
-
-#[test]
-fn uploads_and_copies_ignore_a_notarys_link_limit() {
-    expect_failure("link-limit-ignored", "a notary with a limit");
 }
 
 #[test]

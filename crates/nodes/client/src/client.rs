@@ -313,7 +313,12 @@ impl Client {
         let answer = asking.await;
         node.revision = answer.as_ref().ok().map(|health| health.revision);
         node.revision_id = answer.as_ref().ok().and_then(|health| health.revision_id);
+        // Only the leader knows this.
+        let cut_off = node.detail.take().filter(|detail| detail == NodeHealth::CUT_OFF);
         (node.state, node.detail, node.store) = match answer {
+            Ok(Health { not_ready: None, store, .. }) if cut_off.is_some() => {
+                (NodeState::NotReady, cut_off, Some(store))
+            }
             Ok(Health { not_ready: None, store, .. }) => (NodeState::Ready, None, Some(store)),
             Ok(Health { not_ready, store, .. }) => (NodeState::NotReady, not_ready, Some(store)),
             Err(RequestFailure::Problem(problem)) => (NodeState::NotReady, Some(problem.message), None),

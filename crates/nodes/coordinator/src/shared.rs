@@ -72,6 +72,8 @@ pub(crate) struct View {
     pub gateways: Vec<usize>,
     /// The notaries that are online, by their place in the roster.
     pub notaries: Vec<usize>,
+    /// Those of them that workers cannot connect to.
+    pub cut_off_notaries: Vec<NodeId>,
     /// The build of each of those coordinators and notaries.
     pub builds: BTreeMap<NodeId, Arc<Build>>,
 }

@@ -33,7 +33,7 @@ pub struct Config {
     pub bind: SocketAddr,
     /// The TCP address for clients and other notaries. The roster must lead to it.
     pub http: SocketAddr,
-    /// Caps the traffic with workers, in Mbit/s each way. Clients and other trusted nodes are not held back.
+    /// Caps job data to and from workers, clients, imports' sources and other notaries together, in Mbit/s each way.
     pub link_mbit: Option<f64>,
     /// How many seals and kernels run at once, and how many uploaded parts are tallied at once. By default, the machine's
     /// cores.

@@ -19,12 +19,14 @@ use assay_api::{
 };
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
+use assay_limits::RateLimiter;
 use assay_protocol::{Access, ClientCapability, Roster};
 use axum::{
     Json, Router,
-    extract::{FromRequestParts, Path, State},
+    body::Body,
+    extract::{FromRequestParts, Path, Request, State},
     http::{header, request::Parts},
-    middleware::from_fn_with_state,
+    middleware::{from_fn_with_state, map_request_with_state},
     response::IntoResponse,
     routing::{get, post, put},
 };
@@ -59,6 +61,7 @@ pub(crate) fn router(notary: Arc<Notary>, roster: Roster, origins: ImportOrigins
         .route("/v1/jobs/{job}/attachments/{hash}/{bytes}", put(upload::attachment))
         .route("/v1/jobs/{job}/import", post(import::start))
         .route(IMPORT_SIZE_PATH, post(import::size))
+        .route_layer(map_request_with_state(notary.store.link.down.clone(), pace_body))
         .route_layer(from_fn_with_state(notary.store.clone(), withdrawal::refuse_saves));
     let reading = Router::new()
         .route("/v1/jobs/{job}/files/{hash}/{bytes}", get(download::one))
@@ -80,6 +83,13 @@ pub(crate) fn router(notary: Arc<Notary>, roster: Roster, origins: ImportOrigins
             imports,
             downloads: Arc::default(),
         }))
+}
+
+async fn pace_body(State(link): State<RateLimiter>, request: Request) -> Request {
+    if link.bytes_per_second().is_none() {
+        return request;
+    }
+    request.map(|body| Body::from_stream(link.pace(body.into_data_stream())))
 }
 
 async fn traffic(State(api): State<Arc<NotaryApi>>) -> Json<Traffic> {

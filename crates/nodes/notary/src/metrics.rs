@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use assay_api::notary::{Health, Traffic};
-use assay_limits::RateLimiter;
+use assay_limits::{Link, RateLimiter};
 use assay_store::Store;
 use prometheus_client::{
     encoding::text::encode,
@@ -16,7 +16,7 @@ use prometheus_client::{
 
 #[derive(Default)]
 pub(crate) struct Metrics {
-    /// These two pace the traffic with workers, as well as counting it.
+    /// These two keep the traffic with workers within the notary's link, as well as counting it.
     pub to_workers: RateLimiter,
     pub from_workers: RateLimiter,
     pub input_bytes: Counter,
@@ -30,9 +30,12 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
-    pub fn new(link_mbit: Option<f64>) -> Self {
-        let link = || RateLimiter::new(link_mbit.map(|mbit| (mbit * 1e6 / 8.0) as u64));
-        Self { to_workers: link(), from_workers: link(), ..Self::default() }
+    pub fn new(link: &Link) -> Self {
+        Self {
+            to_workers: link.up.counted_apart(),
+            from_workers: link.down.counted_apart(),
+            ..Self::default()
+        }
     }
 
     pub fn traffic(&self) -> Traffic {

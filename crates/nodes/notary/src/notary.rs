@@ -59,14 +59,17 @@ pub(crate) struct Notary {
 
 impl Notary {
     pub fn new(config: &Config, store: Arc<Store>, asker: Asker, catalog: Arc<dyn Catalog>) -> Self {
+        for direction in [&store.link.up, &store.link.down] {
+            direction.set_bytes_per_second(config.link_mbit.map(|mbit| (mbit * 1e6 / 8.0) as u64));
+        }
         Self {
             key: config.key.clone(),
+            metrics: Metrics::new(&store.link),
             disk: notary_disk(config, &store),
             store,
             asker,
             catalog,
             scratch: config.dir.join("spool"),
-            metrics: Metrics::new(config.link_mbit),
             caches: Caches::new(),
             standings: Default::default(),
             has_session: AtomicBool::new(false),

@@ -69,7 +69,7 @@ impl Role for NotaryRole {
 
     async fn serve(&self, node: Arc<RunnerNode>) {
         *self.runner.write().unwrap() = Arc::downgrade(&node);
-        self.uploads.take_calls(&mut *self.calls.lock().await).await;
+        self.uploads.take_calls(&node, &mut *self.calls.lock().await).await;
     }
 
     fn reaches(&self, _: &Peer) -> bool {

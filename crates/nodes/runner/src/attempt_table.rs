@@ -326,7 +326,6 @@ impl AttemptTable {
         peer: impl FnOnce() -> Peer,
         offer: Capacity,
         output_store: &OutputStore,
-        bytes_max: usize,
         outbox: mpsc::UnboundedSender<ToCoordinator>,
     ) {
         let mut state = self.state.lock().unwrap();
@@ -334,11 +333,13 @@ impl AttemptTable {
         let disk_bytes = output_store.disk_bytes_max();
         let cores = if state.draining { 0 } else { state.cores };
         // It is read under the lock, so that a later move cannot be reported before there is an outbox.
-        let mut inventory =
-            Inventory { peer: peer(), cores, disk_bytes, offer, running, holding: output_store.holdings() };
-        inventory::fit(&mut inventory, bytes_max);
+        let peer = peer();
+        let mut pages = inventory::pages(output_store.holdings()).into_iter();
+        let inventory =
+            Inventory { peer, cores, disk_bytes, offer, running, holding: pages.next().unwrap_or_default() };
         let _ = outbox.send(ToCoordinator::Inventory(inventory));
         state.outbox = Some(outbox);
+        pages.for_each(|page| state.send(Report::Holdings(page)));
         for entry in state.entries.values() {
             if let AttemptPhase::Reported(report) = &entry.phase {
                 state.send(report.clone());

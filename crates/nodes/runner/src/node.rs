@@ -130,7 +130,7 @@ impl RunnerNode {
         }
     }
 
-    /// Whether traffic with this peer counts against our rate limits. Only that between two notaries does not.
+    /// Whether traffic with this peer is counted. Only that between two notaries is not.
     fn is_metered(&self, peer: NodeId) -> bool {
         let roster = self.roster();
         !(roster.is_notary(peer) && roster.is_notary(self.key.id()))

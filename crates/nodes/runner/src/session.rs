@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use self::dial::{Dialler, Joined};
-use crate::{Attempt, JoinError, inventory, node::RunnerNode, prefetch};
+use crate::{Attempt, JoinError, node::RunnerNode, prefetch};
 
 /// The longest message assigns a task with 65,536 sources, of about 200 bytes each.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -119,12 +119,10 @@ fn handle_message(
             let running = node.attempt_table.activity().0.into_iter().map(|attempt| attempt.job);
             let held = node.output_store.holdings().into_iter().map(|holding| holding.job);
             node.programs.keep_only(&running.chain(held).collect());
-            let is_notary = node.role.store().is_some();
             node.attempt_table.take_inventory(
                 || node.role.peer(),
                 node.limits().offer(),
                 &node.output_store,
-                if is_notary { inventory::NOTARY_BYTES_MAX } else { inventory::WORKER_BYTES_MAX },
                 outbox.clone(),
             );
         }

@@ -220,6 +220,17 @@ impl Sim {
         self.nodes[who].machine = machine;
     }
 
+    /// Puts a worker behind a carrier's NAT. It cannot connect to the others there, although their reach says so.
+    pub fn put_behind_carrier(&mut self, who: NodeIndex) {
+        self.nodes[who].is_behind_carrier = true;
+    }
+
+    /// The worker's router changes, and it tells the leader.
+    pub fn set_reach(&mut self, who: NodeIndex, reach: assay_protocol::Reach) {
+        self.nodes[who].machine.reach = reach;
+        self.report(who, Report::Moved(self.nodes[who].inventory().peer));
+    }
+
     /// The runner loses its session for a while, and works on.
     pub fn cut_off(&mut self, who: NodeIndex, span: Duration) {
         self.nodes[who].is_connected = false;

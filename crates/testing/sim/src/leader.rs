@@ -9,7 +9,7 @@ use std::{
 
 use assay_ledger::{Command, Ledger, Outcome};
 use assay_liveness::HEARTBEATS_MISSED_MAX;
-use assay_protocol::{Assignment, FetchCapability, Report, ToRunner};
+use assay_protocol::{Assignment, FetchCapability, Inventory, Report, ToRunner};
 use assay_scheduler::{Effect, FleetActivity, ProposalId, Scheduler, SchedulerEvent, TermStart};
 use rand::{RngExt, rngs::StdRng};
 
@@ -102,12 +102,21 @@ impl Sim {
         let node = &mut self.nodes[who];
         if node.is_up {
             (node.is_connected, node.silence, node.unread) = (true, None, Vec::new());
+            let mut inventory = node.inventory();
+            let is_paged = inventory.holding.len() >= Inventory::PAGE;
+            let rest = is_paged.then(|| inventory.holding.split_off(Inventory::PAGE));
             self.leader.tell(SchedulerEvent::Present {
                 runner: node.id,
                 notary: node.is_notary,
                 build: node.build.clone(),
-                inventory: node.inventory(),
+                inventory,
             });
+            if let Some(rest) = rest {
+                let pages = rest.chunks(Inventory::PAGE).map(<[_]>::to_vec).chain([Vec::new()]);
+                for report in pages.map(Report::Holdings) {
+                    self.leader.tell(SchedulerEvent::Report { runner: node.id, report });
+                }
+            }
             self.totals.messages_to_coordinators += 1;
             let reports = node.attempts.values().map(|attempt| &attempt.report);
             let reports: Vec<_> = reports.flatten().cloned().collect();
@@ -215,6 +224,13 @@ impl Sim {
             ToRunner::Discard { job, task } => node.disk.discard((*job, *task)),
             ToRunner::TakeInventory => self.connect(who),
             ToRunner::TimeUplink(worker) => self.begin_timing(who, index_of(worker.id)),
+            &ToRunner::Summoned { notary, .. } => {
+                if self.can_connect(who, index_of(notary))
+                    && self.nodes[who].behaviour != crate::Behaviour::Withholds
+                {
+                    self.report(index_of(notary), Report::Called(true));
+                }
+            }
             ToRunner::Forget(job) => node.disk.forget(*job),
             ToRunner::Refused(_) | ToRunner::Incompatible(_) | ToRunner::Released => self.kill(who, true),
             other => unreachable!("the scheduler does not send {other:?}"),

@@ -158,9 +158,10 @@ impl Sim {
         Some(transfer)
     }
 
-    fn can_connect(&self, reader: NodeIndex, holder: NodeIndex) -> bool {
+    pub(crate) fn can_connect(&self, reader: NodeIndex, holder: NodeIndex) -> bool {
         let (one, other) = (&self.nodes[reader], &self.nodes[holder]);
-        let is_shut = other.behaviour == crate::Behaviour::FeignsOpenNat;
+        let is_shut = other.behaviour == crate::Behaviour::FeignsOpenNat
+            || one.is_behind_carrier && other.is_behind_carrier;
         if one.is_notary != other.is_notary {
             return [one, other]
                 .iter()

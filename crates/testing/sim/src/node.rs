@@ -27,6 +27,8 @@ pub(crate) struct SimNode {
     pub build: Arc<Build>,
     pub machine: MachineModel,
     pub behaviour: Behaviour,
+    /// It is behind the one carrier's NAT, which passes no packets between those behind it.
+    pub is_behind_carrier: bool,
     pub has_lied: bool,
     pub is_up: bool,
     pub suspended_until: Duration,
@@ -93,6 +95,7 @@ impl SimNode {
             build: Arc::new(Build::current([("model", 1)])),
             machine,
             behaviour,
+            is_behind_carrier: false,
             has_lied: false,
             is_up: true,
             is_connected: false,

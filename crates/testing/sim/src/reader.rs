@@ -8,8 +8,8 @@ use assay_fetch::{
     DownlinkLoad, FetchAction, FetchPlan, HolderKind, ListedHolder, rank_input_holders, rank_output_holders,
 };
 use assay_protocol::{
-    Assignment, AttemptId, AttemptKind, FailureKind, Peer, Source, can_connect, placement::INPUT_COPIES_MIN,
-    spot_check_pieces,
+    Assignment, AttemptId, AttemptKind, FailureKind, Peer, Report, Source, can_connect,
+    placement::INPUT_COPIES_MIN, spot_check_pieces,
 };
 
 use crate::{
@@ -331,6 +331,9 @@ impl Sim {
         let downlink = DownlinkLoad { bytes_per_second: Some(limit), transfers: node.downlink.delivering };
         let now = self.now;
         while let Some(action) = self.fetch_of(who, id).plan.poll(now, downlink) {
+            if let FetchAction::TimedOut(holder) = action {
+                self.note_timeout(who, holder as NodeIndex);
+            }
             match action {
                 FetchAction::Request { holder, pieces } => self.request(who, id, holder, pieces),
                 FetchAction::Close(holder) | FetchAction::TimedOut(holder) => {
@@ -349,6 +352,13 @@ impl Sim {
         {
             fetch.wake_at = Some(due);
             self.at(due, SimEvent::Wake { who, attempt: id });
+        }
+    }
+
+    /// A request has timed out. That takes about as long as the dials that a worker tries before it tells the leader.
+    fn note_timeout(&mut self, who: NodeIndex, holder: NodeIndex) {
+        if !self.nodes[who].is_notary && !self.nodes[holder].is_notary && !self.can_connect(who, holder) {
+            self.report(who, Report::Dialled { holder: self.nodes[holder].id, is_connected: false });
         }
     }
 

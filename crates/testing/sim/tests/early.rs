@@ -144,6 +144,21 @@ fn an_upload_that_is_left_keeps_the_workers_for_an_hour_and_can_still_be_resumed
     assert_eq!(run(&mut grid, job), 0);
 }
 
+#[test]
+fn a_pc_that_was_away_when_an_upload_was_left_deletes_its_share_when_it_returns() {
+    let mut grid = grid(4, MachineModel::HOME);
+    let job = grid.open_upload(model(16, 1));
+    save(&mut grid, job, 0..8);
+    let (off, asleep) = (grid.workers()[0], grid.workers()[1]);
+    assert!(!grid.inventory(off).holding.is_empty() && !grid.inventory(asleep).running.is_empty());
+    grid.kill(off, false);
+    grid.suspend(asleep, 2 * HOUR);
+    grid.run_for(2 * HOUR);
+    grid.restart(off);
+    grid.run_for(5 * SECOND);
+    assert_eq!(things_kept(&grid), 0);
+}
+
 /// Its reducers have every slot, and would keep them for as long as it went on.
 #[test]
 fn an_open_upload_does_not_keep_another_job_waiting() {

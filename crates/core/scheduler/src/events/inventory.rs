@@ -11,7 +11,7 @@ use crate::{
     params::FORGETTINGS_MAX,
     policy::{claims, retry},
     state::State,
-    step::{attempts, prefetch},
+    step::{attempts, early, prefetch},
 };
 
 pub(super) fn take(
@@ -38,7 +38,6 @@ pub(super) fn take(
             account,
             rng.random(),
             state.throughput.fleet(),
-            state.now,
         );
         let timing = account.and_then(|account| ledger.members().account(account).uplink);
         if let Some(timing) = timing.filter(|timing| timing.worker == id) {
@@ -55,6 +54,9 @@ pub(super) fn take(
     state.fleet.update(id, |runner| {
         (runner.cores, runner.disk_bytes) = (inventory.cores, inventory.disk_bytes);
         (runner.offer, runner.suspect_since, runner.leaving) = (inventory.offer, None, false);
+        // The report that a worker has called may have been lost with the last session.
+        runner.call_rounds = None;
+        runner.unlisted = runner.holdings().collect();
     });
     take_holdings(state, ledger, id, inventory.holding);
     let capabilities = inventory.running.into_iter().map(|capability| capability.body);
@@ -64,10 +66,13 @@ pub(super) fn take(
     take_attempts(state, ledger, id, attempts.into_iter());
 }
 
-fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, holdings: Vec<Holding>) {
+/// Takes in one page. What the runner was known to hold counts as held until the last page has passed without it.
+pub(super) fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, holdings: Vec<Holding>) {
+    let is_last = holdings.len() != Inventory::PAGE;
     let (mut ended, mut believed) = (BTreeSet::new(), Vec::new());
     for Holding { job: id, task, root } in holdings {
-        let Some(job) = ledger.running_job(id) else {
+        let Some(job) = ledger.running_job(id).filter(|_| !early::is_to_be_forgotten(state, ledger, id))
+        else {
             ended.extend((ended.len() < FORGETTINGS_MAX).then_some(id));
             continue;
         };
@@ -85,7 +90,11 @@ fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, holdings: V
             believed.push((id, task, root, job.task(task).output.as_ref().map_or(0, |output| output.bytes)));
         }
     }
-    state.holdings_of(runner).into_iter().for_each(|(job, task)| state.remove_holder(job, task, runner));
+    if is_last {
+        let mut lost = BTreeSet::new();
+        state.fleet.update(runner, |runner| lost = std::mem::take(&mut runner.unlisted));
+        lost.into_iter().for_each(|(job, task)| state.remove_holder(job, task, runner));
+    }
     believed
         .into_iter()
         .for_each(|(job, task, root, bytes)| state.add_holder(job, task, runner, root, bytes));
@@ -105,7 +114,7 @@ fn take_attempts(
         if !is_open && !adopt(state, ledger, runner, &capability) {
             state.send(vec![runner], ToRunner::End(capability.attempt));
             // The attempt may write its output before it hears of its end, and no later inventory need come.
-            if ledger.running_job(capability.job).is_none() && ended.insert(capability.job) {
+            if early::is_to_be_forgotten(state, ledger, capability.job) && ended.insert(capability.job) {
                 state.send(vec![runner], ToRunner::Forget(capability.job));
             }
             continue;

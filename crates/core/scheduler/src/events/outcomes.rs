@@ -8,8 +8,8 @@ use crate::{
     Outage, ProposalId, backstop,
     params::STALE_ANSWERS_FORGIVEN,
     policy::{retry, room, speculation},
-    state::{AttemptState, SlotPool, State},
-    step::attempts,
+    state::{AttemptState, Excuse, SlotPool, State},
+    step::{attempts, probation},
 };
 
 pub(super) fn decided(state: &mut State, ledger: &Ledger, proposal: ProposalId, outcome: Option<Outcome>) {
@@ -120,8 +120,11 @@ pub(super) fn gave_up(
         room.starved_since.get_or_insert(now);
         room.refused_at = now;
         room.refused.push(task);
-    } else if !(is_outage && retry::is_outage_believed(state, job)) {
-        state.fleet.penalize(runner, state.now, state.now - started);
+    } else if is_outage && retry::is_outage_believed(state, job) {
+        probation::excuse_outage_claims(state);
+    } else {
+        let excuse = if is_outage { Excuse::OutageClaim } else { Excuse::None };
+        state.fleet.blame(runner, state.now, state.now - started, excuse);
     }
     state.avoid(job, task, runner);
     state.end_attempt(id);

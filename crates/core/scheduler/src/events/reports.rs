@@ -8,7 +8,7 @@ use assay_protocol::{
     Answer, AttemptId, AttemptKind, Finding, Missing, Progress, Report, TableLocation, ToRunner,
 };
 
-use super::outcomes;
+use super::{inventory, outcomes};
 use crate::{
     Effect, ProposalId,
     policy::claims,
@@ -67,6 +67,15 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         }
         Report::LinkLimit(rate) => state.fleet.update(runner, |notary| notary.link_limit = Some(rate)),
         Report::Moved(peer) => state.set_peer(peer),
+        Report::Dialled { holder, is_connected } => {
+            let now = state.now;
+            state.fleet.update(holder, |holder| holder.note_dial(runner, is_connected, now));
+        }
+        Report::Called(is_called) => state.fleet.update(runner, |notary| {
+            notary.call_rounds =
+                (!is_called && notary.is_notary()).then(|| notary.call_rounds.unwrap_or_default())
+        }),
+        Report::Holdings(page) => inventory::take_holdings(state, ledger, runner, page),
         Report::Cores(cores) => {
             state.fleet.update(runner, |runner| runner.cores = cores);
             if cores == 0 {

@@ -12,13 +12,20 @@ use crate::{
 
 /// How much of a worker's disk the job may count on. What is set aside for an open upload rests on its submitter's guess, and
 /// may stay unused for a week, so it keeps no acknowledged job away.
+///
+/// The job's side inputs come off that, once for all its tasks on the worker.
 pub(crate) fn room_for(state: &State, job: &Job, worker: &RunnerState) -> u64 {
     if job.is_open() || state.early_jobs.is_empty() {
-        return worker.free_disk_bytes();
+        return worker.free_disk_bytes().saturating_sub(attached_bytes(job));
     }
     let attempts = worker.attempts.iter().map(|id| &state.attempts[id]);
     let guessed = attempts.filter(|it| state.early_jobs.contains_key(&it.job)).map(|it| it.cost.disk);
-    worker.free_disk_bytes_but_for(guessed.sum())
+    worker.free_disk_bytes_but_for(guessed.sum()).saturating_sub(attached_bytes(job))
+}
+
+/// The size of a job's modules and side inputs, which each of its workers keeps.
+pub(crate) fn attached_bytes(job: &Job) -> u64 {
+    job.pipeline.program.attachments.iter().fold(0, |sum, piece| piece.bytes.saturating_add(sum))
 }
 
 /// Whether a worker has so little free disk that it should give up its redundant copies.

@@ -73,12 +73,14 @@ pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) ->
     // Bounded, so that the costs of a worker's attempts can be added up.
     let [read, written] =
         [input_bytes, output_bytes].map(|bytes| bytes(state, job, task.stage).min(u64::MAX >> 24));
+    // A kernel that sorts on disk may write its input once more. A mapper's output is there twice while its pieces are put in
+    // order. The first guess of its size has room for that.
+    let is_reordered =
+        job.feeds_a_shuffle(task.stage) && state.stage(job.id, task.stage).output_bytes.get().is_some();
+    let disk = read + if is_reordered { read.max(written) } else { read } + written;
     match kind {
-        // A kernel that sorts on disk may write its input once more.
-        AttemptKind::Produce | AttemptKind::Restore => {
-            AttemptCost { uplink: written, disk: 2 * read + written, inflow: 0 }
-        }
-        AttemptKind::Audit => AttemptCost { uplink: 0, disk: 2 * read + written, inflow: 0 },
+        AttemptKind::Produce | AttemptKind::Restore => AttemptCost { uplink: written, disk, inflow: 0 },
+        AttemptKind::Audit => AttemptCost { uplink: 0, disk, inflow: 0 },
         AttemptKind::Copy => AttemptCost { uplink: written, disk: written, inflow: 0 },
         _ => AttemptCost {
             inflow: inflow::of_read(state, job, task, kind, Duration::ZERO),

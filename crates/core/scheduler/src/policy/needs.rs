@@ -43,11 +43,8 @@ impl TaskNeeds {
         let is_unreadable =
             read.is_some() && !task.adjudicated && soft.notary_failures >= NOTARY_FAILURES_MAX / 2;
         let read = read.filter(|_| !is_unreadable);
-        // A notary that reads the whole of an output is its holder afterwards, and need not forward it as well.
-        let awaits_seal = job.pipeline.stage(id.stage).proof_method == ProofMethod::Seal
-            && task.seal == SealState::Unchecked;
         let is_stranded =
-            reach::has_stranded_reader(state, job, id) && !awaits_seal && read != Some(AttemptKind::Persist);
+            reach::has_stranded_reader(state, job, id) && !reach::is_bound_for_a_notary(job, id);
         let may_forward = soft.failures < WORKER_FAILURES_MAX;
         let run = if needs_adjudication(job, id) || is_unreadable || is_stranded && !may_forward {
             Some(AttemptKind::Adjudicate)

@@ -143,9 +143,8 @@ impl<'a> PlacementSearch<'a> {
             kind,
             AttemptKind::Produce | AttemptKind::Restore | AttemptKind::Copy | AttemptKind::Forward
         ) && state.holders(job, task).any(|holder| holder.id() == runner.id());
-        // The few who are connectable may all be hostile, so after two accounts have failed, anybody may try.
-        let is_cut_off = reach::is_barred(state, job, self.pool, runner)
-            && state.task(job.id, task).avoided.len() < 2
+        let is_cut_off = reach::is_barred_from(state, job, task, self.pool, runner)
+            || reach::is_passed_over(state, job, task, runner)
             || kind == AttemptKind::Copy && !reach::can_read(state, job, task, runner.peer.reach);
         !is_at_it && !adds_nothing && !is_cut_off
     }

@@ -85,7 +85,7 @@ pub(crate) fn may_take(state: &State, job: JobId, wanted: &PrefetchOrder, worker
     let mut leases = state.prefetches.of_worker(worker.id());
     let bytes = leases.clone().fold(wanted.bytes(), |sum, (_, lease)| lease.bytes.saturating_add(sum));
     worker.serves(SlotPool::Narrow)
-        && !worker.is_on_probation
+        && !state.fleet.is_blamed(worker.id())
         && worker.is_connectable()
         && worker.attempts.is_empty()
         && bytes <= worker.free_disk_bytes() / PREFETCH_DISK_ONE_IN

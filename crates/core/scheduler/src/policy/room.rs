@@ -5,6 +5,8 @@
 //! ones by age, and then open uploads. A job that is stuck for want of room has those behind it *set aside*: they lose all that
 //! they have on workers, and wait until they fit. The oldest job is never set aside, so it ends. If it does not fit even by
 //! itself, notaries run the tasks for which no worker has room. So they do if the room is held by jobs that wait for something else.
+//!
+//! A job whose size can be foreseen is set aside before it begins, and so loses nothing.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +16,10 @@ use assay_protocol::AttemptKind;
 
 use super::{disk, estimate, needs};
 use crate::{
-    params::{DISK_OVER_NEED, DORMANT_AFTER, NEGLIGIBLE_DISK_ONE_IN, STARVED_FOR},
+    params::{
+        DISK_OVER_NEED, DORMANT_AFTER, NEED_OVERESTIMATED, NEGLIGIBLE_DISK_ONE_IN, SMALL_JOB_DISK_ONE_IN,
+        STARVED_FOR,
+    },
     state::{AttemptState, RunnerState, SlotPool, State},
 };
 
@@ -85,6 +90,26 @@ pub(crate) fn are_uploads_in_the_way(state: &State, jobs: &[&Job]) -> bool {
     free < capacity_bytes(state) / 2 && free < total(needs)
 }
 
+/// Whether a job that has yet to begin would plainly not fit beside the older ones. What a user's kernels write cannot be foreseen,
+/// and a small job fits in the gaps.
+pub(crate) fn would_collide(state: &State, jobs: &[&Job], job: &Job) -> bool {
+    if job.is_open() || job.progress.committed > 0 || state.jobs[&job.id].has_user_kernels {
+        return false;
+    }
+    let (need, capacity) = (need_bytes(state, job), capacity_bytes(state));
+    let is_ahead = |other: &&&Job| {
+        other.number < job.number
+            && !other.is_open()
+            && !is_dormant(state, other.id)
+            && (other.progress.committed > 0 || !state.jobs[&other.id].has_user_kernels)
+    };
+    let all_needs = || total(jobs.iter().filter(is_ahead).map(|it| need_bytes(state, it)).chain([need]));
+    capacity > 0
+        && need > capacity / SMALL_JOB_DISK_ONE_IN
+        && all_needs() as f64 > NEED_OVERESTIMATED * capacity as f64
+        && !may_resume(state, jobs, job)
+}
+
 /// Whether a job that was set aside may go on. An upload does so only once it is acknowledged.
 pub(crate) fn may_resume(state: &State, jobs: &[&Job], job: &Job) -> bool {
     let room = |job: &Job| &state.jobs[&job.id].room;
@@ -105,11 +130,13 @@ fn is_dormant(state: &State, job: JobId) -> bool {
     state.now >= room.moved_at.max(room.refused_at) + DORMANT_AFTER
 }
 
-/// The size of all of a job's outputs, as far as it can be told.
+/// The size of all of a job's outputs, and of its workers' copies of its side inputs, as far as it can be told.
 fn need_bytes(state: &State, job: &Job) -> u64 {
     let of_stage =
         |stage| estimate::output_bytes(state, job, stage).saturating_mul(job.expected_tasks(stage).into());
-    total((0..job.stages.len() as u8).map(of_stage))
+    let widest = job.pipeline.stages.iter().map(|stage| stage.tasks as usize).max().unwrap_or(0);
+    let copies = widest.min(state.fleet.ranked(job.id, SlotPool::Narrow).len()) as u64;
+    total((0..job.stages.len() as u8).map(of_stage).chain([disk::attached_bytes(job).saturating_mul(copies)]))
 }
 
 fn capacity_bytes(state: &State) -> u64 {

@@ -49,10 +49,10 @@ pub(crate) fn parts(state: &State, job: &Job, id: TaskId) -> Vec<Source> {
     job.splits.range(id.index).into_iter().flatten().map(source).collect()
 }
 
-/// The workers that `reader` may ask for the program's large attachments. A reader on probation is sent to the
+/// The workers that `reader` may ask for the program's large attachments. A reader that is blamed for a delay is sent to the
 /// notaries, or a slow holder could make each of its attempts run late, and begin the download again.
 pub(crate) fn attachments(state: &State, job: &Job, id: TaskId, reader: NodeId) -> Vec<Peer> {
-    if state.fleet.get(reader).is_none_or(|reader| reader.is_on_probation) {
+    if state.fleet.get(reader).is_none() || state.fleet.is_blamed(reader) {
         return Vec::new();
     }
     input_holders(state, job, id, prefetch::attachment_holders(state, job.id, reader).take(CANDIDATES_MAX))

@@ -8,9 +8,11 @@ mod backstop;
 mod claims;
 mod disk;
 mod inflow;
+mod inventory;
 mod needs;
 mod placement;
 mod prefetch;
+mod probation;
 mod retry;
 mod speculation;
 mod sybils;
@@ -141,14 +143,7 @@ impl Fixture {
 
     fn add_runner(&mut self, runner: u8, account: Option<AccountId>) {
         let peer = Peer::open(node(runner), Vec::new());
-        self.state.fleet.insert(
-            peer,
-            build(1),
-            account,
-            [0; 3],
-            self.state.throughput.fleet(),
-            self.state.now,
-        );
+        self.state.fleet.insert(peer, build(1), account, [0; 3], self.state.throughput.fleet());
         self.change(runner, |runner| (runner.cores, runner.disk_bytes) = (1, DISK_BYTES));
     }
 

@@ -210,6 +210,11 @@ impl ReadProgress {
         self.missing.share(index - self.first) == Missing::WHOLE
     }
 
+    /// Whether it reads this task's output, and that has not wholly arrived.
+    pub fn lacks(&self, index: u32) -> bool {
+        index.checked_sub(self.first).is_some_and(|source| self.missing.share(source) > 0)
+    }
+
     /// The tasks whose outputs have not wholly arrived.
     pub fn lacking(&self) -> impl Iterator<Item = u32> {
         self.missing.sources().map(|source| self.first + source)

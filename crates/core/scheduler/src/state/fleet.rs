@@ -17,9 +17,10 @@ use assay_protocol::{AttemptId, Build, Peer};
 use super::{
     POOLS, RunnerState, SlotPool,
     attempt::AttemptCost,
+    probation::{Blame, Blames, Excuse},
     ranking::{HeadCount, Requirements, RunnerRanking, ranks_of},
 };
-use crate::params::{PROBATION_FACTOR, PROBATION_MAX, PROBATION_MIN, WORKERS_OVER_MEDIAN};
+use crate::params::WORKERS_OVER_MEDIAN;
 use crate::throughput::{FleetUplinks, UplinkEstimate};
 
 /// Every runner that has a session or is between coordinators, and every account that has had one in this term.
@@ -31,6 +32,8 @@ pub(crate) struct FleetState {
     accounts: BTreeMap<AccountId, AccountState>,
     /// Each account with a willing worker, once and in order, however many identities it has.
     eligible_accounts: Vec<AccountId>,
+    /// The accounts that have blames.
+    blamed: BTreeSet<AccountId>,
     /// Counts assignments, to record when each runner last got one.
     turns: u64,
     arrivals: u64,
@@ -43,7 +46,9 @@ struct AccountState {
     workers: BTreeSet<NodeId>,
     /// The latest measurement of any of its workers.
     uplink: Option<(f64, Duration)>,
-    probation_until: Duration,
+    blames: Blames,
+    /// When it was last blamed, even if that has been excused.
+    blamed_at: Option<Duration>,
     turn: [u64; POOLS.len()],
     has_been_sampled: bool,
 }
@@ -133,7 +138,6 @@ impl FleetState {
         account: Option<AccountId>,
         tie_breaks: [u32; POOLS.len()],
         uplinks: FleetUplinks,
-        now: Duration,
     ) {
         let mut runner = RunnerState::new(peer, build, account);
         runner.turn = tie_breaks.map(u64::from);
@@ -145,14 +149,15 @@ impl FleetState {
             let account = self.accounts.entry(account).or_insert_with(|| AccountState {
                 workers: BTreeSet::new(),
                 uplink: None,
-                probation_until: Duration::ZERO,
+                blames: Blames::default(),
+                blamed_at: None,
                 turn: runner.turn,
                 has_been_sampled: false,
             });
             (runner.rank_in_account, runner.turn) = (account.workers.len(), account.turn);
             // The next tick says whether the account may have so many.
             runner.is_over_limit = runner.rank_in_account >= WORKERS_OVER_MEDIAN;
-            runner.is_on_probation = now < account.probation_until;
+            runner.is_on_probation = account.blames.is_on_probation();
             account.workers.insert(runner.id());
         }
         self.runners.insert(runner.id(), runner);
@@ -214,24 +219,44 @@ impl FleetState {
 
     /// Puts a worker's account on probation, for a time in proportion to the delay that it has caused.
     pub fn penalize(&mut self, id: NodeId, now: Duration, delay: Duration) {
-        let Some(account) = self.get(id).and_then(|runner| runner.account) else { return };
-        let account = self.account(account);
-        let was_on_probation = now < account.probation_until;
-        let until = now + delay.saturating_mul(PROBATION_FACTOR).clamp(PROBATION_MIN, PROBATION_MAX);
-        account.probation_until = account.probation_until.max(until);
-        for worker in if was_on_probation { BTreeSet::new() } else { account.workers.clone() } {
-            self.update(worker, |runner| runner.is_on_probation = true);
+        self.blame(id, now, delay, Excuse::None);
+    }
+
+    /// The same for a delay that may have another cause.
+    pub fn blame(&mut self, id: NodeId, now: Duration, delay: Duration, excuse: Excuse) {
+        let Some(id) = self.get(id).and_then(|runner| runner.account) else { return };
+        self.blamed.insert(id);
+        self.account(id).blamed_at = Some(now);
+        self.change_blames(id, |blames| blames.add(excuse, now, delay));
+    }
+
+    /// Lifts the blames that have run out, or are excused, and the probations that rest on them.
+    pub fn lift_blames(&mut self, now: Duration, is_excused: impl Fn(&Blame) -> bool) {
+        for id in self.blamed.clone() {
+            self.change_blames(id, |blames| blames.lift(now, &is_excused));
+        }
+        self.blamed.retain(|id| !self.accounts[id].blames.is_empty());
+    }
+
+    fn change_blames(&mut self, id: AccountId, change: impl FnOnce(&mut Blames)) {
+        let account = self.account(id);
+        let was_on_probation = account.blames.is_on_probation();
+        change(&mut account.blames);
+        if account.blames.is_on_probation() != was_on_probation {
+            for worker in account.workers.clone() {
+                self.update(worker, |runner| runner.is_on_probation = !was_on_probation);
+            }
         }
     }
 
-    pub fn end_probations(&mut self, now: Duration) {
-        let is_over = |runner: &&RunnerState| {
-            runner.is_on_probation
-                && runner.account.is_some_and(|it| self.accounts[&it].probation_until <= now)
-        };
-        for id in self.iter().filter(is_over).map(RunnerState::id).collect::<Vec<_>>() {
-            self.update(id, |runner| runner.is_on_probation = false);
-        }
+    /// Whether a worker's account is blamed for any delay, with probation or without.
+    pub fn is_blamed(&self, worker: NodeId) -> bool {
+        self.get(worker).and_then(|it| it.account).is_some_and(|account| self.blamed.contains(&account))
+    }
+
+    /// How many of the eligible accounts have been blamed since then.
+    pub fn count_blamed_since(&self, since: Duration) -> usize {
+        self.eligible_accounts.iter().filter(|id| self.accounts[id].blamed_at >= Some(since)).count()
     }
 
     /// Whether one of the account's commitments has had a newcomer's chance of an audit.

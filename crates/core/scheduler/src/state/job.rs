@@ -29,6 +29,8 @@ pub(crate) struct JobState {
     pub closing: Option<bool>,
     /// The size of each account's outputs that notaries have been told to forward.
     pub forwarded_bytes: BTreeMap<AccountId, u64>,
+    /// The size of the outputs that were to be forwarded because each account's readers could not reach them.
+    pub forwarded_for_bytes: BTreeMap<AccountId, u64>,
     pub outage: Option<Outage>,
     pub room: Room,
     /// The notaries for whose disks a task's output has turned out too large.
@@ -55,6 +57,8 @@ pub(crate) struct Room {
     pub refused: Vec<TaskId>,
     /// It has given its room up to other jobs, and gets no attempts.
     pub is_set_aside: bool,
+    /// It has been asked whether it fits beside the others. That is done once, as it begins.
+    pub is_admitted: bool,
     /// It does not fit even by itself.
     pub overflows: bool,
 }
@@ -191,6 +195,8 @@ pub(crate) struct TaskState {
     pub wants_copy: bool,
     /// The holder that it was moved from (`policy::balance`). Readers may still ask that one, but it owes them nothing.
     pub relieved: Option<NodeId>,
+    /// Its output is to be forwarded at the cost of a reader that cannot reach it (`policy::reach`).
+    pub is_forwarded_for_a_reader: bool,
     /// Its place in its stage's [`ReadOrder`], once a notary has had to read it.
     pub read_tag: Option<Duration>,
     /// Somebody is to run it, so its inputs must be kept available.
@@ -226,6 +232,7 @@ impl JobState {
             has_user_kernels: job.pipeline.stages.iter().any(|stage| stage.budget.is_some()),
             closing: None,
             forwarded_bytes: BTreeMap::new(),
+            forwarded_for_bytes: BTreeMap::new(),
             outage: None,
             room: Room { moved_at: now, ..Room::default() },
             too_large_for: BTreeSet::new(),

@@ -13,8 +13,8 @@ use assay_protocol::{AttemptId, AttemptKind, Build, Inventory, Peer, Reach, can_
 
 use super::attempt::AttemptCost;
 use crate::params::{
-    ATTEMPTS_PER_CORE, CORES_MAX, NOTARY_ATTEMPTS_MIN, NOTARY_ATTEMPTS_PER_CORE, NOTARY_LINK_ASSUMED,
-    REDUCERS_PER_CORE, WORKERS_OVER_MEDIAN,
+    ATTEMPTS_PER_CORE, CALL_ROUNDS, CORES_MAX, FAILED_DIAL_LIFETIME, FAILED_DIALS_MAX, NOTARY_ATTEMPTS_MIN,
+    NOTARY_ATTEMPTS_PER_CORE, NOTARY_LINK_ASSUMED, REDUCERS_PER_CORE, WORKERS_OVER_MEDIAN,
 };
 use crate::throughput::UplinkEstimate;
 
@@ -56,6 +56,13 @@ pub(crate) enum Principal {
     Notary(NodeId),
 }
 
+/// The leader's rounds of asking workers to call a notary, since that said that none does.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CallRounds {
+    pub begun: u32,
+    pub next_at: Duration,
+}
+
 /// A worker or notary that has a session, or is between coordinators.
 pub(crate) struct RunnerState {
     pub peer: Peer,
@@ -84,6 +91,12 @@ pub(crate) struct RunnerState {
     pub arrival: u64,
     pub uplink: UplinkEstimate,
     pub attempts: BTreeSet<AttemptId>,
+    /// The workers who say that they cannot dial it, whatever its reach, and when each last did. The latest is last.
+    pub failed_dials: Vec<(NodeId, Duration)>,
+    /// For a notary that no worker has called, although it has summoned some.
+    pub call_rounds: Option<CallRounds>,
+    /// Those of its outputs that the pages of its latest inventory have yet to name.
+    pub unlisted: BTreeSet<(JobId, TaskId)>,
     /// The size of each output that it holds, and their sum.
     holdings: BTreeMap<(JobId, TaskId), u64>,
     held_bytes: u64,
@@ -115,6 +128,9 @@ impl RunnerState {
             arrival: 0,
             uplink: UplinkEstimate::default(),
             attempts: BTreeSet::new(),
+            failed_dials: Vec::new(),
+            call_rounds: None,
+            unlisted: BTreeSet::new(),
             holdings: BTreeMap::new(),
             held_bytes: 0,
             reserved: AttemptCost::default(),
@@ -142,7 +158,31 @@ impl RunnerState {
     }
 
     pub fn can_serve(&self, reader: Reach) -> bool {
-        self.is_notary() || can_connect(reader, self.peer.reach)
+        if self.is_notary() { !self.is_cut_off() } else { can_connect(reader, self.peer.reach) }
+    }
+
+    /// Whether it is a notary that workers cannot connect to.
+    pub fn is_cut_off(&self) -> bool {
+        self.call_rounds.is_some_and(|rounds| rounds.begun > CALL_ROUNDS)
+    }
+
+    /// Whether this very worker can fetch from it, going by what both have declared and by what the reader has tried.
+    pub fn is_reached_by(&self, reader: &Self, now: Duration) -> bool {
+        let has_failed = self.undialled_by(now).any(|id| id == reader.id());
+        self.id() == reader.id() || self.can_serve(reader.peer.reach) && !has_failed
+    }
+
+    /// The workers that have lately failed to dial it.
+    pub fn undialled_by(&self, now: Duration) -> impl Iterator<Item = NodeId> {
+        self.failed_dials.iter().filter(move |&&(_, at)| now < at + FAILED_DIAL_LIFETIME).map(|&(id, _)| id)
+    }
+
+    pub fn note_dial(&mut self, reader: NodeId, is_connected: bool, now: Duration) {
+        self.failed_dials.retain(|&(other, _)| other != reader);
+        if !is_connected && !self.is_notary() {
+            self.failed_dials.drain(..self.failed_dials.len().saturating_sub(FAILED_DIALS_MAX - 1));
+            self.failed_dials.push((reader, now));
+        }
     }
 
     pub fn principal(&self) -> Principal {
@@ -240,10 +280,12 @@ impl RunnerState {
     }
 
     pub(super) fn release(&mut self, job: JobId, task: TaskId) {
+        self.unlisted.remove(&(job, task));
         self.held_bytes -= self.holdings.remove(&(job, task)).unwrap_or(0);
     }
 
     pub(super) fn release_job(&mut self, job: JobId) {
+        self.unlisted.retain(|&(of, _)| of != job);
         self.holdings.retain(|&(of, _), _| of != job);
         self.held_bytes = self.holdings.values().sum();
     }

@@ -1,13 +1,16 @@
 //! Starting attempts, and ending those that will give no outcome.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use assay_commitment::NodeId;
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{AccountId, Command, Job, Ledger, OutputStatus, SealState, Silence};
 use assay_protocol::{Assignment, AttemptId, AttemptKind, FetchCapability, ToRunner};
 
-use super::announce;
+use super::{announce, probation};
 use crate::{
     Effect, ProposalId,
     params::{JOBS_WITH_OWN_SHARE_MAX, TAKEOVER_ASSIGNMENTS_PER_SECOND, WORKER_FAILURES_MAX},
@@ -132,13 +135,18 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
     // An auditor or a twin must not learn the root that it is checking.
     let may_replace = kind == AttemptKind::Adjudicate
         || kind == AttemptKind::Produce && logged.status != OutputStatus::Current;
+    let mut sources = announce::sources_for(state, job, task, kind);
+    if kind.runs_kernel() && task.stage == job.pipeline.input_stage() && state.fleet.is_blamed(to) {
+        // Only notaries can hold it up then, so it has no excuse.
+        Arc::make_mut(&mut sources).iter_mut().for_each(|part| part.holders.clear());
+    }
     let assignment = Assignment {
         job: job.id,
         task,
         attempt,
         kind,
         pipeline: job.pipeline.clone(),
-        sources: announce::sources_for(state, job, task, kind),
+        sources,
         replaces: logged.output.as_ref().filter(|_| may_replace).map(|output| output.root),
         tally_round: job.tally_round,
         diagnose: kind == AttemptKind::Adjudicate && logged.seal == SealState::Broken,
@@ -233,7 +241,11 @@ fn end_unanswered(state: &mut State, ledger: &Ledger, id: AttemptId, silence: Si
         (Some(job), Some(_), _) if !is_late => state.count_failure(job.id, task, runner),
         _ => {}
     }
-    state.fleet.penalize(runner, state.now, state.now - started);
+    let delay = state.now - started;
+    match ledger.running_job(state.attempts[&id].job).filter(|_| silence == Silence::Starved) {
+        Some(job) => probation::blame_lateness(state, job, id, delay),
+        None => state.fleet.penalize(runner, state.now, delay),
+    }
     state.end_attempt(id);
 }
 

@@ -1,6 +1,6 @@
 //! Jobs that begin during their uploads. They are scheduled like any other, and this has only what comes before and after.
 
-use assay_dataflow::TaskId;
+use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Job, Ledger};
 use assay_protocol::ToRunner;
 
@@ -16,6 +16,11 @@ pub(super) fn tick(state: &mut State, ledger: &Ledger) {
             _ => {}
         }
     }
+}
+
+/// Whether runners are to delete what they have of a job: it has ended, or its upload has been left.
+pub(crate) fn is_to_be_forgotten(state: &State, ledger: &Ledger, id: JobId) -> bool {
+    ledger.running_job(id).is_none_or(|job| is_left(state, job) && !state.jobs.contains_key(&id))
 }
 
 fn is_left(state: &State, job: &Job) -> bool {

@@ -11,7 +11,7 @@ use crate::{
     Effect,
     params::{PREFETCHES_PER_WORKER, SCANNED_MAX, UPLOAD_IDLE_MAX},
     policy::prefetch::{self, PrefetchOrder},
-    state::{PrefetchLease, RunnerState, State},
+    state::{Excuse, PrefetchLease, RunnerState, State},
 };
 
 pub(super) fn tick(state: &mut State, ledger: &Ledger) {
@@ -141,10 +141,11 @@ pub(crate) fn remove_worker(state: &mut State, worker: NodeId) {
     state.prefetches.inputs.values_mut().for_each(|input| _ = input.attachment_holders.remove(&worker));
 }
 
-/// Ends a prefetch that its worker has lost or given up. The probation keeps it from having the attachments sent again and again.
+/// Ends a prefetch that its worker has lost or given up. Its submitter may never have sent the attachments, so that
+/// brings no probation. It gets no other for a while, which keeps it from having the attachments sent again and again.
 pub(crate) fn fail(state: &mut State, id: AttemptId) {
     if let Some(&PrefetchLease { worker, .. }) = state.prefetches.get(id) {
-        state.fleet.penalize(worker, state.now, Duration::ZERO);
+        state.fleet.blame(worker, state.now, Duration::ZERO, Excuse::SharedInput);
         end(state, id);
     }
 }

@@ -21,9 +21,14 @@ pub(super) fn tick(state: &mut State, ledger: &Ledger) {
         make_room(state, &jobs);
     }
     for job in &jobs {
-        state.job_mut(job.id).room.refused.clear();
+        let soft = &mut state.job_mut(job.id).room;
+        soft.refused.clear();
+        let is_new = !std::mem::replace(&mut soft.is_admitted, true) && !soft.is_set_aside;
+        if is_new && room::would_collide(state, &jobs, job) {
+            set_aside(state, job);
+        }
         if state.jobs[&job.id].room.is_set_aside && room::may_resume(state, &jobs, job) {
-            state.job_mut(job.id).room = Room { moved_at: state.now, ..Room::default() };
+            state.job_mut(job.id).room = Room { moved_at: state.now, is_admitted: true, ..Room::default() };
             state.open_job(job);
         }
     }

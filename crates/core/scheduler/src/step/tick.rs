@@ -7,7 +7,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::{Job, Ledger};
 use assay_protocol::{AttemptId, AttemptKind, FetchCapability, ToRunner};
 
-use super::{attempts, presence};
+use super::{attempts, forwarding, presence, probation};
 use crate::{
     Effect, backstop,
     params::{TICK_EACH, TICK_MIN},
@@ -22,7 +22,7 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) {
     let outputs = measure::run(state, ledger);
     for job in state.working_jobs(ledger) {
         for stage in 0..job.stages.len() as u8 {
-            wake_stranded_outputs(state, job, stage);
+            forwarding::tick(state, job, stage);
             state.stage_mut(job.id, stage).shares = None;
             attempts::place_twins(state, job, stage);
             balance_uplinks(state, job, stage);
@@ -61,7 +61,7 @@ fn review_runners(state: &mut State, ledger: &Ledger) {
     for id in those(state, &disk::is_short_of_disk) {
         discard_redundant_outputs(state, ledger, id);
     }
-    state.fleet.end_probations(state.now);
+    probation::tick(state);
     for (id, is_over_limit) in sybils::changes(state, ledger) {
         state.fleet.update(id, |worker| worker.is_over_limit = is_over_limit);
     }
@@ -78,17 +78,6 @@ fn discard_redundant_outputs(state: &mut State, ledger: &Ledger, id: NodeId) {
             state.send(vec![id], ToRunner::Discard { job, task });
         }
     }
-}
-
-/// Readers come and go without waking the outputs that they read, so this finds those that have to be forwarded.
-fn wake_stranded_outputs(state: &mut State, job: &Job, stage: u8) {
-    let awaited = state.stage(job.id, stage).demand.active().map(|index| TaskId::new(stage, index));
-    let is_unserved = |&id: &TaskId| {
-        reach::has_stranded_reader(state, job, id)
-            && state.attempts_at(job.id, id).all(|it| it.kind != AttemptKind::Forward)
-    };
-    let stranded: Vec<_> = awaited.filter(is_unserved).collect();
-    state.dirty.extend(stranded.into_iter().map(|id| (job.id, id)));
 }
 
 fn balance_uplinks(state: &mut State, job: &Job, stage: u8) {
@@ -128,6 +117,7 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
         state.throughput.relieve(job.id, holder, share * bytes, unsent * bytes);
         state.fleet.update(holder, |holder| holder.uplink.add_unsent(-unsent * bytes));
     }
+    probation::excuse_readers(state, job, id);
     // A notary that receives nothing may be the one that is cut off, so another tries, and measures the holders afresh.
     let is_starved = |it: &&AttemptState| {
         it.pool == SlotPool::Notary
@@ -182,7 +172,7 @@ fn review_attempt(state: &mut State, ledger: &Ledger, id: AttemptId) {
         return attempts::end_late_or_given_up(state, ledger, id);
     }
     state.count_failure(job.id, task, runner);
-    state.fleet.penalize(runner, state.now, waited);
+    probation::blame_lateness(state, job, id, waited);
     let soft = state.task_mut(job.id, task);
     soft.late_attempts = soft.late_attempts.saturating_add(1);
     state.mark_late(id);

@@ -91,7 +91,7 @@ fn free_places(state: &State) -> Vec<NodeId> {
             all.min(notary.slots(SlotPool::Notary) as usize).saturating_sub(taken),
         )
     };
-    state.fleet.iter().filter(|runner| runner.serves(SlotPool::Notary)).flat_map(places).collect()
+    state.fleet.iter().filter(|it| it.serves(SlotPool::Notary) && !it.is_cut_off()).flat_map(places).collect()
 }
 
 /// Takes a notary's finding, if it was asked for one. A worker that sent nothing is not asked again for a day either.

@@ -44,9 +44,9 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Leaves room for the `Join` of a later version.
 const JOIN_BYTES_MAX: usize = 1024;
 /// Workers' frames beyond this size wait for a shared pool of memory, which hostile workers can exhaust. So it is above
-/// any ordinary inventory: 5,000 outputs. 500 hostile workers make it 130 MB.
+/// any ordinary inventory: a page of outputs, and a thousand attempts. 500 hostile workers make it 130 MB.
 const UNRATIONED_FRAME_BYTES_MAX: usize = 256 << 10;
-/// An inventory of 170,000 outputs for a worker, and of two million for a notary. Runners cut theirs to these same limits.
+/// Well above an inventory with the most attempts. Outputs come in pages, so their number does not count.
 const WORKER_FRAME_BYTES_MAX: usize = 8 << 20;
 const NOTARY_FRAME_BYTES_MAX: usize = 96 << 20;
 /// The slowest line on which a long frame arrives in time: 400 kbit/s. That is the rate at which a worker pays for it.
@@ -288,6 +288,12 @@ impl Session {
                     validate_report(roster, self.runner, &mut report)?;
                     if let Report::Cores(cores) = report {
                         self.set_cores(cores);
+                    } else if let Report::Holdings(page) = &report {
+                        let jobs: BTreeSet<_> = page.iter().map(|holding| holding.job).collect();
+                        self.jobs
+                            .lock()
+                            .unwrap()
+                            .extend(jobs.into_iter().filter(|&job| is_running(gateway, job)));
                     }
                     self.tell_leader(Up::Report(id, report)).await;
                 }

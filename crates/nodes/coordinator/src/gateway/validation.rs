@@ -84,12 +84,15 @@ pub(crate) fn validate_report(
                 return Err(ProtocolViolation::TooMany("sources in a progress report"));
             }
         }
+        Report::Holdings(page) => at_most(Inventory::PAGE, page.len(), "outputs in a page")?,
         Report::Cores(cores) => *cores = CORES_MAX.min(*cores),
         Report::Moved(peer) => validate_peer(runner, peer)?,
-        Report::Draining | Report::DiskLimit(_) | Report::Offer(_) => {}
-        Report::Saved(_) | Report::UplinkTimed { .. } | Report::LinkLimit(_) | Report::Summon { .. } => {
-            _ = notary(roster, runner)?
-        }
+        Report::Draining | Report::DiskLimit(_) | Report::Offer(_) | Report::Dialled { .. } => {}
+        Report::Called(_)
+        | Report::Saved(_)
+        | Report::UplinkTimed { .. }
+        | Report::LinkLimit(_)
+        | Report::Summon { .. } => _ = notary(roster, runner)?,
         Report::Copied { .. } | Report::Dropped { .. } | Report::Prefetched(_) | Report::Leaving => {}
     }
     Ok(())

@@ -73,6 +73,11 @@ fn obstacles(ledger: &Ledger, job: &Job, shared: &Shared) -> Vec<String> {
         reasons.insert(0, name_shortage(shortage).into());
     }
     reasons.splice(..0, name_turn(jobs_to_wait_for(ledger, job)).into_iter().chain(warnings));
+    for notary in
+        shared.config.roster.notaries.iter().filter(|it| view.cut_off_notaries.contains(&it.peer.id))
+    {
+        reasons.insert(0, name_cut_off(&notary.name));
+    }
     if view.fleet.notaries == 0 {
         reasons.insert(0, "No notary is online, and nothing can be proven without one.".into());
     }
@@ -95,6 +100,13 @@ fn name_wait(wait: &LongestWait, stage: &str, workers: &[String]) -> String {
     let rescue =
         if wait.is_rescued { " That is past its deadline, so it is being run elsewhere too." } else { "" };
     format!("The longest wait is that of {stage} task {}: {waited}, for {awaited}.{rescue}", wait.task.index)
+}
+
+fn name_cut_off(notary: &str) -> String {
+    format!(
+        "Workers cannot connect to {notary}, so it gets no work while they can reach another notary. \
+         Ask the operator to check its firewall and its public address."
+    )
 }
 
 fn name_turn(jobs_to_wait_for: usize) -> Option<String> {

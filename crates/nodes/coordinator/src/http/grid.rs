@@ -58,7 +58,8 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluste
     let notary = |(place, member)| node(roster, &view, member, view.notaries.contains(&place));
     let mut notaries: Vec<_> = roster.notaries.iter().enumerate().map(notary).collect();
     for (node, member) in notaries.iter_mut().zip(&roster.notaries) {
-        if let Some(why) = shared.notary_alerts.why_not_ready(member.peer.id) {
+        let cut_off = view.cut_off_notaries.contains(&member.peer.id).then(|| NodeHealth::CUT_OFF.into());
+        if let Some(why) = shared.notary_alerts.why_not_ready(member.peer.id).or(cut_off) {
             (node.state, node.detail) = (NodeState::NotReady, Some(why));
         }
     }

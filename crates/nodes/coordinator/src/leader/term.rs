@@ -158,6 +158,7 @@ impl Term {
             accounts,
             notaries,
             notary_builds,
+            cut_off_notaries,
             jobs,
             workers_by_reach,
             forwarded_bytes,
@@ -183,6 +184,7 @@ impl Term {
             jobs,
             builds: self.routes.gateway_builds().chain(notary_builds).collect(),
             gateways: self.routes.gateways().collect(),
+            cut_off_notaries,
             notaries: roster
                 .filter(|(_, notary)| self.routes.reaches(notary.peer.id))
                 .map(|(at, _)| at)

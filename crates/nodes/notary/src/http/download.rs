@@ -75,7 +75,8 @@ async fn send(
     let chunks =
         stream::iter(first.map(Ok)).chain(files).map_ok(|file| file.chunks.err_into::<Error>()).try_flatten();
     let sent = api.notary.metrics.download_bytes.clone();
-    let chunks = chunks.inspect_ok(move |chunk| _ = sent.inc_by(chunk.len() as u64));
+    let chunks =
+        api.notary.store.link.up.pace(chunks).inspect_ok(move |chunk| _ = sent.inc_by(chunk.len() as u64));
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], slot.send(chunks.boxed())).into_response())
 }
 

@@ -124,7 +124,8 @@ pub async fn start(
     if found != version {
         return Err(Cause::Conflict.because("the files have changed since their import began"));
     }
-    let (read_bytes, mut reading) = (Arc::<AtomicU64>::default(), Reading::default());
+    let (read_bytes, mut reading) =
+        (Arc::<AtomicU64>::default(), Reading::within(api.notary.store.link.down.clone()));
     let input = |(url, file): (String, RemoteFile)| {
         let (file, read_bytes) = (reading.add(shown_name(&url), file), read_bytes.clone());
         file.with_checksum(checksums).on_progress(move |bytes| _ = read_bytes.fetch_add(bytes, Relaxed))

@@ -35,7 +35,17 @@ const STREAMS_PER_WORKER_MAX: usize = 8;
 
 /// The streams that workers have opened to this notary.
 #[derive(Default)]
-pub struct Uploads(Lingering<NodeId, WorkerStreams>);
+pub struct Uploads {
+    workers: Lingering<NodeId, WorkerStreams>,
+    calls: std::sync::Mutex<Calls>,
+}
+
+/// Whether any worker gets through. Only the leader can tell a firewall from workers that have left: it asks others to call.
+#[derive(Default)]
+struct Calls {
+    latest: Option<Instant>,
+    is_in_doubt: bool,
+}
 
 struct WorkerStreams {
     in_use: Arc<Semaphore>,
@@ -48,6 +58,7 @@ struct WorkerStreams {
 /// A summons is lost with a leader, so it is repeated, under an id that keeps the worker from answering it twice.
 struct Summons {
     id: u64,
+    began: Instant,
     repeats: u32,
     due: Instant,
 }
@@ -62,16 +73,33 @@ impl Default for WorkerStreams {
 
 impl Uploads {
     /// Hands each new stream to a request that waits for it. One from a caller who was not summoned is closed at once.
-    pub async fn take_calls(&self, calls: &mut StreamListener) {
+    pub async fn take_calls(&self, node: &RunnerNode, calls: &mut StreamListener) {
         let taking = async {
             while let Some((caller, stream)) = calls.accept().await {
-                if let Some(streams) = self.0.get(&caller.id) {
+                self.note_call(node);
+                if let Some(streams) = self.workers.get(&caller.id) {
                     streams.unanswered.lock().unwrap().take();
                     let _ = streams.make_idle.try_send(stream);
                 }
             }
         };
-        tokio::join!(taking, self.0.sweep());
+        tokio::join!(taking, self.workers.sweep());
+    }
+
+    fn note_call(&self, node: &RunnerNode) {
+        let mut calls = self.calls.lock().unwrap();
+        calls.latest = Some(Instant::now());
+        if std::mem::take(&mut calls.is_in_doubt) {
+            node.report(Report::Called(true));
+        }
+    }
+
+    fn note_unanswered(&self, node: &RunnerNode, since: Instant) {
+        let mut calls = self.calls.lock().unwrap();
+        if calls.latest < Some(since) {
+            calls.is_in_doubt = true;
+            node.report(Report::Called(false));
+        }
     }
 
     /// Sends an encoded request for pieces.
@@ -117,7 +145,7 @@ impl Uploads {
 
     /// A request to this worker has failed, so its idle streams are probably dead too, and so is any that it is opening.
     pub fn close_idle(&self, worker: NodeId) {
-        let Some(streams) = self.0.get(&worker) else { return };
+        let Some(streams) = self.workers.get(&worker) else { return };
         streams.unanswered.lock().unwrap().take();
         if let Ok(mut idle) = streams.idle.try_lock() {
             while idle.try_recv().is_ok() {}
@@ -131,12 +159,12 @@ impl Uploads {
         frames: &[u8],
         queued: impl Fn(),
     ) -> Result<Upload, Error> {
-        let streams = self.0.get_or_default(worker);
+        let streams = self.workers.get_or_default(worker);
         if streams.in_use.available_permits() == 0 || streams.idle.try_lock().is_err() {
             queued();
         }
         let _in_use = streams.in_use.clone().acquire_owned().await.expect("nobody closes it");
-        let mut stream = streams.next(node, worker).await?;
+        let mut stream = streams.next(self, node, worker).await?;
         stream.write_all(frames).await?;
         stream.flush().await?;
         Ok(Upload { stream, streams, _in_use })
@@ -145,7 +173,7 @@ impl Uploads {
 
 impl WorkerStreams {
     /// Takes an idle stream. While there is none, it summons the worker for one lease.
-    async fn next(&self, node: &RunnerNode, worker: NodeId) -> Result<Stream, Error> {
+    async fn next(&self, uploads: &Uploads, node: &RunnerNode, worker: NodeId) -> Result<Stream, Error> {
         let (mut idle, began) = (self.idle.lock().await, Instant::now());
         while began.elapsed() < LEASE {
             tokio::select! {
@@ -156,17 +184,25 @@ impl WorkerStreams {
                         return Ok(stream);
                     }
                 }
-                () = async { sleep_until(self.summon(node, worker)).await } => {}
+                () = async { sleep_until(self.summon(uploads, node, worker)).await } => {}
             }
         }
         Err(Error::Timeout(LEASE))
     }
 
     /// Sends a summons unless one has just been sent, and returns when the next is due.
-    fn summon(&self, node: &RunnerNode, worker: NodeId) -> Instant {
+    fn summon(&self, uploads: &Uploads, node: &RunnerNode, worker: NodeId) -> Instant {
         let (now, mut unanswered) = (Instant::now(), self.unanswered.lock().unwrap());
-        let summons = unanswered.get_or_insert_with(|| Summons { id: rand::random(), repeats: 0, due: now });
+        let summons = unanswered.get_or_insert_with(|| Summons {
+            id: rand::random(),
+            began: now,
+            repeats: 0,
+            due: now,
+        });
         if summons.due <= now {
+            if summons.repeats > 0 {
+                uploads.note_unanswered(node, summons.began);
+            }
             node.report(Report::Summon { worker, id: summons.id });
             summons.due = now + HEDGE_DELAY.max(backoff(summons.repeats));
             summons.repeats += 1;

@@ -4,5 +4,6 @@ mod bucket;
 mod coordinator;
 mod grid;
 mod intake;
+mod link;
 mod seals;
 mod toy;

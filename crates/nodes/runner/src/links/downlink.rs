@@ -25,6 +25,8 @@ use super::download_pacer::DownloadPacer;
 const UNPACED_BYTES_MAX: u64 = 32 << 10;
 /// How far requests may run ahead of the limit, and the wire ahead of what has been paid for.
 const BURST: Duration = Duration::from_millis(200);
+/// A holder that has this much of the reader's line in unused credit gets no more. It must exceed any round trip.
+const UNUSED_CREDIT_MAX: Duration = assay_fetch::params::HEDGE_DELAY;
 /// Once the wire is further ahead, or has no room for the replies that are awaited, requests slow down by this factor.
 /// They never stop, or a stranger's flood or a few silent holders could stop them.
 const SLOWDOWN: f64 = 3.0;
@@ -78,6 +80,22 @@ impl Downlink {
             self.requests.lock().unwrap().spend(bytes as f64 / rate as f64 * slowdown);
         }
         AwaitedReply { bytes, total: self.awaited_bytes.clone() }
+    }
+
+    /// How far one holder may send ahead of what has been read, if there is a limit or the line's rate is known.
+    ///
+    /// Under a limit, all transfers share one [`BURST`]. The transport's windows cannot do that: each transfer has a whole one, and
+    /// they keep the size that they had at the start.
+    pub fn unused_credit_bytes_max(&self) -> Option<u64> {
+        let burst_bytes = |rate: u64| (rate as f64 * BURST.as_secs_f64()) as u64;
+        let share =
+            |rate| (burst_bytes(rate) / self.transfers.load(Relaxed).max(1) as u64).max(UNPACED_BYTES_MAX);
+        self.limiter
+            .bytes_per_second()
+            .map(share)
+            .into_iter()
+            .chain(self.line.bytes_in(UNUSED_CREDIT_MAX))
+            .min()
     }
 
     /// Counts a transfer as delivering, for as long as the result lives.

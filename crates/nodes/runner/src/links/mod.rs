@@ -19,7 +19,7 @@ pub use self::{
 pub struct PeerLinks {
     /// For traffic that counts against the runner's limits.
     pub metered: PeerLink,
-    /// For traffic between two notaries.
+    /// For traffic between two notaries, which has the same limits and is not counted.
     pub unmetered: PeerLink,
     deprioritised_at: Mutex<HashMap<NodeId, Instant>>,
 }
@@ -33,8 +33,8 @@ pub struct PeerLink {
 impl PeerLinks {
     pub fn new(up: RateLimiter, down: RateLimiter) -> Self {
         Self {
+            unmetered: PeerLink { up: up.counted_apart().into(), down: down.counted_apart().into() },
             metered: PeerLink { up: up.into(), down: down.into() },
-            unmetered: PeerLink { up: RateLimiter::default().into(), down: RateLimiter::default().into() },
             deprioritised_at: Mutex::default(),
         }
     }

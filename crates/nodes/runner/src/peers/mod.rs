@@ -8,7 +8,7 @@ mod line;
 mod upload;
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     io,
     pin::Pin,
     sync::{Arc, Mutex},
@@ -31,6 +31,11 @@ use crate::{
     transfer::{CreditWriter, Lingering, Reply},
 };
 
+/// The leader is told of a holder once this many dials to it have failed in a row. One failure may be a busy moment.
+const DIALS_FAILED_MIN: u8 = 2;
+/// Most such holders have left for good, so they are forgotten when there are this many: twice a full-size shuffle's.
+const FAILED_HOLDERS_MAX: usize = 4096;
+
 /// The [`Role`] of a worker.
 pub struct Peers {
     endpoint: Endpoint,
@@ -40,6 +45,8 @@ pub struct Peers {
     paying_for_dial: tokio::sync::Mutex<()>,
     /// The summonses that are being answered. A notary repeats one until it has a connection.
     summonses: Arc<Mutex<HashSet<(NodeId, u64)>>>,
+    /// How many dials to each holder have failed in a row.
+    failed_dials: Mutex<HashMap<NodeId, u8>>,
 }
 
 impl Peers {
@@ -50,6 +57,24 @@ impl Peers {
             dialled: Lingering::default(),
             paying_for_dial: Default::default(),
             summonses: Arc::default(),
+            failed_dials: Mutex::default(),
+        }
+    }
+
+    /// Tells the leader of a holder that cannot be dialled, whose outputs a notary must then forward.
+    fn note_dial(&self, node: &RunnerNode, holder: NodeId, is_connected: bool) {
+        let mut failed = self.failed_dials.lock().unwrap();
+        let mut failures = failed.remove(&holder).unwrap_or(0);
+        if !is_connected {
+            if failed.len() >= FAILED_HOLDERS_MAX {
+                failed.clear();
+            }
+            failures = failures.saturating_add(1);
+            failed.insert(holder, failures);
+        }
+        drop(failed);
+        if failures >= DIALS_FAILED_MIN {
+            node.report(Report::Dialled { holder, is_connected });
         }
     }
 
@@ -128,7 +153,9 @@ impl Role for Peers {
             node.link_with(worker.id).up.limiter.take(DIAL_BYTES as usize).await;
             drop(paying);
             tracing::debug!(holder = ?worker.id, "dialling");
-            let connection = self.endpoint.connect(worker).await?;
+            let connection = self.endpoint.connect(worker).await;
+            self.note_dial(node, worker.id, connection.is_ok());
+            let connection = connection?;
             #[cfg(feature = "lab")]
             node.fault_hooks.iter().for_each(|fault_hooks| fault_hooks.connected(worker.id, true));
             io::Result::Ok(connection)

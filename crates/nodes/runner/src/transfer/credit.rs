@@ -8,7 +8,6 @@ use std::{
     io,
     pin::Pin,
     task::{Context, Poll, ready},
-    time::Duration,
 };
 
 use tokio::{
@@ -21,8 +20,8 @@ use crate::links::Downlink;
 /// What a reply may send unasked. A new connection could send no more in its first round trip anyway.
 pub const FIRST_CREDIT_BYTES: u64 = 12 << 10;
 const CREDIT_UNIT_BYTES: u64 = 1 << 10;
-/// A holder that has this much of the reader's line in unused credit gets no more. It must exceed any round trip.
-const UNUSED_CREDIT_MAX: Duration = assay_fetch::params::HEDGE_DELAY;
+/// Credit comes in at least this many steps for what may be unused, so that a holder does not stop and go.
+const STEPS_MIN: u64 = 4;
 
 /// The rest of a request, to which the reader writes credit. Dropping it ends the request.
 pub type CreditWriter = Box<dyn AsyncWrite + Send + Unpin>;
@@ -36,9 +35,11 @@ pub(super) async fn grant(
 ) -> Option<()> {
     let mut allowed_bytes = FIRST_CREDIT_BYTES;
     loop {
-        let unused_bytes_max = link.line.bytes_in(UNUSED_CREDIT_MAX)?;
-        received_bytes.wait_for(|&bytes| bytes + unused_bytes_max > allowed_bytes).await.ok()?;
-        let units = (link.line.quantum_bytes() / CREDIT_UNIT_BYTES).clamp(1, u8::MAX.into());
+        let is_due =
+            |&bytes: &u64| link.unused_credit_bytes_max().is_none_or(|most| bytes + most > allowed_bytes);
+        received_bytes.wait_for(is_due).await.ok()?;
+        let step_bytes = link.line.quantum_bytes().min(link.unused_credit_bytes_max()? / STEPS_MIN);
+        let units = (step_bytes / CREDIT_UNIT_BYTES).clamp(1, u8::MAX.into());
         link.line.take(units * CREDIT_UNIT_BYTES).await;
         allowed_bytes += units * CREDIT_UNIT_BYTES;
         if allowed_bytes >= reply_bytes {
@@ -92,6 +93,8 @@ impl<W: AsyncWrite + Unpin, R: AsyncRead + Unpin> AsyncWrite for Credited<W, R> 
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use assay_limits::RateLimiter;
     use futures::future::join_all;
     use tokio::{
@@ -136,6 +139,29 @@ mod tests {
             let bytes: usize = arrivals.iter().filter(|(at, _)| is_then(*at)).map(|(_, bytes)| bytes).sum();
             assert!((80_000..=110_000).contains(&bytes), "{bytes} in tenth {tenth}");
         }
+    }
+
+    /// How much sixteen fast holders are allowed to send to a reader that reads nothing.
+    async fn allowed_unread_bytes(link: &Downlink) -> u64 {
+        let _delivering = [(); 16].map(|()| link.share());
+        let allowed = async |()| {
+            let ((credit, mut request), (_received, watched)) = (duplex(1 << 20), watch::channel(0));
+            let granting = grant(Box::new(credit), link, u64::MAX, watched);
+            let is_unlimited = timeout(Duration::from_secs(60), granting).await.is_ok();
+            assert!(!is_unlimited, "the holder may send all that it likes");
+            let mut units = Vec::new();
+            request.read_to_end(&mut units).await.unwrap();
+            FIRST_CREDIT_BYTES + units.iter().map(|&units| u64::from(units) * CREDIT_UNIT_BYTES).sum::<u64>()
+        };
+        join_all([(); 16].map(allowed)).await.into_iter().sum()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn many_downloads_share_one_burst_of_the_limit_and_a_lower_limit_holds_at_once() {
+        let link = Downlink::from(RateLimiter::new(Some(50 * RATE)));
+        assert!((10 * RATE..=13 * RATE).contains(&allowed_unread_bytes(&link).await));
+        link.limiter.set_bytes_per_second(Some(5 * RATE));
+        assert!((RATE..=13 * RATE / 10).contains(&allowed_unread_bytes(&link).await));
     }
 
     #[tokio::test(start_paused = true)]

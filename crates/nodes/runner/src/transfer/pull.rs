@@ -74,7 +74,9 @@ impl PeerClient<'_> {
         let queued = || on_event(PullEvent::Queued);
         let expected =
             wants.iter().fold(0, |sum, want| want.name.bytes.saturating_add(sum).saturating_add(1));
-        let is_paced = expected > FIRST_CREDIT_BYTES && link.down.line.bytes_per_second().is_some();
+        let is_paced = expected > FIRST_CREDIT_BYTES
+            && self.node.role.store().is_none()
+            && link.down.unused_credit_bytes_max().is_some();
         let mut reply = if is_notary {
             self.ask_notary_for_pieces(holder, request, is_paced, &queued).await?
         } else {

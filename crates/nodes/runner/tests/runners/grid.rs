@@ -327,10 +327,14 @@ impl Node {
         self.tell(ToRunner::Sources { job: JOB, stage: 0, sources: Arc::new(sources.to_vec()) });
     }
 
+    /// The next report, but for those on who can be reached, which come whenever a peer is slow to answer.
     async fn any_report(&mut self) -> Report {
-        match timeout(HANG, self.session.up.recv()).await {
-            Ok(Some(ToCoordinator::Report(report))) => report,
-            other => panic!("expected a report, and got {other:?}"),
+        loop {
+            match timeout(HANG, self.session.up.recv()).await {
+                Ok(Some(ToCoordinator::Report(Report::Called(_) | Report::Dialled { .. }))) => {}
+                Ok(Some(ToCoordinator::Report(report))) => return report,
+                other => panic!("expected a report, and got {other:?}"),
+            }
         }
     }
 

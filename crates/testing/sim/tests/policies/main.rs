@@ -4,6 +4,7 @@ mod audits;
 mod disks;
 mod found_by_seeds;
 mod placement;
+mod probation;
 mod reach;
 mod repairs;
 mod room;

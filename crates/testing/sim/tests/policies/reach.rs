@@ -1,6 +1,6 @@
 //! Workers that others cannot connect to.
 
-use assay_protocol::Reach;
+use assay_protocol::{Reach, Report};
 
 use super::*;
 
@@ -125,4 +125,86 @@ fn a_notary_that_no_worker_reaches_passes_its_run_on() {
         assert_eq!(grid.totals().rescues, 0);
     }
     assert!(has_met_it);
+}
+
+#[test]
+fn a_reducer_whose_worker_loses_udp_goes_to_another_and_the_shuffle_is_not_forwarded() {
+    let mut grid = grid_of(32, behind(Reach::Punchable));
+    let job = grid.submit(job(4e9, 96, 32));
+    let cut_off = producer(&mut grid, job, FIRST_REDUCER);
+    grid.set_reach(cut_off, Reach::None);
+    finish(&mut grid, job);
+    let (forwarded, own) = (count(&grid, AttemptKind::Forward), mappers_given_to(&grid, job, &[cut_off]));
+    assert!(forwarded <= own, "{forwarded} outputs were forwarded, and it made {own}");
+}
+
+#[test]
+fn reducers_that_others_decline_do_not_go_to_a_worker_without_udp() {
+    let mut grid = grid_of(20, behind(Reach::Punchable));
+    let cut_off = add(&mut grid, 20, behind(Reach::None));
+    let job = grid.submit(job(1e9, 20, 4));
+    for _ in 0..2 {
+        let tries = |grid: &Sim| attempts(grid, job, 1, AttemptKind::Produce);
+        let before = tries(&grid).len();
+        wait(&mut grid, |grid| tries(grid).len() > before);
+        tries(&grid).into_iter().for_each(|it| grid.kill(it.who, true));
+    }
+    finish(&mut grid, job);
+    assert!(attempts(&grid, job, 1, AttemptKind::Produce).iter().all(|it| !cut_off.contains(&it.who)));
+}
+
+#[test]
+fn workers_behind_one_carriers_nat_get_each_others_outputs_from_a_notary() {
+    for (workers, sharing) in [(6, 6), (40, 30)] {
+        let mut grid = grid_of(workers, behind(Reach::Punchable));
+        grid.workers().into_iter().take(sharing).for_each(|who| grid.put_behind_carrier(who));
+        run(&mut grid, job(2e7, 2 * workers as u32, 2 * workers as u32));
+        assert!(grid.now() < MINUTE, "{:?} with {sharing} of {workers}", grid.now());
+        assert!(count(&grid, AttemptKind::Forward) > 0);
+    }
+}
+
+#[test]
+fn a_reader_that_says_it_can_dial_nobody_has_no_more_forwarded_than_its_cap() {
+    const WORKERS: u32 = 64;
+    let mut grid = grid_of(WORKERS as usize, behind(Reach::Punchable));
+    let job = grid.submit(job(8e9, 2 * WORKERS, WORKERS));
+    let liar = producer(&mut grid, job, FIRST_REDUCER);
+    grid.set_behaviour(liar, Behaviour::ClaimsMissing);
+    for holder in grid.workers() {
+        grid.send_report(liar, Report::Dialled { holder: grid.id_of(holder), is_connected: false });
+    }
+    finish(&mut grid, job);
+    let (forwarded, cap) =
+        (grid.totals().bytes_forwarded, 16 * grid.job(job).input.bytes / u64::from(WORKERS));
+    assert!((1..=cap).contains(&forwarded), "{forwarded} of {cap}");
+}
+
+#[test]
+fn a_notary_that_no_worker_can_call_gets_no_work_until_one_does() {
+    let (mut grid, notary) = (grid(16), 1);
+    grid.set_behaviour(notary, Behaviour::FeignsOpenNat);
+    let first = grid.submit(job(1e8, 48, 16));
+    wait(&mut grid, |grid| grid.assigned().iter().any(|it| it.who == notary));
+    grid.send_report(notary, Report::Called(false));
+    wait(&mut grid, |grid| grid.activity().cut_off_notaries == [grid.id_of(notary)]);
+    let found = grid.now();
+    let has_had_work = |grid: &Sim| grid.assigned().iter().any(|it| it.who == notary && it.at > found);
+    finish(&mut grid, first);
+    assert!(!has_had_work(&grid));
+
+    grid.set_behaviour(notary, Behaviour::Honest);
+    grid.run_for(MINUTE / 6);
+    run(&mut grid, job(1e8, 48, 16));
+    assert!(has_had_work(&grid) && grid.activity().cut_off_notaries.is_empty());
+}
+
+#[test]
+fn workers_that_ignore_a_notarys_summonses_do_not_get_it_taken_for_cut_off() {
+    let mut grid = grid(16);
+    grid.workers().into_iter().take(2).for_each(|who| grid.set_behaviour(who, Behaviour::Withholds));
+    for _ in 0..100 {
+        grid.send_report(0, Report::Called(false));
+        assert!(!grid.run_until(MINUTE / 60, |grid| !grid.activity().cut_off_notaries.is_empty()));
+    }
 }

@@ -101,3 +101,13 @@ fn jobs_that_were_set_aside_do_not_wait_for_an_older_job_that_no_worker_can_run(
     assert!(finish_all(&mut grid, &jobs).contains(&DiskShortage::SetAside));
     assert_eq!(grid.job(heavy).progress.committed, 0);
 }
+
+#[test]
+fn jobs_that_plainly_do_not_fit_together_take_turns_and_fill_no_disk() {
+    let mut grid = small_disks();
+    let jobs = [(); 5].map(|()| grid.submit(job(1e9, 40, 40)));
+    let small = grid.submit_as("another", job(1e7, 4, 4));
+    assert!(grid.run_until(MINUTE / 4, |grid| grid.is_right(small)));
+    finish_all(&mut grid, &jobs);
+    assert_eq!(grid.totals().full_disks, 0, "{:?}", jobs.map(|job| grid.job(job).progress.regenerated));
+}

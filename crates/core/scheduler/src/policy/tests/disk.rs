@@ -69,3 +69,21 @@ fn a_job_does_not_wait_for_disks_that_are_held_by_one_that_waits_for_something_e
     });
     assert_eq!(gives_up_waiting, [false, true]);
 }
+
+/// At 20 TB a mapper reads 1.3 GB and writes 2.5, and has 6.3 on its disk while it puts its pieces in order.
+#[test]
+fn a_mapper_has_room_set_aside_for_its_output_twice() {
+    let mut fixture = Fixture::sealed(2);
+    fixture.stage(MAPPER).output_bytes.push(Some(AccountId(0)), 2 * PART_BYTES);
+    let cost = crate::policy::estimate::cost(&fixture.state, &fixture.job, MAPPER, AttemptKind::Produce);
+    assert_eq!(cost.disk, PART_BYTES + 2 * 2 * PART_BYTES);
+}
+
+#[test]
+fn a_jobs_side_inputs_count_against_the_room_on_each_worker() {
+    let mut pipeline = pipeline(2, [ProofMethod::FullAudit(2); 3]);
+    pipeline.program.attachments.push(PieceRef { hash: Hash([7; 32]), bytes: 30 * MB });
+    let fixture = Fixture::new(pipeline);
+    let room = crate::policy::disk::room_for(&fixture.state, &fixture.job, fixture.runner(0));
+    assert_eq!(room, DISK_BYTES - 30 * MB);
+}

@@ -13,6 +13,7 @@ use std::{
 };
 
 use assay_api::signed_url::is_signed_by_a_store;
+use assay_limits::RateLimiter;
 use assay_liveness::backoff;
 use assay_program::{CutError, InputFile};
 use bytes::Bytes;
@@ -94,8 +95,8 @@ impl RemoteFile {
 }
 
 /// The files of one share of an import, as they are read.
-#[derive(Default)]
 pub struct Reading {
+    link: RateLimiter,
     files: Vec<Arc<NamedFile>>,
     /// Makes every read fail.
     pub stop: CancellationToken,
@@ -104,14 +105,25 @@ pub struct Reading {
 struct NamedFile {
     name: String,
     remote: RemoteFile,
+    link: RateLimiter,
     was_opened: AtomicBool,
 }
 
 impl Reading {
+    /// Reads that keep within the notary's inbound `link`.
+    pub fn within(link: RateLimiter) -> Self {
+        Self { link, files: Vec::new(), stop: CancellationToken::new() }
+    }
+
     /// Returns the file, for threads that may block.
     pub fn add(&mut self, name: String, remote: RemoteFile) -> InputFile {
         let (bytes, runtime, stop) = (remote.bytes(), Handle::current(), self.stop.clone());
-        let file = Arc::new(NamedFile { name: name.clone(), remote, was_opened: false.into() });
+        let file = Arc::new(NamedFile {
+            name: name.clone(),
+            remote,
+            link: self.link.clone(),
+            was_opened: false.into(),
+        });
         self.files.push(file.clone());
         InputFile::seekable(name, bytes, move |range| {
             file.was_opened.store(true, Relaxed);
@@ -181,7 +193,7 @@ impl Download {
         let body = match &mut self.body {
             Some(body) => body,
             None if self.due.is_empty() => return Ok(Bytes::new()),
-            None => self.body.insert(self.file.remote.open(self.due.clone()).await?),
+            None => self.body.insert(self.file.link.pace(self.file.remote.open(self.due.clone()).await?)),
         };
         while let Some(chunk) = body.try_next().await? {
             if chunk.len() as u64 > self.due.end - self.due.start {

@@ -1,0 +1,74 @@
+//! What shares a notary's link, and what cannot block it.
+
+use std::{
+    io,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use assay_commitment::{Hash, PieceRef, PieceTable, Root};
+use assay_dataflow::TaskId;
+use assay_https::{Body, Client, Request, encode_frame};
+use assay_protocol::{AttemptKind, StorageState};
+use assay_runner::transfer::STORE_TABLE_PATH;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+
+use crate::grid::{Grid, new_key, parts};
+
+const MBIT: f64 = 4.0;
+/// A second of that.
+const PART_BYTES: usize = 500_000;
+
+/// Only lower bounds on times are tested, which hold on the busiest machine.
+#[tokio::test]
+async fn an_upload_and_its_copy_keep_within_the_link_of_whichever_notary_has_a_limit() {
+    for limited in [0, 1] {
+        let mut grid = Grid::plan(2).await;
+        grid.configs[limited].link_mbit = Some(MBIT);
+        for at in 0..2 {
+            grid.start_notary(at).await.unwrap();
+        }
+        grid.upload(0, &parts(1, 100)[0]).await.unwrap();
+        let began = Instant::now();
+        grid.upload(0, &parts(1, PART_BYTES)[0]).await.unwrap();
+        // The first notary takes the part in and then sends its copy, which the second takes in.
+        let least = Duration::from_millis([1800, 900][limited]);
+        assert!(began.elapsed() >= least, "{:?} with a limit on notary {limited}", began.elapsed());
+    }
+}
+
+#[tokio::test]
+async fn workers_that_announce_long_tables_and_send_nothing_keep_no_other_table_out() {
+    const REDUCERS: u32 = 60_000;
+    let mut grid = Grid::start(1).await;
+    grid.submit(&parts(1, 100)).await;
+    Arc::make_mut(&mut grid.pipeline).stages[1].tasks = REDUCERS;
+    let (pipeline, mapper) = (grid.pipeline.clone(), TaskId::new(0, 0));
+    let splits = assay_dataflow::Splits::planned(&pipeline, grid.parts.clone()).into();
+    grid.set_state(StorageState::Running { draft: pipeline.clone(), pipeline: pipeline.clone(), splits });
+    let piece = PieceRef { hash: Hash([1; 32]), bytes: 1 };
+    let table = encode_frame(&PieceTable(vec![piece; pipeline.pieces(mapper) as usize]));
+    let store = |sent_bytes: usize| {
+        let (key, notary) = (new_key(), grid.notary(0));
+        let capability = grid
+            .key
+            .sign(grid.assignment(AttemptKind::Produce, mapper).capability(key.id(), u32::MAX.into()));
+        let frames = [encode_frame(&capability), encode_frame(&None::<Root>), table.slice(..sent_bytes)];
+        let rest = stream::pending::<Bytes>().take(usize::from(sent_bytes < table.len()));
+        let body = Body::from_stream(stream::iter(frames).chain(rest).map(io::Result::Ok));
+        let request = Request::post(STORE_TABLE_PATH).body(body).unwrap();
+        tokio::spawn(
+            async move { Client::new(&key, Default::default()).send(&notary, request).await.map(drop) },
+        )
+    };
+    store(table.len()).await.unwrap().unwrap();
+    // Together they announce 400 MB.
+    let stalled: Vec<_> = (0..200).map(|_| store(100)).collect();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    store(table.len()).await.unwrap().unwrap();
+    assert!(
+        stalled.iter().any(|request| !request.is_finished()),
+        "it got in only after the others had timed out"
+    );
+}
