@@ -61,6 +61,15 @@ impl DiskReserve {
         Ok(claim)
     }
 
+    /// Whether this much could be claimed now. Asking takes no room from other writers.
+    pub fn has_room(&self, bytes: u64) -> bool {
+        let Some((disk, Ok(stats))) = self.0.as_ref().map(|disk| (disk, fs4::statvfs(&disk.dir))) else {
+            return true;
+        };
+        bytes.saturating_add(disk.claimed_bytes.load(SeqCst) + reserve_bytes(stats.total_space()))
+            <= stats.available_space()
+    }
+
     /// Whether the two are known to be of one file system.
     pub fn is_on_same_disk(&self, other: &Self) -> bool {
         let device = |reserve: &Self| device_of(&reserve.0.as_ref()?.dir);

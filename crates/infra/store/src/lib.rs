@@ -26,6 +26,7 @@ pub mod fuzzing;
 mod garbage;
 mod health;
 mod holdings;
+mod input_room;
 mod inventory;
 mod key;
 mod object;

@@ -46,7 +46,7 @@ impl Location {
 
     pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
         match self {
-            Self::Local(volume) => volume.put(key, object).await,
+            Self::Local(volume) => volume.save(key, object).await,
             Self::Remote(peer) => peer.put(key, object).await,
         }
     }

@@ -102,7 +102,7 @@ async fn write(State(store): State<Arc<Store>>, key: Key, request: Request) -> R
     let bytes = length(request.headers())?;
     let body = Body::from_stream(store.link.down.pace(request.into_body().into_data_stream()));
     let incoming = IncomingObject::new(bytes, body);
-    let outcome = store.volume.put(key, incoming.object(key)).await;
+    let outcome = store.volume.save(key, incoming.object(key)).await;
     // Answering in mid-body would reset the connection, and the writer would never learn that our disk is full.
     incoming.skip_the_rest().await;
     outcome

@@ -85,11 +85,6 @@ fn strangers_can_read_the_metrics() {
 }
 
 #[test]
-fn an_endless_output_never_fails_its_job_on_well_filled_disks() {
-    expect_failure("endless-output-never-fails", "the least free space");
-}
-
-#[test]
 fn reference_keeps_to_its_limits_on_memory_and_scratch_space() {
     play("reference-limits", None);
 }

@@ -43,8 +43,6 @@ use crate::{Limits, error::StepError, programs::ProgramCache};
 /// creating a file would cost more than writing one.
 const LOGGED_BYTES_MAX: u64 = 256 << 10;
 const WRITE_BYTES: usize = 256 << 10;
-/// An output that has taken one part in this many of a disk, and has no room to grow, is too large. Otherwise the disk is full.
-const OUTPUT_TO_BLAME_ONE_IN: u64 = 8;
 /// A runner has far fewer tasks than this whose inputs may yet change.
 const INPUT_CACHES_MAX: usize = 256;
 
@@ -282,8 +280,7 @@ impl OutputStore {
     fn check_room_to_finish(&self, bytes: u64, unwritten_bytes: u64) -> io::Result<()> {
         while let Err(full) = self.reserve.claim(bytes + unwritten_bytes) {
             if !self.evict_input_cache() {
-                let is_to_blame = bytes > self.disk.limit() / OUTPUT_TO_BLAME_ONE_IN;
-                return Err(if is_to_blame { StepError::OutputTooLarge { bytes }.into() } else { full });
+                return Err(full);
             }
         }
         Ok(())

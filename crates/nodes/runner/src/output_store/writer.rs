@@ -40,6 +40,7 @@ pub struct OutputWriter<'a> {
     /// The piece whose buffer was last written to.
     last_buffered: usize,
     spill: Option<Spill>,
+    unstored: Option<Unstored>,
     fault: Option<Fault>,
 }
 
@@ -65,6 +66,15 @@ impl Spill {
     }
 }
 
+/// An output for which a full disk had no room. Its kernel runs on, and it is only measured, since waiting for room makes
+/// sense only if it would fit on an empty disk.
+struct Unstored {
+    full: io::Error,
+    /// What it would have taken of the disk.
+    bytes: u64,
+    last_write: Vec<u8>,
+}
+
 /// The hash so far of one piece, and where its bytes are in the scratch file.
 #[derive(Clone, Default)]
 struct Spilled {
@@ -82,6 +92,8 @@ impl Spilled {
 /// The lengths of writes that are stored once if they are repeated. A shorter one is not worth a seek, and a longer one
 /// would take too much memory to remember.
 const REPEAT_BYTES: RangeInclusive<usize> = (16 << 10)..=(1 << 20);
+/// An output that has taken one part in this many of a disk, and has no room to grow, is too large. Otherwise the disk is full.
+const OUTPUT_TO_BLAME_ONE_IN: u64 = 8;
 /// How often a kernel learns that its attempt was ended.
 const STOP_CHECK_BYTES: u64 = 256 << 10;
 
@@ -103,6 +115,7 @@ impl<'a> OutputWriter<'a> {
             buffered_bytes: 0,
             last_buffered: 0,
             spill: None,
+            unstored: None,
             fault: None,
         }
     }
@@ -120,6 +133,9 @@ impl<'a> OutputWriter<'a> {
         made_from: Hash,
     ) -> io::Result<Arc<HeldOutput>> {
         let output_store = self.output_store;
+        if let Some(Unstored { full, .. }) = self.unstored {
+            return Err(full);
+        }
         if self.spill.is_none() {
             let pieces = self.buffers.into_iter().map(|buffer| Piece::from_bytes(buffer.into_boxed_slice()));
             return output_store.put(job_outputs, task, Some(made_from), pieces.collect());
@@ -179,7 +195,12 @@ impl<'a> OutputWriter<'a> {
             return Err(Fault::Local(StepError::Cancelled.into()));
         }
         if self.buffered_bytes > self.output_store.sink_bytes() {
-            self.empty_buffers()?;
+            self.empty_buffers().or_else(|error| self.go_on_unstored(error))?;
+        }
+        if let Some(Unstored { bytes, .. }) = self.unstored
+            && bytes > self.output_store.disk.limit() / 2
+        {
+            return Err(Fault::Local(StepError::OutputTooLarge { bytes }.into()));
         }
         self.next_check_at =
             self.bytes_max.min(self.bytes + STOP_CHECK_BYTES.min(self.output_store.sink_bytes()));
@@ -206,13 +227,48 @@ impl<'a> OutputWriter<'a> {
         };
         let buffer = std::mem::take(&mut self.buffers[piece]);
         self.buffered_bytes -= buffer.len() as u64;
-        if !buffer.is_empty() {
-            self.output_store.check_room_to_finish(spill.bytes + buffer.len() as u64, buffer.len() as u64)?;
+        let bytes = spill.bytes + buffer.len() as u64;
+        if !buffer.is_empty()
+            && let Err(full) = self.output_store.check_room_to_finish(bytes, buffer.len() as u64)
+        {
+            if bytes > self.output_store.disk.limit() / OUTPUT_TO_BLAME_ONE_IN {
+                return Err(StepError::OutputTooLarge { bytes }.into());
+            }
+            let copy = io::Error::new(full.kind(), full.to_string());
+            self.unstored = Some(Unstored { full, bytes, last_write: Vec::new() });
+            return Err(copy);
         }
         let allocation = self.output_store.allocate_disk(buffer.len() as u64)?;
         let appended = spill.append(piece, &buffer);
         spill.allocation.absorb(allocation);
         appended.map(|()| spill)
+    }
+
+    /// Frees all that was stored, if `error` says that the disk is full. Any other is returned.
+    fn go_on_unstored(&mut self, error: io::Error) -> io::Result<()> {
+        if self.unstored.is_none() {
+            return Err(error);
+        }
+        (self.spill, self.buffered_bytes) = (None, 0);
+        self.buffers.fill(Vec::new());
+        Ok(())
+    }
+
+    fn add(&mut self, piece: usize, bytes: &[u8]) -> io::Result<()> {
+        let may_repeat = REPEAT_BYTES.contains(&bytes.len());
+        if let Some(unstored) = &mut self.unstored {
+            if !may_repeat || unstored.last_write != bytes {
+                unstored.bytes += bytes.len() as u64;
+            }
+            if may_repeat {
+                bytes.clone_into(&mut unstored.last_write);
+            }
+        } else if !(may_repeat && self.add_if_repeated(piece, bytes)?) {
+            self.buffers[piece].extend_from_slice(bytes);
+            self.buffered_bytes += bytes.len() as u64;
+            self.last_buffered = piece;
+        }
+        Ok(())
     }
 
     /// If `bytes` repeat the previous write, adds them to `piece` without storing them again, and returns true.
@@ -248,14 +304,9 @@ impl Sink for OutputWriter<'_> {
         if self.fault.is_some() || piece as usize >= self.buffers.len() {
             return Err(self.refuse(Fault::Rejected(format!("the task has no piece {piece} to write to"))));
         }
-        let piece = piece as usize;
-        let is_added = REPEAT_BYTES.contains(&bytes.len())
-            && self.add_if_repeated(piece, bytes).map_err(|error| self.refuse(error.into()))?;
-        if !is_added {
-            self.buffers[piece].extend_from_slice(bytes);
-            self.buffered_bytes += bytes.len() as u64;
-            self.last_buffered = piece;
-        }
+        self.add(piece as usize, bytes)
+            .or_else(|error| self.go_on_unstored(error))
+            .map_err(|error| self.refuse(error.into()))?;
         self.bytes += bytes.len() as u64;
         if self.bytes > self.next_check_at {
             self.check_limits().map_err(|fault| self.refuse(fault))?;
@@ -308,6 +359,29 @@ mod tests {
         let writes: Vec<_> =
             (0..10).flat_map(|seed| (0..PIECES).map(move |piece| (piece, seed, 50_000))).collect();
         assert!(write_and_read_back(&writes) < 600_000);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn on_a_full_disk_an_output_is_too_large_only_if_it_would_not_fit_on_an_empty_one() {
+        use assay_protocol::{AttemptError, FailureKind};
+        let (dir, stopped) = (tempfile::tempdir().unwrap(), CancellationToken::new());
+        let limits = Limits { memory_bytes: 1 << 20, disk_bytes: 64 << 20, ..Limits::worker() };
+        // That file system has no room at all.
+        let full = assay_limits::DiskReserve::of("/proc".as_ref());
+        let output_store = OutputStore::open(dir.path(), &limits).unwrap().keeping(full);
+        let failure = |mib: u32, distinct_blocks: u32| {
+            let mut writer = OutputWriter::new(&output_store, 1, u64::MAX, &stopped);
+            let written =
+                (0..16 * mib).try_for_each(|at| writer.write(0, &[(at % distinct_blocks) as u8; 64 << 10]));
+            let error = match (written, writer.fault()) {
+                (Err(_), Some(Fault::Local(error))) => error,
+                _ => writer.finish(&output_store.job_outputs(JOB), TASK, Hash([0; 32])).err().unwrap(),
+            };
+            AttemptError::from(error).kind
+        };
+        assert_eq!([failure(30, 2), failure(100, 1)], [FailureKind::DiskFull; 2]);
+        assert_eq!(failure(100, 2), FailureKind::OutputTooLarge);
     }
 
     proptest! {
