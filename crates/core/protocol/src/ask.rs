@@ -72,6 +72,8 @@ pub enum Ask {
     FinalizeAgain(Finalization),
     /// Notaries only: whether this very coordinator shares the others' ledger.
     Standing,
+    /// Notaries only: the ids of the tokens that have been revoked. Read linearizably.
+    RevokedTokens,
 }
 
 /// Something that a notary wants operators and submitters to see. No decision rests on it.
@@ -141,6 +143,8 @@ pub enum Reply {
     Fate(Fate),
     /// Whether this coordinator shares the others' ledger.
     Standing(Standing),
+    /// Every token that has been revoked. Only an operator can add to them.
+    RevokedTokens(Vec<Hash>),
 }
 
 /// The ledger's record that a job is finalized. Notaries store it, because a restore can make the ledger forget.
@@ -274,10 +278,27 @@ pub struct ClientCapability {
     /// What it allows.
     pub access: Access,
     /// For an upload, the name of the token that asked for it. Notaries share their capacity fairly between these
-    /// names.
+    /// names. Since 0.4.0 the token's id follows it: see [`holder`](Self::holder).
     pub submitter: String,
     /// When it stops being valid, in seconds since 1970.
     pub expires: u64,
+}
+
+impl ClientCapability {
+    /// What [`submitter`](Self::submitter) has for a token. No name has a line break, and the type's fields are fixed.
+    pub fn holder(name: &str, token: Hash) -> String {
+        format!("{name}\n{token}")
+    }
+
+    /// The name of the token that asked for it.
+    pub fn name(&self) -> &str {
+        self.submitter.split_once('\n').map_or(&self.submitter, |(name, _)| name)
+    }
+
+    /// The id of that token, if it says.
+    pub fn token(&self) -> Option<Hash> {
+        self.submitter.split_once('\n')?.1.parse().ok()
+    }
 }
 
 /// What a [`ClientCapability`] allows.

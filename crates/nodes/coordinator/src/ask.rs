@@ -85,6 +85,12 @@ async fn answer(
         (Requester::Notary(_), Ask::StoredJobs) => {
             Reply::StoredJobs(replica.read(|ledger| ledger.stored_jobs().collect()).await?)
         }
+        (Requester::Notary(_), Ask::RevokedTokens) => {
+            let revoked = |ledger: &Replicated| {
+                ledger.members().tokens().iter().filter(|(_, it)| it.revoked).map(|(&id, _)| id).collect()
+            };
+            Reply::RevokedTokens(replica.read(revoked).await?)
+        }
         (Requester::Notary(_), Ask::NotariesOnline) => {
             // A coordinator that is cut off itself would say that nobody is.
             replica.read(|_| ()).await?;

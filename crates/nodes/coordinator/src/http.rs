@@ -61,7 +61,7 @@ use crate::{
 
 /// A storage acknowledgement is 400 bytes of JSON, and a job has at most 262,144 parts. Only a token that may submit gets this far.
 const SUBMISSION_BYTES_MAX: usize = 128 << 20;
-/// A client capability outlives the revocation of the token that got it by at most this. Clients renew it by themselves.
+/// At a notary that reaches no coordinator, a capability outlives its token by this much. Clients renew it by themselves.
 const CAPABILITY_LIFETIME_S: u64 = 15 * 60;
 
 type Api = State<Arc<Shared>>;

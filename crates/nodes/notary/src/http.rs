@@ -3,6 +3,7 @@
 mod download;
 mod download_slots;
 mod import;
+mod revocation;
 mod spare_buffers;
 mod upload;
 mod upload_buffer;
@@ -33,8 +34,8 @@ use axum::{
 use serde::{Deserialize, de::DeserializeOwned};
 use tower_http::cors::{Any, CorsLayer};
 
-pub(crate) use self::import::ImportOrigins;
 use self::{download_slots::DownloadSlots, import::ImportSlots, upload_buffer::UploadBuffer};
+pub(crate) use self::{import::ImportOrigins, revocation::RevokedTokens};
 use crate::notary::Notary;
 
 /// What every route shares.
@@ -70,6 +71,7 @@ pub(crate) fn router(notary: Arc<Notary>, roster: Roster, origins: ImportOrigins
         .route_layer(from_fn_with_state(notary.store.clone(), withdrawal::refuse_reads));
     saving
         .merge(reading)
+        .route_layer(from_fn_with_state(notary.revoked_tokens.clone(), revocation::refuse))
         .route(TRAFFIC_PATH, get(traffic))
         .route("/metrics", get(metrics))
         .route(HEALTH_PATH, get(health))
@@ -133,9 +135,7 @@ impl FromRequestParts<Arc<NotaryApi>> for Uploading {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<NotaryApi>) -> Result<Self, Problem> {
-        api.admit(request, Access::Upload)
-            .await
-            .map(|ClientCapability { job, submitter, .. }| Self { job, submitter })
+        api.admit(request, Access::Upload).await.map(|it| Self { job: it.job, submitter: it.name().into() })
     }
 }
 
@@ -143,9 +143,7 @@ impl FromRequestParts<Arc<NotaryApi>> for Downloading {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<NotaryApi>) -> Result<Self, Problem> {
-        api.admit(request, Access::Download)
-            .await
-            .map(|ClientCapability { job, submitter, .. }| Self { job, reader: submitter })
+        api.admit(request, Access::Download).await.map(|it| Self { job: it.job, reader: it.name().into() })
     }
 }
 
@@ -153,7 +151,7 @@ impl FromRequestParts<Arc<NotaryApi>> for Measuring {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<NotaryApi>) -> Result<Self, Problem> {
-        api.capability(request, JobId(0), Access::Measure).map(|capability| Self(capability.submitter))
+        api.capability(request, JobId(0), Access::Measure).map(|capability| Self(capability.name().into()))
     }
 }
 

@@ -79,6 +79,7 @@ impl NotaryNode {
                 kept.store.maintain(&*kept),
                 kept.caches.keep_sweeping(),
                 kept.keep_store_migrated(),
+                kept.revoked_tokens.follow(&kept.asker),
                 kept.keep_looking_for_a_split(),
                 kept.keep_reporting_troubles()
             );

@@ -35,6 +35,7 @@ pub(crate) struct Notary {
     pub scratch: PathBuf,
     /// Whatever this notary writes is claimed here first.
     pub disk: DiskReserve,
+    pub revoked_tokens: crate::http::RevokedTokens,
     pub metrics: Metrics,
     pub caches: Caches,
     pub standings: crate::standings::Standings,
@@ -70,6 +71,7 @@ impl Notary {
             asker,
             catalog,
             scratch: config.dir.join("spool"),
+            revoked_tokens: Default::default(),
             caches: Caches::new(),
             standings: Default::default(),
             has_session: AtomicBool::new(false),

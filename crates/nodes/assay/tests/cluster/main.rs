@@ -48,6 +48,7 @@ mod repeats;
 #[cfg(unix)]
 mod restores;
 mod results;
+mod revocation;
 mod samples;
 mod scientist;
 mod screen;

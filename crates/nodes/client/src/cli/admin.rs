@@ -242,10 +242,13 @@ pub enum TokenCommand {
     },
     /// List tokens, without their secrets
     List,
-    /// Refuse a token from now on, at every coordinator
+    /// Refuse a token from now on, and end its uploads, imports and downloads that are under way
     Revoke {
         /// Its id, or the first few digits
         id: String,
+        /// Also cancel the running jobs of all tokens with its name, and discard their unfinished uploads. Otherwise a new token with that name inherits them
+        #[arg(long)]
+        cancel_jobs: bool,
     },
 }
 
@@ -267,13 +270,38 @@ impl TokenCommand {
                 let tokens = client.tokens().await?;
                 output.print(&tokens, show::tokens(&tokens))
             }
-            Self::Revoke { id } => {
-                let id = find("token", &id, client.tokens().await?.iter().map(|found| found.id))?;
+            Self::Revoke { id, cancel_jobs } => {
+                let tokens = client.tokens().await?;
+                let id = find("token", &id, tokens.iter().map(|found| found.id))?;
                 client.revoke_token(id).await?;
+                if let Some(token) = tokens.iter().find(|token| cancel_jobs && token.id == id) {
+                    cancel_jobs_of(client, &token.name).await?;
+                }
                 output.print(&json!({ "id": id }), format!("Revoked token {id:.12}."))
             }
         }
     }
+}
+
+async fn cancel_jobs_of(client: &Client, owner: &str) -> anyhow::Result<()> {
+    ensure!(
+        owner != "root",
+        "the token is revoked, but its jobs are listed like the root token's; cancel them by their ids"
+    );
+    // Uploads come first, since another token with that name may make one a job meanwhile.
+    for usage in client.quotas().await?.iter().filter(|usage| usage.quota.owner == owner) {
+        for &upload in &usage.uploads {
+            client.abandon_upload(upload).await?;
+        }
+    }
+    let mut jobs = client.jobs().await?;
+    jobs.retain(|job| job.owner == owner && !job.phase.is_final());
+    let cancel = async |job: &assay_api::JobStatus| match client.cancel(job.id).await {
+        // It has just been finalized.
+        Err(crate::Error::Refused(problem)) if problem.cause == assay_api::Cause::Conflict => Ok(()),
+        cancelled => cancelled.map(drop),
+    };
+    Ok(stream::iter(&jobs).map(Ok).try_for_each_concurrent(REVOCATIONS_AT_ONCE, cancel).await?)
 }
 
 /// The one id that starts with `prefix`.

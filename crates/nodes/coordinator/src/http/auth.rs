@@ -10,6 +10,7 @@ use assay_api::{Cause, EditTag, Problem};
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
 use assay_ledger::{Ledger, Scope};
+use assay_protocol::ClientCapability;
 use axum::{
     extract::FromRequestParts,
     http::{HeaderMap, header::AUTHORIZATION, request::Parts},
@@ -25,8 +26,8 @@ pub struct Reader(pub Ledger);
 pub struct Operator(pub Ledger);
 /// An operator who is about to change something.
 pub struct ActingOperator(pub Submitter);
-/// A reader, with the name of its token.
-pub struct NamedReader(pub Ledger, pub String);
+/// A reader, with the name and the id of its token.
+pub struct NamedReader(pub Ledger, pub String, pub Hash);
 
 pub struct Submitter {
     pub ledger: Ledger,
@@ -44,6 +45,11 @@ impl Submitter {
         let name = record.map(|token| token.name.clone()).unwrap_or_default();
         let is_operator = record.is_none_or(|token| token.scope == Scope::Admin);
         Ok(Self { name, is_operator, token, tag: edit_tag(headers)?, ledger })
+    }
+
+    /// Whom a capability is for that this token asks for in `name`.
+    pub fn holder(&self, name: &str) -> String {
+        ClientCapability::holder(name, self.token)
     }
 
     /// Only its owner or an operator may add to, give up, cancel or delete an upload or a job.
@@ -76,9 +82,9 @@ impl FromRequestParts<Arc<Shared>> for NamedReader {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, shared: &Arc<Shared>) -> Result<Self, Problem> {
-        let Submitter { ledger, name, .. } =
+        let Submitter { ledger, name, token, .. } =
             Submitter::with_scope(shared, &request.headers, Scope::Read).await?;
-        Ok(Self(ledger, name))
+        Ok(Self(ledger, name, token))
     }
 }
 

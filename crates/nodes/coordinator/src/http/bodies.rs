@@ -28,6 +28,8 @@ const UNCOUNTED_BYTES_MAX: usize = 64 << 10;
 /// The longest submission, and some parts of other uploads beside it.
 const SUBMITTER_BYTES_MAX: usize = SUBMISSION_BYTES_MAX + (32 << 20);
 const ALL_BYTES_MAX: usize = 3 * SUBMITTER_BYTES_MAX;
+/// What a submitter may hold whatever the others do: a submission of 40,000 parts. Only the operator can add submitters.
+const ASSURED_BYTES: usize = 16 << 20;
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 
 /// The bytes that each submitter's requests hold.
@@ -53,7 +55,7 @@ impl Share {
         self.submitter = auth::known_name(shared, headers)?;
         let (mut held, more) = (self.budget.0.lock().unwrap(), self.received - self.counted);
         let (own, all) = (held.get(&self.submitter).unwrap_or(&0), held.values().sum::<usize>());
-        if own + more > SUBMITTER_BYTES_MAX || all + more > ALL_BYTES_MAX {
+        if !has_room(own + more, all + more) {
             return Err(
                 Cause::Unavailable.because("too many long requests are under way; try again in a moment")
             );
@@ -62,6 +64,10 @@ impl Share {
         self.counted = self.received;
         Ok(())
     }
+}
+
+fn has_room(own_bytes: usize, all_bytes: usize) -> bool {
+    own_bytes <= ASSURED_BYTES || own_bytes <= SUBMITTER_BYTES_MAX && all_bytes <= ALL_BYTES_MAX
 }
 
 impl Drop for Share {
@@ -101,4 +107,16 @@ pub(super) async fn limit(
     let response = next.run(Request::from_parts(head, Body::from_stream(counted))).await;
     let problem = share.lock().unwrap().problem.take();
     problem.map_or(response, IntoResponse::into_response)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn submitters_who_hold_the_whole_budget_keep_out_no_submission_of_full_size() {
+        let full_size = 36_000 * 400;
+        assert!(has_room(full_size, ALL_BYTES_MAX + full_size));
+        assert!(!has_room(2 * full_size, ALL_BYTES_MAX + 2 * full_size));
+    }
 }

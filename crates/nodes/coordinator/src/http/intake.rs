@@ -71,7 +71,7 @@ pub async fn open(
         let found = job.or_else(|| Some((ledger.upload(id)?.draft.clone(), None, early_work(&ledger, id))));
         (found.ok_or_else(try_again)?, ledger.import_shares(id))
     };
-    let admission = admission(&shared, id, Access::Upload, submitter.name)?;
+    let admission = admission(&shared, id, Access::Upload, submitter.holder(&submitter.name))?;
     Ok(Json(Upload {
         id,
         draft: Arc::unwrap_or_clone(draft),
@@ -93,7 +93,7 @@ fn tally_generation(roster: &Roster, ledger: &Ledger) -> u8 {
 /// Get a capability to ask a notary how large some objects in a bucket are.
 #[utoipa::path(get, path = "/v1/imports/pass", tag = "submitting", responses((status = OK, body = Admission)))]
 pub async fn measure(State(shared): Api, submitter: Submitter) -> JsonReply<Admission> {
-    Ok(Json(admission(&shared, JobId(0), Access::Measure, submitter.name)?))
+    Ok(Json(admission(&shared, JobId(0), Access::Measure, submitter.holder(&submitter.name))?))
 }
 
 /// Get a fresh capability for an upload, and the notaries that take its parts now.
@@ -103,7 +103,7 @@ pub async fn renew(State(shared): Api, submitter: Submitter, Path(id): Path<JobI
     submitter.may_change(id)?;
     submitter.ledger.upload(id).ok_or_else(|| no_upload(id))?;
     keep_upload(&shared, &submitter, id).await?;
-    Ok(Json(admission(&shared, id, Access::Upload, submitter.name)?))
+    Ok(Json(admission(&shared, id, Access::Upload, submitter.holder(&submitter.name))?))
 }
 
 /// Parts go to the notaries alone, so it is by its capabilities that the ledger knows an upload to be in use.

@@ -6,7 +6,7 @@ use assay_api::{Admission, Cause, Explanation, JobStatus, Problem, SignedReceipt
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
 use assay_ledger::{Action, Ending, Job, Ledger};
-use assay_protocol::Access;
+use assay_protocol::{Access, ClientCapability};
 use axum::{
     Json,
     body::Body,
@@ -60,7 +60,7 @@ pub async fn list(State(shared): Api, Reader(ledger): Reader) -> impl IntoRespon
     responses((status = OK, body = JobStatus)))]
 pub async fn status(
     State(shared): Api,
-    NamedReader(mut ledger, caller): NamedReader,
+    NamedReader(mut ledger, caller, _): NamedReader,
     Path(id): Path<String>,
     Query(query): Query<StatusQuery>,
 ) -> JsonReply<JobStatus> {
@@ -139,12 +139,12 @@ pub fn signed_receipt(shared: &Shared, ledger: &Ledger, job: &Job) -> Result<Sig
     responses((status = OK, body = Admission)))]
 pub async fn download(
     State(shared): Api,
-    NamedReader(ledger, reader): NamedReader,
+    NamedReader(ledger, reader, token): NamedReader,
     Path(id): Path<String>,
 ) -> JsonReply<Admission> {
     let job = find(&ledger, &id)?;
     result(job)?;
-    Ok(Json(admission(&shared, job.id, Access::Download, reader)?))
+    Ok(Json(admission(&shared, job.id, Access::Download, ClientCapability::holder(&reader, token))?))
 }
 
 /// The root and the listing. Nothing of a result is handed out before it is final.

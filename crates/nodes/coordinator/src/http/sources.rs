@@ -41,7 +41,7 @@ pub async fn list(
     let parts_of = |source: &Option<_>| source.as_deref().map(|source: &FinishedSource| source.parts.clone());
     let (draft, sources) = (upload.draft.as_ref().clone(), upload.sources.iter().map(parts_of));
     let sources = sources.map(|parts| parts.map(|parts| SourceParts { parts })).collect();
-    let admission = admission(&shared, id, Access::Upload, upload.owner.clone())?;
+    let admission = admission(&shared, id, Access::Upload, submitter.holder(&upload.owner))?;
     Ok(Json(UploadSources {
         upload: assay_api::Upload {
             id,

@@ -2,6 +2,7 @@
 //!
 //! A download holds about 3 MB while it is under way, whether or not its client reads. So it needs a slot, and loses it if it
 //! stalls. A token gets another slot only while it has fewer than are free: one token takes at most half, the next a quarter.
+//! Every token has a few whatever the others hold, and only the operator can add tokens.
 
 use std::{
     collections::HashMap,
@@ -22,6 +23,8 @@ use crate::error::Error;
 
 /// 750 MB in all. Half of them is what 16 clients ask for at once, or one coordinator for all its strangers.
 const DOWNLOADS_MAX: usize = 256;
+/// What a token may have even when all are taken.
+const DOWNLOADS_ASSURED: usize = 2;
 /// A socket may take nothing until its reader has read a megabyte, so this allows for readers down to about 100 kbit/s.
 const STALL_MAX: Duration = Duration::from_secs(120);
 const TURN_BYTES_MAX: usize = 128 << 10;
@@ -54,8 +57,8 @@ impl DownloadSlots {
 
     fn try_take(&self, reader: &str) -> bool {
         let mut taken = self.taken.lock().unwrap();
-        let free = DOWNLOADS_MAX - taken.values().sum::<usize>();
-        let has_room = taken.get(reader).copied().unwrap_or(0) < free;
+        let free = DOWNLOADS_MAX.saturating_sub(taken.values().sum());
+        let has_room = taken.get(reader).copied().unwrap_or(0) < free.max(DOWNLOADS_ASSURED);
         if has_room {
             *taken.entry(reader.to_owned()).or_default() += 1;
         }
@@ -131,6 +134,15 @@ mod tests {
         assert!(timeout(10 * STALL_MAX, &mut waiting).await.is_err());
         moving.pop();
         drop(waiting.await);
+    }
+
+    #[test]
+    fn no_number_of_tokens_keeps_another_from_downloading() {
+        let slots = Arc::<DownloadSlots>::default();
+        let held: Vec<_> =
+            (0..20 * 200).filter_map(|at| slots.take(format!("idler {}", at / 200)).now_or_never()).collect();
+        assert!(held.len() <= DOWNLOADS_MAX + 20 * DOWNLOADS_ASSURED);
+        assert!(slots.take("other".into()).now_or_never().is_some());
     }
 
     #[tokio::test(start_paused = true)]

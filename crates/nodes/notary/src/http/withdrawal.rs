@@ -4,7 +4,7 @@
 
 use std::{io, sync::Arc};
 
-use assay_api::Cause;
+use assay_api::{Cause, Problem};
 use assay_store::{Store, Withdrawal};
 use axum::{
     body::{Body, HttpBody},
@@ -29,10 +29,18 @@ async fn unless_withdrawn(
     matters: fn(&Withdrawal) -> bool,
     answer: impl Future<Output = Response>,
 ) -> Response {
-    let mut withdrawal = Box::pin(async move { store.until_withdrawn(matters).await });
+    unless(async move { Cause::Unavailable.because(store.until_withdrawn(matters).await) }, answer).await
+}
+
+/// Gives `answer` until `refusal` comes. If its body has begun by then, the connection is cut.
+pub async fn unless(
+    refusal: impl Future<Output = Problem> + Send + 'static,
+    answer: impl Future<Output = Response>,
+) -> Response {
+    let mut refusal = Box::pin(refusal);
     let response = tokio::select! {
         biased;
-        why = &mut withdrawal => return Cause::Unavailable.because(why).into_response(),
+        why = &mut refusal => return why.into_response(),
         response = answer => response,
     };
     if response.body().size_hint().exact().is_some() {
@@ -40,13 +48,13 @@ async fn unless_withdrawn(
     }
     response.map(|body| {
         Body::from_stream(stream::try_unfold(
-            (body.into_data_stream(), withdrawal),
-            async |(mut body, mut withdrawal)| {
+            (body.into_data_stream(), refusal),
+            async |(mut body, mut refusal)| {
                 let chunk = tokio::select! {
-                    why = &mut withdrawal => return Err(io::Error::other(why)),
+                    why = &mut refusal => return Err(io::Error::other(why)),
                     chunk = body.next() => chunk.transpose().map_err(io::Error::other)?,
                 };
-                Ok(chunk.map(|chunk| (chunk, (body, withdrawal))))
+                Ok(chunk.map(|chunk| (chunk, (body, refusal))))
             },
         ))
     })

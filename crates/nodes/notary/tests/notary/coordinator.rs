@@ -58,6 +58,7 @@ impl Coordinator {
                 Some(StorageState::Discarded) => Fate::Deleted,
                 _ => Fate::NoResult,
             }),
+            Ask::RevokedTokens => Reply::RevokedTokens(Vec::new()),
             Ask::Backup => Reply::Backup(None),
             Ask::EarlyMapper { .. } => Reply::EarlyMapper(None),
             Ask::Persisted { skip, .. } => {

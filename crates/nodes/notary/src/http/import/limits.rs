@@ -1,5 +1,5 @@
 //! Limits that keep one submitter from monopolising imports. Each submitter may run one at a time, and it is ended if its
-//! client stops reading the updates.
+//! client stops reading the updates. Those who find no free slot take turns.
 
 use std::{
     collections::BTreeSet,
@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use assay_api::{Cause, Problem};
+use assay_api::{Cause, Problem, notary::IMPORT_BUSY};
 use tokio::time::{Instant, timeout};
 
 use crate::error::Error;
@@ -19,9 +19,19 @@ const WAIT_MAX: Duration = Duration::from_secs(60);
 /// A storage acknowledgement is a line of about 400 bytes, so a client needs 32 kbit/s.
 const WAIT_PER_ACK: Duration = Duration::from_millis(100);
 
-/// The submitters whose imports are under way.
+/// A client that waits for its turn asks again every few seconds.
+const PLACE_KEPT_FOR: Duration = Duration::from_secs(20);
+
+/// The submitters whose imports are under way, and those who wait for their turn.
 #[derive(Clone, Default)]
-pub struct ImportSlots(Arc<Mutex<BTreeSet<String>>>);
+pub struct ImportSlots(Arc<Mutex<Turns>>);
+
+#[derive(Default)]
+struct Turns {
+    running: BTreeSet<String>,
+    /// In the order in which they were first refused, each with the time at which it last asked.
+    waiting: Vec<(String, Instant)>,
+}
 
 /// One submitter's right to run an import. Dropping it frees the slot.
 pub struct ImportSlot {
@@ -31,20 +41,25 @@ pub struct ImportSlot {
 
 impl ImportSlots {
     pub fn take(&self, submitter: String) -> Result<ImportSlot, Problem> {
-        let mut taken = self.0.lock().unwrap();
-        if taken.len() == AT_ONCE_MAX {
-            return Err(Cause::Unavailable.because("this notary is busy with other imports"));
+        let Turns { running, waiting } = &mut *self.0.lock().unwrap();
+        if running.contains(&submitter) {
+            return Err(Cause::Unavailable.because(format!("{IMPORT_BUSY} another import of yours")));
         }
-        if !taken.insert(submitter.clone()) {
-            return Err(Cause::Unavailable.because("this notary is busy with another import of yours"));
+        waiting.retain(|(_, asked)| asked.elapsed() < PLACE_KEPT_FOR);
+        let place = waiting.iter().position(|(name, _)| *name == submitter).unwrap_or(waiting.len());
+        waiting.retain(|(name, _)| *name != submitter);
+        if running.len() + place >= AT_ONCE_MAX {
+            waiting.insert(place, (submitter, Instant::now()));
+            return Err(Cause::Unavailable.because(format!("{IMPORT_BUSY} other imports")));
         }
+        running.insert(submitter.clone());
         Ok(ImportSlot { slots: self.clone(), submitter })
     }
 }
 
 impl Drop for ImportSlot {
     fn drop(&mut self) {
-        self.slots.0.lock().unwrap().remove(&self.submitter);
+        self.slots.0.lock().unwrap().running.remove(&self.submitter);
     }
 }
 
@@ -80,6 +95,22 @@ mod tests {
             }
         }
         true
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn two_submitters_cannot_keep_a_third_from_its_turn_and_one_who_has_left_keeps_nobody() {
+        let slots = ImportSlots::default();
+        let take = |name: &str| slots.take(name.into()).ok();
+        let (eves, _mallorys) = (take("eve").unwrap(), take("mallory").unwrap());
+        for _ in 0..10 {
+            assert!(take("ada").is_none());
+            sleep(PLACE_KEPT_FOR / 2).await;
+        }
+        drop(eves);
+        assert!(take("eve").is_none() && take("ada").is_some());
+        assert!(take("bob").is_none());
+        sleep(PLACE_KEPT_FOR).await;
+        assert!(take("bob").is_some());
     }
 
     #[tokio::test(start_paused = true)]
