@@ -59,4 +59,4 @@ ready, which invites an operator to take a second one down.
 A member whose write has waited for 3 s now says that it is not ready, and refuses at once any read that it would have to wait for. Jobs
 through the frozen follower then took 2.2 s, 1.1 s, and from there on 0.2 s. We thought of
 making it leave Raft too, by closing its gate. But notaries share the hosts' disks, so all may be slow at the same time, and an election on slow
-disks would turn that delay into an outage. A leader with a hung disk therefore goes on leading, and its unwritten log grows in memory until the disk is mended or it is restarted.
+disks would turn that delay into an outage. A leader with a hung disk therefore goes on leading, until 256 MiB of its log wait to be written. Then it stops.

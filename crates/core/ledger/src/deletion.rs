@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use assay_dataflow::JobId;
+use assay_dataflow::{Extra, JobId, Pipeline, Stage};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ use crate::{Ending, FILE_NAME_BYTES_MAX, Job, Ledger, Outcome, Refusal, UnixTime
 pub const STATUSES_KEPT_MAX: usize = 10_000;
 /// How many of them each owner keeps, however many the others have. Only the operator can add owners.
 pub const STATUSES_KEPT_MIN: usize = 1_000;
+/// A status counts once for every this many bytes of its texts, or part of it. An ordinary one has a few hundred.
+const STATUS_TEXT_BYTES: usize = 8 << 10;
 /// How many older ones, and abandoned uploads, are remembered by id, so that a notary with an old disk is still told to
 /// delete them. They take about 5 MB, and last seven years at a hundred jobs a day.
 pub const IDS_KEPT_MAX: usize = 250_000;
@@ -35,23 +37,50 @@ pub(crate) struct Tombstones {
 /// The jobs without data that are still among the ledger's jobs: by owner, oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Statuses {
-    by_owner: OrdMap<String, Vector<JobId>>,
+    by_owner: OrdMap<String, OwnStatuses>,
+    count: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct OwnStatuses {
+    /// Each with how many times it counts.
+    jobs: Vector<(JobId, u64)>,
     count: u64,
 }
 
 impl Statuses {
     fn add(&mut self, job: &Job) {
-        self.by_owner.entry(job.owner.clone()).or_default().push_back(job.id);
-        self.count += 1;
+        let count = job.text_bytes().div_ceil(STATUS_TEXT_BYTES).max(1) as u64;
+        let own = self.by_owner.entry(job.owner.clone()).or_default();
+        own.jobs.push_back((job.id, count));
+        own.count += count;
+        self.count += count;
     }
 
     fn take_surplus(&mut self, owner: &str) -> Option<JobId> {
         let own = self.by_owner.get_mut(owner)?;
-        if self.count <= STATUSES_KEPT_MAX as u64 || own.len() <= STATUSES_KEPT_MIN {
+        if self.count <= STATUSES_KEPT_MAX as u64 || own.count <= STATUSES_KEPT_MIN as u64 {
             return None;
         }
-        self.count -= 1;
-        own.pop_front()
+        let (id, count) = own.jobs.pop_front()?;
+        own.count -= count;
+        self.count -= count;
+        Some(id)
+    }
+}
+
+impl Job {
+    /// The size of all that a submitter can make long in a status.
+    fn text_bytes(&self) -> usize {
+        let of_extra = |extra: &Extra| if let Extra::File(path) = extra { path.len() } else { 0 };
+        let of_stage = |stage: &Stage| stage.name.len() + stage.extras.iter().map(of_extra).sum::<usize>();
+        let of_pipeline =
+            |it: &Pipeline| it.program.params.len() + it.stages.iter().map(of_stage).sum::<usize>();
+        let reason = if let Some(Ending::Failed { reason, .. }) = &self.ending { reason.len() } else { 0 };
+        of_pipeline(&self.pipeline)
+            + of_pipeline(&self.draft)
+            + reason
+            + self.inputs.first().map_or(0, |file| file.name.len())
     }
 }
 
@@ -155,17 +184,18 @@ impl Ledger {
     /// Notes that a job has no data any more, and forgets an older such job if there are too many.
     pub(crate) fn add_tombstone(&mut self, id: JobId) {
         self.lighten(id);
-        let surplus = if self.format() >= 3 {
-            self.shorten_file_name(id);
+        let surplus: Vec<_> = if self.format() >= 3 {
+            self.shorten_status(id);
             let (job, statuses) = (self.jobs[&id].clone(), &mut self.tables_mut().statuses);
             statuses.add(&job);
-            statuses.take_surplus(&job.owner)
+            std::iter::from_fn(|| statuses.take_surplus(&job.owner)).collect()
         } else {
             let statuses = &mut self.tombstones.statuses;
             statuses.push_back(id);
-            if statuses.len() > STATUSES_KEPT_MAX { statuses.pop_front() } else { None }
+            Vec::from_iter(if statuses.len() > STATUSES_KEPT_MAX { statuses.pop_front() } else { None })
         };
-        if let Some(oldest) = surplus.and_then(|oldest| self.jobs.remove(&oldest)) {
+        for oldest in surplus {
+            let Some(oldest) = self.jobs.remove(&oldest) else { continue };
             // A deleted job's key may belong to a newer job by now.
             if !oldest.is_deleted {
                 self.keys.remove(&(oldest.owner.clone(), oldest.key.clone()));
@@ -184,20 +214,25 @@ impl Ledger {
         }
     }
 
-    /// A status keeps the name of its job's first file, which in format 2 could take megabytes.
-    fn shorten_file_name(&mut self, id: JobId) {
-        let is_long =
-            |job: &Job| job.inputs.first().is_some_and(|file| file.name.len() > FILE_NAME_BYTES_MAX);
-        if let Some(job) = self.jobs.get_mut(&id).filter(|job| is_long(job)) {
-            let name = &mut Arc::make_mut(&mut Arc::make_mut(job).inputs)[0].name;
+    /// Drops what neither a status nor a retry under the job's key has a use for.
+    fn shorten_status(&mut self, id: JobId) {
+        let Some(job) = self.jobs.get_mut(&id).map(Arc::make_mut) else { return };
+        // In format 2, the name of the first file could take megabytes.
+        if job.inputs.first().is_some_and(|file| file.name.len() > FILE_NAME_BYTES_MAX) {
+            let name = &mut Arc::make_mut(&mut job.inputs)[0].name;
             *name = name[..name.floor_char_boundary(FILE_NAME_BYTES_MAX)].into();
+        }
+        for pipeline in [&mut job.pipeline, &mut job.draft].map(Arc::make_mut) {
+            // One is enough to show that the program was the submitter's own.
+            pipeline.program.attachments = pipeline.program.attachments.iter().take(1).copied().collect();
+            pipeline.input_ends = Vec::new();
         }
     }
 
     /// Sorts the one queue of format 2 by owner.
     pub(crate) fn migrate_statuses(&mut self) -> Statuses {
         let (queue, mut statuses) = (std::mem::take(&mut self.tombstones.statuses), Statuses::default());
-        queue.iter().for_each(|&id| self.shorten_file_name(id));
+        queue.iter().for_each(|&id| self.shorten_status(id));
         queue.into_iter().filter_map(|id| self.job(id)).for_each(|job| statuses.add(job));
         statuses
     }

@@ -25,11 +25,20 @@ pub fn task_range(index: u32, tasks: u32) -> u32 {
 
 /// How many of its submitter's earlier jobs must end before this one becomes active. See [`ACTIVE_JOBS_MAX`].
 pub fn jobs_to_wait_for(ledger: &Ledger, job: &Job) -> usize {
+    (jobs_ahead(ledger, job).count() + 1).saturating_sub(ACTIVE_JOBS_MAX)
+}
+
+/// Whether there are any [`jobs_to_wait_for`]. It looks at no more jobs than it takes to tell.
+pub fn waits_for_turn(ledger: &Ledger, job: &Job) -> bool {
+    jobs_ahead(ledger, job).nth(ACTIVE_JOBS_MAX - 1).is_some()
+}
+
+fn jobs_ahead<'a>(ledger: &'a Ledger, job: &Job) -> impl Iterator<Item = &'a Job> {
     let is_ahead = |other: &&Job| {
         other.number < job.number
             && (other.owner_name(), other.is_open()) == (job.owner_name(), job.is_open())
     };
-    (ledger.running_jobs().filter(is_ahead).count() + 1).saturating_sub(ACTIVE_JOBS_MAX)
+    ledger.running_jobs().filter(is_ahead)
 }
 
 /// The fleet, and what each running job is doing on it.

@@ -43,7 +43,7 @@ use std::time::Duration;
 
 pub use activity::{
     DiskShortage, FleetActivity, JobActivity, LongestWait, StageActivity, TASK_RANGES, jobs_to_wait_for,
-    task_range,
+    task_range, waits_for_turn,
 };
 use assay_ledger::Ledger;
 pub use backstop::{GridSize, allowance};

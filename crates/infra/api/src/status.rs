@@ -176,6 +176,9 @@ pub struct Activity {
     /// The Unix time at which the grid's retention period will delete the result, if it has one.
     #[serde(default)]
     pub expires_at: Option<u64>,
+    /// The job waits until some of its submitter's earlier jobs have ended. A list of jobs does not say.
+    #[serde(default)]
+    pub waits_for_turn: bool,
 }
 
 /// The version of a program that a job was submitted with, and who would have to have it for the job to go on.
@@ -220,6 +223,9 @@ impl Activity {
                 "The job was submitted with {program}, and no {role} online has that version. It waits for one, and \
                  will not fail. Start one from a release that has it, or cancel the job and submit it again."
             ));
+        }
+        if self.waits_for_turn {
+            warnings.push("The job waits for its turn behind its submitter's earlier jobs. If those cannot finish, cancel them.".into());
         }
         warnings
     }

@@ -664,3 +664,15 @@ async fn a_cancellation_with_no_tag_takes_an_id_since_a_name_may_have_passed_to_
     assert_eq!(post("/nightly/cancel".into(), Value::Null).await, 400);
     assert_eq!(post(format!("/{id}/cancel"), Value::Null).await, 200);
 }
+
+#[tokio::test]
+async fn a_job_that_waits_behind_its_submitters_stuck_jobs_says_so_in_its_status() {
+    let (grid, mut jobs) = (Grid::start().await, Vec::new());
+    for key in 0..=assay_scheduler::ACTIVE_JOBS_MAX {
+        jobs.push(grid.job(&key.to_string()).await);
+    }
+    for (job, is_waiting) in [(jobs.pop(), true), (jobs.pop(), false)] {
+        let warnings = grid.root.status(job.unwrap()).await.unwrap().activity.warnings();
+        assert_eq!(warnings.concat().contains("waits for its turn"), is_waiting);
+    }
+}

@@ -37,3 +37,21 @@ fn an_upload_that_its_user_gives_up_counts_as_deleted_and_one_that_expires_does_
         [assay_protocol::Fate::Deleted, assay_protocol::Fate::NoResult]
     );
 }
+
+#[test]
+fn the_statuses_of_jobs_without_data_are_bounded_in_bytes() {
+    let mut grid = Grid::new();
+    grid.cancel(1);
+    grid.pipeline.program.params = " ".repeat(16 << 10);
+    grid.pipeline.program.attachments = (0..1024).map(|bytes| piece(1, bytes)).collect();
+    for job in 10..3000 {
+        let upload = Upload { owner: "eve".into(), ..grid.upload(job, &job.to_string(), 0) };
+        grid.apply(Command::Open(upload.into()));
+        grid.submit(job, &[]);
+        grid.apply(Command::Fail { job: JobId(job), reason: "cancelled".into(), at: 0 });
+    }
+    let pipelines = grid.ledger.jobs().flat_map(|job| [&job.pipeline.program, &job.draft.program]);
+    let bytes: usize = pipelines.map(|it| it.params.len() + 40 * it.attachments.len()).sum();
+    assert!(bytes <= STATUSES_KEPT_MAX * (8 << 10), "{bytes} bytes");
+    assert!(grid.ledger.job(JobId(1)).is_some() && grid.ledger.job(JobId(2999)).is_some());
+}

@@ -37,12 +37,17 @@ const SHRINK_BELOW_BYTES: u64 = 1 << 20;
 /// A member whose disk takes this long over one write says that it is not ready. It stays in Raft, which needs only a
 /// majority of disks: if all were slow at once, leaving would turn a delay into an outage.
 const HUNG_AFTER: Duration = Duration::from_secs(3);
+/// A leader goes on with a hung disk, since its followers are a majority, but can then drop nothing from its log. It stops once
+/// this much more waits to be written.
+const HUNG_BYTES_MAX: u64 = if cfg!(test) { 4 << 20 } else { 256 << 20 };
 
 #[derive(Clone)]
 pub struct Log {
     contents: Arc<Mutex<LogContents>>,
     jobs: mpsc::UnboundedSender<DiskCommand>,
     pace: watch::Receiver<Pace>,
+    /// What has been appended since the disk was last seen not to hang.
+    bytes_while_hung: u64,
     votes: watch::Sender<Option<(u64, Instant)>>,
     applied: watch::Receiver<History>,
     /// What the files showed to be applied, and so need not be written down.
@@ -81,6 +86,7 @@ impl Log {
             contents: Arc::new(Mutex::new(contents)),
             jobs,
             pace,
+            bytes_while_hung: 0,
             votes: watch::Sender::new(None),
             applied,
         }
@@ -292,7 +298,15 @@ impl RaftLogStorage<Types> for Log {
     where
         I: IntoIterator<Item = Entry, IntoIter: Send> + Send,
     {
-        self.write(Write::Append(entries.into_iter().collect()), Some(Box::new(|r| flushed.io_completed(r))))
+        let entries: Vec<_> = entries.into_iter().collect();
+        let bytes = entries.iter().map(entry_bytes).sum::<usize>() as u64;
+        self.bytes_while_hung = if self.is_hung() { self.bytes_while_hung + bytes } else { 0 };
+        if self.bytes_while_hung > HUNG_BYTES_MAX {
+            return Err(io::Error::other(
+                "the disk does not answer, and too much of the log waits to be written",
+            ));
+        }
+        self.write(Write::Append(entries), Some(Box::new(|r| flushed.io_completed(r))))
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {

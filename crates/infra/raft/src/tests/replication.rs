@@ -164,6 +164,19 @@ impl StateMachine for Slot {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_disk_hangs_stops_before_its_log_fills_its_memory() {
+    let cluster = Cluster::<Slot>::ready(3).await;
+    let [leader, follower] = cluster.roles().await;
+    cluster.at(leader).node.log.slow_down(Duration::from_secs(3600));
+    for _ in 0..30 {
+        _ = cluster.at(follower).propose(vec![0; MESSAGE_BYTES / 4].into()).await;
+        wait(1).await;
+    }
+    assert!(matches!(cluster.at(leader).health(), MemberHealth::Stopped(_)));
+    cluster.at(follower).propose(Bytes::new()).await.unwrap();
+}
+
 fn bytes_in(dir: &Path) -> u64 {
     fs::read_dir(dir).unwrap().filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).sum()
 }

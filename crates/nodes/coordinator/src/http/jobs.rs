@@ -70,7 +70,11 @@ pub async fn status(
         let _or_not = timeout(Duration::from_millis(query.wait_ms).min(WAIT_MAX), ended(&shared, id)).await;
         ledger = auth::read(&shared).await?;
     }
-    Ok(Json(report::status(find(&ledger, &id.to_string())?, &shared)))
+    let job = find(&ledger, &id.to_string())?;
+    let mut status = report::status(job, &shared);
+    let is_inactive = job.ending.is_none() && !shared.view().jobs.contains_key(&id);
+    status.activity.waits_for_turn = is_inactive && assay_scheduler::waits_for_turn(&ledger, job);
+    Ok(Json(status))
 }
 
 async fn ended(shared: &Shared, job: JobId) {

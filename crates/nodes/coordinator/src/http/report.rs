@@ -77,6 +77,7 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
     Activity {
         data_lost: !job.is_deleted
             && shared.notary_alerts.has_lost_data(job.id, job.phase == ledger::Phase::Finalized),
+        waits_for_turn: false,
         stored_bytes: job.charged_bytes(),
         expires_at: shared
             .replica
