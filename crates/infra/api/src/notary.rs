@@ -36,8 +36,8 @@ pub const BATCH_FILES_MAX: usize = 4096;
 pub const HEALTH_PATH: &str = "/v1/health";
 /// Where the size of objects in a bucket is asked for, which a client needs before it can open their upload.
 pub const IMPORT_SIZE_PATH: &str = "/v1/imports/size";
-/// How the message of a 503 begins if an import, or its measuring, has to wait for its turn. Asking again keeps one's place.
-pub const IMPORT_BUSY: &str = "this notary is busy with";
+/// How the message of a 503 begins if an import or a download has to wait for its turn. Asking again keeps an import's place.
+pub const BUSY: &str = "this notary is busy with";
 /// Where a notary reports its [`Traffic`].
 pub const TRAFFIC_PATH: &str = "/v1/traffic";
 /// Below this path, a coordinator that connects with its key finds every route of this API.

@@ -1,6 +1,6 @@
 //! What can go wrong, sorted by what the caller should do next.
 
-use assay_api::{Cause, Problem, notary::IMPORT_BUSY};
+use assay_api::{Cause, Problem};
 
 /// Why a request to the grid failed.
 #[derive(Debug, thiserror::Error)]
@@ -17,11 +17,6 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether some notary will take an import once its turn has come.
-    pub(crate) fn is_busy(&self) -> bool {
-        matches!(self, Self::Unavailable(failures) if failures.nodes.iter().any(|(_, why)| why.starts_with(IMPORT_BUSY)))
-    }
-
     /// Whether the same request may succeed later: after an outage, or once an operator has freed some space.
     pub(crate) fn is_transient(&self) -> bool {
         match self {

@@ -149,7 +149,8 @@ async fn get_batch(
         }
         let written = get_files(notary, job, files, dir, progress).await;
         // A notary that sent wrong bytes could read the batch, so asking for less would not help.
-        if !matches!(&written, Err(RequestFailure::NoAnswer(why)) if why.ends_with(IS_CORRUPT)) {
+        let is_busy = written.as_ref().is_err_and(|why| why.to_string().starts_with(assay_api::notary::BUSY));
+        if !is_busy && !matches!(&written, Err(RequestFailure::NoAnswer(why)) if why.ends_with(IS_CORRUPT)) {
             attempts.fetch_add(1, Relaxed);
         }
         written.map(Some)

@@ -11,12 +11,12 @@
 use std::{
     sync::{
         Arc, Mutex,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use assay_api::{Admission, Cause};
+use assay_api::{Admission, Cause, notary::BUSY};
 use assay_commitment::{Hash, NodeId};
 use assay_dataflow::JobId;
 use assay_liveness::{FailureDetector, LEASE, Liveness, backoff};
@@ -38,6 +38,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(7);
 const PROBE_EVERY: Duration = Duration::from_millis(750);
 /// Every notary is tried at least this often, even if one round takes longer than [`GIVE_UP_AFTER`].
 const ROUNDS_MIN: u32 = 2;
+/// A busy notary is asked again every 2 s.
+const BUSY_ROUND_MAX: u32 = 4;
 /// How long an outage is left alone before it is tried again, and how often the list of notaries is renewed.
 pub(crate) const RECHECK_EVERY: Duration = Duration::from_secs(5);
 
@@ -52,6 +54,8 @@ pub(crate) enum Purpose {
 /// The notaries of one upload or download, with the capability that they demand.
 pub(crate) struct NotaryPool {
     list: Arc<NotaryList>,
+    /// Whether the user has been told that the notaries are busy.
+    has_waited: AtomicBool,
     _renewing: AbortOnDropHandle<()>,
 }
 
@@ -122,7 +126,7 @@ impl NotaryPool {
                 _ = renewed.renew().await;
             }
         });
-        Self { list, _renewing: AbortOnDropHandle::new(renewing) }
+        Self { list, has_waited: false.into(), _renewing: AbortOnDropHandle::new(renewing) }
     }
 
     /// The notaries, as the coordinators last listed them.
@@ -175,7 +179,13 @@ impl NotaryPool {
                 return Err(problem.into());
             }
             round += 1;
-            if failing_since.get_or_insert_with(Instant::now).elapsed() > GIVE_UP_AFTER && round >= ROUNDS_MIN
+            if let Some((_, why)) = failures.iter().find(|(_, why)| why.starts_with(BUSY)) {
+                if !self.has_waited.swap(true, Relaxed) {
+                    eprintln!("Waiting for a turn: {why}.");
+                }
+                (failing_since, round) = (None, round.min(BUSY_ROUND_MAX));
+            } else if failing_since.get_or_insert_with(Instant::now).elapsed() > GIVE_UP_AFTER
+                && round >= ROUNDS_MIN
             {
                 failures.sort();
                 let summary = "no notary can take or serve the job's data";

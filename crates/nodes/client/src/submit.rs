@@ -139,7 +139,7 @@ impl Client {
     ) -> anyhow::Result<MeasuredInput<'a>> {
         let measured = match input {
             InputSource::Files(files) => MeasuredInput::Files(files),
-            InputSource::Bucket(urls) => MeasuredInput::Urls(urls, self.measure(urls, progress).await?),
+            InputSource::Bucket(urls) => MeasuredInput::Urls(urls, self.measure(urls).await?),
         };
         // The notaries have checked the files that URLs stand for.
         if let MeasuredInput::Files(files) = measured {

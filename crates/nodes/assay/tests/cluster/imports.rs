@@ -282,6 +282,29 @@ fn an_import_whose_client_has_gone_stops_reading() {
 }
 
 #[test]
+fn an_import_waits_for_its_turn_for_longer_than_an_outage_is_borne() {
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    site.set_for_downloads(|number, reply| reply.stalls = number == 0);
+    let submit = |key| {
+        cluster
+            .command(["job", "submit", "--key", key, "s3://lab/reads.fq"])
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap()
+    };
+    let mut first = submit("first");
+    let began = until("the download to begin", Duration::from_secs(120), || {
+        Ok((site.state.lock().unwrap().stalled == 1).then_some(()))
+    });
+    let mut second = submit("second");
+    thread::sleep(Duration::from_secs(14));
+    first.kill().and_then(|()| first.wait()).unwrap();
+    assert!(second.wait().unwrap().success() && began.is_ok());
+}
+
+#[test]
 fn the_secret_in_a_url_reaches_only_its_server() {
     const SECRET: &str = "s3cr3t0f7h3archive";
     let reads = Reads::new("100K", 1);

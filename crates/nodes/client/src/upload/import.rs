@@ -15,7 +15,6 @@ use assay_api::{
 };
 use assay_program::{InputShare, InputSummary};
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all};
-use indicatif::ProgressBar;
 use reqwest::Method;
 use tokio::sync::Mutex;
 use tokio_util::{
@@ -63,28 +62,12 @@ impl FailedTries {
 
 impl Client {
     /// The size and version of the files at these URLs, as the notaries see them.
-    pub(crate) async fn measure(&self, urls: &[String], progress: &ProgressBar) -> Result<Measured, Error> {
+    pub(crate) async fn measure(&self, urls: &[String]) -> Result<Measured, Error> {
         let ask = |notary: NotaryEndpoint| async move {
             Ok(send(notary.request(Method::POST, IMPORT_SIZE_PATH).json(urls)).await?.json().await?)
         };
-        let notaries = NotaryPool::new(self, Purpose::Measure, self.measure_capability().await?);
-        in_turn(|| notaries.run(ask), progress).await
+        NotaryPool::new(self, Purpose::Measure, self.measure_capability().await?).run(ask).await
     }
-}
-
-/// Repeats `request` for as long as the notaries are busy with other imports. Each try takes some seconds.
-async fn in_turn<T, F: Future<Output = Result<T, Error>>>(
-    request: impl Fn() -> F,
-    progress: &ProgressBar,
-) -> Result<T, Error> {
-    let mut outcome = request().await;
-    if outcome.as_ref().is_err_and(Error::is_busy) {
-        progress.suspend(|| eprintln!("The notaries are busy with other imports. Waiting for a turn."));
-    }
-    while outcome.as_ref().is_err_and(Error::is_busy) {
-        outcome = request().await;
-    }
-    outcome
 }
 
 /// A lock for each notary, by its URL, since a notary runs one import at a time for a submitter.
@@ -132,7 +115,7 @@ impl Uploader {
             let outcome = self.follow(notary, &import, &mut shown_bytes, &tries).await;
             outcome.inspect_err(|_| self.progress.dec(shown_bytes))
         };
-        Ok(self.retry_through_outages(|| in_turn(|| self.notaries.run(follow), &self.progress)).await??)
+        Ok(self.retry_through_outages(|| self.notaries.run(follow)).await??)
     }
 
     async fn follow(

@@ -62,7 +62,7 @@ async fn send(
     Downloading { job, reader }: Downloading,
     names: Vec<PieceRef>,
 ) -> Result<Response, Problem> {
-    let slot = api.downloads.take(reader).await;
+    let slot = api.downloads.queue(reader).await?;
     let notary = api.notary.clone();
     check_for_loss(&notary, job, &names).await?;
     let mut files = stream::iter(names)

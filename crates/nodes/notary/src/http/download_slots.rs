@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use assay_api::{Cause, Problem, notary::BUSY};
 use axum::body::Body;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
@@ -25,6 +26,8 @@ use crate::error::Error;
 const DOWNLOADS_MAX: usize = 256;
 /// What a token may have even when all are taken.
 const DOWNLOADS_ASSURED: usize = 2;
+/// Each download that waits holds a connection. With those under way, they must leave the port's 768 mostly to others.
+const WAITING_MAX: usize = 128;
 /// A socket may take nothing until its reader has read a megabyte, so this allows for readers down to about 100 kbit/s.
 const STALL_MAX: Duration = Duration::from_secs(120);
 const TURN_BYTES_MAX: usize = 128 << 10;
@@ -35,6 +38,8 @@ pub struct DownloadSlots {
     /// How many each token has, by its name.
     taken: Mutex<HashMap<String, usize>>,
     freed: Notify,
+    /// Each download that waits holds a clone.
+    waiting: Arc<()>,
 }
 
 /// Leave for one download, until it is dropped.
@@ -44,8 +49,20 @@ pub struct DownloadSlot {
 }
 
 impl DownloadSlots {
+    /// Waits for a slot, unless too many downloads do. The client must then ask again.
+    pub async fn queue(self: &Arc<Self>, reader: String) -> Result<DownloadSlot, Problem> {
+        if self.try_take(&reader) {
+            return Ok(DownloadSlot { slots: self.clone(), reader });
+        }
+        if Arc::strong_count(&self.waiting) > WAITING_MAX {
+            return Err(Cause::Unavailable.because(format!("{BUSY} other downloads")));
+        }
+        let _place = self.waiting.clone();
+        Ok(self.take(reader).await)
+    }
+
     /// Waits for a slot. That needs no deadline, since every download that has one either moves or is cut.
-    pub async fn take(self: &Arc<Self>, reader: String) -> DownloadSlot {
+    async fn take(self: &Arc<Self>, reader: String) -> DownloadSlot {
         loop {
             let freed = self.freed.notified();
             if self.try_take(&reader) {
@@ -134,6 +151,15 @@ mod tests {
         assert!(timeout(10 * STALL_MAX, &mut waiting).await.is_err());
         moving.pop();
         drop(waiting.await);
+    }
+
+    #[test]
+    fn downloads_that_wait_do_not_fill_the_port() {
+        let slots = Arc::<DownloadSlots>::default();
+        let mut asked: Vec<_> = (0..760).map(|_| Box::pin(slots.queue("idler".into()))).collect();
+        let answers: Vec<_> = asked.iter_mut().map(FutureExt::now_or_never).collect();
+        assert_eq!(answers.iter().filter(|answer| answer.is_none()).count(), WAITING_MAX);
+        assert!(matches!(slots.queue("other".into()).now_or_never(), Some(Ok(_))));
     }
 
     #[test]

@@ -402,6 +402,28 @@ mod tests {
         assert_eq!([machine.queue.displace(), machine.queue.displace()], [newest, None]);
     }
 
+    /// Expected to fail: a slot cannot be given up without the work in it, and to leave it would keep newcomers waiting for hours.
+    #[test]
+    #[should_panic(expected = "the slow seal is restarted every time")]
+    fn seven_submitters_cannot_keep_restarting_anothers_slow_seal() {
+        let mut machine = Machine::new(1);
+        for submitter in 1..machine.queue.slots_max() as u8 {
+            machine.add(job(submitter, 1), true);
+            machine.run(TENURE / 10);
+        }
+        let survives = (0..10).any(|_| {
+            let seal = machine.add(job(100, 1), true);
+            machine.run(TENURE);
+            let rival = machine.add(job(101, 1), true);
+            machine.run(MINUTE);
+            let displaced = machine.queue.displace();
+            [seal, rival].into_iter().for_each(|id| machine.queue.remove(id));
+            machine.running.retain(|id| ![seal, rival].contains(id));
+            displaced != Some(seal)
+        });
+        assert!(survives, "the slow seal is restarted every time");
+    }
+
     #[test]
     fn a_computation_that_is_removed_in_any_state_leaves_nothing_behind() {
         let mut machine = Machine::new(1);

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use assay_api::{Cause, Problem, notary::IMPORT_BUSY};
+use assay_api::{Cause, Problem, notary::BUSY};
 use tokio::time::{Instant, timeout};
 
 use crate::error::Error;
@@ -43,14 +43,14 @@ impl ImportSlots {
     pub fn take(&self, submitter: String) -> Result<ImportSlot, Problem> {
         let Turns { running, waiting } = &mut *self.0.lock().unwrap();
         if running.contains(&submitter) {
-            return Err(Cause::Unavailable.because(format!("{IMPORT_BUSY} another import of yours")));
+            return Err(Cause::Unavailable.because(format!("{BUSY} another import of yours")));
         }
         waiting.retain(|(_, asked)| asked.elapsed() < PLACE_KEPT_FOR);
         let place = waiting.iter().position(|(name, _)| *name == submitter).unwrap_or(waiting.len());
         waiting.retain(|(name, _)| *name != submitter);
         if running.len() + place >= AT_ONCE_MAX {
             waiting.insert(place, (submitter, Instant::now()));
-            return Err(Cause::Unavailable.because(format!("{IMPORT_BUSY} other imports")));
+            return Err(Cause::Unavailable.because(format!("{BUSY} other imports")));
         }
         running.insert(submitter.clone());
         Ok(ImportSlot { slots: self.clone(), submitter })
