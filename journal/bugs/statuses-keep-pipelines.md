@@ -1,6 +1,6 @@
 # A submitter could make the ledger keep 100 kB for each failed or deleted job
 
-- **Found by** reading the fix of [known-d21-status-erased](known-d21-status-erased.md).
+- **Found by** reading the fix of [status-erased](status-erased.md).
 - **How it showed:** Ten thousand such statuses would take a gigabyte of every coordinator's memory.
 - **Cause:** A status kept its whole pipeline and draft, and statuses were bounded only in number.
 - **Fix:** It drops the lists of attachments and of the input's division. It counts once for each 8 KiB of text that is left, against its own owner's share.

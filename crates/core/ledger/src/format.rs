@@ -42,6 +42,9 @@ pub struct Tables {
 
     pub(crate) import_shares: imbl::OrdMap<assay_dataflow::JobId, u16>,
 
+    /// For each source of an open upload that has said so, how many files it has, and how long their names are.
+    pub(crate) announced: imbl::OrdMap<assay_dataflow::JobId, imbl::OrdMap<u32, (u64, u64)>>,
+
     pub(crate) retired: crate::Retired,
 
     pub(crate) statuses: Statuses,

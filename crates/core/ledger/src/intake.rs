@@ -145,6 +145,7 @@ impl Ledger {
         self.keep_only_id(id, is_deleting);
         self.tables_mut().clock.forget(id);
         self.tables_mut().import_shares.remove(&id);
+        self.tables_mut().announced.remove(&id);
         self.early_jobs.remove(&id);
         self.running.remove(&id);
         changes.push(Change::Job(id));
@@ -189,6 +190,7 @@ impl Ledger {
         self.uploads.remove(&id);
         self.tables_mut().clock.forget(id);
         self.tables_mut().import_shares.remove(&id);
+        self.tables_mut().announced.remove(&id);
         self.jobs.insert(id, Arc::new(job));
         self.running.insert(id);
         changes.push(Change::Job(id));

@@ -57,7 +57,7 @@ pub use publication::Publication;
 pub use quota::{Quota, Usage};
 pub use rotation::Retired;
 pub use sign_up::{AccountRequest, AccountRequests, SignUp};
-pub use sources::FinishedSource;
+pub use sources::{FILES_MAX, FinishedSource};
 pub use task::{Output, OutputStatus, SealState, Signer, SpotCheck, Task};
 use work::Work;
 

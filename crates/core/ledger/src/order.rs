@@ -88,6 +88,12 @@ pub enum Action {
     /// Begins a backup, in place of any that is under way.
     BeginBackup(Backup),
     EndBackup(u64),
+    /// Notes how many files a source is about to upload, and how long their names are. `FinishSource` checks them again.
+    AnnounceSource {
+        upload: JobId,
+        index: u32,
+        list: (u64, u64),
+    },
 }
 
 impl Action {
@@ -236,6 +242,7 @@ impl Ledger {
             )
             // It confirms nothing to a user, and a running upload sends so many that it could hardly be deleted.
             | Action::Extend(_)
+            | Action::AnnounceSource { .. }
             | Action::SignUp(_)
             | Action::Invite { .. }
             | Action::Activate(_) => None,
@@ -260,6 +267,9 @@ impl Ledger {
         let command = match action {
             Action::SetRetention { seconds, delete_older } => {
                 return self.set_retention(seconds, delete_older);
+            }
+            Action::AnnounceSource { upload, index, list } => {
+                return self.announce_source(upload, index, list);
             }
             Action::KeepUpload(id) => return self.keep_upload(id),
             Action::Invite { invitation, account, expires } => match self.check_invitee(&account) {

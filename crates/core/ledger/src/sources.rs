@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Change, Command, Ledger, Outcome, Refusal, Upload, load::Load};
 
 /// As many files as one submission may name.
-const FILES_MAX: usize = 100_000;
+pub const FILES_MAX: usize = 100_000;
 
 /// All that one source has uploaded. The proposer has checked that every part is saved.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +29,27 @@ impl Ledger {
     /// the opening, whatever notaries come and go. An upload from release 0.3.0 has none.
     pub fn import_shares(&self, id: JobId) -> Option<u16> {
         self.tables().import_shares.get(&id).copied()
+    }
+
+    /// How many files each source of an open upload has, and how long their names are, as far as it has said.
+    pub fn source_lists(&self, id: JobId) -> impl Iterator<Item = (u32, (u64, u64))> {
+        let sources = self.upload(id).into_iter().flat_map(|upload| (0..).zip(&upload.sources));
+        sources.filter_map(move |(index, source)| match source {
+            Some(it) => Some((
+                index,
+                (it.inputs.len() as u64, it.inputs.iter().map(|file| file.name.len() as u64).sum()),
+            )),
+            None => Some((index, *self.tables().announced.get(&id)?.get(&index)?)),
+        })
+    }
+
+    pub(crate) fn announce_source(&mut self, id: JobId, index: u32, list: (u64, u64)) -> Outcome {
+        let Some(upload) = self.uploads.get(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        if index as usize >= upload.sources.len() {
+            return Outcome::Refused(Refusal::InvalidJob(format!("it has no source {index}")));
+        }
+        self.tables_mut().announced.entry(id).or_default().insert(index, list);
+        Outcome::Done
     }
 
     pub(crate) fn open_with_shares(

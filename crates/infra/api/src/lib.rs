@@ -49,6 +49,6 @@ pub use status::{
 };
 pub use storage::{Backup, BackupId, NewQuota, NewRetention, Quota, QuotaUsage, Retention};
 pub use upload::{
-    Acknowledged, Admission, Closing, EarlyWork, Extension, NewUpload, SourceParts, Submission, Upload,
-    UploadSources, UploadedSource,
+    Acknowledged, Admission, AnnouncedSource, Closing, EarlyWork, Extension, FileList, NewUpload,
+    SourceParts, Submission, Upload, UploadSources, UploadedSource,
 };

@@ -107,6 +107,9 @@ pub struct Measured {
     /// The name of a file that is not empty, and that the URLs stand for more than once.
     #[serde(default)]
     pub repeated: Option<String>,
+    /// How many files there are, and how long their names are.
+    #[serde(default)]
+    pub list: crate::FileList,
 }
 
 /// One line of the reply to an [`Import`]. The import stops if the client disconnects or does not read, and a repeat

@@ -136,17 +136,47 @@ impl Submission {
 
     /// Refuses a list of files that is too long for one job. Clients and notaries ask before they read any.
     pub fn check_file_names(names: impl Iterator<Item: AsRef<str>>) -> Result<(), Problem> {
+        Self::check_file_list(Self::file_list(names)?)
+    }
+
+    /// The size of a list of files with these names. A name that no file could have is refused.
+    pub fn file_list(names: impl Iterator<Item: AsRef<str>>) -> Result<FileList, Problem> {
         let lengths: Vec<_> = names.map(|name| name.as_ref().len()).collect();
         if lengths.iter().any(|&length| length > Self::FILE_NAME_BYTES_MAX) {
             let most = Self::FILE_NAME_BYTES_MAX;
             return Err(Cause::Invalid.because(format!("a file's name has over {most} bytes; shorten it")));
         }
-        if lengths.iter().map(|length| length + Self::FILE_BYTES).sum::<usize>() > Self::FILE_LIST_BYTES_MAX {
+        Ok(FileList { files: lengths.len() as u64, name_bytes: lengths.iter().sum::<usize>() as u64 })
+    }
+
+    /// Refuses a list of files that is too long for one job.
+    pub fn check_file_list(FileList { files, name_bytes }: FileList) -> Result<(), Problem> {
+        if files.saturating_mul(Self::FILE_BYTES as u64).saturating_add(name_bytes)
+            > Self::FILE_LIST_BYTES_MAX as u64
+        {
             return Err(Cause::Invalid
                 .because("the job names too many files; join some of them, or shorten their paths"));
         }
         Ok(())
     }
+}
+
+/// The size of a list of files.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FileList {
+    /// How many files it has.
+    pub files: u64,
+    /// The length of all their names.
+    pub name_bytes: u64,
+}
+
+/// What a source is about to upload.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AnnouncedSource {
+    /// Which source, from 0.
+    pub index: u32,
+    /// Its files.
+    pub list: FileList,
 }
 
 /// An open upload, and how far its sources have come.

@@ -266,6 +266,19 @@ impl Client {
         self.get(&format!("/v1/uploads/{job}/sources")).await
     }
 
+    /// Fails if an upload has no room in its list of files for those that a source is about to send.
+    pub async fn announce_source(
+        &self,
+        job: JobId,
+        source: &assay_api::AnnouncedSource,
+    ) -> Result<(), Error> {
+        match self.post(&format!("/v1/uploads/{job}/announce"), source).await {
+            // A grid of release 0.3.0. If it is the upload that is gone, the next request says so.
+            Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => Ok(()),
+            outcome => outcome,
+        }
+    }
+
     /// Records that one source of an upload has finished.
     pub async fn finish_source(&self, job: JobId, source: &UploadedSource) -> Result<(), Error> {
         self.post(&format!("/v1/uploads/{job}/sources"), source).await

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, bail, ensure};
-use assay_api::{Cause, Closing, NewUpload, UploadSources, UploadedSource};
+use assay_api::{AnnouncedSource, Cause, Closing, NewUpload, UploadSources, UploadedSource};
 use assay_commitment::Hash;
 use assay_dataflow::{JobId, Pipeline};
 use assay_program::{Catalog, InputSummary};
@@ -53,6 +53,7 @@ impl Client {
         ensure!(!sources.is_empty(), "upload {id} was begun by `job submit`, and takes no sources");
         ensure!((index as usize) < sources.len(), "upload {id} has the sources 0 to {}", sources.len() - 1);
         let input = self.measured(input, options, progress).await?;
+        self.announce_source(id, &AnnouncedSource { index, list: input.file_list()? }).await?;
         // The other sources are taken to be like this one.
         let alike = std::iter::repeat_n(input.samples(), sources.len().div_ceil(PARTS_PER_MAPPER));
         let cutting = planner(&upload.draft)?.cutting(&upload.draft, &alike.flatten().collect::<Vec<_>>());

@@ -58,6 +58,13 @@ pub(crate) enum MeasuredInput<'a> {
 }
 
 impl MeasuredInput<'_> {
+    pub fn file_list(&self) -> Result<assay_api::FileList, Error> {
+        Ok(match self {
+            Self::Files(files) => Submission::file_list(files.iter().map(|file| &file.input_file().name))?,
+            Self::Urls(_, measured) => measured.list,
+        })
+    }
+
     pub fn samples(&self) -> Vec<InputSample> {
         match self {
             Self::Files(files) => files.iter().map(|file| (file.bytes, file.head.clone())).collect(),

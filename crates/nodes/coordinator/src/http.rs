@@ -112,6 +112,7 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(intake::open))
         .routes(routes!(intake::measure))
         .routes(routes!(intake::renew))
+        .routes(routes!(sources::announce))
         .routes(routes!(intake::abandon))
         .routes(routes!(order::edits))
         .routes(routes!(jobs::list))

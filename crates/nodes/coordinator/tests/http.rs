@@ -31,6 +31,11 @@ impl Catalog for NoPrograms {
         Vec::new()
     }
 
+    fn validate(&self, pipeline: &Pipeline, _: &[Piece]) -> Result<(), Fault> {
+        let is_unknown = pipeline.program.attachments.is_empty() && pipeline.program.name != "built-in";
+        if is_unknown { self.load(pipeline, &[]).map(drop) } else { Ok(()) }
+    }
+
     fn load(&self, _: &Pipeline, _: &[Piece]) -> Result<Arc<dyn Program>, Fault> {
         Err(io::Error::other("this build has no such program").into())
     }
@@ -674,5 +679,25 @@ async fn a_job_that_waits_behind_its_submitters_stuck_jobs_says_so_in_its_status
     for (job, is_waiting) in [(jobs.pop(), true), (jobs.pop(), false)] {
         let warnings = grid.root.status(job.unwrap()).await.unwrap().activity.warnings();
         assert_eq!(warnings.concat().contains("waits for its turn"), is_waiting);
+    }
+}
+
+#[tokio::test]
+async fn a_source_whose_files_are_too_many_with_the_others_is_refused_before_it_uploads() {
+    let (grid, mut draft) = (Grid::start().await, pipeline());
+    (draft.program.name, draft.program.attachments) = ("built-in".into(), Vec::new());
+    let upload =
+        NewUpload { key: "key".into(), fingerprint: Hash::of(b""), draft, expected_bytes: 0, sources: 3 };
+    let id = grid.root.open_upload(&upload).await.unwrap().id;
+    let tries = [
+        (0, 60_000, 6 << 20, None),
+        (0, 60_000, 6 << 20, None),
+        (1, 60_000, 1 << 20, Some(Cause::Invalid)),
+        (1, 10_000, 6 << 20, Some(Cause::Invalid)),
+        (2, 40_000, 1 << 20, None),
+    ];
+    for (index, files, name_bytes, refusal) in tries {
+        let source = assay_api::AnnouncedSource { index, list: assay_api::FileList { files, name_bytes } };
+        assert_eq!(cause(grid.root.announce_source(id, &source).await), refusal, "{source:?}");
     }
 }

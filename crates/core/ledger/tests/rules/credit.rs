@@ -26,3 +26,17 @@ fn points_go_by_declared_work_and_making_an_output_again_earns_none() {
         [(1, 300_000), (0, 2_000)]
     );
 }
+
+/// Expected to fail: the ledger has no measure of a run's work that it could trust.
+#[test]
+#[should_panic(expected = "declared fuel was paid for")]
+fn a_job_that_ends_at_once_does_not_earn_minutes_of_work() {
+    let mut pipeline = pipeline(ProofMethod::NextSeal, ProofMethod::Seal);
+    pipeline.stages.iter_mut().for_each(|stage| stage.budget = Some(Budget::ORDINARY));
+    let mut grid = Grid::running(pipeline);
+    grid.answer(0, FIRST, TRUTH);
+    grid.answer(1, LAST, TRUTH);
+    grid.seal(TRUTH, true);
+    assert!(grid.finalizes());
+    assert!(grid.ledger.members().account(AccountId(0)).points < 60_000, "declared fuel was paid for");
+}

@@ -76,7 +76,11 @@ async fn cluster_status(client: &Client, output: Printer) -> anyhow::Result<()> 
     let states = voters.clone().map(|node| node.state);
     let ready = states.filter(|state| matches!(state, NodeState::Leader | NodeState::Ready)).count();
     let all = voters.count();
-    ensure!(ready > all / 2, "{ready} of {all} coordinators are ready, and jobs are paused until most are");
+    let which = if all < cluster.coordinators.len() { " that have a vote" } else { "" };
+    ensure!(
+        ready > all / 2,
+        "{ready} of {all} coordinators{which} are ready, and jobs are paused until most are"
+    );
     Ok(())
 }
 

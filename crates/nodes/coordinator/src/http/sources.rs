@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use assay_api::{Acknowledged, Cause, Closing, Problem, SourceParts, UploadSources, UploadedSource};
+use assay_api::{
+    Acknowledged, AnnouncedSource, Cause, Closing, FileList, Problem, SourceParts, UploadSources,
+    UploadedSource,
+};
 use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
-use assay_ledger::{Action, FinishedSource, Refusal};
+use assay_ledger::{Action, FILES_MAX, FinishedSource, Refusal};
 use assay_program::{InputSummary, Sha256};
 use assay_protocol::Access;
 use axum::{
@@ -15,7 +18,7 @@ use axum::{
 
 use super::{
     Api, JsonReply, admission,
-    auth::Submitter,
+    auth::{self, Submitter},
     intake::{acknowledge, check_job_name, check_pipeline, checked, early_work, no_upload, note_in_use},
     refused, stored,
 };
@@ -53,6 +56,38 @@ pub async fn list(
         },
         sources,
     }))
+}
+
+/// Say how many files a source is about to upload. It is refused if the job would have too many, with those of the others.
+#[utoipa::path(post, path = "/v1/uploads/{id}/announce", tag = "submitting", params(("id" = String, Path)),
+    responses((status = OK)))]
+pub async fn announce(
+    State(shared): Api,
+    submitter: Submitter,
+    Path(id): Path<JobId>,
+    Json(AnnouncedSource { index, list }): Json<AnnouncedSource>,
+) -> JsonReply<()> {
+    submitter.may_change(id)?;
+    let announce = |list| Action::AnnounceSource { upload: id, index, list };
+    // It is logged first, so that of two sources that begin at once, at least one sees the other.
+    submitter.order(&shared, announce((list.files, list.name_bytes))).await?;
+    let add = |all: FileList, (_, (files, name_bytes))| FileList {
+        files: all.files.saturating_add(files),
+        name_bytes: all.name_bytes.saturating_add(name_bytes),
+    };
+    let all = auth::read(&shared).await?.source_lists(id).fold(FileList::default(), add);
+    let too_many = || {
+        Cause::Invalid.because(format!("the job's sources have over {FILES_MAX} files; join some of them"))
+    };
+    let checked = if all.files > FILES_MAX as u64 {
+        Err(too_many())
+    } else {
+        assay_api::Submission::check_file_list(all)
+    };
+    if checked.is_err() {
+        submitter.order(&shared, announce((0, 0))).await?;
+    }
+    checked.map(Json)
 }
 
 /// Record that one source has uploaded all of its files.

@@ -278,14 +278,19 @@ async fn find(
             return Err(invalid(format!("at most {FILES_MAX} files can be imported")));
         }
     }
-    Submission::check_file_names(files.iter().map(|(url, _)| shown_name(url)))?;
+    let list = Submission::file_list(files.iter().map(|(url, _)| shown_name(url)))?;
+    Submission::check_file_list(list)?;
     let versions: Vec<_> = files
         .iter()
         .map(|(url, file)| (without_signature(url), Some(file.bytes()), file.version()))
         .collect();
     let bytes = files.iter().map(|(_, file)| file.bytes()).fold(0, u64::saturating_add);
-    let measured =
-        Measured { bytes, version: Hash::of_value("assay import", &versions), repeated: repeated(&files) };
+    let measured = Measured {
+        bytes,
+        version: Hash::of_value("assay import", &versions),
+        repeated: repeated(&files),
+        list,
+    };
     Ok((files, measured))
 }
 
