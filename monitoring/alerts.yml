@@ -45,7 +45,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} has not caught up, and does not count towards a majority."
+          summary: "{{ $labels.instance }} serves no client: it has not caught up, or has an old root token."
 
       # The term reads 0 while there is no leader, which is not an election.
       - alert: AssayFrequentElections

@@ -2,7 +2,11 @@
 
 - **Found by** an independent check of volunteers' PCs.
 - **How it showed.** In a folder that a group could write to, it ran within four commands.
-- **Cause.** Only owners were checked, and not modes, and `updates` could be a link to a folder like `/tmp`.
-- **Fix.** On Unix, nothing is run from below a folder that another user can write to, or through such a link. **Windows still checks nothing,** and the signature is still checked only at the download: an installed program may not know the key of a later release.
-- **Test.** `no_update_is_run_from_where_another_user_could_put_one`
-- **Cost.** None.
+- **Cause.** The signature was checked only at the download. After that Unix checked owners but not modes, and Windows checked nothing.
+- **Fix.** The signature is kept, and checked at every hand-over. So that nothing is swapped between the check and the start, Unix runs nothing from below a folder that another user can write to,
+  and Windows checks and runs a copy in the user's own profile, where nobody can put a library beside it either.
+  An installed program that lacks a later release's key hands over to the release that downloaded it.
+- **Test.** `the_signature_is_checked_again_at_every_hand_over`; `no_update_is_run_from_where_another_user_could_put_one`; `a_program_that_is_swapped_during_its_check_is_not_the_one_that_runs`.
+  The code for Windows is portable, and these ran on Linux only.
+- **Cost.** Each `assay worker` command hashes the update. Windows keeps a second copy of it, and each change of the release key keeps one more release on disk.
+  An installed 0.3.0 goes on checking nothing until it is replaced.

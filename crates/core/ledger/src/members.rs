@@ -188,12 +188,19 @@ impl Members {
             Err(Refusal::UnknownWorker | Refusal::InvitationRevoked) => {}
             standing => return standing,
         }
+        match self.account_offered(invitation, at)? {
+            offered if self.account_of(worker).is_some_and(|first| first != offered) => {
+                Err(Refusal::InvitationRevoked)
+            }
+            offered => Ok(offered),
+        }
+    }
+
+    /// The account that a new worker would join at `at`, with the invitation that has this hash.
+    pub fn account_offered(&self, invitation: &Hash, at: UnixTime) -> Result<AccountId, Refusal> {
         match self.usable(invitation)? {
             found if found.expires.is_some_and(|expires| expires <= at) => Err(Refusal::InvitationExpired),
             found if found.workers >= WORKERS_PER_INVITATION_MAX => Err(Refusal::InvitationSpent),
-            found if self.account_of(worker).is_some_and(|first| first != found.account) => {
-                Err(Refusal::InvitationRevoked)
-            }
             found => Ok(found.account),
         }
     }

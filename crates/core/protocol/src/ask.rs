@@ -74,6 +74,8 @@ pub enum Ask {
     Standing,
     /// Notaries only: the ids of the tokens that have been revoked. Read linearizably.
     RevokedTokens,
+    /// Notaries only: the newest roster that any coordinator has.
+    Roster,
 }
 
 /// Something that a notary wants operators and submitters to see. No decision rests on it.
@@ -145,6 +147,8 @@ pub enum Reply {
     Standing(Standing),
     /// Every token that has been revoked. Only an operator can add to them.
     RevokedTokens(Vec<Hash>),
+    /// The newest roster. The ledger does not know its signing key to be retired.
+    Roster(Box<crate::Roster>),
 }
 
 /// The ledger's record that a job is finalized. Notaries store it, because a restore can make the ledger forget.

@@ -92,6 +92,23 @@ impl Roster {
         self.changes.key_changes.leads(trusted, self.grid_key)
     }
 
+    /// The greater for the later of two rosters. Rotations count first, so that a new key overrules any revision that a
+    /// thief has claimed under the old one.
+    pub fn recency(&self) -> (usize, u64) {
+        (self.changes.retired_keys.len(), self.changes.revision)
+    }
+
+    /// This roster, but with the keys of `known` if a rotation lies between them. So whoever has heard of a rotation
+    /// neither forgets the new key nor trusts the old one again.
+    pub fn without_undoing_rotations_of(mut self, known: &Self) -> Self {
+        if known.has_retired(self.grid_key) && known.descends_from(self.grid_key) {
+            self.grid_key = known.grid_key;
+            self.changes.key_changes = known.changes.key_changes.clone();
+            self.changes.retired_keys = known.changes.retired_keys.clone();
+        }
+        self
+    }
+
     /// Whether this coordinator or notary is on its way out.
     pub fn is_draining(&self, node: NodeId) -> bool {
         self.changes.draining.contains(&node)
@@ -160,6 +177,20 @@ mod tests {
         let mut forged = whole;
         forged.0[1].body.successor = key(9).id();
         assert!(!leads(&forged, 0, 9));
+    }
+
+    #[test]
+    fn an_old_roster_undoes_no_rotation_and_a_rotation_undoes_a_thiefs() {
+        let first = Roster::new(key(0).id(), Vec::new(), Vec::new());
+        let rotated = |to| {
+            let mut roster = Roster::new(key(to).id(), Vec::new(), Vec::new());
+            roster.changes.key_changes = chain(&[(0, to)]);
+            roster.changes.retired_keys = vec![RetiredKey { key: key(0).id(), until: 100 }];
+            roster
+        };
+        assert_eq!(first.clone().without_undoing_rotations_of(&rotated(1)), rotated(1));
+        assert_eq!(rotated(1).without_undoing_rotations_of(&first), rotated(1));
+        assert_eq!(rotated(1).without_undoing_rotations_of(&rotated(9)), rotated(1));
     }
 
     #[test]

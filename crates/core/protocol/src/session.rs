@@ -227,9 +227,11 @@ pub enum ToRunner {
     },
     /// Takes the place of [`Welcome::time`]. It is sent when the coordinator's clock has been set, and now and then besides.
     Time(u64),
+    /// Takes the place of [`Welcome::roster`], when some coordinator has been given newer settings.
+    Roster(Box<Roster>),
 }
 
-/// The text of [`ToRunner::Refused`] for a worker whose invitation was revoked, and whose new one is for another account. A key
+/// The text of [`ToRunner::Refused`] for a worker whose new invitation is for another account than its first. A key
 /// keeps its account for life, so the worker needs a new key.
 pub const KEY_OF_ANOTHER_ACCOUNT: &str =
     "this worker's key belongs to another account than its new invitation, so it needs a new key";
@@ -246,7 +248,7 @@ pub struct Welcome {
     pub protocol: u32,
     /// The coordinator's own build, from which a runner can tell that it is out of date.
     pub build: Build,
-    /// The grid's trusted nodes, as this coordinator knows them.
+    /// The grid's trusted nodes, by the newest settings that this coordinator has heard of.
     pub roster: Box<Roster>,
     /// The heartbeat interval, until a [`ToRunner::Heartbeat`] changes it.
     pub heartbeat: Duration,

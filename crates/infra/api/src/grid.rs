@@ -154,6 +154,9 @@ impl NodeHealth {
     pub const CUT_OFF: &str = "workers cannot connect to it: check its firewall and its public address";
 }
 
+/// Marks the 503 from `/healthz` of a coordinator that is [`NodeState::VotesOnly`].
+pub const VOTES_ONLY_HEADER: &str = "assay-votes-only";
+
 /// Whether a coordinator or notary can do its work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "kebab-case")]
@@ -162,6 +165,8 @@ pub enum NodeState {
     Leader,
     /// It is serving.
     Ready,
+    /// A coordinator that counts towards a majority, but has an old root token, and so serves no client.
+    VotesOnly,
     /// It is running but not serving, for example while it catches up.
     NotReady,
     /// It does not answer.

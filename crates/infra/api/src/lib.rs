@@ -17,6 +17,7 @@ mod problem;
 mod public;
 mod publication;
 mod receipt;
+mod scrapers;
 pub mod signed_url;
 mod status;
 mod storage;
@@ -32,7 +33,7 @@ pub use edit::{EDIT_HEADER, EditTag, Edits, NewProject};
 pub use explain::{Explanation, StageTaint, Taint};
 pub use grid::{
     Account, Activation, COORDINATORS_HEADER, ClusterStatus, Conviction, Fleet, FleetReach, NodeHealth,
-    NodeState, OnlineWorker, REVISION_HEADER, REVISION_ID_HEADER, StoreHealth,
+    NodeState, OnlineWorker, REVISION_HEADER, REVISION_ID_HEADER, StoreHealth, VOTES_ONLY_HEADER,
 };
 pub use problem::{Cause, Problem};
 pub use public::{
@@ -43,6 +44,7 @@ pub use publication::{Contributor, NewPublication, PublicFile, PublicResult, Pub
 pub use receipt::{
     BadReceipt, Evidence, RECEIPT_FILE, Receipt, Receipt1, RemainingRisk, SignedReceipt, StageProof,
 };
+pub use scrapers::{Scrapers, metrics_token};
 pub use status::{
     Activity, JobInput, JobProgress, JobStatus, MissingProgram, Phase, StageActivity, StageStatus,
     StatusQuery, numeric_params,

@@ -15,9 +15,9 @@
 //! | `GET` [`file_path`] | download | the bytes of the listing, or of a file that it names |
 //! | `POST` [`files_path`], `Vec<PieceRef>` | download | the bytes of those files, end to end |
 //! | `GET /v1/jobs/JOB/result/PATH` | download | one file of a finalized result, also to a browser |
-//! | `GET` [`TRAFFIC_PATH`] | none | [`Traffic`] |
+//! | `GET` [`TRAFFIC_PATH`], `GET /metrics` | none, but see [`Scrapers`](crate::Scrapers) | [`Traffic`], and the metrics |
 //! | `GET` [`HEALTH_PATH`] | none | [`Health`] |
-//! | `GET /metrics`, `GET /healthz` | none | |
+//! | `GET /healthz` | none | |
 
 use assay_commitment::{Hash, PieceRef, Signed};
 use assay_dataflow::JobId;

@@ -123,7 +123,7 @@ impl Server {
     pub async fn bind(address: SocketAddr, tls: Option<&Tls>) -> Result<Self, StartError> {
         let tls = tls.map(Tls::server_config).transpose()?;
         let listener = listen(address).map_err(|why| StartError::Bind(address, why))?;
-        let acceptor = Acceptor { tls, handshakes: Arc::default(), nodes: None };
+        let acceptor = Acceptor { tls, handshakes: RequestLimiter::with_reserve().into(), nodes: None };
         Ok(Self { listener, acceptor })
     }
 

@@ -14,14 +14,16 @@ use std::sync::{
 
 use assay_limits::ConnectionLimiter;
 use quinn::Incoming;
-use tokio::{
-    sync::{Semaphore, mpsc},
-    task::JoinSet,
-    time::timeout,
-};
+use tokio::{sync::mpsc, task::JoinSet, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Connection, quic::HANDSHAKE_TIMEOUT, rendezvous::Rendezvous};
+use crate::{
+    Connection,
+    junk::JunkMeter,
+    quic::HANDSHAKE_TIMEOUT,
+    rendezvous::Rendezvous,
+    slots::{FULL, Slots},
+};
 
 /// All 2,000 reducers may dial a new mapper together. At 1,300 handshakes a CPU-second, that is under two seconds.
 pub(crate) const HANDSHAKES_MAX: usize = 2048;
@@ -42,7 +44,7 @@ impl Listener {
     ) -> Self {
         let ((deliver, connections), dials_ignored) =
             (mpsc::channel(connections_max), Arc::<AtomicU64>::default());
-        let (slots, ignored) = (Arc::new(Semaphore::new(connections_max)), dials_ignored.clone());
+        let (slots, ignored) = (Slots::new(connections_max), dials_ignored.clone());
         let accepting = tokio::spawn(async move {
             let Some((quic, rendezvous)) = quic else { return std::future::pending().await };
             let mut handshakes = ConnectionLimiter::new(handshakes_max);
@@ -51,7 +53,8 @@ impl Listener {
                 if rendezvous.is_expected(dial.remote_address(), &dial.orig_dst_cid())
                     && handshakes.has_room_for(origin)
                 {
-                    handshakes.spawn(origin, shake_hands(dial, slots.clone(), deliver.clone()));
+                    let junk = rendezvous.socket.junk.clone();
+                    handshakes.spawn(origin, shake_hands(dial, slots.clone(), junk, deliver.clone()));
                 } else {
                     ignored.fetch_add(1, Relaxed);
                     dial.ignore();
@@ -89,12 +92,17 @@ impl Listener {
     }
 }
 
-async fn shake_hands(dial: Incoming, slots: Arc<Semaphore>, deliver: mpsc::Sender<Connection>) {
+async fn shake_hands(
+    dial: Incoming,
+    slots: Arc<Slots>,
+    junk: Arc<JunkMeter>,
+    deliver: mpsc::Sender<Connection>,
+) {
     let Ok(Ok(quic)) = timeout(HANDSHAKE_TIMEOUT, dial).await else { return };
-    let Ok(slot) = slots.try_acquire_owned() else {
-        return quic.close(0u32.into(), b"this worker has too many connections");
+    let Some(slot) = slots.take(&quic) else {
+        return quic.close(0u32.into(), FULL);
     };
-    if let Some(connection) = Connection::new(quic, Some(slot)) {
+    if let Some(connection) = Connection::new(quic, junk, Some(slot)) {
         let _ = deliver.try_send(connection);
     }
 }

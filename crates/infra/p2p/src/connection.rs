@@ -2,15 +2,18 @@
 
 use std::{
     io,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
 };
 
 use assay_commitment::NodeId;
 use assay_https::tls::node_of;
 use quinn::{RecvStream, SendStream, rustls::pki_types::CertificateDer};
-use tokio::sync::OwnedSemaphorePermit;
 
-use crate::quic::SEND_WINDOW_BYTES;
+use crate::{
+    junk::{JunkMeter, Wanted},
+    quic::SEND_WINDOW_BYTES,
+    slots::Slot,
+};
 
 /// A connection to a worker that has proven its key. Only the end that dialled can open streams. It closes when its last
 /// clone and stream are dropped.
@@ -26,16 +29,33 @@ struct Shared {
     remote: NodeId,
     send_window_bytes: Mutex<u64>,
     /// Its place among the listener's connections.
-    _slot: Option<OwnedSemaphorePermit>,
+    slot: Option<Slot>,
+    junk: Arc<JunkMeter>,
+    wanted: OnceLock<Wanted>,
 }
 
 impl Connection {
-    pub(crate) fn new(quic: quinn::Connection, _slot: Option<OwnedSemaphorePermit>) -> Option<Self> {
+    pub(crate) fn new(quic: quinn::Connection, junk: Arc<JunkMeter>, slot: Option<Slot>) -> Option<Self> {
         let remote = node_of(quic.peer_identity()?.downcast::<Vec<CertificateDer>>().ok()?.first()?)?;
         Some(Self {
             quic,
-            shared: Arc::new(Shared { remote, send_window_bytes: SEND_WINDOW_BYTES.into(), _slot }),
+            shared: Arc::new(Shared {
+                remote,
+                send_window_bytes: SEND_WINDOW_BYTES.into(),
+                slot,
+                junk,
+                wanted: OnceLock::new(),
+            }),
         })
+    }
+
+    /// Says that the caller has shown its right to call. Until then, it may lose its connection to another caller, and
+    /// what it sends counts as [junk](crate::Endpoint::take_junk_bytes).
+    pub fn vouch(&self) {
+        self.shared.wanted.get_or_init(|| {
+            self.shared.slot.iter().for_each(Slot::keep);
+            self.shared.junk.want(self.quic.remote_address())
+        });
     }
 
     /// The peer's public key, which it proved in the handshake.

@@ -162,15 +162,25 @@ impl Endpoint {
         let dial = quic.connect_with(config, address, "worker").map_err(|why| failed(&why.to_string()))?;
         let dialled =
             timeout(HANDSHAKE_TIMEOUT, dial).await.map_err(|_| failed("its handshake takes too long"))?;
-        Connection::new(dialled.map_err(|why| failed(&why.to_string()))?, None)
-            .ok_or_else(|| failed("it showed no key"))
+        Connection::new(
+            dialled.map_err(|why| failed(&why.to_string()))?,
+            rendezvous.socket.junk.clone(),
+            None,
+        )
+        .inspect(Connection::vouch)
+        .ok_or_else(|| failed("it showed no key"))
     }
 
-    /// Accepts connections from anybody. While `connections_max` are kept, new ones are closed. Keys cost nothing, so do
-    /// not let an unknown peer keep a connection for long. An endpoint has one listener at a time.
+    /// Accepts connections from anybody. While `connections_max` are kept, a new one is closed, unless it takes the place of one
+    /// that is not [vouched for](Connection::vouch). An endpoint has one listener at a time.
     pub fn listen(&self, connections_max: usize) -> Listener {
         let quic = self.0.udp.as_ref().map(|udp| (udp.quic.clone(), udp.rendezvous.clone()));
         Listener::new(quic, self.0.config.handshakes_max, connections_max)
+    }
+
+    /// What strangers have sent since this was last called. It is negative if some of them have turned out to be wanted.
+    pub fn take_junk_bytes(&self) -> i64 {
+        self.0.udp.as_ref().map_or(0, |udp| udp.rendezvous.socket.junk.take_bytes())
     }
 
     /// Whether any introducer answers. If none does, this worker probably cannot use UDP.

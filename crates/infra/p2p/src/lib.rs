@@ -21,11 +21,13 @@ mod endpoint;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod introducer;
+mod junk;
 mod mac;
 mod quic;
 mod rendezvous;
 mod shaper;
 mod signal;
+mod slots;
 mod socket;
 mod survey;
 

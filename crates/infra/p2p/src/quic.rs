@@ -57,6 +57,7 @@ pub(crate) fn server_config(identity: &Identity) -> ServerConfig {
     acknowledgements
         .ack_eliciting_threshold(PACKETS_PER_ACKNOWLEDGEMENT.into())
         .max_ack_delay(Some(ACKNOWLEDGEMENT_DELAY));
+    // quinn writes this request without checking for room. `journal/bugs/acknowledgement-frequency.md` says why it always fits.
     transport.ack_frequency_config(Some(acknowledgements));
     transport.max_concurrent_bidi_streams(STREAMS_MAX.into()).receive_window(CALLER_WINDOW_BYTES.into());
     let mut config = ServerConfig::with_crypto(Arc::new(tls));

@@ -141,20 +141,21 @@ impl Rendezvous {
     }
 
     /// Takes a signal that has just been read from the socket.
-    pub fn receive(&self, from: SocketAddr, signal: Signal) {
+    /// Returns whether it was an answer that we were waiting for.
+    pub fn receive(&self, from: SocketAddr, signal: Signal) -> bool {
         let Signal { nonce, body } = signal;
         let caller = match body {
             Body::Knock(callee) if callee == self.id => from,
             Body::Called { password, caller } if self.is_password(password) => caller,
             Body::Seen { .. } | Body::Checked | Body::Here(_) => {
-                if let Some(asker) = self.waiting.lock().unwrap().remove(&nonce) {
-                    let _ = asker.send(Answer { from, signal, arrived: self.socket.last_arrival() });
-                }
-                return;
+                let Some(asker) = self.waiting.lock().unwrap().remove(&nonce) else { return false };
+                let _ = asker.send(Answer { from, signal, arrived: self.socket.last_arrival() });
+                return true;
             }
-            _ => return,
+            _ => return false,
         };
         self.socket.send(caller, Signal { nonce, body: Body::Here(self.token(caller, nonce)) });
+        false
     }
 
     pub fn pass_for(&self, introducer: SocketAddr) -> Option<Pass> {

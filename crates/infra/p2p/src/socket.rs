@@ -18,6 +18,7 @@ use socket2::SockRef;
 use tokio::time::Instant;
 
 use crate::{
+    junk::JunkMeter,
     rendezvous::Rendezvous,
     shaper::{ShapedPoller, Shaper},
     signal::Signal,
@@ -56,6 +57,7 @@ pub(crate) struct Socket {
     plain: RwLock<UdpSocket>,
     pub address: SocketAddr,
     wire: Arc<WireBytes>,
+    pub junk: Arc<JunkMeter>,
 }
 
 impl Socket {
@@ -70,7 +72,7 @@ impl Socket {
         })?;
         let address = plain.local_addr()?;
         plain.set_nonblocking(true)?;
-        Ok(Self { quic, plain: plain.into(), address, wire })
+        Ok(Self { quic, plain: plain.into(), address, wire, junk: Arc::default() })
     }
 
     /// A signal that cannot be sent is as one that was lost.
@@ -131,10 +133,14 @@ impl AsyncUdpSocket for QuicSocket {
         let at_once = if self.rendezvous.is_waiting() { 1 } else { buffers.len() };
         let filled = ready!(socket.quic.poll_recv(cx, &mut buffers[..at_once], metas))?;
         for (buffer, meta) in buffers.iter().zip(metas).take(filled) {
-            socket.wire.add(0, socket.with_headers(meta.len, meta.stride));
-            datagrams(buffer, meta)
-                .filter_map(Signal::decode)
-                .for_each(|signal| self.rendezvous.receive(meta.addr, signal));
+            let bytes = socket.with_headers(meta.len, meta.stride);
+            socket.wire.add(0, bytes);
+            let signals = datagrams(buffer, meta).filter_map(Signal::decode);
+            let answers = signals.filter(|&signal| self.rendezvous.receive(meta.addr, signal)).count();
+            socket.junk.count(
+                meta.addr,
+                bytes.saturating_sub(socket.with_headers(meta.stride, meta.stride) * answers as u64),
+            );
         }
         Poll::Ready(Ok(filled))
     }

@@ -19,6 +19,7 @@ const PROBE: &str = "ip link add br0 type bridge && nft add table ip t && grep -
 const SECONDS_MAX: &str = "1500";
 
 /// `symptom` is what the script's verdict says when the bug that it is meant for has shown.
+#[allow(dead_code, reason = "at times no open bug has a script")]
 fn expect_failure(script: &str, symptom: &str) {
     play(script, Some(symptom));
 }
@@ -57,31 +58,6 @@ fn a_late_deletion_erases_no_result_whose_job_was_closed_again_after_it() {
 #[test]
 fn an_old_storage_acknowledgement_gets_no_job_without_input_acknowledged() {
     play("old-acknowledgement", None);
-}
-
-#[test]
-fn a_notary_with_old_settings_accepts_a_retired_key() {
-    expect_failure("old-key-at-stale-notary", "a key that the ledger has retired");
-}
-
-#[test]
-fn a_lone_coordinator_with_old_settings_accepts_the_old_root_token() {
-    expect_failure("old-root-token-alone", "still gets the grid's status");
-}
-
-#[test]
-fn the_grids_authority_can_vouch_for_any_site() {
-    expect_failure("authority-signs-any-site", "vouches for");
-}
-
-#[test]
-fn junk_spends_a_volunteers_data_cap() {
-    expect_failure("junk-spends-cap", "out for the month");
-}
-
-#[test]
-fn strangers_can_read_the_metrics() {
-    expect_failure("metrics-need-no-token", "with no token");
 }
 
 #[test]

@@ -341,15 +341,26 @@ impl Client {
 
     async fn check_coordinator(&self, node: &mut NodeHealth) {
         let request = self.http.get(format!("{}/healthz", node.url)).timeout(HEALTH_TIMEOUT);
-        let answer = send(request).await;
-        node.revision = answer.as_ref().ok().and_then(|answer| header(answer, REVISION_HEADER)?.parse().ok());
-        node.revision_id = answer
-            .as_ref()
-            .ok()
-            .and_then(|answer| header(answer, assay_api::REVISION_ID_HEADER)?.parse().ok());
+        let mut is_voter = false;
+        let asking = async {
+            let answer = request.send().await?;
+            is_voter =
+                answer.status().is_success() || header(&answer, assay_api::VOTES_ONLY_HEADER).is_some();
+            if is_voter {
+                node.revision = header(&answer, REVISION_HEADER).and_then(|it| it.parse().ok());
+                node.revision_id =
+                    header(&answer, assay_api::REVISION_ID_HEADER).and_then(|it| it.parse().ok());
+            }
+            crate::error::successful(answer).await
+        };
+        let answer = asking.await;
         (node.state, node.detail) = match answer {
             Ok(_) if node.state == NodeState::Leader => (NodeState::Leader, None),
             Ok(_) => (NodeState::Ready, None),
+            Err(RequestFailure::Problem(problem)) if is_voter => {
+                let is_leader = node.state == NodeState::Leader;
+                (if is_leader { NodeState::Leader } else { NodeState::VotesOnly }, Some(problem.message))
+            }
             Err(RequestFailure::Problem(problem)) => (NodeState::NotReady, Some(problem.message)),
             Err(RequestFailure::NoAnswer(why)) => (NodeState::Unreachable, Some(why)),
         };

@@ -159,6 +159,13 @@ async fn answer(
             health if health.is_ready() => Standing::Ready,
             _ => Standing::Unsure,
         }),
+        (Requester::Notary(_), Ask::Roster) if !replica.health().is_ready() => {
+            return Err(Unavailable::CatchingUp);
+        }
+        (Requester::Notary(_), Ask::Roster) => match crate::rotation::current_roster(shared) {
+            Ok(roster) => Reply::Roster(roster.into()),
+            Err(problem) => Reply::Unavailable(problem.message),
+        },
         (Requester::Notary(_), Ask::Note(trouble)) => {
             shared.notary_alerts.note(trouble);
             Reply::Noted

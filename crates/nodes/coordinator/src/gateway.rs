@@ -183,13 +183,16 @@ impl Gateway {
         heartbeat_for(self.shared.metrics.sessions.get() as u64 * gateways)
     }
 
-    /// Ends the sessions of workers that the ledger no longer admits.
+    /// Ends the sessions of workers that the ledger no longer admits, and all once our capabilities are refused.
     async fn review_admissions(&self) {
         loop {
             tokio::time::sleep(REVIEW_PERIOD).await;
             self.rate_limiters.forget_refilled();
             let members = self.shared.replica.peek(|ledger| ledger.members().clone());
             let sessions: Vec<_> = self.sessions().by_id.values().cloned().collect();
+            if !crate::rotation::may_serve_runners(&self.shared) {
+                sessions.iter().for_each(|session| session.end(CloseReason::OldSigningKey));
+            }
             for session in sessions.iter().filter(|session| !session.is_notary) {
                 // A worker that has only just enrolled may be unknown to our copy.
                 if members.admit(session.runner).is_err_and(|why| why != Refusal::UnknownWorker) {

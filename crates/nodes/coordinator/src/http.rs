@@ -50,8 +50,8 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-pub(crate) use self::dashboard::History;
 use self::published::PublishedResults;
+pub(crate) use self::{auth::has_known_token, dashboard::History};
 use crate::{
     gateway::Gateway,
     public_cache::PublicCache,

@@ -27,6 +27,7 @@ mod http;
 mod leader;
 mod link;
 mod metrics;
+mod newest_roster;
 mod notary_alerts;
 mod ports;
 mod public_cache;
@@ -100,6 +101,8 @@ impl Coordinator {
         let (view, metrics) = (watch::Sender::default(), Default::default());
         let build = Build::current(catalog.programs());
         let shared = Arc::new(Shared {
+            newest_roster: newest_roster::NewestRoster::new(config.roster.clone()),
+            is_root_token_replaced: Default::default(),
             config,
             catalog,
             build,
@@ -115,8 +118,8 @@ impl Coordinator {
         let (links, link_route) = StreamListener::new(link::LINKS_MAX);
         let (session_routes, sessions) = gateway.clone().listen();
         let roster = shared.config.roster.clone();
-        let link_routes =
-            only_for(move |key| roster.is_coordinator(key), Router::new().route(link::PATH, link_route));
+        let link_routes = Router::new().route(link::PATH, link_route).merge(rotation::routes(shared.clone()));
+        let link_routes = only_for(move |key| roster.is_coordinator(key), link_routes);
         let (public, history) = (PublicCache::default(), History::default());
         let routers = Routers {
             coordinators: raft_routes.merge(link_routes),

@@ -16,7 +16,7 @@ use std::{
 use assay_commitment::NodeId;
 use assay_https::{Error, PeerWatch, Stream, encode_frame, read_frame};
 use assay_liveness::Liveness;
-use assay_protocol::{Assignment, Build, FetchCapability, Inventory, Prefetch, Report};
+use assay_protocol::{Assignment, Build, FetchCapability, Inventory, Prefetch, Report, Roster};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
@@ -59,8 +59,8 @@ pub(crate) enum Up {
     Alive(SessionId),
     /// The runner has hung up, broken the rules, or been silent for a whole lease.
     Gone(SessionId),
-    /// The first message on a link: the gateway's own key and build.
-    Hello(NodeId, Arc<Build>),
+    /// The first message on a link: the gateway's own key, build and roster.
+    Hello(NodeId, Arc<Build>, Arc<Roster>),
 }
 
 /// A message from the leader to a gateway.

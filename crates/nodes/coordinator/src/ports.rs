@@ -99,17 +99,15 @@ impl Ports {
     ) -> anyhow::Result<PortThreads> {
         let Self { raft, mut runners, api, website, runner_threads } = self;
         let Routers { coordinators, runners: for_runners, clients } = routers;
-        let mut website_threads = None;
+        let (mut website_threads, mut on_runners_port) = (None, clients.clone());
         if let Some(WebsitePorts { secure, plain, threads }) = website {
-            let certificate = website::certificate(shared);
+            let (certificate, public) =
+                (website::certificate(shared), website::secure_router(shared, clients.clone()));
             match secure {
                 Some(secure) => {
-                    _ = parts.spawn_on(
-                        secure.with_certificates(certificate)?.serve(clients.clone()),
-                        threads.handle(),
-                    )
+                    _ = parts.spawn_on(secure.with_certificates(certificate)?.serve(public), threads.handle())
                 }
-                None => runners = runners.with_certificates(certificate)?,
+                None => (runners, on_runners_port) = (runners.with_certificates(certificate)?, public),
             }
             parts.spawn_on(plain.serve(website::plain_router(shared)), threads.handle());
             website_threads = Some(threads);
@@ -122,7 +120,7 @@ impl Ports {
         parts.spawn(raft.with_nodes(for_nodes(coordinators)).serve(Router::new()));
         // With no certificate, the runners' port would offer the API in plain HTTP.
         let beside_runners =
-            if runners.has_certificate() || api.is_none() { clients.clone() } else { Router::new() };
+            if runners.has_certificate() || api.is_none() { on_runners_port } else { Router::new() };
         parts.spawn_on(
             runners.with_nodes(for_nodes(for_runners)).serve(beside_runners),
             runner_threads.handle(),

@@ -4,14 +4,26 @@
 //! which secrets its settings have retired, before it says that it is ready. One that finds its own secret among those
 //! answers 503 to whatever needs it, and clients move on. It still votes.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use assay_api::{Cause, Problem};
 use assay_commitment::{Hash, NodeId, SecretKey};
+use assay_https::{Client, Postcard};
 use assay_ledger::{Command, Ledger, Retired};
+use assay_protocol::{FetchCapability, Roster};
+use axum::{Router, routing::post};
+use tokio::task::JoinSet;
 
-use crate::{Config, shared::Shared};
+use crate::{
+    Config,
+    shared::{Shared, unix_time},
+};
 
+/// Where a coordinator asks another whether a secret has been replaced.
+const IS_RETIRED_PATH: &str = "/is-retired";
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// How settings and the ledger name a root token without giving it away.
@@ -49,8 +61,50 @@ pub(crate) async fn record(shared: Arc<Shared>) {
 }
 
 /// Fails if the root token has been replaced. All tokens are hashed with it, so this coordinator can then judge none.
-pub(crate) fn check_root_token(config: &Config, ledger: &Ledger) -> Result<(), Problem> {
-    unless_retired(ledger, root_token_hash(&config.root_token), "root token")
+pub(crate) fn check_root_token(shared: &Shared, ledger: &Ledger) -> Result<(), Problem> {
+    if shared.is_root_token_replaced.load(Relaxed) {
+        return Err(old_settings("root token"));
+    }
+    unless_retired(ledger, root_token_hash(&shared.config.root_token), "root token")
+}
+
+/// With no majority, our own ledger may be older than the rotation. So this asks all who answer within `patience`, and
+/// [`check_root_token`] then fails if any of them knows better.
+pub(crate) async fn ask_peers_about_root_token(shared: &Shared, patience: Duration) {
+    let Shared { config, .. } = shared;
+    let (client, token) = (Client::new(&config.key, Default::default()), root_token_hash(&config.root_token));
+    let mut calls = JoinSet::new();
+    for member in config.raft_members().filter(|member| member.peer.id != config.key.id()) {
+        let client = client.clone();
+        let call = async move { client.call::<_, bool>(&member.peer, IS_RETIRED_PATH, &token, 1).await };
+        calls.spawn(tokio::time::timeout(patience, call));
+    }
+    if calls.join_all().await.into_iter().any(|answer| matches!(answer, Ok(Ok(true)))) {
+        shared.is_root_token_replaced.store(true, Relaxed);
+    }
+}
+
+/// The other side of [`ask_peers_about_root_token`].
+pub(crate) fn routes(shared: Arc<Shared>) -> Router {
+    let is_retired = async move |Postcard(secret): Postcard<Hash>| {
+        let is_logged = shared.replica.peek(|ledger| ledger.retired().secrets.contains(&secret));
+        Postcard(is_logged || retired_by(&shared.config).secrets.contains(&secret))
+    };
+    Router::new().route(IS_RETIRED_PATH, post(is_retired))
+}
+
+/// Whether holders would honour a fetch capability that we signed now. They do for a day after a rotation, so that the
+/// first host that is installed need not carry the whole fleet.
+pub(crate) fn may_serve_runners(shared: &Shared) -> bool {
+    let (roster, key) = (shared.newest_roster.get(), shared.config.grid_key.id());
+    !roster.has_retired(key) || roster.may_sign(key, unix_time() + FetchCapability::LIFETIME_SECONDS)
+}
+
+/// The newest roster, unless the ledger knows of a later signing key.
+pub(crate) fn current_roster(shared: &Shared) -> Result<Roster, Problem> {
+    let roster = shared.newest_roster.get();
+    shared.replica.peek(|ledger| unless_retired(ledger, key_hash(roster.grid_key), "signing key"))?;
+    Ok(Roster::clone(&roster))
 }
 
 /// The key for receipts and clients' capabilities, unless it has been replaced.
@@ -60,10 +114,11 @@ pub(crate) fn signing_key(shared: &Shared) -> Result<&SecretKey, Problem> {
 }
 
 fn unless_retired(ledger: &Ledger, secret: Hash, name: &str) -> Result<(), Problem> {
-    if ledger.retired().secrets.contains(&secret) {
-        return Err(Cause::Unavailable.because(format!(
-            "this coordinator has old settings, with a {name} that has been replaced: install its newest folder"
-        )));
-    }
-    Ok(())
+    if ledger.retired().secrets.contains(&secret) { Err(old_settings(name)) } else { Ok(()) }
+}
+
+fn old_settings(secret: &str) -> Problem {
+    Cause::Unavailable.because(format!(
+        "this coordinator has old settings, with a {secret} that has been replaced: install its newest folder"
+    ))
 }

@@ -1,6 +1,7 @@
-//! `/metrics`, in Prometheus's text format. It needs no token, so it holds counts and no names.
+//! `/metrics`, in Prometheus's text format. It holds counts and no names. Any token of the grid opens it, as do [`Scrapers`].
 
 use std::{
+    net::SocketAddr,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -8,7 +9,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use axum::{Router, extract::State, http::header::CONTENT_TYPE, response::IntoResponse, routing::get};
+use assay_api::{Problem, Scrapers, metrics_token};
+use axum::{
+    Router,
+    extract::{ConnectInfo, State},
+    http::{HeaderMap, header::CONTENT_TYPE},
+    response::IntoResponse,
+    routing::get,
+};
 use prometheus_client::{encoding::text::encode, metrics::gauge::ConstGauge, registry::Registry};
 use tokio::{
     sync::Mutex,
@@ -34,7 +42,16 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router {
     Router::new().route("/metrics", get(scrape)).with_state((shared, Arc::default()))
 }
 
-async fn scrape(State((shared, scales)): State<(Arc<Shared>, Arc<Scales>)>) -> impl IntoResponse {
+async fn scrape(
+    State((shared, scales)): State<(Arc<Shared>, Arc<Scales>)>,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, Problem> {
+    if !crate::http::has_known_token(&shared, &headers) {
+        let (token, own) = (Some(metrics_token(&shared.config.root_token)), &shared.config.member().peer);
+        let scrapers = Scrapers { token, own_addresses: own.addresses.clone() };
+        scrapers.admit(from.ip(), |name| headers.get(name)?.to_str().ok())?;
+    }
     if let Ok(turn) = scales.in_use.clone().try_lock_owned() {
         let (shared, scales, began) = (shared.clone(), scales.clone(), Instant::now());
         let weighing = tokio::task::spawn_blocking(move || {
@@ -48,7 +65,7 @@ async fn scrape(State((shared, scales)): State<(Arc<Shared>, Arc<Scales>)>) -> i
         });
         let _or_not = timeout(WEIGHING_TIMEOUT, weighing).await;
     }
-    ([(CONTENT_TYPE, FORMAT)], render(&shared, scales.bytes.load(Relaxed)))
+    Ok(([(CONTENT_TYPE, FORMAT)], render(&shared, scales.bytes.load(Relaxed))))
 }
 
 fn render(shared: &Shared, ledger_bytes: u64) -> String {
@@ -68,8 +85,10 @@ type Figure = (&'static str, &'static str, u64);
 fn node_figures(shared: &Shared) -> [Figure; 12] {
     let (view, leader) = (shared.view(), *shared.replica.leader().borrow());
     let leads = leader.is_some_and(|leader| leader.member_id == shared.config.member_id());
+    let is_ready = shared.replica.health().is_ready()
+        && shared.replica.peek(|ledger| crate::rotation::check_root_token(shared, ledger)).is_ok();
     [
-        ("ready", "Whether this coordinator has caught up", shared.replica.health().is_ready().into()),
+        ("ready", "Whether this coordinator has caught up, and serves clients", is_ready.into()),
         ("leader", "Whether this coordinator leads", leads.into()),
         ("term", "The leader's term, or 0 if there is none", leader.map_or(0, |leader| leader.term)),
         ("workers", "Workers online in the whole grid", view.fleet.workers),

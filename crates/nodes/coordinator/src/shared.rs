@@ -5,7 +5,7 @@ use std::{
     ops::Deref,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
@@ -21,7 +21,12 @@ use assay_scheduler::JobActivity;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use crate::{config::Config, metrics::Metrics, notary_alerts::NotaryAlerts};
+use crate::{
+    config::Config,
+    metrics::Metrics,
+    newest_roster::{NewestRoster, Survey},
+    notary_alerts::NotaryAlerts,
+};
 
 /// By this time after a change, nobody still looks at the ledger from before it.
 const READERS_GONE: Duration = Duration::from_secs(1);
@@ -29,6 +34,9 @@ const READERS_GONE: Duration = Duration::from_secs(1);
 /// The state that all of a coordinator's tasks share.
 pub(crate) struct Shared {
     pub config: Config,
+    pub newest_roster: NewestRoster,
+    /// Whether another coordinator has said so, while this one's own ledger may not know.
+    pub is_root_token_replaced: AtomicBool,
     pub catalog: Arc<dyn Catalog>,
     /// This binary's release, and the versions that it supports.
     pub build: Build,
@@ -60,8 +68,7 @@ impl Shared {
     }
 }
 
-/// The leader's summary of who is online and what runs, for people to look at. It is soft state, and no promise rests
-/// on it.
+/// The leader's summary of who is online and what runs, mostly for people to look at. It is soft state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct View {
     pub fleet: Fleet,
@@ -76,6 +83,8 @@ pub(crate) struct View {
     pub cut_off_notaries: Vec<NodeId>,
     /// The build of each of those coordinators and notaries.
     pub builds: BTreeMap<NodeId, Arc<Build>>,
+    /// The rosters of those coordinators.
+    pub rosters: Option<Survey>,
 }
 
 /// The ledger, as the state machine that Raft drives.

@@ -12,10 +12,12 @@ mod certificate;
 
 use std::{sync::Arc, time::Duration};
 
+use assay_api::Cause;
 use axum::{
     Router,
-    extract::{Path, State},
-    http::{StatusCode, Uri, uri::PathAndQuery},
+    extract::{Path, Request, State},
+    http::{StatusCode, Uri, header::AUTHORIZATION, uri::PathAndQuery},
+    middleware::{Next, from_fn},
     response::Redirect,
     routing::get,
 };
@@ -30,6 +32,29 @@ const REPLICATION_WAIT: Duration = Duration::from_secs(2);
 /// Presents whichever certificate the ledger has.
 pub(crate) fn certificate(shared: &Arc<Shared>) -> Arc<dyn ResolvesServerCert> {
     Arc::new(LedgerCertificate::new(shared.clone()))
+}
+
+/// What is served under the public certificate. Whoever takes over the domain can get one too, so nothing here gives
+/// anybody a reason to send a token.
+pub(crate) fn secure_router(shared: &Shared, clients: Router) -> Router {
+    if shared.config.website.as_ref().is_some_and(|website| website.accept_tokens) {
+        return clients;
+    }
+    let why = format!(
+        "this public address takes no token; the API and the dashboard are at {}",
+        shared.config.member().url
+    );
+    clients.layer(from_fn(move |request: Request, next: Next| {
+        let refusal = Cause::Forbidden.because(&why);
+        async move {
+            let path = request.uri().path();
+            let is_private = path.starts_with("/dashboard") || path == "/metrics";
+            if is_private || request.headers().contains_key(AUTHORIZATION) {
+                return Err(refusal);
+            }
+            Ok(next.run(request).await)
+        }
+    }))
 }
 
 /// Challenges are outside the rate limit, so that a flood cannot use it to keep the certificate from being renewed.

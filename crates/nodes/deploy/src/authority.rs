@@ -1,8 +1,10 @@
 //! The grid's private certificate authority. Its keys are ECDSA, because browsers accept no Ed25519.
 
+use std::net::IpAddr;
+
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    BasicConstraints, CertificateParams, CidrSubnet, DnType, ExtendedKeyUsagePurpose, GeneralSubtree, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, NameConstraints,
 };
 
 pub struct Authority(KeyPair);
@@ -24,6 +26,32 @@ impl Authority {
 
     pub fn credentials(&self) -> Result<Credentials, rcgen::Error> {
         Ok(Credentials { certificate: own_params().self_signed(&self.0)?.pem(), key: self.0.serialize_pem() })
+    }
+
+    /// The authority's certificate for a browser, which then accepts its word for these hosts' names and addresses alone.
+    ///
+    /// The one for assay's clients has no such limit, so that it also holds for hosts that are added later. They call no other site.
+    pub fn certificate_limited_to(&self, hosts: &[(&str, IpAddr)]) -> Result<String, rcgen::Error> {
+        // A kind of name that is not listed would be without limit.
+        let mut permitted_subtrees = vec![GeneralSubtree::DnsName("invalid".to_owned())];
+        let alone = |ip: IpAddr| {
+            GeneralSubtree::IpAddress(CidrSubnet::from_addr_prefix(ip, if ip.is_ipv4() { 32 } else { 128 }))
+        };
+        for &(name, ip) in hosts {
+            for subtree in
+                [name.parse().map_or_else(|_| GeneralSubtree::DnsName(name.to_owned()), alone), alone(ip)]
+            {
+                if !permitted_subtrees.contains(&subtree) {
+                    permitted_subtrees.push(subtree);
+                }
+            }
+        }
+        let mut params = own_params();
+        params.name_constraints = Some(NameConstraints { permitted_subtrees, excluded_subtrees: Vec::new() });
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        // Firefox refuses a second certificate with the serial number of one that it has.
+        params.serial_number = Some(rand::random::<u64>().into());
+        Ok(params.self_signed(&self.0)?.pem())
     }
 
     /// A server certificate for these domain names and IP addresses. It does not expire.

@@ -67,6 +67,8 @@ pub enum Command {
     },
     /// Put new secrets to use. It asks the grid, and refuses while a host that is up lacks them
     FinishRotation(Dir),
+    /// Replace the grid's certificate authority and every host's certificate, after a theft of either
+    ReplaceAuthority(Dir),
     /// Save this host's ledger and store while they run, after `assay cluster begin-backup`
     BackupHost(BackupHost),
     /// For install.sh: refuse a host's folder that would undo a change, or leave data behind
@@ -132,6 +134,13 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::BackupHost(backup) => backup.run().await?,
         Command::RemoveDrained(dir) => remove_drained(&dir).await?,
+        Command::ReplaceAuthority(dir) => {
+            dir.say_how_to_install(&dir.folder().replace_authority()?, &[]);
+            advise!(
+                "Your own commands reach only the hosts that are installed. Give the new ca.crt to every user"
+            );
+            advise!("and to Prometheus, and in browsers put the new browser.crt in the place of the old.");
+        }
         Command::Rotate { secret, dir } => {
             dir.say_how_to_install(&dir.folder().change(|grid| grid.begin_rotation(secret))?, &[]);
             if secret == Secret::RootToken {
@@ -173,6 +182,7 @@ impl Command {
             | Self::DrainHost { dir, .. }
             | Self::RemoveDrained(dir)
             | Self::Rotate { dir, .. }
+            | Self::ReplaceAuthority(dir)
             | Self::FinishRotation(dir) => Some(&dir.dir),
             _ => None,
         }

@@ -4,6 +4,8 @@
 //! grid.toml, ca.key   every secret and setting of the grid, from which the rest is written
 //! grid.applied.toml   grid.toml as it was last written, to tell what has been edited since
 //! client.toml, ca.crt what the operator's own client needs
+//! browser.crt         what a browser imports, to see the dashboard
+//! metrics.token       what Prometheus needs
 //! HOST/               what to install on that host
 //! ```
 
@@ -86,12 +88,9 @@ impl OperatorFolder {
         };
         ensure_distinct(&grid)?;
 
-        let authority = Authority::generate()?;
-        let credentials = authority.credentials()?;
-        draft.write("ca.key", &credentials.key)?;
-        draft.write(CA, &credentials.certificate)?;
+        let authority = new_authority(&draft)?;
         hosts.iter().try_for_each(|host| certify(&mut draft, &authority, host))?;
-        write_grid(draft, &grid, Some(CA.as_ref()))?;
+        write_grid(draft, &grid, Some(&authority), Some(CA.as_ref()))?;
         Ok(grid)
     }
 
@@ -116,7 +115,8 @@ impl OperatorFolder {
         if new.name != old {
             draft.hosts.removed.push(old.to_owned());
         }
-        write_grid(draft, &grid, self.trusted_authority().as_deref()).map(|()| grid)
+        write_grid(draft, &grid, self.authority().ok().as_ref(), self.trusted_authority().as_deref())
+            .map(|()| grid)
     }
 
     /// Adds a notary on each of `hosts`, and a coordinator too unless `notaries_only`.
@@ -180,6 +180,19 @@ impl OperatorFolder {
         self.save(&grid).map(|()| grid)
     }
 
+    /// Makes a new certificate authority, and a new certificate for each host. Whoever trusts it refuses all earlier ones.
+    pub fn replace_authority(&self) -> Result<Grid> {
+        ensure!(
+            !self.has_outside_authority(),
+            "the hosts' certificates are another authority's: have that revoke them"
+        );
+        let (mut grid, draft) = (self.read_grid(false)?, Draft::begin(&self.0));
+        grid.revise();
+        let authority = new_authority(&draft)?;
+        grid.nodes().try_for_each(|node| write_certificate(&draft, &authority, &host_of(node)?))?;
+        write_grid(draft, &grid, Some(&authority), Some(CA.as_ref())).map(|()| grid)
+    }
+
     fn save(&self, grid: &Grid) -> Result<()> {
         self.save_with(Draft::begin(&self.0), grid)
     }
@@ -188,13 +201,12 @@ impl OperatorFolder {
     fn save_with(&self, mut draft: Draft, grid: &Grid) -> Result<()> {
         ensure_distinct(grid)?;
         for node in grid.nodes() {
-            let host: Host =
-                format!("{}={}", folder_of(node), node.address.ip()).parse().map_err(Error::msg)?;
+            let host = host_of(node)?;
             if !self.0.join(&host.name).join("tls.crt").exists() && !draft.hosts.added.contains(&host.name) {
                 certify(&mut draft, &self.authority()?, &host)?;
             }
         }
-        write_grid(draft, grid, self.trusted_authority().as_deref())
+        write_grid(draft, grid, self.authority().ok().as_ref(), self.trusted_authority().as_deref())
     }
 
     fn authority(&self) -> Result<Authority> {
@@ -237,21 +249,42 @@ impl OperatorFolder {
     }
 }
 
+fn new_authority(draft: &Draft) -> Result<Authority> {
+    let authority = Authority::generate()?;
+    let credentials = authority.credentials()?;
+    draft.write("ca.key", &credentials.key)?;
+    draft.write(CA, &credentials.certificate)?;
+    Ok(authority)
+}
+
+fn host_of(node: &Node) -> Result<Host> {
+    format!("{}={}", folder_of(node), node.address.ip()).parse().map_err(Error::msg)
+}
+
 fn certify(draft: &mut Draft, authority: &Authority, host: &Host) -> Result<()> {
-    let credentials = authority.issue(vec![host.name.clone(), host.ip.to_string()])?;
     draft.hosts.added.push(host.name.clone());
+    write_certificate(draft, authority, host)
+}
+
+fn write_certificate(draft: &Draft, authority: &Authority, host: &Host) -> Result<()> {
+    let credentials = authority.issue(vec![host.name.clone(), host.ip.to_string()])?;
     draft.write(&format!("{}/tls.crt", host.name), &credentials.certificate)?;
     draft.write(&format!("{}/tls.key", host.name), &credentials.key)
 }
 
 /// Adds all that follows from `grid`, and commits. `ca` is what the operator's client trusts.
-fn write_grid(draft: Draft, grid: &Grid, ca: Option<&Path>) -> Result<()> {
+fn write_grid(draft: Draft, grid: &Grid, authority: Option<&Authority>, ca: Option<&Path>) -> Result<()> {
     grid.coordinators.iter().try_for_each(|node| grid.coordinator_config(node).check())?;
     let settings = format!("{SECRETS_WARNING}{}", toml::to_string(grid)?);
     ["grid.toml", APPLIED].into_iter().try_for_each(|name| draft.write(name, &settings))?;
     let api = grid.coordinators.iter().map(Node::url).collect();
     let client = ClientFile { api, token: &grid.root_token, ca, grid_key: grid.roster().first_key() };
     draft.write(CLIENT, &format!("{ROOT_TOKEN_WARNING}{}", toml::to_string(&client)?))?;
+    draft.write("metrics.token", &format!("{}\n", assay_api::metrics_token(&grid.root_token)))?;
+    if let Some(authority) = authority {
+        let hosts: Vec<_> = grid.nodes().map(|node| (folder_of(node), node.address.ip())).collect();
+        draft.write("browser.crt", &authority.certificate_limited_to(&hosts)?)?;
+    }
     for node in &grid.coordinators {
         write_role(&draft, "coordinator", node, &grid.coordinator_config(node))?;
     }

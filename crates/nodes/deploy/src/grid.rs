@@ -167,6 +167,7 @@ impl Grid {
             .with_new_tally_secrets(&self.new_tally_secrets);
         assay_notary::Config {
             tls: node.tls.clone(),
+            metrics_token: Some(assay_api::metrics_token(&self.root_token)),
             store: self.store.clone(),
             input_copies: self.input_copies,
             link_mbit: self.notary_link_mbit,

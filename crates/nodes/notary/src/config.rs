@@ -27,6 +27,8 @@ pub struct Config {
     pub new_tally_secrets: Vec<TallySecret>,
     /// A hash of the tally secrets. A notary whose secrets were edited after this was written refuses to start.
     pub tally_fingerprint: Option<Hash>,
+    /// Opens `/metrics` to other hosts.
+    pub metrics_token: Option<Hash>,
     /// The data directory. It is made if it is missing, and refilled from the other notaries if it is empty or old.
     pub dir: PathBuf,
     /// The UDP address of its introducer, which has the next port too. Workers expect it at the roster's address.
@@ -83,6 +85,7 @@ impl Config {
             tally_secret: TallySecret(tally_secret),
             new_tally_secrets: Vec::new(),
             tally_fingerprint: None,
+            metrics_token: None,
             dir,
             bind,
             http,

@@ -29,6 +29,7 @@ impl Notary {
             None if !self.has_session.load(Relaxed) => {
                 Some("it has no session with a coordinator".to_owned())
             }
+            None if !self.signing_keys.are_known() => Some(crate::signing_keys::NOT_TOLD.to_owned()),
             None => (!share.is_caught_up()).then(|| catching_up(&share)),
         };
         let store = StoreHealth {

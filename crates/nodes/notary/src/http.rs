@@ -10,22 +10,23 @@ mod upload_buffer;
 mod withdrawal;
 
 use std::{
+    net::SocketAddr,
     sync::Arc,
     time::{SystemTime, UNIX_EPOCH},
 };
 
 use assay_api::{
-    Cause, Problem,
+    Cause, Problem, Scrapers,
     notary::{HEALTH_PATH, Health, IMPORT_SIZE_PATH, TRAFFIC_PATH, Traffic, parse_bearer},
 };
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
 use assay_limits::RateLimiter;
-use assay_protocol::{Access, ClientCapability, Roster};
+use assay_protocol::{Access, ClientCapability};
 use axum::{
     Json, Router,
     body::Body,
-    extract::{FromRequestParts, Path, Request, State},
+    extract::{ConnectInfo, FromRequestParts, Path, Request, State},
     http::{header, request::Parts},
     middleware::{from_fn_with_state, map_request_with_state},
     response::IntoResponse,
@@ -41,14 +42,14 @@ use crate::notary::Notary;
 /// What every route shares.
 struct NotaryApi {
     notary: Arc<Notary>,
-    roster: Roster,
+    scrapers: Scrapers,
     origins: ImportOrigins,
     upload_buffer: UploadBuffer,
     imports: ImportSlots,
     downloads: Arc<DownloadSlots>,
 }
 
-pub(crate) fn router(notary: Arc<Notary>, roster: Roster, origins: ImportOrigins) -> Router {
+pub(crate) fn router(notary: Arc<Notary>, scrapers: Scrapers, origins: ImportOrigins) -> Router {
     let (upload_buffer, imports) =
         (UploadBuffer::new(notary.scratch.clone(), notary.disk.clone()), ImportSlots::default());
     // The dashboard is served by a coordinator, and so has another origin. Allowing every origin is safe, because a browser
@@ -79,7 +80,7 @@ pub(crate) fn router(notary: Arc<Notary>, roster: Roster, origins: ImportOrigins
         .fallback(async || Cause::NotFound.because("this is a notary, and it has no such route"))
         .with_state(Arc::new(NotaryApi {
             notary,
-            roster,
+            scrapers,
             origins,
             upload_buffer,
             imports,
@@ -94,11 +95,11 @@ async fn pace_body(State(link): State<RateLimiter>, request: Request) -> Request
     request.map(|body| Body::from_stream(link.pace(body.into_data_stream())))
 }
 
-async fn traffic(State(api): State<Arc<NotaryApi>>) -> Json<Traffic> {
+async fn traffic(_: Scraping, State(api): State<Arc<NotaryApi>>) -> Json<Traffic> {
     Json(api.notary.metrics.traffic())
 }
 
-async fn metrics(State(api): State<Arc<NotaryApi>>) -> impl IntoResponse {
+async fn metrics(_: Scraping, State(api): State<Arc<NotaryApi>>) -> impl IntoResponse {
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     (
         [(header::CONTENT_TYPE, content_type)],
@@ -130,6 +131,18 @@ struct Downloading {
 struct Measuring(String);
 /// Extracts the hash and length in the path.
 struct PieceInPath(PieceRef);
+/// Succeeds if the caller may read the metrics.
+struct Scraping;
+
+impl FromRequestParts<Arc<NotaryApi>> for Scraping {
+    type Rejection = Problem;
+
+    async fn from_request_parts(request: &mut Parts, api: &Arc<NotaryApi>) -> Result<Self, Problem> {
+        let from = request.extensions.get::<ConnectInfo<SocketAddr>>();
+        let from = from.ok_or_else(|| Cause::Forbidden.because("this is not for nodes"))?;
+        api.scrapers.admit(from.ip(), |name| request.headers.get(name)?.to_str().ok()).map(|()| Self)
+    }
+}
 
 impl FromRequestParts<Arc<NotaryApi>> for Uploading {
     type Rejection = Problem;
@@ -151,7 +164,9 @@ impl FromRequestParts<Arc<NotaryApi>> for Measuring {
     type Rejection = Problem;
 
     async fn from_request_parts(request: &mut Parts, api: &Arc<NotaryApi>) -> Result<Self, Problem> {
-        api.capability(request, JobId(0), Access::Measure).map(|capability| Self(capability.name().into()))
+        api.capability(request, JobId(0), Access::Measure)
+            .await
+            .map(|capability| Self(capability.name().into()))
     }
 }
 
@@ -175,18 +190,23 @@ impl NotaryApi {
             job: JobId,
         }
         let JobInPath { job } = in_path(request).await?;
-        self.capability(request, job, access)
+        self.capability(request, job, access).await
     }
 
-    fn capability(&self, request: &Parts, job: JobId, access: Access) -> Result<ClientCapability, Problem> {
+    async fn capability(
+        &self,
+        request: &Parts,
+        job: JobId,
+        access: Access,
+    ) -> Result<ClientCapability, Problem> {
         let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let signed = header.and_then(|value| parse_bearer(value.strip_prefix("Bearer ")?));
-        let Some(capability) =
-            signed.as_ref().and_then(|signed| self.roster.verify_client_capability(signed).ok())
-        else {
-            return Err(
-                Cause::Unauthorized.because("this needs a capability from one of this grid's coordinators")
-            );
+        let capability = match signed {
+            Some(signed) if self.notary.signing_keys.have_signed(&signed).await? => signed.body,
+            _ => {
+                let why = "this needs a capability from one of this grid's coordinators";
+                return Err(Cause::Unauthorized.because(why));
+            }
         };
         if capability.expires < SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() {
             return Err(
@@ -198,7 +218,7 @@ impl NotaryApi {
                 Cause::Forbidden.because("the capability is for another job, or for another use of it")
             );
         }
-        Ok(capability.clone())
+        Ok(capability)
     }
 }
 

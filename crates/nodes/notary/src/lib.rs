@@ -27,6 +27,7 @@ mod notary;
 mod owner;
 mod role;
 mod service;
+mod signing_keys;
 mod standings;
 mod tables;
 mod tallies;

@@ -65,19 +65,22 @@ impl NotaryNode {
         fs::create_dir_all(&notary.scratch).with_context(unusable)?;
         let own = roster.notaries.iter().find(|member| member.peer.id == config.key.id());
         let own = own.expect("a checked configuration lists its own node").peer.clone();
+        let scrapers =
+            assay_api::Scrapers { token: config.metrics_token, own_addresses: own.addresses.clone() };
         let (role, runner_routes) = NotaryRole::new(own, notary.clone(), config.cores());
         let runner = start_runner(&notary, &role, &config).await.with_context(unusable)?;
 
-        let for_clients = http::router(notary.clone(), roster.clone(), origins);
+        let for_clients = http::router(notary.clone(), scrapers, origins);
         let runner_routes =
             runner_routes.merge(for_coordinators(notary.clone(), for_clients.clone(), &config));
         let server = server.with_nodes(node_routes(notary.store.routes().merge(runner_routes), &config));
         services.spawn(server.serve(for_clients));
-        let kept = notary.clone();
+        let (kept, own_roster) = (notary.clone(), roster.clone());
         services.spawn(async move {
             tokio::join!(
                 kept.store.maintain(&*kept),
                 kept.caches.keep_sweeping(),
+                kept.signing_keys.follow(&kept.asker, own_roster),
                 kept.keep_store_migrated(),
                 kept.revoked_tokens.follow(&kept.asker),
                 kept.keep_looking_for_a_split(),

@@ -38,6 +38,7 @@ pub(crate) struct Notary {
     pub revoked_tokens: crate::http::RevokedTokens,
     pub metrics: Metrics,
     pub caches: Caches,
+    pub signing_keys: crate::signing_keys::SigningKeys,
     pub standings: crate::standings::Standings,
     /// Whether its runner is in touch with a coordinator.
     pub has_session: AtomicBool,
@@ -73,6 +74,7 @@ impl Notary {
             scratch: config.dir.join("spool"),
             revoked_tokens: Default::default(),
             caches: Caches::new(),
+            signing_keys: Default::default(),
             standings: Default::default(),
             has_session: AtomicBool::new(false),
             saved_parts: broadcast::Sender::new(UNANNOUNCED_MAX),

@@ -31,6 +31,7 @@ mod peers;
 mod prefetch;
 mod programs;
 mod progress;
+mod replaced;
 mod role;
 mod roster;
 mod runner;

@@ -99,7 +99,9 @@ impl RunnerNode {
     }
 
     pub(crate) fn set_roster(&self, roster: Roster) {
-        if *self.roster() != roster {
+        let known = self.roster();
+        let roster = roster.without_undoing_rotations_of(&known);
+        if *known != roster {
             self.saved_roster.iter().for_each(|saved| saved.save(&roster));
             self.roster.send_replace(Arc::new(roster));
         }

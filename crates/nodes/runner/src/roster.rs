@@ -17,7 +17,7 @@ use assay_protocol::{Roster, coordinator_path};
 use crate::Membership;
 
 const FILE: &str = "roster";
-const ROSTER_BYTES_MAX: usize = 1 << 20;
+pub(crate) const ROSTER_BYTES_MAX: usize = 1 << 20;
 
 /// The file in which a worker keeps its roster.
 pub(crate) struct SavedRoster {

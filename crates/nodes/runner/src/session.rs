@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use self::dial::{Dialler, Joined};
-use crate::{Attempt, JoinError, node::RunnerNode, prefetch};
+use crate::{Attempt, JoinError, node::RunnerNode, prefetch, replaced};
 
 /// The longest message assigns a task with 65,536 sources, of about 200 bytes each.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -34,6 +34,8 @@ enum SessionError {
     Incompatible(#[from] Incompatible),
     #[error(transparent)]
     Lost(#[from] Error),
+    #[error("the coordinator has been replaced")]
+    Replaced,
 }
 
 /// Keeps a session with some coordinator, until the grid refuses this runner for good.
@@ -46,6 +48,7 @@ pub async fn maintain(node: Arc<RunnerNode>) {
 
 async fn keep_session(node: &Arc<RunnerNode>) -> Result<Infallible, JoinError> {
     let mut dialler = Dialler::new(node);
+    Box::pin(replaced::correct_roster(node)).await;
     let mut joined = dialler.find(None).await?;
     // It stays open until the leader has heard of its successor, which is long before it is replaced in turn.
     let mut _abandoned;
@@ -57,6 +60,7 @@ async fn keep_session(node: &Arc<RunnerNode>) -> Result<Infallible, JoinError> {
             biased;
             Err(why) = converse(node, &mut stream, &peer) => Err(why),
             successor = dialler.find_while_silent(&coordinator, &peer) => Ok(successor?),
+            () = Box::pin(replaced::until_disowned(node, coordinator.peer.id)) => Err(SessionError::Replaced),
         };
         node.attempt_table.disconnect();
         joined = match successor {
@@ -109,6 +113,7 @@ fn handle_message(
         ToRunner::Refused(why) => return Err(JoinError::TurnedAway(why).into()),
         ToRunner::Incompatible(why) => return Err(why.into()),
         ToRunner::Welcome(welcome) => dial::accept(node, welcome)?,
+        ToRunner::Roster(roster) => dial::adopt(node, *roster)?,
         ToRunner::Heartbeat(heartbeat) => {
             node.session_state.send_modify(|session_state| session_state.heartbeat = heartbeat)
         }

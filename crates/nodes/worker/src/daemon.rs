@@ -30,6 +30,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Config, Error, Worker,
     data_usage::{DataBudget, DataUsage},
+    floods::{Junk, Retreat},
     folder::{FlagFile, StateFile, WorkerFolder},
     grid_info::GridInfo,
     memory_limit::MemoryLimit,
@@ -77,6 +78,10 @@ struct Daemon {
     usage: DataUsage,
     /// How much of the present worker's traffic `usage` has counted.
     counted_bytes: u64,
+    junk: Junk,
+    /// What the junk calls for, and what it called for when the present worker started.
+    retreat: Retreat,
+    retreat_at_start: Retreat,
     signals: StopSignals,
     /// The first request to stop begins the hand-over, and the second ends it.
     stop_requests: u32,
@@ -198,6 +203,9 @@ impl Daemon {
         Ok(Self {
             updater: Updater::new(folder.path()),
             info: Arc::new(GridInfo::load(&folder)),
+            junk: Junk::load(&folder),
+            retreat: Retreat::None,
+            retreat_at_start: Retreat::None,
             catalog,
             folder,
             options,
@@ -262,7 +270,17 @@ impl Daemon {
         None
     }
 
-    async fn run_worker(&mut self, config: Config) -> anyhow::Result<()> {
+    async fn run_worker(&mut self, mut config: Config) -> anyhow::Result<()> {
+        self.count_junk(0);
+        let has_fixed_port = config.bind.is_some_and(|address| address.port() != 0);
+        self.retreat_at_start =
+            if has_fixed_port { self.retreat.max(Retreat::AnotherPort) } else { self.retreat };
+        if self.retreat == Retreat::NoUdp {
+            tracing::warn!(
+                "strangers have flooded this worker's port, so it uses no UDP until the month's count starts again"
+            );
+            config.relay_only = true;
+        }
         self.publish(WorkerState::Starting, None);
         self.save_data_count()?;
         let invitation = config.invitation.clone();
@@ -288,14 +306,17 @@ impl Daemon {
     async fn work_and_hand_over(&mut self, worker: &Worker, invitation: &Invitation) -> anyhow::Result<()> {
         let relay_only = self.settings.relay_only;
         self.work(worker, invitation, relay_only).await?;
-        // A hand-over would go on showing an address that the owner has just asked to hide.
-        if self.settings.relay_only != relay_only {
+        // A hand-over would go on showing an address that the owner has just asked to hide, or that is flooded.
+        if self.settings.relay_only != relay_only || self.retreat > self.retreat_at_start {
             return Ok(());
         }
         let mut hand_over = pin!(worker.hand_over(self.options.drain_timeout));
         loop {
             let (status, data_budget) = self.observe(worker)?;
-            if self.stop_requests > 1 || data_budget == DataBudget::Spent {
+            if self.stop_requests > 1
+                || data_budget == DataBudget::Spent
+                || self.retreat > self.retreat_at_start
+            {
                 return Ok(());
             }
             self.publish_for(worker, WorkerState::Leaving, status);
@@ -321,6 +342,8 @@ impl Daemon {
         let mut draining_since = None;
         while !self.is_stopping()
             && self.settings.relay_only == relay_only
+            && self.retreat <= self.retreat_at_start
+            && (self.retreat == Retreat::NoUdp) == (self.retreat_at_start == Retreat::NoUdp)
             && self.folder.invitation().is_none_or(|saved| saved == *invitation)
         {
             let (status, data_budget) = self.observe(worker)?;
@@ -373,11 +396,16 @@ impl Daemon {
         let status = worker.status();
         let traffic_bytes = status.sent_bytes + status.received_bytes;
         self.usage.add(traffic_bytes - std::mem::replace(&mut self.counted_bytes, traffic_bytes), today());
+        self.count_junk(worker.take_junk_bytes());
         self.updater.follow(&status, &self.settings);
         self.usage.add(self.updater.take_downloaded_bytes(), today());
         self.save_data_count()?;
         let data_budget = self.usage.data_budget(&self.settings, today(), status.disk_bytes);
         Ok((status, data_budget))
+    }
+
+    fn count_junk(&mut self, bytes: i64) {
+        self.retreat = self.junk.add(bytes, self.usage.month(&self.settings, today()), &self.folder);
     }
 
     /// A cap whose count cannot be saved could not be kept, so that is an error.

@@ -48,6 +48,8 @@ pub enum StateFile {
     /// What a coordinator last said of the account and the project.
     Credit,
     DataUsage,
+    /// How much of that strangers have sent.
+    Junk,
     /// The address of the running daemon's page, with its token.
     PageLink,
 }
@@ -227,6 +229,7 @@ impl WorkerFolder {
             StateFile::Status => "status.json",
             StateFile::Credit => "credit.json",
             StateFile::DataUsage => "data-usage.json",
+            StateFile::Junk => "junk.json",
             StateFile::PageLink => "page-link.json",
         })
     }

@@ -11,6 +11,7 @@ pub mod cli;
 mod control;
 mod daemon;
 mod data_usage;
+mod floods;
 mod folder;
 mod grid_info;
 mod limits;

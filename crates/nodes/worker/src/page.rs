@@ -6,20 +6,21 @@
 mod api;
 mod guard;
 
-use std::{convert::Infallible, io, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, convert::Infallible, io, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use assay_api::web_page::{self, ConnectTo};
-use axum::middleware;
+use axum::{Extension, middleware};
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use tokio::{
     net::TcpListener,
     sync::watch,
-    task::JoinSet,
     time::{sleep, timeout},
 };
 
-use self::guard::PageToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use self::guard::{PageToken, TokenShown};
 use crate::{
     folder::{StateFile, WorkerFolder, save},
     grid_info::GridInfo,
@@ -30,6 +31,8 @@ use crate::{
 const CONNECTIONS_MAX: usize = 64;
 /// A connection carries one request.
 const CONNECTION_TIME_MAX: Duration = Duration::from_secs(20);
+/// However fast others connect, a new connection so has 64 ms in which to show the token.
+const EVICTION_PAUSE: Duration = Duration::from_millis(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 const FILES: &[(&str, &str)] = &[
@@ -68,21 +71,32 @@ impl Page {
         let api = api::router(folder, reports, info)
             .layer(middleware::from_fn_with_state(self.token, guard::authorize));
         let router = web_page::router(FILES, ConnectTo::SameOrigin).nest("/api", api);
-        let service = TowerToHyperService::new(router.layer(middleware::from_fn(guard::isolate)));
+        let router = router.layer(middleware::from_fn(guard::isolate));
 
-        let mut connections = JoinSet::new();
+        let mut connections = VecDeque::<(TokenShown, AbortOnDropHandle<_>)>::new();
         loop {
-            tokio::select! {
-                accepted = self.listener.accept(), if connections.len() < CONNECTIONS_MAX => match accepted {
-                    Ok((stream, _)) => {
-                        let exchange = http1::Builder::new()
-                            .keep_alive(false)
-                            .serve_connection(TokioIo::new(stream), service.clone());
-                        connections.spawn(timeout(CONNECTION_TIME_MAX, exchange));
-                    }
-                    Err(_) => sleep(ACCEPT_RETRY).await,
-                },
-                Some(_) = connections.join_next() => {}
+            let Ok((stream, _)) = self.listener.accept().await else {
+                sleep(ACCEPT_RETRY).await;
+                continue;
+            };
+            connections.retain(|(_, task)| !task.is_finished());
+            // The owner's browser sends its request at once, so the oldest connection with no token is another user's.
+            if connections.len() >= CONNECTIONS_MAX {
+                let Some(oldest) = connections.iter().position(|(token, _)| !token.is_shown()) else {
+                    continue;
+                };
+                connections.remove(oldest);
+            }
+            let token = TokenShown::default();
+            let service = TowerToHyperService::new(router.clone().layer(Extension(token.clone())));
+            let exchange =
+                http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), service);
+            connections.push_back((
+                token,
+                AbortOnDropHandle::new(tokio::spawn(timeout(CONNECTION_TIME_MAX, exchange))),
+            ));
+            if connections.len() >= CONNECTIONS_MAX {
+                sleep(EVICTION_PAUSE).await;
             }
         }
     }

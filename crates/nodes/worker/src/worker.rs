@@ -93,6 +93,17 @@ impl Config {
     }
 }
 
+/// No job needs UDP. So a worker that cannot set it up, as under Wine, goes on without, unless its owner chose the address.
+fn open_endpoint(network: &assay_p2p::Config, is_chosen: bool, key: &SecretKey) -> io::Result<Endpoint> {
+    match Endpoint::bind(network, key) {
+        Err(error) if !is_chosen => {
+            tracing::warn!(%error, "this worker will use no UDP, and all its data will go through the grid's servers");
+            Endpoint::bind(&assay_p2p::Config { bind: None, ..network.clone() }, key)
+        }
+        outcome => outcome,
+    }
+}
+
 /// Why a worker could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -134,7 +145,8 @@ impl Worker {
         for known in config.known_answers {
             known.check(catalog.clone(), config.dir.clone()).await?;
         }
-        let (endpoint, wire) = (Endpoint::bind(&network, &key).map_err(Error::Network)?, network.wire);
+        let endpoint = open_endpoint(&network, config.bind.is_some(), &key).map_err(Error::Network)?;
+        let wire = network.wire;
         let receive_window_bytes = config.download.bytes_per_second().map(|_| network.stream_window_bytes);
         let options = ClientOptions {
             wire: wire.clone(),
@@ -183,6 +195,11 @@ impl Worker {
         RunnerStatus { sent_bytes, received_bytes, ..self.runner.status() }
     }
 
+    /// What strangers have sent since this was last called.
+    pub(crate) fn take_junk_bytes(&self) -> i64 {
+        self.endpoint.take_junk_bytes()
+    }
+
     /// For putting questions to the coordinators.
     pub(crate) fn asker(&self) -> Asker {
         Asker::following(self.https.clone(), self.runner.coordinators())
@@ -229,4 +246,20 @@ pub struct Closed {
     pub traffic_bytes: u64,
     /// Ready once its last kernel has ended. Until then, no other worker in this process may use its folder.
     pub kernels: Pin<Box<dyn Future<Output = ()> + Send>>,
+}
+
+#[cfg(test)]
+mod tests {
+    use assay_protocol::Reach;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_worker_that_cannot_set_up_udp_does_without_unless_its_owner_chose_the_address() {
+        let taken = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (network, key) =
+            (assay_p2p::Config::at(taken.local_addr().unwrap()), SecretKey::from_bytes([1; 32]));
+        assert_eq!(open_endpoint(&network, false, &key).unwrap().peer().reach, Reach::None);
+        assert!(open_endpoint(&network, true, &key).is_err());
+    }
 }

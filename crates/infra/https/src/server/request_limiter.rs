@@ -17,31 +17,63 @@ const PER_ADDRESS_MAX: u32 = 100;
 /// Enough for 25,000 open pages, which each ask every 30 s. It also bounds the table of addresses.
 const TOTAL_MAX: u32 = 2000;
 
+/// What one address may take of the reserve: the connections of an upload at once, and then a few a second. So it
+/// takes 500 addresses to keep the reserve empty.
+const RESERVE_SHARE: Share = Share { per_second: 4, at_once: 32 };
+
 /// Admits 100 requests a second from each address, and 2,000 in all.
 #[derive(Default)]
-pub struct RequestLimiter(Mutex<TokenBuckets>);
+pub struct RequestLimiter {
+    buckets: Mutex<TokenBuckets>,
+    reserve: Option<Mutex<TokenBuckets>>,
+}
+
+#[derive(Clone, Copy)]
+struct Share {
+    per_second: u32,
+    at_once: u32,
+}
 
 impl RequestLimiter {
+    /// For handshakes, which come before any token. Twenty addresses can use up the total, so this has as much again,
+    /// of which each address gets only a little.
+    pub fn with_reserve() -> Self {
+        Self {
+            reserve: Some(TokenBuckets { share: RESERVE_SHARE, ..Default::default() }.into()),
+            ..Self::default()
+        }
+    }
+
     /// Returns true at once if `address` is within the limits. Otherwise it returns false, after a second.
     pub async fn admit_or_delay(&self, address: IpAddr) -> bool {
-        let is_admitted = self.0.lock().unwrap().admit(address);
+        let is_admitted = self.admit(address);
         if !is_admitted {
             sleep(DELAY).await;
         }
         is_admitted
     }
+
+    fn admit(&self, address: IpAddr) -> bool {
+        let mut buckets = self.buckets.lock().unwrap();
+        match &self.reserve {
+            Some(reserve) if buckets.total.balance() < 1.0 => reserve.lock().unwrap().admit(address),
+            _ => buckets.admit(address),
+        }
+    }
 }
 
 struct TokenBuckets {
     total: TokenBucket,
-    /// Only addresses that were admitted in the last two seconds or so, since full buckets are forgotten.
+    share: Share,
+    /// Only addresses that were admitted in the last few seconds, since full buckets are forgotten.
     by_address: HashMap<IpAddr, TokenBucket>,
     swept: Instant,
 }
 
 impl Default for TokenBuckets {
     fn default() -> Self {
-        Self { total: per_second(TOTAL_MAX), by_address: HashMap::new(), swept: Instant::now() }
+        let share = Share { per_second: PER_ADDRESS_MAX, at_once: PER_ADDRESS_MAX };
+        Self { total: per_second(TOTAL_MAX), share, by_address: HashMap::new(), swept: Instant::now() }
     }
 }
 
@@ -54,7 +86,8 @@ impl TokenBuckets {
         if self.total.balance() < 1.0 {
             return false;
         }
-        let own = self.by_address.entry(network_of(address)).or_insert_with(|| per_second(PER_ADDRESS_MAX));
+        let full = || TokenBucket::new(self.share.per_second.into(), self.share.at_once.into());
+        let own = self.by_address.entry(network_of(address)).or_insert_with(full);
         if own.balance() < 1.0 {
             return false;
         }
@@ -86,6 +119,19 @@ mod tests {
         tokio::time::advance(DELAY).await;
         assert_eq!(flood(0..1), PER_ADDRESS_MAX);
         assert_eq!(buckets.by_address.len(), 1, "idle addresses are forgotten");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hundreds_of_addresses_delay_no_handshake_of_another() {
+        let limiter = RequestLimiter::with_reserve();
+        let mut admitted = 0;
+        for _ in 0..10 {
+            tokio::time::advance(DELAY).await;
+            let flood = (0..200).flat_map(|address| [Ipv4Addr::from_bits(address); 200]);
+            admitted = flood.filter(|&address| limiter.admit(address.into())).count() as u32;
+        }
+        assert!(admitted <= 2 * TOTAL_MAX);
+        assert!((0..16).all(|_| limiter.admit(Ipv4Addr::LOCALHOST.into())));
     }
 
     #[tokio::test(start_paused = true)]

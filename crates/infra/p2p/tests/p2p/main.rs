@@ -7,6 +7,8 @@ mod nats;
 #[path = "../../../../nodes/assay/tests/support/skip.rs"]
 mod skip;
 #[cfg(target_os = "linux")]
+mod strangers;
+#[cfg(target_os = "linux")]
 mod world;
 
 use std::{io, sync::RwLock, time::Duration};

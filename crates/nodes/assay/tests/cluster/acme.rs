@@ -179,6 +179,14 @@ fn three_hosts_share_a_public_certificate_that_is_renewed_and_outlives_restarts_
     let redirect = block_on(async { request.send().await }).unwrap();
     assert_eq!(redirect.headers()["location"], format!("https://localhost:{HTTPS_PORT}/dashboard"));
 
+    // Whoever takes over the domain gets such a certificate too, so nobody is to send a token there.
+    let settings = fs::read_to_string(grid.path("grid/client.toml")).unwrap();
+    let token = settings.lines().find_map(|line| line.strip_prefix("token = ")).unwrap().trim_matches('"');
+    let get = |path| browser(&root, grid.hosts[1]).get(format!("https://localhost:{HTTPS_PORT}/{path}"));
+    for request in [get("v1/jobs").bearer_auth(token), get("dashboard")] {
+        assert_eq!(block_on(async { request.send().await }).unwrap().status(), 403);
+    }
+
     let renewed = grid.await_certificate(&root, &first);
     drop(pebble);
     let (pebble, root) = grid.start_pebble(challenge_port, 90 * 24 * 3600);

@@ -45,3 +45,16 @@ fn a_pc_whose_code_was_revoked_joins_with_a_code_for_a_new_account() {
         volunteer::await_cores(&cluster, 0);
     }
 }
+
+#[test]
+fn a_pc_in_good_standing_works_for_the_account_of_its_newest_code() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    for name in ["ann", "bob", "ann"] {
+        let invitation = cluster.command(["invitation", "create", name]).succeed().unwrap();
+        let pc = Pc::start(cluster.dir().join("pc"), &format!("worker run --invitation {invitation}"));
+        volunteer::await_cores(&cluster, 1);
+        assert_eq!(block_on(cluster.client().workers()).unwrap().0[0].account, name);
+        drop(pc);
+        volunteer::await_cores(&cluster, 0);
+    }
+}

@@ -12,6 +12,7 @@ mod applicants;
 mod archives;
 #[cfg(unix)]
 mod backups;
+mod certificates;
 mod changes;
 mod cheats;
 mod checksums;
@@ -30,6 +31,8 @@ mod imports;
 mod input;
 mod intake;
 mod jobs;
+#[cfg(target_os = "linux")]
+mod junk;
 mod kinship;
 mod lab;
 mod liars;
@@ -46,11 +49,15 @@ mod public;
 mod publish;
 mod repeats;
 #[cfg(unix)]
+#[cfg(unix)]
+mod replaced;
 mod restores;
 mod results;
 mod revocation;
 mod samples;
 mod scientist;
+#[cfg(target_os = "linux")]
+mod scrapers;
 mod screen;
 mod self_update;
 mod sessions;

@@ -206,3 +206,14 @@ fn idle_connections_to_the_page_cannot_use_up_the_workers_descriptors() {
     pc.await_state("needs-invitation");
     assert!(descriptors() < before + 70);
 }
+
+#[test]
+fn another_user_who_holds_many_connections_does_not_keep_the_page_from_answering() {
+    let (_dir, _pc, host, token) = idle_pc();
+    let idle: Vec<_> = (0..100).map(|_| TcpStream::connect(&host).unwrap()).collect();
+    let headers = [&*format!("Host: {host}"), &format!("Authorization: Bearer {token}")];
+    assert!((200..300).contains(&send(&host, "POST /api/pause", &headers)));
+    // Had the answer waited for connections to time out, the first 64 would all be closed by now.
+    idle[63].set_nonblocking(true).unwrap();
+    assert_eq!(idle[63].peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+}

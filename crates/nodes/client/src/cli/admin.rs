@@ -74,7 +74,9 @@ async fn cluster_status(client: &Client, output: Printer) -> anyhow::Result<()> 
     output.print(&cluster, show::cluster(&cluster))?;
     let voters = cluster.coordinators.iter().filter(|node| node.votes != Some(false));
     let states = voters.clone().map(|node| node.state);
-    let ready = states.filter(|state| matches!(state, NodeState::Leader | NodeState::Ready)).count();
+    let ready = states
+        .filter(|state| matches!(state, NodeState::Leader | NodeState::Ready | NodeState::VotesOnly))
+        .count();
     let all = voters.count();
     let which = if all < cluster.coordinators.len() { " that have a vote" } else { "" };
     ensure!(

@@ -235,6 +235,7 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
         let state = match node.state {
             NodeState::Leader => "leader",
             NodeState::Ready => "ready",
+            NodeState::VotesOnly => "votes only",
             NodeState::NotReady => "not ready",
             NodeState::Unreachable => "unreachable",
             NodeState::Unknown => "unknown",

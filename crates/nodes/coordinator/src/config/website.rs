@@ -27,6 +27,9 @@ pub struct WebsiteConfig {
     pub https_port: Option<u16>,
     /// For the authority's challenges, and to send browsers on to HTTPS. The default is 80.
     pub http_port: Option<u16>,
+    /// Serves the dashboard and the whole API under this name too. Whoever takes over the name then gets users' tokens.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accept_tokens: bool,
 }
 
 impl WebsiteConfig {

@@ -25,7 +25,7 @@ pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Resul
         return check_format(shared, &join.build);
     }
     if shared.replica.peek(|ledger| ledger.members().admit(runner)).is_ok() {
-        return Ok(());
+        return check_account(shared, runner, join).await;
     }
     let Some(secret) = join.invitation else {
         let why = "this node has no invitation, and is not a notary in the coordinators' roster";
@@ -52,6 +52,27 @@ pub(super) async fn admit(shared: &Shared, runner: NodeId, join: &Join) -> Resul
         Ok(Outcome::Refused(refusal)) => Err(refusal.into()),
         Ok(_) | Err(_) => Err(AdmissionError::Undecided),
     }
+}
+
+/// A key keeps its account for life. So a member whose owner has given it another account's invitation needs a new one.
+async fn check_account(shared: &Shared, member: NodeId, join: &Join) -> Result<(), AdmissionError> {
+    let Some(invitation) = join.invitation.map(|secret| Hash::of(&secret.0)) else { return Ok(()) };
+    let is_its_own = |ledger: &Replicated| {
+        let members = ledger.members();
+        members.invitations().get(&invitation).map(|it| members.account_of(member) == Some(it.account))
+    };
+    if shared.replica.peek(is_its_own) == Some(true) {
+        return Ok(());
+    }
+    let check = |ledger: &Replicated| match is_its_own(ledger) {
+        Some(false) => {
+            ledger.members().account_offered(&invitation, unix_time())?;
+            Err(AdmissionError::Refused(assay_protocol::KEY_OF_ANOTHER_ACCOUNT.into()))
+        }
+        // A restore may have lost the invitation.
+        Some(true) | None => Ok(()),
+    };
+    shared.replica.read(check).await.map_err(|_| AdmissionError::Undecided)?
 }
 
 /// A notary with an empty disk has no stamp to tell it that the grid has left its release behind.

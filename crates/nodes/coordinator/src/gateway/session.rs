@@ -19,7 +19,7 @@ use assay_https::{
 };
 use assay_liveness::{HEARTBEAT_MAX, LEASE, Liveness};
 use assay_protocol::{
-    Assignment, Build, FetchCapability, Incompatible, Join, Report, ToCoordinator, ToRunner, Welcome,
+    Assignment, Build, FetchCapability, Incompatible, Join, Report, Roster, ToCoordinator, ToRunner, Welcome,
 };
 use bytes::Bytes;
 use tokio::{
@@ -108,6 +108,8 @@ pub(super) enum CloseReason {
     /// The runner joins again, and is then either admitted or refused on a fresh read.
     #[error("it may no longer be a member")]
     MembershipInDoubt,
+    #[error("this coordinator's signing key has been replaced")]
+    OldSigningKey,
 }
 
 /// A runner that has been admitted, and waits for its welcome.
@@ -131,8 +133,13 @@ pub(super) async fn serve(gateway: Arc<Gateway>, Greeted { runner, terms, stream
     let ending = session.ending.get_or_init(|| CloseReason::Leaderless);
     tracing::debug!(%runner, %ending, "session ended");
     gateway.unregister(id);
-    let will_be_back =
-        matches!(ending, CloseReason::Displaced | CloseReason::Leaderless | CloseReason::MembershipInDoubt);
+    let will_be_back = matches!(
+        ending,
+        CloseReason::Displaced
+            | CloseReason::Leaderless
+            | CloseReason::MembershipInDoubt
+            | CloseReason::OldSigningKey
+    );
     session.tell_leader(if will_be_back { Up::Away(id) } else { Up::Gone(id) }).await;
 }
 
@@ -151,6 +158,9 @@ async fn answer_join(gateway: &Gateway, runner: NodeId, stream: &mut Stream) -> 
         #[cfg(feature = "lab")]
         admission::insist_on_lab_release(&gateway.shared, runner, &join)?;
         gateway.uplink.subscribe().wait_for(Option::is_some).await.map_err(|_| AdmissionError::Undecided)?;
+        if !crate::rotation::may_serve_runners(&gateway.shared) {
+            return Err(AdmissionError::Undecided);
+        }
         admission::admit(&gateway.shared, runner, &join).await?;
         Ok(SessionTerms { protocol, build: Arc::new(join.build) })
     };
@@ -276,7 +286,8 @@ impl Session {
             }
             match message {
                 ToCoordinator::Inventory(mut inventory) => {
-                    validate_inventory(roster, self.runner, &mut inventory).await?;
+                    validate_inventory(&gateway.shared.newest_roster.get(), self.runner, &mut inventory)
+                        .await?;
                     self.set_cores(inventory.cores);
                     let running = inventory.running.iter().map(|capability| capability.body.job);
                     let jobs = running.chain(inventory.holding.iter().map(|holding| holding.job));
@@ -325,7 +336,7 @@ impl Session {
         let welcome = Welcome {
             protocol: self.terms.protocol,
             build: gateway.shared.build.clone(),
-            roster: gateway.shared.config.roster.clone().into(),
+            roster: Roster::clone(&gateway.shared.newest_roster.get()).into(),
             heartbeat: self.peer.heartbeat(),
             time: told.date,
         };

@@ -2,15 +2,19 @@
 
 use std::{io, time::Duration};
 
-use assay_https::{Client, Error};
+use assay_https::{Client, Error, encode_frame};
 use assay_liveness::HEARTBEATS_MISSED_MAX;
+use assay_protocol::{Roster, ToRunner};
 use tokio::time::{Instant, timeout};
 
 use super::{
     Gateway,
     session::{CloseReason, Outgoing},
 };
-use crate::link::{self, Down, GatewayEnd, LeaderInbox, Up};
+use crate::{
+    link::{self, Down, GatewayEnd, LeaderInbox, Up},
+    shared::Shared,
+};
 
 const DIAL_TIMEOUT: Duration = link::HEARTBEAT.saturating_mul(HEARTBEATS_MISSED_MAX);
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
@@ -69,7 +73,8 @@ async fn relay(gateway: &Gateway, GatewayEnd { send, mut receive }: GatewayEnd) 
     // A leader greets a link with its view. Until then, no runner is asked for an inventory.
     let Some(greeting) = receive.recv().await else { return };
     deliver(gateway, greeting);
-    let _ = send.send(Up::Hello(gateway.shared.config.key.id(), gateway.shared.build.clone().into())).await;
+    let Shared { config, build, .. } = &*gateway.shared;
+    let _ = send.send(Up::Hello(config.key.id(), build.clone().into(), config.roster.clone().into())).await;
     gateway.uplink.send_replace(Some(send));
     tracing::info!("linked to the leader");
     while let Some(message) = receive.recv().await {
@@ -103,7 +108,13 @@ fn deliver(gateway: &Gateway, message: Down) {
                 .for_each(|session| session.send(Outgoing::Frame(frame.clone())));
         }
         Down::Evict(id) => session(id).into_iter().for_each(|session| session.end(CloseReason::Displaced)),
-        Down::View(view) => gateway.shared.set_view(view),
+        Down::View(view) => {
+            if let Some(roster) = view.rosters.as_ref().and_then(|it| gateway.shared.newest_roster.hear(it)) {
+                let frame = encode_frame(&ToRunner::Roster(Roster::clone(&roster).into()));
+                sessions.by_id.values().for_each(|session| session.send(Outgoing::Frame(frame.clone())));
+            }
+            gateway.shared.set_view(view)
+        }
     }
 }
 

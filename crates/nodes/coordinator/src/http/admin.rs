@@ -146,7 +146,7 @@ pub async fn recover(
     headers: HeaderMap,
     Query(query): Query<RecoveryQuery>,
 ) -> JsonReply<()> {
-    auth::authorize_root(&shared, &headers)?;
+    auth::authorize_root(&shared, &headers).await?;
     let lost_disks: Result<Vec<_>, _> = query.lost_disks.split_terminator(',').map(str::parse).collect();
     let lost_disks =
         lost_disks.map_err(|_| Cause::Invalid.because("give lost_disks as members' numbers, as in 1,2"))?;

@@ -21,6 +21,8 @@ use crate::{rotation, shared::Shared};
 
 /// How long a diagnosis waits for a majority before it makes do with this node's own ledger.
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_millis(300);
+/// How long a forced recovery waits for a silent coordinator's word on the root token.
+const PEERS_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Reader(pub Ledger);
 pub struct Operator(pub Ledger);
@@ -120,20 +122,25 @@ async fn authorize(shared: &Shared, headers: &HeaderMap, needed: Scope) -> Resul
 pub async fn authorize_diagnosis(shared: &Shared, headers: &HeaderMap) -> Result<(), Problem> {
     let token = presented(shared, headers)?;
     let check = |ledger: &Ledger| check(ledger, shared, token, Scope::Read);
-    match tokio::time::timeout(DIAGNOSIS_TIMEOUT, read(shared)).await {
-        Ok(Ok(ledger)) => check(&ledger),
-        _ => shared.replica.peek(|ledger| check(ledger)).map_err(|problem| match problem.cause {
-            Cause::Unavailable => problem,
-            _ => Cause::Unavailable
-                .because("with no majority this token cannot be checked; use the root token"),
-        }),
+    if let Ok(Ok(ledger)) = tokio::time::timeout(DIAGNOSIS_TIMEOUT, read(shared)).await {
+        return check(&ledger);
     }
+    if shared.replica.peek(|ledger| check(ledger)).is_ok() {
+        rotation::ask_peers_about_root_token(shared, DIAGNOSIS_TIMEOUT).await;
+    }
+    shared.replica.peek(|ledger| check(ledger)).map_err(|problem| match problem.cause {
+        Cause::Unavailable => problem,
+        _ => Cause::Unavailable.because("with no majority this token cannot be checked; use the root token"),
+    })
 }
 
-/// Asks no other coordinator, since it is for the time when there is no majority.
-pub fn authorize_root(shared: &Shared, headers: &HeaderMap) -> Result<(), Problem> {
-    shared.replica.peek(|ledger| rotation::check_root_token(&shared.config, ledger))?;
+/// It is for the time when there is no majority, so it makes do with the coordinators that answer.
+pub async fn authorize_root(shared: &Shared, headers: &HeaderMap) -> Result<(), Problem> {
     let is_root = presented(shared, headers)? == root_id(shared);
+    if is_root {
+        rotation::ask_peers_about_root_token(shared, PEERS_TIMEOUT).await;
+    }
+    shared.replica.peek(|ledger| rotation::check_root_token(shared, ledger))?;
     is_root.then_some(()).ok_or_else(|| Cause::Forbidden.because("this takes the root token itself"))
 }
 
@@ -173,7 +180,7 @@ fn presented(shared: &Shared, headers: &HeaderMap) -> Result<Hash, Problem> {
 }
 
 fn check(ledger: &Ledger, shared: &Shared, presented: Hash, needed: Scope) -> Result<(), Problem> {
-    rotation::check_root_token(&shared.config, ledger)?;
+    rotation::check_root_token(shared, ledger)?;
     if presented == root_id(shared) {
         return Ok(());
     }

@@ -12,7 +12,12 @@ use assay_api::{
 use assay_ledger::Ledger;
 use assay_protocol::{Member, Roster};
 use assay_raft::MemberHealth;
-use axum::{Extension, Json, extract::State, http::HeaderMap};
+use axum::{
+    Extension, Json,
+    extract::State,
+    http::HeaderMap,
+    response::{IntoResponse, Response},
+};
 
 use super::{
     Api, JsonReply,
@@ -25,7 +30,7 @@ const LEADERBOARD_ROWS: usize = 100;
 
 /// Say whether this coordinator can serve, and if not, what it is waiting for.
 #[utoipa::path(get, path = "/healthz", tag = "grid", security(()), responses((status = OK, body = String)))]
-pub async fn health(State(shared): Api) -> Result<String, Problem> {
+pub async fn health(State(shared): Api) -> Result<Response, Problem> {
     let health = shared.replica.health();
     if !health.is_ready() {
         return Err(Cause::Unavailable.because(shared.config.naming_members(health)));
@@ -33,7 +38,10 @@ pub async fn health(State(shared): Api) -> Result<String, Problem> {
     if !crate::rotation::is_recorded(&shared) {
         return Err(Cause::Unavailable.because("it is telling the other coordinators of a rotation"));
     }
-    Ok(format!("{health}\n"))
+    Ok(match shared.replica.peek(|ledger| crate::rotation::check_root_token(&shared, ledger)) {
+        Ok(()) => format!("{health}\n").into_response(),
+        Err(problem) => ([(assay_api::VOTES_ONLY_HEADER, "true")], problem).into_response(),
+    })
 }
 
 /// List the coordinators and notaries, as this one sees them. It works without a majority.

@@ -28,7 +28,7 @@ pub(super) fn edit_tag(headers: &HeaderMap) -> Result<Option<EditTag>, Problem> 
 
 /// A body may come long after its head, and the root token may have been replaced in between.
 fn check_still_current(shared: &Shared) -> Result<(), Problem> {
-    shared.replica.peek(|ledger| rotation::check_root_token(&shared.config, ledger))
+    shared.replica.peek(|ledger| rotation::check_root_token(shared, ledger))
 }
 
 impl Submitter {

@@ -14,7 +14,7 @@ use std::{
 
 use assay_commitment::NodeId;
 use assay_https::encode_frame;
-use assay_protocol::{Assignment, Build, FetchCapability, Inventory, Prefetch, Report, ToRunner};
+use assay_protocol::{Assignment, Build, FetchCapability, Inventory, Prefetch, Report, Roster, ToRunner};
 
 use crate::{
     link::{Down, LeaderEnd, SessionId, Up},
@@ -48,6 +48,7 @@ struct GatewayLink {
     runners: HashMap<SessionId, NodeId>,
     /// The gateway's own key and build, once it has said them.
     gateway: Option<(NodeId, Arc<Build>)>,
+    roster: Option<Arc<Roster>>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,7 +61,8 @@ impl Routes {
     /// Takes a gateway's new link in place of any that it had.
     pub fn link(&mut self, member_id: usize, end: LeaderEnd) -> Vec<RunnerEvent> {
         let suspects = self.unlink(member_id);
-        self.links.insert(member_id, GatewayLink { end, runners: HashMap::new(), gateway: None });
+        self.links
+            .insert(member_id, GatewayLink { end, runners: HashMap::new(), gateway: None, roster: None });
         suspects
     }
 
@@ -70,6 +72,10 @@ impl Routes {
 
     pub fn gateway_builds(&self) -> impl Iterator<Item = (NodeId, Arc<Build>)> {
         self.links.values().filter_map(|link| link.gateway.clone())
+    }
+
+    pub fn gateway_rosters(&self) -> Vec<Arc<Roster>> {
+        self.links.values().filter_map(|link| link.roster.clone()).collect()
     }
 
     pub fn runners(&self) -> u64 {
@@ -155,11 +161,11 @@ impl Routes {
     }
 
     fn interpret(&mut self, member_id: usize, message: Up) -> Option<RunnerEvent> {
-        let GatewayLink { runners, gateway, .. } = self.links.get_mut(&member_id)?;
+        let GatewayLink { runners, gateway, roster, .. } = self.links.get_mut(&member_id)?;
         let mut end = |session| runners.remove(&session).inspect(|runner| _ = self.routes.remove(runner));
         match message {
-            Up::Hello(id, build) => {
-                *gateway = Some((id, build));
+            Up::Hello(id, build, its_roster) => {
+                (*gateway, *roster) = (Some((id, build)), Some(its_roster));
                 None
             }
             Up::Gone(session) => end(session).map(RunnerEvent::Gone),

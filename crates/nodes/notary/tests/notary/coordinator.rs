@@ -32,7 +32,11 @@ pub struct Coordinator {
 
 pub async fn serve(state: Arc<Mutex<Coordinator>>, server: Server, key: SecretKey, roster: Roster) {
     let (asked, (mut sessions, session_route)) = (state.clone(), StreamListener::new(64));
-    let answer = async move |Postcard(ask)| Postcard(asked.lock().unwrap().answer(ask));
+    let newest = Box::new(roster.clone());
+    let answer = async move |Postcard(ask)| match ask {
+        Ask::Roster => Postcard(Reply::Roster(newest)),
+        ask => Postcard(asked.lock().unwrap().answer(ask)),
+    };
     let router = Router::new()
         .route(coordinator_path::ASK, post(answer))
         .route(coordinator_path::SESSION, session_route);

@@ -75,6 +75,7 @@ async fn accept_requests(node: Arc<RunnerNode>, connection: &Connection) -> Resu
         match request.await {
             Ok((wants, reader)) => {
                 is_known = true;
+                connection.vouch();
                 replies.spawn(reply(connection.clone(), reader, wants, send, receive));
             }
             // The caller changed its mind, which is no reason to break its other requests.

@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use assay_https::{Error, PeerWatch, Stream, read_frame, write_frame};
 use assay_liveness::{BACKOFF_MAX, LEASE, Liveness, RetryBudget, backoff};
-use assay_protocol::{Incompatible, Join, Member, ToCoordinator, ToRunner, Welcome, coordinator_path};
+use assay_protocol::{
+    Incompatible, Join, Member, Roster, ToCoordinator, ToRunner, Welcome, coordinator_path,
+};
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
@@ -78,7 +80,7 @@ impl<'a> Dialler<'a> {
                         self.set_offline(Some(format!("coordinator {} is full", coordinator.name)));
                         is_any_full = true;
                     }
-                    Err(SessionError::Lost(why)) => {
+                    Err(why @ (SessionError::Lost(_) | SessionError::Replaced)) => {
                         tracing::debug!(coordinator = coordinator.name, %why, "no session");
                         self.set_offline(Some(format!("coordinator {}: {why}", coordinator.name)));
                     }
@@ -141,16 +143,21 @@ pub(super) fn accept(
     node: &RunnerNode,
     Welcome { protocol, build, roster, heartbeat, time }: Welcome,
 ) -> Result<(), SessionError> {
-    let (expected, found) = (node.roster().first_key(), roster.first_key());
-    if !roster.descends_from(expected) {
-        return Err(JoinError::WrongGrid { expected, found }.into());
-    }
+    adopt(node, *roster)?;
     tracing::debug!(protocol, release = build.release, "welcomed");
-    node.set_roster(*roster);
     node.session_state.send_modify(|session_state| {
         (session_state.offline, session_state.heartbeat, session_state.clock) =
             (None, heartbeat, Some((time, Instant::now())));
         (session_state.incompatible, session_state.coordinator) = (None, Some(build));
     });
+    Ok(())
+}
+
+pub(super) fn adopt(node: &RunnerNode, roster: Roster) -> Result<(), JoinError> {
+    let (expected, found) = (node.roster().first_key(), roster.first_key());
+    if !roster.descends_from(expected) {
+        return Err(JoinError::WrongGrid { expected, found });
+    }
+    node.set_roster(roster);
     Ok(())
 }

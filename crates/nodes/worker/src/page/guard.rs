@@ -9,7 +9,10 @@
 //! | A web site | Frames the page, and gets the owner to click on it | `frame-ancestors` |
 //! | The grid | Puts markup in a name | The policy allows our own scripts alone, and no markup from strings |
 
-use std::fmt;
+use std::{
+    fmt,
+    sync::{Arc, OnceLock},
+};
 
 use assay_api::web_page::{ConnectTo, content_security_policy};
 use assay_commitment::Hash;
@@ -50,6 +53,16 @@ impl fmt::Display for PageToken {
     }
 }
 
+/// Whether a connection's request has had the token.
+#[derive(Clone, Default)]
+pub struct TokenShown(Arc<OnceLock<()>>);
+
+impl TokenShown {
+    pub fn is_shown(&self) -> bool {
+        self.0.get().is_some()
+    }
+}
+
 /// For every request: refuses what comes from another site, and tells the browser to isolate the page.
 pub async fn isolate(request: Request, next: Next) -> Response {
     let mut response = if is_from_this_page(&request) {
@@ -76,7 +89,10 @@ fn is_from_this_page(request: &Request) -> bool {
 /// For the API: demands the token.
 pub async fn authorize(State(token): State<PageToken>, request: Request, next: Next) -> Response {
     match text_of(&request, header::AUTHORIZATION).and_then(|value| value.strip_prefix("Bearer ")) {
-        Some(presented) if token.matches(presented) => next.run(request).await,
+        Some(presented) if token.matches(presented) => {
+            request.extensions().get::<TokenShown>().inspect(|shown| _ = shown.0.set(()));
+            next.run(request).await
+        }
         _ => (StatusCode::UNAUTHORIZED, "Open this page with `assay worker`.").into_response(),
     }
 }

@@ -3,6 +3,7 @@
 //! | File | Meaning |
 //! |---|---|
 //! | `assay-VERSION` | A verified program. It gets this name only when it is complete and on disk. |
+//! | `signed-VERSION.json` | Its release's checksums, and their signature. |
 //! | `current` | The version that `assay worker` hands over to. That program writes it, once it has reached the grid. |
 //! | `attempts.json` | How often the latest download has been tried, so that a bad release is not fetched in a loop. |
 //!
@@ -19,7 +20,7 @@ use semver::Version;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
-use super::Error;
+use super::{Error, release::Proof};
 
 const CURRENT: &str = "current";
 const ATTEMPTS: &str = "attempts.json";
@@ -53,10 +54,23 @@ impl Downloads {
         self.program(&version).exists().then_some(version)
     }
 
+    /// The downloaded versions after `running`, up to the current one, newest first.
+    pub fn confirmed_after(&self, running: &Version) -> Vec<Version> {
+        let current = self.current();
+        let mut versions = self.versions();
+        versions.retain(|version| version > running && Some(version) <= current.as_ref());
+        versions.sort_by(|a, b| b.cmp(a));
+        versions
+    }
+
+    pub fn proof(&self, version: &Version) -> Option<Proof> {
+        serde_json::from_slice(&fs::read(self.0.join(proof_name(version))).ok()?).ok()
+    }
+
     /// The same folder by its real path, if no other user could swap this version's program there for another.
     ///
-    /// A signature is checked only during the download. So without this, an administrator who looked at another user's
-    /// worker with `sudo` would run whatever that user had put here. Whoever owns a folder can rename what is in it at
+    /// Without this, that user could swap it between the check of its signature and its start.
+    /// Whoever owns a folder can rename what is in it at
     /// any moment, and so can whoever may write to it. So every folder on the way must be closed to all but this user and
     /// root, and they are checked from the top down, each inside one that is already known to be safe.
     #[cfg(unix)]
@@ -89,18 +103,21 @@ impl Downloads {
         Ok(real)
     }
 
-    /// Owners are not checked on Windows.
+    /// Owners are not checked on Windows, where a [private copy](super::private_copy) is run.
     #[cfg(not(unix))]
     pub fn owned(self, _: &Version) -> Result<Self, Error> {
         Ok(self)
     }
 
-    /// Records that `version` works, and deletes the programs that it supersedes.
+    /// Records that `version` works.
+    ///
+    /// Only the installed program deletes older ones here. It may need an older download to vouch for a newer, whose key it lacks.
     pub fn confirm(&self, version: &Version) -> io::Result<()> {
-        if self.program(version).exists() && self.current().is_none_or(|current| current < *version) {
+        if !self.program(version).exists() {
+            self.delete_programs(|other| other < version);
+        } else if self.current().is_none_or(|current| current < *version) {
             self.replace(CURRENT, format!("{version}\n").as_bytes())?;
         }
-        self.delete_programs(|other| other < version);
         Ok(())
     }
 
@@ -129,17 +146,22 @@ impl Downloads {
     /// A file to download into, which is deleted when dropped. What earlier attempts left behind is deleted first.
     pub fn begin_download(&self, running: &Version) -> io::Result<NamedTempFile> {
         self.delete_programs(|other| other > running);
+        // If it named a program that failed its check, the next download must not pass for one that has worked.
+        if self.current().is_none() {
+            let _absent = fs::remove_file(self.0.join(CURRENT));
+        }
         let _absent = fs::remove_file(self.0.join(PARTIAL));
         tempfile::Builder::new().prefix(PARTIAL).rand_bytes(0).tempfile_in(&self.0)
     }
 
     /// Makes a verified download executable, and gives it its name.
-    pub fn keep(&self, download: NamedTempFile, version: &Version) -> io::Result<PathBuf> {
+    pub fn keep(&self, download: NamedTempFile, version: &Version, proof: &Proof) -> io::Result<()> {
+        self.replace(&proof_name(version), &serde_json::to_vec(proof)?)?;
         #[cfg(unix)]
         download.as_file().set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o700))?;
         download.as_file().sync_all()?;
         download.persist(self.program(version))?;
-        Ok(self.program(version))
+        Ok(())
     }
 
     pub fn remove(self) -> io::Result<()> {
@@ -147,19 +169,28 @@ impl Downloads {
     }
 
     /// Windows will not delete a program that is still running. It goes at the next start.
-    fn delete_programs(&self, is_unwanted: impl Fn(&Version) -> bool) {
-        for entry in fs::read_dir(&self.0).into_iter().flatten().flatten() {
-            let name = entry.file_name();
-            let version = || name.to_str()?.strip_prefix("assay-")?.strip_suffix(EXE_SUFFIX)?.parse().ok();
-            if version().is_some_and(|version| is_unwanted(&version)) {
-                let _in_use = fs::remove_file(entry.path());
+    pub fn delete_programs(&self, is_unwanted: impl Fn(&Version) -> bool) {
+        for version in self.versions().into_iter().filter(is_unwanted) {
+            if fs::remove_file(self.program(&version)).is_ok() {
+                let _absent = fs::remove_file(self.0.join(proof_name(&version)));
             }
         }
+    }
+
+    fn versions(&self) -> Vec<Version> {
+        let names = fs::read_dir(&self.0).into_iter().flatten().flatten().map(|entry| entry.file_name());
+        names
+            .filter_map(|name| name.to_str()?.strip_prefix("assay-")?.strip_suffix(EXE_SUFFIX)?.parse().ok())
+            .collect()
     }
 
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         crate::folder::save(&self.0.join(name), bytes, true)
     }
+}
+
+fn proof_name(version: &Version) -> String {
+    format!("signed-{version}.json")
 }
 
 /// Many systems give each user a group of their own, and let that group write to all of the user's folders.

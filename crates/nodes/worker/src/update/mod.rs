@@ -6,9 +6,11 @@
 //! The installed program is never replaced, since it may belong to root or, on Windows, be locked. An update goes
 //! into the worker's own folder and takes over the running process. Only when it has reached the grid does it call
 //! `confirm`, and from then on each `assay worker` command hands over to it. If it never gets that far, the old
-//! program stays in charge, and can fetch a fixed release. `journal/self-update.md` has the reasoning.
+//! program stays in charge, and can fetch a fixed release. The signature is kept, and checked again at every hand-over.
+//! `journal/self-update.md` has the reasoning.
 
 mod downloads;
+mod private_copy;
 mod release;
 mod updater;
 
@@ -22,9 +24,9 @@ use std::{
 
 use assay_limits::RateLimiter;
 use downloads::Downloads;
-use release::Publisher;
 #[cfg(feature = "fuzzing")]
 pub use release::fuzzing;
+use release::{Publisher, ReleaseKeys};
 use semver::Version;
 use tokio::{process::Command, time::timeout};
 pub use updater::Updater;
@@ -62,8 +64,8 @@ enum Error {
     Disk(#[from] io::Error),
 }
 
-/// Downloads and verifies a newer release, and returns the program for the caller to hand over to.
-async fn fetch_newer(worker_dir: &Path, limiter: RateLimiter) -> Result<PathBuf, Error> {
+/// Downloads and verifies a newer release, and returns its version for the caller to hand over to.
+async fn fetch_newer(worker_dir: &Path, limiter: RateLimiter) -> Result<Version, Error> {
     let (publisher, downloads, running) =
         (publisher(limiter)?, Downloads::in_folder(worker_dir), running_version());
     let release = publisher.latest().await?;
@@ -74,31 +76,71 @@ async fn fetch_newer(worker_dir: &Path, limiter: RateLimiter) -> Result<PathBuf,
     downloads.begin_attempt(version, SystemTime::now())?;
     let downloads = downloads.owned(version)?;
     let mut download = downloads.begin_download(&running)?;
-    publisher.download(&release, &format!("assay-worker-{ARCH}-{OS}{EXE_SUFFIX}"), &mut download).await?;
-    let program = downloads.keep(download, version)?;
-    if !reports_version(&program, version).await {
+    publisher.download(&release, &file_name(), &mut download).await?;
+    downloads.keep(download, version, release.proof())?;
+    if !reports_version(&verified_program(worker_dir, version)?, version).await {
         return Err(Error::DoesNotStart(version.clone()));
     }
-    Ok(program)
+    Ok(version.clone())
+}
+
+/// What a release calls this platform's program.
+fn file_name() -> String {
+    format!("assay-worker-{ARCH}-{OS}{EXE_SUFFIX}")
+}
+
+/// The path at which to run this downloaded version, once its signature has been checked where no other user can change it.
+fn verified_program(worker_dir: &Path, version: &Version) -> Result<PathBuf, Error> {
+    let downloads = Downloads::in_folder(worker_dir).owned(version)?;
+    let release = downloads.proof(version).and_then(|proof| release_keys()?.verify(proof));
+    let release = release.filter(|release| release.version() == version).ok_or(Error::NotSigned)?;
+    let check = |program: &Path| release.check(&file_name(), program);
+    let program = downloads.program(version);
+    if cfg!(unix) {
+        return check(&program).map(|()| program);
+    }
+    private_copy::checked(&program, &private_copy::folder()?, check)
 }
 
 /// If a newer program than this one has been confirmed in the worker's folder, runs it in place of this process.
 ///
-/// It is an error if that program cannot be started. Carrying on would bring back the flaws that it fixed, and the
+/// If it was signed with a key that this program does not know, the release that downloaded it is run, and passes on in turn.
+///
+/// It is an error if a genuine program cannot be started. Carrying on would bring back the flaws that it fixed, and the
 /// trust in any release key that it dropped.
 pub fn hand_over_to_newer(worker_dir: &Path) -> anyhow::Result<()> {
-    let downloads = Downloads::in_folder(worker_dir);
-    let Some(newer) = downloads.current().filter(|current| *current > running_version()) else {
-        return Ok(());
-    };
-    let program = downloads.owned(&newer)?.program(&newer);
-    let error = run_instead(std::process::Command::new(&program).args(std::env::args_os().skip(1)));
-    anyhow::bail!("cannot start {} ({error}). Delete that file to go back to this release", program.display())
+    let (downloads, running) = (Downloads::in_folder(worker_dir), running_version());
+    for newer in downloads.confirmed_after(&running) {
+        match verified_program(worker_dir, &newer) {
+            Ok(program) => {
+                downloads.delete_programs(|other| running < *other && *other < newer);
+                return hand_over(&program);
+            }
+            Err(why @ (Error::NotSigned | Error::NoProgram(_) | Error::WrongChecksum(_))) => {
+                tracing::debug!(%newer, %why, "a downloaded release is passed over");
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+fn hand_over(program: &Path) -> anyhow::Result<()> {
+    let error = run_instead(std::process::Command::new(program).args(std::env::args_os().skip(1)));
+    anyhow::bail!(
+        "cannot start {} ({error}). Delete `updates` in the worker's folder to go back to this release",
+        program.display()
+    )
 }
 
 /// Deletes every downloaded release.
 pub fn remove_all(worker_dir: &Path) -> io::Result<()> {
-    Downloads::in_folder(worker_dir).remove()
+    Downloads::in_folder(worker_dir).remove()?;
+    if cfg!(unix) {
+        Ok(())
+    } else {
+        crate::folder::unless_absent(std::fs::remove_dir_all(private_copy::folder()?))
+    }
 }
 
 #[cfg(unix)]
@@ -133,9 +175,13 @@ async fn reports_version(program: &Path, version: &Version) -> bool {
 /// `scripts/release` sets both variables while it compiles.
 fn publisher(limiter: RateLimiter) -> Result<Publisher, Error> {
     let url = built_in("ASSAY_LAB_RELEASE_URL", option_env!("ASSAY_RELEASE_URL"));
-    let keys = built_in("ASSAY_LAB_RELEASE_KEYS", option_env!("ASSAY_RELEASE_KEYS"));
-    let (url, keys) = url.zip(keys).ok_or(Error::NotARelease)?;
-    Publisher::new(&url, &keys, limiter)
+    let (url, keys) = url.zip(release_keys()).ok_or(Error::NotARelease)?;
+    Publisher::new(&url, keys, limiter)
+}
+
+fn release_keys() -> Option<ReleaseKeys> {
+    built_in("ASSAY_LAB_RELEASE_KEYS", option_env!("ASSAY_RELEASE_KEYS"))
+        .map(|keys| ReleaseKeys::parse(&keys))
 }
 
 /// Whether this names a release before that of this program.

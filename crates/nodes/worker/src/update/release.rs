@@ -3,7 +3,12 @@
 //! `SHA256SUMS` gives each platform's program a checksum, and a minisign signature covers that file together with
 //! the release's version. So one signature ties a program's bytes to its platform and its version.
 
-use std::{io::Write, time::Duration};
+use std::{
+    fs::File,
+    io::{Read, Write},
+    path::Path,
+    time::Duration,
+};
 
 use assay_limits::RateLimiter;
 use bytes::Bytes;
@@ -11,6 +16,7 @@ use data_encoding::HEXLOWER;
 use minisign_verify::{PublicKey, Signature};
 use reqwest::{Client, Response, StatusCode, redirect};
 use semver::Version;
+use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::Error;
@@ -30,21 +36,41 @@ const REDIRECTS_MAX: usize = 5;
 /// A release folder, and the keys that may sign what is in it.
 pub(super) struct Publisher {
     url: String,
-    keys: Vec<PublicKey>,
+    keys: ReleaseKeys,
     client: Client,
     limiter: RateLimiter,
 }
 
-/// A release whose signature has been verified. Only [`Publisher::latest`] makes one.
+/// The keys whose signatures this program trusts.
+pub(super) struct ReleaseKeys(Vec<PublicKey>);
+
+/// A release's checksums and one signature of them, not yet verified.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Proof {
+    checksums: String,
+    signature: String,
+}
+
+/// A release whose signature has been verified. Only [`ReleaseKeys::verify`] makes one.
 pub(super) struct SignedRelease {
     version: Version,
-    checksums: String,
+    proof: Proof,
+}
+
+impl ReleaseKeys {
+    /// `keys` are minisign public keys in Base64, with spaces between them.
+    pub fn parse(keys: &str) -> Self {
+        Self(keys.split_whitespace().filter_map(|key| PublicKey::from_base64(key).ok()).collect())
+    }
+
+    pub fn verify(&self, proof: Proof) -> Option<SignedRelease> {
+        Some(SignedRelease { version: signed_version(&self.0, &proof.checksums, &proof.signature)?, proof })
+    }
 }
 
 impl Publisher {
-    /// `keys` are minisign public keys in Base64, with spaces between them. All downloads pass through `limiter`.
-    pub fn new(url: &str, keys: &str, limiter: RateLimiter) -> Result<Self, Error> {
-        let keys = keys.split_whitespace().filter_map(|key| PublicKey::from_base64(key).ok()).collect();
+    /// All downloads pass through `limiter`.
+    pub fn new(url: &str, keys: ReleaseKeys, limiter: RateLimiter) -> Result<Self, Error> {
         let builder = || Client::builder().redirect(redirect::Policy::custom(follow_to_https_only));
         // The first fails on a machine that has no certificate authorities, where plain HTTP still works.
         let client = builder().build().or_else(|_| builder().tls_certs_only([]).build())?;
@@ -60,8 +86,8 @@ impl Publisher {
                 Err(Error::Status { status: StatusCode::NOT_FOUND | StatusCode::FORBIDDEN, .. }) => continue,
                 other => other?,
             };
-            if let Some(version) = signed_version(&self.keys, &checksums, &signature) {
-                return Ok(SignedRelease { version, checksums });
+            if let Some(release) = self.keys.verify(Proof { checksums: checksums.clone(), signature }) {
+                return Ok(release);
             }
         }
         Err(Error::NotSigned)
@@ -118,7 +144,7 @@ fn signed_version(keys: &[PublicKey], checksums: &str, signature: &str) -> Optio
 /// What `assay-fuzz` needs of this crate's private code.
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing {
-    use super::{PublicKey, SignedRelease, signed_version};
+    use super::{Proof, ReleaseKeys};
 
     /// If `key` signed these checksums: the release's version, and the checksum of its file `name`.
     pub fn verify_release(
@@ -127,8 +153,8 @@ pub mod fuzzing {
         signature: &str,
         name: &str,
     ) -> Option<(String, Option<String>)> {
-        let version = signed_version(&[PublicKey::from_base64(key).ok()?], checksums, signature)?;
-        let release = SignedRelease { version, checksums: checksums.to_owned() };
+        let proof = Proof { checksums: checksums.to_owned(), signature: signature.to_owned() };
+        let release = ReleaseKeys::parse(key).verify(proof)?;
         Some((release.version().to_string(), release.checksum(name).map(str::to_owned)))
     }
 }
@@ -138,8 +164,26 @@ impl SignedRelease {
         &self.version
     }
 
+    pub fn proof(&self) -> &Proof {
+        &self.proof
+    }
+
+    /// Fails unless the file at `path` is the release's file `name`.
+    pub fn check(&self, name: &str, path: &Path) -> Result<(), Error> {
+        let expected = self.checksum(name).ok_or_else(|| Error::NoProgram(name.to_owned()))?;
+        let (mut file, mut hasher) = (File::open(path)?.take(PROGRAM_BYTES_MAX + 1), Sha256::new());
+        let mut buffer = vec![0; 1 << 16];
+        while let bytes @ 1.. = file.read(&mut buffer)? {
+            hasher.update(&buffer[..bytes]);
+        }
+        if HEXLOWER.encode(&hasher.finalize()) != expected {
+            return Err(Error::WrongChecksum(name.to_owned()));
+        }
+        Ok(())
+    }
+
     fn checksum(&self, name: &str) -> Option<&str> {
-        let mut lines = self.checksums.lines().filter_map(|line| line.split_once("  "));
+        let mut lines = self.proof.checksums.lines().filter_map(|line| line.split_once("  "));
         lines.find(|(_, listed)| *listed == name).map(|(checksum, _)| checksum)
     }
 }

@@ -9,9 +9,10 @@ use assay_limits::RateLimiter;
 use assay_protocol::Incompatible;
 use assay_runner::RunnerStatus;
 use futures::FutureExt;
+use semver::Version;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Error, confirm, fetch_newer};
+use super::{Error, confirm, fetch_newer, verified_program};
 use crate::settings::Settings;
 
 /// A check costs the download site two small requests: 83 a second from 25,000 waiting workers.
@@ -35,8 +36,8 @@ enum UpdateStep {
     NotNeeded,
     NotAllowed,
     Waiting,
-    Fetching(AbortOnDropHandle<Result<PathBuf, Error>>),
-    Ready(PathBuf),
+    Fetching(AbortOnDropHandle<Result<Version, Error>>),
+    Ready(Version),
 }
 
 impl Updater {
@@ -66,11 +67,11 @@ impl Updater {
             _ if !settings.allow_updates => UpdateStep::NotAllowed,
             UpdateStep::Fetching(mut task) => match (&mut task).now_or_never() {
                 None => UpdateStep::Fetching(task),
-                Some(Ok(Ok(program))) => UpdateStep::Ready(program),
+                Some(Ok(Ok(version))) => UpdateStep::Ready(version),
                 Some(Ok(Err(error))) => self.fail(error),
                 Some(Err(panic)) => self.fail(panic),
             },
-            UpdateStep::Ready(program) => UpdateStep::Ready(program),
+            UpdateStep::Ready(version) => UpdateStep::Ready(version),
             // An owner who has just allowed updates expects one now.
             UpdateStep::NotAllowed => self.fetch(),
             _ if Instant::now() >= self.next_check => self.fetch(),
@@ -90,8 +91,11 @@ impl Updater {
 
     /// Hands the process over to the release that is ready. It returns only if there is none, or that fails.
     pub fn restart(&mut self) {
-        if let UpdateStep::Ready(program) = &self.step {
-            self.step = self.fail(crate::restart::exec(program));
+        if let UpdateStep::Ready(version) = &self.step {
+            self.step = match verified_program(&self.worker_dir, version) {
+                Ok(program) => self.fail(crate::restart::exec(&program)),
+                Err(error) => self.fail(error),
+            };
         }
     }
 

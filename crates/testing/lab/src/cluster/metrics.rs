@@ -14,18 +14,20 @@ pub struct Metrics(BTreeMap<String, f64>);
 impl Metrics {
     /// Reads the metrics of the node whose base URL is `url`.
     pub fn scrape(url: &str) -> Result<Self> {
-        Self::scrape_trusting(url, &[])
+        Self::scrape_trusting(url, &[], "")
     }
 
-    /// The same over HTTPS, with the certificates of `authorities` in PEM.
-    pub fn scrape_trusting(url: &str, authorities: &[u8]) -> Result<Self> {
+    /// The same from another host over HTTPS, with the certificates of `authorities` in PEM.
+    pub fn scrape_trusting(url: &str, authorities: &[u8], token: &str) -> Result<Self> {
         let authorities = reqwest::Certificate::from_pem_bundle(authorities)?;
         let http = reqwest::Client::builder()
             .tls_certs_only(authorities)
             .no_proxy()
             .timeout(SCRAPE_TIMEOUT)
             .build()?;
-        let text = block_on(async { http.get(format!("{url}/metrics")).send().await?.text().await })?;
+        let text = block_on(async {
+            http.get(format!("{url}/metrics")).bearer_auth(token).send().await?.text().await
+        })?;
         let samples = text.lines().filter_map(|line| line.split_once(' '));
         Ok(Self(samples.filter_map(|(name, value)| Some((name.into(), value.parse().ok()?))).collect()))
     }

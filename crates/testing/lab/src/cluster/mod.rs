@@ -282,8 +282,10 @@ impl Cluster {
             let Ok(grid) = block_on(self.client.cluster()) else { return Ok(None) };
             let mut nodes = grid.coordinators.iter().chain(&grid.notaries);
             let is_retired = |node: &NodeHealth| node.draining && node.votes == Some(false);
-            let all_ready = nodes
-                .all(|node| is_retired(node) || matches!(node.state, NodeState::Leader | NodeState::Ready));
+            let all_ready = nodes.all(|node| {
+                is_retired(node)
+                    || matches!(node.state, NodeState::Leader | NodeState::Ready | NodeState::VotesOnly)
+            });
             let all_copies = grid.store.is_some_and(|store| store.all_copies);
             Ok((all_ready && all_copies && grid.fleet.notaries == grid.notaries.len() as u64).then_some(()))
         })

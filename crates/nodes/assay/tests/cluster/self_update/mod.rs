@@ -101,7 +101,11 @@ impl Pc {
     }
 
     fn tell(&self, command: &str) -> anyhow::Result<String> {
-        assay().command(["worker"]).args(command.split(' ')).arg("--dir").arg(&self.dir).succeed()
+        let mut tell = assay().command(["worker"]);
+        // Only a program that has the release's key hands over to it.
+        let keys = self.command.get_envs().filter(|(name, _)| *name == "ASSAY_LAB_RELEASE_KEYS");
+        tell.envs(keys.filter_map(|(name, keys)| Some((name, keys?))));
+        tell.args(command.split(' ')).arg("--dir").arg(&self.dir).succeed()
     }
 
     /// Waits until the worker has been admitted, or has given up updating for now. Returns why in the latter case.
@@ -297,17 +301,66 @@ fn the_release_key_can_be_changed_and_the_old_one_then_counts_for_nothing() {
 
     publish(NEEDED, &["second"]);
     pc.restart();
-    assert_eq!((pc.outcome(), pc.downloads()), (Ok(()), vec!["assay-9.0.0".to_owned()]));
+    assert_eq!(pc.outcome(), Ok(()));
+
+    // The installed program cannot check that signature, so 8.0.0 stays to do it.
+    let downloads = world.site.requests(&file_name());
+    pc.restart();
+    assert_eq!((pc.outcome(), world.site.requests(&file_name())), (Ok(()), downloads));
+    assert_eq!(pc.downloads().len(), 2);
+}
+
+/// Puts `echo` among the updates as the current release, with `signer`'s signature as a download would leave it.
+fn plant_echo(site: &Site, signer: &str, updates: &Path) {
+    let script = "#!/bin/sh\necho \"$@\"\n";
+    site.publish("assay 9.0.0", &[signer], &file_name(), script);
+    let proof = serde_json::json!({ "checksums": site.text("SHA256SUMS"), "signature": site.text("SHA256SUMS.minisig") });
+    fs::create_dir_all(updates).unwrap();
+    for (name, text) in [("signed-9.0.0.json", &*proof.to_string()), ("current", NEEDED), ("script", script)]
+    {
+        fs::write(updates.join(name), text).unwrap();
+    }
+    Command::new("install").args(["script", "assay-9.0.0"]).current_dir(updates).succeed().unwrap();
+}
+
+fn status_in(site: &Site, dir: &Path) -> anyhow::Result<String> {
+    assay()
+        .command(["worker", "status", "--dir"])
+        .arg(dir)
+        .env("ASSAY_LAB_RELEASE_KEYS", site.key("first"))
+        .succeed()
+}
+
+#[test]
+fn the_signature_is_checked_again_at_every_hand_over() {
+    let (site, dir) = (Site::start(), tempfile::tempdir().unwrap());
+    let updates = dir.path().join("updates");
+    let takes_over = || status_in(&site, dir.path()).is_ok_and(|said| said.starts_with("worker status"));
+    plant_echo(&site, "intruder", &updates);
+    assert!(!takes_over(), "another key has signed it");
+    plant_echo(&site, "first", &updates);
+    assert!(takes_over());
+
+    Command::new("install").arg("/bin/echo").arg(updates.join("assay-9.0.0")).succeed().unwrap();
+    assert!(!takes_over(), "the program has been swapped");
+    fs::remove_file(updates.join("signed-9.0.0.json")).unwrap();
+    assert!(!takes_over(), "it has no signature");
+
+    plant_echo(&site, "first", &updates);
+    for name in ["assay-9.0.0", "signed-9.0.0.json"] {
+        fs::rename(updates.join(name), updates.join(name.replace("9.0.0", "9.1.0"))).unwrap();
+    }
+    fs::write(updates.join("current"), "9.1.0").unwrap();
+    assert!(!takes_over(), "an older release passes for a newer");
 }
 
 #[test]
 fn a_program_that_another_user_put_in_the_folder_is_not_run() {
     let dir = tempfile::tempdir().unwrap();
     let (updates, program) = (dir.path().join("updates"), dir.path().join("updates/assay-9.0.0"));
-    fs::create_dir(&updates).unwrap();
-    fs::write(updates.join("current"), NEEDED).unwrap();
-    Command::new("install").arg("/bin/echo").arg(&program).succeed().unwrap();
-    let status = || assay().command(["worker", "status", "--dir"]).arg(dir.path()).succeed();
+    let site = Site::start();
+    plant_echo(&site, "first", &updates);
+    let status = || status_in(&site, dir.path());
     assert!(status().unwrap().starts_with("worker status"), "one's own update takes over");
 
     for path in [&updates, &program] {
@@ -325,12 +378,11 @@ fn a_program_that_another_user_put_in_the_folder_is_not_run() {
 fn an_update_below_another_users_folder_is_not_run() {
     let outer = tempfile::tempdir().unwrap();
     let (dir, updates) = (outer.path().join("worker"), outer.path().join("worker/updates"));
-    fs::create_dir_all(&updates).unwrap();
-    fs::write(updates.join("current"), NEEDED).unwrap();
-    Command::new("install").arg("/bin/echo").arg(updates.join("assay-9.0.0")).succeed().unwrap();
+    let site = Site::start();
+    plant_echo(&site, "first", &updates);
     let link = outer.path().join("link");
     std::os::unix::fs::symlink(&dir, &link).unwrap();
-    let status = || assay().command(["worker", "status", "--dir"]).arg(&link).succeed();
+    let status = || status_in(&site, &link);
     assert!(status().unwrap().starts_with("worker status"), "one's own folder may be reached by a link");
 
     // Root is kept out of such a folder altogether, so only a third user reaches the check of the update.

@@ -287,8 +287,12 @@ impl Grid {
     /// The sum of a metric over the notaries.
     pub fn notary_metric(&self, name: &str) -> Result<f64> {
         let authority = fs::read(self.dir().join("grid/ca.crt"))?;
+        let token = fs::read_to_string(self.dir().join("grid/metrics.token")).unwrap_or_default();
         let notaries = block_on(self.client.cluster())?.notaries;
-        notaries.iter().map(|notary| Metrics::scrape_trusting(&notary.url, &authority)?.get(name)).sum()
+        notaries
+            .iter()
+            .map(|notary| Metrics::scrape_trusting(&notary.url, &authority, token.trim())?.get(name))
+            .sum()
     }
 }
 

@@ -1,0 +1,12 @@
+# A thief kept workers and users after the host was replaced
+
+- **Found by** reading the documents' limits.
+- **How it showed:** An old invitation still named the replaced coordinator's key, so its thief was shown the invitation. A worker that it sent to coordinators of its own saved that list, and stayed.
+  And the host's certificate stayed good for ever.
+- **Cause:** A worker believed whichever single coordinator it reached. Nothing could end a certificate.
+- **Fix:** Before it joins, and about every hour, a worker asks all coordinators of its invitation for the roster. If most agree that one has left, it takes their roster, and ends a session with anybody else.
+  `assay replace-authority` makes a new authority and new certificates. Users need new tokens after a theft anyway, and get the new `ca.crt` with them.
+- **What cannot be fixed:** If most coordinators of an invitation are gone or the thief's, as when it was issued by a grid of one, the thief has every key that the worker knows. Whatever the operator can
+  say to that worker, the thief can say too. Only a new invitation helps. Likewise a user who has been sent nothing new cannot tell a stolen certificate from the host's.
+- **Test:** `a_worker_leaves_a_thiefs_grid_and_an_old_invitation_leads_to_it_no_more`; `a_new_authority_ends_a_stolen_certificate`.
+- **Cost:** One more handshake with each of those coordinators, at a worker's start and every hour. A start takes 5 s longer if most of them are silent.
