@@ -65,17 +65,21 @@ static inline int pthread_once(pthread_once_t *is_done, void (*run)(void)) {
     return 0;
 }
 
-static inline int pthread_cond_wait(pthread_cond_t *condition, pthread_mutex_t *mutex) {
+static inline int assay_wait_for_ever(void) {
     fputs("a thread waits for another, which can never run: tell the program to use one thread, and none for input or output\n", stderr);
     exit(1);
 }
 
+static inline int pthread_cond_wait(pthread_cond_t *condition, pthread_mutex_t *mutex) { return assay_wait_for_ever(); }
+
+// A mutex's first byte says whether it is held. Its holder is a thread that goes on only after this one has ended.
+static inline int pthread_mutex_lock(pthread_mutex_t *mutex) { return (*(char *)mutex)++ ? assay_wait_for_ever() : 0; }
+static inline int pthread_mutex_unlock(pthread_mutex_t *mutex) { return *(char *)mutex = 0; }
+static inline int pthread_mutex_init(pthread_mutex_t *mutex, const pthread_mutexattr_t *attributes) { return *(char *)mutex = 0; }
+
 static inline int pthread_attr_init(pthread_attr_t *attributes) { return 0; }
 static inline int pthread_attr_setdetachstate(pthread_attr_t *attributes, int state) { return 0; }
 static inline int pthread_attr_destroy(pthread_attr_t *attributes) { return 0; }
-static inline int pthread_mutex_init(pthread_mutex_t *mutex, const pthread_mutexattr_t *attributes) { return 0; }
-static inline int pthread_mutex_lock(pthread_mutex_t *mutex) { return 0; }
-static inline int pthread_mutex_unlock(pthread_mutex_t *mutex) { return 0; }
 static inline int pthread_mutex_destroy(pthread_mutex_t *mutex) { return 0; }
 static inline int pthread_cond_init(pthread_cond_t *condition, const pthread_condattr_t *attributes) { return 0; }
 static inline int pthread_cond_signal(pthread_cond_t *condition) { return 0; }

@@ -111,8 +111,8 @@ pub struct StageProof {
     pub name: String,
     /// How many tasks it has.
     pub tasks: u32,
-    /// The proof method, for programs.
-    #[schema(value_type = Object)]
+    /// The proof method, for programs: a word, or an object for an audit.
+    #[schema(value_type = Value)]
     #[serde(rename = "cover")]
     pub proof_method: ProofMethod,
     /// The proof method in words, to follow "proven by".

@@ -376,6 +376,8 @@ async fn every_refusal_is_json_and_every_schema_is_defined() {
         let name = reference.split('"').next().unwrap();
         assert!(document["components"]["schemas"][name].is_object(), "{name}");
     }
+    let cover = &document["components"]["schemas"]["StageProof"]["properties"]["cover"];
+    assert!(cover.is_object() && cover["type"].is_null(), "it is a word, or an object");
 }
 
 #[tokio::test]

@@ -128,6 +128,9 @@ fn classify(format: &str, error: io::Error) -> io::Error {
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
             Damaged(format!("the {format} data is cut short")).into()
         }
+        Err(error) if error.to_string().contains("too much memory") => {
+            Damaged("needs over 128 MiB to unpack; read it as <(zstd -dc --long=31 FILE)".into()).into()
+        }
         Err(error) => Damaged(format!("the {format} data is corrupt ({error})")).into(),
     }
 }
@@ -248,5 +251,17 @@ impl<R: BufRead> Read for Gzip<R> {
         let bytes = self.fill_buf()?.read(into)?;
         self.consume(bytes);
         Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_zstd_window_that_is_too_large_is_not_called_corrupt() {
+        let empty_frame_with_a_gibibyte = [0x28, 0xb5, 0x2f, 0xfd, 0, 20 << 3, 1, 0, 0];
+        let error = decode_file(Cursor::new(empty_frame_with_a_gibibyte)).err().unwrap();
+        assert!(error.to_string().contains("zstd -dc --long=31"), "{error}");
     }
 }

@@ -1,6 +1,6 @@
 //! Applies committed entries to the machine, which lives in memory and is rebuilt at boot from the snapshot.
 
-use std::{fs::File, io, sync::Arc};
+use std::{fs::File, io, sync::Arc, time::Duration};
 
 use futures::{Stream, TryStreamExt};
 use openraft::{
@@ -138,17 +138,16 @@ impl<M: StateMachine> RaftStateMachine<Types> for Applier<M> {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: File) -> io::Result<()> {
-        let (snapshots, saved) = (self.snapshots.clone(), meta.clone());
-        let machine = blocking(move || {
-            let (machine, history) = read_machine::<M>(file)?;
-            snapshots.save(&saved, &machine, &history).map(|()| (machine, history))
-        });
-        self.restore(meta.clone(), machine.await?);
+        let read = Arc::new(blocking(move || read_machine::<M>(file)).await?);
+        let (snapshots, saved, to_save) = (self.snapshots.clone(), meta.clone(), read.clone());
+        once_files_can_be_opened(move || snapshots.save(&saved, &to_save.0, &to_save.1)).await?;
+        self.restore(meta.clone(), Arc::unwrap_or_clone(read));
         Ok(())
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        self.snapshots.current()
+        let snapshots = self.snapshots.clone();
+        once_files_can_be_opened(move || snapshots.current()).await
     }
 }
 
@@ -166,11 +165,27 @@ impl<M: StateMachine> RaftSnapshotBuilder<Types> for Frozen<M> {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let Frozen { machine, meta, history, snapshots } = self.clone();
-        blocking(move || {
+        once_files_can_be_opened(move || {
             snapshots.save(&meta, &*machine, &history)?;
             let current = snapshots.current()?.ok_or(io::ErrorKind::NotFound)?;
-            Ok(Snapshot { meta, snapshot: current.snapshot })
+            Ok(Snapshot { meta: meta.clone(), snapshot: current.snapshot })
         })
         .await
+    }
+}
+
+/// Any error with a snapshot stops the member for good. But strangers' connections can use up the process's files for a while.
+async fn once_files_can_be_opened<T: Send + 'static>(
+    work: impl Fn() -> io::Result<T> + Clone + Send + 'static,
+) -> io::Result<T> {
+    const ENFILE_OR_EMFILE: [i32; 2] = [23, 24];
+    const PAUSE: Duration = Duration::from_millis(200);
+    loop {
+        match blocking(work.clone()).await {
+            Err(error) if error.raw_os_error().is_some_and(|code| ENFILE_OR_EMFILE.contains(&code)) => {
+                tokio::time::sleep(PAUSE).await;
+            }
+            done => return done,
+        }
     }
 }

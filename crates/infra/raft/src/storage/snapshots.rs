@@ -73,7 +73,8 @@ impl Snapshots {
             return Err(io::Error::other("the member has stopped"));
         }
         if self.current()?.is_some_and(|current| current.meta.last_log_id >= meta.last_log_id) {
-            return Ok(());
+            // An earlier try may have failed at this last step.
+            return sync_dir(&self.dir);
         }
         let path = self.dir.join(DRAFT_NAME);
         let mut draft = SnapshotWriter {

@@ -183,7 +183,9 @@ fn a_file_that_is_overwritten_while_it_is_sent_is_refused_and_not_taken_for_malf
         });
         let said = refusal(&cluster, &[&url]);
         assert!(
-            said.contains("it has changed since the import began") && said.contains("are kept"),
+            ["it has changed since the import began", "are kept", "leave that key out"]
+                .iter()
+                .all(|words| said.contains(words)),
             "{said}"
         );
     }

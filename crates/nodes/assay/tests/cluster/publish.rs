@@ -163,3 +163,23 @@ fn strangers_download_at_a_bounded_rate_until_the_result_is_unpublished() {
     assert!(endings.iter().any(Result::is_err));
     assert!(endings.iter().flatten().all(|whole| whole.len() == sizes[0]));
 }
+
+#[test]
+fn a_stranger_who_reads_slowly_from_a_fast_line_gets_the_whole_result() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 2");
+    let bases: String = (0..48_000_000).map(|_| ['A', 'C', 'G', 'T'][rand::random_range(0..4)]).collect();
+    let genome = cluster.dir().join("genome.fa");
+    fs::write(&genome, format!(">genome\n{bases}\n")).unwrap();
+    let job = cluster.submit(["--min-count".as_ref(), "1".as_ref(), genome.as_os_str()]).unwrap();
+    cluster.wait(job).unwrap();
+    run(&cluster, &format!("job publish {job}"));
+
+    let bytes = block_on(async {
+        let download = request(&cluster.manifest().api[0], job, ROUTES[2]).timeout(TIMEOUT);
+        let response = download.send().await.unwrap();
+        // To its server, such a reader takes nothing for this long at a time.
+        tokio::time::sleep(Duration::from_secs(40)).await;
+        response.bytes().await.unwrap().len()
+    });
+    assert!(bytes > 12_000_000, "{bytes} bytes would fit in the sockets' buffers");
+}

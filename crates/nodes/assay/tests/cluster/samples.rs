@@ -43,6 +43,8 @@ fn the_module_that_is_shipped_passes_its_check_and_does_what_its_source_says() {
     assert!(report["stages"][2]["cheats_refused"] == 16, "{report}");
 
     let shipped = assay_in_it("reference --pipeline pipeline.toml --out shipped a.fq b.fq c.fq");
+    fs::write(dir.path().join("spread.toml"), stages.replace("tasks = \"samples\"", "tasks = 5")).unwrap();
+    assert_eq!(assay_in_it("reference --pipeline spread.toml --out spread a.fq b.fq c.fq"), shipped);
     let mut cargo = Command::new(env!("CARGO"));
     cargo
         .args(["build", "--release", "--target-dir", "target"])

@@ -1,6 +1,6 @@
 //! Many sessions: a coordinator at its limit, and a swarm.
 
-use std::{os::unix::fs::PermissionsExt, time::Duration};
+use std::{os::unix::fs::PermissionsExt, process::Command, time::Duration};
 
 use assay_commitment::SecretKey;
 use assay_https::{Client, Error, read_frame, write_frame};
@@ -10,6 +10,19 @@ use assay_protocol::{Build, Invitation, Join, ToCoordinator, ToRunner, coordinat
 use super::*;
 
 const TIMEOUT: Duration = Duration::from_secs(300);
+
+#[test]
+fn a_coordinator_that_can_open_no_file_when_a_snapshot_is_due_goes_on() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let pid = cluster.node("coordinator-0").unwrap().pid.to_string();
+    let limit = |files| Command::new("prlimit").args([files, "--pid", &pid]).succeed().unwrap();
+    cluster.command(["invitation", "create", "first"]).succeed().unwrap();
+    limit("--nofile=3:");
+    // A ledger that has changed is written out after five idle seconds.
+    std::thread::sleep(Duration::from_secs(9));
+    limit("--nofile=1024:");
+    cluster.command(["invitation", "create", "second"]).succeed().unwrap();
+}
 
 #[test]
 fn a_coordinator_that_is_full_says_so_and_takes_a_waiting_worker_when_one_leaves() {

@@ -157,7 +157,8 @@ impl Submit {
         bar.finish_and_clear();
         let id = submitted.map_err(|error| match error.downcast_ref() {
             Some(UnfinishedUpload { id, .. }) => anyhow!(
-                "{error}\nThe parts that were saved are kept. {resume}\nTo give them up: assay job delete {id}"
+                "{error}\nThe parts that were saved are kept. {resume}\n\
+                 If the input has changed, it is another job: leave that key out.\nTo give them up: assay job delete {id}"
             ),
             None if is_outage(&error) => anyhow!("{error:#}\n{resume}"),
             None => error,

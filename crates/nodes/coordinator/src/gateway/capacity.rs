@@ -42,9 +42,13 @@ impl Capacity {
     }
 }
 
+/// Raises the limit as far as it may: the usual 1,024 is only a default, for programs that use `select`.
 #[cfg(unix)]
 fn open_files_max() -> u64 {
-    rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX)
+    use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
+    let limit = getrlimit(Nofile);
+    setrlimit(Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
+    getrlimit(Nofile).current.unwrap_or(u64::MAX)
 }
 
 #[cfg(not(unix))]

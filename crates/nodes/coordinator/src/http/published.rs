@@ -12,6 +12,7 @@ use std::{
     net::IpAddr,
     path::Path,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use assay_api::{
@@ -46,6 +47,8 @@ use crate::shared::Shared;
 const BYTES_PER_SECOND: u64 = 6_250_000;
 /// Downloads take turns at the rate limiter in pieces of at most this size.
 const TURN_BYTES_MAX: usize = 64 << 10;
+/// A socket may take nothing until its reader has read a megabyte, so this allows for readers down to about 100 kbit/s.
+const STALL_MAX: Duration = Duration::from_secs(120);
 const TAR_BLOCK_BYTES: u64 = 512;
 /// Notaries share their downloads between tokens, and count all strangers as one of this name.
 const STRANGERS: &str = "(the public)";
@@ -272,7 +275,9 @@ impl Download {
                 return Err(io::Error::other(not_published()));
             }
             // A copy, so that a connection that has stalled does not keep a whole receipt in memory.
-            timeout(LEASE, self.out.send(Bytes::copy_from_slice(turn))).await?.map_err(io::Error::other)?;
+            timeout(STALL_MAX, self.out.send(Bytes::copy_from_slice(turn)))
+                .await?
+                .map_err(io::Error::other)?;
         }
         Ok(())
     }

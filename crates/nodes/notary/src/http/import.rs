@@ -122,7 +122,8 @@ pub async fn start(
     let (files, Measured { bytes: total_bytes, version: found, .. }) =
         find(&api.origins, &urls).await.map_err(keeping_parts)?;
     if found != version {
-        return Err(Cause::Conflict.because("the files have changed since their import began"));
+        let why = "the files have changed since their import began: one has been added, removed or replaced";
+        return Err(Cause::Conflict.because(why));
     }
     let (read_bytes, mut reading) =
         (Arc::<AtomicU64>::default(), Reading::within(api.notary.store.link.down.clone()));

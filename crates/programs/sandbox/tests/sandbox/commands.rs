@@ -182,6 +182,18 @@ fn a_thread_that_would_go_on_after_pthread_exit_fails_its_task() {
 }
 
 #[test]
+fn a_thread_that_locks_a_mutex_which_its_creator_holds_fails_its_task() {
+    let functions = r#"pthread_mutex_t gate = PTHREAD_MUTEX_INITIALIZER;
+        void *pass(void *with) { pthread_mutex_lock(&gate), puts("through"), pthread_mutex_unlock(&gate); return 0; }"#;
+    let run = |before: &str| {
+        let body = format!("pthread_t thread; {before}, pthread_create(&thread, 0, pass, 0);");
+        run_built(&[], (functions, &body), &[], assay_sandbox::VERSION)
+    };
+    assert_eq!(run("pass(0)").unwrap()[0], "through\nthrough\n");
+    assert_rejected(run("pthread_mutex_lock(&gate)").map(|_| Vec::new()), "a thread waits for another");
+}
+
+#[test]
 fn the_clock_the_random_bytes_and_the_floats_are_the_same_everywhere() {
     let body = r#"
         unsigned random[2];

@@ -37,7 +37,8 @@ impl Archives {
     pub fn new(bases: &[String]) -> anyhow::Result<Self> {
         let parse = |base: &String| {
             let url = Url::parse(base).with_context(|| format!("the archive {base} is not a URL"))?;
-            let is_folder = ["https", "http"].contains(&url.scheme()) && base.ends_with('/');
+            let is_folder =
+                ["https", "http"].contains(&url.scheme()) && base.ends_with('/') && url.query().is_none();
             ensure!(is_folder, "the archive {base} must begin with https:// and end with /");
             Ok(url)
         };
@@ -78,6 +79,9 @@ impl Archives {
         let refused = |why: &str| Cause::Invalid.because(format!("{name}: {why}"));
         let unavailable = |why: &dyn std::fmt::Display| Cause::Unavailable.because(format!("{name}: {why}"));
         let parsed = Url::parse(url).map_err(|why| refused(&why.to_string()))?;
+        if !is_plain(&parsed) {
+            return Err(refused("a path with `;`, or an escaped `/`, `\\` or `%`, needs a pipe from curl"));
+        }
         if !is_under(&self.bases, &parsed) {
             let advice =
                 "ask the operator to add its site to the notaries' archives, or use a pipe from curl";
@@ -169,12 +173,16 @@ fn root_cause(error: reqwest::Error) -> String {
     anyhow::Error::new(error.without_url()).root_cause().to_string()
 }
 
+fn is_under(bases: &[Url], url: &Url) -> bool {
+    let is_in = |base: &Url| url.origin() == base.origin() && url.path().starts_with(base.path());
+    is_plain(url) && bases.iter().any(is_in)
+}
+
 /// A parsed URL has no `..` left in it. But a server may decode an escaped separator, or cut a path at a semicolon, and
 /// so climb out of the folder after all.
-fn is_under(bases: &[Url], url: &Url) -> bool {
+fn is_plain(url: &Url) -> bool {
     let path = url.path().to_ascii_lowercase();
-    let is_plain = !["%2f", "%5c", "%25", ";"].iter().any(|trick| path.contains(trick));
-    is_plain && bases.iter().any(|base| url.as_str().starts_with(base.as_str()))
+    !["%2f", "%5c", "%25", ";"].iter().any(|trick| path.contains(trick))
 }
 
 fn version_of(response: &Response) -> Option<String> {
@@ -254,6 +262,7 @@ mod tests {
         let bases = [Url::parse("https://example.org/reads/").unwrap()];
         let is_allowed = |url| is_under(&bases, &Url::parse(url).unwrap());
         assert!(is_allowed("https://EXAMPLE.org:443/reads/a/b.fq.gz?download=1"));
+        assert!(is_allowed("https://ann:password@example.org/reads/a"));
         for url in [
             "http://example.org/reads/a",
             "https://example.org:8443/reads/a",

@@ -1,0 +1,8 @@
+# The Snakemake example failed for a sample named 1001
+
+- **Found by** an independent check of the clients.
+- **How it showed:** It stopped with a KeyError.
+- **Cause:** YAML takes such a name for a number.
+- **Fix:** Names are made text.
+- **Test:** `the_snakemake_workflow_gives_the_references_counts_and_submits_no_job_twice`
+- **Cost:** None.
