@@ -94,6 +94,8 @@ pub enum Action {
         index: u32,
         list: (u64, u64),
     },
+    /// Has the notaries erase a job of which the ledger knows nothing.
+    DeleteForgotten(JobId),
 }
 
 impl Action {
@@ -218,6 +220,7 @@ impl Ledger {
     /// `None` for an action that no later one undoes, so that it does the same harm or good whenever it comes.
     fn subject<'a>(&'a self, action: &'a Action) -> Option<Subject<'a>> {
         match action {
+            Action::DeleteForgotten(_) => None,
             Action::SetRetention { .. } => Some(Subject::Retention),
             Action::BeginBackup(_) | Action::EndBackup(_) => Some(Subject::Backup),
             Action::SetProject(..) => Some(Subject::Project),
@@ -276,6 +279,7 @@ impl Ledger {
                 Ok(()) => Command::Admin(Admin::Invite { invitation, account, expires }),
                 Err(refusal) => return Outcome::Refused(refusal),
             },
+            Action::DeleteForgotten(id) => return self.delete_forgotten(id),
             Action::BeginBackup(backup) => return self.begin_backup(backup),
             Action::EndBackup(id) => Command::EndBackup(id),
             Action::Admin(admin) => Command::Admin(admin),

@@ -38,6 +38,19 @@ impl Ledger {
         self.tables().setbacks.is_retention_paused
     }
 
+    /// Whether it has never heard of this job or upload, or has forgotten it.
+    pub fn is_unknown(&self, id: JobId) -> bool {
+        self.job(id).is_none() && self.upload(id).is_none() && !self.tombstones.has_id(id)
+    }
+
+    pub(crate) fn delete_forgotten(&mut self, id: JobId) -> Outcome {
+        if !self.is_unknown(id) {
+            return Outcome::Stale;
+        }
+        self.keep_only_id(id, true);
+        Outcome::Done
+    }
+
     pub(crate) fn went_back(&mut self, epoch: u64) -> Outcome {
         if epoch > self.epoch() {
             self.tables_mut().setbacks = Setbacks { epoch, is_retention_paused: self.retention.is_some() };

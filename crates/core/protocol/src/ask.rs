@@ -83,6 +83,8 @@ pub enum Ask {
 pub enum Trouble {
     /// No copy is left of some file of each of these jobs' results.
     Lost(Vec<JobId>),
+    /// The notary that sends it has files of these jobs, of which the ledger knows nothing.
+    Forgotten(Vec<JobId>),
     /// The notary that sends it is not ready, or with `None`, is ready again.
     NotReady {
         /// The notary that sends it.
@@ -121,8 +123,13 @@ pub enum Reply {
     Credit(Credit),
     /// Every stored job, with its listing if it is finalized. At 45 bytes a job, a reply has room for 1.4 million.
     StoredJobs(Vec<(JobId, Option<PieceRef>)>),
-    /// The notaries that have a session.
-    NotariesOnline(Vec<NodeId>),
+    /// The notaries, as the leader knows them.
+    NotariesOnline {
+        /// Those that have a session.
+        online: Vec<NodeId>,
+        /// Those that its settings drain.
+        draining: Vec<NodeId>,
+    },
     /// One page of the outputs that the task reads, or `None` unless all of them are proven.
     Producers(Option<Vec<PersistedOutput>>),
     /// The alert has been recorded.

@@ -37,6 +37,11 @@ pub fn encode(format: u32) -> String {
     format!("{PREFIX}{format}\n")
 }
 
+/// Whether release 0.3 wrote this stamp.
+pub fn is_of_release_0_3(stamp: Option<&[u8]>) -> bool {
+    stamp == Some(encode(2).as_bytes())
+}
+
 /// The format of some stored data, given its stamp if it has one.
 ///
 /// `None` means that the caller should stamp it with [`OLDEST_WRITTEN_FORMAT`]: it is empty, or older than that, or its

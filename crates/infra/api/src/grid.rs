@@ -72,6 +72,11 @@ pub struct ClusterStatus {
     /// Whether the retention period is [paused](crate::Retention::paused), as far as this coordinator has heard.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub retention_paused: bool,
+    /// Some of the jobs of which notaries have files, though the ledger has forgotten them in a restore. An operator frees one
+    /// by abandoning it like an upload.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub forgotten_jobs: Vec<assay_dataflow::JobId>,
 }
 
 /// A format to activate, or the one that is active afterwards.

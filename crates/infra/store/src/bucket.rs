@@ -3,7 +3,10 @@
 use std::{fmt, sync::Arc, time::Duration};
 
 use futures::StreamExt;
-use object_store::{ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3Builder};
+use object_store::{
+    ClientOptions, ObjectStore, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, whole_listings::WholeListings};
@@ -40,6 +43,12 @@ impl Bucket {
 
     /// Sends no request. A listed key that has [`ODD_KEY_MARK`](crate::ODD_KEY_MARK) in it cannot be read.
     pub fn client(&self) -> Result<Arc<dyn ObjectStore>, Error> {
+        let built = self.builder().with_http_connector(WholeListings).build();
+        Ok(Arc::new(built.map_err(|cause| self.unusable(&cause))?))
+    }
+
+    /// A client that can also name a multipart upload by its id.
+    pub(crate) fn uploader(&self) -> Result<Arc<AmazonS3>, Error> {
         let built = self.builder().with_http_connector(WholeListings).build();
         Ok(Arc::new(built.map_err(|cause| self.unusable(&cause))?))
     }

@@ -57,13 +57,19 @@ impl From<io::Error> for Error {
     }
 }
 
+/// S3 has no word for it, so these are HTTP's, Ceph's, MinIO's and Garage's.
+const FULL_BUCKET: [&str; 3] = ["507 Insufficient Storage", "QuotaExceeded", "quota is reached"];
+
 impl From<object_store::Error> for Error {
     fn from(error: object_store::Error) -> Self {
+        let text = error.to_string();
         let mut causes = iter::successors(error.source(), |&cause| cause.source());
-        if causes.any(|cause| cause.downcast_ref().is_some_and(is_full)) {
+        if causes.any(|cause| cause.downcast_ref().is_some_and(is_full))
+            || FULL_BUCKET.iter().any(|it| text.contains(it))
+        {
             Self::Full
         } else {
-            Self::Unavailable(error.to_string())
+            Self::Unavailable(text)
         }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use assay_protocol::{OLDEST_WRITTEN_FORMAT, stamp};
 use object_store::ObjectStoreExt;
 
-use crate::{Error, Store};
+use crate::{Error, Store, volume::Volume};
 
 /// Why a store cannot be opened.
 #[derive(Debug, thiserror::Error)]
@@ -26,8 +26,13 @@ impl Store {
     pub async fn check_format(&self) -> Result<(), OpenError> {
         // In this order, since another notary may stamp an empty bucket and then fill it.
         let holds_data = !self.volume.jobs().await?.is_empty();
-        match stamp::check(self.read_stamp().await?.as_deref(), holds_data)? {
+        let found = self.volume.read_stamp().await?;
+        match stamp::check(found.as_deref(), holds_data)? {
             Some(format) => self.format.store(format, Relaxed),
+            // No copy of a host undoes a write to the bucket. So the way back stays open until the ledger is migrated too.
+            None if stamp::is_of_release_0_3(found.as_deref()) && !self.volume.is_on_disk() => {
+                self.format.store(OLDEST_WRITTEN_FORMAT, Relaxed)
+            }
             None => self.write_stamp(OLDEST_WRITTEN_FORMAT).await?,
         }
         Ok(())
@@ -46,9 +51,12 @@ impl Store {
             self.write_stamp(format).await?;
             tracing::info!(format, "the store has been migrated");
         }
-        if self.read_stamp().await?.is_none() {
+        let found = self.volume.read_stamp().await?;
+        if found.is_none() {
             tracing::warn!("the store's stamp has gone, and its objects may have too");
             self.volume.was_replaced();
+        }
+        if found.is_none() || stamp::is_of_release_0_3(found.as_deref()) && active >= OLDEST_WRITTEN_FORMAT {
             self.write_stamp(self.format()).await?;
         }
         Ok(())
@@ -59,16 +67,22 @@ impl Store {
         Err(Error::Unavailable(format!("this release has no migration to format {format}")))
     }
 
-    async fn read_stamp(&self) -> Result<Option<bytes::Bytes>, Error> {
-        match self.volume.objects.get(&stamp::FILE_NAME.into()).await {
+    async fn write_stamp(&self, format: u32) -> Result<(), Error> {
+        self.volume.objects.put(&stamp::FILE_NAME.into(), stamp::encode(format).into()).await?;
+        self.format.store(format, Relaxed);
+        Ok(())
+    }
+}
+
+impl Volume {
+    pub async fn read_stamp(&self) -> Result<Option<bytes::Bytes>, Error> {
+        match self.objects.get(&stamp::FILE_NAME.into()).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             found => Ok(Some(found?.bytes().await?)),
         }
     }
 
-    async fn write_stamp(&self, format: u32) -> Result<(), Error> {
-        self.volume.objects.put(&stamp::FILE_NAME.into(), stamp::encode(format).into()).await?;
-        self.format.store(format, Relaxed);
-        Ok(())
+    pub async fn is_stamped(&self) -> bool {
+        self.objects.head(&stamp::FILE_NAME.into()).await.is_ok()
     }
 }

@@ -6,7 +6,8 @@
 //! - A save returns once the object would survive a power cut and the loss of any one notary, or any two of five.
 //! - Each notary knows whether it holds its share, and what is lost for good: see [`ShareHealth`].
 //! - A notary whose disk hangs, or that is cut off from the others, says so within seconds: see [`Withdrawal`].
-//! - Nothing is deleted unless the ledger has said, of that job, that it is no longer [`Needed`].
+//! - Nothing is deleted unless the ledger has said, of that job, that it is no longer [`Needed`], or every notary
+//!   that should have a copy has confirmed its own.
 //!
 //! On disks, the design is Dynamo's for immutable objects: rendezvous hashing, a sloppy write quorum, and
 //! anti-entropy repair. Read `store` for saving and reading, then `survey` and `repair`.
@@ -26,9 +27,11 @@ pub mod fuzzing;
 mod garbage;
 mod health;
 mod holdings;
+mod incoming;
 mod input_room;
 mod inventory;
 mod key;
+mod multipart;
 mod object;
 mod pack;
 mod packs;
@@ -40,6 +43,7 @@ mod repair;
 mod routes;
 mod self_check;
 mod store;
+mod surplus;
 mod survey;
 mod trailing;
 mod volume;

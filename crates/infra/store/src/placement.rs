@@ -117,20 +117,29 @@ impl Store {
     /// How many notaries own each object of this kind.
     pub(crate) fn copies(&self, kind: Kind) -> usize {
         match kind {
-            Kind::Input => self.input_copies.unwrap_or_else(|| default_input_copies(self.staying())),
+            Kind::Input => self.input_copies_among(self.staying(&self.draining)),
             _ => COPIES,
         }
+    }
+
+    fn input_copies_among(&self, notaries: usize) -> usize {
+        self.input_copies.unwrap_or_else(|| default_input_copies(notaries))
     }
 
     /// How many synced copies make an object saved: as many as the input has, since a job that cannot read a table
     /// stops as surely as one that cannot read a part. But a majority of the notaries is always enough to save.
     pub(crate) fn quorum(&self) -> usize {
-        self.copies(Kind::Input).min(self.staying() / 2 + 1)
+        self.quorum_without(&self.draining)
+    }
+
+    pub(crate) fn quorum_without(&self, draining: &[NodeId]) -> usize {
+        let staying = self.staying(draining);
+        self.input_copies_among(staying).min(staying / 2 + 1)
     }
 
     /// How many notaries are not draining.
-    fn staying(&self) -> usize {
+    fn staying(&self, draining: &[NodeId]) -> usize {
         let all = self.peers.iter().map(|peer| peer.id()).chain([self.me]);
-        all.filter(|notary| !self.draining.contains(notary)).count()
+        all.filter(|notary| !draining.contains(notary)).count()
     }
 }

@@ -15,6 +15,7 @@ use std::{
 };
 
 use assay_commitment::NodeId;
+use assay_protocol::placement::INPUT_COPIES_MIN;
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep},
@@ -168,13 +169,15 @@ impl Store {
         found.expect("the store holds the sender").clone().expect("that is what was waited for")
     }
 
-    /// Whether those that do not answer are enough to go on as a second store. They may as well be dead.
+    /// Whether those that do not answer are enough to go on as a second store. They may as well be dead. It does not
+    /// depend on who is draining, of which the other side may have heard more.
     pub fn may_be_split(&self) -> bool {
-        self.peers.iter().filter(|peer| peer.presence.is_suspect()).count() >= self.quorum()
+        self.peers.iter().filter(|peer| peer.presence.is_suspect()).count() >= INPUT_COPIES_MIN
     }
 
     /// Tells the store which notaries the coordinators have online, and so which of the silent ones are at work elsewhere.
-    pub fn note_online(&self, online: &[NodeId]) {
+    /// Both sides must come to the same conclusion, so they take the leader's word for who is `draining`.
+    pub fn note_online(&self, online: &[NodeId], draining: &[NodeId]) {
         let ids = |are_suspect| {
             self.peers
                 .iter()
@@ -183,7 +186,8 @@ impl Store {
         };
         let ours: Vec<_> = ids(false).chain([self.me]).collect();
         let theirs: Vec<_> = ids(true).filter(|id| online.contains(id)).collect();
-        self.is_outnumbered.store(is_outnumbered(ours, theirs, &self.draining, self.quorum()), Relaxed);
+        self.is_outnumbered
+            .store(is_outnumbered(ours, theirs, draining, self.quorum_without(draining)), Relaxed);
     }
 
     async fn keep_checking(&self) {
@@ -240,5 +244,26 @@ mod tests {
         assert!(is_outnumbered(few.into(), many.into(), &[], 3));
         assert!(!is_outnumbered(few.into(), many.into(), many, 2));
         assert!(is_outnumbered(many.into(), few.into(), many, 2));
+    }
+
+    /// Each side has had the settings that drain a notary of its own, and the leader has had one of those.
+    #[tokio::test(start_paused = true)]
+    async fn exactly_one_side_withdraws_whatever_each_has_heard_of_a_drain() {
+        let keys: Vec<_> = (0..6).map(|seed| assay_commitment::SecretKey::from_bytes([seed; 32])).collect();
+        let ids: Vec<_> = keys.iter().map(|key| key.id()).collect();
+        let peers: Vec<_> = ids.iter().map(|&id| assay_protocol::Peer::open(id, Vec::new())).collect();
+        let mut withdrawn = Vec::new();
+        for side in [0..3, 3..6] {
+            let dir = tempfile::tempdir().unwrap();
+            let store = Store::on_disks(dir.path(), &keys[side.start], &peers).unwrap();
+            let store = store.without(&ids[side.start + 1..side.start + 2]);
+            let across = store.peers.iter().filter(|peer| !ids[side.clone()].contains(&peer.id()));
+            let watching = futures::future::join_all(across.map(|peer| peer.watch(&store.volume)));
+            tokio::time::timeout(Duration::from_secs(10), watching).await.unwrap_err();
+            assert!(store.may_be_split());
+            store.note_online(&ids, &ids[1..2]);
+            withdrawn.push(store.is_outnumbered.load(Relaxed));
+        }
+        assert_eq!(withdrawn, [true, false]);
     }
 }

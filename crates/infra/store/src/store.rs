@@ -31,6 +31,7 @@ use tokio::{
 use crate::{
     Bucket, Error, Key, Kind, LedgerQueries, Object, Withdrawal,
     health::RepairState,
+    multipart::UploadNotes,
     object::{CHECKSUM_BYTES, CHUNK_BYTES, with_checksum},
     peer::PeerStore,
     placement::Location,
@@ -108,13 +109,23 @@ impl Store {
         Self { revision, ..self }
     }
 
-    /// A store in an S3 bucket, which all notaries share. Fails unless the bucket can be both read and written.
+    /// A store in an S3 bucket, which all notaries share. Fails unless the bucket can be read and, if it is new, written.
     pub async fn in_bucket(bucket: &Bucket, me: NodeId) -> Result<Self, Error> {
         let objects = bucket.connect().await?;
         let probe = format!("probe-{me}").into();
         let written = async { objects.put(&probe, "".into()).await.and(objects.delete(&probe).await) };
-        written.await.map_err(|cause| bucket.unusable(&cause))?;
-        Ok(Self::new(me, Volume::in_bucket(objects), Vec::new()))
+        let (written, mut volume) = (written.await, Volume::in_bucket(objects));
+        match written {
+            // A bucket that has filled up must still serve its results, and only a notary can free it.
+            Err(error) if volume.is_stamped().await => tracing::error!(%error, "the bucket takes no writes"),
+            written => written.map_err(|cause| bucket.unusable(&cause))?,
+        }
+        let uploads = UploadNotes::new(bucket.uploader()?, me);
+        if let Err(error) = uploads.abort_all().await {
+            tracing::warn!(%error, "cannot abort the uploads that a crash has left in the bucket");
+        }
+        volume.uploads = Some(uploads);
+        Ok(Self::new(me, volume, Vec::new()))
     }
 
     fn new(me: NodeId, volume: Volume, peers: Vec<Arc<PeerStore>>) -> Self {
@@ -147,6 +158,7 @@ impl Store {
             watching,
             self.keep_repairing(ledger),
             self.keep_scrubbing(),
+            self.keep_shedding(ledger),
             self.keep_checking_read_misses(ledger),
             self.keep_collecting_garbage(ledger)
         );

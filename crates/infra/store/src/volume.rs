@@ -24,6 +24,7 @@ use crate::{
     folders::{remove_unfinished, sync_folders},
     health::RepairTrigger,
     input_room::InputRoom,
+    multipart::UploadNotes,
     object::CHUNK_BYTES,
     pack::PACKED_BYTES_MAX,
     packs::Packs,
@@ -45,6 +46,8 @@ pub(crate) type Objects = BTreeMap<Key, u64>;
 /// A disk folder or a bucket, with what this process knows about the objects in it.
 pub(crate) struct Volume {
     pub objects: Arc<dyn ObjectStore>,
+    /// `None` for a disk.
+    pub uploads: Option<UploadNotes>,
     /// These two are `None` for a bucket.
     dir: Option<PathBuf>,
     packs: Option<Packs>,
@@ -87,6 +90,7 @@ impl Volume {
         let (corrupt, collected, synced, repair_trigger) = Default::default();
         Self {
             objects,
+            uploads: None,
             dir: None,
             packs: None,
             reserve: DiskReserve::default(),
@@ -164,8 +168,12 @@ impl Volume {
         // A bucket keeps the parts of an upload, and bills for them, until that is finished or aborted. So one or the other
         // must happen even if our caller has gone.
         let (objects, (_caller, caller_gone)) = (self.objects.clone(), oneshot::channel::<()>());
+        let notes = self.uploads.clone();
         let uploading = tokio::spawn(async move {
-            let upload = objects.put_multipart(&key.path()).await?;
+            let upload = match notes {
+                Some(notes) => notes.begin(key.path()).await?,
+                None => objects.put_multipart(&key.path()).await?,
+            };
             let mut upload = WriteMultipart::new_with_chunk_size(upload, part_bytes as usize);
             upload.put(first.unwrap_or_default());
             let sending = async {
@@ -425,7 +433,7 @@ impl Volume {
         }
     }
 
-    async fn prune_kind(&self, job: JobId, kind: Kind, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
+    pub async fn prune_kind(&self, job: JobId, kind: Kind, keep: impl Fn(Key) -> bool) -> Result<(), Error> {
         let keys = self.names_alone(job, kind).await?.into_iter().map(|name| kind.key(job, name.hash));
         let garbage: Vec<Key> = keys.filter(|&key| !keep(key)).collect();
         let mut deletions =

@@ -50,6 +50,13 @@ async fn run(command: Command) -> anyhow::Result<()> {
     #[cfg(feature = "lab")]
     let catalog = assay_lab::WithEmpty(catalog);
     let catalog: Arc<dyn Catalog> = Arc::new(catalog);
+    if let Command::Coordinator(assay_coordinator::cli::Command::Run(assay_coordinator::cli::ConfigFile {
+        config,
+    }))
+    | Command::Notary(assay_notary::cli::Command::Run { config }) = &command
+    {
+        assay_deploy::check_start(config)?;
+    }
     match command {
         Command::Client(command) => assay_client::cli::run(*command, catalog).await,
         Command::Worker(command) => assay_worker::cli::run(command, catalog, self_test::known_answers).await,

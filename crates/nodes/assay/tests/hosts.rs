@@ -43,6 +43,11 @@ fn a_grid_of_one_host_grows_retires_that_host_and_rotates_its_secrets() {
 }
 
 #[test]
+fn jobs_go_on_beside_a_leader_with_closed_ports_and_while_hosts_are_added() {
+    play("half-added.sh");
+}
+
+#[test]
 fn no_edit_full_disk_or_old_copy_of_the_operators_folder_harms_the_grid() {
     play("folders.sh");
 }

@@ -94,10 +94,8 @@ async fn answer(
         (Requester::Notary(_), Ask::NotariesOnline) => {
             // A coordinator that is cut off itself would say that nobody is.
             replica.read(|_| ()).await?;
-            let notaries = &shared.config.roster.notaries;
-            let online =
-                shared.view().notaries.iter().filter_map(|&at| Some(notaries.get(at)?.peer.id)).collect();
-            Reply::NotariesOnline(online)
+            let view = shared.view();
+            Reply::NotariesOnline { online: view.notaries.clone(), draining: view.draining.clone() }
         }
         (Requester::Notary(_), Ask::Producers { job, task, skip }) => {
             let page = |ledger: &Replicated| {

@@ -20,7 +20,7 @@ pub enum Command {
 pub struct ConfigFile {
     /// The file that `assay init` wrote for this host
     #[arg(long)]
-    config: PathBuf,
+    pub config: PathBuf,
 }
 
 /// Runs one subcommand. `catalog` has the programs that submitted jobs may name.

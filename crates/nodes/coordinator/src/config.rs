@@ -37,6 +37,9 @@ pub struct Config {
     /// The random ids of the roster's latest revisions. The last is that of these settings.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revision_ids: Vec<u32>,
+    /// The format in which the grid was created, unless release 0.3 did that. No older data can be its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_format: Option<u32>,
     /// The data folder, which holds the ledger's log and snapshot.
     pub dir: PathBuf,
     /// The address at which runners connect. It may be that of the API, or of the website.
@@ -82,6 +85,7 @@ impl Config {
             root_token,
             retired_root_tokens: Vec::new(),
             revision_ids: Vec::new(),
+            first_format: None,
             dir,
             bind,
             raft_peers,

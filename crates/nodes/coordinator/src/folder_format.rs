@@ -16,7 +16,7 @@ use assay_commitment::NodeId;
 use assay_ledger::Ledger;
 use assay_protocol::{OLDEST_WRITTEN_FORMAT, stamp};
 
-use crate::shared::Shared;
+use crate::{Config, shared::Shared};
 
 const DRAFT_NAME: &str = "FORMAT.draft";
 const MIGRATION_RETRY: Duration = Duration::from_millis(250);
@@ -26,10 +26,17 @@ const GRID_NAME: &str = "GRID";
 
 /// Makes sure that this release can read the folder and that it is no other grid's, and returns its format. An empty
 /// folder is stamped.
-pub(crate) fn check(dir: &Path, grid: NodeId) -> anyhow::Result<u32> {
+pub(crate) fn check(config: &Config) -> anyhow::Result<u32> {
+    let dir = &config.dir;
     let checked = || {
-        let format = stamp::check(read(dir, stamp::FILE_NAME)?.as_deref(), assay_raft::holds_data(dir))?;
-        claim(dir, grid)?;
+        let found = read(dir, stamp::FILE_NAME)?;
+        let format = stamp::check(found.as_deref(), assay_raft::holds_data(dir))?;
+        ensure!(
+            config.first_format.is_none() || !stamp::is_of_release_0_3(found.as_deref()),
+            "it holds the ledger of another grid: release 0.3 wrote it, and a later one created this grid. If that grid is \
+             no longer needed, move this folder and the notary's away, and start again: the host then catches up"
+        );
+        claim(dir, config.roster.first_key())?;
         match format {
             Some(format) => anyhow::Ok(format),
             None => Ok(write(dir, OLDEST_WRITTEN_FORMAT).map(|()| OLDEST_WRITTEN_FORMAT)?),

@@ -75,7 +75,7 @@ pub fn format(config: &Config) -> anyhow::Result<()> {
         config.member_ids.is_empty(),
         "this grid is not new: it has gained or lost hosts. Start this one with an empty folder, and it catches up"
     );
-    folder_format::check(&config.dir, config.roster.first_key())?;
+    folder_format::check(config)?;
     Ok(assay_raft::format(&config.dir, config.roster.coordinators.len())?)
 }
 
@@ -90,7 +90,7 @@ impl Coordinator {
     /// Returns once it listens. It serves nobody until it has caught up with the others.
     pub async fn start(config: Config, catalog: Arc<dyn Catalog>) -> anyhow::Result<Self> {
         config.check()?;
-        let stamped = folder_format::check(&config.dir, config.roster.first_key())?;
+        let stamped = folder_format::check(&config)?;
         let ports = Ports::bind(&config).await?;
         let members = config.raft_members().collect();
         let (replica, raft_routes) = Replica::start(

@@ -11,6 +11,7 @@ use std::{
 
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
+use assay_ledger::Ledger;
 use assay_protocol::Trouble;
 
 /// Long enough that a few missed reports hide nothing.
@@ -22,6 +23,7 @@ pub(crate) struct NotaryAlerts {
     lost: Mutex<BTreeMap<JobId, Instant>>,
     lost_while_running: Mutex<BTreeMap<JobId, Instant>>,
     not_ready: Mutex<BTreeMap<NodeId, (Option<String>, Instant)>>,
+    forgotten: Mutex<BTreeMap<JobId, Instant>>,
 }
 
 impl NotaryAlerts {
@@ -35,6 +37,9 @@ impl NotaryAlerts {
             Trouble::NotReady { notary, why } => {
                 _ = self.not_ready.lock().unwrap().insert(notary, (why, now))
             }
+            Trouble::Forgotten(jobs) => {
+                self.forgotten.lock().unwrap().extend(jobs.into_iter().map(|job| (job, now)))
+            }
         }
     }
 
@@ -44,6 +49,13 @@ impl NotaryAlerts {
             alerts.lock().unwrap().get(&job).is_some_and(|told| told.elapsed() < ALERT_LIFETIME)
         };
         is_in(&self.lost) || !is_finalized && is_in(&self.lost_while_running)
+    }
+
+    /// Some of the jobs of which notaries have files, and this ledger knows nothing.
+    pub fn forgotten_jobs(&self, ledger: &Ledger) -> Vec<JobId> {
+        let mut jobs = self.forgotten.lock().unwrap();
+        jobs.retain(|&job, told| told.elapsed() < ALERT_LIFETIME && ledger.is_unknown(job));
+        jobs.keys().copied().collect()
     }
 
     pub fn why_not_ready(&self, notary: NodeId) -> Option<String> {

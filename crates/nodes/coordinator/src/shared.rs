@@ -77,10 +77,12 @@ pub(crate) struct View {
     pub jobs: BTreeMap<JobId, JobActivity>,
     /// The member ids of the coordinators that have a link to the leader.
     pub gateways: Vec<usize>,
-    /// The notaries that are online, by their place in the roster.
-    pub notaries: Vec<usize>,
+    /// The notaries that are online.
+    pub notaries: Vec<NodeId>,
     /// Those of them that workers cannot connect to.
     pub cut_off_notaries: Vec<NodeId>,
+    /// The nodes that the leader's settings drain.
+    pub draining: Vec<NodeId>,
     /// The build of each of those coordinators and notaries.
     pub builds: BTreeMap<NodeId, Arc<Build>>,
     /// The rosters of those coordinators.

@@ -1,17 +1,20 @@
 //! `assay backup-host`: one host's part of a backup, as a tar file.
 //!
-//! It holds the ledger as the coordinator set it aside when the backup began, and the notary's store as it is now. The store
+//! It holds the ledger as the coordinator set it aside when the backup began, and the notary's store or bucket as it is now. The store
 //! can be read while it is in use: its files never change, a pack only grows, and nothing is deleted during a backup.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{self, BufWriter, IsTerminal, Read, Write},
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use assay_https::{Asker, Client};
 use assay_protocol::{Ask, OpenBackup, Reply};
+use assay_store::Bucket;
 
 const BEGIN: &str = "run `assay cluster begin-backup` first";
 /// The services' user. Where there is one of this name, `tar` gives it the files, whatever its number is.
@@ -29,7 +32,8 @@ pub struct BackupHost {
     /// The notary's settings
     #[arg(long, value_name = "FILE")]
     notary: Option<PathBuf>,
-    /// For a store in a bucket: confirm that you have copied the bucket since `begin-backup` ended
+    /// For a store in a bucket: leave the bucket out, since another host's file has it, or you have copied it since
+    /// `begin-backup` ended
     #[arg(long)]
     bucket_is_copied: bool,
 }
@@ -55,11 +59,6 @@ impl BackupHost {
         let (mut contents, mut id) = (Contents::new(), None);
         if let Some((notary, asker)) = notary.as_ref().zip(asker.as_ref()) {
             id = Some(open_backup(asker).await?);
-            ensure!(
-                notary.store.is_none() || self.bucket_is_copied,
-                "the store is in a bucket, and the ledger is of no use without a copy of that. Copy the bucket now, while \
-                 nothing is deleted from it, and then pass --bucket-is-copied"
-            );
             let has_store = notary.store.is_some() || notary.dir.join("store").is_dir();
             ensure!(has_store, "{} holds no store: is its disk mounted?", notary.dir.display());
             let kept = assay_notary::Config::KEPT_FILES;
@@ -79,8 +78,10 @@ impl BackupHost {
         let id = id.or(copy.as_ref().map(|&(_, id)| id));
         let id = id.context("no settings were found in /etc/assay: run this on a host, as root")?;
 
-        let draft =
-            write(&self.file, &contents).with_context(|| format!("cannot write {}", self.file.display()))?;
+        let (file, bucket) =
+            (self.file.clone(), notary.and_then(|it| it.store).filter(|_| !self.bucket_is_copied));
+        let draft = tokio::task::spawn_blocking(move || write(&file, &contents, bucket.as_ref())).await?;
+        let draft = draft.with_context(|| format!("cannot write {}", self.file.display()))?;
         // The file gets its name only if the backup has lasted, and the grid hears of it only once it has that name.
         let overtaken = "the backup has ended meanwhile, or another has begun, so this one is of no use";
         ensure!(ledger() == copy, overtaken);
@@ -107,14 +108,18 @@ async fn open_backup(asker: &Asker) -> Result<u64> {
 }
 
 /// Returns the synced draft of `file`, which only its owner can read, unless it wrote to standard output.
-fn write(file: &Path, contents: &Contents) -> Result<Option<tempfile::NamedTempFile>> {
+fn write(
+    file: &Path,
+    contents: &Contents,
+    bucket: Option<&Bucket>,
+) -> Result<Option<tempfile::NamedTempFile>> {
     if file == Path::new("-") {
         ensure!(!io::stdout().is_terminal(), "standard output is a terminal");
-        return archive(io::stdout(), contents).map(|()| None);
+        return archive(io::stdout(), contents, bucket).map(|()| None);
     }
     ensure!(!file.exists(), "it exists, and an earlier backup must stay until this one is complete");
     let draft = tempfile::NamedTempFile::new_in(folder_of(file))?;
-    archive(draft.as_file(), contents)?;
+    archive(draft.as_file(), contents, bucket)?;
     draft.as_file().sync_all()?;
     Ok(Some(draft))
 }
@@ -130,7 +135,7 @@ fn folder_of(file: &Path) -> &Path {
     file.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-fn archive(to: impl Write, contents: &Contents) -> Result<()> {
+fn archive(to: impl Write, contents: &Contents, bucket: Option<&Bucket>) -> Result<()> {
     let mut archive = tar::Builder::new(BufWriter::with_capacity(BUFFER_BYTES, to));
     for (path, name) in contents {
         // Otherwise `tar` would make the notary's folder for root, and the notary could not write to it.
@@ -139,7 +144,37 @@ fn archive(to: impl Write, contents: &Contents) -> Result<()> {
         }
         add(&mut archive, path, name)?;
     }
+    if let Some(bucket) = bucket {
+        add_bucket(&mut archive, bucket)
+            .context("cannot save the bucket. If you copy it in another way, pass --bucket-is-copied")?;
+    }
     Ok(archive.into_inner()?.flush()?)
+}
+
+/// Adds the bucket's objects where a restored notary finds them, and puts back those that the bucket has lost.
+fn add_bucket(archive: &mut tar::Builder<impl Write>, bucket: &Bucket) -> io::Result<()> {
+    let (root, mut folders) = (Path::new("notary").join(assay_notary::Config::INCOMING), BTreeSet::new());
+    let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+    let header = |kind, mode, bytes| {
+        let mut header = tar::Header::new_gnu();
+        header.set_entry_type(kind);
+        header.set_mode(mode);
+        header.set_size(bytes);
+        header.set_mtime(now);
+        header.set_uid(0);
+        header.set_gid(0);
+        owned(header)
+    };
+    bucket.read_all(|path, bytes, contents| {
+        let name = root.join("bucket").join(path);
+        let above: Vec<_> = name.ancestors().skip(1).take_while(|folder| folder.starts_with(&root)).collect();
+        for folder in above.into_iter().rev().filter(|folder| folders.insert(folder.to_path_buf())) {
+            archive.append_data(&mut header(tar::EntryType::Directory, 0o700, 0)?, folder, io::empty())?;
+        }
+        let mut contents = contents.take(bytes);
+        archive.append_data(&mut header(tar::EntryType::Regular, 0o600, bytes)?, name, &mut contents)?;
+        if contents.limit() == 0 { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+    })
 }
 
 /// Adds a file or a whole folder. Symbolic links are followed, since a large store is often linked to another disk.
@@ -177,6 +212,10 @@ fn add(archive: &mut tar::Builder<impl Write>, path: &Path, name: &Path) -> Resu
 fn header(file: &fs::Metadata) -> io::Result<tar::Header> {
     let mut header = tar::Header::new_gnu();
     header.set_metadata(file);
+    owned(header)
+}
+
+fn owned(mut header: tar::Header) -> io::Result<tar::Header> {
     header.set_username(OWNER)?;
     header.set_groupname(OWNER)?;
     Ok(header)

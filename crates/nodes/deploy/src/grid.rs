@@ -33,6 +33,9 @@ pub struct Grid {
     /// of this file counts on to the same revisions again, and only these tell its settings from the hosts'.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revision_ids: Vec<u32>,
+    /// The format in which the grid was created, unless release 0.3 did that. No older data can be its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_format: Option<u32>,
     /// How many coordinators it has had in all, once it has gained or lost any.
     pub member_ids_used: Option<usize>,
     /// How many notaries keep each part of the input: 2 or 3. By default 3 from five notaries.
@@ -97,6 +100,7 @@ impl Grid {
             new_tally_secrets: Vec::new(),
             retired_root_tokens: Vec::new(),
             revision_ids: Vec::new(),
+            first_format: Some(assay_protocol::OLDEST_WRITTEN_FORMAT),
             member_ids_used: None,
             worker_port: None,
             permanent_address: None,
@@ -154,6 +158,7 @@ impl Grid {
         config.website = self.website.clone();
         config.tls = node.tls.clone();
         config.retired_root_tokens = self.retired_root_tokens.clone();
+        config.first_format = self.first_format;
         config.revision_ids = self.revision_ids.clone();
         config.member_ids = self.coordinators.iter().filter_map(|node| node.member_id).collect();
         config.member_ids_used = self.first_unused_member_id();
@@ -174,6 +179,7 @@ impl Grid {
             imports: self.imports.clone(),
             archives: self.archives.clone(),
             revision_ids: self.revision_ids.clone(),
+            first_format: self.first_format,
             ..config
         }
     }

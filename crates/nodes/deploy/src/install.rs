@@ -14,6 +14,8 @@ use crate::changes::has_come_through;
 const ROLES: [&str; 2] = ["coordinator", "notary"];
 /// `install.sh` leaves this beside the settings once it has formatted. It outlasts the loss of the data's disk.
 const FORMATTED: &str = "formatted";
+/// It also leaves a copy of the settings in this folder, which its predecessor of release 0.3 does not replace.
+const CHECKED: &str = "checked";
 
 /// The arguments of `assay check-install`.
 #[derive(clap::Args)]
@@ -46,6 +48,15 @@ impl CheckInstall {
             revisions.push(new.revision());
             // Settings that are damaged must be replaceable. Another grid's data is refused when the node starts.
             let old = Settings::read(&self.installed, role).ok().flatten();
+            if let Some(old) = old.as_ref().filter(|old| old.roster.first_key() != new.roster.first_key()) {
+                // Release 0.3 wrote no name into its folders, so the node could not tell.
+                ensure!(
+                    old.dir != new.dir || !has_data(&old.dir) || old.dir.join("GRID").exists(),
+                    "{} has the data of the grid that was installed here before. If that is no longer needed, stop the \
+                     host, and move the folder away. Nothing was installed",
+                    old.dir.display()
+                );
+            }
             if let Some(old) = old.filter(|old| old.roster.first_key() == new.roster.first_key()) {
                 ensure!(
                     !(self.new_grid && self.installed.join(FORMATTED).exists()),
@@ -63,6 +74,27 @@ impl CheckInstall {
         );
         Ok(())
     }
+}
+
+/// Makes the checks that the `install.sh` of release 0.3 does not, before a node starts with the settings in `config`.
+pub fn check_start(config: &Path) -> Result<()> {
+    let is_installed = |role: &&str| config.file_name().is_some_and(|name| *name == *format!("{role}.toml"));
+    let Some((folder, role)) = config.parent().zip(ROLES.into_iter().find(is_installed)) else {
+        return Ok(());
+    };
+    let read = |folder: &Path| Settings::read(folder, role).ok().flatten();
+    let Some((new, old)) = read(folder).zip(read(&folder.join(CHECKED))) else { return Ok(()) };
+    if new.revision_ids.is_empty() && old.roster.first_key() == new.roster.first_key() {
+        let advice =
+            || format!("To use these settings all the same, delete {}", folder.join(CHECKED).display());
+        new.check_follows(&old).map_err(|why| anyhow!("{why}. {}", advice()))?;
+    }
+    Ok(())
+}
+
+fn has_data(dir: &Path) -> bool {
+    fs::read_dir(dir)
+        .is_ok_and(|mut names| names.any(|name| name.is_ok_and(|name| name.file_name() != "lost+found")))
 }
 
 impl Settings {
@@ -94,11 +126,6 @@ impl Settings {
             "this folder has lost count of the member ids, and could give one to a second machine. Copy member_ids_used \
              from this host's coordinator.toml, as \"If the operator's folder is lost\" in docs/growing.md says"
         );
-        let has_data = |dir: &Path| {
-            fs::read_dir(dir).is_ok_and(|mut names| {
-                names.any(|name| name.is_ok_and(|name| name.file_name() != "lost+found"))
-            })
-        };
         ensure!(
             has_data(&self.dir) || !has_data(&old.dir),
             "{} has data, and the new dir, {}, has none. Stop the host, and move it there",

@@ -13,6 +13,10 @@ install -d -m 750 -g assay /etc/assay
 for file in tls.crt tls.key coordinator.toml notary.toml; do
     [ ! -e $file ] || install -m 640 -g assay $file /etc/assay
 done
+rm -rf /etc/assay/checked && install -d -m 750 -g assay /etc/assay/checked
+for file in coordinator.toml notary.toml; do
+    [ ! -e $file ] || install -m 640 -g assay $file /etc/assay/checked
+done
 install -d -m 700 -o assay -g assay /var/lib/assay
 install -m 644 ./*.service /etc/systemd/system
 
@@ -21,6 +25,8 @@ if [ "${1:-}" = --new-grid ]; then
     runuser -u assay -- /usr/local/bin/assay coordinator format --config /etc/assay/coordinator.toml
     touch /etc/assay/formatted
 fi
+# Release 0.3 left no such mark.
+[ ! -e /var/lib/assay/coordinator/log.redb ] || touch /etc/assay/formatted
 systemctl daemon-reload
 for unit in *.service; do
     systemctl enable --quiet "$unit"

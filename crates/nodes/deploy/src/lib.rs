@@ -21,4 +21,5 @@ mod status;
 
 pub use changes::Secret;
 pub use grid::{Grid, Node};
+pub use install::check_start;
 pub use status::GridStatus;

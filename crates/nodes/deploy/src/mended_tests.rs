@@ -32,6 +32,7 @@ fn finish_rotation(grid: &mut Grid) -> anyhow::Result<()> {
         store: None,
         backup: None,
         retention_paused: false,
+        forgotten_jobs: Vec::new(),
     };
     grid.finish_rotation(&GridStatus([nobody.clone(), nobody]))
 }
@@ -103,4 +104,13 @@ fn a_mended_folder_retires_no_key_that_is_in_use_and_can_rotate_again() {
 fn a_grid_that_has_lost_every_ledger_is_told_how_to_begin_again() {
     let grid = new_grid();
     assert!(refusal_to_install(&grid, &grid, &["--new-grid"]).unwrap().contains("/formatted on each host"));
+}
+
+#[test]
+fn a_grid_is_not_installed_over_anothers_data_that_names_no_grid() {
+    let (data, [mut ours, mut trial]) = (tempfile::tempdir().unwrap(), [new_grid(), new_grid()]);
+    [&mut ours, &mut trial].into_iter().for_each(|grid| grid.coordinators[0].dir = data.path().into());
+    assert_eq!(refusal_to_install(&ours, &trial, &[]), None);
+    fs::write(data.path().join("log.redb"), "").unwrap();
+    assert!(refusal_to_install(&ours, &trial, &[]).unwrap().contains("installed here before"));
 }

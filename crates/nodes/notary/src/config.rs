@@ -55,6 +55,9 @@ pub struct Config {
     /// The random ids of the roster's latest revisions. The last is that of these settings.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revision_ids: Vec<u32>,
+    /// The format in which the grid was created, unless release 0.3 did that. No older data can be its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_format: Option<u32>,
     /// The grid's key, and its trusted nodes.
     pub roster: Roster,
 }
@@ -97,6 +100,7 @@ impl Config {
             imports,
             archives: Vec::new(),
             revision_ids: Vec::new(),
+            first_format: None,
             roster,
         }
         .with_new_tally_secrets(&[])
@@ -114,6 +118,9 @@ impl Config {
 
     /// What of its folder a backup needs, by name. All else is made again.
     pub const KEPT_FILES: [&str; 2] = [crate::owner::FILE_NAME, "store"];
+
+    /// The folder in its own in which other stores can be put, each in a folder. It takes their objects in when it starts.
+    pub const INCOMING: &str = "incoming";
 
     /// The same, for a grid that has rotated its tally secret.
     pub fn with_new_tally_secrets(mut self, secrets: &[Hash]) -> Self {

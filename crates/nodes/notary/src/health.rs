@@ -62,24 +62,29 @@ impl Notary {
                 let losses = losses.chain(
                     running.chunks(Trouble::JOBS_MAX).map(|jobs| Trouble::LostWhileRunning(jobs.into())),
                 );
-                let reports: Vec<_> = readiness.into_iter().chain(losses).map(Ask::Note).collect();
+                let reports: Vec<_> = readiness
+                    .into_iter()
+                    .chain(losses)
+                    .chain(self.forgotten.report())
+                    .map(Ask::Note)
+                    .collect();
                 join_all(reports.iter().map(|reports| self.asker.tell_all(reports))).await;
             }
             sleep(RECONSIDER_EVERY).await;
         }
     }
 
-    /// With six notaries or more, each side of a split can have enough to save, and then neither can read all that a job needs.
+    /// With four notaries, or six and more, each side of a split can have enough to save, and then neither can read all that a job needs.
     /// So the smaller side withdraws. It never returns, and asks nothing while most notaries answer.
     pub async fn keep_looking_for_a_split(&self) {
         loop {
             sleep(LOOK_FOR_SPLIT_EVERY).await;
             if !self.store.may_be_split() {
-                self.store.note_online(&[]);
-            } else if let Ok(Ok(Reply::NotariesOnline(online))) =
+                self.store.note_online(&[], &[]);
+            } else if let Ok(Ok(Reply::NotariesOnline { online, draining })) =
                 timeout(ASK_TIMEOUT, self.asker.ask(&Ask::NotariesOnline)).await
             {
-                self.store.note_online(&online);
+                self.store.note_online(&online, &draining);
             }
         }
     }
@@ -110,7 +115,7 @@ impl Notary {
         if *why != Withdrawal::CutOff {
             return true;
         }
-        let Ok(Ok(Reply::NotariesOnline(online))) =
+        let Ok(Ok(Reply::NotariesOnline { online, .. })) =
             timeout(ASK_TIMEOUT, self.asker.ask(&Ask::NotariesOnline)).await
         else {
             return true;

@@ -152,7 +152,9 @@ impl LedgerQueries for Notary {
     /// What the store must keep of a job. If the job has ended, this also drops it from the notary's caches.
     fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, assay_store::Error>> {
         Box::pin(async move {
-            let needed = match self.storage_state(job).await.map_err(store_unavailable)? {
+            let state = self.storage_state(job).await.map_err(store_unavailable)?;
+            self.forgotten.note(job, matches!(state, StorageState::Unknown));
+            let needed = match state {
                 StorageState::Unknown | StorageState::Uploading { .. } | StorageState::Running { .. } => {
                     return Ok(Needed::Everything);
                 }

@@ -14,6 +14,7 @@ mod caches;
 pub mod cli;
 mod config;
 mod error;
+mod forgotten;
 mod health;
 mod http;
 mod inputs;

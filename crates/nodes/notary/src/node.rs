@@ -47,9 +47,10 @@ impl NotaryNode {
         let unusable = || format!("cannot use {} as the data directory", config.dir.display());
         let dir_lock = lock(&config.dir).with_context(unusable)?;
         let roster = &config.roster;
-        owner::claim(&config.dir, roster.first_key()).with_context(unusable)?;
+        owner::claim(&config.dir, roster.first_key(), config.first_format).with_context(unusable)?;
         let store = Arc::new(open_store(&config).await?);
         store.check_format().await.context("cannot use the store")?;
+        take_in(&store, &config.dir.join(Config::INCOMING)).await?;
         let mut services = JoinSet::new();
         services.spawn(store.clone().run_self_checks(&config.dir).with_context(unusable)?);
         let origins = http::ImportOrigins::open(&config)?;
@@ -213,6 +214,37 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
     let file = File::create(dir.join("lock"))?;
     file.try_lock().context("another notary is running in it")?;
     Ok(file)
+}
+
+/// Copies the stores that lie in `incoming` into ours, and deletes each once that is done.
+async fn take_in(store: &Store, incoming: &Path) -> anyhow::Result<()> {
+    let done = incoming.with_extension("done");
+    fs::remove_dir_all(&done).ok();
+    let entries = match fs::read_dir(incoming) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        entries => entries.with_context(|| format!("cannot read {}", incoming.display()))?,
+    };
+    for entry in entries {
+        let dir = entry?.path();
+        let failed = || format!("cannot copy {} into the store", dir.display());
+        // Whatever else lies there is not ours to delete.
+        anyhow::ensure!(
+            dir.join(assay_protocol::stamp::FILE_NAME).try_exists().with_context(failed)?,
+            "{} is no store, since it has no FORMAT file. Unpack it again, or move it away",
+            dir.display()
+        );
+        tracing::info!(?dir, "copying a store into this notary's, before it starts");
+        match store.take_in(&dir).await.with_context(failed)? {
+            // Under another name, so that a crash leaves no half of it here.
+            0 => fs::rename(&dir, &done).and_then(|()| fs::remove_dir_all(&done)).with_context(failed)?,
+            damaged => tracing::error!(
+                ?dir,
+                damaged,
+                "some objects are damaged, so the folder is kept; the rest are copied"
+            ),
+        }
+    }
+    Ok(())
 }
 
 async fn open_store(config: &Config) -> anyhow::Result<Store> {

@@ -40,6 +40,7 @@ pub(crate) struct Notary {
     pub caches: Caches,
     pub signing_keys: crate::signing_keys::SigningKeys,
     pub standings: crate::standings::Standings,
+    pub forgotten: crate::forgotten::ForgottenJobs,
     /// Whether its runner is in touch with a coordinator.
     pub has_session: AtomicBool,
     /// Each part as it is saved, for the runner to announce to the leader.
@@ -76,6 +77,7 @@ impl Notary {
             caches: Caches::new(),
             signing_keys: Default::default(),
             standings: Default::default(),
+            forgotten: Default::default(),
             has_session: AtomicBool::new(false),
             saved_parts: broadcast::Sender::new(UNANNOUNCED_MAX),
             core_count: config.cores() as usize,

@@ -11,13 +11,14 @@ use std::{
 
 use anyhow::ensure;
 use assay_commitment::NodeId;
+use assay_protocol::stamp;
 
 /// Holds the grid's first key: twice, so that damage does not look like another grid.
 pub(crate) const FILE_NAME: &str = "GRID";
 
 /// Fails if the folder is another grid's. One that names no grid is new, or of release 0.3, or its name is damaged. It is taken
-/// to be ours.
-pub(crate) fn claim(dir: &Path, grid: NodeId) -> anyhow::Result<()> {
+/// to be ours, unless it is older than the grid.
+pub(crate) fn claim(dir: &Path, grid: NodeId, first_format: Option<u32>) -> anyhow::Result<()> {
     let path = dir.join(FILE_NAME);
     let text = match fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
@@ -32,6 +33,12 @@ pub(crate) fn claim(dir: &Path, grid: NodeId) -> anyhow::Result<()> {
         );
         return Ok(());
     }
+    let stamp = fs::read(dir.join("store").join(stamp::FILE_NAME)).ok();
+    ensure!(
+        first_format.is_none() || !stamp::is_of_release_0_3(stamp.as_deref()),
+        "it holds the store of another grid: release 0.3 wrote it, and a later one created this grid. If that grid is no \
+         longer needed, move this folder away, and start again"
+    );
     let named = File::create(path)
         .and_then(|mut file| writeln!(file, "{grid}\n{grid}").and_then(|()| file.sync_all()));
     // A notary whose disk is full must still start, and serve what it has. The next start tries again.

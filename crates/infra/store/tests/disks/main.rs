@@ -7,6 +7,7 @@ mod full;
 mod health;
 mod input;
 mod routes;
+mod surplus;
 
 use std::fs;
 

@@ -12,11 +12,11 @@ use crate::{Reads, assay, cluster, fetch};
 
 const TIMEOUT: Duration = Duration::from_secs(180);
 
-fn run(cluster: &Cluster, words: &str) -> Result<String, String> {
+pub fn run(cluster: &Cluster, words: &str) -> Result<String, String> {
     cluster.command(words.split(' ')).succeed().map_err(|why| why.to_string())
 }
 
-fn save_host(cluster: &Cluster, host: usize) -> Result<String, String> {
+pub fn save_host(cluster: &Cluster, host: usize) -> Result<String, String> {
     let mut save = assay().command(["backup-host"]);
     save.arg(cluster.dir().join(format!("host-{host}.tar")));
     for role in ["coordinator", "notary"] {
@@ -26,7 +26,7 @@ fn save_host(cluster: &Cluster, host: usize) -> Result<String, String> {
 }
 
 /// Restores the first `hosts` hosts.
-fn restore(cluster: &mut Cluster, hosts: usize) {
+pub fn restore(cluster: &mut Cluster, hosts: usize) {
     let nodes = [&cluster.names(Role::Coordinator)[..hosts], &cluster.names(Role::Notary)[..hosts]].concat();
     nodes.iter().for_each(|node| cluster.destroy(node).unwrap());
     for host in 0..hosts {
@@ -85,11 +85,12 @@ fn back_up_and_restore(hosts: usize) {
 }
 
 #[test]
-fn a_backup_of_a_store_in_a_bucket_asks_for_its_copy() {
+fn a_backup_that_cannot_read_the_bucket_asks_for_its_copy() {
     let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
     run(&cluster, "cluster begin-backup").unwrap();
     let config = cluster.dir().join("config/notary-0.toml");
-    fs::write(&config, fs::read_to_string(&config).unwrap() + "\n[store]\nname = \"grid\"\n").unwrap();
+    let unreachable = crate::buckets::store_settings("http://127.0.0.1:1");
+    fs::write(&config, fs::read_to_string(&config).unwrap() + &unreachable).unwrap();
     assert!(save_host(&cluster, 0).unwrap_err().contains("--bucket-is-copied"));
     run(&cluster, "cluster end-backup").unwrap_err();
     run(&cluster, "cluster end-backup --abandon").unwrap();
@@ -115,4 +116,22 @@ fn a_backup_goes_on_when_one_host_is_restored_from_it() {
     std::thread::sleep(Duration::from_secs(1));
     (1..3).for_each(|host| _ = save_host(&cluster, host).unwrap());
     assert!(run(&cluster, "cluster end-backup").unwrap().contains("is complete"));
+}
+
+#[test]
+fn the_backup_of_a_notary_that_has_gone_is_taken_in_by_another() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
+    let reads = Reads::new("300K", 1);
+    let job = reads.expect_result(&cluster, reads.submit(&cluster, "--graph-tasks 40")).id;
+    run(&cluster, "cluster begin-backup").unwrap();
+    save_host(&cluster, 0).unwrap();
+    cluster.destroy("notary-0").unwrap();
+    let incoming = cluster.node("notary-0").unwrap().dir.join("incoming/retired");
+    fs::create_dir_all(&incoming).unwrap();
+    let mut unpack = Command::new("tar");
+    unpack.arg("-C").arg(&incoming).arg("-xf").arg(cluster.dir().join("host-0.tar"));
+    unpack.args(["--strip-components=2", "notary/store"]).succeed().unwrap();
+    cluster.restart("notary-0").and_then(|()| cluster.await_trusted()).unwrap();
+    fetch(&cluster, job);
+    assert!(!incoming.exists());
 }

@@ -29,6 +29,23 @@ fn a_coordinator_refuses_the_folder_of_another_grid() {
 }
 
 #[test]
+fn a_grid_of_this_release_adopts_no_folder_of_the_last() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    for (name, stamp) in [("coordinator-0", "FORMAT"), ("notary-0", "store/FORMAT")] {
+        cluster.kill(name);
+        let dir = cluster.node(name).unwrap().dir.clone();
+        std::fs::remove_file(dir.join("GRID")).unwrap();
+        std::fs::write(dir.join(stamp), assay_protocol::stamp::encode(2)).unwrap();
+        cluster.restart(name).unwrap();
+        let log = cluster.log(name);
+        until("the refusal", TIMEOUT, || {
+            Ok(std::fs::read_to_string(&log)?.contains("of another grid").then_some(()))
+        })
+        .unwrap();
+    }
+}
+
+#[test]
 fn a_force_needs_a_majority_and_the_names_of_its_empty_disks() {
     let (mut cluster, reads) = (cluster("--workers 2"), Reads::new("100K", 1));
     let job = reads.expect_result(&cluster, reads.submit(&cluster, "")).id;

@@ -12,6 +12,8 @@ mod applicants;
 mod archives;
 #[cfg(unix)]
 mod backups;
+#[cfg(unix)]
+mod buckets;
 mod certificates;
 mod changes;
 mod cheats;

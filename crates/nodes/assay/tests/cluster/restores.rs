@@ -105,6 +105,29 @@ fn a_result_outlasts_its_jobs_failure_after_a_restore_until_it_is_deleted() {
 }
 
 #[test]
+fn a_job_that_the_backup_never_knew_is_shown_and_can_be_deleted() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 1));
+    let (ledger, copy) = (cluster.node(COORDINATOR).unwrap().dir.clone(), cluster.dir().join("backup"));
+    cluster.kill(COORDINATOR);
+    Command::new("cp").arg("-a").arg(&ledger).arg(&copy).succeed().unwrap();
+    cluster.restart(COORDINATOR).and_then(|()| cluster.await_trusted()).unwrap();
+    let job = reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 4")).id;
+    cluster.kill("notary-0");
+    cluster.destroy(COORDINATOR).unwrap();
+    fs::rename(copy, ledger).unwrap();
+    [COORDINATOR, "notary-0"].into_iter().for_each(|node| cluster.restart(node).unwrap());
+    cluster.await_trusted().unwrap();
+
+    let is_shown =
+        || Ok(cluster.command(["cluster", "status"]).succeed()?.contains(&job.to_string()).then_some(()));
+    until("the status to name the job", TIMEOUT, is_shown).unwrap();
+    cluster.command(["job", "delete", &JobId(job.0 ^ 1).to_string()]).succeed().unwrap_err();
+    order(&cluster, "delete", job);
+    assert_eq!(is_shown().unwrap(), None);
+    await_erasure(&cluster, job);
+}
+
+#[test]
 fn nothing_is_erased_while_a_coordinator_stays_out() {
     let mut cluster = cluster("--coordinators 3 --notaries 1 --workers 1");
     let reads = Reads::new("100K", 1);

@@ -19,7 +19,8 @@ new_grid() {
 }
 
 second_format() {
-    say "a host whose data is lost is not formatted again"
+    say "a host whose data is lost is not formatted again, even if release 0.3 did it first"
+    on h1 rm /etc/assay/formatted && install_newest
     on h1 sh -c "systemctl stop assay-coordinator && mv /var/lib/assay/coordinator /var/lib/assay/lost"
     refused "not new" install_from grid --new-grid
     on h1 mv -T /var/lib/assay/lost /var/lib/assay/coordinator
@@ -39,6 +40,16 @@ old_folder() {
     say "a folder that was copied in part is refused too"
     cp -a grid mixed && assay reconfigure --dir mixed >/dev/null && cp grid/$HOST/notary.toml mixed/$HOST
     refused "different revisions" install_from mixed
+}
+
+old_script() {
+    say "nor does a folder of release 0.3, whose install.sh checks nothing"
+    cp -a old older
+    sed -i '/check-install/d; /^rm -rf .etc.assay.checked/,/^done/d' older/$HOST/install.sh
+    sed -i '/^revision_ids = /d' older/$HOST/*.toml
+    install_from older
+    for role in coordinator notary; do eventually grep "^error: .* older copy" h1/assay-$role.log; done
+    install_newest
 }
 
 moved_data() {
@@ -83,4 +94,4 @@ public_certificate() {
 }
 
 new_grid
-for part in ${PARTS:-second_format old_folder moved_data full_disk cut_short public_certificate}; do $part; done
+for part in ${PARTS:-second_format old_folder old_script moved_data full_disk cut_short public_certificate}; do $part; done

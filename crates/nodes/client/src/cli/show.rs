@@ -256,6 +256,13 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
         [count(fleet.workers, "worker"), count(fleet.cores, "core"), count(fleet.accounts, "account")];
     let mut store =
         store.map_or(String::new(), store_health) + &super::backup::describe(cluster.backup.as_ref());
+    if !cluster.forgotten_jobs.is_empty() {
+        let ids: Vec<_> = cluster.forgotten_jobs.iter().map(ToString::to_string).collect();
+        store += &format!(
+            "The store has files of jobs that the ledger has forgotten, such as {}. `assay job delete` frees them.\n",
+            ids.join(" ")
+        );
+    }
     if cluster.retention_paused {
         store += &format!("{}\n", super::storage::RETENTION_PAUSED);
     }

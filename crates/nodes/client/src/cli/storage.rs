@@ -27,8 +27,21 @@ pub(super) async fn delete(client: &Client, job: &str, output: Printer) -> anyho
             status => drop(status?),
         }
     }
-    let status = client.delete_job(id).await?;
+    let status = match client.delete_job(id).await {
+        Err(Error::Refused(problem))
+            if problem.cause == Cause::NotFound && is_forgotten(client, id).await =>
+        {
+            client.abandon_upload(id).await?;
+            let text = format!("The files of job {id}, which the ledger had forgotten, are being deleted.");
+            return output.print(&json!({ "id": id, "deleted": true }), text);
+        }
+        status => status?,
+    };
     output.print(&status, show::headline(&status))
+}
+
+async fn is_forgotten(client: &Client, id: JobId) -> bool {
+    client.cluster().await.is_ok_and(|cluster| cluster.forgotten_jobs.contains(&id))
 }
 
 async fn is_upload(client: &Client, id: JobId) -> anyhow::Result<bool> {

@@ -35,7 +35,7 @@ pub struct Submitter {
     pub ledger: Ledger,
     /// The name of its token. The root token's is empty, which no other may be.
     pub name: String,
-    is_operator: bool,
+    pub is_operator: bool,
     pub(super) token: Hash,
     pub(super) tag: Option<EditTag>,
 }

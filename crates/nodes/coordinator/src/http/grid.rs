@@ -63,8 +63,8 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluste
     };
     let member_ids = shared.config.raft_members().map(|member| member.member_id);
     let coordinators = roster.coordinators.iter().zip(member_ids).map(coordinator).collect();
-    let notary = |(place, member)| node(roster, &view, member, view.notaries.contains(&place));
-    let mut notaries: Vec<_> = roster.notaries.iter().enumerate().map(notary).collect();
+    let notary = |member: &Member| node(roster, &view, member, view.notaries.contains(&member.peer.id));
+    let mut notaries: Vec<_> = roster.notaries.iter().map(notary).collect();
     for (node, member) in notaries.iter_mut().zip(&roster.notaries) {
         let cut_off = view.cut_off_notaries.contains(&member.peer.id).then(|| NodeHealth::CUT_OFF.into());
         if let Some(why) = shared.notary_alerts.why_not_ready(member.peer.id).or(cut_off) {
@@ -81,6 +81,7 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluste
         store: None,
         backup: shared.replica.peek(|ledger| super::backup::describe(ledger, roster)),
         retention_paused: shared.replica.peek(|ledger| ledger.is_retention_paused()),
+        forgotten_jobs: shared.replica.peek(|ledger| shared.notary_alerts.forgotten_jobs(ledger)),
     }))
 }
 

@@ -161,7 +161,15 @@ pub(super) fn early_work(ledger: &Ledger, id: JobId) -> Option<EarlyWork> {
     responses((status = OK)))]
 pub async fn abandon(State(shared): Api, submitter: Submitter, Path(id): Path<JobId>) -> JsonReply<()> {
     submitter.may_change(id)?;
-    submitter.order(&shared, Action::Abandon(id)).await?;
+    if !submitter.is_operator && shared.notary_alerts.forgotten_jobs(&submitter.ledger).contains(&id) {
+        return Err(
+            Cause::Forbidden.because(format!("the grid has forgotten whose {id} was; ask its operator"))
+        );
+    }
+    let is_forgotten = submitter.is_operator && submitter.ledger.is_unknown(id);
+    submitter
+        .order(&shared, if is_forgotten { Action::DeleteForgotten(id) } else { Action::Abandon(id) })
+        .await?;
     Ok(Json(()))
 }
 

@@ -204,12 +204,12 @@ impl PublishedResults {
     /// Asks the notaries in a random order, those that have a session first.
     async fn read(&self, job: JobId, piece: PieceRef) -> Result<Body, Problem> {
         let capability = admission(&self.shared, job, Access::Download, STRANGERS.into())?.capability;
-        let mut notaries: Vec<_> = self.shared.config.roster.notaries.iter().enumerate().collect();
+        let mut notaries: Vec<_> = self.shared.config.roster.notaries.iter().collect();
         notaries.shuffle(&mut rand::rng());
         let view = self.shared.view();
-        notaries.sort_by_key(|(place, _)| !view.notaries.contains(place));
+        notaries.sort_by_key(|notary| !view.notaries.contains(&notary.peer.id));
         let mut last_failure = String::new();
-        for (_, notary) in notaries {
+        for notary in notaries {
             let request = Request::get(format!("{FOR_COORDINATORS_PATH}{}", file_path(job, piece)))
                 .header(AUTHORIZATION, format!("Bearer {capability}"))
                 .body(Body::empty())

@@ -114,11 +114,12 @@ fn missing_program(job: &Job, view: &View) -> Option<MissingProgram> {
 }
 
 fn absent_notaries(shared: &Shared, view: &View) -> Vec<String> {
-    let roster = shared.config.roster.notaries.iter().enumerate();
-    let absent = roster.filter(|(place, notary)| {
-        !view.notaries.contains(place) || shared.notary_alerts.why_not_ready(notary.peer.id).is_some()
+    let roster = shared.config.roster.notaries.iter();
+    let absent = roster.filter(|notary| {
+        !view.notaries.contains(&notary.peer.id)
+            || shared.notary_alerts.why_not_ready(notary.peer.id).is_some()
     });
-    absent.map(|(_, notary)| notary.name.clone()).collect()
+    absent.map(|notary| notary.name.clone()).collect()
 }
 
 fn stage_activity(job: &Job, stage: u8, running: u32) -> StageActivity {

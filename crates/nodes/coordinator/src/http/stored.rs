@@ -39,13 +39,12 @@ pub(super) async fn confirm(shared: &Shared, upload: JobId, pieces: &[PieceRef])
 
 async fn ask_notaries(shared: &Shared, upload: JobId, pieces: &[PieceRef]) -> Result<(), Problem> {
     let (client, question) = (Client::new(&shared.config.key, ClientOptions::default()), (upload, pieces));
-    let (mut notaries, view) =
-        (Vec::from_iter(shared.config.roster.notaries.iter().enumerate()), shared.view());
+    let (mut notaries, view) = (Vec::from_iter(shared.config.roster.notaries.iter()), shared.view());
     notaries.shuffle(&mut rand::rng());
-    notaries.sort_by_key(|(place, _)| !view.notaries.contains(place));
+    notaries.sort_by_key(|notary| !view.notaries.contains(&notary.peer.id));
     let requests: Vec<_> = notaries
         .iter()
-        .map(|(_, notary)| {
+        .map(|notary| {
             client.call::<_, Result<(), Problem>>(
                 &notary.peer,
                 CONFIRM_INPUT_PATH,

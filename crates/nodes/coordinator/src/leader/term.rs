@@ -168,7 +168,7 @@ impl Term {
         } = self.scheduler.activity();
         let [open, punchable, symmetric, no_udp] = workers_by_reach.map(u64::from);
         let attempts = |job: &JobActivity| job.stages.iter().map(|stage| u64::from(stage.running)).sum();
-        let roster = self.shared.config.roster.notaries.iter().enumerate();
+        let roster = &self.shared.config.roster;
         let view = View {
             fleet: Fleet {
                 workers: workers.into(),
@@ -187,9 +187,12 @@ impl Term {
             gateways: self.routes.gateways().collect(),
             cut_off_notaries,
             notaries: roster
-                .filter(|(_, notary)| self.routes.reaches(notary.peer.id))
-                .map(|(at, _)| at)
+                .notaries
+                .iter()
+                .map(|it| it.peer.id)
+                .filter(|&id| self.routes.reaches(id))
                 .collect(),
+            draining: roster.changes.draining.clone(),
         };
         if self.shared.has_every_gateway(&view) {
             self.scheduler.expect_accounts(0);

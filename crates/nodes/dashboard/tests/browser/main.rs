@@ -31,6 +31,7 @@ async fn serve(overview: serde_json::Value, job: serde_json::Value) -> String {
             store: None,
             backup: None,
             retention_paused: false,
+            forgotten_jobs: Vec::new(),
         }))
     };
     let explanation =

@@ -1,0 +1,84 @@
+//! Giving up the copies of a result that have moved: to notaries that were added, or back from a stand-in to its owner.
+//!
+//! A notary gives a copy up only once each of the object's owners has read its own back. An owner gives up nothing, so two
+//! notaries that have the same settings cannot rely on each other's copy. Of two that do not, the one with the older waits.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use assay_dataflow::JobId;
+use futures::{FutureExt, StreamExt, future::join_all, stream};
+use tokio::time::sleep;
+
+use crate::{
+    Error, Key, Kind, LedgerQueries, Needed, Store,
+    holdings::{HoldingsQuery, ListScope},
+};
+
+const RETRY_AFTER: Duration = Duration::from_secs(600);
+/// Hosts are added with a restart, so later rounds find only stand-ins' copies.
+const SHED_EVERY: Duration = Duration::from_secs(24 * 3600);
+const CONFIRMATIONS_AT_ONCE: usize = 4;
+
+impl Store {
+    pub(crate) async fn keep_shedding(&self, ledger: &dyn LedgerQueries) {
+        loop {
+            sleep(RETRY_AFTER).await;
+            if self.health().is_complete() && self.shed(ledger).await == Ok(true) {
+                sleep(SHED_EVERY).await;
+            }
+        }
+    }
+
+    /// Deletes this notary's copies of results that are not its share, and that all their owners have. Returns whether none
+    /// is left. A draining notary keeps everything.
+    pub async fn shed(&self, ledger: &dyn LedgerQueries) -> Result<bool, Error> {
+        let mut is_done = true;
+        if self.peers.len() >= self.copies(Kind::Result) && !self.draining.contains(&self.me) {
+            for (job, needed) in ledger.jobs().await? {
+                if matches!(needed, Needed::Result { .. }) {
+                    is_done &= self.shed_job(job, ledger).await?;
+                }
+            }
+        }
+        Ok(is_done)
+    }
+
+    async fn shed_job(&self, job: JobId, ledger: &dyn LedgerQueries) -> Result<bool, Error> {
+        let mut surplus = self.volume.good_copies(job, Kind::Result).await?;
+        surplus.retain(|&key, _| !self.owns(key));
+        if surplus.is_empty() {
+            return Ok(true);
+        }
+        let count = surplus.len();
+        let confirm =
+            |(key, bytes)| self.is_with_owners(key, bytes).map(move |has_moved| has_moved.then_some(key));
+        let confirmed: Vec<_> =
+            stream::iter(surplus).map(confirm).buffer_unordered(CONFIRMATIONS_AT_ONCE).collect().await;
+        let moved: BTreeSet<Key> = confirmed.into_iter().flatten().collect();
+
+        // The empty question is for the revision that comes with its answer.
+        let query = HoldingsQuery { jobs: Vec::new(), scope: ListScope::Results };
+        for answer in join_all(self.peers.iter().map(|peer| peer.holdings(&query, &[]))).await {
+            answer?;
+        }
+        // In this order: a backup that begins later saves the owners' copies.
+        if moved.is_empty() || self.peers.iter().any(|peer| peer.is_ahead()) || ledger.is_backing_up().await?
+        {
+            return Ok(false);
+        }
+        tracing::info!(%job, objects = moved.len(), "deleting copies that have moved to other notaries");
+        self.volume.prune_kind(job, Kind::Result, |key| !moved.contains(&key)).await?;
+        Ok(moved.len() == count)
+    }
+
+    async fn is_with_owners(&self, key: Key, bytes: u64) -> bool {
+        let mut owners = self.writable(key.name);
+        owners.truncate(self.copies(key.kind));
+        for owner in owners {
+            if owner.peer().is_none() || owner.confirm(key, bytes).await.is_err() {
+                return false;
+            }
+        }
+        true
+    }
+}

@@ -1,0 +1,213 @@
+//! A store in a bucket is backed up, moved and upgraded without loss, and a crash leaves nothing in it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    fs,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use assay_commitment::{Piece, SecretKey};
+use assay_dataflow::JobId;
+use assay_lab::waiting::{block_on, until};
+use assay_protocol::stamp;
+use assay_store::{Bucket, Error, Kind, Store};
+use axum::{
+    body::{Bytes, to_bytes},
+    extract::{Query, Request},
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
+
+use crate::{
+    Reads,
+    backups::{restore, run, save_host},
+    cluster, fetch,
+};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const JOB: JobId = JobId(7);
+
+/// What a small S3 server holds. It checks no signature.
+#[derive(Default)]
+struct Contents {
+    objects: BTreeMap<String, Bytes>,
+    /// The parts of each unfinished upload.
+    uploads: BTreeMap<String, BTreeMap<u32, Bytes>>,
+    holds_parts: bool,
+    is_full: bool,
+}
+
+type S3 = Arc<Mutex<Contents>>;
+
+fn serve() -> (S3, String) {
+    let s3 = S3::default();
+    let served = s3.clone();
+    let routes = axum::Router::new().fallback(async move |Query(query), request: Request| {
+        let (method, key) = (request.method().to_string(), request.uri().path().replacen("/grid/", "", 1));
+        let body = to_bytes(request.into_body(), usize::MAX).await.unwrap_or_default();
+        let answer = served.lock().unwrap().answer(&method, key, &query, body);
+        match answer {
+            Some(answer) => answer,
+            None => std::future::pending().await,
+        }
+    });
+    block_on(async {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        (s3, endpoint)
+    })
+}
+
+impl Contents {
+    fn answer(
+        &mut self,
+        method: &str,
+        key: String,
+        query: &HashMap<String, String>,
+        body: Bytes,
+    ) -> Option<Response> {
+        let mut text = String::new();
+        let headers = [("etag", "\"1\""), ("last-modified", "Sat, 01 Jan 2000 00:00:00 GMT")];
+        match (method, query.contains_key("uploadId")) {
+            ("PUT", _) if self.is_full => {
+                return Some((StatusCode::FORBIDDEN, "QuotaExceeded").into_response());
+            }
+            ("GET", _) if query.contains_key("list-type") => text = self.list(query),
+            ("POST", _) if query.contains_key("delete") => {
+                let names = String::from_utf8_lossy(&body);
+                self.objects.retain(|name, _| !names.contains(&format!("<Key>{name}</Key>")));
+                text = names.replace("Delete", "DeleteResult").replace("Object>", "Deleted>");
+            }
+            ("POST", false) => {
+                self.uploads.insert(key, BTreeMap::new());
+                text = "<Result><UploadId>1</UploadId></Result>".into();
+            }
+            ("PUT", true) => {
+                self.uploads.get_mut(&key)?.insert(query["partNumber"].parse().unwrap(), body);
+                (!self.holds_parts).then_some(())?;
+            }
+            ("POST", true) => {
+                let parts: Vec<_> = self.uploads.remove(&key)?.into_values().collect();
+                self.objects.insert(key, parts.concat().into());
+                text = "<Result><ETag>1</ETag></Result>".into();
+            }
+            ("DELETE", true) => drop(self.uploads.remove(&key)),
+            ("DELETE", false) => drop(self.objects.remove(&key)),
+            ("PUT", false) => drop(self.objects.insert(key, body)),
+            _ => {
+                let found = self.objects.get(&key).cloned().ok_or(StatusCode::NOT_FOUND);
+                return Some(found.map(|bytes| (headers, bytes)).into_response());
+            }
+        }
+        Some((headers, text).into_response())
+    }
+
+    fn list(&self, query: &HashMap<String, String>) -> String {
+        let prefix = query.get("prefix").map_or("", String::as_str);
+        let describe = |(name, bytes): (&String, &Bytes)| {
+            Some(
+                match name.strip_prefix(prefix)?.split_once('/').filter(|_| query.contains_key("delimiter")) {
+                    Some((folder, _)) => {
+                        format!("<CommonPrefixes><Prefix>{prefix}{folder}/</Prefix></CommonPrefixes>")
+                    }
+                    None => format!(
+                        "<Contents><Key>{name}</Key><Size>{}</Size><LastModified>2000-01-01T00:00:00Z</LastModified></Contents>",
+                        bytes.len()
+                    ),
+                },
+            )
+        };
+        let entries: BTreeSet<_> = self.objects.iter().filter_map(describe).collect();
+        format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter(entries))
+    }
+}
+
+fn bucket(endpoint: &str) -> Bucket {
+    let [endpoint, region, access_key_id, secret_access_key] =
+        [endpoint, "r", "id", "secret"].map(|it| Some(it.into()));
+    Bucket { name: "grid".into(), endpoint, region, access_key_id, secret_access_key }
+}
+
+/// The end of a notary's settings.
+pub fn store_settings(endpoint: &str) -> String {
+    format!("\n[store]\n{}", toml::to_string(&bucket(endpoint)).unwrap())
+}
+
+async fn open(endpoint: &str) -> Store {
+    let store = Store::in_bucket(&bucket(endpoint), SecretKey::from_bytes([1; 32]).id()).await.unwrap();
+    store.check_format().await.unwrap();
+    store
+}
+
+#[test]
+fn a_store_moves_to_a_bucket_whose_backup_brings_back_what_was_deleted_since() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("300K", 1));
+    let deleted = reads.expect_result(&cluster, reads.submit(&cluster, "--graph-tasks 40")).id;
+    ["worker-0", "notary-0"].into_iter().for_each(|node| cluster.kill(node));
+    let ((s3, endpoint), config) = (serve(), cluster.dir().join("config/notary-0.toml"));
+    fs::write(&config, fs::read_to_string(&config).unwrap() + &store_settings(&endpoint)).unwrap();
+    let dir = cluster.node("notary-0").unwrap().dir.clone();
+    fs::create_dir(dir.join("incoming"))
+        .and_then(|()| fs::rename(dir.join("store"), dir.join("incoming/disk")))
+        .unwrap();
+    cluster.restart("notary-0").and_then(|()| cluster.await_trusted()).unwrap();
+    fetch(&cluster, deleted);
+
+    let cancelled = reads.submit(&cluster, "--graph-tasks 30");
+    run(&cluster, "cluster begin-backup").unwrap();
+    save_host(&cluster, 0).unwrap();
+    for order in
+        ["cluster end-backup".into(), format!("job delete {deleted}"), format!("job cancel {cancelled}")]
+    {
+        run(&cluster, &order).unwrap();
+    }
+    until("an empty bucket", TIMEOUT, || Ok((s3.lock().unwrap().objects.len() == 1).then_some(()))).unwrap();
+
+    restore(&mut cluster, 1);
+    cluster.restart("worker-0").unwrap();
+    for job in [deleted, cancelled] {
+        reads.expect_result(&cluster, job);
+        fetch(&cluster, job);
+    }
+}
+
+#[test]
+fn a_bucket_stays_readable_to_the_last_release_until_the_ledger_is_migrated() {
+    let (s3, endpoint) = serve();
+    s3.lock().unwrap().objects.insert(stamp::FILE_NAME.into(), stamp::encode(2).into());
+    let store = block_on(open(&endpoint));
+    for active in [2, 3] {
+        block_on(store.migrate(active)).unwrap();
+        assert_eq!(s3.lock().unwrap().objects[stamp::FILE_NAME], stamp::encode(active));
+    }
+}
+
+#[test]
+fn a_notary_aborts_the_upload_that_its_crash_has_left() {
+    let ((s3, endpoint), part) = (serve(), Piece::from_bytes(vec![1; 20 << 20]));
+    s3.lock().unwrap().holds_parts = true;
+    let (process, sent, at) = (tokio::runtime::Runtime::new().unwrap(), part.clone(), endpoint.clone());
+    process.spawn(async move { open(&at).await.save(JOB, Kind::Input, &sent).await });
+    let has_parts = || s3.lock().unwrap().uploads.values().any(|parts| !parts.is_empty());
+    until("a part", TIMEOUT, || Ok(has_parts().then_some(()))).unwrap();
+    drop(process);
+
+    s3.lock().unwrap().holds_parts = false;
+    let store = block_on(open(&endpoint));
+    assert!(s3.lock().unwrap().uploads.is_empty());
+    block_on(store.save(JOB, Kind::Input, &part)).unwrap();
+    block_on(store.load(Kind::Input.key(JOB, part.name().hash))).unwrap();
+    assert_eq!(s3.lock().unwrap().objects.len(), 2, "only the stamp and the part are left");
+}
+
+#[test]
+fn a_full_bucket_is_opened_and_read_and_says_that_it_is_full() {
+    let ((s3, endpoint), parts) = (serve(), [1, 2].map(|byte| Piece::from_bytes(vec![byte; 100])));
+    block_on(block_on(open(&endpoint)).save(JOB, Kind::Input, &parts[0])).unwrap();
+    s3.lock().unwrap().is_full = true;
+    let store = block_on(open(&endpoint));
+    block_on(store.load(Kind::Input.key(JOB, parts[0].name().hash))).unwrap();
+    assert_eq!(block_on(store.save(JOB, Kind::Input, &parts[1])).unwrap_err(), Error::Full);
+}
