@@ -203,6 +203,9 @@ pub const DISK_OVER_NEED: u64 = 2;
 pub const NEED_OVERESTIMATED: f64 = 1.5;
 /// A job that needs less than one part in this many of the disks begins whatever others need.
 pub const SMALL_JOB_DISK_ONE_IN: u64 = 8;
+/// Such a job is tiny if it writes no more than this, and declares no more fuel.
+pub const TINY_JOB_BYTES_MAX: u64 = 64 << 20;
+pub const TINY_JOB_FUEL_MAX: Duration = seconds(60);
 /// A job does not wait for others that together take less than one part in this many of what it does.
 pub const NEGLIGIBLE_DISK_ONE_IN: u64 = 4;
 

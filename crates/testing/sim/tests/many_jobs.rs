@@ -70,6 +70,25 @@ fn a_batch_builds_no_long_queue_at_a_slow_notary_and_keeps_it_mostly_busy() {
     assert!(seals_waited_for < 64.0 && busy_share > 0.9);
 }
 
+/// A known bug: see `journal/bugs/small-job-waits-beside-a-batch.md`.
+#[test]
+#[should_panic(expected = "it waits behind the batch")]
+fn a_batch_does_not_slow_another_submitters_job_at_a_starved_notary() {
+    let [alone, beside] = [0, 100].map(|batch| {
+        let mut model = tidewater_job(1e4, 1, 1, 1).with_audit_rate(0.0);
+        model.stages.iter_mut().for_each(|stage| stage.seal_cpu_s = 3.0);
+        let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+        grid.add_notary(MachineModel { cores: 1, ..MachineModel::NOTARY });
+        (0..8).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
+        (0..batch).for_each(|_| _ = grid.submit_as("batch", model.clone()));
+        grid.run_for(Duration::from_secs(120));
+        let (job, began) = (grid.submit_as("scientist", model), grid.now());
+        assert!(grid.run_until(HOUR, |grid| grid.is_right(job)));
+        grid.now() - began
+    });
+    assert!(beside <= 3 * alone, "it waits behind the batch: {beside:?}, against {alone:?} alone");
+}
+
 /// A step visits only the active jobs, so this also bounds the leader's work.
 #[test]
 fn only_a_submitters_oldest_jobs_are_active_under_any_leader_and_all_finish() {

@@ -6,11 +6,12 @@
 //! they have on workers, and wait until they fit. The oldest job is never set aside, so it ends. If it does not fit even by
 //! itself, notaries run the tasks for which no worker has room. So they do if the room is held by jobs that wait for something else.
 //!
-//! A job whose size can be foreseen is set aside before it begins, and so loses nothing.
+//! A job whose size can be foreseen is set aside before it begins, and so loses nothing. A tiny job never is. In place of
+//! that, notaries run its tasks that do not fit.
 
 use std::collections::BTreeMap;
 
-use assay_dataflow::JobId;
+use assay_dataflow::{JobId, Stage};
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
@@ -18,7 +19,7 @@ use super::{disk, estimate, needs};
 use crate::{
     params::{
         DISK_OVER_NEED, DORMANT_AFTER, NEED_OVERESTIMATED, NEGLIGIBLE_DISK_ONE_IN, SMALL_JOB_DISK_ONE_IN,
-        STARVED_FOR,
+        STARVED_FOR, TINY_JOB_BYTES_MAX, TINY_JOB_FUEL_MAX,
     },
     state::{AttemptState, RunnerState, SlotPool, State},
 };
@@ -78,6 +79,14 @@ pub(crate) fn is_stuck(state: &State, job: &Job) -> bool {
 /// Whether `other` gives its room up to a `job` that is stuck. One that is not starved itself will end, or soon be, or is dormant.
 pub(crate) fn yields_to(state: &State, other: &Job, job: &Job) -> bool {
     other.number > job.number && state.jobs[&other.id].room.starved_since.is_some()
+}
+
+/// Whether notaries could run all of a job in seconds. It would gain others no room by waiting for their end.
+pub(crate) fn is_tiny(state: &State, job: &Job) -> bool {
+    let fuel_s =
+        |stage: &Stage| u64::from(stage.tasks) * stage.budget.map_or(0, |it| u64::from(it.kernel_seconds));
+    total(job.pipeline.stages.iter().map(fuel_s)) <= TINY_JOB_FUEL_MAX.as_secs()
+        && need_bytes(state, job) <= TINY_JOB_BYTES_MAX.min(capacity_bytes(state) / SMALL_JOB_DISK_ONE_IN)
 }
 
 /// Whether the acknowledged jobs may need disk that open uploads have. It is cheap, and says no if the disks are mostly empty.

@@ -43,8 +43,13 @@ fn make_room(state: &mut State, jobs: &[&Job]) {
     for job in jobs.iter().filter(|job| !job.is_open()) {
         let soft = &state.jobs[&job.id].room;
         if yielding.is_empty() && !soft.refused.is_empty() && (soft.overflows || room::is_stuck(state, job)) {
-            yielding.extend(holding().filter(|other| room::yields_to(state, other, job)));
-            let overflows = yielding.is_empty() && used.is_no_room_to_come(state, job);
+            let stays_with_notaries = soft.overflows && room::is_tiny(state, job);
+            let in_the_way =
+                holding().filter(|other| !stays_with_notaries && room::yields_to(state, other, job));
+            let (tiny, others): (Vec<_>, Vec<_>) = in_the_way.partition(|other| room::is_tiny(state, other));
+            tiny.into_iter().for_each(|tiny| state.job_mut(tiny.id).room.overflows = true);
+            yielding.extend(others);
+            let overflows = stays_with_notaries || yielding.is_empty() && used.is_no_room_to_come(state, job);
             state.job_mut(job.id).room.overflows = overflows;
             if overflows {
                 leave_to_notaries(state, job);

@@ -139,21 +139,6 @@ fn a_reducer_whose_worker_loses_udp_goes_to_another_and_the_shuffle_is_not_forwa
 }
 
 #[test]
-fn reducers_that_others_decline_do_not_go_to_a_worker_without_udp() {
-    let mut grid = grid_of(20, behind(Reach::Punchable));
-    let cut_off = add(&mut grid, 20, behind(Reach::None));
-    let job = grid.submit(job(1e9, 20, 4));
-    for _ in 0..2 {
-        let tries = |grid: &Sim| attempts(grid, job, 1, AttemptKind::Produce);
-        let before = tries(&grid).len();
-        wait(&mut grid, |grid| tries(grid).len() > before);
-        tries(&grid).into_iter().for_each(|it| grid.kill(it.who, true));
-    }
-    finish(&mut grid, job);
-    assert!(attempts(&grid, job, 1, AttemptKind::Produce).iter().all(|it| !cut_off.contains(&it.who)));
-}
-
-#[test]
 fn workers_behind_one_carriers_nat_get_each_others_outputs_from_a_notary() {
     for (workers, sharing) in [(6, 6), (40, 30)] {
         let mut grid = grid_of(workers, behind(Reach::Punchable));

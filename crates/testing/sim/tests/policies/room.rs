@@ -111,3 +111,17 @@ fn jobs_that_plainly_do_not_fit_together_take_turns_and_fill_no_disk() {
     finish_all(&mut grid, &jobs);
     assert_eq!(grid.totals().full_disks, 0, "{:?}", jobs.map(|job| grid.job(job).progress.regenerated));
 }
+
+#[test]
+fn a_job_of_seconds_does_not_wait_for_the_end_of_one_that_overflows_the_disks() {
+    let mut grid = small_disks();
+    let large = grid.submit(job(4e9, 80, 80));
+    let mut times = Vec::new();
+    while grid.job(large).ending.is_none() {
+        let (small, began) = (grid.submit_as("another", job(1e7, 4, 4)), grid.now());
+        finish(&mut grid, small);
+        times.push((grid.now() - began).as_secs());
+        grid.run_for(MINUTE / 12);
+    }
+    assert!(grid.totals().full_disks > 0 && times.iter().all(|&seconds| seconds < 30), "{times:?}");
+}
