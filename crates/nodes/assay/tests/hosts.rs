@@ -68,6 +68,11 @@ fn a_notary_that_is_cut_off_from_its_peers_withdraws_but_still_serves_results() 
 }
 
 #[test]
+fn homes_behind_one_carriers_nat_have_their_outputs_forwarded() {
+    play("carrier.sh");
+}
+
+#[test]
 fn a_notary_whose_firewall_keeps_out_the_workers_is_named_and_jobs_go_on_without_it() {
     play("firewall.sh");
 }
