@@ -346,11 +346,8 @@ impl Client {
             let answer = request.send().await?;
             is_voter =
                 answer.status().is_success() || header(&answer, assay_api::VOTES_ONLY_HEADER).is_some();
-            if is_voter {
-                node.revision = header(&answer, REVISION_HEADER).and_then(|it| it.parse().ok());
-                node.revision_id =
-                    header(&answer, assay_api::REVISION_ID_HEADER).and_then(|it| it.parse().ok());
-            }
+            node.revision = header(&answer, REVISION_HEADER).and_then(|it| it.parse().ok());
+            node.revision_id = header(&answer, assay_api::REVISION_ID_HEADER).and_then(|it| it.parse().ok());
             crate::error::successful(answer).await
         };
         let answer = asking.await;

@@ -198,6 +198,25 @@ fn an_old_copy_of_the_operators_folder_ends_no_change_that_the_hosts_have_not_be
 }
 
 #[test]
+fn a_rotation_is_not_finished_beside_a_coordinator_that_is_up_with_old_settings_and_not_ready() {
+    let mut cluster = cluster("--workers 0 --notaries 1");
+    let file = cluster.dir().join("config/coordinator-0.toml");
+    let mut old_settings = assay_coordinator::Config::read(&file).unwrap();
+    change(&mut cluster, GridChange::Rotate { secret: Secret::SigningKey });
+    // It can call no other coordinator.
+    old_settings.raft_peers[1..].iter_mut().for_each(|address| address.set_port(1));
+    fs::write(&file, toml::to_string(&old_settings).unwrap()).unwrap();
+    cluster.restart("coordinator-0").unwrap();
+    let is_up = || {
+        let state = block_on(cluster.client().cluster()).map(|grid| grid.coordinators[0].state);
+        Ok(state.ok().filter(|state| *state == assay_api::NodeState::NotReady))
+    };
+    until("it to be up", TIMEOUT, is_up).unwrap();
+    let refusal = cluster.change(&GridChange::FinishRotation).unwrap_err().to_string();
+    assert!(refusal.contains("coordinator-0 does not run the newest settings"), "{refusal}");
+}
+
+#[test]
 fn a_lost_disk_is_not_formatted_as_if_the_grid_were_new() {
     let mut cluster = cluster("--workers 0 --notaries 1");
     cluster.destroy("coordinator-0").unwrap();
