@@ -25,7 +25,7 @@ Sessions may have all of the process's open files but 4,096, which is the sum of
 Those figures are of the nine idle workers of twelve, over a minute in which the others fetched a mapper's input. One task of a job keeps a worker's heartbeats quick until that job ends.
 
 This brings back the second row's danger, so a new leader guards its draws. Every coordinator remembers how many accounts the last leader had. While a coordinator is missing, and so is over a twentieth of those accounts,
-no auditor of a full audit is drawn, for up to 30 s. A killed leader's workers are back at once, so only a frozen one costs that wait. A coordinator that has seen no leader since it started remembers nothing, and does not wait.
+no auditor of a full audit is drawn, for up to 30 s. A killed leader's workers are back at once, so only a frozen one costs that wait. [The ledger now has those accounts](bugs/draws-after-an-election.md), by name.
 
 ## A name that outlives the hosts
 An invitation may name only coordinators that have been retired. The relay used to tell such a worker of the new ones. Now the invitation carries the first host's name, and any coordinator answers there with a roster that the grid key has signed.

@@ -155,6 +155,8 @@ pub enum Command {
         /// The backup, as that coordinator's settings would have begun it.
         in_its_view: Box<crate::Backup>,
     },
+    /// Records what the leader's successor has to know.
+    HandOver(crate::HandoverNote),
     /// Ends the backup with this id, so that notaries delete again.
     EndBackup(u64),
     /// Records the secrets that a coordinator's settings have replaced.

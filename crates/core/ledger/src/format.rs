@@ -40,6 +40,8 @@ pub struct Tables {
 
     pub(crate) setbacks: crate::restore::Setbacks,
 
+    pub(crate) handover: crate::Handover,
+
     pub(crate) import_shares: imbl::OrdMap<assay_dataflow::JobId, u16>,
 
     /// For each source of an open upload that has said so, how many files it has, and how long their names are.

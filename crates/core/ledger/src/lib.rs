@@ -18,6 +18,7 @@ mod credit;
 mod deletion;
 mod early;
 mod format;
+mod handover;
 mod intake;
 mod job;
 mod load;
@@ -48,6 +49,7 @@ pub use credit::Contribution;
 pub use deletion::{IDS_KEPT_MAX, Retention, STATUSES_KEPT_MAX, STATUSES_KEPT_MIN};
 pub use early::{Extension, OpenInput};
 pub use format::{Format, Tables};
+pub use handover::{Handover, HandoverNote, NotedWait, RescueStep};
 pub use intake::{Submission, Upload};
 pub use job::{AuditPolicy, Ending, FILE_NAME_BYTES_MAX, Job, JobProgress, Phase, StageCounts};
 pub use load::{Bounds, Resource};
@@ -129,6 +131,7 @@ impl Ledger {
             Command::EndBackup(backup) => self.end_backup(backup),
             Command::WentBack(epoch) => self.went_back(epoch),
             Command::Timed(timing) => self.members.record_timing(timing),
+            Command::HandOver(note) => self.hand_over(note),
             Command::SignUp(command) => self.sign_up(command),
             Command::FinalizeAgain { record, at } => self.finalize_again(*record, at, changes),
             Command::Retire(retired) => self.retire(retired),
@@ -200,10 +203,10 @@ impl Ledger {
         let (first_conviction, at) = (self.convictions.len(), self.no_earlier_than_clock(at));
         let stores_output =
             matches!(finding, Finding::Sealed { holds: true, .. } | Finding::Persisted { .. });
-        let (mut liars, trusts_diagnosis) = (Vec::new(), self.format() < 3);
+        let (mut liars, is_of_format_2) = (Vec::new(), self.format() < 3);
         let outcome = self.on_task(job, task, changes, |work| match finding {
             Finding::Ran { answer, blame, rejection } => {
-                let verdict = work::Verdict { answer: *answer, blame, rejection, at, trusts_diagnosis };
+                let verdict = work::Verdict { answer: *answer, blame, rejection, at, is_of_format_2 };
                 work.verdict(task, verdict, first_conviction, &mut liars)
             }
             Finding::SpotChecked { root, passed } => work.spot_checked(task, root, passed),

@@ -12,6 +12,8 @@
 //! 2. A notary runs it.
 //! 3. The inputs that this notary has not received are rescued in turn. That ends at the job's input, which notaries hold.
 //!
+//! The waits that are next in turn are [noted](notes) in the ledger, so a new leader [goes on](resume) with them.
+//!
 //! A rescue only adds attempts. It cancels none, replaces no auditor and fails no job. A stage has few rescues at a time, so
 //! where honest work is slower than any allowance, they cost little and cannot feed the overload.
 
@@ -19,7 +21,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use assay_commitment::NodeId;
 use assay_dataflow::{Budget, Pipeline, ProofMethod, Stage, TaskId};
-use assay_ledger::{AccountId, Job, OutputStatus, SealState};
+use assay_ledger::{AccountId, Job, Ledger, NotedWait, OutputStatus, RescueStep, SealState};
 use assay_protocol::{AttemptKind, FailureKind};
 use rand::{
     Rng,
@@ -27,9 +29,9 @@ use rand::{
 };
 
 use crate::{
-    params::{ALLOWANCE_INPUT_RATE, ALLOWANCE_MIN, CANDIDATES_MAX, RESCUES_ONE_IN},
+    params::{ALLOWANCE_INPUT_RATE, ALLOWANCE_MIN, CANDIDATES_MAX, NOTE_PERIOD_MIN, RESCUES_ONE_IN},
     policy::{audits, needs, reach, retry},
-    state::{AttemptState, Awaited, RescueStep, RunnerState, SlotPool, State},
+    state::{AttemptState, Awaited, RunnerState, SlotPool, State},
     step::attempts,
 };
 
@@ -144,17 +146,43 @@ pub(crate) fn tick(state: &mut State, rng: &mut impl Rng, job: &Job, elapsed: Du
         jobs: state.jobs.len() as u32,
     };
     let rescues_max = grid.accounts.div_ceil(RESCUES_ONE_IN * grid.jobs) as usize;
+    // An earlier leader's rescuers may still be on their way here.
+    let may_act = !state.is_expecting_runners();
     // Readers go first, so that the inputs which they lack are rescued in the same tick.
     for stage in (0..job.stages.len() as u8).rev() {
         let allowance = allowance(&job.pipeline, job.input.bytes, stage, grid);
         let waits = &mut state.stage_mut(job.id, stage).waits;
         waits.advance(elapsed.div_duration_f64(allowance));
+        if !may_act {
+            continue;
+        }
         waits.begin_rescues(rescues_max);
         let due = waits.rescues.iter().filter(|(_, rescue)| waits.has_passed(rescue.deadline));
         for index in due.map(|(&index, _)| index).collect::<Vec<_>>() {
             take_next_step(state, rng, job, TaskId::new(stage, index));
         }
         await_lacked_inputs(state, job, stage);
+    }
+}
+
+/// What a successor needs in order to go on with the waits of all jobs.
+pub(crate) fn notes(state: &State) -> Vec<NotedWait> {
+    let accounts = state.fleet.eligible_accounts().len().max(state.takeover.accounts_expected).max(1);
+    let rescues_max = accounts.div_ceil(RESCUES_ONE_IN as usize * state.jobs.len().max(1));
+    let stages = state.jobs.iter().flat_map(|(&id, job)| (0..).zip(&job.stages).map(move |it| (id, it)));
+    stages.flat_map(|(job, (at, stage))| stage.waits.notes(job, at, rescues_max)).collect()
+}
+
+/// Goes on with the waits that an earlier leader has noted, as far as they have not ended since.
+pub(crate) fn resume(state: &mut State, ledger: &Ledger) {
+    for noted in ledger.handover().waits.iter() {
+        if let Some(job) =
+            state.running_job(ledger, noted.job).filter(|job| job.pipeline.contains(noted.task))
+        {
+            let now = state.now;
+            state.stage_mut(job.id, noted.task.stage).waits.resume(noted, now);
+            observe(state, job, noted.task);
+        }
     }
 }
 
@@ -198,6 +226,7 @@ fn take_next_step(state: &mut State, rng: &mut impl Rng, job: &Job, id: TaskId) 
     rescue.attempts.extend(attempt);
     state.rescues += u32::from(attempt.is_some());
     state.dirty.insert((job.id, id));
+    state.note_waits_at = state.note_waits_at.min(state.now + NOTE_PERIOD_MIN);
 }
 
 /// The accounts that run the task or hold its output, and so may be why it is overdue.

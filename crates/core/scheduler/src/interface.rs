@@ -98,6 +98,10 @@ pub enum ProposalId {
     Fail(JobId),
     /// The timing of a worker's uplink.
     Timing(NodeId),
+    /// The note of the backstop's waits, for the next leader.
+    Waits,
+    /// The note of the accounts that are in the draw, for the next leader.
+    Accounts,
 }
 
 /// What a new leader starts from, besides the ledger.

@@ -1,7 +1,7 @@
 //! The leader's scheduler: who is alive, who holds what, who runs what, and what should happen next.
 //!
-//! All of it is soft state: nothing here is logged, and losing it costs only time. A new leader starts with an empty
-//! scheduler and fills it from the runners' inventories. The scheduler does no I/O: time and a seed come in, and
+//! All of it is soft state, and losing it costs only time. A new leader starts with its predecessor's few notes
+//! (`step::handover`), and learns the rest from the runners' inventories. The scheduler does no I/O: time and a seed come in, and
 //! [`Effect`]s go out.
 //!
 //! The ledger checks all that the scheduler proposes, with one exception: it cannot tell whether auditors were drawn
@@ -67,17 +67,13 @@ impl Scheduler {
         let mut jobs: Vec<_> = ledger.running_jobs().collect();
         jobs.sort_by_key(|job| job.number);
         jobs.into_iter().for_each(|job| state.open_job(job));
+        backstop::resume(&mut state, ledger);
         Self { state, rng: StdRng::from_seed(start.seed) }
     }
 
     /// Fails a job sooner, so that a short test shows whether the failures of an outage are counted.
     pub fn set_failures_max(&mut self, failures: u8) {
         self.state.notary_failures_max = failures;
-    }
-
-    /// Says how many accounts an earlier leader had, for as long as some may be waiting at a coordinator that is silent.
-    pub fn expect_accounts(&mut self, accounts: u64) {
-        self.state.takeover.accounts_expected = accounts;
     }
 
     /// Says what the date is at `now`. A host's clock may be put right at any time, so call it before each batch of events.

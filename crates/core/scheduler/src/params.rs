@@ -67,6 +67,17 @@ pub const ALLOWANCE_INPUT_RATE: f64 = 8000.0;
 /// A stage has one rescue at a time for this many accounts. Jobs share them.
 pub const RESCUES_ONE_IN: u32 = 16;
 
+// What a leader notes for its successor (`step::handover`).
+
+/// Waits are noted whenever the term has grown by a quarter, within these bounds.
+pub const NOTE_PERIOD_MIN: Duration = seconds(1);
+pub const NOTE_PERIOD_MAX: Duration = seconds(60);
+/// So many waits take about 500 kB. One job on 25,000 workers has 1,563 for each stage.
+pub const NOTED_WAITS_MAX: usize = 16_384;
+/// The accounts are noted once over one in this many have come or gone. That takes 3 kB a second of the log at most.
+pub const UNNOTED_ACCOUNTS_ONE_IN: usize = 100;
+pub const NOTE_PERIOD_PER_ACCOUNT: Duration = millis(1);
+
 // Measuring (`state::meter`, `state::demand`).
 
 /// A holder's rate is measured over this many heartbeats. Readers report at least once in two.
@@ -275,7 +286,7 @@ pub const AUDIT_RATE: f64 = 0.03;
 pub const NEWCOMER_AUDIT_RATE: f64 = 0.25;
 /// A new leader draws for a proof once all but one in this many of the accounts are back. If all the missing ones are honest, 2%
 /// of attackers are then 2.1%.
-pub const MISSING_FROM_DRAW_ONE_IN: u64 = 20;
+pub const MISSING_FROM_DRAW_ONE_IN: usize = 20;
 /// An output that awaits a seal is outsized beyond this many times its task's share of the job's input, and this
 /// many bytes. On 30x reads a k-mer table is about 3 shares.
 pub const OUTSIZED_SHARES: u64 = 64;

@@ -39,7 +39,7 @@ pub(crate) use self::{
     runner::{CallRounds, POOLS, Principal, RunnerState, SlotPool},
     submitters::Submitters,
     takeover::Takeover,
-    waits::{RescueStep, Waits},
+    waits::Waits,
 };
 use crate::{
     Effect, ProposalId, TermStart,
@@ -82,6 +82,9 @@ pub(crate) struct State {
     pub forwarded_bytes: u64,
     /// How many attempts the backstop has added since that was last asked.
     pub rescues: u32,
+    /// When the waits and the accounts are next noted for this leader's successor.
+    pub note_waits_at: Duration,
+    pub note_accounts_at: Duration,
     pub last_tick: Duration,
     pub next_tick: Duration,
     /// What the next step will return.
@@ -111,6 +114,8 @@ impl State {
             lacking_sources: BTreeSet::new(),
             forwarded_bytes: 0,
             rescues: 0,
+            note_waits_at: Duration::ZERO,
+            note_accounts_at: Duration::ZERO,
             last_tick: Duration::ZERO,
             next_tick: Duration::ZERO,
             effects: Vec::new(),

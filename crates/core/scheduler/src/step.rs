@@ -5,6 +5,7 @@ pub(crate) mod attempts;
 mod cut_off;
 pub(crate) mod early;
 mod forwarding;
+mod handover;
 pub(crate) mod prefetch;
 pub(crate) mod presence;
 pub(crate) mod probation;
@@ -28,6 +29,7 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
         room::tick(state, ledger);
         let elapsed = state.now - state.last_tick;
         state.working_jobs(ledger).into_iter().for_each(|job| backstop::tick(state, rng, job, elapsed));
+        handover::tick(state, ledger);
         timing::tick(state, ledger);
         tick::run(state, ledger);
         prefetch::tick(state, ledger);

@@ -108,7 +108,6 @@ impl Coordinator {
             build,
             replica,
             view,
-            accounts_last_seen: Default::default(),
             metrics,
             notary_alerts: Default::default(),
         });

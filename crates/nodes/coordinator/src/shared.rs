@@ -3,10 +3,7 @@
 use std::{
     collections::BTreeMap,
     ops::Deref,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
@@ -43,8 +40,6 @@ pub(crate) struct Shared {
     pub replica: Replica<Replicated>,
     /// The leader's latest summary of the grid, or the default while this node has no link to a leader.
     pub view: watch::Sender<Arc<View>>,
-    /// How many accounts the leader had at work, when it last heard from every gateway. It outlasts that leader.
-    pub accounts_last_seen: AtomicU64,
     pub metrics: Metrics,
     pub notary_alerts: NotaryAlerts,
 }
@@ -55,16 +50,7 @@ impl Shared {
     }
 
     pub fn set_view(&self, view: Arc<View>) {
-        if self.has_every_gateway(&view) {
-            self.accounts_last_seen.store(view.fleet.accounts, Relaxed);
-        } else {
-            self.accounts_last_seen.fetch_max(view.fleet.accounts, Relaxed);
-        }
         self.view.send_replace(view);
-    }
-
-    pub fn has_every_gateway(&self, view: &View) -> bool {
-        view.gateways.len() >= self.config.roster.coordinators.len()
     }
 }
 

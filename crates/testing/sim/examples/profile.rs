@@ -249,6 +249,10 @@ fn main() {
         run.messages_to_coordinators,
         if run.correct { "correct" } else { "WRONG OR STUCK" },
     );
+    println!(
+        "no table proven for {:.0} s at most; {} rescues; made again while still held, by stage: {:?}",
+        run.standstill_seconds, run.rescues, run.copies
+    );
     println!("from a third of the way on: {}", run.eta_errors);
     if let Some((_, leg)) = options.real() {
         let (real, simulated) =

@@ -107,6 +107,8 @@ pub struct Totals {
     pub log_bytes: u64,
     /// Attempts that the backstop added.
     pub rescues: u32,
+    /// Restorations that were begun although a worker that had signed the output still held it, by stage.
+    pub copies: BTreeMap<u8, u64>,
     /// How many times each task's kernel was run to produce it, by stage.
     pub produced: BTreeMap<u8, u64>,
 }

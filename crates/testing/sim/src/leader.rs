@@ -7,9 +7,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Command, Ledger, Outcome};
 use assay_liveness::HEARTBEATS_MISSED_MAX;
-use assay_protocol::{Assignment, FetchCapability, Inventory, Report, ToRunner};
+use assay_protocol::{Assignment, AttemptKind, FetchCapability, Inventory, Report, ToRunner};
 use assay_scheduler::{Effect, FleetActivity, ProposalId, Scheduler, SchedulerEvent, TermStart};
 use rand::{RngExt, rngs::StdRng};
 
@@ -175,9 +176,18 @@ impl Sim {
                 self.trace(index_of(*to), format_args!("is given {attempt:?}: {kind:?} {task:?}"));
                 self.tell_adversary(index_of(*to), task);
                 self.check_assignment(index_of(*to), assignment);
+                if kind == AttemptKind::Restore && self.is_held_by_a_signer(job, task) {
+                    *self.totals.copies.entry(task.stage).or_default() += 1;
+                }
             }
             self.hold_for_sleepers(effect).into_iter().for_each(|effect| self.perform(effect));
         }
+    }
+
+    fn is_held_by_a_signer(&self, job: JobId, id: TaskId) -> bool {
+        let task = self.job(job).task(id);
+        let mut signers = task.signers.iter().map(|it| &self.nodes[index_of(it.commitment.signer)]);
+        signers.any(|node| node.is_up && node.disk.output((job, id)) == task.root())
     }
 
     pub(crate) fn perform(&mut self, effect: Effect) {

@@ -41,6 +41,10 @@ pub struct RunReport {
     pub stage_seconds: Vec<f64>,
     /// How long the small job took, if there was one and it ended first.
     pub small_job_seconds: Option<f64>,
+    /// The longest time in which no further table was proven, between the first seal's verdict and the last table's proof.
+    pub standstill_seconds: f64,
+    /// For each stage: restorations that were begun although a worker that had signed the output still held it.
+    pub copies: Vec<u64>,
     /// How good the scheduler's ETAs were.
     pub eta_errors: EtaErrors,
     /// The ledger's counts for the job, at its end.
@@ -134,6 +138,7 @@ impl Profile {
         let (mut seconds, mut stage_seconds, mut sampled) =
             (0.0, Vec::new(), (0.0, run.grid.totals().clone()));
         let (mut small_job, mut small_job_seconds) = (None, None);
+        let (mut last_proof, mut standstill_seconds) = (None, 0.0_f64);
         let mut etas = Vec::<(f64, Option<u64>)>::new();
         while run.grid.job(job).ending.is_none() && seconds < FLOORS_MAX * floor + DAY_SECONDS {
             run.grid.step();
@@ -145,6 +150,13 @@ impl Profile {
                 let small =
                     *small_job.get_or_insert_with(|| grid.submit(tidewater_job(SMALL_JOB_BASES, 1, 1, 1)));
                 small_job_seconds = grid.is_right(small).then_some(seconds - at);
+            }
+            let tables = grid.job(job).counts(1);
+            if let Some((at, _)) = last_proof.filter(|&(_, proven)| proven < self.job.stages[1].tasks) {
+                standstill_seconds = standstill_seconds.max(seconds - at);
+            }
+            if last_proof.map_or(tables.proven + tables.broken > 0, |(_, proven)| proven < tables.proven) {
+                last_proof = Some((seconds, tables.proven));
             }
             if etas.last().is_none_or(|&(at, _)| seconds >= at + floor / ETAS_PER_FLOOR) {
                 etas.push((seconds, grid.activity().jobs.get(&job).and_then(|job| job.forecast?.eta_s)));
@@ -166,6 +178,7 @@ impl Profile {
             stage_seconds,
             small_job_seconds,
             hostile_attempts,
+            standstill_seconds,
             eta_errors: EtaErrors::of(&etas, seconds),
             ..self.measure(&run.grid, job, seconds)
         }
@@ -187,6 +200,10 @@ impl Profile {
             floor_seconds: 0.0,
             stage_seconds: Vec::new(),
             small_job_seconds: None,
+            standstill_seconds: 0.0,
+            copies: (0..job.stages.len() as u8)
+                .map(|at| totals.copies.get(&at).copied().unwrap_or(0))
+                .collect(),
             eta_errors: EtaErrors::default(),
             progress: job.progress,
             hostile_attempts: 0,

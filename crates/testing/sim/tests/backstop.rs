@@ -54,16 +54,20 @@ fn tasks_of_an_hour_are_left_alone_when_all_are_audited() {
 }
 
 /// The notaries say that they lack nothing, as a bug once made them. So no estimate can see a holder that withholds from them.
-#[test]
-fn the_backstop_ends_a_job_whose_estimates_are_blind() {
+/// Returns whether `job explain` would have named that holder.
+fn ends_with_blind_estimates(elections_every: Duration) -> bool {
     let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
     let notaries = [(); 3].map(|()| grid.add_notary(MachineModel::NOTARY));
     let withholder = grid.add_worker(MachineModel::HOME, Behaviour::HangsUpBeforeEnd(f64::INFINITY));
     (0..3).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
     grid.step();
     let job = grid.submit(tidewater_job(1e6, 4, 4, 4));
-    let mut has_named_it = false;
+    let (mut has_named_it, mut elected) = (false, grid.now());
     while grid.job(job).ending.is_none() && grid.now() < Duration::from_secs(3600) {
+        if grid.now() - elected >= elections_every {
+            grid.fail_over();
+            elected = grid.now();
+        }
         for notary in notaries {
             grid.inventory(notary).running.iter().for_each(|open| grid.blame(notary, open.body.attempt, &[]));
         }
@@ -73,7 +77,18 @@ fn the_backstop_ends_a_job_whose_estimates_are_blind() {
             wait.is_some_and(|wait| wait.seconds > 30 && wait.workers == [grid.id_of(withholder)]);
     }
     assert!(grid.is_right(job) && grid.totals().rescues > 0, "{:?}", grid.totals());
-    assert!(has_named_it, "`job explain` would not have named the withholder");
+    has_named_it
+}
+
+#[test]
+fn the_backstop_ends_a_job_whose_estimates_are_blind() {
+    assert!(ends_with_blind_estimates(Duration::MAX), "`job explain` would not have named the withholder");
+}
+
+/// An allowance is over a minute.
+#[test]
+fn deadlines_outlast_leaders_that_each_last_less_than_an_allowance() {
+    [10, 45].into_iter().for_each(|term_s| _ = ends_with_blind_estimates(Duration::from_secs(term_s)));
 }
 
 /// The `stalls` example makes longer searches.

@@ -4,8 +4,8 @@ use assay_commitment::Root;
 use assay_dataflow::{ProofMethod, TaskId};
 use assay_protocol::Answer;
 
-use super::{Work, replace::ReplacementError};
-use crate::{CaughtBy, Conviction, Outcome, SealState, Signer, SpotCheck, UnixTime};
+use super::Work;
+use crate::{CaughtBy, Conviction, Outcome, SealState, Signer, SpotCheck, Task, UnixTime};
 
 /// The contents of a `Finding::Ran`, with the time at which it was proposed.
 pub(crate) struct Verdict {
@@ -13,8 +13,9 @@ pub(crate) struct Verdict {
     pub blame: Option<Vec<u32>>,
     pub rejection: Option<String>,
     pub at: UnixTime,
-    /// Whether a user's job may fail over pieces that no notary has made, as it did before format 3.
-    pub trusts_diagnosis: bool,
+    /// Before format 3, a user's job could fail over pieces that no notary had made, and a diagnosis counted only while the
+    /// seal was still broken.
+    pub is_of_format_2: bool,
 }
 
 impl Work<'_> {
@@ -27,12 +28,10 @@ impl Work<'_> {
         convictions: &mut Vec<Conviction>,
     ) -> Outcome {
         let truth = &verdict.answer.commitment;
-        if !self.is_current(id, &truth.body) {
-            return Outcome::Stale;
-        }
-        let replacement = match self.replacement(id, &verdict.answer) {
-            Ok(replacement) => replacement,
-            Err(ReplacementError::Outdated | ReplacementError::Malformed) => return Outcome::Stale,
+        let (true, Ok(replacement)) =
+            (self.is_current(id, &truth.body), self.replacement(id, &verdict.answer))
+        else {
+            return if self.dispute_blamed(id, &verdict) { Outcome::Done } else { Outcome::Stale };
         };
         let (task, caught_by) = (self.job.task(id), self.caught_by(id));
         let is_upheld = task.root() == Some(truth.body.root);
@@ -79,8 +78,25 @@ impl Work<'_> {
             self.look_upstream(id, &verdict);
         } else if failed_its_own {
             self.handle_unexplained_seal_failure(id, verdict.at);
+        } else {
+            self.dispute_blamed(id, &verdict);
         }
         Outcome::Done
+    }
+
+    /// Disputes the mappers that a diagnosis has named, although the output whose seal broke is gone. Returns whether there
+    /// was one. Among many liars, the first to be found would otherwise void every other diagnosis that is under way.
+    fn dispute_blamed(&mut self, id: TaskId, verdict: &Verdict) -> bool {
+        let rests_on_this_seal = self.job.pipeline.is_sealed_against_input(id.stage);
+        let Some(blame) = verdict.blame.as_ref().filter(|_| rests_on_this_seal) else { return false };
+        if verdict.is_of_format_2 || self.job.inputs_proven(id) {
+            return false;
+        }
+        let is_unchecked = |task: &Task| task.is_readable() && !task.adjudicated && !task.disputed;
+        let blamed = self.job.pipeline.producers(id).filter(|it| blame.contains(&it.index));
+        let suspects: Vec<_> = blamed.filter(|&it| is_unchecked(self.job.task(it))).collect();
+        suspects.iter().for_each(|&suspect| self.update(suspect, |task| task.disputed = true));
+        !suspects.is_empty()
     }
 
     fn caught_by(&self, id: TaskId) -> CaughtBy {
@@ -126,7 +142,7 @@ impl Work<'_> {
             if suspects.is_empty()
                 && would_fail
                 && self.job.pipeline.has_user_seals()
-                && !verdict.trusts_diagnosis
+                && !verdict.is_of_format_2
             {
                 suspects = others;
             }

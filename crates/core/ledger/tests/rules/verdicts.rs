@@ -163,3 +163,17 @@ fn a_users_reducer_that_rejects_what_notaries_have_mapped_fails_its_job() {
     reject_and_blame_nobody(&mut grid);
     assert!(grid.failure().contains("fails on a notary too") && grid.convicted().is_empty());
 }
+
+/// Among many liars, notaries diagnose many broken seals at once, and the first mapper that is replaced overtakes them all.
+#[test]
+fn a_diagnosis_names_its_liars_although_another_has_been_replaced_meanwhile() {
+    for has_read_the_replacement in [false, true] {
+        let mut grid = with_broken_seal();
+        let early = grid.signed(NOTARY, LAST, LIE);
+        grid.adjudicate(MAPPERS[1], TRUTH);
+        let answer = if has_read_the_replacement { grid.signed(NOTARY, LAST, TRUTH) } else { early };
+        grid.find(LAST, Finding::Ran { answer, blame: Some(vec![0, 1]), rejection: None });
+        assert_eq!(MAPPERS.map(|id| grid.task(id).disputed), [true, false]);
+        assert_eq!(grid.convicted(), [node(1)]);
+    }
+}

@@ -7,7 +7,7 @@ use assay_protocol::{AttemptError, AttemptId, AttemptKind, FailureKind};
 use crate::{
     Outage, ProposalId, backstop,
     params::STALE_ANSWERS_FORGIVEN,
-    policy::{retry, room, speculation},
+    policy::{claims, retry, room, speculation},
     state::{AttemptState, Excuse, SlotPool, State},
     step::{attempts, probation},
 };
@@ -19,15 +19,19 @@ pub(super) fn decided(state: &mut State, ledger: &Ledger, proposal: ProposalId, 
             _ = state.dirty.insert((job, task))
         }
         ProposalId::Outcome(id) => outcome_decided(state, ledger, id, outcome),
-        ProposalId::Fail(_) | ProposalId::Timing(_) => {}
+        ProposalId::Fail(_) | ProposalId::Timing(_) | ProposalId::Waits | ProposalId::Accounts => {}
     }
 }
 
 fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: Option<Outcome>) {
     let Some(attempt) = state.attempts.get_mut(&id) else { return };
     attempt.is_reported = false;
-    let AttemptState { job, task, kind, runner, pool, recomputed, started, .. } = *attempt;
-    let was_overtaken = ledger.job(job).is_some_and(|job| job.progress.recomputed > recomputed);
+    let AttemptState { job, task, kind, runner, pool, recomputed, producers_recomputed, started, .. } =
+        *attempt;
+    let was_overtaken = ledger.running_job(job).is_some_and(|job| job.progress.recomputed > recomputed);
+    let is_mapper_replaced = ledger.running_job(job).is_some_and(|job| {
+        pool == SlotPool::Wide && claims::producers_recomputed(job, task) > producers_recomputed
+    });
     let stale_answers = &mut state.task_mut(job, task).stale_answers;
     match outcome {
         Some(Outcome::Done) => {
@@ -48,6 +52,8 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
         // The notary's inputs were replaced under it. If that counted as a failure, liars that are caught one after
         // another could make a job fail.
         Some(_) if pool == SlotPool::Notary && was_overtaken => {}
+        // A reducer reads every mapper, so each liar that is found overtakes it. That costs the liar an account.
+        Some(_) if is_mapper_replaced => {}
         Some(_) if *stale_answers < STALE_ANSWERS_FORGIVEN => {
             *stale_answers += 1;
             if !was_overtaken {

@@ -40,11 +40,10 @@ pub(crate) enum AuditStep {
 /// gradually, but attackers can do so at once. An early draw would pick mostly attackers, and a full audit is a proof
 /// only if its draw is fair.
 ///
-/// An idle worker has few heartbeats, and takes up to a lease to leave a coordinator that has frozen. So if a coordinator is
-/// missing, and so are many accounts, the wait is that long.
+/// An idle worker has few heartbeats, and takes up to a lease to leave a coordinator that has frozen. So while many of the earlier
+/// leader's accounts are missing, the wait is that long. They are known by name, so that newcomers cannot stand in for them.
 pub(crate) fn is_too_early_to_draw(state: &State, job: &Job, id: TaskId) -> bool {
-    let expected = state.takeover.accounts_expected;
-    let missing = expected.saturating_sub(state.fleet.eligible_accounts().len() as u64);
+    let (expected, missing) = (state.takeover.accounts_expected, state.takeover.accounts_missing.len());
     let are_many_missing = state.now < LEASE && missing * MISSING_FROM_DRAW_ONE_IN > expected;
     is_proof(job, id) && (state.is_expecting_runners() || are_many_missing)
 }

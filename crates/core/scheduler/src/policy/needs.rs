@@ -105,7 +105,10 @@ pub(crate) fn start(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> 
     if must_wait { Readiness::Later } else { Readiness::Now }
 }
 
-/// A task behind a shuffle may start before it can fetch everything, so that pieces travel as they are made.
+/// A task behind a shuffle may start before it can fetch everything, so that pieces travel as they are made. Nor does it wait
+/// for mappers that a conviction has voided: among hundreds of liars there always is one.
+///
+/// A disputed mapper is about to be replaced, though, and any run that had read it would have to be repeated.
 pub(crate) fn is_ready(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
     let Some(mappers) = job.pipeline.shuffled_from(id.stage).filter(|_| kind.runs_kernel()) else {
         return can_fetch(state, job, id, kind);
@@ -115,8 +118,11 @@ pub(crate) fn is_ready(state: &State, job: &Job, id: TaskId, kind: AttemptKind) 
         task if task.status == OutputStatus::Uncommitted && kind == AttemptKind::Produce => {
             mappers.is_worth_reading
         }
-        task if task.seal == SealState::Broken => mappers.all_current && mappers.is_undisputed,
-        _ => mappers.all_current,
+        _ if kind == AttemptKind::Audit => mappers.all_current,
+        task if task.seal == SealState::Broken || task.status == OutputStatus::Stale => {
+            mappers.all_committed && mappers.is_undisputed
+        }
+        _ => mappers.all_committed,
     }
 }
 
@@ -172,19 +178,19 @@ pub(crate) fn needs_handing_over(state: &State, job: &Job, id: TaskId) -> bool {
             || is_wanted(state, job, id))
 }
 
-/// Whether an attempt should wait because many of the stage's seals have broken. One lying mapper is the likely cause
-/// of all, so notaries stop sealing, and run one of the broken tasks to find it. Each conviction shows that there was
-/// another cause, and allows one more such run at a time.
+/// Whether an attempt should wait because the stage's seals are breaking. One lying mapper may be the cause of all, so
+/// notaries run only a few of the broken tasks at a time to find it, and stop sealing while most seals break.
+///
+/// But there may be hundreds of liars, and each search takes minutes. So each conviction on either side of the shuffle counts
+/// as a sign of another liar. The searches then double in size, and take a logarithmic number of rounds.
 fn awaits_diagnosis(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> bool {
+    let Some(mappers) = job.pipeline.shuffled_from(id.stage) else { return false };
     let counts = job.counts(id.stage);
-    let is_widespread = counts.broken > BROKEN_SEALS_TOLERATED && counts.broken > counts.proven;
-    if !is_widespread || job.pipeline.shuffled_from(id.stage).is_none() {
-        return false;
-    }
+    let liars = counts.convictions + job.counts(mappers).convictions;
     match kind {
-        AttemptKind::Seal => true,
+        AttemptKind::Seal => counts.broken > counts.proven.max(BROKEN_SEALS_TOLERATED * (1 + liars)),
         AttemptKind::Adjudicate if job.task(id).seal == SealState::Broken => {
-            state.stage(job.id, id.stage).adjudicating > counts.convictions
+            state.stage(job.id, id.stage).adjudicating >= BROKEN_SEALS_TOLERATED + liars
         }
         _ => false,
     }

@@ -231,7 +231,11 @@ impl<'a> PlacementSearch<'a> {
         let free = trusted.chain(state.fleet.ranked_on_probation(job.id, pool).take_while(has_slot));
         let free =
             free.filter(|runner| self.may_take(runner) && (includes_everybody || runner.is_connectable()));
-        let free = free.filter(|runner| self.cost.inflow == 0 || inflow::has_room(runner)).take(SCANNED_MAX);
+        let free = free.filter(|runner| self.cost.inflow == 0 || inflow::has_room(runner));
+        // The least busy may all have had their share, or have full disks, and that is why they are idle.
+        let is_fit = |it: &RunnerState| !self.has_failed(it) && self.has_disk(it) && self.has_quota(it);
+        let unfit = free.clone().position(is_fit).filter(|&unfit| unfit >= SCANNED_MAX).unwrap_or(0);
+        let free = free.skip(unfit).take(SCANNED_MAX);
         if !includes_everybody && free.clone().all(|runner| self.has_failed(runner) || !self.has_disk(runner))
         {
             return self.soonest(true);

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
-use assay_protocol::AttemptKind;
+use assay_protocol::{AttemptKind, Reach};
 
 use super::{audits, estimate, reach, shuffle, silence};
 use crate::{
@@ -173,4 +173,27 @@ pub(crate) fn has_waited_enough(state: &State, job: &Job, stage: u8, waited: Dur
         / f64::from(pieces)
         / (estimate::fresh_uplink(state) * DOWNLINK_WIDTH as f64);
     waited.as_secs_f64() >= make_s + others_s + EVIDENCE_SHARE * estimate::transfers_left_s(state, job)
+}
+
+/// Whether a mapper's readers, who cannot connect to its holders, would have their pieces much sooner if it were made again. A
+/// notary forwards an output only whole, however few pieces are still wanted.
+pub(crate) fn is_forwarding_slow(state: &State, job: &Job, id: TaskId) -> bool {
+    let is_reachable = || reach::can_read(state, job, id, Reach::Punchable);
+    if !job.feeds_a_shuffle(id.stage)
+        || !reach::has_stranded_reader(state, job, id)
+        || reach::needs_everybody(state, job)
+        || is_reachable()
+    {
+        return false;
+    }
+    let (demand, bytes) =
+        (state.stage(job.id, id.stage).demand.of(id.index), estimate::credible_bytes(state, job, id) as f64);
+    let is_under_way = state.attempts_at(job.id, id).any(|it| it.kind == AttemptKind::Forward);
+    let unforwarded = if is_under_way { demand.credible().min(1.0) } else { 1.0 };
+    let rate = state.holders(job, id).map(|holder| holder.uplink.rate()).fold(0.0, f64::max);
+    let wanted = f64::from(demand.readers) / f64::from(job.pipeline.pieces(id))
+        + estimate::unstarted_share(state, job, id.stage);
+    let (make_s, send_s) =
+        (estimate::quickest_attempt_s(state, job, id.stage), wanted * bytes / estimate::fresh_uplink(state));
+    is_worth_redoing(state, job, id.stage, unforwarded * bytes / rate, make_s, send_s)
 }

@@ -193,7 +193,7 @@ impl Fixture {
         let tasks = self.job.pipeline.stage(stage).tasks;
         (0..tasks).for_each(|index| self.commit(0, TaskId::new(stage, index), MB));
         let summary = &mut self.state.stage_mut(JOB, stage).summary;
-        (summary.all_current, summary.all_available) = (true, true);
+        (summary.all_committed, summary.all_current, summary.all_available) = (true, true, true);
     }
 
     fn hold(&mut self, runner: u8, task: TaskId) {

@@ -146,6 +146,8 @@ pub(crate) struct Apportionment {
 pub(crate) struct StageSummary {
     /// Enough of the stage's outputs exist for reducers to start.
     pub is_worth_reading: bool,
+    /// Each has had an output, though some may be void now.
+    pub all_committed: bool,
     pub all_current: bool,
     pub all_available: bool,
     pub all_proven: bool,

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use assay_ledger::Ledger;
+use assay_ledger::{AccountId, Ledger};
 use assay_protocol::AttemptId;
 
 use crate::params::{LISTENING_LULL, LISTENING_MAX, LISTENING_MIN};
@@ -22,8 +22,9 @@ pub(crate) fn first_attempt(term: u64) -> AttemptId {
 /// What a new leader must remember while it takes over its predecessor's jobs.
 pub(crate) struct Takeover {
     pub has_inherited_jobs: bool,
-    /// How many accounts an earlier leader had, or zero once every coordinator has been heard from.
-    pub accounts_expected: u64,
+    /// How many accounts the earlier leader had, and those of them that are still waited for.
+    pub accounts_expected: usize,
+    pub accounts_missing: Vec<AccountId>,
     listen_until: Duration,
     /// The [`first_attempt`] of each leader whose attempts may be adopted.
     predecessors: BTreeSet<AttemptId>,
@@ -39,7 +40,8 @@ impl Takeover {
         let listen_until = if has_inherited_jobs { LISTENING_MIN } else { Duration::ZERO };
         Self {
             has_inherited_jobs,
-            accounts_expected: 0,
+            accounts_expected: ledger.handover().accounts.len(),
+            accounts_missing: ledger.handover().accounts.to_vec(),
             listen_until,
             predecessors: predecessors.iter().copied().map(first_attempt).collect(),
             adopted: BTreeSet::new(),

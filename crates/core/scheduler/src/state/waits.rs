@@ -5,6 +5,8 @@ use std::{
     time::Duration,
 };
 
+use assay_dataflow::{JobId, TaskId};
+use assay_ledger::{NotedWait, RescueStep};
 use assay_protocol::AttemptId;
 use serde::{Deserialize, Serialize};
 
@@ -57,21 +59,6 @@ pub(crate) struct Rescue {
     pub deadline: StageTime,
 }
 
-/// How far a rescue has gone. Each step is taken when the one before has had an allowance.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum RescueStep {
-    #[default]
-    Begun,
-    /// A worker that was drawn at random runs the task.
-    Worker,
-    /// A notary runs it.
-    Notary,
-    /// The inputs that the notary lacks are rescued in turn.
-    LackedInputs,
-    /// The notary names no input that it lacks, and still does not finish. All are rescued.
-    AllInputs,
-}
-
 impl Waits {
     /// Moves the stage's clock on by this share of an allowance.
     pub fn advance(&mut self, allowances: f64) {
@@ -119,6 +106,36 @@ impl Waits {
         {
             self.by_deadline.pop_first();
             self.rescues.insert(index, Rescue::default());
+        }
+    }
+
+    /// The rescues, and as many of the other waits as would be rescued next. Those behind them have to wait their turn anyway.
+    pub fn notes(&self, job: JobId, stage: u8, rescues_max: usize) -> impl Iterator<Item = NotedWait> {
+        let next = self.by_deadline.iter().take(rescues_max.saturating_sub(self.rescues.len()));
+        self.rescues.keys().chain(next.map(|(_, index)| index)).map(move |index| {
+            let (wait, rescue) = (self.by_task[index], self.rescues.get(index));
+            let deadline = rescue.map_or(wait.deadline, |rescue| rescue.deadline);
+            NotedWait {
+                job,
+                task: TaskId::new(stage, *index),
+                is_for_answer: wait.awaited == Awaited::Answer,
+                is_lacked: self.lacked.contains(index),
+                left: deadline.0.saturating_sub(self.clock.0) as u32,
+                rescue: rescue.map(|rescue| (rescue.step, rescue.attempts.clone())),
+            }
+        })
+    }
+
+    /// Goes on with an earlier leader's wait.
+    pub fn resume(&mut self, noted: &NotedWait, now: Duration) {
+        let (index, deadline) = (noted.task.index, StageTime(self.clock.0 + u64::from(noted.left)));
+        let awaited = if noted.is_for_answer { Awaited::Answer } else { Awaited::Bytes };
+        self.set(index, None, now);
+        self.by_task.insert(index, Wait { awaited, since: now, deadline });
+        self.lacked.extend(noted.is_lacked.then_some(index));
+        match noted.rescue.clone() {
+            Some((step, attempts)) => _ = self.rescues.insert(index, Rescue { attempts, step, deadline }),
+            None => _ = self.by_deadline.insert((deadline, index)),
         }
     }
 

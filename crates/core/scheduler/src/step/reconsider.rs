@@ -176,6 +176,7 @@ fn review_shuffles(state: &mut State, job: &Job) {
         soft.all_committed = soft.all_committed.or((counts.committed == stage.tasks).then_some(now));
         let summary = StageSummary {
             is_worth_reading: is_worth_reading || soft.summary.is_worth_reading,
+            all_committed: counts.committed == stage.tasks,
             all_current: counts.current == stage.tasks,
             all_available: soft.available == stage.tasks,
             all_proven: counts.proven == stage.tasks,

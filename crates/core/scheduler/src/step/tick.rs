@@ -93,6 +93,12 @@ fn copy_slow_outputs(state: &mut State, job: &Job, stage: u8) {
     for index in state.stage(job.id, stage).demand.active().collect::<Vec<_>>() {
         let id = TaskId::new(stage, index);
         let is_candidate = state.task(job.id, id).is_held && !state.task(job.id, id).wants_copy;
+        if is_candidate && speculation::is_forwarding_slow(state, job, id) {
+            // Its holders are not to blame.
+            state.task_mut(job.id, id).wants_copy = true;
+            state.dirty.insert((job.id, id));
+            continue;
+        }
         let is_slow = is_candidate && speculation::are_holders_slow(state, job, id);
         let (step, window) = (state.now - state.last_tick, state.rate_window());
         let slow_for = &mut state.task_mut(job.id, id).slow_for;

@@ -4,7 +4,7 @@
 //! waits for a gateway or for the log.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -43,7 +43,6 @@ pub(super) async fn run(shared: Arc<Shared>, term: u64, new_links: mpsc::Receive
         let predecessors = ours.replica.terms_before(term);
         let start = TermStart { term, predecessors, seed: rand::random(), unix_time: unix_time() };
         let (mut scheduler, routes) = (Scheduler::new(start, &ledger), Routes::default());
-        scheduler.expect_accounts(ours.accounts_last_seen.load(Relaxed));
         scheduler.expect_notaries(ours.config.roster.notaries.len());
         #[cfg(feature = "lab")]
         let scheduler = ours.config.lab.configure(scheduler);
@@ -194,9 +193,6 @@ impl Term {
                 .collect(),
             draining: roster.changes.draining.clone(),
         };
-        if self.shared.has_every_gateway(&view) {
-            self.scheduler.expect_accounts(0);
-        }
         self.routes.publish(&Arc::new(view));
     }
 }

@@ -58,6 +58,27 @@ fn no_full_audit_is_drawn_from_those_who_are_first_back_after_a_failover() {
     withstand(&mut grid, job, HOUR, |_| {});
 }
 
+/// A third of the accounts are slow to come back, and as many new ones arrive at once.
+#[test]
+fn newcomers_do_not_stand_in_for_the_accounts_that_a_new_leader_has_yet_to_hear_from() {
+    let (mut grid, _) = grid(17, Behaviour::Honest);
+    let job = grid.submit(
+        tidewater_job(1e10, 60, 1, 1).with_proof_method(ProofMethod::FullAudit(2)).with_audit_rate(0.0),
+    );
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed > 0);
+    let slow = grid.workers().split_off(12);
+    slow.into_iter().for_each(|who| grid.cut_off(who, Duration::from_secs(20)));
+    grid.fail_over();
+    (0..6).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Colludes));
+    let undrawn = grid.job(job).tasks().filter(|(_, task)| task.promised.is_none());
+    let undrawn: Vec<_> = undrawn.map(|(id, _)| id).collect();
+    let is_any_drawn = |grid: &Sim| undrawn.iter().any(|&id| grid.job(job).task(id).promised.is_some());
+    assert!(!grid.run_until(Duration::from_secs(19), is_any_drawn));
+    assert!(undrawn.iter().any(|&id| grid.job(job).auditors_owed(id).is_some()), "nothing was left to draw");
+    assert!(grid.run_until(Duration::from_secs(3), is_any_drawn), "all are back, and the draws still wait");
+    withstand(&mut grid, job, HOUR, |_| {});
+}
+
 /// The honest workers of a dead coordinator reconnect gradually, while colluders are back at once.
 /// Half of the workers are away. One job has only some twenty draws, of which a fair draw often gives them under a third.
 #[test]

@@ -193,3 +193,22 @@ fn workers_that_ignore_a_notarys_summonses_do_not_get_it_taken_for_cut_off() {
         assert!(!grid.run_until(MINUTE / 60, |grid| !grid.activity().cut_off_notaries.is_empty()));
     }
 }
+
+/// A notary forwards an output only whole, and this one would take over ten minutes.
+#[test]
+fn a_late_reducer_does_not_wait_for_a_whole_mapper_to_be_forwarded() {
+    let mut grid = grid_of(60, behind(Reach::Punchable));
+    let job = grid.submit(job(2e10, 8, 7));
+    wait(&mut grid, |grid| grid.job(job).counts(1).current == 7);
+    let signer = |grid: &Sim, task| grid.job(job).task(task).signers[0].commitment.signer;
+    let holder =
+        |grid: &Sim, task| grid.workers().into_iter().find(|&it| grid.id_of(it) == signer(grid, task));
+    let last = (0..7).map(|at| TaskId::new(1, at)).find(|&it| !grid.job(job).task(it).proven).unwrap();
+    let [of_mapper, of_table] = [FIRST_MAPPER, last].map(|task| holder(&grid, task).unwrap());
+    grid.set_reach(of_mapper, Reach::Hard);
+    grid.kill(of_table, true);
+    let began = grid.now();
+    finish(&mut grid, job);
+    assert!(attempts(&grid, job, 0, AttemptKind::Restore).iter().any(|it| it.task == FIRST_MAPPER));
+    assert!(grid.now() - began < 10 * MINUTE && grid.totals().rescues == 0, "{:?}", grid.now() - began);
+}

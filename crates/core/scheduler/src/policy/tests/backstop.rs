@@ -1,13 +1,14 @@
 //! The backstop alone: no estimate runs here, as if workers had fooled them all.
 
 use assay_dataflow::Budget;
+use assay_ledger::HandoverNote;
 use assay_protocol::Missing;
 use rand::{SeedableRng, rngs::StdRng};
 
 use super::*;
 use crate::{
     Effect, GridSize, allowance,
-    backstop::{is_rescuer, observe, tick},
+    backstop::{is_rescuer, notes, observe, resume, tick},
 };
 
 /// Lets a little more than so many allowances pass, and returns the attempts that were added meanwhile.
@@ -134,4 +135,15 @@ fn an_allowance_covers_all_of_a_stages_bytes_and_fuel_on_slow_pcs() {
     assert_eq!(allowance_s(0, 1000, 1), 60 + 100);
     assert_eq!(allowance_s(3600, 1000, 1), 60 + 100 + 3 * 3600);
     assert_eq!(allowance_s(3600, 25, 2), 60 + 2 * 4 * (100 + 3 * 3600));
+}
+
+#[test]
+fn a_new_leader_goes_on_with_a_rescue_and_keeps_its_attempts() {
+    let mut fixture = Fixture::sealed(1);
+    assert_eq!(next_step(&mut fixture).1, AttemptKind::Produce);
+    fixture.apply(Command::HandOver(HandoverNote::Waits(notes(&fixture.state))));
+    fixture.stage(MAPPER).waits = Default::default();
+    resume(&mut fixture.state, &fixture.ledger);
+    assert!(is_rescuer(&fixture.state, &fixture.state.attempts[&fixture.state.last_attempt]));
+    assert_eq!(next_step(&mut fixture).1, AttemptKind::Adjudicate);
 }

@@ -125,3 +125,34 @@ fn an_outsized_output_is_not_forwarded_until_all_its_auditors_agree() {
     fixture.commit(2, MAPPER, 10_000 * MB);
     assert!(!is_over_cap(&fixture));
 }
+
+fn break_seal(fixture: &mut Fixture) {
+    let finding = Finding::Sealed { root: fixture.root(REDUCER), tally_round: 0, holds: false };
+    fixture.apply(Command::Finding { job: JOB, task: REDUCER, finding, at: 0 });
+}
+
+#[test]
+fn a_broken_seal_is_diagnosed_while_a_convicts_other_mappers_are_made_again() {
+    let mut fixture = Fixture::sealed(1);
+    (0..2).for_each(|stage| fixture.commit_stage(stage));
+    break_seal(&mut fixture);
+    let summary = &mut fixture.stage(MAPPER).summary;
+    (summary.all_current, summary.is_undisputed) = (false, true);
+    assert_eq!(needs::start(&fixture.state, &fixture.job, REDUCER, AttemptKind::Adjudicate), Readiness::Now);
+}
+
+#[test]
+fn notaries_diagnose_a_few_seals_at_a_time_and_one_more_for_each_conviction() {
+    let readiness = |(adjudicating, convictions)| {
+        let mut fixture = Fixture::sealed(1);
+        (0..2).for_each(|stage| fixture.commit_stage(stage));
+        break_seal(&mut fixture);
+        fixture.stage(MAPPER).summary.is_undisputed = true;
+        (fixture.stage(REDUCER).adjudicating, fixture.job.stages[0].convictions) =
+            (adjudicating, convictions);
+        needs::start(&fixture.state, &fixture.job, REDUCER, AttemptKind::Adjudicate)
+    };
+    let few = BROKEN_SEALS_TOLERATED;
+    let expected = [Readiness::Now, Readiness::Later, Readiness::Now];
+    assert_eq!([(few - 1, 0), (few, 0), (few, 1)].map(readiness), expected);
+}

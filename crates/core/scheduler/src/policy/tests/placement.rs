@@ -2,11 +2,12 @@
 
 use super::*;
 use crate::{
+    params::SCANNED_MAX,
     policy::{
         placement::{self, Placement},
         shuffle,
     },
-    state::{Queued, SlotPool},
+    state::{Apportionment, Queued, SlotPool},
 };
 
 /// Only workers 0 and 1 are here.
@@ -150,4 +151,22 @@ fn a_reducer_that_two_accounts_have_failed_at_still_waits_for_a_connectable_work
     let queued = Queued::urgent(REDUCER, AttemptKind::Produce);
     let placement = placement::choose(&fixture.state, &fixture.job, SlotPool::Wide, queued);
     assert!((4..8).all(|worker| placement != Placement::Assign(node(worker))), "{placement:?}");
+}
+
+/// They are idle just because they have had their share.
+#[test]
+fn a_mapper_finds_the_worker_with_a_share_left_behind_a_thousand_idle_ones_without() {
+    let mut fixture = two_workers();
+    for number in 1000..1000 + SCANNED_MAX as u32 {
+        let peer = Peer::open(NodeId::from_bytes(Hash::of(&number.to_le_bytes()).0), Vec::new());
+        let (id, State { fleet, throughput, .. }) = (peer.id, &mut fixture.state);
+        fleet.insert(peer, build(1), Some(AccountId(number)), [0; 3], throughput.fleet());
+        fleet.update(id, |worker| (worker.cores, worker.disk_bytes) = (1, DISK_BYTES));
+        fixture.stage(MAPPER).given.insert(id, 1);
+    }
+    fixture.begin(0, SHARD, AttemptKind::Audit);
+    fixture.begin(1, MAPPER, AttemptKind::Produce);
+    let level = 1.5 / fixture.runner(0).uplink.share_rate();
+    fixture.stage(MAPPER).shares = Some(Apportionment { level, dials: 0.0, horizon: None });
+    assert_eq!(place_as(&mut fixture, AttemptKind::Produce, true), Placement::Assign(node(0)));
 }

@@ -1,0 +1,51 @@
+//! Noting in the ledger the little soft state whose loss would cost more than time.
+//!
+//! Elections may follow each other faster than a deadline passes, so the backstop's waits have to outlast them. And attackers
+//! can be the first to find a new leader, so that must know whom to wait for before it draws auditors.
+
+use std::collections::BTreeSet;
+
+use assay_ledger::{Command, HandoverNote, Ledger};
+use assay_liveness::LEASE;
+
+use crate::{
+    ProposalId, backstop,
+    params::{
+        NOTE_PERIOD_MAX, NOTE_PERIOD_MIN, NOTE_PERIOD_PER_ACCOUNT, NOTED_WAITS_MAX, UNNOTED_ACCOUNTS_ONE_IN,
+    },
+    state::State,
+};
+
+pub(super) fn tick(state: &mut State, ledger: &Ledger) {
+    let here = state.fleet.eligible_accounts();
+    state.takeover.accounts_missing.retain(|it| state.now < LEASE && here.binary_search(it).is_err());
+    if state.now >= state.note_waits_at {
+        note_waits(state, ledger);
+    }
+    if state.now >= state.note_accounts_at {
+        note_accounts(state, ledger);
+    }
+}
+
+fn note_waits(state: &mut State, ledger: &Ledger) {
+    // However short its term turns out to be, a leader has noted most of it.
+    state.note_waits_at = state.now + (state.now / 4).clamp(NOTE_PERIOD_MIN, NOTE_PERIOD_MAX);
+    let mut waits = backstop::notes(state);
+    waits.sort_by_key(|wait| (wait.rescue.is_none(), wait.left));
+    waits.truncate(NOTED_WAITS_MAX);
+    if waits != *ledger.handover().waits {
+        state.propose_once(ProposalId::Waits, Command::HandOver(HandoverNote::Waits(waits)));
+    }
+}
+
+fn note_accounts(state: &mut State, ledger: &Ledger) {
+    // Those that this leader still waits for must be waited for by the next one too.
+    let accounts: BTreeSet<_> =
+        state.fleet.eligible_accounts().iter().chain(&state.takeover.accounts_missing).copied().collect();
+    let noted = ledger.handover().accounts.iter().copied().collect();
+    state.note_accounts_at = state.now + NOTE_PERIOD_MIN.max(NOTE_PERIOD_PER_ACCOUNT * accounts.len() as u32);
+    if accounts.symmetric_difference(&noted).count() * UNNOTED_ACCOUNTS_ONE_IN > accounts.len() {
+        let note = HandoverNote::Accounts(accounts.into_iter().collect());
+        state.propose_once(ProposalId::Accounts, Command::HandOver(note));
+    }
+}
