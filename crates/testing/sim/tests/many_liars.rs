@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use assay_sim::{
-    Behaviour, MachineModel, Spread, Timing,
+    Behaviour, MachineModel, Sim, Spread, Timing,
     profile::{Liars, Profile, RunReport, Start, tidewater_job},
 };
 
+const HOUR: Duration = Duration::from_secs(3600);
 /// Each mapper and each reducer computes for this long, so a search for liars and the repairs after it take three times that.
 const TASK_S: u32 = 100;
 
@@ -38,4 +39,23 @@ fn forty_lying_mappers_do_not_stop_the_sealing() {
         let [standstill, all] = [run.standstill_seconds, run.seconds].map(|it| it / f64::from(TASK_S));
         assert!(standstill < 3.0 && all < 13.0, "seed {seed}: {standstill} and {all} times a task's time");
     }
+}
+
+/// A notary asks only a few mappers' holders at a time. Those that it has yet to ask send it nothing, and are not slow.
+#[test]
+fn a_notary_that_works_through_a_reducers_many_inputs_has_none_of_them_made_again() {
+    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    grid.add_notary(MachineModel { down_mbit: 100.0, ..MachineModel::NOTARY });
+    let workers: Vec<_> = (0..400).map(|_| grid.add_worker(MachineModel::HOME, Behaviour::Honest)).collect();
+    grid.step();
+    let job = grid.submit(tidewater_job(2e9, 400, 8, 8).with_audit_rate(0.0));
+    let first_reducer = |grid: &Sim| grid.assigned().iter().find(|it| it.task.stage == 1).map(|it| it.who);
+    grid.run_until(HOUR, |grid| first_reducer(grid).is_some());
+    let liar = first_reducer(&grid).filter(|who| workers.contains(who)).unwrap();
+    grid.set_behaviour(liar, Behaviour::LiesOnce(1, Spread::Pieces(1)));
+    grid.run_until(HOUR, |grid| grid.job(job).counts(1).broken > 0);
+    let before = grid.job(job).progress.regenerated;
+    grid.run_until(HOUR, |grid| grid.job(job).ending.is_some());
+    assert!(grid.is_right(job) && grid.is_convicted(liar));
+    assert_eq!(grid.job(job).progress.regenerated, before);
 }

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use assay_dataflow::TaskId;
+use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
@@ -12,7 +12,8 @@ use super::inflow;
 use crate::{
     params::{
         ACCOUNTS_PER_SAMPLE, COMPUTE_RATE_ASSUMED, CONGESTED_SHARE, CREDIBLE_SIZE_FACTOR, DOWNLINK_WIDTH,
-        FRESH_ATTEMPT_MIN, GROWTH_ASSUMED, GROWTH_BELIEVED, OUTPUT_BYTES_BELIEVED, SAMPLES_TRUSTED,
+        FEW_SOURCES_MIN, FRESH_ATTEMPT_MIN, GROWTH_ASSUMED, GROWTH_BELIEVED, OUTPUT_BYTES_BELIEVED,
+        SAMPLES_TRUSTED, UNBELIEVED_ONE_IN,
     },
     state::{AttemptCost, RunnerState, State},
     throughput::{JobTraffic, StageTraffic},
@@ -152,5 +153,31 @@ pub(crate) fn transfers_left_s(state: &State, job: &Job) -> f64 {
     let JobTraffic { stages, sharing, .. } = state.throughput.job(job.id);
     let alone_s = |stage: &StageTraffic| stage.unsent_bytes / stage.peak_rate.max(fresh_uplink(state));
     let fleet_s = state.throughput.fleet().unsent_s * sharing.share_of_backlog;
-    stages.iter().map(|stage| sharing.jobs * alone_s(stage)).fold(fleet_s, f64::max)
+    let on_uplinks_s = stages.iter().map(|stage| sharing.jobs * alone_s(stage)).fold(fleet_s, f64::max);
+    on_uplinks_s.max(sealing_left_s(state, job))
+}
+
+/// The seconds that the notaries' links need for the outputs that await a seal, if those links are what is scarce. Most of
+/// these outputs wait for their turn, and so are in no reader's report.
+fn sealing_left_s(state: &State, job: &Job) -> f64 {
+    if !inflow::is_link_scarce(state) {
+        return 0.0;
+    }
+    let sealed = (0..).zip(&job.pipeline.stages).filter(|(_, stage)| stage.proof_method == ProofMethod::Seal);
+    let unread_bytes = |at: u8| {
+        let counts = job.counts(at);
+        f64::from(counts.current.saturating_sub(counts.proven + counts.broken))
+            * output_bytes(state, job, at) as f64
+    };
+    sealed.map(|(at, _)| unread_bytes(at)).sum::<f64>() / state.throughput.fleet().notary_rate.max(1.0)
+}
+
+/// Whether the only readers that can be believed to lack a mapper's output are still busy with many others. A reducer asks only
+/// some of its sources at a time, so they may not have asked for this one yet.
+pub(crate) fn are_readers_busy(state: &State, job: &Job, id: TaskId) -> bool {
+    let (demand, mappers) = (&state.stage(job.id, id.stage).demand, job.pipeline.stage(id.stage).tasks);
+    job.feeds_a_shuffle(id.stage)
+        && demand.of(id.index).believed(true) <= demand.of(id.index).credible()
+        && demand.lacked_by_credible_reader() > FEW_SOURCES_MIN.max(mappers / UNBELIEVED_ONE_IN).into()
+        && state.throughput.stage(job.id, id.stage).rate.is_some_and(|rate| rate >= fresh_uplink(state))
 }

@@ -3,7 +3,7 @@
 use super::*;
 use crate::{
     policy::{
-        inflow,
+        estimate, inflow,
         placement::{self, Placement},
     },
     state::SlotPool,
@@ -51,4 +51,15 @@ fn holders_who_stall_do_not_keep_others_from_being_read() {
         fixture.state.set_inflow(id, inflow);
     }
     assert_eq!(start_seals(&mut fixture, 3..8).len(), 3);
+}
+
+/// Otherwise a job would seem to be about to end all through its last stage, and every holder with a queue would seem to delay it.
+#[test]
+fn outputs_that_wait_their_turn_at_a_scarce_link_count_as_transfers_that_are_left() {
+    let left_s = [2.0, 8.0].map(|lines| {
+        let mut fixture = tables_for_a_link_of(Some(lines));
+        fixture.stage(REDUCER).output_bytes.push(None, PART_BYTES);
+        estimate::transfers_left_s(&fixture.state, &fixture.job)
+    });
+    assert_eq!(left_s, [16.0, 0.0]);
 }
