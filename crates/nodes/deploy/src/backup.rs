@@ -8,7 +8,7 @@ use std::{
     fs::{self, File},
     io::{self, BufWriter, IsTerminal, Read, Write},
     path::{Path, PathBuf},
-    time::SystemTime,
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,6 +19,7 @@ use assay_store::Bucket;
 const BEGIN: &str = "run `assay cluster begin-backup` first";
 /// The services' user. Where there is one of this name, `tar` gives it the files, whatever its number is.
 const OWNER: &str = "assay";
+const REFILL_WAIT: Duration = Duration::from_secs(20);
 const BUFFER_BYTES: usize = 1 << 20;
 
 /// The arguments of `assay backup-host`.
@@ -61,6 +62,7 @@ impl BackupHost {
             id = Some(open_backup(asker).await?);
             let has_store = notary.store.is_some() || notary.dir.join("store").is_dir();
             ensure!(has_store, "{} holds no store: is its disk mounted?", notary.dir.display());
+            await_refill(&notary.dir.join(assay_notary::Config::REFILLING)).await?;
             let kept = assay_notary::Config::KEPT_FILES;
             contents.extend(kept.map(|name| (notary.dir.join(name), Path::new("notary").join(name))));
         }
@@ -95,6 +97,21 @@ impl BackupHost {
         eprintln!("This host is saved for backup {id}. When all are, run `assay cluster end-backup`.");
         Ok(())
     }
+}
+
+/// The backup relies on each host for its share, as the grid does. A small share is copied within the wait.
+async fn await_refill(mark: &Path) -> Result<()> {
+    let deadline = Instant::now() + REFILL_WAIT;
+    while mark.exists() {
+        ensure!(
+            Instant::now() < deadline,
+            "this notary began on an empty disk, and does not have its share yet. Is its disk mounted? Let the grid settle, \
+             and try again. If the status says that data is lost, and you accept that, delete {}",
+            mark.display()
+        );
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    Ok(())
 }
 
 async fn open_backup(asker: &Asker) -> Result<u64> {

@@ -297,12 +297,13 @@ fn write_grid(draft: Draft, grid: &Grid, authority: Option<&Authority>, ca: Opti
 fn write_role(draft: &Draft, role: &str, node: &Node, config: &impl Serialize) -> Result<()> {
     let host = folder_of(node);
     draft.write(&format!("{host}/{role}.toml"), &toml::to_string(config)?)?;
-    draft.write(&format!("{host}/assay-{role}.service"), &unit(role))?;
+    draft.write(&format!("{host}/assay-{role}.service"), &unit(role, &node.dir))?;
     draft.write(&format!("{host}/install.sh"), include_str!("install.sh"))
 }
 
-fn unit(role: &str) -> String {
-    include_str!("assay.service").replace("@ROLE@", role)
+fn unit(role: &str, dir: &Path) -> String {
+    let quoted = dir.to_string_lossy().replace('\\', "\\\\").replace('"', "\\\"").replace('%', "%%");
+    include_str!("assay.service").replace("@ROLE@", role).replace("@DIR@", &quoted)
 }
 
 fn node(role: &str, name: String, host: &Host, port: u16) -> Node {

@@ -122,6 +122,9 @@ impl Config {
     /// The folder in its own in which other stores can be put, each in a folder. It takes their objects in when it starts.
     pub const INCOMING: &str = "incoming";
 
+    /// The file that lies in its folder from when it finds its store empty until it holds its share.
+    pub const REFILLING: &str = "REFILLING";
+
     /// The same, for a grid that has rotated its tally secret.
     pub fn with_new_tally_secrets(mut self, secrets: &[Hash]) -> Self {
         self.new_tally_secrets = secrets.iter().copied().map(TallySecret).collect();

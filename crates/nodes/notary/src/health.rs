@@ -3,7 +3,7 @@
 //! A notary whose disk has failed, or that is cut off from the others, *withdraws*: it ends its session, so that its work
 //! goes to other notaries.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{path::PathBuf, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use assay_api::{StoreHealth, notary::Health};
 use assay_protocol::{Ask, Reply, Trouble};
@@ -72,6 +72,15 @@ impl Notary {
             }
             sleep(RECONSIDER_EVERY).await;
         }
+    }
+
+    /// Removes the [mark](crate::Config::REFILLING) of a new disk. If data is lost, the real disk may only be unmounted.
+    pub async fn remove_once_refilled(&self, mark: PathBuf) {
+        let is_refilled = |share: assay_store::ShareHealth| share.is_caught_up() && share.lost.is_empty();
+        while !is_refilled(self.store.health()) {
+            sleep(RECONSIDER_EVERY).await;
+        }
+        tokio::fs::remove_file(mark).await.ok();
     }
 
     /// With four notaries, or six and more, each side of a split can have enough to save, and then neither can read all that a job needs.

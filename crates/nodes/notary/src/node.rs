@@ -48,6 +48,11 @@ impl NotaryNode {
         let dir_lock = lock(&config.dir).with_context(unusable)?;
         let roster = &config.roster;
         owner::claim(&config.dir, roster.first_key(), config.first_format).with_context(unusable)?;
+        let refilling = config.dir.join(Config::REFILLING);
+        if config.store.is_none() && !config.dir.join("store").join(assay_protocol::stamp::FILE_NAME).exists()
+        {
+            File::create(&refilling).with_context(unusable)?;
+        }
         let store = Arc::new(open_store(&config).await?);
         store.check_format().await.context("cannot use the store")?;
         take_in(&store, &config.dir.join(Config::INCOMING)).await?;
@@ -83,6 +88,7 @@ impl NotaryNode {
                 kept.caches.keep_sweeping(),
                 kept.signing_keys.follow(&kept.asker, own_roster),
                 kept.keep_store_migrated(),
+                kept.remove_once_refilled(refilling),
                 kept.revoked_tokens.follow(&kept.asker),
                 kept.keep_looking_for_a_split(),
                 kept.keep_reporting_troubles()

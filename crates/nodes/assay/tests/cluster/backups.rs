@@ -135,3 +135,17 @@ fn the_backup_of_a_notary_that_has_gone_is_taken_in_by_another() {
     fetch(&cluster, job);
     assert!(!incoming.exists());
 }
+
+#[test]
+fn a_notary_whose_disk_is_not_mounted_is_not_saved() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 1));
+    reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 4"));
+    cluster.destroy("notary-0").and_then(|()| cluster.restart("notary-0")).unwrap();
+    until("the loss", TIMEOUT, || {
+        Ok(block_on(cluster.client().cluster())?.store.filter(|store| store.lost_jobs > 0))
+    })
+    .unwrap();
+    run(&cluster, "cluster begin-backup").unwrap();
+    assert!(save_host(&cluster, 0).unwrap_err().contains("does not have its share"));
+    run(&cluster, "cluster end-backup").unwrap_err();
+}

@@ -61,6 +61,7 @@ moved_data() {
     refused "/var/lib/assay/notary has data" install_from grid
     on h1 sh -c "systemctl stop assay-notary && mv /var/lib/assay/notary /var/lib/assay/large"
     install_newest
+    on h1 grep -q '^ReadWritePaths="-/var/lib/assay/large"' /etc/systemd/system/assay-notary.service || fail "it is read-only"
 }
 
 full_disk() {
