@@ -71,6 +71,8 @@ pub(crate) struct RepairState {
     pub has_seen_all: bool,
     /// Whether any round since this process started has ended with nothing missing.
     pub has_caught_up: bool,
+    /// Whether an earlier process began on an empty disk, and never caught up.
+    pub is_refilling: bool,
     pub is_unread: bool,
     /// Whether the last round ran out of room.
     pub is_full: bool,
@@ -125,6 +127,11 @@ impl Store {
         } else {
             ShareState::Lacking
         }
+    }
+
+    /// Says that the disk is still a new one, although something has been stored on it.
+    pub fn note_refilling(&self) {
+        self.repair_state.lock().unwrap().is_refilling = true;
     }
 
     /// Waits a moment for the last copies of what has been saved so far, so that [`health`](Self::health) then covers them.

@@ -77,7 +77,8 @@ impl Store {
             tracing::error!(%job, objects, "DATA IS LOST: no notary has a good copy; restore one from a backup");
         }
         // A disk that was in use lacks only the writes that it missed. It is ready, and confirms nothing until all have answered.
-        if survey.may_have_missed_objects && self.volume.is_new && !repair_state.has_seen_all {
+        let is_new = self.volume.is_new || repair_state.is_refilling;
+        if survey.may_have_missed_objects && is_new && !repair_state.has_seen_all {
             let why = "a notary that does not answer may hold objects of an unfinished job";
             survey.failure.get_or_insert(Error::Unavailable(why.into()));
         }

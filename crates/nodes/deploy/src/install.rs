@@ -47,7 +47,11 @@ impl CheckInstall {
             let Some(new) = Settings::read(&self.folder, role)? else { continue };
             revisions.push(new.revision());
             // Settings that are damaged must be replaceable. Another grid's data is refused when the node starts.
-            let old = Settings::read(&self.installed, role).ok().flatten();
+            let read = |folder: &Path| Settings::read(folder, role).ok().flatten();
+            // So must those that the script of release 0.3 has installed, and on which the node refuses to start.
+            let checked = read(&self.installed.join(CHECKED)).filter(|it| !it.revision_ids.is_empty());
+            let old = read(&self.installed)
+                .map(|old| checked.filter(|_| old.revision_ids.is_empty()).unwrap_or(old));
             if let Some(old) = old.as_ref().filter(|old| old.roster.first_key() != new.roster.first_key()) {
                 // Release 0.3 wrote no name into its folders, so the node could not tell.
                 ensure!(

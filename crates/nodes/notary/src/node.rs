@@ -54,6 +54,9 @@ impl NotaryNode {
             File::create(&refilling).with_context(unusable)?;
         }
         let store = Arc::new(open_store(&config).await?);
+        if refilling.exists() {
+            store.note_refilling();
+        }
         store.check_format().await.context("cannot use the store")?;
         take_in(&store, &config.dir.join(Config::INCOMING)).await?;
         let mut services = JoinSet::new();

@@ -177,3 +177,22 @@ fn after_a_restore_nothing_expires_until_the_period_is_set_again() {
     assert!(!run(&cluster, "retention set 1s --delete-older").contains("No result expires"));
     await_erasure(&cluster, job);
 }
+
+#[test]
+fn a_new_disk_waits_for_a_dead_notary_however_often_it_restarts() {
+    let mut cluster = cluster("--coordinators 1 --notaries 3 --workers 0");
+    cluster.command(["job", "open", "--sources", "1"]).succeed().unwrap();
+    cluster.kill("notary-1");
+    cluster.destroy("notary-0").unwrap();
+    for _ in 0..2 {
+        cluster.restart("notary-0").unwrap();
+        // Only the notary's own answer has its store, so an alert of its last process does not count.
+        let waits = || {
+            let notary = block_on(cluster.client().cluster())?.notaries.remove(0);
+            assert!(notary.store.is_none() || notary.detail.is_some(), "it is ready");
+            Ok(notary.store.and(notary.detail).filter(|why| why.contains("unfinished job")))
+        };
+        until("the notary to say why it waits", TIMEOUT, waits).unwrap();
+        cluster.kill("notary-0");
+    }
+}

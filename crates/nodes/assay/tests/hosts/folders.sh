@@ -29,7 +29,7 @@ second_format() {
 
 old_folder() {
     say "an old folder undoes no rotation, nor does a change that is made from it"
-    cp -a grid old && cp -a grid older
+    cp -a grid old
     assay rotate root-token >/dev/null && install_newest
     refused "older copy" install_from old
     for _ in 1 2; do
@@ -44,6 +44,7 @@ old_folder() {
 
 old_script() {
     say "nor does a folder of release 0.3, whose install.sh checks nothing"
+    cp -a old older
     sed -i '/check-install/d; /^rm -rf .etc.assay.checked/,/^done/d' older/$HOST/install.sh
     sed -i '/^revision_ids = /d' older/$HOST/*.toml
     install_from older
