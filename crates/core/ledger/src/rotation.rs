@@ -17,12 +17,16 @@ pub struct Retired {
     pub secrets: BTreeSet<Hash>,
     /// No new job may have a tally secret with a lower number.
     pub tally_generation: u8,
+    /// How often the store has been moved. A notary whose settings know of fewer moves has a store that was left.
+    pub store_moves: u32,
 }
 
 impl Retired {
     /// Whether this has all that `other` has.
     pub fn includes(&self, other: &Self) -> bool {
-        self.secrets.is_superset(&other.secrets) && self.tally_generation >= other.tally_generation
+        self.secrets.is_superset(&other.secrets)
+            && self.tally_generation >= other.tally_generation
+            && self.store_moves >= other.store_moves
     }
 }
 
@@ -36,6 +40,7 @@ impl Ledger {
         let retired = &mut self.tables_mut().retired;
         retired.secrets.extend(more.secrets);
         retired.tally_generation = retired.tally_generation.max(more.tally_generation);
+        retired.store_moves = retired.store_moves.max(more.store_moves);
         Outcome::Done
     }
 }

@@ -155,7 +155,12 @@ pub enum Reply {
     /// Every token that has been revoked. Only an operator can add to them.
     RevokedTokens(Vec<Hash>),
     /// The newest roster. The ledger does not know its signing key to be retired.
-    Roster(Box<crate::Roster>),
+    Roster {
+        /// The roster itself.
+        roster: Box<crate::Roster>,
+        /// How often the store has been moved to another place.
+        store_moves: u32,
+    },
 }
 
 /// The ledger's record that a job is finalized. Notaries store it, because a restore can make the ledger forget.

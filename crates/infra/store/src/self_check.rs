@@ -47,6 +47,11 @@ pub enum Withdrawal {
     /// It could save, but the notaries that it cannot reach are more, and could not read that. It still serves what its side holds.
     #[error("withdrawn, because the notaries are split, and most are on the other side: fix the network")]
     Outnumbered,
+    /// What it saved would be lost, and what it lacks may be in the new place. Only new settings end this.
+    #[error(
+        "withdrawn, because its settings name a store that the grid has left: install its host's newest folder"
+    )]
+    StoreLeft,
 }
 
 /// What the probes of our own disk have shown.
@@ -169,6 +174,11 @@ impl Store {
         found.expect("the store holds the sender").clone().expect("that is what was waited for")
     }
 
+    /// Withdraws this notary for good: the grid keeps its store elsewhere now.
+    pub fn note_left(&self) {
+        self.withdrawal.send_replace(Some(Withdrawal::StoreLeft));
+    }
+
     /// Whether those that do not answer are enough to go on as a second store. They may as well be dead. It does not
     /// depend on who is draining, of which the other side may have heard more.
     pub fn may_be_split(&self) -> bool {
@@ -197,13 +207,17 @@ impl Store {
             let cut_off = (in_reach < self.quorum()).then_some(Withdrawal::CutOff);
             let outnumbered = self.is_outnumbered.load(Relaxed).then_some(Withdrawal::Outnumbered);
             let withdrawal = self.disk_fault().map(Withdrawal::Disk).or(cut_off).or(outnumbered);
-            if withdrawal != self.withdrawal() {
+            self.withdrawal.send_if_modified(|present| {
+                if *present == withdrawal || *present == Some(Withdrawal::StoreLeft) {
+                    return false;
+                }
                 if withdrawal.is_none() {
                     // Whatever was saved meanwhile was saved without us.
                     self.volume.repair_trigger.report();
                 }
-                self.withdrawal.send_replace(withdrawal);
-            }
+                *present = withdrawal;
+                true
+            });
         }
     }
 

@@ -161,7 +161,10 @@ async fn answer(
             return Err(Unavailable::CatchingUp);
         }
         (Requester::Notary(_), Ask::Roster) => match crate::rotation::current_roster(shared) {
-            Ok(roster) => Reply::Roster(roster.into()),
+            Ok(roster) => Reply::Roster {
+                roster: roster.into(),
+                store_moves: replica.peek(|ledger| ledger.retired().store_moves),
+            },
             Err(problem) => Reply::Unavailable(problem.message),
         },
         (Requester::Notary(_), Ask::Note(trouble)) => {

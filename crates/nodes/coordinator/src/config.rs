@@ -34,6 +34,8 @@ pub struct Config {
     /// The [hashes](crate::root_token_hash) of the root tokens that it has replaced.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub retired_root_tokens: Vec<Hash>,
+    /// How often the store had been moved to another place when these settings were made, if ever.
+    pub store_moves: Option<u32>,
     /// The random ids of the roster's latest revisions. The last is that of these settings.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revision_ids: Vec<u32>,
@@ -86,6 +88,7 @@ impl Config {
             retired_root_tokens: Vec::new(),
             revision_ids: Vec::new(),
             first_format: None,
+            store_moves: None,
             dir,
             bind,
             raft_peers,

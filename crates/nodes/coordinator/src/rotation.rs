@@ -41,6 +41,7 @@ fn retired_by(config: &Config) -> Retired {
     Retired {
         secrets: keys.chain(config.retired_root_tokens.iter().copied()).collect(),
         tally_generation: changes.tally_generation,
+        store_moves: config.store_moves.unwrap_or(0),
     }
 }
 

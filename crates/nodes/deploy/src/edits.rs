@@ -16,6 +16,9 @@ impl Grid {
         if self.root_token != applied.root_token {
             self.retired_root_tokens.push(assay_coordinator::root_token_hash(&applied.root_token));
         }
+        if store(&self) != store(applied) {
+            self.store_moves = Some(applied.store_moves.unwrap_or(0) + 1);
+        }
         Ok(self)
     }
 }
@@ -36,8 +39,9 @@ fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
     ensure!(
         (&after.changes, after.member_ids_used) == (&before.changes, before.member_ids_used)
             && after.revision_ids == before.revision_ids
+            && after.store_moves == before.store_moves
             && after.retired_root_tokens == before.retired_root_tokens,
-        "[changes], member_ids_used, revision_ids or retired_root_tokens has been edited. They are the record of the operator's commands"
+        "[changes], member_ids_used, revision_ids, store_moves or retired_root_tokens has been edited. They are the record of the operator's commands"
     );
     ensure!(
         after.coordinators.len() == before.coordinators.len(),

@@ -447,6 +447,21 @@ mod tests {
     }
 
     #[test]
+    fn every_node_is_told_how_often_the_store_has_moved() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = OperatorFolder(dir.path().to_owned());
+        folder.initialize(&hosts("192.0.2.1"), 7400, 443).unwrap();
+        folder
+            .write("grid.toml", &(folder.read("grid.toml").unwrap() + "\n[store]\nname = \"b\"\n"))
+            .unwrap();
+        for _ in 0..2 {
+            let grid = folder.reconfigure(true).unwrap();
+            assert_eq!(grid.coordinator_config(&grid.coordinators[0]).store_moves, Some(1));
+            assert_eq!(grid.notary_config(&grid.notaries[0]).store_moves, Some(1));
+        }
+    }
+
+    #[test]
     fn a_root_token_that_is_replaced_by_hand_is_retired_and_cannot_come_back() {
         let dir = tempfile::tempdir().unwrap();
         let folder = OperatorFolder(dir.path().to_owned());

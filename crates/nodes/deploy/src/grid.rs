@@ -36,6 +36,8 @@ pub struct Grid {
     /// The format in which the grid was created, unless release 0.3 did that. No older data can be its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_format: Option<u32>,
+    /// How often `store` has been changed to another place, if ever.
+    pub store_moves: Option<u32>,
     /// How many coordinators it has had in all, once it has gained or lost any.
     pub member_ids_used: Option<usize>,
     /// How many notaries keep each part of the input: 2 or 3. By default 3 from five notaries.
@@ -101,6 +103,7 @@ impl Grid {
             retired_root_tokens: Vec::new(),
             revision_ids: Vec::new(),
             first_format: Some(assay_protocol::OLDEST_WRITTEN_FORMAT),
+            store_moves: None,
             member_ids_used: None,
             worker_port: None,
             permanent_address: None,
@@ -159,6 +162,7 @@ impl Grid {
         config.tls = node.tls.clone();
         config.retired_root_tokens = self.retired_root_tokens.clone();
         config.first_format = self.first_format;
+        config.store_moves = self.store_moves;
         config.revision_ids = self.revision_ids.clone();
         config.member_ids = self.coordinators.iter().filter_map(|node| node.member_id).collect();
         config.member_ids_used = self.first_unused_member_id();
@@ -180,6 +184,7 @@ impl Grid {
             archives: self.archives.clone(),
             revision_ids: self.revision_ids.clone(),
             first_format: self.first_format,
+            store_moves: self.store_moves,
             ..config
         }
     }

@@ -52,6 +52,8 @@ pub struct Config {
     /// The base URLs of the web archives that clients may name, such as `https://ftp.sra.ebi.ac.uk/vol1/`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub archives: Vec<String>,
+    /// How often the store had been moved to another place when these settings were made, if ever.
+    pub store_moves: Option<u32>,
     /// The random ids of the roster's latest revisions. The last is that of these settings.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub revision_ids: Vec<u32>,
@@ -101,6 +103,7 @@ impl Config {
             archives: Vec::new(),
             revision_ids: Vec::new(),
             first_format: None,
+            store_moves: None,
             roster,
         }
         .with_new_tally_secrets(&[])

@@ -7,7 +7,7 @@ use std::{path::PathBuf, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use assay_api::{StoreHealth, notary::Health};
 use assay_protocol::{Ask, Reply, Trouble};
-use assay_store::Withdrawal;
+use assay_store::{ShareHealth, Withdrawal};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -23,7 +23,7 @@ impl Notary {
     /// A notary that is still catching up serves all the same, from the others' copies. It is "not ready" so that
     /// an operator who waits for it does not take away the disk that it is copying from.
     pub fn health(&self) -> Health {
-        let (share, withdrawal) = (self.store.health(), self.store.withdrawal());
+        let (share, withdrawal) = (self.share_health(), self.store.withdrawal());
         let not_ready = match &withdrawal {
             Some(why) => Some(why.to_string()),
             None if !self.has_session.load(Relaxed) => {
@@ -43,6 +43,16 @@ impl Notary {
         Health { not_ready, store, revision: self.revision, revision_id: self.revision_id }
     }
 
+    /// What a store lacks is no loss if the grid has left that store, which only a coordinator can tell.
+    fn share_health(&self) -> ShareHealth {
+        let mut share = self.store.health();
+        if !self.signing_keys.are_known() || self.store.withdrawal() == Some(Withdrawal::StoreLeft) {
+            share.lost.clear();
+            share.is_confirmed = false;
+        }
+        share
+    }
+
     /// Keeps the coordinators told of what is wrong, so that the dashboard and jobs' statuses show it. It never returns,
     /// and sends nothing while all is well.
     pub async fn keep_reporting_troubles(&self) {
@@ -55,7 +65,7 @@ impl Notary {
                 next_repeat = Instant::now() + Trouble::TOLD_EVERY;
                 let readiness =
                     (has_changed || why.is_some()).then(|| Trouble::NotReady { notary: self.key.id(), why });
-                let share = self.store.health();
+                let share = self.share_health();
                 let (running, ended): (Vec<_>, Vec<_>) =
                     share.lost.keys().partition(|job| share.lost_while_running.contains(job));
                 let losses = ended.chunks(Trouble::JOBS_MAX).map(|jobs| Trouble::Lost(jobs.into()));
@@ -134,7 +144,7 @@ impl Notary {
     }
 }
 
-fn catching_up(share: &assay_store::ShareHealth) -> String {
+fn catching_up(share: &ShareHealth) -> String {
     let progress = match share.missing_objects {
         0 => "checking which copies it lacks".to_owned(),
         objects => {

@@ -85,11 +85,17 @@ impl NotaryNode {
         let server = server.with_nodes(node_routes(notary.store.routes().merge(runner_routes), &config));
         services.spawn(server.serve(for_clients));
         let (kept, own_roster) = (notary.clone(), roster.clone());
+        let own_moves = config.store_moves.unwrap_or(0);
         services.spawn(async move {
+            let note_moves = |moves| {
+                if moves > own_moves {
+                    kept.store.note_left();
+                }
+            };
             tokio::join!(
                 kept.store.maintain(&*kept),
                 kept.caches.keep_sweeping(),
-                kept.signing_keys.follow(&kept.asker, own_roster),
+                kept.signing_keys.follow(&kept.asker, own_roster, note_moves),
                 kept.keep_store_migrated(),
                 kept.remove_once_refilled(refilling),
                 kept.revoked_tokens.follow(&kept.asker),

@@ -26,11 +26,13 @@ pub(crate) const NOT_TOLD: &str = "no coordinator has told it yet which keys are
 pub(crate) struct SigningKeys(watch::Sender<Option<Roster>>);
 
 impl SigningKeys {
-    /// It never returns. `own` is the roster of the notary's settings.
-    pub async fn follow(&self, asker: &Asker, own: Roster) {
+    /// It never returns. `own` is the roster of the notary's settings. Before each new roster counts, `note_moves` is told
+    /// how often the store has been moved.
+    pub async fn follow(&self, asker: &Asker, own: Roster, note_moves: impl Fn(u32)) {
         let mut known = own;
         loop {
-            if let Ok(Reply::Roster(newest)) = asker.ask(&Ask::Roster).await {
+            if let Ok(Reply::Roster { roster: newest, store_moves }) = asker.ask(&Ask::Roster).await {
+                note_moves(store_moves);
                 known = newest.without_undoing_rotations_of(&known);
                 self.0.send_replace(Some(known.clone()));
             }

@@ -21,7 +21,12 @@ pub async fn refuse_saves(State(store): State<Arc<Store>>, request: Request, nex
 
 /// Middleware for the routes that read. The last notary standing must still hand out results.
 pub async fn refuse_reads(State(store): State<Arc<Store>>, request: Request, next: Next) -> Response {
-    unless_withdrawn(store, |why| matches!(why, Withdrawal::Disk(_)), next.run(request)).await
+    unless_withdrawn(
+        store,
+        |why| matches!(why, Withdrawal::Disk(_) | Withdrawal::StoreLeft),
+        next.run(request),
+    )
+    .await
 }
 
 async fn unless_withdrawn(

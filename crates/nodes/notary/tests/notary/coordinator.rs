@@ -28,13 +28,16 @@ pub struct Coordinator {
     pub awaited: BTreeMap<AttemptId, oneshot::Sender<Report>>,
     /// All that it has been told, from which a real one would make receipts and explanations.
     pub heard: Vec<Report>,
+    pub store_moves: u32,
 }
 
 pub async fn serve(state: Arc<Mutex<Coordinator>>, server: Server, key: SecretKey, roster: Roster) {
     let (asked, (mut sessions, session_route)) = (state.clone(), StreamListener::new(64));
     let newest = Box::new(roster.clone());
     let answer = async move |Postcard(ask)| match ask {
-        Ask::Roster => Postcard(Reply::Roster(newest)),
+        Ask::Roster => {
+            Postcard(Reply::Roster { roster: newest, store_moves: asked.lock().unwrap().store_moves })
+        }
         ask => Postcard(asked.lock().unwrap().answer(ask)),
     };
     let router = Router::new()

@@ -34,6 +34,17 @@ async fn is_saved(grid: &Grid, notary: usize, name: PieceRef) -> bool {
 }
 
 #[tokio::test]
+async fn a_notary_whose_store_the_grid_has_left_neither_saves_nor_reads() {
+    let mut grid = Grid::plan(1).await;
+    grid.coordinator.lock().unwrap().store_moves = 1;
+    grid.start_notary(0).await.unwrap();
+    let refused = grid.upload(0, &parts(1, 100)[0]).await.unwrap_err();
+    assert!(refused.message.contains("a store that the grid has left"), "{refused}");
+    let download = grid.request(0, Method::GET, &file_path(grid.job, PieceRef::of(b"new")), Access::Download);
+    assert_eq!(refusal(download).await, Cause::Unavailable);
+}
+
+#[tokio::test]
 async fn nothing_is_served_or_taken_without_the_right_capability() {
     let grid = Grid::start(1).await;
     let (job, part) = (grid.job, parts(1, 4 << 20).remove(0));
