@@ -1,8 +1,8 @@
-# An import whose folder had gained an object advised a resumption that was refused
+# An import ended when its folder gained an object
 
 - **Found by** an independent check of the clients.
 - **How it showed:** A new `_SUCCESS` and a notary's restart ended the import. The same command with the printed key was refused.
-- **Cause:** The folder is other input then, and stopping is right. The advice did not say so.
-- **Fix:** The error says that a file was added, removed or replaced, and that changed input needs no key.
-- **Test:** `an_object_that_changes_is_refused_though_its_server_ignores_conditions`
+- **Cause:** Each try at a share listed the folder again, and demanded the same list.
+- **Fix:** A try leaves out objects that are newer than all those of the first list, and must still find exactly that list. A later command with the same key has other input, and is rightly refused: the advice now says to leave the key out.
+- **Test:** `an_object_that_is_added_to_a_folder_during_its_import_is_no_part_of_it`
 - **Cost:** None.

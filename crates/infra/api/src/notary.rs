@@ -89,6 +89,9 @@ pub struct Import {
     pub urls: Vec<String>,
     /// The [`Measured::version`] that the files must still have.
     pub version: Hash,
+    /// [`Measured::newest_ms`]. An object that has been added to a folder since is no part of the import.
+    #[serde(default)]
+    pub newest_ms: Option<i64>,
     /// The size to aim for in each part.
     pub part_bytes: u64,
     /// This notary's share of the work.
@@ -104,6 +107,9 @@ pub struct Measured {
     pub bytes: u64,
     /// A hash of their names, sizes and versions, which changes if any of them does.
     pub version: Hash,
+    /// When the newest object in a bucket was written, in milliseconds of Unix time.
+    #[serde(default)]
+    pub newest_ms: Option<i64>,
     /// The name of a file that is not empty, and that the URLs stand for more than once.
     #[serde(default)]
     pub repeated: Option<String>,

@@ -424,6 +424,22 @@ fn a_file_whose_signature_expires_before_it_is_seen_to_be_unchanged_is_refused()
 }
 
 #[test]
+fn an_object_that_is_added_to_a_folder_during_its_import_is_no_part_of_it() {
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    let mut listings = 0;
+    site.set(move |request, reply| {
+        listings += usize::from(request.key.is_empty());
+        if request.key.is_empty() && listings > 1 {
+            let added = "<Contents><Key>_SUCCESS</Key><Size>0</Size><ETag>\"2\"</ETag>\
+                         <LastModified>2021-01-01T00:00:00Z</LastModified></Contents></List";
+            reply.body = String::from_utf8_lossy(&reply.body).replace("</List", added).into();
+        }
+    });
+    reads.expect_result(&cluster, cluster.submit(["s3://lab/"]).unwrap());
+}
+
+#[test]
 fn a_url_that_is_signed_only_for_get_is_imported() {
     let reads = Reads::new("100K", 1);
     let (site, cluster) = Site::with_grid(&reads);

@@ -89,6 +89,7 @@ impl Uploader {
                 Import {
                     urls: urls.into(),
                     version: measured.version,
+                    newest_ms: measured.newest_ms,
                     part_bytes: part_bytes as u64,
                     share,
                     checksums,

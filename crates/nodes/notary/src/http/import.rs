@@ -102,7 +102,7 @@ pub async fn size(
     body: Body,
 ) -> Result<Json<Measured>, Problem> {
     let _slot = api.imports.take(submitter)?;
-    let (_, measured) = find(&api.origins, &read_request::<Vec<String>>(body).await?).await?;
+    let (_, measured) = find(&api.origins, &read_request::<Vec<String>>(body).await?, None).await?;
     Ok(Json(measured))
 }
 
@@ -112,7 +112,7 @@ pub async fn start(
     body: Body,
 ) -> Result<Response, Problem> {
     let slot = api.imports.take(submitter)?;
-    let Import { urls, version, part_bytes, share, checksums } = read_request(body).await?;
+    let Import { urls, version, newest_ms, part_bytes, share, checksums } = read_request(body).await?;
     if !(1..=PART_BYTES_MAX).contains(&part_bytes) {
         return Err(invalid(format!("part_bytes must be between 1 and {PART_BYTES_MAX}")));
     }
@@ -120,7 +120,7 @@ pub async fn start(
         return Err(invalid("a share's index must be below the count of shares"));
     }
     let (files, Measured { bytes: total_bytes, version: found, .. }) =
-        find(&api.origins, &urls).await.map_err(keeping_parts)?;
+        find(&api.origins, &urls, newest_ms).await.map_err(keeping_parts)?;
     if found != version {
         let why = "the files have changed since their import began: one has been added, removed or replaced";
         return Err(Cause::Conflict.because(why));
@@ -265,16 +265,18 @@ fn keeping_parts(problem: impl Into<Problem>) -> Problem {
     if problem.cause == Cause::Invalid { Problem { cause: Cause::Conflict, ..problem } } else { problem }
 }
 
-/// The files that `urls` stand for, each with its own URL.
+/// The files that `urls` stand for, each with its own URL, but for objects that were written after `newest_ms`.
 async fn find(
     origins: &ImportOrigins,
     urls: &[String],
+    newest_ms: Option<i64>,
 ) -> Result<(Vec<(String, RemoteFile)>, Measured), Problem> {
     let (mut files, lookups) =
         (Vec::new(), urls.iter().map(|url| find_one(origins, url)).collect::<Vec<_>>());
     let mut found = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE);
     while let Some(more) = found.try_next().await? {
-        files.extend(more);
+        let is_older = |file: &RemoteFile| newest_ms.is_none() || file.written_ms() <= newest_ms;
+        files.extend(more.into_iter().filter(|(_, file)| is_older(file)));
         if files.len() > FILES_MAX {
             return Err(invalid(format!("at most {FILES_MAX} files can be imported")));
         }
@@ -289,6 +291,7 @@ async fn find(
     let measured = Measured {
         bytes,
         version: Hash::of_value("assay import", &versions),
+        newest_ms: files.iter().filter_map(|(_, file)| file.written_ms()).max(),
         repeated: repeated(&files),
         list,
     };

@@ -106,7 +106,14 @@ async fn request_for(grid: &Grid, url: &str, part_bytes: u64) -> Import {
         .send();
     let version =
         measuring.await.unwrap().json().await.map_or(Hash([0; 32]), |found: Measured| found.version);
-    Import { urls: vec![url.into()], version, part_bytes, share: InputShare::ALL, checksums: false }
+    Import {
+        urls: vec![url.into()],
+        version,
+        newest_ms: None,
+        part_bytes,
+        share: InputShare::ALL,
+        checksums: false,
+    }
 }
 
 async fn import(grid: &Grid, url: &str) -> Response {

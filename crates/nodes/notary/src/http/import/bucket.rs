@@ -48,6 +48,10 @@ impl BucketObject {
         self.listed.size
     }
 
+    pub fn written_ms(&self) -> i64 {
+        self.listed.last_modified.timestamp_millis()
+    }
+
     pub fn version(&self) -> String {
         self.listed.e_tag.clone().unwrap_or_else(|| self.listed.last_modified.to_string())
     }

@@ -78,6 +78,11 @@ impl RemoteFile {
         }
     }
 
+    /// For an object in a bucket, in milliseconds of Unix time.
+    pub fn written_ms(&self) -> Option<i64> {
+        if let Self::InBucket(object) = self { Some(object.written_ms()) } else { None }
+    }
+
     /// An object is replaced whole, so each reply is of the version that it names.
     fn is_an_object(&self) -> bool {
         match self {
