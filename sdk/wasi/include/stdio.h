@@ -11,7 +11,7 @@ extern "C" {
 FILE *__real_fopen(const char *, const char *), *__real_fdopen(int, const char *);
 FILE *__real_freopen(const char *, const char *, FILE *);
 
-static inline FILE *assay_opened(FILE *stream, const char *mode) {
+static __inline__ FILE *assay_opened(FILE *stream, const char *mode) {
     if (stream && *mode == 'a' && !__builtin_strchr(mode, '+')) fseek(stream, 0, SEEK_END);
     return stream;
 }

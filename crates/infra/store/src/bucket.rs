@@ -37,7 +37,13 @@ impl Bucket {
     /// Connects, and makes sure that the bucket can be listed.
     pub async fn connect(&self) -> Result<Arc<dyn ObjectStore>, Error> {
         let objects = self.client()?;
-        objects.list(None).next().await.transpose().map_err(|cause| self.unusable(&cause))?;
+        // Nothing is in this folder. A server that cannot list all of a large bucket may still list small ones.
+        objects
+            .list(Some(&"probe".into()))
+            .next()
+            .await
+            .transpose()
+            .map_err(|cause| self.unusable(&cause))?;
         Ok(objects)
     }
 

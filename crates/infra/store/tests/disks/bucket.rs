@@ -25,7 +25,7 @@ const GONE: &str = "gone";
 /// Every request's method and query.
 type Log = Arc<Mutex<Vec<String>>>;
 
-/// A bucket that holds one input part. Each read of it breaks off, and no part of a multipart upload is ever answered.
+/// A bucket that holds one input part. It cannot be listed whole, each read of it breaks off, and no part of a multipart upload is ever answered.
 async fn store_in_bucket() -> (Store, Log) {
     let (listener, log) = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), Log::default());
     let bucket = Bucket {
@@ -63,6 +63,7 @@ async fn answer(request: Request, log: Log) -> Response {
              <LastModified>2000-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>",
             Kind::Input.key(JOB, piece(1, PART_BYTES).name().hash)
         ),
+        "GET list-type=2" => "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>".into(),
         listing if listing.contains("list-type") => "<ListBucketResult></ListBucketResult>".into(),
         begin if begin.starts_with("POST uploads") => "<Result><UploadId>1</UploadId></Result>".into(),
         part if part.contains("partNumber") => std::future::pending().await,

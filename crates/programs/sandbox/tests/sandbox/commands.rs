@@ -182,6 +182,38 @@ fn a_thread_that_would_go_on_after_pthread_exit_fails_its_task() {
 }
 
 #[test]
+fn a_method_with_the_name_of_a_threads_function_may_not_call_pthread_exit() {
+    for (result, after) in [("0", "run()"), ("result", "run()"), ("0", "run(0)")] {
+        let functions = format!(
+            r#"struct Task {{ void *run() {{ pthread_exit(0); }} void *run(void *) {{ pthread_exit(0); }} }};
+            void *run(void *) {{ void *result = Task().{after}; puts("too far"); return {result}; }}"#
+        );
+        let body = "pthread_t thread; pthread_create(&thread, 0, run, 0);";
+        let ran = run_built(&["-x", "c++"], (&functions, body), &[], assay_sandbox::VERSION);
+        assert_rejected(ran.map(|_| Vec::new()), "go on after pthread_exit");
+    }
+}
+
+/// A known bug: journal/bugs/pthread-exit-same-name.md.
+#[test]
+#[should_panic(expected = "it went on")]
+fn known_bug_a_namesake_of_a_threads_function_whose_value_is_handed_on_may_call_pthread_exit() {
+    let functions = r#"struct Task { void *run(void *) { pthread_exit(0); } };
+        void *run(void *) { void *result = Task().run(0); puts("too far"); return result; }"#;
+    let body = "pthread_t thread; pthread_create(&thread, 0, run, 0);";
+    let ran = run_built(&["-x", "c++"], (functions, body), &[], assay_sandbox::VERSION);
+    assert!(ran.is_err_and(|fault| fault.to_string().contains("pthread_exit")), "it went on");
+}
+
+#[test]
+fn the_stand_ins_compile_as_ansi_c() {
+    assert_eq!(
+        run_built(&["-ansi"], ("", r#"puts("1989"); return 0;"#), &[], assay_sandbox::VERSION).unwrap()[0],
+        "1989\n"
+    );
+}
+
+#[test]
 fn a_thread_that_locks_a_mutex_which_its_creator_holds_fails_its_task() {
     let functions = r#"pthread_mutex_t gate = PTHREAD_MUTEX_INITIALIZER;
         void *pass(void *with) { pthread_mutex_lock(&gate), puts("through"), pthread_mutex_unlock(&gate); return 0; }"#;
