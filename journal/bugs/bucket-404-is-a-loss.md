@@ -5,4 +5,4 @@
 - **Cause:** Any 404 meant that the object is missing. A proxy whose server is down answers so too, as does S3 for a bucket that is not there.
 - **Fix:** An object is missing only if it is so both before and after a listing that works.
 - **Test:** `a_bucket_that_answers_everything_with_404_has_lost_nothing`
-- **Cost:** Asking a bucket for an object that it lacks takes three requests.
+- **Cost:** Reading an object from a bucket that it lacks takes three requests.

@@ -368,6 +368,11 @@ pub enum Refusal {
          the header Assay-Edit: see /v1/edits in /v1/openapi.json"
     )]
     Untagged,
+    /// Release 0.3 named an imported file by its whole URL, and a receipt never changes.
+    #[error(
+        "this job's receipt has a URL's query or password, which may be a secret: submit it again, and publish that job"
+    )]
+    SecretInReceipt,
 }
 
 /// Something for the scheduler to look at again. It says where, not what: the ledger has the facts.

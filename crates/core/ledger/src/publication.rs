@@ -29,9 +29,14 @@ impl Ledger {
     }
 
     pub(crate) fn set_publication(&mut self, id: JobId, new: Option<Publication>) -> Outcome {
+        let guards_secrets = self.format() >= 3;
         let Some(job) = self.jobs.get_mut(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
         if new.is_some() && (job.phase != Phase::Finalized || job.is_deleted) {
             return Outcome::Refused(Refusal::NoResult);
+        }
+        let has_secret = job.inputs.iter().any(|file| file.shown().name != file.name);
+        if guards_secrets && has_secret && new.is_some() && job.publication.is_none() {
+            return Outcome::Refused(Refusal::SecretInReceipt);
         }
         let first_at = job.publication.as_ref().map(|earlier| earlier.at);
         Arc::make_mut(job).publication =

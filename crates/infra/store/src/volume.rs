@@ -269,23 +269,22 @@ impl Volume {
 
     /// A proxy whose server is down answers 404 to everything, and so does S3 for a bucket that is not there. So an object
     /// is absent from a bucket only if it is so both before and after a listing that works.
-    async fn doubting_absence<T, F: Future<Output = object_store::Result<T>>>(
+    async fn get_doubting_absence(
         &self,
-        path: &object_store::path::Path,
-        ask: impl Fn() -> F,
-    ) -> Result<object_store::Result<T>, Error> {
-        match ask().await {
+        key: Key,
+    ) -> Result<object_store::Result<object_store::GetResult>, Error> {
+        let path = &key.path();
+        match self.objects.get(path).await {
             Err(object_store::Error::NotFound { .. }) if !self.is_on_disk() => {
                 self.objects.list_with_delimiter(Some(path)).await?;
-                Ok(ask().await)
+                Ok(self.objects.get(path).await)
             }
             answer => Ok(answer),
         }
     }
 
     async fn open_alone(&self, key: Key) -> Result<Object, Error> {
-        let path = key.path();
-        let found = match self.doubting_absence(&path, || self.objects.get(&path)).await? {
+        let found = match self.get_doubting_absence(key).await? {
             Err(object_store::Error::NotFound { .. }) => return Err(Error::Missing(key)),
             found => found.map_err(|error| self.failed_read(key, error))?,
         };
@@ -301,8 +300,7 @@ impl Volume {
     pub async fn confirm(self: &Arc<Self>, key: Key) -> Result<u64, Error> {
         // A bucket looks after its objects, and reading them all back would take as long as their upload did.
         if !self.is_on_disk() && !self.is_corrupt(key) {
-            let path = key.path();
-            return match self.doubting_absence(&path, || self.objects.head(&path)).await? {
+            return match self.objects.head(&key.path()).await {
                 Err(object_store::Error::NotFound { .. }) => Err(Error::Missing(key)),
                 found => Ok(found?.size),
             };

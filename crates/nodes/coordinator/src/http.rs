@@ -234,6 +234,7 @@ fn refused(refusal: Refusal) -> Problem {
         JobEnded
         | JobRunning
         | NoResult
+        | SecretInReceipt
         | Published
         | OverJobQuota { .. }
         | OverByteQuota { .. }

@@ -223,7 +223,7 @@ impl Preemptor for Computation {
         // Where time is limited, all of it must count, and a volunteer's PC must use no more cores than it was lent.
         if self.bounds.time.is_none() {
             self.clock.lock().unwrap().slice_start = None;
-            self.cpu.update(|state| state.queue.release_core(self.id));
+            self.cpu.update(|state| state.queue.run_without_core(self.id));
         }
     }
 }

@@ -112,6 +112,10 @@ impl Grid {
     }
 
     fn running(pipeline: Pipeline) -> Self {
+        Self::running_on(pipeline, Vec::new())
+    }
+
+    fn running_on(pipeline: Pipeline, inputs: Vec<assay_program::InputSummary>) -> Self {
         let mut grid = Self { ledger: Ledger::default(), attempts: 0 };
         for worker in 0..5 {
             grid.invite(worker, worker, None);
@@ -132,7 +136,9 @@ impl Grid {
             .into(),
         ));
         let audits = AuditPolicy::Weighted;
-        grid.apply(Command::Submit(Submission::bare(JOB, pipeline, vec![], audits).into()));
+        grid.apply(Command::Submit(
+            Submission { inputs, ..Submission::bare(JOB, pipeline, vec![], audits) }.into(),
+        ));
         grid
     }
 

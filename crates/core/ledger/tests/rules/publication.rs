@@ -28,3 +28,19 @@ fn a_published_result_neither_expires_nor_can_be_deleted_until_it_is_unpublished
     assert!(grid.ledger.job(JOB).unwrap().is_deleted);
     assert_eq!(grid.apply(publish(3)), Outcome::Refused(Refusal::NoResult));
 }
+
+#[test]
+fn a_result_whose_receipt_has_a_urls_query_is_not_published() {
+    let name = "https://host/reads?token=secret".into();
+    let file = assay_program::InputSummary { name, bytes: 0, records: 0, sha256: None };
+    let mut grid = Grid::running_on(pipeline(ProofMethod::NextSeal, ProofMethod::Seal), vec![file]);
+    grid.answer(0, FIRST, TRUTH);
+    grid.answer(1, LAST, TRUTH);
+    grid.seal(TRUTH, true);
+    assert!(grid.finalizes());
+    let page = Publication { title: "a".into(), description: String::new(), at: 1 };
+    assert_eq!(
+        grid.apply(Command::SetPublication(JOB, Some(page))),
+        Outcome::Refused(Refusal::SecretInReceipt)
+    );
+}

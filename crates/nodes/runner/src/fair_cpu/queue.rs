@@ -67,6 +67,8 @@ struct JobUsage {
     /// The cores that it has held lately, on average.
     load: f64,
     cores: u32,
+    /// Its computations that go on without a core, to compile. All but one may be waiting for that one.
+    without_core: BTreeSet<ComputationId>,
     slots: u32,
     held_bytes: u64,
     /// Its computations that need only a core, the most urgent first.
@@ -107,7 +109,8 @@ impl RunQueue {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.now, now));
         let kept = (-elapsed.div_duration_f64(HALF_LIFE)).exp2();
         self.jobs.retain(|_, job| {
-            job.load = job.load * kept + f64::from(job.cores) * (1.0 - kept);
+            job.load = job.load * kept
+                + f64::from(job.cores + u32::from(!job.without_core.is_empty())) * (1.0 - kept);
             let is_idle = job.cores + job.slots == 0 && job.ready.is_empty() && job.needing_slot.is_empty();
             !is_idle || job.load >= NEGLIGIBLE_LOAD
         });
@@ -126,9 +129,18 @@ impl RunQueue {
         );
     }
 
+    /// Lets a computation go on without its core. Its job is still charged for one.
+    pub fn run_without_core(&mut self, id: ComputationId) {
+        self.release_core(id);
+        if let Some((_, job)) = self.get(id) {
+            job.without_core.insert(id);
+        }
+    }
+
     /// Takes a computation's core away, if it has one. It keeps its slot.
-    pub fn release_core(&mut self, id: ComputationId) {
+    fn release_core(&mut self, id: ComputationId) {
         if let Some((entry, job)) = self.get(id) {
+            job.without_core.remove(&id);
             job.cores -= u32::from(std::mem::take(&mut entry.has_core));
         }
     }
@@ -309,6 +321,19 @@ mod tests {
             assert_eq!(machine.run(MINUTE)[&job(1, 1)].round(), f64::from(cores));
             assert_eq!(machine.slots(), cores);
         }
+    }
+
+    #[test]
+    fn a_submitter_is_charged_for_compiling() {
+        let mut machine = Machine::new(3);
+        let compiling = machine.add(job(1, 1), true);
+        machine.running.clear();
+        machine.queue.run_without_core(compiling);
+        machine.add_seals(job(1, 2), 9);
+        machine.add_seals(job(2, 3), 9);
+        machine.run(MINUTE);
+        let cores = machine.run(MINUTE);
+        assert_eq!([job(1, 2), job(2, 3)].map(|job| (10.0 * cores[&job]).round()), [10.0, 20.0]);
     }
 
     #[test]

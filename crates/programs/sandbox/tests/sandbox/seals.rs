@@ -182,6 +182,21 @@ fn a_module_gives_up_its_core_while_it_is_compiled_and_only_then() {
     }
 }
 
+/// A known bug: journal/bugs/compiling-cannot-be-stopped.md.
+#[test]
+#[should_panic(expected = "compiled to the end")]
+fn known_bug_a_compilation_that_is_no_longer_wanted_stops() {
+    let (program, part) = (load(&sealed("", "", "")), Piece::from_bytes(Vec::new()));
+    let compilations = |yield_points: u64| {
+        let preemptor = Arc::new(CountingPreemptor { yield_points: yield_points.into(), releases: 0.into() });
+        let program = program.preemptible(preemptor.clone()).unwrap();
+        _ = program.seal().unwrap().tally_part(&TallyKey::new([0; 16]), &part);
+        preemptor.releases.load(Relaxed)
+    };
+    assert_eq!(compilations(1000), 1);
+    assert_eq!(compilations(0), 1, "it was compiled to the end, though it was told to stop");
+}
+
 #[test]
 fn a_seal_vouches_for_no_byte_that_it_has_not_read() {
     let (sandbox, user) = (Sandbox::default(), sealed("witness = true", "", READ_OUTPUT));
