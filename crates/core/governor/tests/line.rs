@@ -20,6 +20,7 @@ struct Line {
     owner: Owner,
     /// How long each server's answers wait on the way to it, and on the way back, apart from this line's queue.
     elsewhere_ms: [[f64; 2]; 3],
+    governor: fn() -> Governor,
     seed: u64,
 }
 
@@ -51,6 +52,7 @@ impl Line {
             demand: f64::INFINITY,
             owner: Owner::Idle,
             elsewhere_ms,
+            governor: Governor::default,
             seed,
         }
     }
@@ -66,7 +68,7 @@ impl Line {
 
     /// A worker that always has more to send, once each server has answered a probe. The servers' clocks run a ten-thousandth fast.
     fn run(mut self, seconds: u64) -> Record {
-        let (mut governor, mut gauges) = (Governor::default(), <[QueueGauge; 3]>::default());
+        let (mut governor, mut gauges) = ((self.governor)(), <[QueueGauge; 3]>::default());
         let (mut answers, mut moments) =
             (BTreeMap::<(u64, u64), (usize, Probe, u64, u64)>::new(), Vec::new());
         let (per_ms, mut queued, mut credit, mut total, mut window) =
@@ -191,7 +193,7 @@ fn distant_servers_and_a_jittery_line_cost_little() {
         Line { round_trip_ms: 300, ..Line::of(2.0, seed) }
             .run(60)
             .assert(5..60, |it| it.used > 0.85 && it.delay_p95_ms < 120.0);
-        Line { jitter_ms: 15.0, ..Line::of(20.0, seed) }.run(60).assert(5..60, |it| it.used > 0.85);
+        Line { jitter_ms: 15.0, ..Line::of(20.0, seed) }.run(60).assert(5..60, is_a_good_guest);
     }
 }
 
@@ -241,4 +243,16 @@ fn a_rate_that_was_cut_while_there_was_nothing_to_send_comes_back_unused() {
     assert_eq!(probe(2, false, 100), found, "two late probes are a hiccup");
     assert!(probe(10, false, 100) < found / 20);
     assert!((found / 3..found).contains(&probe(50, false, 0)));
+}
+
+/// The model's queue is now that of the downlink. The worker keeps a higher least rate there, which is 5% of this line.
+#[test]
+fn the_owners_download_or_film_gets_the_downlink_within_seconds_and_gives_it_back() {
+    for seed in SEEDS {
+        let run = |owner| Line { owner, governor: Governor::for_downlink, ..Line::of(10.0, seed) }.run(60);
+        let (download, film) = (run(Owner::Upload), run(Owner::VideoCall(6.0 * MBIT)));
+        download.assert(25..40, |it| (0.04..0.2).contains(&it.used));
+        film.assert(23..40, |it| it.used > 0.3 && it.lost == 0.0 && it.delay_p95_ms < 100.0);
+        [download, film].iter().for_each(|record| record.assert(45..60, is_a_good_guest));
+    }
 }

@@ -81,3 +81,45 @@ impl fmt::Debug for ShapedPoller {
         f.debug_struct("ShapedPoller").finish_non_exhaustive()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::Instant;
+
+    use super::*;
+
+    const RATE: u64 = 250_000;
+
+    fn shaper() -> Arc<Shaper> {
+        let up = RateLimiter::default();
+        up.set_line_bytes_per_second(RATE);
+        Shaper::new(up).into()
+    }
+
+    /// Otherwise the queue would grow until handshakes timed out in it.
+    #[tokio::test(start_paused = true)]
+    async fn no_piece_is_let_in_while_packets_wait_at_the_socket() {
+        let (shaper, began) = (shaper(), Instant::now());
+        shaper.charge(2 * RATE);
+        let piece = async {
+            shaper.up.take(1000).await;
+            began.elapsed()
+        };
+        let ((), waited) = tokio::join!(biased; shaper.clone().turn(), piece);
+        assert!(waited > Duration::from_secs(1), "{waited:?}");
+    }
+
+    /// A worker that seldom gets a core would otherwise let pieces in faster than its packets leave.
+    #[tokio::test(start_paused = true)]
+    async fn what_the_limiter_lets_in_at_once_after_a_pause_leaves_at_once() {
+        let (shaper, mut bytes) = (shaper(), 0);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        while shaper.up.take(100).now_or_never().is_some() {
+            bytes += 100;
+        }
+        shaper.charge(bytes);
+        assert!(bytes > RATE / 50 && shaper.turn().now_or_never().is_some(), "{bytes}");
+    }
+}

@@ -2,6 +2,8 @@
 
 mod harness;
 
+use std::time::{Duration, Instant};
+
 use assay_commitment::Hash;
 use assay_https::{Asker, Client, Error};
 use assay_ledger::{Admin, Command};
@@ -147,6 +149,11 @@ async fn a_leader_is_elected_and_linked_while_no_packet_from_a_runner_can_be_rea
 #[tokio::test(flavor = "multi_thread")]
 #[cfg(target_os = "linux")]
 async fn a_flood_of_handshakes_or_of_joins_that_never_finish_keeps_no_other_address_out() {
+    use std::sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    };
+
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     let grid = Grid::start().await;
@@ -157,33 +164,58 @@ async fn a_flood_of_handshakes_or_of_joins_that_never_finish_keeps_no_other_addr
         socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
         socket.connect(to).await.unwrap()
     };
-    // The flood comes through a proxy on another address. First it never joins, and then it stops after one message.
+    // The flood comes through a proxy on another address. First it never joins, and then it stops after one message. Each
+    // goes on until it has been turned away, which shows that it has taken every slot.
     let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (target, by_proxy) = (victim.addresses[0], Peer::open(victim.id, vec![proxy.local_addr().unwrap()]));
     let (stranger, mut held) = (Client::new(&fresh_key(), Default::default()), Vec::new());
     let mut flood = tokio::task::JoinSet::new();
-    for is_half_open in [false, true].into_iter().flat_map(|it| [it; 600]) {
-        let (stranger, by_proxy) = (stranger.clone(), by_proxy.clone());
-        let dial =
-            tokio::spawn(async move { stranger.open_stream(&by_proxy, coordinator_path::SESSION).await });
-        let (mut near, mut far) = (proxy.accept().await.unwrap().0, from_elsewhere(target).await);
-        if is_half_open {
-            let mut hello = Vec::with_capacity(4096);
-            near.read_buf(&mut hello).await.unwrap();
-            far.write_all(&hello).await.unwrap();
-            // Once the server has answered or refused, the connection has its slot if it is to get one.
-            let _ = far.read_u8().await;
-            held.push(far);
-        } else {
-            flood.spawn(async move { drop(tokio::io::copy_bidirectional(&mut near, &mut far).await) });
-            let stream = dial.await;
-            flood.spawn(async move {
-                let _kept_open = stream;
-                std::future::pending().await
-            });
+    for is_half_open in [false, true] {
+        let (began, is_turned_away, mut dials) = (Instant::now(), Arc::new(AtomicBool::new(false)), 0);
+        while dials < 600 || !is_turned_away.load(Relaxed) {
+            assert!(
+                began.elapsed() < harness::TEST_TIMEOUT && dials < 3000,
+                "{dials} dials reached no limit"
+            );
+            let dial = |_| {
+                let (stranger, by_proxy, is_turned_away) =
+                    (stranger.clone(), by_proxy.clone(), is_turned_away.clone());
+                tokio::spawn(async move {
+                    let Ok(mut stream) = stranger.open_stream(&by_proxy, coordinator_path::SESSION).await
+                    else {
+                        return;
+                    };
+                    tokio::spawn(async move {
+                        // That is well before a caller's time to join is up.
+                        let is_closed =
+                            tokio::time::timeout(Duration::from_secs(3), stream.read_u8()).await.is_ok();
+                        is_turned_away.fetch_or(is_closed, Relaxed);
+                        let _ = stream.read_u8().await;
+                    });
+                })
+            };
+            // Many at once, so that a busy machine too fills the slots before the first are timed out.
+            let (wave, mut unanswered): (Vec<_>, Vec<_>) = ((0..50).map(dial).collect(), Vec::new());
+            for _ in &wave {
+                let (mut near, mut far) = (proxy.accept().await.unwrap().0, from_elsewhere(target).await);
+                if is_half_open {
+                    let mut hello = Vec::with_capacity(4096);
+                    near.read_buf(&mut hello).await.unwrap();
+                    far.write_all(&hello).await.unwrap();
+                    unanswered.push(far);
+                } else {
+                    flood
+                        .spawn(async move { drop(tokio::io::copy_bidirectional(&mut near, &mut far).await) });
+                }
+            }
+            for mut far in unanswered {
+                is_turned_away.fetch_or(far.read_u8().await.is_err(), Relaxed);
+                held.push(far);
+            }
+            dials += futures::future::join_all(wave).await.len();
         }
+        grid.join(member_id, fresh_key(), invitation).await;
     }
-    grid.join(member_id, fresh_key(), invitation).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -296,4 +328,36 @@ async fn only_a_notary_may_ask_about_a_job() {
     assert_eq!(notary.ask(&Ask::Job(JOB)).await.unwrap(), Reply::Job(StorageState::Unknown));
     assert!(matches!(worker.ask(&Ask::Credit).await, Ok(Reply::Credit(_))));
     assert!(worker.ask(&Ask::Job(JOB)).await.is_err());
+}
+
+/// Attackers can come back at once, so a draw among those who are here would favour them.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_leader_draws_no_auditor_until_the_accounts_of_a_lost_coordinator_are_back() {
+    let mut grid = Grid::start().await;
+    let (leader, follower) = (grid.leader(), grid.follower());
+    let mut producer = grid.join(follower, fresh_key(), Some(grid.invite(None).await)).await;
+    grid.submit_proven_by(1, assay_dataflow::ProofMethod::FullAudit(1)).await;
+    let Some(ToRunner::Assign { assignment, capability }) = producer.hear().await else {
+        panic!("no assignment")
+    };
+    let hasty = grid.join(leader, fresh_key(), Some(grid.invite(None).await)).await;
+    let slow = grid.join(leader, fresh_key(), Some(grid.invite(None).await)).await;
+    until(|| grid.node(follower).replica.peek(|ledger| ledger.handover().accounts.len() == 3)).await;
+
+    let crashed = Instant::now();
+    grid.crash(leader);
+    while producer.hear().await.unwrap() != ToRunner::TakeInventory {}
+    producer.say(ToCoordinator::Inventory(Inventory { running: vec![*capability], ..producer.inventory() }));
+    producer.say(answer(&producer.key, &assignment));
+    let _hasty = grid.join(follower, hasty.key, None).await;
+    until(|| committed(&grid, follower) == 1).await;
+    let is_drawn = || {
+        grid.node(follower).replica.peek(|it| !it.job(JOB).unwrap().task(assignment.task).auditors.is_empty())
+    };
+    // Any new leader waits for six heartbeats.
+    tokio::time::sleep(6 * heartbeat_for(3) + Duration::from_secs(3)).await;
+    assert!(!is_drawn() || crashed.elapsed() >= assay_liveness::LEASE);
+
+    let _slow = grid.join(follower, slow.key, None).await;
+    until(is_drawn).await;
 }

@@ -28,3 +28,22 @@ fn no_earlier_finding_has_come_back() {
         }
     }
 }
+
+/// A signal is so short that every datagram within one byte of an honest one can be tried, and every splice of two.
+#[test]
+fn no_datagram_near_an_honest_signal_harms_the_introducer() {
+    let target = TARGETS.iter().find(|target| target.name == "signal").unwrap();
+    let (seeds, mut accepted) = ((target.seeds)(), 0);
+    let mut run = |parts: &[&[u8]]| accepted += usize::from((target.run)(&parts.concat()));
+    for seed in &seeds {
+        for (front, back) in (0..=seed.len()).map(|at| seed.split_at(at)) {
+            run(&[front]);
+            seeds.iter().filter_map(|other| other.get(front.len()..)).for_each(|rest| run(&[front, rest]));
+            for byte in 0..=u8::MAX {
+                run(&[front, &[byte], back]);
+                run(&[front, &[byte], back.get(1..).unwrap_or_default()]);
+            }
+        }
+    }
+    assert!(accepted > 10_000, "only {accepted} got past the decoder");
+}

@@ -247,5 +247,38 @@ fn two_percent_of_the_workers_cannot_hold_up_a_job_with_the_parts_that_they_hold
             run.correct && after_upload(&run) <= limit && run.input_sent_times <= 1.25,
             "{name}: {run:?}"
         );
+        assert_eq!(run.rescues, 0, "{name}: it took the backstop");
+    }
+}
+
+/// A worker is asked for parts only by those who run its task again. So every mapper is audited here, and the attackers are
+/// the first four workers to commit.
+#[test]
+fn two_percent_of_the_workers_cannot_hold_up_the_auditors_that_ask_them_for_parts() {
+    let run = |behaviour| {
+        let mut grid = grid(200, MachineModel::HOME);
+        let mut model = model(10, 1).with_proof_method(ProofMethod::FullAudit(2));
+        // Parts are asked of workers only while their uplinks are not needed for outputs.
+        model.stages[0].forward_bytes = 1000;
+        let job = grid.submit(model);
+        let committed = |grid: &Sim| {
+            let first_tries = grid.assigned().iter().filter(|it| it.kind == AttemptKind::Produce);
+            first_tries.filter(|it| grid.job(job).task(it.task).output.is_some()).map(|it| it.who).collect()
+        };
+        assert!(grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed >= 4));
+        let holders: BTreeSet<_> = committed(&grid);
+        holders.into_iter().take(4).for_each(|who| grid.set_behaviour(who, behaviour));
+        assert!(grid.run_until(4 * HOUR, |grid| grid.job(job).ending.is_some()) && grid.is_right(job));
+        assert_eq!(grid.totals().rescues, 0, "{behaviour:?}: it took the backstop");
+        (grid.now().as_secs_f64(), grid.totals().clone())
+    };
+    let (calm_s, calm) = run(Behaviour::Honest);
+    assert!(calm.input_bytes_between_workers >= 5 * PART_BYTES, "workers served few parts: {calm:?}");
+    // These differ from honest workers only when they are asked for a part.
+    for behaviour in [0.0, 140.0, 50_000.0, 200_000.0, 400_000.0].map(Behaviour::SendsInputSlowly) {
+        let (seconds, totals) = run(behaviour);
+        println!("{behaviour:?}: {seconds} s against {calm_s}");
+        assert!(totals != calm, "{behaviour:?} was never asked");
+        assert!(seconds <= 2.0 * calm_s, "{behaviour:?}: {seconds} s against {calm_s}");
     }
 }

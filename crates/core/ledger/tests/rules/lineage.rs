@@ -169,3 +169,38 @@ fn an_answer_for_other_inputs_is_not_left_to_its_seal_unless_a_mapper_was_replac
     answer.commitment.body.manifest = Hash([1; 32]);
     assert_eq!(grid.deliver(answer), Outcome::Stale);
 }
+
+/// Every coordinator applies the answer. A walk from the first reader to each of the others takes two billion steps.
+#[test]
+fn an_answer_that_changes_the_most_pieces_possible_does_not_hold_up_the_log() {
+    use std::time::{Duration, Instant};
+
+    use assay_dataflow::PIECES_PER_TASK_MAX as READERS;
+    use assay_protocol::TableAck;
+
+    let stored = |grid: &mut Grid, who, variant, changed| {
+        let (mut answer, root) = (grid.signed(who, FIRST, variant), table(variant).root());
+        let body = TableAck { job: JOB, root, pieces: READERS, bytes: 9, witness_bytes: 0, changed };
+        let ack = Signed { body, signer: node(NOTARY), signature: [Hash([0; 32]); 2] };
+        answer.table = TableLocation::Stored(ack.into());
+        answer
+    };
+    #[allow(clippy::disallowed_methods, reason = "only the time tells the two apart")]
+    let replace = || {
+        let stages = [(1, Edge::FanIn, ProofMethod::NextSeal), (READERS, Edge::AllToAll, ProofMethod::Seal)];
+        let (mut grid, readers) =
+            (Grid::running(chain(&stages)), [0, READERS - 1].map(|at| TaskId::new(1, at)));
+        let lie = stored(&mut grid, 0, LIE, None);
+        assert_eq!(grid.deliver(lie), Outcome::Done);
+        readers.into_iter().for_each(|id| _ = grid.answer(1, id, LIE));
+        let truth = stored(&mut grid, NOTARY, TRUTH, Some((table(LIE).root(), (0..READERS).collect())));
+        let began = Instant::now();
+        assert_eq!(grid.deliver(truth), Outcome::Done);
+        let took = began.elapsed();
+        assert_eq!(readers.map(|id| grid.task(id).status), [Stale, Stale]);
+        took
+    };
+    // It takes milliseconds, and a busy machine does not interrupt each of five tries.
+    let quickest = (0..5).map(|_| replace()).min().unwrap();
+    assert!(quickest < Duration::from_millis(200), "{quickest:?}");
+}

@@ -16,6 +16,7 @@ mod probation;
 mod retry;
 mod speculation;
 mod sybils;
+mod takeover;
 
 use std::{sync::Arc, time::Duration};
 

@@ -54,3 +54,44 @@ proptest! {
         });
     }
 }
+
+/// Cuts `bytes` short, lengthens them, changes one, or leaves them as they are.
+fn damaged(mut bytes: Vec<u8>, (how, at, byte): (u8, prop::sample::Index, u8)) -> Vec<u8> {
+    let at = at.index(bytes.len());
+    match how % 4 {
+        0 => bytes.truncate(at),
+        1 => bytes.insert(at, byte),
+        2 => bytes[at] ^= byte,
+        _ => {}
+    }
+    bytes
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+    /// Random requests seldom get past the first check, so these are true ones with at most one flaw.
+    #[test]
+    fn a_nearly_true_request_panics_nowhere_and_only_true_bytes_are_stored(
+        kind in prop::sample::select(vec![Kind::Input, Kind::Result]),
+        bytes in prop_oneof![1..100usize, 100_000..300_000usize],
+        flaw: (u8, prop::sample::Index, u8),
+    ) {
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let (cluster, piece) = (Cluster::of(2), piece(1, bytes));
+            let (object, truth) = (kind.key(JOB, piece.name().hash), piece.to_bytes().unwrap().to_vec());
+            let (path, body) = (format!("/store/objects/{object}"), damaged(truth.clone(), flaw));
+            for method in ["PUT", "GET", "HEAD"] {
+                let status = send(&cluster, 1, method, &path, if method == "PUT" { &body } else { &[] }).await;
+                assert_eq!(status == StatusCode::OK, body == truth, "{method}: {status}");
+            }
+            assert_eq!(send(&cluster, 1, "PUT", &path, &truth).await, StatusCode::OK);
+            for (route, query) in [("copies", vec![1, 7, 0]), ("ping", vec![1, 1]), ("finalized", vec![7])] {
+                let (path, body) = (format!("/store/{route}"), damaged(query.clone(), flaw));
+                let status = send(&cluster, 1, "POST", &path, &body).await;
+                assert!(status == StatusCode::OK || body != query && status.is_client_error(), "{route}: {status}");
+            }
+            send(&cluster, 1, "PUT", &path, &body).await;
+            assert_eq!(send(&cluster, 1, "HEAD", &path, &[]).await, StatusCode::OK, "a true copy was lost");
+        });
+    }
+}

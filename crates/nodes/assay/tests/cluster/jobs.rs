@@ -121,7 +121,11 @@ fn bad_input_is_named_and_leaves_no_job() {
 fn a_job_finalizes_when_no_worker_can_use_udp() {
     let (cluster, reads) = (cluster("--workers 3 --relay-only"), Reads::new("1M", 8));
     reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 6 --reducers 6"));
-    let fleet = assay_lab::waiting::block_on(cluster.client().fleet()).unwrap();
-    assert_eq!(fleet.reach.no_udp, 3, "{fleet:?}");
-    assert!(fleet.forwarded_bytes > 0, "no piece went from one worker to another");
+    // The outputs that other workers read are 281 kB. The leader's figures are a moment old, and this job takes less.
+    let fleet =
+        assay_lab::waiting::until("the pieces to be counted", std::time::Duration::from_secs(60), || {
+            let fleet = assay_lab::waiting::block_on(cluster.client().fleet())?;
+            Ok((fleet.forwarded_bytes > 100_000).then_some(fleet))
+        });
+    assert_eq!(fleet.unwrap().reach.no_udp, 3);
 }

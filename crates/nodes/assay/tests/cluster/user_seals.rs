@@ -491,3 +491,32 @@ fn an_earlier_jobs_result_is_the_input_of_the_next() {
     assert_eq!(inputs[3].name, format!("job:{first}/counts/0000003.tsv"));
     assert!(submit("counts").unwrap_err().to_string().contains("was deleted"));
 }
+
+/// The liar says that a slow kernel rejected its input, so the notary has to run that kernel, on its only core.
+#[test]
+#[cfg(target_os = "linux")]
+fn other_jobs_finish_while_the_notary_runs_a_hostile_kernel_to_settle_a_dispute() {
+    let cluster = cluster("--notaries 1 --notary-cores 1 --workers 1 --liars reject@hog=1 --audit-rate 0");
+    let slow = SPIN.replace("d = 1;;", "d = 1, left = 300000000; left--;");
+    let stage = format!("KERNEL(hog) {{ {slow} }} CHECK(hog) {{}} KERNEL(copy) {{");
+    let (hostile, reads) = (Words::with(&[("KERNEL(copy) {", &stage)]), Reads::new("1M", 1));
+    let stage = "name = 'hog', module = 'parts.wasm', tasks = 1, fuel = 2_000_000_000_000, files = ['out'], seal = 'check'";
+    fs::write(hostile.path("sealed.toml"), format!("input = {{ split = 'lines' }}\nstage = [{{ {stage} }}]"))
+        .unwrap();
+    let job = cluster.submit(hostile.args()).unwrap();
+    cluster.wait_until(job, |status| status.progress.committed == 1).unwrap();
+    until("it to spin", Duration::from_secs(120), || Ok(is_spinning(&cluster, Role::Notary).then_some(())))
+        .unwrap();
+
+    let other = reads.submit(&cluster, "");
+    let is_unsettled = || cluster.status(job).unwrap().progress.notary_runs == 0;
+    cluster.wait_until(other, |status| status.phase.is_final() || !is_unsettled()).unwrap();
+
+    assert!(
+        is_unsettled() && cluster.lies().unwrap().len() == 1,
+        "the other job had to wait for the dispute"
+    );
+    reads.expect_result(&cluster, other);
+    cluster.command(["job", "cancel", &job.to_string()]).succeed().unwrap();
+    assert!((0..5).any(|_| !is_spinning(&cluster, Role::Notary)), "it still works on a cancelled job");
+}

@@ -280,4 +280,27 @@ mod tests {
         assert!(!passes(WORKER, WORKER, WORKER).await);
         assert!(!passes(WORKER, GRID, FRIEND).await);
     }
+
+    /// Each would cost a signature's check, and a reply from the leader.
+    #[tokio::test]
+    async fn an_inventory_keeps_one_capability_for_each_attempt() {
+        let capability = |attempt| {
+            key(GRID).sign(FetchCapability {
+                job: JOB,
+                task: TASK,
+                attempt: AttemptId(attempt),
+                kind: AttemptKind::Audit,
+                bearer: key(WORKER).id(),
+                grant: Grant::Output,
+                is_background: false,
+                expires: 0,
+            })
+        };
+        let running = [1, 2].map(capability).into_iter().cycle().take(Inventory::RUNNING_MAX).collect();
+        let (offer, holding) = Default::default();
+        let mut inventory =
+            Inventory { peer: peer(WORKER), cores: 1, disk_bytes: 0, offer, running, holding };
+        validate_inventory(&roster(), key(WORKER).id(), &mut inventory).await.unwrap();
+        assert!(inventory.running == [1, 2].map(capability), "{} are left", inventory.running.len());
+    }
 }

@@ -159,8 +159,11 @@ impl Grid {
 
     /// Submits [`JOB`]: one stage, never audited.
     pub async fn submit(&self, tasks: u32) {
-        let (edge, extras, proof_method) =
-            (Edge::FanIn, vec![Extra::File("{}".into())], ProofMethod::FullAudit(0));
+        self.submit_proven_by(tasks, ProofMethod::FullAudit(0)).await;
+    }
+
+    pub async fn submit_proven_by(&self, tasks: u32, proof_method: ProofMethod) {
+        let (edge, extras) = (Edge::FanIn, vec![Extra::File("{}".into())]);
         let stage = Stage {
             name: "only".into(),
             tasks,

@@ -44,7 +44,7 @@ pub struct Grid {
     attempts: AtomicU64,
     pub sessions: Sessions,
     /// The upload limit of the next runner.
-    upload: Option<u64>,
+    upload: RateLimiter,
 }
 
 /// Where to pass a summons on to each runner, and who has been summoned without having a session.
@@ -135,8 +135,8 @@ impl Grid {
         tokio::spawn(server.with_nodes(routes).serve(Default::default()));
         let (membership, limits) =
             (Membership::Listed(roster.clone()), Limits { cores: 4, ..Limits::worker() });
-        let (attempts, sessions) = Default::default();
-        let mut grid = Self { key, roster, notary_service, coordinators, attempts, sessions, upload: None };
+        let (attempts, sessions, upload) = Default::default();
+        let mut grid = Self { key, roster, notary_service, coordinators, attempts, sessions, upload };
         let notary = grid.launch(notary_key, TempDir::new().unwrap(), (membership, role), limits).await;
         (grid, notary)
     }
@@ -150,8 +150,15 @@ impl Grid {
     }
 
     pub async fn worker_with_upload(&mut self, bytes_per_second: u64) -> Node {
-        self.upload = Some(bytes_per_second);
+        self.upload = RateLimiter::new(Some(bytes_per_second));
         self.worker().await
+    }
+
+    /// A worker with this role and this upload limiter.
+    pub async fn worker_as(&mut self, key: SecretKey, role: Arc<dyn Role>, up: &RateLimiter) -> Node {
+        self.upload = up.clone();
+        let invited = Membership::Invited(self.roster.invitation(Hash([0; 32])));
+        self.launch(key, TempDir::new().unwrap(), (invited, role), Limits::worker()).await
     }
 
     /// Crashes a worker, and starts it again on its folder.
@@ -176,7 +183,7 @@ impl Grid {
     ) -> Node {
         let toy = Toy::default();
         let setup = RunnerSetup::new(key.clone(), dir.path().into(), Arc::new(toy.clone()), membership, role);
-        let runner = Runner::start(RunnerSetup { limits, up: RateLimiter::new(self.upload.take()), ..setup })
+        let runner = Runner::start(RunnerSetup { limits, up: std::mem::take(&mut self.upload), ..setup })
             .await
             .unwrap();
         let (coordinator, session, inventory) = self.admit().await;

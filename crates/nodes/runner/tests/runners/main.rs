@@ -3,6 +3,7 @@
 mod broken;
 mod churn;
 mod commit_rules;
+mod dial_storms;
 mod floods;
 mod grid;
 mod limits;

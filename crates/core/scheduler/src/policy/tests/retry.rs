@@ -80,3 +80,37 @@ fn an_output_is_not_said_to_fit_nowhere_while_a_notary_is_away() {
     });
     assert_eq!(fits_nowhere, [true, false]);
 }
+
+/// Otherwise liars that are caught one after another could make a job fail.
+#[test]
+fn a_notarys_finding_that_was_overtaken_by_a_replaced_input_is_no_failure() {
+    use rand::{SeedableRng, rngs::StdRng};
+
+    const LIARS: u8 = 40;
+    let failures = |is_overtaken: bool| {
+        let mut pipeline = pipeline(1, [ProofMethod::NextSeal, ProofMethod::Seal, ProofMethod::Seal]);
+        (pipeline.parts, pipeline.stages[0].tasks) = (LIARS.into(), LIARS.into());
+        let (mut fixture, mapper) = (Fixture::new(pipeline), |liar: u8| TaskId::new(0, liar.into()));
+        (8..LIARS).for_each(|liar| fixture.add_worker(liar, liar));
+        (0..LIARS).for_each(|liar| fixture.commit(liar, mapper(liar), MB));
+        for liar in 0..LIARS {
+            let proposal =
+                crate::ProposalId::Outcome(fixture.begin(NOTARY, REDUCER, AttemptKind::Adjudicate));
+            if is_overtaken {
+                let answer = fixture.answer(NOTARY, mapper(liar), 2 * MB);
+                let finding = Finding::Ran { answer, blame: None, rejection: None };
+                fixture.apply(Command::Finding { job: JOB, task: mapper(liar), finding, at: 0 });
+            }
+            let refused = crate::SchedulerEvent::Decided { proposal, outcome: Some(Outcome::Stale) };
+            crate::events::handle(
+                &mut fixture.state,
+                &mut StdRng::seed_from_u64(0),
+                &fixture.ledger,
+                refused,
+            );
+        }
+        fixture.state.task(JOB, REDUCER).notary_failures
+    };
+    assert_eq!(failures(true), 0);
+    assert!(failures(false) >= crate::params::NOTARY_FAILURES_MAX);
+}
