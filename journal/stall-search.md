@@ -43,7 +43,7 @@ The backstop ended each of these within a few allowances. But that it had to act
 | Claim a huge output, have colluding auditors vouch for it, and send all others slowly | 6 s | 700 s | Nothing is copied while a job seems to have hours of transfers left. A second signer made any size credible, and the fleet's backlog used sizes as claimed. | Sizes are believed as far as the input allows: 10 s. |
 | Be the only connectable workers, and give up every reducer for an "outage" | 6 s | 705 s | Two accounts are believed about an outage, so they were not put on probation, and others may not take reducers. Without the backstop it would not have ended. | After two accounts have failed at a reducer, any worker may take it. |
 | Send everything at 12 bytes a second, and be given the copy too | 10 s | 540 s | What an output owes is shared among its holders by rate. The one that was known to be slow owed next to nothing, so it never looked slow, and all holders must. | Such a holder has no say: 38 s. |
-| Take over a sixteenth of the reducers, report that nothing arrives, and stall | 336 s | 2,333 s | Honest holders look slow, and are put on probation, so that the attackers get the rivals too. | **Not mended.** It took 3 accounts of 23, far more than the sixteenth that readers' reports are built to withstand. |
+| Take over a sixteenth of the reducers, report that nothing arrives, and stall | 336 s | 2,333 s | Honest holders look slow, and are put on probation, so that the attackers get the rivals too. | [Half mended](bugs/few-accounts-slow-a-job.md). It took 3 accounts of 23, far more than the sixteenth that readers' reports are built to withstand. |
 
 These are the last 121 searches, each of 600 or 1,000 trials, against up to three hostile accounts. We have not looked into most of those that needed the backstop.
 

@@ -172,12 +172,20 @@ fn sealing_left_s(state: &State, job: &Job) -> f64 {
     sealed.map(|(at, _)| unread_bytes(at)).sum::<f64>() / state.throughput.fleet().notary_rate.max(1.0)
 }
 
-/// Whether the only readers that can be believed to lack a mapper's output are still busy with many others. A reducer asks only
-/// some of its sources at a time, so they may not have asked for this one yet.
-pub(crate) fn are_readers_busy(state: &State, job: &Job, id: TaskId) -> bool {
-    let (demand, mappers) = (&state.stage(job.id, id.stage).demand, job.pipeline.stage(id.stage).tasks);
-    job.feeds_a_shuffle(id.stage)
-        && demand.of(id.index).believed(true) <= demand.of(id.index).credible()
-        && demand.lacked_by_credible_reader() > FEW_SOURCES_MIN.max(mappers / UNBELIEVED_ONE_IN).into()
-        && state.throughput.stage(job.id, id.stage).rate.is_some_and(|rate| rate >= fresh_uplink(state))
+/// Whether those who lack a mapper's output lack so many others too that this says nothing of its holders.
+///
+/// A reducer asks only some of its sources at a time, so one that is busy with many may not have asked for this one yet. And
+/// readers that get nothing from many holders, who have served most reducers, are themselves the likely cause.
+pub(crate) fn are_readers_the_cause(state: &State, job: &Job, id: TaskId) -> bool {
+    let Some(reducers) = job.pipeline.shuffled_to(id.stage) else { return false };
+    let demand = &state.stage(job.id, id.stage).demand;
+    let (output, mappers) = (demand.of(id.index), job.pipeline.stage(id.stage).tasks);
+    let few = u64::from(FEW_SOURCES_MIN.max(mappers / UNBELIEVED_ONE_IN));
+    if state.throughput.stage(job.id, id.stage).rate.is_some_and(|rate| rate >= fresh_uplink(state)) {
+        return output.believed(true) <= output.credible() && demand.lacked_by_credible_reader() > few;
+    }
+    let unserved = output.readers + state.stage(job.id, reducers).queued;
+    output.credible() == 0.0
+        && 2 * unserved < job.pipeline.stage(reducers).tasks
+        && demand.pieces_lacking > few * u64::from(output.readers)
 }

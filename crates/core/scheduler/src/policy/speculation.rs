@@ -134,7 +134,7 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
         || stage.queued > 0
         || state.throughput.fleet().idle == 0
         || estimate::is_congested(state, job, id.stage)
-        || estimate::are_readers_busy(state, job, id)
+        || estimate::are_readers_the_cause(state, job, id)
     {
         return false;
     }

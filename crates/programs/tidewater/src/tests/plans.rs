@@ -356,3 +356,18 @@ fn a_pipe_of_any_size_is_planned_about_as_a_file_of_that_size_would_be() {
         assert!(over_mean < 1.4, "{bases} bases: {over_mean}");
     }
 }
+
+/// A known bug: see `journal/bugs/small-source-fixes-reducers.md`.
+#[test]
+#[should_panic(expected = "too few reducers")]
+fn a_small_source_that_ends_first_leaves_a_large_job_enough_reducers() {
+    use crate::plan::{self, FleetSize, InputSize, Overrides, SHUFFLE};
+
+    let (params, widths) = (Params::default(), Overrides::default());
+    let fleet = FleetSize { workers: 10, cores: 20, lines_per_link: 50 };
+    let tallied = plan::draft_for_pipes(params, fleet, widths);
+    let early = plan::early(&tallied, params, fleet, widths, InputSize::of_saved(5_000_000));
+    let wanted = plan::draft(params, 50_000_000_000, fleet, widths).pipeline.stage(SHUFFLE).tasks;
+    let reducers = early.map_or(wanted, |plan| plan.pipeline.stage(SHUFFLE).tasks);
+    assert!(4 * reducers >= wanted, "too few reducers: {reducers} for {wanted}");
+}

@@ -3,7 +3,7 @@
 use assay_protocol::{FailureKind, Reach};
 use assay_sim::{
     JobModel,
-    search::{Scenario, Trial},
+    search::{Outcome, Scenario, Trial},
     strategy::{Act, Forgery, Readers, Rule, Strategy, Trigger},
 };
 
@@ -131,4 +131,35 @@ fn a_respelled_mapper_that_is_found_out_late_has_no_reducer_run_again() {
     withstand(&mut grid, job, HOUR, |_| {});
     assert!(grid.is_convicted(liar));
     assert_eq!(grid.totals().produced[&1], 6);
+}
+
+/// Three accounts beside twenty, with many cores on fast lines, get a fifth of the reducers. Without them the job takes 361 s.
+fn reading_nothing_and_hoarding(seed: u64) -> Outcome {
+    let strategy = Strategy {
+        accounts: 3,
+        keys: 3,
+        cores: 13,
+        line_factor: 10.0,
+        reach: Reach::Open,
+        lucky_in: None,
+        rules: vec![Act::Hoard(Trigger::Ended(2), 1).into(), in_stage(1, Act::Read(0.0))],
+    };
+    let outcome = Trial { scenario: Scenario::Computing, seed, strategy }.run();
+    assert!(outcome.is_kept, "the job did not end: {outcome:?}");
+    outcome
+}
+
+/// Found by the search. Every mapper was made again and again, and the job took up to 2,200 s. Hoarding alone makes it 1,085.
+#[test]
+fn readers_that_get_nothing_from_anybody_do_not_have_the_honest_holders_blamed() {
+    let outcomes = [557, 320, 1].map(reading_nothing_and_hoarding);
+    assert!(outcomes.iter().all(|it| it.took < Duration::from_secs(1400)), "{outcomes:?}");
+}
+
+/// A known bug: see `journal/bugs/few-accounts-slow-a-job.md`.
+#[test]
+#[should_panic(expected = "it took the backstop")]
+fn three_accounts_in_twenty_three_do_not_need_the_backstop() {
+    let outcomes = [557, 320, 1].map(reading_nothing_and_hoarding);
+    assert!(outcomes.iter().all(|it| it.rescues == 0), "it took the backstop: {outcomes:?}");
 }
