@@ -40,6 +40,36 @@ tests:
           - { labels: '{alertname="AssayNodeDown",instance="a"}', value: 1 }
           - { labels: '{alertname="AssayNoLeader"}', value: 1 }
 
+  - name: two coordinators lead
+    interval: 1m
+    input_series:
+      - { series: 'assay_leader{instance="a"}', values: 1x10 }
+      - { series: 'assay_leader{instance="b"}', values: 1x10 }
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="AssayTwoLeaders"}', value: 1 }
+
+  - name: a notary has no session, tasks are rescued, and most workers cannot be dialled
+    interval: 1m
+    input_series:
+      - { series: 'assay_leader{instance="a"}', values: 1x40 }
+      - { series: 'up{job="assay-notary",instance="m"}', values: 1x40 }
+      - { series: 'up{job="assay-notary",instance="n"}', values: 1x40 }
+      - { series: 'assay_notaries{instance="a"}', values: 1x40 }
+      - { series: 'assay_rescues_total{instance="a"}', values: 0x20 1x20 }
+      - { series: 'assay_workers{instance="a"}', values: 100x40 }
+      - { series: 'assay_workers_symmetric{instance="a"}', values: 40x40 }
+      - { series: 'assay_workers_no_udp{instance="a"}', values: 20x40 }
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 40m
+        exp_samples:
+          - { labels: '{alertname="AssayNotaryOffline"}', value: 1 }
+          - { labels: '{alertname="AssayTasksRescued"}', value: 1 }
+          - { labels: '{alertname="AssayMostWorkersBehindStrictNats"}', value: 1 }
+
   - name: disks fill up
     interval: 1m
     input_series:

@@ -40,6 +40,34 @@ groups:
         annotations:
           summary: "No coordinator leads, so the grid takes no jobs. `assay cluster status` says whom they wait for."
 
+      # One scrape may see the old leader and the new.
+      - alert: AssayTwoLeaders
+        expr: sum(assay_leader) > 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Several coordinators say that they lead. See whether a host runs old settings, or another grid's."
+
+      - alert: AssayNotaryOffline
+        expr: (max(assay_notaries) and sum(assay_leader) == 1) < count(up{job="assay-notary"})
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A notary has no session with the coordinators. `assay cluster status` says which, and why."
+
+      - alert: AssayTasksRescued
+        expr: sum(increase(assay_rescues_total[15m])) > 0
+        labels: { severity: info }
+        annotations:
+          summary: "Tasks are passing their deadlines, and go to the notaries. `assay job explain` names one."
+
+      - alert: AssayMostWorkersBehindStrictNats
+        expr: (max(assay_workers_symmetric) + max(assay_workers_no_udp)) / max(assay_workers) > 0.5
+        for: 30m
+        labels: { severity: info }
+        annotations:
+          summary: "Over half of the workers cannot be dialled, so much of each shuffle passes through the notaries."
+
       - alert: AssayCoordinatorNotReady
         expr: assay_ready == 0
         for: 5m

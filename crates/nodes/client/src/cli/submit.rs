@@ -57,7 +57,7 @@ pub struct Submit {
     sheet: SheetArgs,
     #[command(flatten)]
     risk_args: RiskArgs,
-    /// Any text. Submitting again with the same key resumes the upload, and never makes a second job
+    /// Any text. Submitting again with the same key resumes the upload, or finds its job for as long as the grid has that
     #[arg(long, value_name = "IDEMPOTENCY-KEY")]
     key: Option<String>,
     #[command(flatten)]
