@@ -61,8 +61,25 @@ pub fn remove_program(folder: &WorkerFolder) -> io::Result<()> {
     Ok(())
 }
 
+/// Windows checks no owners, so there the copy stays in the user's profile, wherever the worker's folder is.
 fn copy_in(folder: &WorkerFolder) -> PathBuf {
-    folder.path().join("bin").join("assay").with_extension(env::consts::EXE_EXTENSION)
+    let profile =
+        dirs::data_local_dir().filter(|profile| cfg!(windows) && !folder.path().starts_with(profile));
+    let home = profile.map_or_else(|| folder.path().to_owned(), |profile| profile.join("assay"));
+    home.join("bin").join("assay").with_extension(env::consts::EXE_EXTENSION)
+}
+
+/// The same path without links, if no other user could put their own program there.
+#[cfg(unix)]
+fn closed_to_others(copy: PathBuf) -> io::Result<PathBuf> {
+    let copy = fs::canonicalize(copy.with_file_name("."))?.join(copy.file_name().unwrap_or_default());
+    match crate::exposure::open_to_others(&copy)? {
+        None => Ok(copy),
+        Some(path) => Err(io::Error::other(format!(
+            "another user can write to {}, and so could swap the program. Choose another folder with --dir",
+            path.display()
+        ))),
+    }
 }
 
 /// This program, at a path that will still be there at the next login.
@@ -71,9 +88,11 @@ fn permanent_program(folder: &WorkerFolder) -> io::Result<PathBuf> {
     if PACKAGE_FOLDERS.iter().any(|folder| running.starts_with(folder)) {
         return Ok(running);
     }
+    fs::create_dir_all(copy.with_file_name(""))?;
+    #[cfg(unix)]
+    let copy = closed_to_others(copy)?;
     if fs::canonicalize(&copy).ok() != Some(fs::canonicalize(&running)?) {
         let draft = copy.with_extension("new");
-        fs::create_dir_all(folder.path().join("bin"))?;
         fs::copy(&running, &draft)?;
         fs::File::options().write(true).open(&draft)?.sync_all()?;
         if cfg!(windows) {

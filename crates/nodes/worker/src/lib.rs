@@ -11,6 +11,8 @@ pub mod cli;
 mod control;
 mod daemon;
 mod data_usage;
+#[cfg(unix)]
+mod exposure;
 mod floods;
 mod folder;
 mod grid_info;

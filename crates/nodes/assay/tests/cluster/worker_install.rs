@@ -198,3 +198,16 @@ fn root_starts_and_installs_nothing_in_another_users_folder() {
     }
     assert_eq!([path("roots"), path("home")].map(|dir| crate::files_in(&dir).len()), [0, 0]);
 }
+
+#[test]
+fn no_program_is_registered_in_a_folder_where_another_user_could_swap_it() {
+    let (cluster, user) = (cluster("--coordinators 1 --notaries 1 --workers 0"), User::new(true));
+    let invitation = cluster.command(["invitation", "create", "ann"]).succeed().unwrap();
+    fs::create_dir_all(user.dir()).unwrap();
+    for path in user.dir().ancestors().take_while(|path| path.starts_with(&user.root)) {
+        fs::set_permissions(path, fs::Permissions::from_mode(if path == user.dir() { 0o777 } else { 0o755 }))
+            .unwrap();
+    }
+    let refusal = user.runs(assay().command(["worker", "install", "--invitation", invitation.trim()]));
+    assert!(refusal.unwrap_err().to_string().contains("could swap the program"));
+}

@@ -70,37 +70,18 @@ impl Downloads {
     /// The same folder by its real path, if no other user could swap this version's program there for another.
     ///
     /// Without this, that user could swap it between the check of its signature and its start.
-    /// Whoever owns a folder can rename what is in it at
-    /// any moment, and so can whoever may write to it. So every folder on the way must be closed to all but this user and
-    /// root, and they are checked from the top down, each inside one that is already known to be safe.
     #[cfg(unix)]
     pub fn owned(self, version: &Version) -> Result<Self, Error> {
-        use std::os::unix::fs::MetadataExt;
-        let trusted = [0, nix::unistd::geteuid().as_raw()];
-        const STICKY: u32 = 0o1000;
         // The worker's folder may be reached by a link, but a link inside it is nothing that the worker made.
         let worker_dir = fs::canonicalize(self.0.with_file_name("."))?;
         if fs::symlink_metadata(&self.0)?.is_symlink() {
             return Err(Error::OtherOwner(self.0));
         }
         let real = Self::in_folder(&worker_dir);
-        let (program, mut others_can_enter) = (real.program(version), true);
-        for path in program.ancestors().collect::<Vec<_>>().into_iter().rev() {
-            let found = match fs::symlink_metadata(path) {
-                // It is about to be downloaded, and nobody else can put it there.
-                Err(error) if error.kind() == io::ErrorKind::NotFound && path == program => break,
-                found => found?,
-            };
-            let others = if is_own_group(found.gid()) { 0o007 } else { 0o077 };
-            // In a folder like /tmp, others can add names, but can rename nothing of ours.
-            let keeps_our_names = found.mode() & STICKY != 0 && !path.starts_with(&real.0);
-            let is_open = others_can_enter && found.mode() & others & 0o022 != 0 && !keeps_our_names;
-            if is_open || found.is_symlink() || !trusted.contains(&found.uid()) {
-                return Err(Error::OtherOwner(path.to_owned()));
-            }
-            others_can_enter &= found.mode() & others & 0o011 != 0;
+        match crate::exposure::open_to_others(&real.program(version))? {
+            Some(path) => Err(Error::OtherOwner(path)),
+            None => Ok(real),
         }
-        Ok(real)
     }
 
     /// Owners are not checked on Windows, where a [private copy](super::private_copy) is run.
@@ -191,16 +172,6 @@ impl Downloads {
 
 fn proof_name(version: &Version) -> String {
     format!("signed-{version}.json")
-}
-
-/// Many systems give each user a group of their own, and let that group write to all of the user's folders.
-#[cfg(unix)]
-fn is_own_group(group: u32) -> bool {
-    use nix::unistd::{Group, User, geteuid};
-    let (Ok(Some(user)), Ok(Some(group))) = (User::from_uid(geteuid()), Group::from_gid(group.into())) else {
-        return false;
-    };
-    group.gid == user.gid && group.name == user.name && group.mem.iter().all(|member| *member == user.name)
 }
 
 fn retry_delay(attempts: u32) -> Duration {

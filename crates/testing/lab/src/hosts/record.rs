@@ -115,7 +115,7 @@ fn usage_of(cluster: &Cluster, node: &Node) -> NodeUsage {
 
 fn notary_traffic(cluster: &Cluster, node: &Node) -> Option<NodeTraffic> {
     let notary = cluster.roster().notaries.iter().find(|notary| notary.name == node.name)?;
-    let metrics = Metrics::scrape(&notary.url).ok()?;
+    let metrics = Metrics::scrape_trusting(&notary.url, &[], &cluster.manifest().token).ok()?;
     let bytes =
         |way: &str| metrics.get(&format!("assay_notary_{way}_workers_bytes_total")).ok().map(|it| it as u64);
     Some(NodeTraffic { sent_bytes: bytes("to")?, received_bytes: bytes("from")? })
@@ -124,7 +124,12 @@ fn notary_traffic(cluster: &Cluster, node: &Node) -> Option<NodeTraffic> {
 fn coordinator_messages(cluster: &Cluster, node: &Node) -> Option<u64> {
     let coordinator =
         cluster.roster().coordinators.iter().find(|coordinator| coordinator.name == node.name)?;
-    Some(Metrics::scrape(&coordinator.url).ok()?.get("assay_runner_messages_total").ok()? as u64)
+    Some(
+        Metrics::scrape_trusting(&coordinator.url, &[], &cluster.manifest().token)
+            .ok()?
+            .get("assay_runner_messages_total")
+            .ok()? as u64,
+    )
 }
 
 fn interfaces_sent_bytes() -> u64 {
