@@ -26,6 +26,7 @@ use crate::{
 /// The state of one runner, which its background tasks, its attempts and its [`Role`] share.
 pub struct RunnerNode {
     pub(crate) key: SecretKey,
+    pub(crate) is_key_chosen: bool,
     pub(crate) https: Client,
     pub(crate) membership: Membership,
     pub(crate) role: Arc<dyn Role>,

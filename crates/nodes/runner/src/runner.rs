@@ -76,6 +76,7 @@ impl Runner {
         cpu.resize(limits.cores, limits.kernels_bytes());
         let node = Arc::new(RunnerNode {
             key: setup.key,
+            is_key_chosen: setup.is_key_chosen,
             https: setup.https,
             membership: setup.membership,
             roster: watch::Sender::new(Arc::new(roster)),

@@ -18,6 +18,8 @@ const CONNECTION_BYTES_MAX: u64 = 200_000;
 pub struct RunnerSetup {
     /// The runner's own key.
     pub key: SecretKey,
+    /// Whether its owner has chosen that key, so that it cannot take a new one for another account.
+    pub is_key_chosen: bool,
     /// Calls the operator's servers, under the same key.
     pub https: Client,
     /// The runner owns two folders in here: `shelf`, which is its output store, and `scratch`, which it empties when it
@@ -54,6 +56,7 @@ impl RunnerSetup {
         Self {
             https: Client::new(&key, ClientOptions::default()),
             key,
+            is_key_chosen: false,
             dir,
             catalog,
             membership,

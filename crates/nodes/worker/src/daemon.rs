@@ -228,8 +228,9 @@ impl Daemon {
         let mut has_new_key_for = None;
         while let Some(invitation) = self.wait_until_allowed().await {
             let config = configure(invitation.clone(), &self.settings)?;
+            let may_take_new_key = config.key.is_none() && has_new_key_for.as_ref() != Some(&invitation);
             match self.run_worker(config).await {
-                Err(error) if needs_new_key(&error) && has_new_key_for.as_ref() != Some(&invitation) => {
+                Err(error) if needs_new_key(&error) && may_take_new_key => {
                     tracing::info!(
                         "the invitation is for another account than before, so the worker takes a new key"
                     );

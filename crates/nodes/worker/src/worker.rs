@@ -140,6 +140,7 @@ impl Worker {
     pub async fn start(config: Config, catalog: Arc<dyn Catalog>) -> Result<Self, Error> {
         let network = config.network();
         let unusable = |cause| Error::Folder { dir: config.dir.clone(), cause };
+        let is_key_chosen = config.key.is_some();
         let key = config.key.map_or_else(|| WorkerFolder::new(&config.dir).key(), Ok).map_err(unusable)?;
         std::fs::create_dir_all(&config.dir).map_err(unusable)?;
         for known in config.known_answers {
@@ -165,6 +166,7 @@ impl Worker {
             (Membership::Invited(config.invitation), Arc::new(Peers::new(endpoint.clone())));
         let mut setup = RunnerSetup::new(key, config.dir.clone(), catalog, membership, role);
         (setup.limits, setup.https) = (config.limits, https.clone());
+        setup.is_key_chosen = is_key_chosen;
         (setup.up, setup.down) = (up.clone(), down.clone());
         #[cfg(feature = "lab")]
         (setup.fault_hooks = config.fault_hooks.inspect(|fault_hooks| fault_hooks.started(&up, &down)));

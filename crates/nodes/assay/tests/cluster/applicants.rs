@@ -58,3 +58,17 @@ fn a_pc_in_good_standing_works_for_the_account_of_its_newest_code() {
         volunteer::await_cores(&cluster, 0);
     }
 }
+
+#[test]
+fn a_key_that_its_owner_has_chosen_keeps_its_account() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    for name in ["ann", "bob"] {
+        let invitation = cluster.command(["invitation", "create", name]).succeed().unwrap();
+        let command = format!("worker run --key-file ../chosen.key --invitation {invitation}");
+        let pc = Pc::start(cluster.dir().join("pc"), &command);
+        volunteer::await_cores(&cluster, 1);
+        assert_eq!(block_on(cluster.client().workers()).unwrap().0[0].account, "ann");
+        drop(pc);
+        volunteer::await_cores(&cluster, 0);
+    }
+}

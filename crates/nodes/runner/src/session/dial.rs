@@ -2,10 +2,12 @@
 
 use std::time::{Duration, Instant};
 
+use assay_commitment::Hash;
 use assay_https::{Error, PeerWatch, Stream, read_frame, write_frame};
 use assay_liveness::{BACKOFF_MAX, LEASE, Liveness, RetryBudget, backoff};
 use assay_protocol::{
-    Incompatible, Join, Member, Roster, ToCoordinator, ToRunner, Welcome, coordinator_path,
+    Incompatible, Join, KEY_OF_ANOTHER_ACCOUNT, Member, Roster, ToCoordinator, ToRunner, Welcome,
+    coordinator_path,
 };
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
@@ -123,10 +125,31 @@ async fn within<T>(limit: Duration, step: impl Future<Output = Result<T, Error>>
     timeout(limit, step).await.unwrap_or(Err(Error::Timeout(limit)))
 }
 
+/// A key keeps its account. So a worker whose owner has chosen its key uses another account's invitation only to find the grid.
 async fn join(node: &RunnerNode, coordinator: &Member, dial: Duration) -> Result<Stream, SessionError> {
+    match join_showing(node, coordinator, dial, node.membership.invitation()).await {
+        Err(SessionError::Refused(JoinError::TurnedAway(why)))
+            if node.is_key_chosen && why == KEY_OF_ANOTHER_ACCOUNT =>
+        {
+            tracing::warn!("the invitation is for another account, but the key that was given keeps its own");
+            match join_showing(node, coordinator, dial, None).await {
+                Err(SessionError::Refused(_)) => Err(JoinError::TurnedAway(why).into()),
+                outcome => outcome,
+            }
+        }
+        outcome => outcome,
+    }
+}
+
+async fn join_showing(
+    node: &RunnerNode,
+    coordinator: &Member,
+    dial: Duration,
+    invitation: Option<Hash>,
+) -> Result<Stream, SessionError> {
     let mut stream =
         within(dial, node.https.open_stream(&coordinator.peer, coordinator_path::SESSION)).await?;
-    let join = Join { build: node.build.clone(), invitation: node.membership.invitation() };
+    let join = Join { build: node.build.clone(), invitation };
     write_frame(&mut stream, &ToCoordinator::Join(join)).await?;
     loop {
         // A new worker's enrolment has to be logged first, which may take an election.
