@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use assay_protocol::AttemptKind;
 use assay_sim::{
     Behaviour, MachineModel, Sim, Spread, Timing,
     profile::{Liars, Profile, RunReport, Start, tidewater_job},
@@ -58,4 +59,25 @@ fn a_notary_that_works_through_a_reducers_many_inputs_has_none_of_them_made_agai
     grid.run_until(HOUR, |grid| grid.job(job).ending.is_some());
     assert!(grid.is_right(job) && grid.is_convicted(liar));
     assert_eq!(grid.job(job).progress.regenerated, before);
+}
+
+/// A known bug: see `journal/bugs/tables-are-proven-in-bursts.md`. The notary's link is as wide as five uplinks, so it should read
+/// about ten tables at a time.
+#[test]
+#[should_panic(expected = "too many tables are read at once")]
+fn tables_that_are_ready_together_are_read_a_few_at_a_time() {
+    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(200), ..Timing::default() });
+    grid.add_notary(MachineModel { down_mbit: 100.0, ..MachineModel::NOTARY });
+    (0..60).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
+    grid.step();
+    let mut model = tidewater_job(1e8, 8, 60, 60).with_audit_rate(0.0);
+    model.stages[1].forward_bytes = 60 * 25_000_000;
+    let (job, mut most) = (grid.submit(model), 0);
+    grid.run_until(HOUR, |grid| {
+        let reads = grid.assigned().iter().filter(|it| (it.task.stage, it.kind) == (1, AttemptKind::Seal));
+        most = most.max(reads.count() as u32 - grid.job(job).counts(1).proven);
+        grid.job(job).ending.is_some()
+    });
+    assert!(grid.is_right(job));
+    assert!(most <= 15, "too many tables are read at once: {most}");
 }
