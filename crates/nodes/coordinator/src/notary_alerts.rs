@@ -68,3 +68,20 @@ impl NotaryAlerts {
             .clone()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_a_job_lost_while_it_ran_is_no_loss_once_it_is_finalized() {
+        let alerts = NotaryAlerts::default();
+        alerts.note(Trouble::LostWhileRunning(vec![JobId(1)]));
+        alerts.note(Trouble::Lost(vec![JobId(2)]));
+        let asked = [(1, false), (1, true), (2, true)];
+        assert_eq!(
+            asked.map(|(job, is_finalized)| alerts.has_lost_data(JobId(job), is_finalized)),
+            [true, false, true]
+        );
+    }
+}

@@ -259,3 +259,15 @@ async fn a_notary_whose_folder_and_files_have_different_devices_goes_on() {
     let checks = cluster.node(0).clone().run_self_checks(dir.path()).unwrap();
     timeout(Duration::from_secs(1), checks).await.expect_err("it has stopped");
 }
+
+#[tokio::test]
+async fn the_input_of_a_job_that_a_restore_has_taken_back_is_not_called_lost_beside_its_result() {
+    let cluster = Cluster::of(1);
+    let [_, listing] = finalize(&cluster).await;
+    cluster.node(0).collect(&*cluster.world).await.unwrap();
+    cluster.ledger_says(Some(Needed::Everything));
+    *cluster.world.input.lock().unwrap() = vec![piece(9, 100).name()];
+    *cluster.world.awaited_plan.lock().unwrap() = Some(listing.hash);
+    cluster.node(0).repair(&*cluster.world).await.unwrap();
+    assert_eq!(cluster.node(0).health().lost, [].into());
+}

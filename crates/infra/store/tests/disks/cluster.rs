@@ -48,6 +48,8 @@ pub struct World {
     pub is_backing_up: AtomicBool,
     /// The parts of `JOB`, once it runs.
     pub input: Mutex<Vec<PieceRef>>,
+    /// The plan of `JOB`, if a restore has taken it back. That of its record is its listing's hash.
+    pub awaited_plan: Mutex<Option<Hash>>,
     /// Uploads that the ledger knows beside `JOB`.
     pub uploads: Mutex<Vec<JobId>>,
     /// How many requests have been made in all, and over which connections.
@@ -139,7 +141,7 @@ impl LedgerQueries for World {
     fn fate(&self, job: JobId) -> BoxFuture<'_, Result<Fate, Error>> {
         Box::pin(async move {
             Ok(match self.of(job).await? {
-                Needed::Everything => Fate::NoResult,
+                Needed::Everything => self.awaited_plan.lock().unwrap().map_or(Fate::NoResult, Fate::Awaited),
                 Needed::Result { listing } => Fate::Finalized(Finalization {
                     job,
                     plan: listing.hash,
@@ -152,7 +154,8 @@ impl LedgerQueries for World {
         })
     }
 
-    fn finalize_again(&self, _: Finalization) -> BoxFuture<'_, Result<(), Error>> {
+    fn finalize_again(&self, record: Finalization) -> BoxFuture<'_, Result<(), Error>> {
+        *self.needed.lock().unwrap() = Some(Needed::Result { listing: record.listing });
         Box::pin(async { Ok(()) })
     }
 

@@ -64,20 +64,6 @@ fn a_job_that_a_restore_has_taken_back_gets_its_result_again() {
 }
 
 #[test]
-fn a_job_that_a_restore_has_taken_back_is_never_called_lost() {
-    let (mut cluster, job) = forgotten_result(&Reads::new("100K", 1));
-    let notaries = cluster.names(Role::Notary);
-    // A notary that starts looks for what it lacks at once.
-    notaries.iter().for_each(|notary| cluster.kill(notary));
-    cluster.restart(COORDINATOR).unwrap();
-    notaries.iter().for_each(|notary| cluster.restart(notary).unwrap());
-    cluster.await_trusted().unwrap();
-    until("the job to end", TIMEOUT, || Ok(cluster.status(job)?.root)).unwrap();
-    assert!(!cluster.status(job).unwrap().activity.data_lost);
-    assert!(notaries.iter().all(|it| !fs::read_to_string(cluster.log(it)).unwrap().contains("DATA IS LOST")));
-}
-
-#[test]
 fn a_result_outlasts_its_jobs_failure_after_a_restore_until_it_is_deleted() {
     let reads = Reads::new("100K", 1);
     let (mut cluster, job) = forgotten_result(&reads);
