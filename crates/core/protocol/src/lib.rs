@@ -51,6 +51,11 @@ pub mod coordinator_path {
     pub const SESSION: &str = "/session";
     /// Takes an [`Ask`](crate::Ask), and returns its [`Reply`](crate::Reply).
     pub const ASK: &str = "/ask";
+    /// Notaries only. Takes nothing, and returns within two seconds, with a question if one has come: its number, an upload, and
+    /// the pieces that are to be stored for it.
+    pub const INPUT_QUESTION: &str = "/input-question";
+    /// Notaries only. Takes a question's number, and a `Result<(), Problem>` that says whether those pieces are stored.
+    pub const INPUT_ANSWER: &str = "/input-answer";
     /// Takes nothing, and returns the [`Roster`](crate::Roster), signed with the grid key. Any key may call it.
     pub const ROSTER: &str = "/roster";
 }

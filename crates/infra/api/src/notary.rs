@@ -42,9 +42,6 @@ pub const BUSY: &str = "this notary is busy with";
 pub const TRAFFIC_PATH: &str = "/v1/traffic";
 /// Below this path, a coordinator that connects with its key finds every route of this API.
 pub const FOR_COORDINATORS_PATH: &str = "/api";
-/// Where a coordinator asks whether pieces of an upload are stored. It sends the upload's id and their names, and gets a
-/// `Result<(), Problem>`.
-pub const CONFIRM_INPUT_PATH: &str = "/confirm-input";
 
 /// Where one part of a job's input is uploaded, or asked after.
 pub fn part_path(job: JobId, piece: PieceRef) -> String {

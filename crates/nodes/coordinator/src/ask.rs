@@ -28,6 +28,7 @@ const PAGE_OUTPUTS_MAX: usize = 16_384;
 
 pub(crate) fn routes(shared: Arc<Shared>, public: PublicCache) -> Router {
     let (members, roster) = (shared.clone(), shared.config.grid_key.sign(shared.config.roster.clone()));
+    let input_questions = crate::input_questions::routes(shared.clone());
     let respond = async move |caller: Caller, Postcard(ask)| {
         let requester = requester(&shared, caller.id).ok_or(StatusCode::FORBIDDEN)?;
         let reply = answer(&shared, &public, requester, ask).await;
@@ -41,6 +42,7 @@ pub(crate) fn routes(shared: Arc<Shared>, public: PublicCache) -> Router {
     };
     let route = post(respond).layer(DefaultBodyLimit::max(ASK_BYTES_MAX));
     only_for(move |key| requester(&members, key).is_some(), Router::new().route(coordinator_path::ASK, route))
+        .merge(input_questions)
         .route(coordinator_path::ROSTER, post(async move || ([(CONNECTION, "close")], Postcard(roster))))
 }
 

@@ -24,6 +24,7 @@ pub mod fuzzing;
 mod gateway;
 mod heartbeat;
 mod http;
+mod input_questions;
 mod leader;
 mod link;
 mod metrics;
@@ -110,6 +111,7 @@ impl Coordinator {
             view,
             metrics,
             notary_alerts: Default::default(),
+            input_questions: Default::default(),
         });
 
         let (mut parts, inbox) = (JoinSet::new(), LeaderInbox::default());

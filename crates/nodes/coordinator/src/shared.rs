@@ -42,6 +42,7 @@ pub(crate) struct Shared {
     pub view: watch::Sender<Arc<View>>,
     pub metrics: Metrics,
     pub notary_alerts: NotaryAlerts,
+    pub input_questions: crate::input_questions::InputQuestions,
 }
 
 impl Shared {

@@ -7,10 +7,13 @@ use assay_client::{Client, ClientSettings, Error};
 use assay_commitment::{Hash, Piece, PieceRef, SecretKey};
 use assay_coordinator::{Config, Coordinator};
 use assay_dataflow::{Edge, Extra, JobId, Pipeline, ProgramRef, ProofMethod, Stage};
-use assay_https::{NodeRoutes, Postcard, Server};
 use assay_program::{Catalog, Fault, Program};
-use assay_protocol::{Invitation, Member, Peer, QuotaField::*, Roster, StorageAck};
-use axum::Router;
+use assay_protocol::{
+    Invitation, Member, Peer,
+    QuotaField::*,
+    Roster, StorageAck,
+    coordinator_path::{INPUT_ANSWER, INPUT_QUESTION},
+};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -52,16 +55,20 @@ struct Grid {
 /// A notary that has every piece but this one.
 const LOST_PART: &[u8] = b"lost";
 
-async fn serve_as_notary(server: Server) {
-    let confirm = async |Postcard((_, names)): Postcard<(JobId, Vec<PieceRef>)>| {
-        Postcard(if names.contains(&PieceRef::of(LOST_PART)) {
-            Err(Cause::Lost.because("lost"))
-        } else {
-            Ok(())
-        })
-    };
-    let routes = Router::new().route(assay_api::notary::CONFIRM_INPUT_PATH, axum::routing::post(confirm));
-    server.with_nodes(NodeRoutes::new(notary(), routes)).serve(Router::new()).await;
+/// It has no port: a coordinator need not be able to dial a notary.
+async fn serve_as_notary(coordinator: Peer) {
+    let client = assay_https::Client::new(&notary(), Default::default());
+    loop {
+        let question =
+            client.call::<_, Option<(u64, JobId, Vec<PieceRef>)>>(&coordinator, INPUT_QUESTION, &(), 1 << 20);
+        let Ok(Some((number, _, names))) = question.await else {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            continue;
+        };
+        let answer =
+            if names.contains(&PieceRef::of(LOST_PART)) { Err(Cause::Lost.because("lost")) } else { Ok(()) };
+        _ = client.call::<_, ()>(&coordinator, INPUT_ANSWER, &(number, answer), 0).await;
+    }
 }
 
 impl Grid {
@@ -82,16 +89,15 @@ impl Grid {
     async fn try_start(has_api_port: bool) -> anyhow::Result<Self> {
         let (dir, address) = (tempfile::tempdir()?, TcpListener::bind("127.0.0.1:0")?.local_addr()?);
         let url = format!("http://{address}");
-        let notarys_address = TcpListener::bind("127.0.0.1:0")?.local_addr()?;
-        let serving = tokio::spawn(serve_as_notary(Server::bind(notarys_address, None).await?));
+        let serving = tokio::spawn(serve_as_notary(Peer::open(key(2).id(), vec![address])));
         let _notary = tokio_util::task::AbortOnDropHandle::new(serving);
-        let member = |name: &str, key: SecretKey, address| Member {
+        let member = |name: &str, key: SecretKey| Member {
             name: name.into(),
             peer: Peer::open(key.id(), vec![address]),
             url: url.clone(),
         };
         let (coordinators, notaries) =
-            (vec![member("coordinator", key(2), address)], vec![member("notary", notary(), notarys_address)]);
+            (vec![member("coordinator", key(2))], vec![member("notary", notary())]);
         let roster = Roster::new(key(1).id(), coordinators, notaries);
         let raft_peers = vec![(address.ip(), 0).into()];
         let config =

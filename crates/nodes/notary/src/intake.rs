@@ -1,17 +1,31 @@
 //! Taking in a job's input. A storage acknowledgement is signed only for bytes that would survive the loss of this notary.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use assay_api::Problem;
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{JobId, Pipeline};
-use assay_protocol::{StorageAck, is_shared_attachment};
+use assay_https::Client;
+use assay_protocol::{
+    Peer, StorageAck,
+    coordinator_path::{INPUT_ANSWER, INPUT_QUESTION},
+    is_shared_attachment,
+};
 use assay_store::{Kind, Shortfall};
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
 use crate::{error::Error, notary::Notary};
 
 /// Each is a part that has lost a copy, and may be held in memory.
 const SAVES_AT_ONCE: usize = 4;
+/// A name takes up to 42 bytes, and a job has at most 262,144 parts.
+const QUESTION_BYTES_MAX: usize = 16 << 20;
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 impl Notary {
     /// A new storage acknowledgement for a part that an earlier try saved.
@@ -34,8 +48,29 @@ impl Notary {
         Ok(self.key.sign(StorageAck { job, piece: name }))
     }
 
+    /// Answers one coordinator's questions about the uploads that it is about to acknowledge. It never returns.
+    pub async fn keep_confirming_inputs(self: Arc<Self>, client: Client, coordinator: Peer) {
+        let mut answering = JoinSet::new();
+        loop {
+            while answering.try_join_next().is_some() {}
+            let asking =
+                client.call::<_, Option<(u64, _, _)>>(&coordinator, INPUT_QUESTION, &(), QUESTION_BYTES_MAX);
+            let Ok(Ok(question)) = timeout(CALL_TIMEOUT, asking).await else {
+                sleep(RETRY_AFTER).await;
+                continue;
+            };
+            let Some((number, job, names)) = question else { continue };
+            let (notary, client, coordinator) = (self.clone(), client.clone(), coordinator.clone());
+            answering.spawn(async move {
+                let answer = (number, notary.confirm_whole_input(job, names).await.map_err(Problem::from));
+                // If it is lost, the coordinator asks another notary, or its client asks again.
+                _ = timeout(CALL_TIMEOUT, client.call::<_, ()>(&coordinator, INPUT_ANSWER, &answer, 0)).await;
+            });
+        }
+    }
+
     /// Succeeds if each of an upload's pieces has its copies now, whatever was acknowledged earlier.
-    pub async fn confirm_whole_input(&self, job: JobId, names: Vec<PieceRef>) -> Result<(), Error> {
+    async fn confirm_whole_input(&self, job: JobId, names: Vec<PieceRef>) -> Result<(), Error> {
         let Shortfall { too_few, gone } =
             self.store.input_shortfall(job, &names.into_iter().collect()).await?;
         let confirm = |name: PieceRef| async move {

@@ -16,7 +16,7 @@ use assay_program::Catalog;
 use assay_protocol::Report;
 use assay_runner::{CLOCK_PATH, Limits, Membership, Runner, RunnerSetup};
 use assay_store::Store;
-use axum::{Router, extract::DefaultBodyLimit, routing::post};
+use axum::{Router, routing::post};
 use tokio::task::JoinSet;
 
 use crate::{Config, NotaryRole, http, notary::Notary, owner};
@@ -25,9 +25,6 @@ use crate::{Config, NotaryRole, http, notary::Notary, owner};
 const NODE_CONNECTIONS_MAX: usize = 8192;
 /// By itself, TLS would make a system call for every 16 KiB that it reads.
 const READ_BUFFER_BYTES: usize = 64 << 10;
-
-/// A name takes up to 42 bytes, and a job has at most 262,144 parts.
-const NAMES_BYTES_MAX: usize = 16 << 20;
 
 /// A running notary.
 pub struct NotaryNode {
@@ -80,10 +77,13 @@ impl NotaryNode {
         let runner = start_runner(&notary, &role, &config).await.with_context(unusable)?;
 
         let for_clients = http::router(notary.clone(), scrapers, origins);
-        let runner_routes =
-            runner_routes.merge(for_coordinators(notary.clone(), for_clients.clone(), &config));
+        let runner_routes = runner_routes.merge(for_coordinators(for_clients.clone(), &config));
         let server = server.with_nodes(node_routes(notary.store.routes().merge(runner_routes), &config));
         services.spawn(server.serve(for_clients));
+        let client = Client::new(&config.key, Default::default());
+        for coordinator in &roster.coordinators {
+            services.spawn(notary.clone().keep_confirming_inputs(client.clone(), coordinator.peer.clone()));
+        }
         let (kept, own_roster) = (notary.clone(), roster.clone());
         let own_moves = config.store_moves.unwrap_or(0);
         services.spawn(async move {
@@ -145,18 +145,9 @@ impl NotaryNode {
 }
 
 /// Coordinators pass published results on to the public. They read them as any client does, but know a notary by its key.
-/// They also have an upload's input confirmed before they acknowledge it.
-fn for_coordinators(notary: Arc<Notary>, for_clients: Router, config: &Config) -> Router {
+fn for_coordinators(for_clients: Router, config: &Config) -> Router {
     let roster = config.roster.clone();
-    let confirm = async move |Postcard((job, names))| {
-        Postcard(notary.confirm_whole_input(job, names).await.map_err(assay_api::Problem::from))
-    };
-    let routes = Router::new()
-        .route(
-            assay_api::notary::CONFIRM_INPUT_PATH,
-            post(confirm).layer(DefaultBodyLimit::max(NAMES_BYTES_MAX)),
-        )
-        .nest_service(assay_api::notary::FOR_COORDINATORS_PATH, for_clients);
+    let routes = Router::new().nest_service(assay_api::notary::FOR_COORDINATORS_PATH, for_clients);
     assay_https::only_for(move |key| roster.is_coordinator(key), routes)
 }
 
