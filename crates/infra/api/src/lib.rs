@@ -52,5 +52,5 @@ pub use status::{
 pub use storage::{Backup, BackupId, NewQuota, NewRetention, Quota, QuotaUsage, Retention};
 pub use upload::{
     Acknowledged, Admission, AnnouncedSource, Closing, EarlyWork, Extension, FileList, NewUpload,
-    SourceParts, Submission, Upload, UploadSources, UploadedSource,
+    STILL_CONFIRMING, SourceParts, Submission, Upload, UploadSources, UploadedSource,
 };

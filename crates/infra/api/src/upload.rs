@@ -9,6 +9,9 @@ use utoipa::ToSchema;
 
 use crate::{Cause, Problem};
 
+/// In the message of a 503 to a submission or a finished source, if the same request will get further later.
+pub const STILL_CONFIRMING: &str = "the notaries are still confirming that the input is stored";
+
 /// A request to open an upload, which is the first step of submitting a job.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct NewUpload {

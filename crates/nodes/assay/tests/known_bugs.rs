@@ -56,6 +56,11 @@ fn a_late_deletion_erases_no_result_whose_job_was_closed_again_after_it() {
 }
 
 #[test]
+fn deleting_an_upload_that_a_restore_reopened_frees_its_result() {
+    play("deleted-upload-keeps-result", None);
+}
+
+#[test]
 fn an_old_storage_acknowledgement_gets_no_job_without_input_acknowledged() {
     play("old-acknowledgement", None);
 }

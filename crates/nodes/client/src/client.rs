@@ -188,15 +188,17 @@ impl Client {
         &self,
         name: &str,
         fields: &[QuotaField],
-        change: impl FnOnce(&mut assay_api::Quota),
+        change: impl Fn(&mut assay_api::Quota),
     ) -> Result<assay_api::QuotaUsage, Error> {
-        self.edit(|client| async move {
-            let mut quota = client.quota(name).await?.quota;
+        let changed = &|mut quota| {
             change(&mut quota);
-            client.post::<()>("/v1/quotas", &assay_api::NewQuota { quota, only: Some(fields.into()) }).await
-        })
-        .await?;
-        self.quota(name).await
+            quota
+        };
+        let sent = self.edit(|client| async move {
+            let quota = changed(client.quota(name).await?.quota);
+            client.post("/v1/quotas", &assay_api::NewQuota { quota, only: Some(fields.into()) }).await
+        });
+        read_back(sent.await, self.quota(name), |now| changed(now.quota.clone()) == now.quota).await
     }
 
     async fn quota(&self, name: &str) -> Result<assay_api::QuotaUsage, Error> {
@@ -253,7 +255,7 @@ impl Client {
 
     /// Turns a complete upload into a job. The reply is the grid's acknowledgement.
     pub async fn submit_upload(&self, submission: &Submission) -> Result<Acknowledged, Error> {
-        self.post("/v1/jobs", submission).await
+        self.post_until_confirmed("/v1/jobs", submission).await
     }
 
     /// Has the mappers begin on some saved parts of an open upload.
@@ -281,12 +283,12 @@ impl Client {
 
     /// Records that one source of an upload has finished.
     pub async fn finish_source(&self, job: JobId, source: &UploadedSource) -> Result<(), Error> {
-        self.post(&format!("/v1/uploads/{job}/sources"), source).await
+        self.post_until_confirmed(&format!("/v1/uploads/{job}/sources"), source).await
     }
 
     /// Turns an upload whose sources have all finished into a job. The reply is the grid's acknowledgement.
     pub async fn close_upload(&self, job: JobId, closing: &Closing) -> Result<Acknowledged, Error> {
-        self.post(&format!("/v1/uploads/{job}/close"), closing).await
+        self.post_until_confirmed(&format!("/v1/uploads/{job}/close"), closing).await
     }
 
     /// The notaries' addresses, and a fresh capability to ask them how large some objects in a bucket are.
@@ -442,16 +444,14 @@ impl Client {
     pub async fn change_project(
         &self,
         fields: &[ProjectField],
-        change: impl FnOnce(Project) -> Project,
+        change: impl Fn(Project) -> Project,
     ) -> Result<Project, Error> {
-        self.edit(|client| async move {
+        let change = &change;
+        let sent = self.edit(|client| async move {
             let project = change(client.project().await?);
-            client
-                .post::<()>("/v1/project", &assay_api::NewProject { project, only: Some(fields.into()) })
-                .await
-        })
-        .await?;
-        self.project().await
+            client.post("/v1/project", &assay_api::NewProject { project, only: Some(fields.into()) }).await
+        });
+        read_back(sent.await, self.project(), |now| change(now.clone()) == *now).await
     }
 
     /// The pending requests for accounts, oldest first.
@@ -563,6 +563,21 @@ impl Client {
         }
     }
 
+    /// Sends a request that names stored input, for as long as the notaries are at work on confirming that.
+    async fn post_until_confirmed<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, Error> {
+        loop {
+            match self.post(path, body).await {
+                Err(Error::Unavailable(it))
+                    if it.nodes.iter().any(|(_, why)| why.contains(assay_api::STILL_CONFIRMING)) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
     async fn post_edit<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, Error> {
         self.edit(|client| async move { client.post(path, body).await }).await
     }
@@ -597,6 +612,23 @@ impl Client {
             request.header(CONTENT_TYPE, "application/json")
         };
         self.exchange(request, body, expected).await
+    }
+}
+
+/// A record after a change was `sent`. To have been overtaken is no failure if the record `is_as_wanted` all the same.
+async fn read_back<T>(
+    sent: Result<(), Error>,
+    read: impl Future<Output = Result<T, Error>>,
+    is_as_wanted: impl FnOnce(&T) -> bool,
+) -> Result<T, Error> {
+    match sent {
+        Err(Error::Refused(problem)) if problem.cause == Cause::Outdated => {
+            Some(read.await?).filter(is_as_wanted).ok_or(problem.into())
+        }
+        sent => {
+            sent?;
+            read.await
+        }
     }
 }
 

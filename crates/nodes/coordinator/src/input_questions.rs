@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use assay_api::{Cause, Problem};
+use assay_api::{Cause, Problem, STILL_CONFIRMING};
 use assay_commitment::{NodeId, PieceRef};
 use assay_dataflow::JobId;
 use assay_https::{Caller, Postcard, only_for};
@@ -28,8 +28,10 @@ const POLL: Duration = Duration::from_secs(2);
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
 /// If no notary comes for this long, the client is sent on to another coordinator.
 const UNTAKEN_MAX: Duration = Duration::from_secs(3);
-/// A notary may have to save parts again. What it has done by then stays done.
-const WAIT_MAX: Duration = Duration::from_secs(120);
+/// A notary may have to save parts again, or list a slow store, and goes on with that for whoever asks next. The client is told
+/// to ask again before it would give up, which for a long request is later.
+const WAIT_MIN: Duration = Duration::from_secs(4);
+const WAIT_PER_PIECE: Duration = Duration::from_millis(10);
 
 /// The questions that wait for an answer, by their numbers.
 #[derive(Default)]
@@ -66,7 +68,10 @@ impl InputQuestions {
         let (began, mut failures, mut why) = (Instant::now(), 0, "none answers".to_owned());
         loop {
             let is_with_a_notary = self.offer(asking.1) > failures;
-            if began.elapsed() >= if is_with_a_notary { WAIT_MAX } else { UNTAKEN_MAX } {
+            if is_with_a_notary && began.elapsed() >= WAIT_MIN + WAIT_PER_PIECE * pieces.len() as u32 {
+                return Err(Cause::Unavailable.because(format!("{STILL_CONFIRMING}; send the request again")));
+            }
+            if !is_with_a_notary && began.elapsed() >= UNTAKEN_MAX {
                 return Err(Cause::Unavailable
                     .because(format!("no notary can confirm that the input is stored: {why}")));
             }
@@ -112,8 +117,10 @@ pub(crate) fn routes(shared: Arc<Shared>) -> Router {
     let question = async move |caller: Caller| {
         Postcard(timeout(POLL, asked.input_questions.next_for(caller.id)).await.ok())
     };
-    let answer =
-        async move |Postcard((number, answer))| Postcard(answered.input_questions.answer(number, answer));
+    let answer = async move |Postcard((number, answer))| {
+        answered.input_questions.answer(number, answer);
+        Postcard(())
+    };
     let routes = Router::new()
         .route(coordinator_path::INPUT_QUESTION, post(question))
         .route(coordinator_path::INPUT_ANSWER, post(answer));

@@ -1,6 +1,11 @@
 //! The clients' API, on a grid of one coordinator. The tests hold the notary's key, and answer for it.
 
-use std::{io, net::TcpListener, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::TcpListener,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use assay_api::{Cause, NewUpload, Phase, Scope, Submission, Upload};
 use assay_client::{Client, ClientSettings, Error};
@@ -54,10 +59,13 @@ struct Grid {
 
 /// A notary that has every piece but this one.
 const LOST_PART: &[u8] = b"lost";
+/// It takes longer to confirm this one than a client waits for an answer.
+const SLOW_PART: &[u8] = b"slow";
 
 /// It has no port: a coordinator need not be able to dial a notary.
 async fn serve_as_notary(coordinator: Peer) {
     let client = assay_https::Client::new(&notary(), Default::default());
+    let mut first_asked = None;
     loop {
         let question =
             client.call::<_, Option<(u64, JobId, Vec<PieceRef>)>>(&coordinator, INPUT_QUESTION, &(), 1 << 20);
@@ -65,6 +73,11 @@ async fn serve_as_notary(coordinator: Peer) {
             tokio::time::sleep(Duration::from_millis(50)).await;
             continue;
         };
+        if names.contains(&PieceRef::of(SLOW_PART))
+            && first_asked.get_or_insert_with(Instant::now).elapsed() < Duration::from_secs(9)
+        {
+            continue;
+        }
         let answer =
             if names.contains(&PieceRef::of(LOST_PART)) { Err(Cause::Lost.because("lost")) } else { Ok(()) };
         _ = client.call::<_, ()>(&coordinator, INPUT_ANSWER, &(number, answer), 0).await;
@@ -708,4 +721,26 @@ async fn a_source_whose_files_are_too_many_with_the_others_is_refused_before_it_
         let source = assay_api::AnnouncedSource { index, list: assay_api::FileList { files, name_bytes } };
         assert_eq!(cause(grid.root.announce_source(id, &source).await), refusal, "{source:?}");
     }
+}
+
+#[tokio::test]
+async fn a_client_waits_for_a_slow_confirmation_of_its_input() {
+    let grid = Grid::start().await;
+    let id = grid.open("key", pipeline()).await.unwrap().id;
+    assert_eq!(grid.root.submit_upload(&submission(id, SLOW_PART)).await.unwrap().id, id);
+}
+
+#[tokio::test]
+async fn of_changes_to_one_limit_that_are_made_at_once_none_is_lost_and_equal_ones_all_succeed() {
+    let grid = Grid::start().await;
+    grid.client(Scope::Submit).await;
+    let add_one = |quota: &mut assay_api::Quota| quota.jobs_max = Some(quota.jobs_max.unwrap_or(0) + 1);
+    let until_in_turn = async || {
+        while cause(grid.root.change_quota("someone", &[JobsMax], add_one).await) == Some(Cause::Outdated) {}
+    };
+    futures::future::join_all((0..10).map(|_| until_in_turn())).await;
+    assert_eq!(grid.root.quotas().await.unwrap().pop().unwrap().quota.jobs_max, Some(10));
+    let same =
+        (0..10).map(|_| grid.root.change_quota("someone", &[JobsMax], |quota| quota.jobs_max = Some(3)));
+    futures::future::try_join_all(same).await.unwrap();
 }

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use assay_api::Problem;
+use assay_api::{Cause, Problem};
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{JobId, Pipeline};
 use assay_https::Client;
@@ -11,7 +11,7 @@ use assay_protocol::{
     coordinator_path::{INPUT_ANSWER, INPUT_QUESTION},
     is_shared_attachment,
 };
-use assay_store::{Kind, Shortfall};
+use assay_store::{Kind, Shortfall, Withdrawal};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::{
     task::JoinSet,
@@ -62,10 +62,18 @@ impl Notary {
             let Some((number, job, names)) = question else { continue };
             let (notary, client, coordinator) = (self.clone(), client.clone(), coordinator.clone());
             answering.spawn(async move {
-                let answer = (number, notary.confirm_whole_input(job, names).await.map_err(Problem::from));
+                let confirm = |names| notary.clone().confirm_unless_hung(job, names);
+                let answer = (number, notary.confirmations.join(job, names, confirm).await);
                 // If it is lost, the coordinator asks another notary, or its client asks again.
                 _ = timeout(CALL_TIMEOUT, client.call::<_, ()>(&coordinator, INPUT_ANSWER, &answer, 0)).await;
             });
+        }
+    }
+
+    async fn confirm_unless_hung(self: Arc<Self>, job: JobId, names: Vec<PieceRef>) -> Result<(), Problem> {
+        tokio::select! {
+            confirmed = self.confirm_whole_input(job, names) => Ok(confirmed?),
+            why = self.store.until_withdrawn(|why| matches!(why, Withdrawal::Disk(_))) => Err(Cause::Unavailable.because(why)),
         }
     }
 

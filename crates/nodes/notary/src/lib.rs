@@ -13,6 +13,7 @@ mod cache;
 mod caches;
 pub mod cli;
 mod config;
+mod confirmations;
 mod error;
 mod forgotten;
 mod health;

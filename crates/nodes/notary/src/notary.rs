@@ -35,6 +35,7 @@ pub(crate) struct Notary {
     pub scratch: PathBuf,
     /// Whatever this notary writes is claimed here first.
     pub disk: DiskReserve,
+    pub confirmations: crate::confirmations::Confirmations,
     pub revoked_tokens: crate::http::RevokedTokens,
     pub metrics: Metrics,
     pub caches: Caches,
@@ -73,6 +74,7 @@ impl Notary {
             asker,
             catalog,
             scratch: config.dir.join("spool"),
+            confirmations: Default::default(),
             revoked_tokens: Default::default(),
             caches: Caches::new(),
             signing_keys: Default::default(),

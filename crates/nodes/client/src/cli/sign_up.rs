@@ -43,7 +43,9 @@ impl ProjectCommand {
     pub(super) async fn run(self, client: &Client, output: Printer) -> anyhow::Result<()> {
         let project = match self {
             Self::Show => client.project().await?,
-            Self::Set(edit) => client.change_project(&edit.fields(), |old| edit.applied_to(old)).await?,
+            Self::Set(edit) => {
+                client.change_project(&edit.fields(), |old| edit.clone().applied_to(old)).await?
+            }
         };
         output.print(&project, show::project(&project))
     }
