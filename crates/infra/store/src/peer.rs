@@ -4,6 +4,8 @@
 //! a frozen notary, since a [`QuorumRequest`](crate::quorum::QuorumRequest) asks another as soon as it is silent.
 
 use std::{
+    convert::Infallible,
+    future::pending,
     pin::pin,
     sync::{
         Arc,
@@ -25,7 +27,7 @@ use axum::{
 use futures::TryStreamExt;
 use tokio::{
     sync::{Notify, Semaphore},
-    time::sleep,
+    time::{Instant, sleep},
 };
 
 use crate::{
@@ -38,6 +40,10 @@ use crate::{
 
 /// Each request that waits for its answer has a connection to itself. This many small objects still share one sync.
 const REQUESTS_AT_ONCE: usize = 64;
+/// What the sockets at both ends of a connection may hold.
+const BUFFERED_BYTES_MAX: u64 = 10 << 20;
+/// About the most uploads and copies that take turns on a notary's link.
+const STREAMS_ON_LINK_MAX: u64 = 256;
 const PONG_BYTES_MAX: usize = 32;
 
 /// Another notary's part of the store, as this notary sees it.
@@ -85,16 +91,37 @@ impl PeerStore {
 
     /// Returns once the object is synced there.
     pub async fn put(self: &Arc<Self>, key: Key, object: Object) -> Result<(), Error> {
-        let progress = Arc::new(Notify::new());
-        let (this, taken) = (self.clone(), progress.clone());
+        let (progress, is_taken) = (Arc::new(Notify::new()), Arc::new(AtomicBool::new(false)));
+        let (this, taken, flag) = (self.clone(), progress.clone(), is_taken.clone());
         let chunks = self.link.up.pace(object.chunks).inspect_ok(move |chunk| {
             this.sent_bytes.fetch_add(chunk.len() as u64, Relaxed);
+            flag.store(true, Relaxed);
             taken.notify_one();
         });
         let mut request = object_request(Method::PUT, key, Body::from_stream(chunks));
         request.headers_mut().insert(CONTENT_LENGTH, object.bytes.into());
-        let answer = self.wait(self.client.send(&self.peer, request), &progress).await;
+        let answer = tokio::select! {
+            answer = self.wait(self.client.send(&self.peer, request), &progress) => answer,
+            never = self.vouch_for_reading(object.bytes, &progress, &is_taken) => match never {},
+        };
         answer.map(drop).map_err(|failure| Error::about(key, failure))
+    }
+
+    /// Under a limit on the notaries' links, an object can lie in the sockets' buffers for long, while the other notary reads it at
+    /// its share of its link. That counts as progress for as long as it could take, if that notary answers its pings.
+    async fn vouch_for_reading(&self, bytes: u64, progress: &Notify, is_taken: &AtomicBool) -> Infallible {
+        let Some(rate) = self.link.down.bytes_per_second() else { return pending().await };
+        let reading = Duration::from_secs(bytes.min(BUFFERED_BYTES_MAX) * STREAMS_ON_LINK_MAX / rate);
+        let mut taken_at = Instant::now();
+        loop {
+            sleep(SUSPECT_AFTER).await;
+            if is_taken.swap(false, Relaxed) {
+                taken_at = Instant::now();
+            }
+            if taken_at.elapsed() < reading && !self.is_silent() {
+                progress.notify_one();
+            }
+        }
     }
 
     pub async fn get(self: &Arc<Self>, key: Key) -> Result<Object, Error> {

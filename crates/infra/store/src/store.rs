@@ -47,6 +47,8 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 const FIND_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each reads a whole object on a quorum of disks. More at once would only make each of them slow.
 const CONFIRMATIONS_AT_ONCE: usize = 4;
+/// On a link that is limited to fewer bytes a second, a write is given more time in proportion before another notary is asked too.
+const FULL_SPEED_LINK: u64 = 16 << 20;
 
 /// One notary's access to the store: its own volume, and those of the other notaries.
 pub struct Store {
@@ -223,7 +225,9 @@ impl Store {
             }
         };
         let at_once = answering.clamp(quorum, self.copies(key.kind));
-        let mut copies = QuorumRequest::start(locations, at_once, piece.name().bytes, &self.hedges, write);
+        let slowdown = self.link.up.bytes_per_second().map_or(1, |rate| (FULL_SPEED_LINK / rate).max(1));
+        let bytes = piece.name().bytes.saturating_mul(slowdown);
+        let mut copies = QuorumRequest::start(locations, at_once, bytes, &self.hedges, write);
         let mut synced = Vec::new();
         while synced.len() < quorum {
             synced.push(copies.next().await?);

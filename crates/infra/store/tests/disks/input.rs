@@ -216,3 +216,20 @@ async fn a_confirmation_waits_for_a_slow_disk() {
     };
     assert!(tokio::join!(cluster.node(0).confirm(JOB, Kind::Input, part.name()), answer_late).0);
 }
+
+/// The copy is in the sockets' buffers all that time, so its writer sees no progress.
+#[tokio::test]
+async fn on_a_limited_link_a_copy_is_waited_for_while_its_notary_reads_it_for_over_a_lease() {
+    let mut cluster = Cluster::of(2);
+    (0..2).for_each(|at| cluster.maintain(at));
+    cluster.node(0).link.down.set_bytes_per_second(Some(125_000));
+    cluster.hold_writes(1);
+    let (part, writer) = (piece(1, 100_000), cluster.node(0).clone());
+    let saving = tokio::spawn(async move { writer.save(JOB, Kind::Input, &part).await.map(drop) });
+    let copy = cluster.stalled_request(1).await;
+    tokio::time::sleep(assay_liveness::LEASE + std::time::Duration::from_secs(3)).await;
+    // The write is repeated if the first ping of the other notary came after it had begun.
+    cluster.thaw(1);
+    cluster.answer(1, copy);
+    saving.await.unwrap().unwrap();
+}
