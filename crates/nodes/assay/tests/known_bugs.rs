@@ -61,6 +61,16 @@ fn deleting_an_upload_that_a_restore_reopened_frees_its_result() {
 }
 
 #[test]
+fn an_endless_output_fails_its_job_on_well_filled_disks() {
+    play("endless-output-never-fails", None);
+}
+
+#[test]
+fn an_upload_takes_the_room_that_a_large_result_needs() {
+    expect_failure("upload-still-stalls-jobs", "beside the upload");
+}
+
+#[test]
 fn an_old_storage_acknowledgement_gets_no_job_without_input_acknowledged() {
     play("old-acknowledgement", None);
 }

@@ -97,6 +97,19 @@ mod tests {
         true
     }
 
+    /// Expected to fail: an import that gave way would begin again from its first byte, so none is made to.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the third has waited for an hour")]
+    async fn two_slow_imports_do_not_keep_a_third_waiting() {
+        let slots = ImportSlots::default();
+        let _held = ["eve", "mallory"].map(|name| slots.take(name.into()).ok().unwrap());
+        let began = Instant::now();
+        while slots.take("ada".into()).is_err() {
+            assert!(began.elapsed() < Duration::from_secs(3600), "the third has waited for an hour");
+            sleep(PLACE_KEPT_FOR / 2).await;
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn two_submitters_cannot_keep_a_third_from_its_turn_and_one_who_has_left_keeps_nobody() {
         let slots = ImportSlots::default();
