@@ -84,3 +84,8 @@ fn reference_keeps_to_its_limits_on_memory_and_scratch_space() {
 fn a_survey_takes_copies_on_their_way_for_missing() {
     expect_failure("survey-repeats-copies", "catching up");
 }
+
+#[test]
+fn forwarded_outputs_can_fill_the_notaries_disks() {
+    expect_failure("one-reducer-forwards-the-shuffle", "forwarded");
+}

@@ -14,7 +14,10 @@ use assay_protocol::{AttemptKind, Reach};
 
 use super::{audits, estimate, needs};
 use crate::{
-    params::{CONNECTABLE_ONE_IN_MIN, GROWTH_BELIEVED, OUTSIZED_BYTES_MIN},
+    params::{
+        CONNECTABLE_ONE_IN_MIN, FAILED_DIALS_MAX, GROWTH_BELIEVED, OUTSIZED_BYTES_MIN, UNDIALLED_HOLDERS_MIN,
+        UNDIALLING_ONE_IN,
+    },
     state::{AttemptState, Principal, RunnerState, SlotPool, State},
 };
 
@@ -103,6 +106,20 @@ pub(crate) fn cannot_reach(state: &State, job: &Job, id: TaskId, attempt: &Attem
     let lacks_it = attempt.reading.as_ref().is_some_and(|it| it.stage == id.stage && it.lacks(id.index));
     let is_cut_off = |reader| !state.holders(job, id).any(|holder| holder.is_reached_by(reader, state.now));
     lacks_it && state.fleet.get(attempt.runner).is_some_and(is_cut_off)
+}
+
+/// Whether a reducer's first try is on a worker that cannot dial several holders which most others can. Its own line is then at
+/// fault, although it may take minutes to find that it has lost UDP.
+pub(crate) fn has_line_failed(state: &State, job: &Job, attempt: &AttemptState) -> bool {
+    let few =
+        (state.fleet.ranked(job.id, SlotPool::Narrow).len() / UNDIALLING_ONE_IN).min(FAILED_DIALS_MAX - 1);
+    let is_reached_by_others_only = |holder: &&RunnerState| {
+        holder.undialled_by(state.now).any(|id| id == attempt.runner)
+            && holder.undialled_by(state.now).count() <= few
+    };
+    attempt.pool == SlotPool::Wide
+        && state.task(job.id, attempt.task).failures == 0
+        && state.fleet.iter().filter(is_reached_by_others_only).nth(UNDIALLED_HOLDERS_MIN - 1).is_some()
 }
 
 /// Whether a notary is to read the whole of the output anyway. It is a holder afterwards, and need not forward it as well.

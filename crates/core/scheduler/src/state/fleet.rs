@@ -226,7 +226,10 @@ impl FleetState {
     pub fn blame(&mut self, id: NodeId, now: Duration, delay: Duration, excuse: Excuse) {
         let Some(id) = self.get(id).and_then(|runner| runner.account) else { return };
         self.blamed.insert(id);
-        self.account(id).blamed_at = Some(now);
+        // A submitter can cause this kind at will, and must not pass that off as an outage.
+        if excuse != Excuse::SharedInput {
+            self.account(id).blamed_at = Some(now);
+        }
         self.change_blames(id, |blames| blames.add(excuse, now, delay));
     }
 

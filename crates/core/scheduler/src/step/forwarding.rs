@@ -47,7 +47,11 @@ fn serve_stranded_readers(state: &mut State, job: &Job, id: TaskId, readers: &[N
         let Some(account) = attempt.account.filter(|_| is_stranded) else { continue };
         let is_barred =
             |worker: &RunnerState| reach::is_barred_from(state, job, attempt.task, attempt.pool, worker);
-        if attempt.is_making() && state.fleet.get(attempt.runner).is_some_and(is_barred) {
+        let is_at_fault = || {
+            state.fleet.get(attempt.runner).is_some_and(is_barred)
+                || reach::has_line_failed(state, job, attempt)
+        };
+        if attempt.is_making() && is_at_fault() {
             replace_reducer(state, job, attempt.id);
         } else if reach::is_within_readers_cap(state, job, account, attempt.task.stage, bytes) {
             *state.job_mut(job.id).forwarded_for_bytes.entry(account).or_default() += bytes;

@@ -153,11 +153,17 @@ fn workers_behind_one_carriers_nat_get_each_others_outputs_from_a_notary() {
 fn a_reader_that_says_it_can_dial_nobody_has_no_more_forwarded_than_its_cap() {
     const WORKERS: u32 = 64;
     let mut grid = grid_of(WORKERS as usize, behind(Reach::Punchable));
+    // Were it alone in saying so, it would get a rival, and nothing forwarded.
+    let friends = add(&mut grid, 9, behind(Reach::Punchable));
+    friends.iter().for_each(|&friend| grid.send_report(friend, Report::Cores(0)));
+    grid.step();
     let job = grid.submit(job(8e9, 2 * WORKERS, WORKERS));
     let liar = producer(&mut grid, job, FIRST_REDUCER);
     grid.set_behaviour(liar, Behaviour::ClaimsMissing);
     for holder in grid.workers() {
-        grid.send_report(liar, Report::Dialled { holder: grid.id_of(holder), is_connected: false });
+        for &who in friends.iter().chain([&liar]) {
+            grid.send_report(who, Report::Dialled { holder: grid.id_of(holder), is_connected: false });
+        }
     }
     finish(&mut grid, job);
     let (forwarded, cap) =
@@ -211,4 +217,17 @@ fn a_late_reducer_does_not_wait_for_a_whole_mapper_to_be_forwarded() {
     finish(&mut grid, job);
     assert!(attempts(&grid, job, 0, AttemptKind::Restore).iter().any(|it| it.task == FIRST_MAPPER));
     assert!(grid.now() - began < 10 * MINUTE && grid.totals().rescues == 0, "{:?}", grid.now() - began);
+}
+
+#[test]
+fn a_reducer_whose_dials_fail_before_its_worker_knows_why_goes_to_another() {
+    let mut grid = grid_of(32, behind(Reach::Punchable));
+    let job = grid.submit(job(4e9, 96, 32));
+    let cut_off = producer(&mut grid, job, FIRST_REDUCER);
+    grid.set_behaviour(cut_off, Behaviour::ClaimsMissing);
+    for holder in grid.workers() {
+        grid.send_report(cut_off, Report::Dialled { holder: grid.id_of(holder), is_connected: false });
+    }
+    finish(&mut grid, job);
+    assert_eq!(count(&grid, AttemptKind::Forward), 0);
 }
