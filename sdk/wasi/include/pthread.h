@@ -59,8 +59,12 @@ __attribute__((weak, noinline)) void *assay_thread_exit(void *result, const char
     self->result = result;
     return self;
 }
-#ifdef __cplusplus // `__func__` leaves out the class and the parameters, and no method can be a thread's function.
-#define ASSAY_FUNCTION (__builtin_strstr(__PRETTY_FUNCTION__, "(void *)") ? __func__ : __PRETTY_FUNCTION__)
+#ifdef __cplusplus // `__func__` leaves out the parameters. Unless it was cast, a thread's function takes a `void *`.
+static __inline__ bool assay_may_begin_thread(const char *signature) {
+    const char *named = assay_running_thread ? assay_running_thread->arguments : "";
+    return *named == '(' || __builtin_strstr(named, "_cast") || __builtin_strstr(signature, "(void *");
+}
+#define ASSAY_FUNCTION (assay_may_begin_thread(__PRETTY_FUNCTION__) ? __func__ : __PRETTY_FUNCTION__)
 #else
 #define ASSAY_FUNCTION __func__
 #endif

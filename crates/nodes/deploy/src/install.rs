@@ -37,6 +37,7 @@ struct Settings {
     revision_ids: Vec<u32>,
     /// Only a coordinator's settings have it.
     member_ids_used: Option<usize>,
+    store_moves: Option<u32>,
     roster: Roster,
 }
 
@@ -129,6 +130,11 @@ impl Settings {
             self.member_ids_used >= old.member_ids_used,
             "this folder has lost count of the member ids, and could give one to a second machine. Copy member_ids_used \
              from this host's coordinator.toml, as \"If the operator's folder is lost\" in docs/growing.md says"
+        );
+        ensure!(
+            self.store_moves >= old.store_moves,
+            "this folder has lost count of the store's moves, and its notaries would withdraw. Copy store_moves and [store] \
+             from this host's notary.toml, as \"If the operator's folder is lost\" in docs/growing.md says"
         );
         ensure!(
             has_data(&self.dir) || !has_data(&old.dir),

@@ -67,6 +67,8 @@ fn a_mended_folder_gives_out_no_member_id_twice() {
     grid.coordinators.pop();
     let mended = Grid { member_ids_used: None, ..grid.clone() };
     assert!(refusal_to_install(&mended, &grid, &[]).unwrap().contains("member_ids_used"));
+    let moved = Grid { store_moves: Some(1), ..grid.clone() };
+    assert!(refusal_to_install(&grid, &moved, &[]).unwrap().contains("store_moves"));
 
     grid.coordinators[1].member_id = Some(3);
     assert!(settings(&grid).check().is_err());

@@ -194,6 +194,16 @@ fn a_method_with_the_name_of_a_threads_function_may_not_call_pthread_exit() {
     }
 }
 
+#[test]
+fn a_threads_function_that_was_cast_may_call_pthread_exit_in_cpp() {
+    let functions = r#"void *work(int *with) { puts("done"); pthread_exit(0); }"#;
+    let body = "pthread_t thread; pthread_create(&thread, 0, (void *(*)(void *))work, 0);";
+    assert_eq!(
+        run_built(&["-x", "c++"], (functions, body), &[], assay_sandbox::VERSION).unwrap()[0],
+        "done\n"
+    );
+}
+
 /// A known bug: journal/bugs/pthread-exit-same-name.md.
 #[test]
 #[should_panic(expected = "it went on")]
