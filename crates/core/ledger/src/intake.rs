@@ -90,19 +90,37 @@ impl Ledger {
             (None, Some(upload)) => StorageState::Uploading {
                 draft: upload.draft.clone(),
                 is_metered: self.quota(&upload.owner).bytes.is_some(),
+                results_due_bytes: self.results_due_bytes(),
             },
             (None, None) if self.tombstones.has_id(id) => StorageState::Discarded,
             (None, None) => StorageState::Unknown,
         }
     }
 
+    /// A built-in program is left out. Its bounds are for the worst case, in which any one task gets the whole input.
+    fn results_due_bytes(&self) -> u64 {
+        let acknowledged = self.running_jobs().filter(|job| !job.is_open());
+        acknowledged
+            .flat_map(|job| job.pipeline.stages.iter().zip(&job.stages))
+            .filter(|(stage, _)| stage.budget.is_some() && stage.writes_result())
+            .map(|(stage, now)| {
+                stage.output_bytes_max.saturating_mul(stage.tasks.saturating_sub(now.stored).into())
+            })
+            .fold(0, u64::saturating_add)
+    }
+
     /// Every upload and job that the store must hold something for, with its listing if it is finalized.
     pub fn stored_jobs(&self) -> impl Iterator<Item = (JobId, Option<PieceRef>)> {
-        self.uploads.keys().chain(self.jobs.keys()).filter_map(|&id| match self.storage_state(id) {
-            StorageState::Uploading { .. } | StorageState::Running { .. } => Some((id, None)),
-            StorageState::Finalized { listing } => Some((id, Some(listing))),
-            StorageState::Unknown | StorageState::Discarded => None,
-        })
+        let state = |id| match self.job(id) {
+            // Its state would take a look at every running job.
+            None => Some((id, None)),
+            Some(_) => match self.storage_state(id) {
+                StorageState::Uploading { .. } | StorageState::Running { .. } => Some((id, None)),
+                StorageState::Finalized { listing } => Some((id, Some(listing))),
+                StorageState::Unknown | StorageState::Discarded => None,
+            },
+        };
+        self.uploads.keys().chain(self.jobs.keys()).copied().filter_map(state)
     }
 
     pub(crate) fn open(&mut self, upload: Upload) -> Outcome {

@@ -234,6 +234,8 @@ pub enum StorageState {
         draft: Arc<Pipeline>,
         /// Whether each piece takes an [`Ask::Charge`] before it is stored.
         is_metered: bool,
+        /// The most that acknowledged jobs may still add to their results, as far as their submitters have declared it.
+        results_due_bytes: u64,
     },
     /// The job has been acknowledged, and has not ended.
     Running {

@@ -179,6 +179,9 @@ pub struct Activity {
     /// The job waits until some of its submitter's earlier jobs have ended. A list of jobs does not say.
     #[serde(default)]
     pub waits_for_turn: bool,
+    /// The notary that last tried one of the job's tasks had too little memory for it.
+    #[serde(default)]
+    pub waits_for_memory: bool,
 }
 
 /// The version of a program that a job was submitted with, and who would have to have it for the job to go on.
@@ -226,6 +229,13 @@ impl Activity {
         }
         if self.waits_for_turn {
             warnings.push("The job waits for its turn behind its submitter's earlier jobs. If those cannot finish, cancel them.".into());
+        }
+        if self.waits_for_memory {
+            warnings.push(
+                "A notary had too little memory to spare for one of the job's tasks. The job waits, and will not fail. \
+                 If this lasts, ask the operator for more, or cancel the job and have its tasks use less."
+                    .into(),
+            );
         }
         warnings
     }

@@ -53,7 +53,7 @@ pub(crate) struct Volume {
     packs: Option<Packs>,
     /// What no write may take of the disk.
     reserve: DiskReserve,
-    input: InputRoom,
+    pub input: InputRoom,
     writes: Semaphore,
     /// Copies that failed a read. They are overwritten, never deleted: a deletion could race a fresh save.
     corrupt: Mutex<BTreeSet<Key>>,

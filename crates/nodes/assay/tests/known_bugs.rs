@@ -66,8 +66,18 @@ fn an_endless_output_fails_its_job_on_well_filled_disks() {
 }
 
 #[test]
-fn an_upload_takes_the_room_that_a_large_result_needs() {
-    expect_failure("upload-still-stalls-jobs", "beside the upload");
+fn an_upload_leaves_the_room_that_a_running_job_has_declared() {
+    play("upload-still-stalls-jobs", None);
+}
+
+#[test]
+fn an_earlier_upload_keeps_the_room_that_a_large_result_needs() {
+    expect_failure("earlier-upload-stalls-jobs", "beside the upload");
+}
+
+#[test]
+fn a_job_whose_task_no_notary_has_the_memory_for_says_so_and_ends_once_one_has() {
+    play("task-outgrows-notaries", None);
 }
 
 #[test]

@@ -34,13 +34,21 @@ impl Notary {
         if self.caches.jobs.peek(job, None).await.is_some_and(|cached| cached.is_undone_by(&state)) {
             self.caches.evict(job);
         }
+        // Garbage collection asks about every job that has files here, so these stay fresh though no client comes to us.
+        match state {
+            StorageState::Uploading { results_due_bytes, .. } => {
+                self.store.note_open_upload(job, results_due_bytes)
+            }
+            StorageState::Running { .. } => self.store.note_acknowledged(job),
+            _ => {}
+        }
         Ok(state)
     }
 
     /// Asked afresh each time, so that no storage acknowledgement is signed for an upload that was abandoned.
     pub async fn open_upload(&self, job: JobId) -> Result<OpenUpload, Error> {
         match timeout(CLIENT_WAIT_MAX, self.storage_state(job)).await.map_err(coordinator_timeout)?? {
-            StorageState::Uploading { draft, is_metered } => Ok(OpenUpload { job, draft, is_metered }),
+            StorageState::Uploading { draft, is_metered, .. } => Ok(OpenUpload { job, draft, is_metered }),
             _ => Err(Error::Phase { job, expected: "taking input any more: submit it again" }),
         }
     }

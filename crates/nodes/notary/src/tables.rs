@@ -148,7 +148,11 @@ mod tests {
         let running = |pipeline| Running { pipeline, draft: job.draft.clone(), splits: Arc::default() };
         assert!(!job.is_undone_by(&running(job.pipeline.clone())));
         assert!(job.is_undone_by(&running(Pipeline { parts: 2, ..(*job.pipeline).clone() }.into())));
-        assert!(job.is_undone_by(&Uploading { draft: job.draft.clone(), is_metered: false }));
+        assert!(job.is_undone_by(&Uploading {
+            draft: job.draft.clone(),
+            is_metered: false,
+            results_due_bytes: 0
+        }));
     }
 
     fn is_admitted(job: &RunningJob, attempt: u64, index: u32, sizes: &[u64]) -> bool {

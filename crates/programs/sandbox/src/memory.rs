@@ -5,7 +5,7 @@ use std::io;
 use assay_program::Fault;
 use wasmtime::{Error, ResourceLimiter};
 
-use crate::fault::{local, rejected};
+use crate::fault::rejected;
 
 /// Both limits, in bytes. Either ends the run, and `memory.grow` never returns -1. A module that could see the host
 /// refuse could act on that, and so give different answers on different hosts.
@@ -28,7 +28,8 @@ impl ResourceLimiter for GuestMemoryLimit {
     }
 
     fn memory_grow_failed(&mut self, error: Error) -> Result<(), Error> {
-        Err(local(error).into())
+        let cause = format!("the system refused the module more memory: {error:#}");
+        Err(Fault::Local(io::Error::new(io::ErrorKind::OutOfMemory, cause)).into())
     }
 
     /// Admission has bounded the one table, and no admitted instruction grows it.

@@ -78,6 +78,9 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
         data_lost: !job.is_deleted
             && shared.notary_alerts.has_lost_data(job.id, job.phase == ledger::Phase::Finalized),
         waits_for_turn: false,
+        waits_for_memory: soft.outage.as_ref().is_some_and(|outage| {
+            outage.is_from_notary && outage.error.kind == assay_protocol::FailureKind::OutOfMemory
+        }),
         stored_bytes: job.charged_bytes(),
         expires_at: shared
             .replica

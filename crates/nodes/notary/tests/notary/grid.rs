@@ -124,7 +124,11 @@ impl Grid {
             http: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build().unwrap(),
             dir,
         };
-        grid.set_state(StorageState::Uploading { draft: grid.pipeline.clone(), is_metered: false });
+        grid.set_state(StorageState::Uploading {
+            draft: grid.pipeline.clone(),
+            is_metered: false,
+            results_due_bytes: 0,
+        });
         grid
     }
 
