@@ -101,7 +101,10 @@ impl Roster {
     /// This roster, but with the keys of `known` if a rotation lies between them. So whoever has heard of a rotation
     /// neither forgets the new key nor trusts the old one again.
     pub fn without_undoing_rotations_of(mut self, known: &Self) -> Self {
-        if known.has_retired(self.grid_key) && known.descends_from(self.grid_key) {
+        if known.grid_key != self.grid_key
+            && known.has_retired(self.grid_key)
+            && known.descends_from(self.grid_key)
+        {
             self.grid_key = known.grid_key;
             self.changes.key_changes = known.changes.key_changes.clone();
             self.changes.retired_keys = known.changes.retired_keys.clone();
@@ -191,6 +194,10 @@ mod tests {
         assert_eq!(first.clone().without_undoing_rotations_of(&rotated(1)), rotated(1));
         assert_eq!(rotated(1).without_undoing_rotations_of(&first), rotated(1));
         assert_eq!(rotated(1).without_undoing_rotations_of(&rotated(9)), rotated(1));
+
+        let mut retires_its_own_key = rotated(9);
+        retires_its_own_key.grid_key = first.grid_key;
+        assert_eq!(first.clone().without_undoing_rotations_of(&retires_its_own_key), first);
     }
 
     #[test]

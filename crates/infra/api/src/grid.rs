@@ -157,6 +157,15 @@ pub struct NodeHealth {
 impl NodeHealth {
     /// The `detail` of a notary that is well, but that volunteers' PCs do not get through to.
     pub const CUT_OFF: &str = "workers cannot connect to it: check its firewall and its public address";
+    /// How the `detail` of a node ends that is up, but could not be asked. Its state is then [`NodeState::Unknown`].
+    pub const CERTIFICATE_REFUSED: &str = "; pass this grid's ca.crt with --ca";
+
+    /// Whether it answered, but with a certificate that the client does not accept, as after `assay replace-authority`.
+    pub fn is_certificate_refused(&self) -> bool {
+        // A good certificate for another name is another host's: the name of one that is gone has been pointed there.
+        let is_its_own = |detail: &&String| !detail.contains("not valid for name");
+        self.detail.as_ref().filter(is_its_own).is_some_and(|it| it.ends_with(Self::CERTIFICATE_REFUSED))
+    }
 }
 
 /// Marks the 503 from `/healthz` of a coordinator that is [`NodeState::VotesOnly`].

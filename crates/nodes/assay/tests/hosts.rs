@@ -43,6 +43,11 @@ fn a_grid_of_one_host_grows_retires_that_host_and_rotates_its_secrets() {
 }
 
 #[test]
+fn a_rotation_is_not_finished_beside_hosts_that_still_have_the_old_authoritys_certificates() {
+    play("authority.sh");
+}
+
+#[test]
 fn jobs_go_on_beside_a_leader_with_closed_ports_and_while_hosts_are_added() {
     play("half-added.sh");
 }

@@ -318,6 +318,11 @@ impl Client {
             join_all(cluster.coordinators.iter_mut().map(|node| self.check_coordinator(node))),
             join_all(cluster.notaries.iter_mut().map(|node| self.check_notary(node))),
         );
+        for node in cluster.coordinators.iter_mut().chain(&mut cluster.notaries) {
+            if node.is_certificate_refused() {
+                node.state = NodeState::Unknown;
+            }
+        }
         cluster.store = Some(StoreHealth::sum(cluster.notaries.iter().map(|node| node.store)));
         Ok(cluster)
     }

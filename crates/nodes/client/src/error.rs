@@ -1,6 +1,6 @@
 //! What can go wrong, sorted by what the caller should do next.
 
-use assay_api::{Cause, Problem};
+use assay_api::{Cause, NodeHealth, Problem};
 
 /// Why a request to the grid failed.
 #[derive(Debug, thiserror::Error)]
@@ -59,7 +59,7 @@ impl From<reqwest::Error> for RequestFailure {
         // The outer layers only repeat the URL. The innermost says "connection refused".
         let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
         let cause = causes.last().map(ToString::to_string).unwrap_or_default();
-        let advice = if cause.contains("certificate") { "; pass this grid's ca.crt with --ca" } else { "" };
+        let advice = if cause.contains("certificate") { NodeHealth::CERTIFICATE_REFUSED } else { "" };
         Self::NoAnswer(cause + advice)
     }
 }

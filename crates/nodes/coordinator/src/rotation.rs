@@ -25,6 +25,8 @@ use crate::{
 /// Where a coordinator asks another whether a secret has been replaced.
 const IS_RETIRED_PATH: &str = "/is-retired";
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// How long a silent coordinator's word on the root token is awaited. It takes three round trips.
+const PEERS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How settings and the ledger name a root token without giving it away.
 pub fn root_token_hash(token: &str) -> Hash {
@@ -69,16 +71,16 @@ pub(crate) fn check_root_token(shared: &Shared, ledger: &Ledger) -> Result<(), P
     unless_retired(ledger, root_token_hash(&shared.config.root_token), "root token")
 }
 
-/// With no majority, our own ledger may be older than the rotation. So this asks all who answer within `patience`, and
+/// With no majority, our own ledger may be older than the rotation. So this asks all who answer in time, and
 /// [`check_root_token`] then fails if any of them knows better.
-pub(crate) async fn ask_peers_about_root_token(shared: &Shared, patience: Duration) {
+pub(crate) async fn ask_peers_about_root_token(shared: &Shared) {
     let Shared { config, .. } = shared;
     let (client, token) = (Client::new(&config.key, Default::default()), root_token_hash(&config.root_token));
     let mut calls = JoinSet::new();
     for member in config.raft_members().filter(|member| member.peer.id != config.key.id()) {
         let client = client.clone();
         let call = async move { client.call::<_, bool>(&member.peer, IS_RETIRED_PATH, &token, 1).await };
-        calls.spawn(tokio::time::timeout(patience, call));
+        calls.spawn(tokio::time::timeout(PEERS_TIMEOUT, call));
     }
     if calls.join_all().await.into_iter().any(|answer| matches!(answer, Ok(Ok(true)))) {
         shared.is_root_token_replaced.store(true, Relaxed);

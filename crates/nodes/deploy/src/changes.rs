@@ -44,6 +44,11 @@ impl Grid {
 
     /// Fails if `node` has answered, with other settings than these.
     fn check_runs_these_settings(&self, node: &NodeHealth) -> Result<()> {
+        ensure!(
+            !node.is_certificate_refused(),
+            "{} is up, but its certificate is refused: install its folder",
+            node.name
+        );
         let Some(revision) = node.revision else { return Ok(()) };
         ensure!(
             has_come_through((self.changes.revision, &self.revision_ids), (revision, node.revision_id)),

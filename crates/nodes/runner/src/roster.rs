@@ -14,9 +14,10 @@ use assay_https::Client;
 use assay_liveness::BACKOFF_MAX;
 use assay_protocol::{Roster, coordinator_path};
 
-use crate::Membership;
+use crate::{Membership, replaced::Trusted};
 
 const FILE: &str = "roster";
+const TRUSTED_FILE: &str = "trusted-coordinators";
 pub(crate) const ROSTER_BYTES_MAX: usize = 1 << 20;
 
 /// The file in which a worker keeps its roster.
@@ -45,8 +46,22 @@ impl SavedRoster {
         }
     }
 
-    fn checksum(&self, roster: &Roster) -> Hash {
-        Hash::of_value("assay saved roster", &(self.invitation, roster))
+    pub fn load_trusted(&self) -> Option<Trusted> {
+        let bytes = fs::read(self.path.with_file_name(TRUSTED_FILE)).ok()?;
+        let (checksum, trusted): (Hash, Trusted) = postcard::from_bytes(&bytes).ok()?;
+        (checksum == self.checksum(&trusted)).then_some(trusted)
+    }
+
+    /// Without this file, the worker trusts the coordinators of its roster.
+    pub fn save_trusted(&self, trusted: &Trusted) {
+        let bytes = postcard::to_stdvec(&(self.checksum(trusted), trusted)).expect("peers can be encoded");
+        if let Err(error) = fs::write(self.path.with_file_name(TRUSTED_FILE), bytes) {
+            tracing::debug!(%error, "the trusted coordinators are not saved");
+        }
+    }
+
+    fn checksum(&self, saved: &impl serde::Serialize) -> Hash {
+        Hash::of_value("assay saved roster", &(self.invitation, saved))
     }
 }
 

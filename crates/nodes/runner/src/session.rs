@@ -19,7 +19,12 @@ use tokio::{
 };
 
 use self::dial::{Dialler, Joined};
-use crate::{Attempt, JoinError, node::RunnerNode, prefetch, replaced};
+use crate::{
+    Attempt, JoinError,
+    node::RunnerNode,
+    prefetch,
+    replaced::{Session, Trusted},
+};
 
 /// The longest message assigns a task with 65,536 sources, of about 200 bytes each.
 const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -40,15 +45,22 @@ enum SessionError {
 
 /// Keeps a session with some coordinator, until the grid refuses this runner for good.
 pub async fn maintain(node: Arc<RunnerNode>) {
-    let Err(refusal) = keep_session(&node).await;
+    let (session, mut trusted) = (Session::new(None), Trusted::load(&node));
+    // Before the invitation is shown to anybody.
+    Box::pin(trusted.ask(&node, &session)).await;
+    let refusal = tokio::select! {
+        biased;
+        Err(refusal) = keep_session(&node, &session) => refusal,
+        never = Box::pin(trusted.keep_asking(&node, &session)) => match never {},
+    };
     node.attempt_table.disconnect();
     node.attempt_table.close();
     node.session_state.send_modify(|session_state| session_state.refusal = Some(refusal));
 }
 
-async fn keep_session(node: &Arc<RunnerNode>) -> Result<Infallible, JoinError> {
+async fn keep_session(node: &Arc<RunnerNode>, session: &Session) -> Result<Infallible, JoinError> {
     let mut dialler = Dialler::new(node);
-    Box::pin(replaced::correct_roster(node)).await;
+    let mut sessions = session.subscribe();
     let mut joined = dialler.find(None).await?;
     // It stays open until the leader has heard of its successor, which is long before it is replaced in turn.
     let mut _abandoned;
@@ -56,12 +68,14 @@ async fn keep_session(node: &Arc<RunnerNode>) -> Result<Infallible, JoinError> {
         let Joined { coordinator, mut stream } = joined;
         tracing::info!(coordinator = coordinator.name, "joined the grid");
         let peer = PeerWatch::new(node.heartbeat());
+        session.send_replace(Some(coordinator.peer.id));
         let successor = tokio::select! {
             biased;
+            _ = sessions.wait_for(Option::is_none) => Err(SessionError::Replaced),
             Err(why) = converse(node, &mut stream, &peer) => Err(why),
             successor = dialler.find_while_silent(&coordinator, &peer) => Ok(successor?),
-            () = Box::pin(replaced::until_disowned(node, coordinator.peer.id)) => Err(SessionError::Replaced),
         };
+        session.send_replace(None);
         node.attempt_table.disconnect();
         joined = match successor {
             Ok(successor) => {

@@ -89,10 +89,25 @@ fn with_no_majority_one_peer_is_enough_to_end_an_old_root_token() {
 
     cluster.restart("coordinator-0").unwrap();
     let mut recover = cluster.command(["cluster", "recover", "--accept-data-loss", "--api", &url]);
-    recover.env("ASSAY_TOKEN", old_token);
+    recover.env("ASSAY_TOKEN", &old_token);
     let is_refused =
         || Ok(String::from_utf8(recover.output()?.stdout)?.contains("has been replaced").then_some(()));
     until("the recovery to be refused", TIMEOUT / 4, is_refused).unwrap();
+
+    // The peer is far away, or busy: it takes a second to answer.
+    let is_refused_although_slow = || {
+        cluster.restart("coordinator-0")?;
+        until("it to listen", TIMEOUT, || {
+            Ok(std::net::TcpStream::connect(url.trim_start_matches("http://")).ok())
+        })?;
+        cluster.pause("coordinator-1")?;
+        let (url, token) = (format!("{url}/v1/cluster"), old_token.clone());
+        let asking = std::thread::spawn(move || get(&url, &token));
+        std::thread::sleep(Duration::from_secs(1));
+        cluster.resume("coordinator-1")?;
+        Ok(asking.join().unwrap().1.contains("has been replaced").then_some(()))
+    };
+    until("a slow peer to be heard", TIMEOUT / 4, is_refused_although_slow).unwrap();
 }
 
 fn sessions(cluster: &Cluster, runner: &str) -> Vec<String> {

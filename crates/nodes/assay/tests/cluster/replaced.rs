@@ -1,9 +1,11 @@
-//! A thief goes on running a coordinator that the operator has replaced.
+//! A thief has a coordinator's host, or goes on running one that the operator has replaced.
 
 use std::{process::Stdio, time::Duration};
 
+use assay_commitment::NodeId;
+use assay_coordinator::Config;
 use assay_lab::{
-    GridChange, Process,
+    Cluster, GridChange, Process,
     waiting::{block_on, until},
 };
 use serde_json::{Value, json};
@@ -12,53 +14,184 @@ use super::{volunteer::Pc, *};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-#[test]
-fn a_worker_leaves_a_thiefs_grid_and_an_old_invitation_leads_to_it_no_more() {
-    let mut cluster = cluster("--workers 0 --notaries 1");
-    let invitation = cluster.command(["invitation", "create", "ann"]).succeed().unwrap();
-    let mut stolen =
-        assay_coordinator::Config::read(&cluster.dir().join("config/coordinator-0.toml")).unwrap();
-    cluster.destroy("coordinator-0").unwrap();
-    cluster.change(&GridChange::Replace { names: vec!["coordinator-0".into()] }).unwrap();
-    changes::install(&mut cluster);
+/// A grid of three coordinators, one invitation to it, and the settings that a thief has copied from each.
+struct Theft {
+    cluster: Cluster,
+    invitation: String,
+    stolen: Vec<Config>,
+}
 
-    // The thief has the host's address and its old keys, and makes a grid of one that admits the worker.
-    cluster.kill("coordinator-0");
-    stolen.roster.coordinators.truncate(1);
-    stolen.raft_peers.truncate(1);
-    (stolen.dir, stolen.roster.changes.revision) = (cluster.dir().join("thief"), 1_000_000);
-    let settings = cluster.dir().join("thief.toml");
-    fs::write(&settings, toml::to_string(&stolen).unwrap()).unwrap();
-    let coordinator = |verb| assay().command(["coordinator", verb, "--config", settings.to_str().unwrap()]);
-    coordinator("format").succeed().unwrap();
-    let _thief = Process::spawn(coordinator("run").stderr(Stdio::null())).unwrap();
-    let http = reqwest::Client::builder().tls_certs_only([]).no_proxy().build().unwrap();
-    let ask = |request: reqwest::RequestBuilder| {
-        let request = request.bearer_auth(&stolen.root_token);
+impl Theft {
+    fn new() -> Self {
+        let cluster = cluster("--workers 0 --notaries 1");
+        let invitation = cluster.command(["invitation", "create", "ann"]).succeed().unwrap();
+        let read =
+            |host| Config::read(&cluster.dir().join(format!("config/coordinator-{host}.toml"))).unwrap();
+        Self { stolen: (0..3).map(read).collect(), cluster, invitation }
+    }
+
+    fn start_pc(&self, pc: u8) -> Pc {
+        let words = format!("worker run --invitation {}", self.invitation);
+        Pc::start(self.cluster.dir().join(format!("pc-{pc}")), &words)
+    }
+
+    fn replace(&mut self, host: usize) {
+        let name = format!("coordinator-{host}");
+        self.cluster.destroy(&name).unwrap();
+        self.cluster.change(&GridChange::Replace { names: vec![name] }).unwrap();
+        changes::install(&mut self.cluster);
+    }
+
+    /// The thief runs the stolen settings at the host's address, on an empty disk.
+    fn run_stolen(&mut self, host: usize) -> Process {
+        self.cluster.kill(&format!("coordinator-{host}"));
+        self.stolen[host].dir = self.cluster.dir().join(format!("thief-{host}"));
+        let settings = self.cluster.dir().join(format!("thief-{host}.toml"));
+        fs::write(&settings, toml::to_string(&self.stolen[host]).unwrap()).unwrap();
+        let coordinator =
+            |verb| assay().command(["coordinator", verb, "--config", settings.to_str().unwrap()]);
+        coordinator("format").succeed().unwrap();
+        let thief = Process::spawn(coordinator("run").stderr(Stdio::null())).unwrap();
+        let address = self.stolen[host].member().peer.addresses[0];
+        until("the thief's port", TIMEOUT, || Ok(std::net::TcpStream::connect(address).ok())).unwrap();
+        thief
+    }
+
+    /// The thief makes a grid of the first host alone, which admits the worker.
+    fn run_grid_of_one(&mut self) -> Process {
+        self.stolen[0].roster.coordinators.truncate(1);
+        self.stolen[0].raft_peers.truncate(1);
+        self.stolen[0].roster.changes.revision = 1_000_000;
+        let thief = self.run_stolen(0);
+        let secret = self.invitation.trim().parse::<assay_protocol::Invitation>().unwrap().secret;
+        let body = json!([{ "account": "ann", "secret": secret }]);
+        let invite = || Ok(self.ask(http().post(self.url(0, "invitations")).json(&body)));
+        until("the thief's grid", TIMEOUT, invite).unwrap();
+        thief
+    }
+
+    fn url(&self, host: usize, path: &str) -> String {
+        format!("{}/v1/{path}", self.cluster.manifest().api[host])
+    }
+
+    fn ask(&self, request: reqwest::RequestBuilder) -> Option<Value> {
+        let request = request.bearer_auth(&self.stolen[0].root_token);
         block_on(async { request.send().await?.error_for_status()?.json::<Value>().await }).ok()
-    };
-    let secret = invitation.trim().parse::<assay_protocol::Invitation>().unwrap().secret;
-    let invite = || {
-        http.post(format!("{}/v1/invitations", stolen.member().url))
-            .json(&json!([{ "account": "ann", "secret": secret }]))
-    };
-    until("the thief's grid", TIMEOUT, || Ok(ask(invite()))).unwrap();
-    let await_workers = |url: &str, count: u64| {
-        let fleet = || Ok(ask(http.get(format!("{url}/v1/fleet"))).filter(|fleet| fleet["workers"] == count));
-        until(&format!("{count} workers at {url}"), TIMEOUT, fleet).unwrap();
-    };
-    let dir = cluster.dir().to_owned();
-    let start =
-        |pc: u8| Pc::start(dir.join(format!("pc-{pc}")), &format!("worker run --invitation {invitation}"));
+    }
 
+    fn has_workers(&self, host: usize, count: u64, timeout: Duration) -> anyhow::Result<Value> {
+        let fleet = || Ok(self.ask(http().get(self.url(host, "fleet"))).filter(|it| it["workers"] == count));
+        until(&format!("{count} workers at host {host}"), timeout, fleet)
+    }
+
+    #[track_caller]
+    fn await_workers(&self, host: usize, count: u64) {
+        self.has_workers(host, count, TIMEOUT).unwrap();
+    }
+
+    fn saved_roster(&self) -> Vec<u8> {
+        fs::read(self.cluster.dir().join("pc-0/roster")).unwrap_or_default()
+    }
+
+    /// The first host tells the worker, which has joined, of another roster. Then the operator replaces that host.
+    fn mislead(&mut self, forge: impl Fn(&mut assay_protocol::Member)) {
+        let path = self.cluster.dir().join("config/coordinator-0.toml");
+        let (mut config, before) = (Config::read(&path).unwrap(), self.saved_roster());
+        config.roster.coordinators[1..].iter_mut().for_each(forge);
+        config.roster.changes.revision = 1000;
+        fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
+        self.cluster.restart("coordinator-0").unwrap();
+        until("the worker to be misled", TIMEOUT, || Ok((self.saved_roster() != before).then_some(())))
+            .unwrap();
+        (0..3).for_each(|host| self.cluster.kill(&format!("coordinator-{host}")));
+        self.replace(0);
+    }
+}
+
+fn http() -> reqwest::Client {
+    reqwest::Client::builder().tls_certs_only([]).no_proxy().build().unwrap()
+}
+
+#[test]
+fn an_old_invitation_does_not_lead_to_a_thiefs_grid() {
+    let mut theft = Theft::new();
+    theft.replace(0);
+    let _thief = theft.run_grid_of_one();
+    let _pcs = [0, 1, 2, 3].map(|pc| theft.start_pc(pc));
+    theft.await_workers(1, 4);
+}
+
+#[test]
+fn replaced_hosts_do_not_take_back_a_worker_that_knows_their_successors() {
+    let mut theft = Theft::new();
+    theft.replace(0);
+    theft.replace(1);
+    let pc = theft.start_pc(0);
+    theft.await_workers(2, 1);
+    drop(pc);
+    theft.await_workers(2, 0);
+
+    let known = theft.saved_roster();
+    let _thieves = [0, 1].map(|host| {
+        theft.stolen[host].roster.coordinators[2].peer.id = NodeId::from_bytes([1; 32]);
+        theft.run_stolen(host)
+    });
+    // The operator's grid has lost its majority with those addresses, so the roster must tell where the worker turns.
+    let _pc = theft.start_pc(0);
+    let has_turned = || Ok((theft.saved_roster() != known).then_some(()));
+    assert!(until("another roster", Duration::from_secs(5), has_turned).is_err(), "it believes the thief");
+}
+
+#[test]
+fn a_worker_that_was_sent_to_wrong_addresses_comes_back_with_no_restart() {
+    let mut theft = Theft::new();
+    let _pc = theft.start_pc(0);
+    theft.await_workers(1, 1);
+    theft.mislead(|member| member.peer.addresses = vec!["127.0.0.1:1".parse().unwrap()]);
+    theft.await_workers(1, 1);
+}
+
+#[test]
+fn a_worker_leaves_a_thiefs_grid_that_the_other_coordinators_have_contradicted() {
+    let mut theft = Theft::new();
+    let thief = theft.run_grid_of_one();
+    let (dir, thiefs_key) = (theft.cluster.dir().join("pc-0"), theft.stolen[0].key.id());
+    // The file ends with the coordinators that the worker has asked about.
+    let the_thief_alone = [&[1], &thiefs_key.as_bytes()[..]].concat();
+    let has_asked = || {
+        Ok(fs::read(dir.join("trusted-coordinators")).ok().filter(|file| file.ends_with(&the_thief_alone)))
+    };
+    // The theft is not known yet, so a new worker picks that host one time in three.
+    let joins_the_thief = || {
+        _ = fs::remove_dir_all(&dir);
+        let pc = theft.start_pc(0);
+        let joined = theft.has_workers(0, 1, Duration::from_secs(2));
+        Ok(joined.and_then(|_| until("its question", TIMEOUT / 4, has_asked)).ok().map(|_| pc))
+    };
+    let misled =
+        until("the worker to pick the thief, and to ask the others", 2 * TIMEOUT, joins_the_thief).unwrap();
+    drop((misled, thief));
+
+    theft.replace(0);
+    let _pc = theft.start_pc(0);
+    theft.await_workers(1, 1);
+}
+
+/// The worker cannot tell this from a grid whose other two hosts have been retired.
+#[test]
+#[should_panic(expected = "the worker stays with the thief")]
+fn a_thief_who_speaks_while_the_other_coordinators_are_silent_keeps_the_worker() {
+    let mut theft = Theft::new();
+    theft.replace(0);
+    let _thief = theft.run_grid_of_one();
     let others = ["coordinator-1", "coordinator-2"];
-    others.iter().for_each(|name| cluster.pause(name).unwrap());
-    let misled = start(0);
-    await_workers(&stolen.member().url, 1);
+    others.iter().for_each(|name| theft.cluster.pause(name).unwrap());
+    let misled = theft.start_pc(0);
+    theft.await_workers(0, 1);
     drop(misled);
-    others.iter().for_each(|name| cluster.resume(name).unwrap());
-    await_workers(&cluster.manifest().api[1], 0);
+    others.iter().for_each(|name| theft.cluster.resume(name).unwrap());
+    theft.await_workers(1, 0);
 
-    let _pcs = [0, 1, 2, 3].map(start);
-    await_workers(&cluster.manifest().api[1], 4);
+    let _pc = theft.start_pc(0);
+    theft.has_workers(1, 1, Duration::from_secs(5)).expect("the worker stays with the thief");
 }

@@ -79,6 +79,11 @@ async fn cluster_status(client: &Client, output: Printer) -> anyhow::Result<()> 
         .count();
     let all = voters.count();
     let which = if all < cluster.coordinators.len() { " that have a vote" } else { "" };
+    let unasked = cluster.coordinators.iter().filter(|node| node.is_certificate_refused()).count();
+    ensure!(
+        ready > all / 2 || ready + unasked <= all / 2,
+        "{unasked} coordinators are up, but their certificates are refused. After `assay replace-authority`, install their folders"
+    );
     ensure!(
         ready > all / 2,
         "{ready} of {all} coordinators{which} are ready, and jobs are paused until most are"

@@ -21,8 +21,6 @@ use crate::{rotation, shared::Shared};
 
 /// How long a diagnosis waits for a majority before it makes do with this node's own ledger.
 const DIAGNOSIS_TIMEOUT: Duration = Duration::from_millis(300);
-/// How long a forced recovery waits for a silent coordinator's word on the root token.
-const PEERS_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Reader(pub Ledger);
 pub struct Operator(pub Ledger);
@@ -126,7 +124,7 @@ pub async fn authorize_diagnosis(shared: &Shared, headers: &HeaderMap) -> Result
         return check(&ledger);
     }
     if shared.replica.peek(|ledger| check(ledger)).is_ok() {
-        rotation::ask_peers_about_root_token(shared, DIAGNOSIS_TIMEOUT).await;
+        rotation::ask_peers_about_root_token(shared).await;
     }
     shared.replica.peek(|ledger| check(ledger)).map_err(|problem| match problem.cause {
         Cause::Unavailable => problem,
@@ -138,7 +136,7 @@ pub async fn authorize_diagnosis(shared: &Shared, headers: &HeaderMap) -> Result
 pub async fn authorize_root(shared: &Shared, headers: &HeaderMap) -> Result<(), Problem> {
     let is_root = presented(shared, headers)? == root_id(shared);
     if is_root {
-        rotation::ask_peers_about_root_token(shared, PEERS_TIMEOUT).await;
+        rotation::ask_peers_about_root_token(shared).await;
     }
     shared.replica.peek(|ledger| rotation::check_root_token(shared, ledger))?;
     is_root.then_some(()).ok_or_else(|| Cause::Forbidden.because("this takes the root token itself"))

@@ -203,6 +203,21 @@ mod tests {
         assert!(!is_trusted([0o755, 0o755]));
     }
 
+    /// 0.3.0 hands over to `current` and deletes nothing. It left that to the download.
+    #[test]
+    #[should_panic(expected = "a superseded update stays")]
+    fn under_an_installed_0_3_0_superseded_updates_stay_on_the_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let (downloads, versions) =
+            (Downloads::in_folder(dir.path()), [2, 3].map(|it| Version::new(it, 0, 0)));
+        fs::create_dir(&downloads.0).unwrap();
+        for version in &versions {
+            fs::write(downloads.program(version), "").unwrap();
+            downloads.confirm(version).unwrap();
+        }
+        assert_eq!(downloads.versions(), versions[1..], "a superseded update stays");
+    }
+
     #[test]
     fn a_release_that_always_fails_is_downloaded_14_times_in_a_month() {
         let dir = tempfile::tempdir().unwrap();

@@ -307,7 +307,9 @@ fn the_release_key_can_be_changed_and_the_old_one_then_counts_for_nothing() {
     let downloads = world.site.requests(&file_name());
     pc.restart();
     assert_eq!((pc.outcome(), world.site.requests(&file_name())), (Ok(()), downloads));
-    assert_eq!(pc.downloads().len(), 2);
+    let mut kept = pc.downloads();
+    kept.sort();
+    assert_eq!(kept, ["assay-8.0.0", "assay-9.0.0"]);
 }
 
 /// Puts `echo` among the updates as the current release, with `signer`'s signature as a download would leave it.
