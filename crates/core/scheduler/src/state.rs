@@ -80,6 +80,8 @@ pub(crate) struct State {
     pub lacking_sources: BTreeSet<AttemptId>,
     /// The size of all the outputs that notaries have forwarded in this term.
     pub forwarded_bytes: u64,
+    /// Whether a notary has given up an attempt since the last tick, perhaps for want of room.
+    pub may_notaries_be_full: bool,
     /// How many attempts the backstop has added since that was last asked.
     pub rescues: u32,
     /// When the waits and the accounts are next noted for this leader's successor.
@@ -113,6 +115,7 @@ impl State {
             proposed: BTreeSet::new(),
             lacking_sources: BTreeSet::new(),
             forwarded_bytes: 0,
+            may_notaries_be_full: false,
             rescues: 0,
             note_waits_at: Duration::ZERO,
             note_accounts_at: Duration::ZERO,

@@ -20,7 +20,7 @@ pub struct ShareHealth {
     /// Whether it has compared its volume with the ledger and the other notaries since it started, and since it last
     /// had reason to suspect damage. Until then the figures below may be too low.
     pub is_checked: bool,
-    /// Whether, besides, every other notary was heard, still answers, and knows of each write that it missed.
+    /// Whether, besides, every other notary was heard, still answers, and knows of each write that it missed, and no copy is awaited.
     pub is_confirmed: bool,
     /// Whether it has yet to read its disk back since it started. A crash or a restore may have damaged any copy, so it
     /// confirms nothing until then.
@@ -114,6 +114,7 @@ impl Store {
         health.is_unread = repair_state.is_unread;
         // A copy that fails is counted as a missed write before it ends, so these are looked at in this order.
         health.is_confirmed &= !self.trailing.is_any_late();
+        health.is_confirmed &= self.volume.awaited.lock().unwrap().is_empty();
         health.is_checked &= repair_state.reports_examined == self.volume.repair_trigger.reports();
         health.is_confirmed &= self.peers.iter().all(|peer| !peer.is_silent() && !peer.presence.is_behind());
         health

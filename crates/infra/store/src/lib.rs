@@ -16,6 +16,7 @@
 
 #![warn(missing_docs)]
 
+mod arriving;
 mod body;
 mod bucket;
 mod error;

@@ -32,10 +32,11 @@ use tokio::{
 
 use crate::{
     Error, Key, Object,
+    arriving::{self, Sending},
     body::{IncomingObject, length},
     holdings::{self, Holdings, HoldingsQuery},
     presence::{Presence, SUSPECT_AFTER},
-    routes::{FINALIZED, HOLDINGS, OBJECTS, PING, Ping, Pong, REVISION, WRITTEN_OFF, revision},
+    routes::{FINALIZED, HOLDINGS, OBJECTS, PING, Ping, Pong, REVISION, SENDING, WRITTEN_OFF, revision},
 };
 
 /// Each request that waits for its answer has a connection to itself. This many small objects still share one sync.
@@ -48,6 +49,7 @@ const PONG_BYTES_MAX: usize = 32;
 
 /// Another notary's part of the store, as this notary sees it.
 pub(crate) struct PeerStore {
+    pub sending: Sending,
     peer: Peer,
     client: Client,
     link: Link,
@@ -65,6 +67,7 @@ impl PeerStore {
     pub fn new(peer: Peer, client: Client, link: Link) -> Self {
         let turns = Semaphore::new(REQUESTS_AT_ONCE);
         Self {
+            sending: Sending::default(),
             peer,
             client,
             link,
@@ -91,6 +94,7 @@ impl PeerStore {
 
     /// Returns once the object is synced there.
     pub async fn put(self: &Arc<Self>, key: Key, object: Object) -> Result<(), Error> {
+        let _write = self.sending.begin(key);
         let (progress, is_taken) = (Arc::new(Notify::new()), Arc::new(AtomicBool::new(false)));
         let (this, taken, flag) = (self.clone(), progress.clone(), is_taken.clone());
         let chunks = self.link.up.pace(object.chunks).inspect_ok(move |chunk| {
@@ -149,6 +153,11 @@ impl PeerStore {
             |other: &&Arc<Self>| written_off.is_some_and(|keys| keys.contains(&other.id().to_string()));
         others.iter().filter(is_named).for_each(|other| other.presence.written_off_by_another());
         holdings::receive(response.into_body(), query.jobs.len(), &self.presence).await
+    }
+
+    /// What it is writing to this notary. Like a ping, this waits for no turn.
+    pub async fn on_their_way_here(&self) -> Result<Vec<Key>, Error> {
+        Ok(self.client.call(&self.peer, SENDING, &(), arriving::ANSWER_BYTES_MAX).await?)
     }
 
     /// Whether it has a record that the job was finalized.

@@ -186,6 +186,10 @@ impl PeerStore {
         if is_silent {
             // Copies that were on their way to it may hang for long after it is back.
             presence.missed_a_write();
+            // So may those that were on their way from it.
+            if !volume.awaited.lock().unwrap().is_empty() {
+                volume.repair_trigger.look_again();
+            }
             tracing::warn!(notary = %self.id(), "a notary is silent");
         } else {
             tracing::info!(notary = %self.id(), "a notary is back");

@@ -70,7 +70,9 @@ impl Store {
         let all_answer = || self.peers.iter().all(|peer| !peer.is_silent());
         let (reports, all_answered) = (self.volume.repair_trigger.reports(), all_answer());
         let mut survey = self.survey(ledger).await;
+        let arriving = self.await_arriving(&mut survey.missing).await;
         let repair_state = &mut *self.repair_state.lock().unwrap();
+        self.volume.awaited.lock().unwrap().retain(|key| arriving.contains(key));
         for (job, objects) in
             survey.lost.iter().filter(|(job, _)| !repair_state.health.lost.contains_key(job))
         {

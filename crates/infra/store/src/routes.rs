@@ -6,6 +6,7 @@
 //! | `GET` of the same | The object. A copy that fails its check breaks off before its last byte. |
 //! | `HEAD` of the same | Its length, once the copy has been read through and found good and durable. |
 //! | `POST /store/copies` | The good copies of each of some jobs, as a stream: see [`holdings`](mod@holdings). |
+//! | `POST /store/sending` | The objects that this notary is writing to the caller just now. |
 //! | `POST /store/finalized` | Whether this notary has a record that a job was finalized. |
 //! | `POST /store/ping` | A [`Pong`]. |
 //!
@@ -40,6 +41,7 @@ use crate::{
 
 pub(crate) const OBJECTS: &str = "/store/objects";
 pub(crate) const HOLDINGS: &str = "/store/copies";
+pub(crate) const SENDING: &str = "/store/sending";
 pub(crate) const FINALIZED: &str = "/store/finalized";
 pub(crate) const PING: &str = "/store/ping";
 /// The header with the revision of its sender's settings.
@@ -76,6 +78,7 @@ impl Store {
         let routes = Router::new()
             .route(&format!("{OBJECTS}/{{*key}}"), get(read).put(write).head(confirm))
             .route(HOLDINGS, post(holdings))
+            .route(SENDING, post(sending))
             .route(FINALIZED, post(finalized))
             .route(PING, post(ping))
             .route_layer(from_fn_with_state(self.clone(), unless_disk_is_hung))
@@ -141,6 +144,11 @@ async fn holdings(
         [(REVISION, store.revision.to_string()), (WRITTEN_OFF, written_off.join(","))],
         Body::from_stream(frames),
     )
+}
+
+async fn sending(State(store): State<Arc<Store>>, caller: Caller, _: Postcard<()>) -> Postcard<Vec<Key>> {
+    let peer = store.peers.iter().find(|peer| peer.id() == caller.id);
+    Postcard(peer.map(|peer| peer.sending.keys()).unwrap_or_default())
 }
 
 async fn finalized(

@@ -57,6 +57,8 @@ pub(crate) struct Volume {
     writes: Semaphore,
     /// Copies that failed a read. They are overwritten, never deleted: a deletion could race a fresh save.
     corrupt: Mutex<BTreeSet<Key>>,
+    /// Copies that the last survey found [on their way](crate::arriving), and that have yet to arrive.
+    pub awaited: Mutex<BTreeSet<Key>>,
     /// Ended jobs whose garbage has been collected here. A late write removes its job from the set.
     collected: Mutex<BTreeSet<JobId>>,
     /// Prefixes whose own directory entries are known to be on disk.
@@ -97,6 +99,7 @@ impl Volume {
             input: InputRoom::default(),
             writes: Semaphore::new(BUCKET_WRITES_AT_ONCE),
             corrupt,
+            awaited: Mutex::default(),
             collected,
             synced,
             repair_trigger,
@@ -124,6 +127,7 @@ impl Volume {
         }
         self.note_held(key.job, key.kind, &[name]);
         self.corrupt.lock().unwrap().remove(&key);
+        self.awaited.lock().unwrap().remove(&key);
         self.collected.lock().unwrap().remove(&key.job);
         Ok(())
     }

@@ -89,13 +89,3 @@ fn an_old_storage_acknowledgement_gets_no_job_without_input_acknowledged() {
 fn reference_keeps_to_its_limits_on_memory_and_scratch_space() {
     play("reference-limits", None);
 }
-
-#[test]
-fn a_survey_takes_copies_on_their_way_for_missing() {
-    expect_failure("survey-repeats-copies", "catching up");
-}
-
-#[test]
-fn forwarded_outputs_can_fill_the_notaries_disks() {
-    expect_failure("one-reducer-forwards-the-shuffle", "forwarded");
-}

@@ -73,6 +73,8 @@ pub enum Behaviour {
     StarvesCopies,
     /// Withholds from one reader in so many, but never from a notary.
     Starves(u32),
+    /// Withholds from this node only.
+    StarvesOnly(crate::NodeIndex),
     /// Serves every transfer at this many bytes a second.
     SendsSlowly(f64),
     /// Serves parts of the input at this many bytes a second.
@@ -174,6 +176,7 @@ impl Sim {
             Behaviour::Starves(one_in) if !reader.is_notary && transfer.task.index.is_multiple_of(one_in) => {
                 0.0
             }
+            Behaviour::StarvesOnly(victim) if transfer.reader == victim => 0.0,
             Behaviour::SendsSlowly(rate) => rate,
             Behaviour::SendsInputSlowly(rate) if transfer.is_input => rate,
             Behaviour::SendsInBursts if self.now.as_secs() % 60 < 57 => 1.0,

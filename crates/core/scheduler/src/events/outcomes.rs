@@ -138,6 +138,8 @@ pub(super) fn gave_up(
     let Some(job) = ledger.running_job(job).filter(|_| !is_rescuer) else { return };
     if pool == SlotPool::Notary {
         backstop::excuse(state, job, task, error.kind);
+        // A full store counts as unavailable, and the disk that is full may be another notary's.
+        state.may_notaries_be_full |= is_outage || error.kind == FailureKind::DiskFull;
         if state.fleet.get(runner).is_some_and(|notary| retry::is_too_large(job, task, notary, error.kind)) {
             state.job_mut(job.id).too_large_for.insert((task, runner));
             if retry::fits_no_notary(state, job, task) {

@@ -3,6 +3,7 @@
 
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
+use assay_protocol::Reach;
 
 use super::needs;
 use crate::{
@@ -31,6 +32,18 @@ pub(crate) fn attached_bytes(job: &Job) -> u64 {
 /// Whether a worker has so little free disk that it should give up its redundant copies.
 pub(crate) fn is_short_of_disk(worker: &RunnerState) -> bool {
     !worker.is_notary() && worker.free_disk_bytes() < worker.disk_bytes / DISK_RESERVE_ONE_IN
+}
+
+/// Whether a mapper's output was forwarded for readers that no longer lack it, and a worker that most can reach still has it.
+pub(crate) fn is_forwarded_copy_spare(state: &State, job: &Job, id: TaskId) -> bool {
+    let is_steady = |it: &RunnerState| {
+        !it.is_notary() && it.takes_work() && !it.is_on_probation && it.can_serve(Reach::Punchable)
+    };
+    state.task(job.id, id).is_forwarded_for_a_reader
+        && job.feeds_a_shuffle(id.stage)
+        && state.stage(job.id, id.stage).demand.of(id.index).worst_reader().is_none()
+        && needs::need_to_read(job, id).is_none()
+        && state.holders(job, id).any(is_steady)
 }
 
 /// Whether a worker's copy of an output is redundant: either a holder that is no worse has it too, or every task that

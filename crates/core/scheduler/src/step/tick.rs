@@ -61,6 +61,11 @@ fn review_runners(state: &mut State, ledger: &Ledger) {
     for id in those(state, &disk::is_short_of_disk) {
         discard_redundant_outputs(state, ledger, id);
     }
+    if std::mem::take(&mut state.may_notaries_be_full) {
+        for id in those(state, &RunnerState::is_notary) {
+            forwarding::discard_spare_copies(state, ledger, id);
+        }
+    }
     probation::tick(state);
     for (id, is_over_limit) in sybils::changes(state, ledger) {
         state.fleet.update(id, |worker| worker.is_over_limit = is_over_limit);

@@ -1,6 +1,7 @@
 //! The store on notaries' disks, while notaries die, freeze, and come back with bad disks.
 
 mod account;
+mod arriving;
 mod bucket;
 mod cluster;
 mod full;

@@ -49,3 +49,20 @@ fn a_holder_that_starves_a_few_reducers_is_the_only_one_left_on_probation() {
     assert!(attempts(&grid, job, 1, AttemptKind::Produce).len() > 64, "no reducer ran late");
     assert_eq!(grid.activity().on_probation, 1);
 }
+
+/// A known bug: the reader's rival is served at once, so nothing shows that the holder was at fault.
+#[test]
+#[should_panic(expected = "the honest reader is on probation")]
+fn a_holder_that_starves_one_reader_and_serves_its_rival_leaves_that_reader_in_good_standing() {
+    let mut grid = grid(64);
+    let job = grid.submit(job(4e8, 64, 64));
+    let (holder, reader) =
+        (producer(&mut grid, job, FIRST_MAPPER), producer(&mut grid, job, TaskId::new(1, 32)));
+    assert_ne!(holder, reader);
+    grid.set_behaviour(holder, Behaviour::StarvesOnly(reader));
+    finish(&mut grid, job);
+    assert!(attempts(&grid, job, 1, AttemptKind::Produce).len() > 64, "no reducer ran late");
+    let next = run(&mut grid, super::job(4e8, 64, 4));
+    let is_passed_over = mappers_given_to(&grid, next, &[reader]) == 0;
+    assert!(grid.activity().on_probation == 0 || !is_passed_over, "the honest reader is on probation");
+}

@@ -231,3 +231,34 @@ fn a_reducer_whose_dials_fail_before_its_worker_knows_why_goes_to_another() {
     finish(&mut grid, job);
     assert_eq!(count(&grid, AttemptKind::Forward), 0);
 }
+
+/// Three notaries with 30 MB each, for a shuffle of 134 MB.
+fn small_notaries(reach: Reach) -> Sim {
+    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    (0..3).for_each(|_| _ = grid.add_notary(MachineModel { disk_bytes: 30_000_000, ..MachineModel::NOTARY }));
+    add(&mut grid, 12, behind(reach));
+    grid
+}
+
+#[track_caller]
+fn assert_job_ends_despite_full_disks(grid: &mut Sim) {
+    let job = grid.submit(job(2e8, 96, 12));
+    let has_ended = grid.run_until(2 * MINUTE, |grid| grid.job(job).ending.is_some());
+    assert!(grid.totals().full_disks > 0, "no disk was full");
+    assert!(has_ended, "forwarded outputs have stopped the job");
+    assert!(grid.is_right(job));
+}
+
+#[test]
+fn full_notaries_drop_what_they_have_forwarded_once_its_readers_have_it() {
+    let mut grid = small_notaries(Reach::Punchable);
+    grid.workers().into_iter().for_each(|who| grid.put_behind_carrier(who));
+    assert_job_ends_despite_full_disks(&mut grid);
+}
+
+/// A known bug: the notary's copy is the only one that a later reader could fetch, so it stays.
+#[test]
+#[should_panic(expected = "forwarded outputs have stopped the job")]
+fn full_notaries_make_room_among_the_outputs_of_workers_that_nobody_can_connect_to() {
+    assert_job_ends_despite_full_disks(&mut small_notaries(Reach::None));
+}

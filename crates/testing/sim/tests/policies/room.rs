@@ -112,6 +112,37 @@ fn jobs_that_plainly_do_not_fit_together_take_turns_and_fill_no_disk() {
     assert_eq!(grid.totals().full_disks, 0, "{:?}", jobs.map(|job| grid.job(job).progress.regenerated));
 }
 
+#[track_caller]
+fn assert_they_take_turns(grid: &mut Sim, jobs: &[JobId]) {
+    finish_all(grid, jobs);
+    let redone: u64 = jobs.iter().map(|&job| grid.job(job).progress.regenerated).sum();
+    assert!(redone == 0, "the jobs collided, and made {redone} outputs again");
+}
+
+/// A known bug: what a user's kernels write is not foreseen.
+#[test]
+#[should_panic(expected = "the jobs collided")]
+fn users_pipelines_that_do_not_fit_together_take_turns() {
+    let mut grid = small_disks();
+    let jobs = [(); 5].map(|()| grid.submit(job(1e9, 40, 40).with_tasks_of(10, 0..1)));
+    assert_they_take_turns(&mut grid, &jobs);
+}
+
+/// A known bug: a job is weighed against the others only when it begins, and an open one is not.
+#[test]
+#[should_panic(expected = "the jobs collided")]
+fn jobs_that_began_during_their_uploads_and_do_not_fit_together_take_turns() {
+    let mut grid = small_disks();
+    let jobs = [(); 5].map(|()| grid.open_upload(JobModel { parts: 40, ..job(1e9, 40, 40) }));
+    jobs.iter().for_each(|&job| grid.save_parts(job, 0..4));
+    grid.run_for(MINUTE);
+    for job in jobs {
+        grid.save_parts(job, 4..40);
+        grid.acknowledge(job);
+    }
+    assert_they_take_turns(&mut grid, &jobs);
+}
+
 #[test]
 fn a_job_of_seconds_does_not_wait_for_the_end_of_one_that_overflows_the_disks() {
     let mut grid = small_disks();
