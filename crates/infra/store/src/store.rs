@@ -334,6 +334,22 @@ impl Store {
         scope: ReadScope,
         take: impl Fn(Object) -> F,
     ) -> Result<T, Error> {
+        match self.offer_copies(key, scope, &take).await {
+            Err(Error::Missing(_) | Error::Corrupt(_))
+                if scope == ReadScope::Everywhere && !self.volume.is_on_disk() => {}
+            outcome => return outcome,
+        }
+        // Another notary may be about to put it into the bucket, or may have just finished.
+        self.volume.check_nobody_takes_in().await?;
+        self.offer_copies(key, scope, &take).await
+    }
+
+    async fn offer_copies<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        key: Key,
+        scope: ReadScope,
+        take: impl Fn(Object) -> F,
+    ) -> Result<T, Error> {
         let is_missing_here = Arc::new(AtomicBool::new(false));
         let get = |location: Location| {
             let is_missing_here = is_missing_here.clone();

@@ -60,6 +60,8 @@ impl BackupHost {
         let (mut contents, mut id) = (Contents::new(), None);
         if let Some((notary, asker)) = notary.as_ref().zip(asker.as_ref()) {
             id = Some(open_backup(asker).await?);
+            check_store_is_the_grids(notary, asker).await?;
+            check_nothing_is_incoming(notary)?;
             let has_store = notary.store.is_some() || notary.dir.join("store").is_dir();
             ensure!(has_store, "{} holds no store: is its disk mounted?", notary.dir.display());
             await_refill(&notary.dir.join(assay_notary::Config::REFILLING)).await?;
@@ -97,6 +99,29 @@ impl BackupHost {
         eprintln!("This host is saved for backup {id}. When all are, run `assay cluster end-backup`.");
         Ok(())
     }
+}
+
+async fn check_store_is_the_grids(notary: &assay_notary::Config, asker: &Asker) -> Result<()> {
+    let unknown = "cannot ask the coordinators where the store is";
+    let Reply::Roster { store_moves, .. } = asker.ask(&Ask::Roster).await.context(unknown)? else {
+        bail!("{unknown}: try again")
+    };
+    ensure!(
+        store_moves <= notary.store_moves.unwrap_or(0),
+        "the grid has left the store that this notary's settings name: install this host's newest folder first"
+    );
+    Ok(())
+}
+
+/// Those stores are not saved, and may have the only copies.
+fn check_nothing_is_incoming(notary: &assay_notary::Config) -> Result<()> {
+    let stores = notary.stores_to_take_in()?;
+    let Some(dir) = stores.first() else { return Ok(()) };
+    bail!(
+        "this notary has not taken in {}. Abandon this backup, and begin another once it has. If its log says that the folder is \
+         kept, do what it says there",
+        dir.display()
+    )
 }
 
 /// The backup relies on each host for its share, as the grid does. A small share is copied within the wait.

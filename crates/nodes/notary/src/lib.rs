@@ -18,6 +18,7 @@ mod error;
 mod forgotten;
 mod health;
 mod http;
+mod incoming;
 mod inputs;
 mod intake;
 mod job;

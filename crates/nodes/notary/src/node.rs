@@ -19,7 +19,7 @@ use assay_store::Store;
 use axum::{Router, routing::post};
 use tokio::task::JoinSet;
 
-use crate::{Config, NotaryRole, http, notary::Notary, owner};
+use crate::{Config, NotaryRole, http, incoming, notary::Notary, owner};
 
 /// The most connections of nodes other than notaries. Idle ones are closed before it is reached.
 const NODE_CONNECTIONS_MAX: usize = 8192;
@@ -55,7 +55,7 @@ impl NotaryNode {
             store.note_refilling();
         }
         store.check_format().await.context("cannot use the store")?;
-        take_in(&store, &config.dir.join(Config::INCOMING)).await?;
+        incoming::take_in(&store, &config).await?;
         let mut services = JoinSet::new();
         services.spawn(store.clone().run_self_checks(&config.dir).with_context(unusable)?);
         let origins = http::ImportOrigins::open(&config)?;
@@ -220,37 +220,6 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
     let file = File::create(dir.join("lock"))?;
     file.try_lock().context("another notary is running in it")?;
     Ok(file)
-}
-
-/// Copies the stores that lie in `incoming` into ours, and deletes each once that is done.
-async fn take_in(store: &Store, incoming: &Path) -> anyhow::Result<()> {
-    let done = incoming.with_extension("done");
-    fs::remove_dir_all(&done).ok();
-    let entries = match fs::read_dir(incoming) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-        entries => entries.with_context(|| format!("cannot read {}", incoming.display()))?,
-    };
-    for entry in entries {
-        let dir = entry?.path();
-        let failed = || format!("cannot copy {} into the store", dir.display());
-        // Whatever else lies there is not ours to delete.
-        anyhow::ensure!(
-            dir.join(assay_protocol::stamp::FILE_NAME).try_exists().with_context(failed)?,
-            "{} is no store, since it has no FORMAT file. Unpack it again, or move it away",
-            dir.display()
-        );
-        tracing::info!(?dir, "copying a store into this notary's, before it starts");
-        match store.take_in(&dir).await.with_context(failed)? {
-            // Under another name, so that a crash leaves no half of it here.
-            0 => fs::rename(&dir, &done).and_then(|()| fs::remove_dir_all(&done)).with_context(failed)?,
-            damaged => tracing::error!(
-                ?dir,
-                damaged,
-                "some objects are damaged, so the folder is kept; the rest are copied"
-            ),
-        }
-    }
-    Ok(())
 }
 
 async fn open_store(config: &Config) -> anyhow::Result<Store> {

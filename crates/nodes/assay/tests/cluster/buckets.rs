@@ -25,6 +25,8 @@ use crate::{
     cluster, fetch,
 };
 
+mod incoming;
+
 const TIMEOUT: Duration = Duration::from_secs(120);
 const JOB: JobId = JobId(7);
 
@@ -36,6 +38,8 @@ struct Contents {
     uploads: BTreeMap<String, BTreeMap<u32, Bytes>>,
     holds_parts: bool,
     is_full: bool,
+    /// How many reads of a job's objects are still to be answered as by a proxy whose server is away.
+    false_404s: u32,
 }
 
 type S3 = Arc<Mutex<Contents>>;
@@ -75,6 +79,10 @@ impl Contents {
                 return Some((StatusCode::FORBIDDEN, "QuotaExceeded").into_response());
             }
             ("GET", _) if query.contains_key("list-type") => text = self.list(query),
+            ("GET", _) if self.false_404s > 0 && key.contains('/') => {
+                self.false_404s -= 1;
+                return Some(StatusCode::NOT_FOUND.into_response());
+            }
             ("POST", _) if query.contains_key("delete") => {
                 let names = String::from_utf8_lossy(&body);
                 self.objects.retain(|name, _| !names.contains(&format!("<Key>{name}</Key>")));
