@@ -2,7 +2,7 @@
 //!
 //! The ledger only keeps these notes, and no other command's effect depends on them. Each note replaces the one before.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use assay_dataflow::{JobId, TaskId};
 use assay_protocol::AttemptId;
@@ -17,6 +17,8 @@ pub struct Handover {
     pub waits: Arc<Vec<NotedWait>>,
     /// The accounts among which auditors are drawn, in order.
     pub accounts: Arc<Vec<AccountId>>,
+    /// Those of them that were still waited for, in order, and for how much longer.
+    pub awaited: Arc<Vec<(AccountId, Duration)>>,
 }
 
 /// One part of a [`Handover`].
@@ -24,8 +26,8 @@ pub struct Handover {
 pub enum HandoverNote {
     /// Replaces [`Handover::waits`].
     Waits(Vec<NotedWait>),
-    /// Replaces [`Handover::accounts`].
-    Accounts(Vec<AccountId>),
+    /// Replaces [`Handover::accounts`] and [`Handover::awaited`].
+    Accounts(Vec<AccountId>, Vec<(AccountId, Duration)>),
 }
 
 /// How far the scheduler's backstop has come with one task.
@@ -71,7 +73,9 @@ impl Ledger {
         let handover = &mut self.tables_mut().handover;
         match note {
             HandoverNote::Waits(waits) => handover.waits = waits.into(),
-            HandoverNote::Accounts(accounts) => handover.accounts = accounts.into(),
+            HandoverNote::Accounts(accounts, awaited) => {
+                (handover.accounts, handover.awaited) = (accounts.into(), awaited.into())
+            }
         }
         Outcome::Done
     }

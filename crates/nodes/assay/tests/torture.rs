@@ -46,6 +46,11 @@ fn the_promises_hold_through_full_disks_wrong_clocks_late_commands_deletion_and_
     {
         assert!(summary["faults_by_kind"][kind].as_u64() > Some(0), "{summary:#}");
     }
+    for kind in ["shared disks full", "wrong clocks", "leader cannot be dialled"] {
+        if summary["faults_by_kind"][kind].is_null() {
+            skip::skip(&format!("root and faketime, for \"{kind}\""));
+        }
+    }
 }
 
 /// With no seconds for periods of faults, this is one change of each kind, under load and the faults that come with changes.

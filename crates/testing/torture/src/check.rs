@@ -73,8 +73,9 @@ pub struct Violation {
 const REFUSAL_MAX: Time = 10 * SECOND;
 
 pub fn check(record: &[RecordEntry]) -> Vec<Violation> {
-    let record = &restores::without_forgotten(record);
     let mut found = Findings::default();
+    jobs::RecordIndex::of(record).check_results(&mut found);
+    let record = &restores::without_forgotten(record);
     let history = jobs::RecordIndex::of(record);
     history.check(&mut found);
     status::check(&history, &mut found);

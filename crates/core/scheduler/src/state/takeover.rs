@@ -22,9 +22,9 @@ pub(crate) fn first_attempt(term: u64) -> AttemptId {
 /// What a new leader must remember while it takes over its predecessor's jobs.
 pub(crate) struct Takeover {
     pub has_inherited_jobs: bool,
-    /// How many accounts the earlier leader had, and those of them that are still waited for.
+    /// How many accounts the earlier leader had, and those of them that are still waited for, each with until when.
     pub accounts_expected: usize,
-    pub accounts_missing: Vec<AccountId>,
+    pub accounts_missing: Vec<(AccountId, Duration)>,
     listen_until: Duration,
     /// The [`first_attempt`] of each leader whose attempts may be adopted.
     predecessors: BTreeSet<AttemptId>,
@@ -34,6 +34,12 @@ pub(crate) struct Takeover {
     pub assignments: u64,
 }
 
+/// A wait that an earlier leader began goes on, or elections in quick succession would put off every draw.
+fn wait_left(ledger: &Ledger, account: AccountId) -> Duration {
+    let awaited = &ledger.handover().awaited;
+    awaited.binary_search_by_key(&account, |it| it.0).map_or(assay_liveness::LEASE, |at| awaited[at].1)
+}
+
 impl Takeover {
     pub fn new(ledger: &Ledger, predecessors: &[u64]) -> Self {
         let has_inherited_jobs = ledger.running_jobs().next().is_some();
@@ -41,7 +47,12 @@ impl Takeover {
         Self {
             has_inherited_jobs,
             accounts_expected: ledger.handover().accounts.len(),
-            accounts_missing: ledger.handover().accounts.to_vec(),
+            accounts_missing: ledger
+                .handover()
+                .accounts
+                .iter()
+                .map(|&account| (account, wait_left(ledger, account)))
+                .collect(),
             listen_until,
             predecessors: predecessors.iter().copied().map(first_attempt).collect(),
             adopted: BTreeSet::new(),

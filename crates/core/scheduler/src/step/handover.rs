@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use assay_ledger::{Command, HandoverNote, Ledger};
-use assay_liveness::LEASE;
 
 use crate::{
     ProposalId, backstop,
@@ -18,7 +17,10 @@ use crate::{
 
 pub(super) fn tick(state: &mut State, ledger: &Ledger) {
     let here = state.fleet.eligible_accounts();
-    state.takeover.accounts_missing.retain(|it| state.now < LEASE && here.binary_search(it).is_err());
+    state
+        .takeover
+        .accounts_missing
+        .retain(|(it, until)| state.now < *until && here.binary_search(it).is_err());
     if state.now >= state.note_waits_at {
         note_waits(state, ledger);
     }
@@ -40,12 +42,16 @@ fn note_waits(state: &mut State, ledger: &Ledger) {
 
 fn note_accounts(state: &mut State, ledger: &Ledger) {
     // Those that this leader still waits for must be waited for by the next one too.
+    let awaited: Vec<_> =
+        state.takeover.accounts_missing.iter().map(|&(it, until)| (it, until - state.now)).collect();
     let accounts: BTreeSet<_> =
-        state.fleet.eligible_accounts().iter().chain(&state.takeover.accounts_missing).copied().collect();
+        state.fleet.eligible_accounts().iter().copied().chain(awaited.iter().map(|it| it.0)).collect();
     let noted = ledger.handover().accounts.iter().copied().collect();
     state.note_accounts_at = state.now + NOTE_PERIOD_MIN.max(NOTE_PERIOD_PER_ACCOUNT * accounts.len() as u32);
-    if accounts.symmetric_difference(&noted).count() * UNNOTED_ACCOUNTS_ONE_IN > accounts.len() {
-        let note = HandoverNote::Accounts(accounts.into_iter().collect());
+    let has_changed =
+        accounts.symmetric_difference(&noted).count() * UNNOTED_ACCOUNTS_ONE_IN > accounts.len();
+    if has_changed || awaited != *ledger.handover().awaited {
+        let note = HandoverNote::Accounts(accounts.into_iter().collect(), awaited);
         state.propose_once(ProposalId::Accounts, Command::HandOver(note));
     }
 }

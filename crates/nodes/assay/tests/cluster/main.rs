@@ -51,8 +51,8 @@ mod public;
 mod publish;
 mod repeats;
 #[cfg(unix)]
-#[cfg(unix)]
 mod replaced;
+#[cfg(unix)]
 mod restores;
 mod results;
 mod revocation;

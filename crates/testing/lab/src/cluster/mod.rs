@@ -282,9 +282,11 @@ impl Cluster {
             let Ok(grid) = block_on(self.client.cluster()) else { return Ok(None) };
             let mut nodes = grid.coordinators.iter().chain(&grid.notaries);
             let is_retired = |node: &NodeHealth| node.draining && node.votes == Some(false);
+            let newest = nodes.clone().filter_map(|node| node.revision).max();
             let all_ready = nodes.all(|node| {
                 is_retired(node)
-                    || matches!(node.state, NodeState::Leader | NodeState::Ready | NodeState::VotesOnly)
+                    || matches!(node.state, NodeState::Leader | NodeState::Ready)
+                    || node.state == NodeState::VotesOnly && node.revision < newest
             });
             let all_copies = grid.store.is_some_and(|store| store.all_copies);
             Ok((all_ready && all_copies && grid.fleet.notaries == grid.notaries.len() as u64).then_some(()))

@@ -79,6 +79,25 @@ fn newcomers_do_not_stand_in_for_the_accounts_that_a_new_leader_has_yet_to_hear_
     withstand(&mut grid, job, HOUR, |_| {});
 }
 
+#[test]
+fn accounts_that_have_left_put_off_the_draws_only_once_however_often_the_leader_changes() {
+    let (mut grid, _) = grid(17, Behaviour::Honest);
+    let job = grid.submit(
+        tidewater_job(1e10, 60, 1, 1).with_proof_method(ProofMethod::FullAudit(2)).with_audit_rate(0.0),
+    );
+    grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed > 0);
+    grid.workers().split_off(12).into_iter().for_each(|who| grid.cut_off(who, HOUR));
+    grid.fail_over();
+    let undrawn = |grid: &Sim| grid.job(job).tasks().filter(|(_, task)| task.promised.is_none()).count();
+    grid.run_for(Duration::from_secs(15));
+    let before = undrawn(&grid);
+    for _ in 0..4 {
+        grid.fail_over();
+        grid.run_for(Duration::from_secs(15));
+    }
+    assert!(undrawn(&grid) < before);
+}
+
 /// The honest workers of a dead coordinator reconnect gradually, while colluders are back at once.
 /// Half of the workers are away. One job has only some twenty draws, of which a fair draw often gives them under a third.
 #[test]

@@ -102,10 +102,18 @@ impl<'a> RecordIndex<'a> {
             let key = job.keys.first().map(|key| &self.keys[key]);
             job.check_failure(id, key.is_some_and(|key| key.root.is_none()), found);
             if let Some(key) = key {
-                job.check_result(id, key.root, found);
                 job.check_receipts(id, self.has_rotated_key, found);
                 job.check_terms(id, key.terms, found);
                 self.check_final_state(id, job, found);
+            }
+        }
+    }
+
+    /// No restore excuses a wrong result.
+    pub(super) fn check_results(&self, found: &mut Findings) {
+        for (id, job) in &self.jobs {
+            if let Some(key) = job.keys.first() {
+                job.check_result(id, self.keys[key].root, found);
             }
         }
     }

@@ -16,8 +16,15 @@ fn without_span(record: &[RecordEntry], span: &RecordEntry) -> Vec<RecordEntry> 
         _ => None,
     });
     let saved: BTreeSet<_> = acknowledgements.clone().filter(|it| it.0 < span.start).map(|it| it.1).collect();
+    // A job that was acknowledged meanwhile and is in the backup is held to every promise.
+    let restored: BTreeSet<_> = (record.iter().filter(|entry| entry.start > span.end))
+        .filter_map(|entry| match &entry.event {
+            RecordedEvent::Status { job, reply: Reply::Ok(_), .. } => Some(job),
+            _ => None,
+        })
+        .collect();
     let (keys, jobs): (BTreeSet<_>, BTreeSet<_>) = acknowledgements
-        .filter(|(at, key, _)| *at <= span.end && !saved.contains(key))
+        .filter(|(at, key, job)| *at <= span.end && !saved.contains(key) && !restored.contains(job))
         .map(|(_, key, job)| (key, job))
         .unzip();
 

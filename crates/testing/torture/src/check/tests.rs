@@ -119,6 +119,11 @@ fn a_restore_may_forget_only_what_came_after_its_backup_began() {
     restored(35).with(57, 58, running_again(2)).breaks(&[]);
     restored(35).with(57, 58, running_again(1)).breaks(&[NeverBackward]);
 
+    let mut wrong = status("finalized", 5);
+    wrong["root"] = json!("wrong");
+    restored(35).with(53, 54, poll(0, wrong)).breaks(&[RightResult]);
+    restored(10).without(65).breaks(&[ResultKept]);
+
     let with_a_later_job = |backup_began| {
         let denial = json!({"event": "status", "via": 1, "job": "later", "reply": "missing"});
         restored(backup_began)

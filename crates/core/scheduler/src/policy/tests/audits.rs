@@ -71,7 +71,8 @@ fn the_draw_for_a_proof_waits_a_lease_for_idle_workers_that_may_be_at_a_frozen_c
     let mut fixture = Fixture::fully_audited(1);
     let mut waits = |accounts_expected, now| {
         (fixture.state.takeover.accounts_expected, fixture.state.now) = (accounts_expected, now);
-        fixture.state.takeover.accounts_missing = (8..accounts_expected as u32).map(AccountId).collect();
+        fixture.state.takeover.accounts_missing =
+            (8..accounts_expected as u32).map(|it| (AccountId(it), assay_liveness::LEASE)).collect();
         audits::is_too_early_to_draw(&fixture.state, &fixture.job, MAPPER)
     };
     assert!(waits(12, seconds(29)));
