@@ -23,44 +23,71 @@ A limit was also often written into the documents where a few lines would have m
 |---|---|
 | [abandoned-backup-wins](abandoned-backup-wins.md) | One host's backup from a history that had been given up replaced the others' ledger |
 | [absent-notary-fails-job](absent-notary-fails-job.md) | A job failed for want of disk while the notaries that had room were down |
+| [acknowledgement-frequency](acknowledgement-frequency.md) | Could a hostile peer crash a worker through QUIC's request for fewer acknowledgements? |
 | [active-upload-expires](active-upload-expires.md) | An upload was deleted a week after it was opened, while it was in use |
 | [add-after-close](add-after-close.md) | `job add` after the close advised making a second job |
+| [ansi-c-does-not-compile](ansi-c-does-not-compile.md) | No program compiled with `-ansi` |
+| [answer-from-before-a-restore](answer-from-before-a-restore.md) | An answer from before a restore could convict its honest signer |
 | [append-flag-lost](append-flag-lost.md) | A command gets other answers than natively about an output that it appends to |
 | [archive-blip-discards-upload](archive-blip-discards-upload.md) | An archive's maintenance page made the client throw away all that was imported |
 | [archive-file-rewritten](archive-file-rewritten.md) | A file that was overwritten while an archive sent it was imported as a mixture |
 | [archive-without-ranges](archive-without-ranges.md) | A large gzip file could not be imported from a server that knows no ranges |
-| [authority-signs-any-site](authority-signs-any-site.md) | The grid's certificate authority can vouch for any site |
+| [authority-signs-any-site](authority-signs-any-site.md) | The certificate that operators imported into browsers could vouch for any site |
+| [backup-from-before-a-move](backup-from-before-a-move.md) | A backup from before a move to a bucket was restored as lost data |
+| [backup-leaves-incoming-out](backup-leaves-incoming-out.md) | A backup during a move of the store lacked results |
 | [backup-misses-new-hosts](backup-misses-new-hosts.md) | A backup was called complete without the hosts that had been added last |
+| [backup-of-an-empty-disk](backup-of-an-empty-disk.md) | A backup was "complete" with a notary that had nothing yet |
+| [backup-saves-the-left-bucket](backup-saves-the-left-bucket.md) | A host that had missed a move backed up the old bucket |
+| [ballast-not-retaken](ballast-not-retaken.md) | A coordinator's ballast was not taken again after it was spent |
 | [bam-loses-mates](bam-loses-mates.md) | A pipeline that read pairs from BAM could not tell a read from its mate |
 | [bam-repeated-names](bam-repeated-names.md) | A read with several primary alignments in a BAM file was counted for each |
+| [break-in-outlasts-rotation](break-in-outlasts-rotation.md) | A thief kept workers and users after the host was replaced |
 | [broken-fasta-pipe](broken-fasta-pipe.md) | A FASTA pipe that broke off in mid-line gave a short result |
+| [bucket-404-is-a-loss](bucket-404-is-a-loss.md) | A bucket that answered 404 for a while was taken to have lost everything |
+| [bucket-backup-skips-404](bucket-backup-skips-404.md) | One 404 from a proxy left a result's file out of a backup |
 | [bucket-blip-says-data-lost](bucket-blip-says-data-lost.md) | A short outage of the bucket made the grid call an intact result lost |
+| [bucket-copied-back-is-erased](bucket-copied-back-is-erased.md) | A restore lost results that were in the bucket's copy |
 | [bucket-keeps-broken-uploads](bucket-keeps-broken-uploads.md) | An interrupted upload left multipart uploads in the bucket |
 | [bucket-object-changes](bucket-object-changes.md) | An object that was replaced during its import gave a mixed result |
 | [bucket-restore-erases-result](bucket-restore-erases-result.md) | Restoring the hosts of a grid with a bucket made the notaries erase a finalized result |
 | [carrier-nat](carrier-nat.md) | Volunteers behind one carrier's NAT make a job of seconds take minutes |
+| [changed-while-signature-expires](changed-while-signature-expires.md) | A file that changed while its URL's signature expired drew only a warning |
 | [claimed-checksums](claimed-checksums.md) | A receipt's readers showed a submitter's claims about files as if the grid had checked them |
 | [clock-put-right](clock-put-right.md) | After a coordinator's clock was put right, no worker could run a task |
 | [close-never-ends](close-never-ends.md) | `job close` could never succeed on a store of ordinary speed |
 | [close-waits-for-notary](close-waits-for-notary.md) | `job close` waited ten minutes when one notary was down |
 | [closed-pipe-hides-failure](closed-pipe-hides-failure.md) | A closed standard output turned a failed job into exit 0 |
 | [compile-bomb](compile-bomb.md) | A module of 6 kB took 2.8 GB to compile |
+| [compiling-cannot-be-stopped](compiling-cannot-be-stopped.md) | A compilation goes on after its task is cancelled |
+| [compiling-is-free](compiling-is-free.md) | Compiling on a notary was charged to nobody |
+| [contradictions](contradictions.md) | The documents contradicted each other, or the requirements, in 21 places |
 | [counted-twice](counted-twice.md) | A file that two sources or two patterns named was counted twice in silence |
+| [cover-has-wrong-schema](cover-has-wrong-schema.md) | The OpenAPI document gave a receipt's `cover` the wrong type |
 | [cpp-sprintf](cpp-sprintf.md) | A C++ command lost text when `sprintf` appended to its own buffer |
 | [cut-off-notary-keeps-its-run](cut-off-notary-keeps-its-run.md) | A notary that workers could not reach kept its run, and every mapper was made five times over |
+| [cut-off-notary-shows-as-ready](cut-off-notary-shows-as-ready.md) | A notary that workers could not reach showed as ready, and made jobs several times slower |
 | [damaged-settings-raise-limits](damaged-settings-raise-limits.md) | An empty or cut-off settings file removed a volunteer's limits |
 | [damaged-shard-wrong-counts](damaged-shard-wrong-counts.md) | `result query` and `export` gave wrong counts from a damaged shard |
+| [declared-fuel-inflates-credit](declared-fuel-inflates-credit.md) | A stage that declares more fuel than it uses overpays whoever runs it |
 | [deleted-upload-keeps-result](deleted-upload-keeps-result.md) | Deleting an upload that a restore had reopened freed no result |
 | [deletes-wrong-job](deletes-wrong-job.md) | `job delete` with one character, or with another owner's name, deleted a result |
 | [dir-edit](dir-edit.md) | Pointing the notaries at a larger disk lost every result |
+| [distances-number-of-tasks](distances-number-of-tasks.md) | The distances template refused the number of tasks that it offers |
+| [download-limit-passed](download-limit-passed.md) | A volunteer's download limit could be passed, and a lower one held fully only after a restart |
 | [drain-leaves-one-voter](drain-leaves-one-voter.md) | Draining hosts could leave one voter, whose lost disk ended the grid for good |
+| [draws-after-an-election](draws-after-an-election.md) | Just after an election, auditors could be drawn among those who were first back |
+| [draws-wait-for-ever](draws-wait-for-ever.md) | While leaders changed quickly, one volunteer who had left put off every full audit |
+| [earlier-upload-stalls-jobs](earlier-upload-stalls-jobs.md) | An upload that came first keeps a job with a large result waiting |
+| [elections-restart-deadlines](elections-restart-deadlines.md) | A job that only the backstop could end never ended, if leaders changed often |
 | [emptied-store-all-copies](emptied-store-all-copies.md) | A notary that found its copies gone told nobody |
-| [endless-output-never-fails](endless-output-never-fails.md) | A kernel that writes without end never fails its job on well filled disks |
+| [endless-output-never-fails](endless-output-never-fails.md) | A kernel that wrote without end never failed its job on well filled disks |
+| [eta-is-rough](eta-is-rough.md) | The estimate of a job's end is often off by more than a quarter |
 | [false-table-fills-notary-disk](false-table-fills-notary-disk.md) | One liar made a notary download a false table of any size |
 | [fast-clock-drops-uploads](fast-clock-drops-uploads.md) | A date that was a week ahead for one minute discarded open uploads |
 | [fasta-with-zeros](fasta-with-zeros.md) | A FASTA file of which a third was zeros was counted as whole |
 | [fastq-after-fasta](fastq-after-fasta.md) | FASTQ that followed FASTA in one stream had its qualities counted as bases |
 | [fetch-not-synced](fetch-not-synced.md) | A power cut after a successful fetch left empty files |
+| [few-accounts-slow-a-job](few-accounts-slow-a-job.md) | A few hostile accounts made a job six or seven times as slow |
 | [file-name-fills-ledger](file-name-fills-ledger.md) | Each deleted job could keep 12 MB in the ledger |
 | [file-name-forges-lines](file-name-forges-lines.md) | A file name with line breaks forged lines in `result verify` and `job list` |
 | [file-replaced](file-replaced.md) | A file that was replaced during its upload gave a mixture of both versions |
@@ -69,24 +96,36 @@ A limit was also often written into the documents where a few lines would have m
 | [folder-marker-is-a-file](folder-marker-is-a-file.md) | The empty object that stands for a folder was imported as a file |
 | [force-hides-damage](force-hides-damage.md) | The status advised a forced recovery though a coordinator knew that its ledger was gone |
 | [foreign-disk](foreign-disk.md) | A new host with another grid's leftover data replaced the whole ledger |
+| [forgotten-job-keeps-files](forgotten-job-keeps-files.md) | The files of a job that a restore had forgotten could not be freed |
+| [full-bucket-stops-notaries](full-bucket-stops-notaries.md) | No notary started on a full bucket |
+| [full-bucket-stops-restored-notary](full-bucket-stops-restored-notary.md) | A restored notary exited at each start if the bucket was full |
 | [full-disk-never-freed](full-disk-never-freed.md) | A full notary never freed an ended job's input |
 | [full-disk-stops-ledger](full-disk-stops-ledger.md) | One upload that was too large crashed every coordinator, for good |
 | [glob-picks-wrong-objects](glob-picks-wrong-objects.md) | A pattern for a bucket counted the wrong objects |
+| [grown-folder-cannot-resume](grown-folder-cannot-resume.md) | An import ended when its folder gained an object |
 | [half-written-folder](half-written-folder.md) | A command that ran out of room had half changed the grid, and could not be run again |
 | [header-written-twice](header-written-twice.md) | A command that appends to an output wrote its header twice |
+| [histories-look-alike](histories-look-alike.md) | A coordinator could take another history for its own in silence |
+| [hung-leader-grows-log](hung-leader-grows-log.md) | A leader whose disk hung grew its log without bound |
+| [import-bucket-stops-notaries](import-bucket-stops-notaries.md) | No notary started while a bucket for imports was down |
 | [import-forbidden-object](import-forbidden-object.md) | One object that could not be read made an import wait for ever |
 | [import-memory](import-memory.md) | An import of `zstd --long` files took a notary well beyond 3 GB |
 | [import-never-ends](import-never-ends.md) | An import from a slightly flaky archive never ended |
 | [import-resumed-after-growth](import-resumed-after-growth.md) | After a notary was added, the same import gave other parts |
+| [incoming-on-another-disk](incoming-on-another-disk.md) | A notary exited at each start if `incoming` was another disk |
 | [j2-lost-piece-tables](j2-lost-piece-tables.md) | After its piece tables were lost, a job made every mapper five times over |
+| [jobs-collide-on-disks](jobs-collide-on-disks.md) | Jobs that did not fit on the volunteers' disks together redid their work, and disk was set aside too sparingly |
 | [jobs-deadlock-on-disks](jobs-deadlock-on-disks.md) | Jobs that each fitted on the volunteers' disks stood still when they ran together |
-| [junk-spends-cap](junk-spends-cap.md) | Junk datagrams take a volunteer's PC out for the month |
+| [jobs-wait-for-new-hosts](jobs-wait-for-new-hosts.md) | Jobs were thought to wait for new hosts, and for a leader with closed ports |
+| [junk-spends-cap](junk-spends-cap.md) | Junk datagrams took a volunteer's PC out for the month |
 | [kinship-counts-sex-chromosomes](kinship-counts-sex-chromosomes.md) | The kinship example counted variants that PLINK leaves out |
 | [kinship-drops-last-sample](kinship-drops-last-sample.md) | The kinship example dropped the last sample of a file with no last line end |
 | [large-inventory-locks-worker-out](large-inventory-locks-worker-out.md) | A worker with over 186,000 outputs could never join again |
+| [last-tables-wait-for-forwarding](last-tables-wait-for-forwarding.md) | A large job's last tables stood still while one mapper was forwarded |
 | [late-change](late-change.md) | An old `retention set` or `job publish` took effect after its correction |
 | [late-delete-after-close](late-delete-after-close.md) | A late deletion erased a result whose job had been closed again since |
 | [late-delete-discards-source](late-delete-discards-source.md) | An interrupted `job delete` discarded a source that was saved after it |
+| [late-delete-during-add](late-delete-during-add.md) | A held-up `job delete` discarded an upload to which a `job add` had since begun |
 | [late-mount](late-mount.md) | After a disk was mounted late, the status counted the copies that it hid |
 | [late-refusal-discards-import](late-refusal-discards-import.md) | An import of too many files was read to its end, refused, and discarded |
 | [late-retention](late-retention.md) | A `retention set` was applied a second time, after a later one |
@@ -94,32 +133,50 @@ A limit was also often written into the documents where a few lines would have m
 | [left-upload-stays](left-upload-stays.md) | A PC that was off keeps an abandoned upload's reads for up to a week |
 | [liar-fails-job](liar-fails-job.md) | One lying mapper failed a user's job, and the failure blamed the kernel |
 | [link-limit-ignored](link-limit-ignored.md) | `notary_link_mbit` does not hold uploads, downloads or copies between notaries |
+| [linked-store-read-only](linked-store-read-only.md) | Under systemd, a data folder on another disk was read-only |
 | [list-flood-deposes-leader](list-flood-deposes-leader.md) | Many `job list` requests at once cost the grid its leader |
 | [listing-cut-short](listing-cut-short.md) | A folder's import had only its first 1,000 objects |
 | [log-write-panics](log-write-panics.md) | After a full disk a worker never rejoined, and said that it was connected |
 | [lone-coordinator-restore-erases-result](lone-coordinator-restore-erases-result.md) | Restoring a grid's only coordinator made the other notaries erase a finalized result |
 | [long-url-list-refused](long-url-list-refused.md) | A list of 22,000 URLs or more could not be imported |
+| [long-window-called-corrupt](long-window-called-corrupt.md) | A file from `zstd --long=30` was called corrupt |
+| [lost-folder-forgets-store-moves](lost-folder-forgets-store-moves.md) | Every notary withdrew after the operator's folder was rebuilt |
 | [many-fetches-fail](many-fetches-fail.md) | Fetches failed when many shared a slow line |
+| [many-liars-stop-sealing](many-liars-stop-sealing.md) | With hundreds of liars, no table was proven for an hour |
 | [many-pieces-crash-workers](many-pieces-crash-workers.md) | One tiny job with 65,536 reducers put every worker into a loop of restarts |
+| [mappers-one-at-a-time](mappers-one-at-a-time.md) | In a large fleet, mappers ran one at a time |
 | [mended-folder-retires-live-key](mended-folder-retires-live-key.md) | After a lost folder was mended, `finish-rotation` retired the key in use |
 | [mended-folder-splits-grid](mended-folder-splits-grid.md) | After a lost folder was mended, `replace-host` gave out a member id again |
-| [metrics-need-no-token](metrics-need-no-token.md) | Strangers can read the metrics |
+| [metrics-need-no-token](metrics-need-no-token.md) | Strangers could read the metrics |
+| [misled-worker-never-returns](misled-worker-never-returns.md) | A worker that a thief had sent to wrong addresses came back only at its next start |
 | [module-cache-pins-memory](module-cache-pins-memory.md) | Modules of 70 bytes pinned 2.2 GB on a worker |
+| [moved-copies-stay](moved-copies-stay.md) | Old notaries kept the copies that had moved to new ones |
 | [moved-store-unreadable](moved-store-unreadable.md) | `reconfigure` offered to move the store to a bucket, where it could not be read |
 | [name-like-an-id](name-like-an-id.md) | A job whose name was 16 hexadecimal digits could not be fetched by it |
+| [needless-copies](needless-copies.md) | Near a large job's end, thousands of outputs were made again without need |
 | [new-code-refused-as-revoked](new-code-refused-as-revoked.md) | After a revocation, a valid new code was refused as revoked for ever |
-| [new-machine-formatted](new-machine-formatted.md) | A new machine of an old grid is formatted while no other coordinator answers |
+| [new-disk-ready-after-restart](new-disk-ready-after-restart.md) | A notary on a new disk was ready without its share if it restarted |
+| [new-machine-formatted](new-machine-formatted.md) | A new machine of an old grid was formatted while no other coordinator answered |
 | [new-token-forgets-hosts](new-token-forgets-hosts.md) | A client with a new token forgot the hosts that it had learned |
+| [newcomers-trial](newcomers-trial.md) | Small surprises from a newcomer's trial |
 | [no-receipt-no-check](no-receipt-no-check.md) | A result without its receipt was read in silence, although a key was pinned |
+| [no-udp-no-start](no-udp-no-start.md) | Under Wine, the Windows worker started only with --relay-only |
+| [no-way-back-with-a-bucket](no-way-back-with-a-bucket.md) | With a bucket, an upgrade that was given up could not be undone |
 | [notaries-written-off](notaries-written-off.md) | A notary that restarted beside a dead one stayed unready for ten minutes |
 | [notary-foreign-folder](notary-foreign-folder.md) | A notary took another grid's folder for its own |
-| [old-acknowledgement](old-acknowledgement.md) | A job is acknowledged although its input was lost during the upload |
+| [numeric-sample-name](numeric-sample-name.md) | The Snakemake example failed for a sample named 1001 |
+| [odd-key-stops-notaries](odd-key-stops-notaries.md) | One object with `//` in its key spoiled every listing of its bucket |
+| [old-acknowledgement](old-acknowledgement.md) | A job was acknowledged although its input was lost during the upload |
 | [old-backup-replaces-majority](old-backup-replaces-majority.md) | A disk that 0.3.0 had written could still replace the majority's ledger |
 | [old-folder-revision](old-folder-revision.md) | With an old copy of the operator's folder, a drain that never began was said to have ended |
-| [old-key-at-stale-notary](old-key-at-stale-notary.md) | A notary that missed a rotation accepts the old signing key |
+| [old-key-at-stale-notary](old-key-at-stale-notary.md) | A notary that missed a rotation accepted the old signing key |
 | [old-newest-backup-overwritten](old-newest-backup-overwritten.md) | The newest backup was still overwritten in silence if 0.3.0 had written it |
-| [old-root-token-alone](old-root-token-alone.md) | A coordinator that missed a rotation takes the old root token until it reaches the others |
+| [old-notary-fills-old-bucket](old-notary-fills-old-bucket.md) | A notary that missed a move of the store called every new result lost |
+| [old-receipt-published](old-receipt-published.md) | Publishing a job of 0.3.0 gave away the secret in its URL |
+| [old-release-unchecked](old-release-unchecked.md) | Folders of 0.3.0 passed every check |
+| [old-root-token-alone](old-root-token-alone.md) | With no majority, a coordinator that had missed a rotation took the old root token |
 | [old-root-token-host](old-root-token-host.md) | A host that missed a new root token locked every client out, and still accepted the old one |
+| [old-root-token-ready](old-root-token-ready.md) | A coordinator with an old root token said that it was ready, and served no client |
 | [old-settings-say-data-lost](old-settings-say-data-lost.md) | A notary that had missed the growth of its grid called intact results lost |
 | [old-tally-secret](old-tally-secret.md) | A host that missed a rotation gave new jobs the stolen tally secret |
 | [one-address-stalls-published-results](one-address-stalls-published-results.md) | One address stalled every published result for everybody |
@@ -127,24 +184,34 @@ A limit was also often written into the documents where a few lines would have m
 | [open-upload-takes-all-disks](open-upload-takes-all-disks.md) | An upload that was never closed filled the volunteers' disks, and stopped other jobs |
 | [open-uploads-count-as-wide](open-uploads-count-as-wide.md) | An idle grid refused a submitter's 531st `job open` |
 | [orphaned-imports](orphaned-imports.md) | Imports whose clients had gone read on, and exhausted a notary's memory |
+| [other-accounts-code-ignored](other-accounts-code-ignored.md) | A worker that was given another account's code went on working for its first account |
 | [other-url-same-key](other-url-same-key.md) | Another URL under a used key was given the first one's job |
+| [others-serve-during-take-in](others-serve-during-take-in.md) | Data was called lost while a notary was putting it back into the bucket |
+| [outage-fails-lied-to-job](outage-fails-lied-to-job.md) | An outage of three notaries of six failed a job in which a mapper had lied |
 | [output-exists-and-reads-empty](output-exists-and-reads-empty.md) | A command that looked for its output found it there, and empty |
 | [output-fills-notaries](output-fills-notaries.md) | A kernel that wrote without end filled the notaries' disks again and again |
 | [outputs-still-differ](outputs-still-differ.md) | A command that treated an output as a file still wrote other bytes than natively |
 | [overtaken-command-retries](overtaken-command-retries.md) | A held-up `retention set` was refused, and its client then made it win |
+| [page-held-by-another-user](page-held-by-another-user.md) | Another user of a PC could keep the worker's page from answering |
 | [page-uninstall-keeps-updates](page-uninstall-keeps-updates.md) | The page's Uninstall button left downloaded updates behind |
 | [paired-pipes-deadlock](paired-pipes-deadlock.md) | Reads and their much longer mates, from one program through two pipes, hung for ever |
 | [passes-for-kmers](passes-for-kmers.md) | `result query` answered from a pipeline's made-up k-mer result |
+| [pipe-cut-between-records](pipe-cut-between-records.md) | A pipe whose writer dies between two records is counted as whole |
 | [pipeline-dry-pipe](pipeline-dry-pipe.md) | A pipeline took a pipe whose download had failed for an empty file |
 | [planted-update](planted-update.md) | Another user of a PC could have their program run as a worker's update |
+| [ported-mutex-ignored](ported-mutex-ignored.md) | A ported thread passed a mutex that its creator held |
+| [presigned-url-refused](presigned-url-refused.md) | No presigned S3 URL could be imported |
+| [pthread-exit-same-name](pthread-exit-same-name.md) | A method with the name of a thread's function got past the check on `pthread_exit` |
+| [pthread-exit-typed-start](pthread-exit-typed-start.md) | A C++ thread whose function was cast could not call `pthread_exit` |
 | [pthread-exit](pthread-exit.md) | A thread went on after `pthread_exit` in an inner function |
 | [public-certificates](public-certificates.md) | With public certificates, no rotation or drain could be finished |
 | [python-forgets-pinned-key](python-forgets-pinned-key.md) | Python's `verify` accepted a stranger's receipt although a key was pinned |
 | [python-query-misaligned](python-query-misaligned.md) | Python's `query` gave counts to the wrong k-mers after an empty entry |
 | [python-wait-hangs](python-wait-hangs.md) | Python's `wait` never returned if connecting took over 2 s |
 | [quota-set-loses-a-limit](quota-set-loses-a-limit.md) | Of two `quota set` commands at once, one was confirmed and lost |
-| [quota-sets-at-once-fail](quota-sets-at-once-fail.md) | One of two changes to a quota that are made at once may be refused |
+| [quota-sets-at-once-fail](quota-sets-at-once-fail.md) | One of two changes to a quota was refused, or a late one undid a later one |
 | [reactor-kernel-loses-output](reactor-kernel-loses-output.md) | A kernel linked as a WASI reactor lost its output after the first line |
+| [receipt-names-are-submitters-word](receipt-names-are-submitters-word.md) | A receipt's file names and sums are the submitter's word |
 | [reference-limits](reference-limits.md) | `assay reference` passes its limits on memory and scratch space |
 | [reference-overwrites](reference-overwrites.md) | `assay reference` overwrote a fetched result |
 | [relay-only-claimed-early](relay-only-claimed-early.md) | A running worker said that it was hidden before it was |
@@ -152,66 +219,112 @@ A limit was also often written into the documents where a few lines would have m
 | [remove-drained-with-lost-data](remove-drained-with-lost-data.md) | `remove-drained` told the operator to wipe disks while data was lost |
 | [replace-live-leader](replace-live-leader.md) | The steps of `replace-host` never ended if the replaced host still led |
 | [replaced-host-splits-grid](replaced-host-splits-grid.md) | After `replace-host` the old and the new host shared one vote, and the grid split in two |
+| [replaced-hosts-take-workers-back](replaced-hosts-take-workers-back.md) | The thief of two replaced hosts took a worker that knew their successors |
 | [replaced-notary-locks-workers-out](replaced-notary-locks-workers-out.md) | After `replace-host`, honest workers were thrown out of every session |
 | [request-bodies-unbounded](request-bodies-unbounded.md) | One token could fill a coordinator's memory with unfinished requests |
+| [restore-after-growing](restore-after-growing.md) | A backup from before the grid grew did not take the grid back |
 | [restore-after-retirement](restore-after-retirement.md) | Backups from before a host was retired restored to a grid that waited for that host |
+| [restore-after-shrinking](restore-after-shrinking.md) | A backup from before notaries were retired lacked results when it was restored |
+| [restore-applies-old-retention](restore-applies-old-retention.md) | A restored grid deleted results by its backup's retention period |
 | [restore-convicts-honest-workers](restore-convicts-honest-workers.md) | After a restore, honest workers were convicted for outputs of the forgotten plan |
+| [restore-ends-open-backup](restore-ends-open-backup.md) | Restoring one host from the backup that was still open ended that backup |
+| [restore-keeps-bad-object](restore-keeps-bad-object.md) | A restore kept a bucket's damaged object, and deleted the good copy |
 | [restore-order](restore-order.md) | The newest backup's ledger was overwritten in silence if its host started last |
 | [restored-result-called-lost](restored-result-called-lost.md) | A result that was finalized again was called lost for some seconds |
+| [result-checked-by-length](result-checked-by-length.md) | A job could be finalized on copies of its result that had rotted |
 | [result-name-too-long](result-name-too-long.md) | A result was finalized with a file name that no disk can hold |
 | [retention-early](retention-early.md) | A clock that was slow at an election made results expire early |
 | [retention-set-trusts-clock](retention-set-trusts-clock.md) | Lengthening the retention period under a fast clock deleted results |
+| [revocation-stops-nothing](revocation-stops-nothing.md) | Revoking a token stopped nothing that was under way |
 | [revoked-token-finishes-request](revoked-token-finishes-request.md) | A revoked admin token issued a new one |
 | [rewritten-output](rewritten-output.md) | A command that emptied or rewound an output appended to it instead |
 | [rolling-backup-loses-job](rolling-backup-loses-job.md) | Restoring five hosts lost a job that was finalized between their backups |
+| [rotation-finished-beside-old-certificates](rotation-finished-beside-old-certificates.md) | After `replace-authority`, hosts that were not yet installed passed for hosts that were down |
+| [rotation-finished-too-soon](rotation-finished-too-soon.md) | `finish-rotation` took a coordinator that was up, but not ready, for one that was down |
 | [rust-seal-unread-bytes](rust-seal-unread-bytes.md) | A Rust seal accepted up to 64 KiB that it never read |
 | [saved-copy-refused-as-full](saved-copy-refused-as-full.md) | A job waited for room for a result that was saved already |
 | [second-new-grid](second-new-grid.md) | `install.sh --new-grid` on a replaced disk made it pass for a whole one |
 | [second-restore-mixes-folders](second-restore-mixes-folders.md) | The runbook's restore unpacked over the live folders the second time |
+| [secret-in-referer](secret-in-referer.md) | A redirect took a URL's secret to another server |
 | [set-aside-for-a-waiting-job](set-aside-for-a-waiting-job.md) | Jobs that were set aside never went on, beside a job that waited for something else |
 | [sheet-drops-a-column](sheet-drops-a-column.md) | A sheet with two columns for files lost the second's reads |
 | [short-copy-blocks-fetch](short-copy-blocks-fetch.md) | One truncated copy made `job fetch` fail, though two good ones existed |
 | [short-copy-counted](short-copy-counted.md) | A copy of the wrong length counted as good, so replacing another disk lost input |
+| [short-of-files-exits](short-of-files-exits.md) | A stranger's idle connections made coordinators exit |
 | [side-input-interrupted](side-input-interrupted.md) | A side input that was slow to come failed with "operation interrupted" |
 | [side-input-upload](side-input-upload.md) | A side input's upload neither outlasted an outage nor resumed |
 | [side-inputs-escape-limits](side-inputs-escape-limits.md) | Side inputs took a worker past its disk and memory limits |
 | [signature-names](signature-names.md) | A parameter that is named like a signature's is taken for one |
 | [signed-url-expires](signed-url-expires.md) | An import failed when its URL's signature expired, and could not be resumed with a new one |
 | [slow-after-overload](slow-after-overload.md) | Jobs stay slow after a minute of overloaded notaries |
+| [slow-confirmation-never-ends](slow-confirmation-never-ends.md) | No job was acknowledged if confirming its input took over 7 s |
 | [slow-disks-elect-nobody](slow-disks-elect-nobody.md) | With one slow disk among three, a leader that restarted was never replaced |
+| [slow-imports-keep-others-waiting](slow-imports-keep-others-waiting.md) | Two slow imports keep a third waiting |
 | [slow-line-times-out](slow-line-times-out.md) | On a slow line, a job with many input files could be neither submitted nor fetched |
 | [slow-listing-blocks-repair](slow-listing-blocks-repair.md) | A replaced disk got no copies while another notary was slow to list its files |
+| [slow-public-download-cut](slow-public-download-cut.md) | A slow reader's download of a published result was cut off |
+| [slow-seals-restarted](slow-seals-restarted.md) | Seven tokens together can keep restarting another's slow seal |
+| [small-job-waits-beside-a-batch](small-job-waits-beside-a-batch.md) | Beside a batch on starved notaries, a job of a second can take a minute |
+| [small-job-waits-for-overflowing-job](small-job-waits-for-overflowing-job.md) | A job of seconds waited for the end of one that overflowed the volunteers' disks |
+| [small-source-fixes-reducers](small-source-fixes-reducers.md) | A small source that ends first fixes the number of a large job's reducers |
 | [snakemake-attempt](snakemake-attempt.md) | Retrying one sample in the Snakemake example ran every sample again |
+| [split-during-a-drain](split-during-a-drain.md) | Both sides of a split could go on, or both withdraw, during a rolling install |
 | [split-favours-draining](split-favours-draining.md) | In a split, draining notaries outvoted those that stay |
 | [staggered-backups](staggered-backups.md) | The runbook's backups, all restored, lost a result from before the newest of them |
 | [stale-roster-stalls-jobs](stale-roster-stalls-jobs.md) | Jobs stood still beside a coordinator that had missed a rotation |
 | [stalled-downloads-exhaust-memory](stalled-downloads-exhaust-memory.md) | Downloads that were never read took a notary past its 2 GB |
+| [stalled-tables-hold-up-wide-jobs](stalled-tables-hold-up-wide-jobs.md) | The threat model said that hostile workers could hold up a job of over 3,000 reducers |
 | [stand-in-copies-not-restored](stand-in-copies-not-restored.md) | Replacing disks in turn beside absent notaries lost a result |
+| [stand-in-for-full-notary](stand-in-for-full-notary.md) | Replacing disks in turn beside a full notary lost an input or a result |
 | [status-erased](status-erased.md) | A submitter erased others' failed jobs and their keys |
 | [status-stale-on-full-disk](status-stale-on-full-disk.md) | On a full disk, `worker status` printed an old status as the present one |
+| [statuses-keep-pipelines](statuses-keep-pipelines.md) | A submitter could make the ledger keep 100 kB for each failed or deleted job |
 | [stays-out-obeys-deletions](stays-out-obeys-deletions.md) | Results were erased while the operator could still choose a ledger that had them |
 | [stdin-file-changes](stdin-file-changes.md) | A file on the standard input that was overwritten was counted as a mixture |
 | [sticky-force](sticky-force.md) | A forced recovery that did nothing stayed armed, and later lost a finalized job |
+| [stolen-release-key](stolen-release-key.md) | One stolen release key signs updates for every volunteer |
+| [stranger-fills-worker](stranger-fills-worker.md) | A stranger could fill a worker's connections |
 | [stranger-shares-account](stranger-shares-account.md) | A stranger who signed up under a name first got its real owner suspended |
 | [stuck-job-keeps-the-disks](stuck-job-keeps-the-disks.md) | A job that waited for its input kept the volunteers' disks from other jobs |
 | [stuck-job-starves-others](stuck-job-starves-others.md) | A job that waited for one part of its input kept every other job from its reducers |
+| [stuck-jobs-wait-in-silence](stuck-jobs-wait-in-silence.md) | A job waited behind its submitter's 256 stuck jobs, and its status did not say so |
+| [superseded-updates-stay](superseded-updates-stay.md) | Under an installed 0.3.0, superseded updates stay on a volunteer's disk |
+| [survey-repeats-copies](survey-repeats-copies.md) | During an upload over a limited link, notaries are not ready, and copy parts twice |
 | [sweep-exhausts-coordinators](sweep-exhausts-coordinators.md) | A few large sweeps exhausted each leader's memory |
+| [tables-are-proven-in-bursts](tables-are-proven-in-bursts.md) | After a wave of repairs, few tables are proven for about ten minutes |
+| [task-outgrows-notaries](task-outgrows-notaries.md) | A task that the notaries had no memory for was retried, and nobody was told why |
 | [third-copy-in-flight](third-copy-in-flight.md) | "Every object has all its copies" was said while third copies were still on their way |
 | [three-notaries-split-the-store](three-notaries-split-the-store.md) | Three notaries that were cut off from the rest stopped every job and fetch |
 | [three-tokens](three-tokens.md) | Three tokens stopped every other sealed pipeline |
+| [tokens-keep-others-out](tokens-keep-others-out.md) | A few tokens together kept others from importing, downloading or submitting |
+| [tokens-under-the-public-name](tokens-under-the-public-name.md) | Whoever took over the public page's domain got users' tokens |
+| [too-many-files-refused-late](too-many-files-refused-late.md) | Too many files over several sources were refused only when a source finished |
 | [truncated-bam](truncated-bam.md) | A BAM or bgzip file whose writer was killed was counted as whole |
+| [twenty-addresses-delay-clients](twenty-addresses-delay-clients.md) | Twenty addresses could delay every client's new connections |
 | [two-dead-hosts-one-at-a-time](two-dead-hosts-one-at-a-time.md) | The runbook's "one host at a time" stopped a grid of five with two dead hosts |
 | [two-fetches-one-folder](two-fetches-one-folder.md) | Two fetches into one folder both succeeded, and one replaced the other's result |
+| [two-imports-at-once](two-imports-at-once.md) | The second of two imports at once failed |
 | [unfilled-placeholder](unfilled-placeholder.md) | A sweep was finalized without its parameters |
+| [uninstall-loses-its-answer](uninstall-loses-its-answer.md) | The page could miss that its worker was uninstalled |
+| [unmarked-take-in](unmarked-take-in.md) | What only an absent notary has yet to put into the bucket can be called lost |
 | [unreachable-leader](unreachable-leader.md) | A leader that nobody could connect to stayed leader, and the grid stopped |
+| [unread-lie-unpunished](unread-lie-unpunished.md) | A liar whose answer came too late was not convicted |
+| [untagged-command](untagged-command.md) | A held-up command without `Assay-Edit` undid a later one |
 | [update-drops-relay-only](update-drops-relay-only.md) | An update from 0.3.0 dropped `--relay-only` |
+| [upgraded-host-formatted](upgraded-host-formatted.md) | A host that came from 0.3.0 could be formatted a second time |
 | [upload-across-restore](upload-across-restore.md) | An upload that waited out a restore was acknowledged without some of its parts |
+| [upload-fills-disks](upload-fills-disks.md) | An upload that had filled the disks kept running jobs waiting until it was deleted |
+| [upload-still-stalls-jobs](upload-still-stalls-jobs.md) | An upload took the room that a running job needed for its result |
 | [uploads-block-jobs](uploads-block-jobs.md) | An upload under way stopped its submitter's jobs on an idle grid |
+| [url-password-refused](url-password-refused.md) | A URL with a user and password was refused, with false advice |
 | [url-secret](url-secret.md) | The secret in an imported URL was signed into the receipt, and shown to strangers |
 | [urls-differ-in-query](urls-differ-in-query.md) | Two files whose URLs differed only in their queries were refused as one |
+| [v1-bucket-stops-notaries](v1-bucket-stops-notaries.md) | No notary started on a large store whose server has only the first ListObjects |
+| [weak-tests](weak-tests.md) | Some fixes had no test, and some tests were eased, could hardly fail, or failed now and then |
 | [wide-jobs-exhaust-coordinators](wide-jobs-exhaust-coordinators.md) | A few tiny jobs with millions of tasks made every coordinator run out of memory |
 | [wide-shuffle-restarts-workers](wide-shuffle-restarts-workers.md) | A wide shuffle of tiny pieces sent workers into a loop of restarts |
 | [wiped-grid-cannot-begin-again](wiped-grid-cannot-begin-again.md) | A grid that had lost every ledger could not begin again |
+| [withholder-gets-readers-blamed](withholder-gets-readers-blamed.md) | A worker that withheld an input got its honest readers put on probation |
 | [witness-panics-spot-check](witness-panics-spot-check.md) | A mapper with a witness made the notary's spot check panic |
 | [work-after-pthread-exit](work-after-pthread-exit.md) | A ported thread can still work on after `pthread_exit` |
 | [worker-deletes-own-files](worker-deletes-own-files.md) | The worker deleted its owner's files in a folder that was in use |

@@ -19,7 +19,9 @@ These runs are simulated, with `cargo run --release -p assay-sim --example profi
 |---|---|---|---|---|---|
 | `tidewater 1` | 1.53 | 184 s | 9,430 | | 1,126 |
 | `tidewater 2` | 1.40 | 68 s | 7,662 | 37,000 | 139 |
+| `tidewater 3` | 1.44 | 79 s | 10,127 | | 119 |
 | `tidewater 1 --workers 8000` | 1.58 | 238 s | 15,966 | 68,000 | 886 |
 | `tidewater 2 --workers 8000` | 1.60 | 289 s | 15,275 | 86,000 | 3,586 |
+| `tidewater 3 --workers 8000` | 1.80 | 236 s | 15,671 | | 1,518 |
 
 The others had lost their holders, and nearly all are shards that waited for a seal. Tables are still [proven in bursts](tables-are-proven-in-bursts.md).
