@@ -128,11 +128,13 @@ A limit was also often written into the documents where a few lines would have m
 | [late-delete-during-add](late-delete-during-add.md) | A held-up `job delete` discarded an upload to which a `job add` had since begun |
 | [late-mount](late-mount.md) | After a disk was mounted late, the status counted the copies that it hid |
 | [late-refusal-discards-import](late-refusal-discards-import.md) | An import of too many files was read to its end, refused, and discarded |
+| [late-request-across-restore](late-request-across-restore.md) | A command that was held up across a whole restore undid later ones |
 | [late-retention](late-retention.md) | A `retention set` was applied a second time, after a later one |
 | [leader-loses-large-packets](leader-loses-large-packets.md) | A leader whose large packets were lost stayed leader, and no job ended |
 | [left-upload-stays](left-upload-stays.md) | A PC that was off keeps an abandoned upload's reads for up to a week |
 | [liar-fails-job](liar-fails-job.md) | One lying mapper failed a user's job, and the failure blamed the kernel |
 | [link-limit-ignored](link-limit-ignored.md) | `notary_link_mbit` does not hold uploads, downloads or copies between notaries |
+| [linked-store-never-freed](linked-store-never-freed.md) | A linked store that moves to a bucket stays on its disk |
 | [linked-store-read-only](linked-store-read-only.md) | Under systemd, a data folder on another disk was read-only |
 | [list-flood-deposes-leader](list-flood-deposes-leader.md) | Many `job list` requests at once cost the grid its leader |
 | [listing-cut-short](listing-cut-short.md) | A folder's import had only its first 1,000 objects |
@@ -177,6 +179,7 @@ A limit was also often written into the documents where a few lines would have m
 | [old-root-token-alone](old-root-token-alone.md) | With no majority, a coordinator that had missed a rotation took the old root token |
 | [old-root-token-host](old-root-token-host.md) | A host that missed a new root token locked every client out, and still accepted the old one |
 | [old-root-token-ready](old-root-token-ready.md) | A coordinator with an old root token said that it was ready, and served no client |
+| [old-settings-delete-store](old-settings-delete-store.md) | A notary with old settings moved the live store into a bucket that the grid had left |
 | [old-settings-say-data-lost](old-settings-say-data-lost.md) | A notary that had missed the growth of its grid called intact results lost |
 | [old-tally-secret](old-tally-secret.md) | A host that missed a rotation gave new jobs the stolen tally secret |
 | [one-address-stalls-published-results](one-address-stalls-published-results.md) | One address stalled every published result for everybody |
@@ -222,6 +225,7 @@ A limit was also often written into the documents where a few lines would have m
 | [replaced-hosts-take-workers-back](replaced-hosts-take-workers-back.md) | The thief of two replaced hosts took a worker that knew their successors |
 | [replaced-notary-locks-workers-out](replaced-notary-locks-workers-out.md) | After `replace-host`, honest workers were thrown out of every session |
 | [request-bodies-unbounded](request-bodies-unbounded.md) | One token could fill a coordinator's memory with unfinished requests |
+| [restart-confirms-thief](restart-confirms-thief.md) | A worker that restarts just after hearing a thief's roster trusts it for good |
 | [restore-after-growing](restore-after-growing.md) | A backup from before the grid grew did not take the grid back |
 | [restore-after-retirement](restore-after-retirement.md) | Backups from before a host was retired restored to a grid that waited for that host |
 | [restore-after-shrinking](restore-after-shrinking.md) | A backup from before notaries were retired lacked results when it was restored |

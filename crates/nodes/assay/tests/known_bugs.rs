@@ -89,3 +89,8 @@ fn an_old_storage_acknowledgement_gets_no_job_without_input_acknowledged() {
 fn reference_keeps_to_its_limits_on_memory_and_scratch_space() {
     play("reference-limits", None);
 }
+
+#[test]
+fn a_restart_makes_a_worker_trust_a_thiefs_roster() {
+    expect_failure("restart-confirms-thief", "trust the thief");
+}

@@ -487,6 +487,16 @@ async fn a_request_that_is_held_up_does_not_undo_a_later_one() {
 }
 
 #[tokio::test]
+async fn a_request_from_before_a_restore_that_has_seen_more_edits_than_there_are_undoes_none() {
+    let (grid, seconds) = (Grid::start().await, Some(25 * 86_400));
+    grid.root.set_retention(assay_api::NewRetention { seconds, delete_older: false }).await.unwrap();
+    let held = reqwest::Client::new().post(format!("{}/v1/retention", grid.url));
+    let held = held.bearer_auth(ROOT_TOKEN).header(assay_api::EDIT_HEADER, "1000 7");
+    let reply = held.json(&serde_json::json!({"seconds": 25})).send().await.unwrap();
+    assert_eq!((reply.status().as_u16(), grid.root.retention().await.unwrap().seconds), (412, seconds));
+}
+
+#[tokio::test]
 async fn changes_to_one_quota_that_are_made_at_once_all_stand() {
     let grid = Grid::start().await;
     grid.client(Scope::Submit).await;

@@ -54,7 +54,8 @@ impl Submitter {
         Command::Order(Box::new(Order {
             token: self.token,
             request,
-            edits_seen: seen.min(read),
+            // A count from the future is from before a restore, and its sender has seen nothing of this history.
+            edits_seen: if seen > read { 0 } else { seen },
             is_tagged: self.tag.is_some(),
             action,
         }))
