@@ -1,10 +1,10 @@
 # A method with the name of a thread's function got past the check on `pthread_exit`
 
-**Part of this bug is open.**
-
 - **Found by** an independent check of the fix for [work-after-pthread-exit](work-after-pthread-exit.md).
-- **How it showed:** `Thread::run` called `Task::run`, which called it. The thread went on, and the job was finalized.
-- **Cause:** `__func__` has no class, and that fix had dropped the earlier check.
-- **Fix:** The earlier check is back beside the new one, and in C++ the function must take a `void *`. To get past both, a function must have the start function's name and type, and its caller must work on and then return its value. No header can see that.
-- **Test:** `a_method_with_the_name_of_a_threads_function_may_not_call_pthread_exit`. `known_bug_a_namesake_of_a_threads_function_whose_value_is_handed_on_may_call_pthread_exit` shows what is left.
-- **Cost:** None.
+- **How it showed:** `Thread::run` called `Task::run`, which called it. The thread went on, and the job was finalized. A first fix also compared types, and left a namesake of the same type.
+- **Cause:** The header guessed from names whether it was in the call that the thread began with.
+- **Fix:** It asks the sandbox, whose stack counter knows every call (`assay.stack_mark`), and no name counts. clang is kept from inlining a caller of `pthread_exit`, and from running `wasm-opt`. On the first thread,
+  where the call skipped destructors, only C's `main` may make it. Unwinding in the host was rejected: it would skip C++'s destructors, which the native call runs.
+- **Test:** `a_namesake_of_a_threads_function_may_not_call_pthread_exit_however_it_is_optimised`, `the_call_that_a_thread_began_with_may_call_pthread_exit_however_it_was_started`, `pthread_exit_skips_no_destructor`
+- **Cost:** One more import in version 7 of the sandbox, so a program with threads runs in no other host of WASI. The check is in the module: one that was built before must be built again, and `wasm-opt` by hand
+  can inline it away. A C variable's `cleanup` runs, as it does natively only with `-fexceptions`. The earlier limits on pointer variables and large frames are gone.

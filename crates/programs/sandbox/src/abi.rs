@@ -60,6 +60,10 @@ pub const IMPORTS: [HostFunction; 15] = [
     HostFunction { name: "add_products", params: &[I32, I32, I32, I32, I64], results: &[] },
 ];
 
+/// How much of the stack's limit was left when the calling function was entered. `sdk/wasi/include/pthread.h` uses it, and
+/// version 6 lacks it. [`rewrite`](crate::rewrite) turns each direct call into a read of its counter.
+pub const STACK_MARK: HostFunction = HostFunction { name: "stack_mark", params: &[], results: &[I32] };
+
 /// A host function, and its type.
 pub struct HostFunction {
     pub name: &'static str,
@@ -150,6 +154,7 @@ pub fn linker(engine: &Engine, module: &Module) -> Result<Linker<HostState>> {
     linker.func_wrap(MODULE, "item", item)?;
     linker.func_wrap(MODULE, "random", random)?;
     linker.func_wrap(MODULE, "add_products", add_products)?;
+    linker.func_wrap(MODULE, STACK_MARK.name, stack_mark)?;
     wasi::link(&mut linker, module)?;
     Ok(linker)
 }
@@ -246,6 +251,10 @@ fn sample_field(
     let buffer = within(memory, at, copied.len() as u64)?;
     memory[buffer].copy_from_slice(copied);
     Ok(field.len() as u32)
+}
+
+fn stack_mark() -> Result<u32> {
+    Err(rejected("called assay.stack_mark through a table").into())
 }
 
 fn reject(mut caller: Caller<HostState>, at: u32, bytes: u32) -> Result<()> {

@@ -129,7 +129,7 @@ pub fn admit(wasm: &[u8], rules: Rules) -> Result<Admitted<'_>, String> {
     }
     let types = validator(rules).validate_all(wasm).map_err(describe)?;
     let types = types.as_ref();
-    check_imports(types)?;
+    check_imports(types, rules)?;
     let mib = size_in_mib(wasm.len() as u64);
     check_shape(types, mib * FUNCTIONS_PER_MIB)?;
     check_code(wasm, mib, rules)?;
@@ -160,7 +160,7 @@ fn has_signature(types: TypesRef, entity: EntityType, params: &[ValType], result
     (function.params(), function.results()) == (params, results)
 }
 
-fn check_imports(types: TypesRef) -> Result<(), String> {
+fn check_imports(types: TypesRef, rules: Rules) -> Result<(), String> {
     let mut from_wasi = BTreeSet::new();
     for (module, name, entity) in types.core_imports().into_iter().flatten() {
         if let (wasi::MODULE, EntityType::Func(id)) = (module, entity) {
@@ -171,8 +171,8 @@ fn check_imports(types: TypesRef) -> Result<(), String> {
             }
             return Err(format!("imports {module}.{name} twice, or with the wrong type"));
         }
-        let offered = abi::IMPORTS.iter().find(|import| (module, name) == (abi::MODULE, import.name));
-        let Some(import) = offered else {
+        let mut offered = abi::IMPORTS.iter().chain((rules == Rules::Current).then_some(&abi::STACK_MARK));
+        let Some(import) = offered.find(|import| (module, name) == (abi::MODULE, import.name)) else {
             let names = abi::IMPORTS.map(|import| import.name).join(", ");
             return Err(format!(
                 "imports {module}.{name}, but the sandbox offers only WASI and assay.{{{names}}}"

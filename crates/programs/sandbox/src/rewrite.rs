@@ -7,19 +7,20 @@
 //!
 //! **No floats.** They become integers, as [`floats`] describes. Its functions never recurse, so calls to them are not counted.
 
-use std::convert::Infallible;
+use std::{collections::BTreeSet, convert::Infallible};
 
 use wasm_encoder::{
     BlockType, CodeSection, ConstExpr, ExportKind, ExportSection, FunctionSection, GlobalSection, GlobalType,
-    Instruction, Module, SectionId, TypeSection, ValType,
+    ImportSection, Instruction, Module, SectionId, TypeSection, ValType,
     reencode::{self, Reencode},
 };
 use wasmparser::{
     CodeSectionReader, CustomSectionReader, ExportSectionReader, FunctionBody, FunctionSectionReader,
-    GlobalSectionReader, Operator, Parser, TypeSectionReader,
+    GlobalSectionReader, ImportSectionReader, Operator, Parser, TypeSectionReader,
 };
 
 use crate::{
+    abi,
     admit::Counts,
     floats::{self, FloatFunctions},
 };
@@ -39,7 +40,7 @@ type Rewritten = Result<(), reencode::Error>;
 pub fn rewrite(wasm: &[u8], counts: Counts) -> Result<Vec<u8>, reencode::Error> {
     let floats = FloatFunctions::for_module(wasm, counts.functions, counts.types)?;
     let mut module = Module::new();
-    let mut rewriter = Rewriter { floats, counter: counts.globals, declared: false };
+    let mut rewriter = Rewriter { floats, counter: counts.globals, declared: false, marks: BTreeSet::new() };
     rewriter.parse_core_module(&mut module, Parser::new(0), wasm)?;
     Ok(module.finish())
 }
@@ -53,6 +54,8 @@ struct Rewriter {
     /// It comes after the module's own globals, so no valid instruction of the module can name it.
     counter: u32,
     declared: bool,
+    /// The functions that are imports of [`abi::STACK_MARK`].
+    marks: BTreeSet<u32>,
 }
 
 impl Rewriter {
@@ -79,6 +82,21 @@ impl Reencode for Rewriter {
         self.floats.add_types(types)
     }
 
+    /// An admitted module imports only functions.
+    fn parse_import_section(
+        &mut self,
+        imports: &mut ImportSection,
+        section: ImportSectionReader,
+    ) -> Rewritten {
+        for (function, import) in (0..).zip(section.clone().into_imports()) {
+            let import = import?;
+            if (import.module, import.name) == (abi::MODULE, abi::STACK_MARK.name) {
+                self.marks.insert(function);
+            }
+        }
+        reencode::utils::parse_import_section(self, imports, section)
+    }
+
     fn parse_function_section(
         &mut self,
         functions: &mut FunctionSection,
@@ -100,6 +118,10 @@ impl Reencode for Rewriter {
         let mut function = self.new_function_with_parsed_locals(&body)?;
         for operator in body.get_operators_reader()? {
             let operator = operator?;
+            if matches!(operator, Operator::Call { function_index } if self.marks.contains(&function_index)) {
+                function.instructions().global_get(counter);
+                continue;
+            }
             let calls = matches!(operator, Operator::Call { .. } | Operator::CallIndirect { .. });
             if calls {
                 let mut code = function.instructions();

@@ -204,15 +204,39 @@ fn a_threads_function_that_was_cast_may_call_pthread_exit_in_cpp() {
     );
 }
 
-/// A known bug: journal/bugs/pthread-exit-same-name.md.
 #[test]
-#[should_panic(expected = "it went on")]
-fn known_bug_a_namesake_of_a_threads_function_whose_value_is_handed_on_may_call_pthread_exit() {
-    let functions = r#"struct Task { void *run(void *) { pthread_exit(0); } };
-        void *run(void *) { void *result = Task().run(0); puts("too far"); return result; }"#;
+fn a_namesake_of_a_threads_function_may_not_call_pthread_exit_however_it_is_optimised() {
+    let functions = r#"struct Task { __attribute__((always_inline)) void *run(void *) { pthread_exit(0); } };
+        __attribute__((flatten)) void *run(void *) { void *result = Task().run(0); puts("too far"); return result; }"#;
     let body = "pthread_t thread; pthread_create(&thread, 0, run, 0);";
-    let ran = run_built(&["-x", "c++"], (functions, body), &[], assay_sandbox::VERSION);
-    assert!(ran.is_err_and(|fault| fault.to_string().contains("pthread_exit")), "it went on");
+    for flag in ["-O0", "-O2", "-Oz", "-flto"] {
+        let ran = run_built(&["-x", "c++", flag], (functions, body), &[], assay_sandbox::VERSION);
+        assert_rejected(ran.map(|_| Vec::new()), "go on after pthread_exit");
+    }
+}
+
+#[test]
+fn the_call_that_a_thread_began_with_may_call_pthread_exit_however_it_was_started() {
+    let functions = r#"void *inner(void *with) { char large[99999]; sprintf(large, "%s", (char *)with), puts(large); pthread_exit(with); }
+        void *(*start)(void *) = inner;
+        void *outer(void *with) { pthread_t thread; pthread_create(&thread, 0, start, with), pthread_join(thread, &with); pthread_exit(with); }"#;
+    let body = r#"pthread_t thread; void *result;
+        pthread_create(&thread, 0, outer, "done"), pthread_join(thread, &result), puts(result);
+        pthread_exit(0); puts("too far");"#;
+    for flag in ["-O0", "-O2", "-flto"] {
+        let ran = run_built(&["-Wno-int-conversion", flag], (functions, body), &[], assay_sandbox::VERSION);
+        assert_eq!(ran.unwrap()[0], "done\ndone\n");
+    }
+}
+
+#[test]
+fn pthread_exit_skips_no_destructor() {
+    let functions = r#"struct Last { ~Last() { puts("last"); } };
+        void *run(void *) { Last last; pthread_exit(0); }"#;
+    let run =
+        |body| run_built(&["-x", "c++", "-fno-exceptions"], (functions, body), &[], assay_sandbox::VERSION);
+    assert_eq!(run("pthread_t thread; pthread_create(&thread, 0, run, 0);").unwrap()[0], "last\n");
+    assert_rejected(run("run(0);").map(|_| Vec::new()), "go on after pthread_exit");
 }
 
 #[test]
