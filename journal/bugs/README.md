@@ -226,7 +226,7 @@ A limit was also often written into the documents where a few lines would have m
 | [replaced-hosts-take-workers-back](replaced-hosts-take-workers-back.md) | The thief of two replaced hosts took a worker that knew their successors |
 | [replaced-notary-locks-workers-out](replaced-notary-locks-workers-out.md) | After `replace-host`, honest workers were thrown out of every session |
 | [request-bodies-unbounded](request-bodies-unbounded.md) | One token could fill a coordinator's memory with unfinished requests |
-| [restart-confirms-thief](restart-confirms-thief.md) | A worker that restarts just after hearing a thief's roster trusts it for good |
+| [restart-confirms-thief](restart-confirms-thief.md) | A worker that a thief misled just before a restart, or while the other coordinators were silent, stayed with the thief |
 | [restore-after-growing](restore-after-growing.md) | A backup from before the grid grew did not take the grid back |
 | [restore-after-retirement](restore-after-retirement.md) | Backups from before a host was retired restored to a grid that waited for that host |
 | [restore-after-shrinking](restore-after-shrinking.md) | A backup from before notaries were retired lacked results when it was restored |

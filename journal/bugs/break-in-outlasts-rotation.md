@@ -8,9 +8,7 @@
   `assay replace-authority` makes a new authority and new certificates. Users need new tokens after a theft anyway, and get the new `ca.crt` with them.
 - **What cannot be fixed:** If most coordinators of an invitation are gone or the thief's, as when it was issued by a grid of one, the thief has every key that the worker knows. Whatever the operator can
   say to that worker, the thief can say too. Only a new invitation helps. Likewise a user who has been sent nothing new cannot tell a stolen certificate from the host's.
-- **What is left:** A thief who tells a worker of other coordinators while most of the true ones are silent keeps it, until it is given a new invitation. That worker has heard one coordinator say that two have left,
-  and later hears those two deny it. So has a worker whose grid retired two hosts that a thief then runs. Both sides have the grid's key, and can claim a rotation. No rule serves both workers. The first fix
-  served the first, and so made every old invitation a way in for good. Now the thief must strike during the break-in, and silence the other hosts too.
+- **Mended later:** A thief who spoke while most of the true coordinators were silent [kept the worker](restart-confirms-thief.md).
 - **Test:** `an_old_invitation_does_not_lead_to_a_thiefs_grid`; `a_worker_leaves_a_thiefs_grid_that_the_other_coordinators_have_contradicted`;
-  `a_thief_who_speaks_while_the_other_coordinators_are_silent_keeps_the_worker`, expected to fail; `a_new_authority_ends_a_stolen_certificate`.
+  `a_new_authority_ends_a_stolen_certificate`.
 - **Cost:** One more handshake with each of those coordinators, at a worker's start and every hour. A start takes 5 s longer if most of them are silent.

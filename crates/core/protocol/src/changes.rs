@@ -23,6 +23,22 @@ pub struct RosterChanges {
     pub key_changes: KeyChain,
     /// The keys that are no longer in use.
     pub retired_keys: Vec<RetiredKey>,
+    /// One for each coordinator that has been replaced or retired, except by release 0.3.
+    #[serde(default)]
+    pub revocations: Vec<Signed<Revocation>>,
+}
+
+/// A coordinator's statement that its own key is no longer the grid's. The operator's folder has that key, and signs for it.
+///
+/// The thief of one host can sign anything with the grid's key, but cannot say this for any other host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The last revision that listed the coordinator.
+    pub after_revision: u64,
+}
+
+impl Statement for Revocation {
+    const DOMAIN: &'static str = "assay coordinator revocation";
 }
 
 /// A grid key's signed statement that another has taken its place.
@@ -117,6 +133,12 @@ impl Roster {
         self.changes.draining.contains(&node)
     }
 
+    /// Whether this proves that the coordinator has left, whoever the roster came from.
+    pub fn revokes(&self, coordinator: NodeId) -> bool {
+        let revocation = self.changes.revocations.iter().find(|it| it.signer == coordinator);
+        revocation.is_some_and(|it| it.verify(coordinator).is_ok())
+    }
+
     /// The fetch capability, if the grid signed it. Whether it has expired is left to the caller.
     pub fn verify_fetch_capability<'a>(
         &self,
@@ -198,6 +220,14 @@ mod tests {
         let mut retires_its_own_key = rotated(9);
         retires_its_own_key.grid_key = first.grid_key;
         assert_eq!(first.clone().without_undoing_rotations_of(&retires_its_own_key), first);
+    }
+
+    #[test]
+    fn only_a_coordinators_own_key_revokes_it() {
+        let signed = |seed| key(seed).sign(Revocation { after_revision: 0 });
+        let mut roster = Roster::new(key(0).id(), Vec::new(), Vec::new());
+        roster.changes.revocations = vec![signed(1), Signed { signer: key(2).id(), ..signed(1) }];
+        assert_eq!([1, 2, 3].map(|seed| roster.revokes(key(seed).id())), [true, false, false]);
     }
 
     #[test]

@@ -28,7 +28,7 @@ pub use ask::{
     Reply, Standing, StorageAck, StorageState, Trouble,
 };
 pub use assignment::{Assignment, AttemptId, AttemptKind, FetchCapability, Grant, Source, spot_check_pieces};
-pub use changes::{KeyChain, KeyChange, RetiredKey, RosterChanges};
+pub use changes::{KeyChain, KeyChange, RetiredKey, Revocation, RosterChanges};
 pub use failure::{AttemptError, FailureKind};
 pub use fields::{ProjectField, QuotaField};
 pub use grid::{ADDRESSES_MAX, BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};

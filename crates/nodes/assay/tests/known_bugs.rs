@@ -91,6 +91,6 @@ fn reference_keeps_to_its_limits_on_memory_and_scratch_space() {
 }
 
 #[test]
-fn a_restart_makes_a_worker_trust_a_thiefs_roster() {
-    expect_failure("restart-confirms-thief", "trust the thief");
+fn a_restart_makes_no_worker_trust_a_thiefs_roster() {
+    play("restart-confirms-thief", None);
 }

@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use anyhow::{Result, anyhow, ensure};
 use assay_api::{ClusterStatus, NodeHealth, NodeState};
 use assay_commitment::{Hash, NodeId, SecretKey};
-use assay_protocol::{KeyChange, RetiredKey};
+use assay_protocol::{KeyChange, RetiredKey, Revocation};
 
 use crate::{Grid, GridStatus, Node};
 
@@ -110,7 +110,7 @@ impl Grid {
     /// A new coordinator is a new member in Raft. Under the old one's id, both could vote wherever settings differ, and
     /// two majorities need not overlap. A lone coordinator has nobody to differ with, and keeps its id.
     pub fn replace(&mut self, successor: impl Fn(&str, &Node) -> Option<Node>) -> Result<()> {
-        let old_keys: Vec<_> = self.coordinators.iter().map(|node| node.key.id()).collect();
+        let old_keys = self.coordinator_keys();
         for (role, nodes) in [("coordinator", &mut self.coordinators), ("notary", &mut self.notaries)] {
             for place in nodes {
                 let Some(new) = successor(role, place) else { continue };
@@ -119,12 +119,25 @@ impl Grid {
             }
         }
         for (place, old_key) in old_keys.iter().enumerate() {
-            if old_keys.len() > 1 && self.coordinators[place].key.id() != *old_key {
+            if old_keys.len() > 1 && self.coordinators[place].key.id() != old_key.id() {
                 self.coordinators[place].member_id = Some(self.new_member_id()?);
             }
         }
+        self.revoke_those_gone(&old_keys);
         self.revise();
         Ok(())
+    }
+
+    fn coordinator_keys(&self) -> Vec<SecretKey> {
+        self.coordinators.iter().map(|node| node.key.clone()).collect()
+    }
+
+    /// The last use of a coordinator's key. Without it, workers with old invitations would go on trusting that key.
+    fn revoke_those_gone(&mut self, old_keys: &[SecretKey]) {
+        let roster = self.roster();
+        let gone = old_keys.iter().filter(|key| !roster.is_coordinator(key.id()));
+        let after_revision = self.changes.revision;
+        self.changes.revocations.extend(gone.map(|key| key.sign(Revocation { after_revision })));
     }
 
     /// Has these coordinators give up their votes, and these notaries their shares of the store.
@@ -153,7 +166,9 @@ impl Grid {
         let draining = std::mem::take(&mut self.changes.draining);
         let is_drained = |node: &mut Node| draining.contains(&node.key.id());
         let mut removed: Vec<_> = self.notaries.extract_if(.., is_drained).collect();
+        let old_keys = self.coordinator_keys();
         removed.extend(self.coordinators.extract_if(.., is_drained));
+        self.revoke_those_gone(&old_keys);
         self.revise();
         Ok(removed)
     }

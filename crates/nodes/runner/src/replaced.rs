@@ -4,9 +4,10 @@
 //! with a roster of its own. But the thief has no other coordinator's key. So a worker keeps a list of *trusted*
 //! coordinators, at first those of its invitation, and believes what most of them say.
 //!
-//! That list must follow the grid, or retired hosts would have a majority in it for ever. So when the worker is told of
-//! other coordinators, it asks the trusted ones. If most agree on a roster, it trusts that roster's from then on. If
-//! not, it trusts those that it was told of, since that is how a grid looks whose hosts have been retired.
+//! That list must follow the grid, or retired hosts would have a majority in it for ever. It changes in two ways. If
+//! most of them agree on a roster, it becomes that roster's. And a coordinator leaves it by a
+//! [revocation](assay_protocol::Revocation), which takes that coordinator's own key. Silence changes nothing, since a
+//! thief may have caused it.
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
@@ -36,17 +37,14 @@ pub(crate) type Session = watch::Sender<Option<NodeId>>;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Trusted {
     coordinators: Vec<Peer>,
-    /// Those of the roster that we had when we last asked. Once it has been contradicted, no later silence confirms it.
+    /// Those of the roster that we had when we last asked.
     asked_about: BTreeSet<NodeId>,
 }
 
 impl Trusted {
-    /// What the worker's last run trusted. A roster that it had no time to ask about stands.
+    /// What the worker's last run trusted.
     pub fn load(node: &RunnerNode) -> Self {
-        let mut trusted: Self =
-            node.saved_roster.as_ref().and_then(|saved| saved.load_trusted()).unwrap_or_default();
-        trusted.follow(&node.roster());
-        trusted
+        node.saved_roster.as_ref().and_then(|saved| saved.load_trusted()).unwrap_or_default()
     }
 
     /// Asks again from time to time, with a session or without. Nothing that a coordinator does puts that off.
@@ -76,7 +74,6 @@ impl Trusted {
         let after_news = (node.heartbeat() * ASK_AFTER_NEWS_HEARTBEATS).min(ASK_EVERY_IN_DOUBT);
         match session {
             _ if self.is_news(&roster) => after_news,
-            Some(coordinator) if !self.has(coordinator) => after_news.max(ASK_EVERY_WHILE_LOST),
             _ if self.matches(&roster) => ASK_EVERY,
             Some(_) => ASK_EVERY_IN_DOUBT,
             None => ASK_EVERY_WHILE_LOST,
@@ -87,36 +84,51 @@ impl Trusted {
     pub async fn ask(&mut self, node: &RunnerNode, session: &Session) {
         let Membership::Invited(invitation) = &node.membership else { return };
         let heard = node.roster();
-        let mut agreed =
-            agreed_roster(node, invitation, &self.coordinators, self.coordinators.len() / 2 + 1).await;
-        // Three that stay of six or seven are no majority, but all of them together outweigh the silence of the rest.
-        let staying: Vec<_> =
-            self.coordinators.iter().filter(|peer| heard.is_coordinator(peer.id)).cloned().collect();
-        if agreed.is_none() && staying.len() <= self.coordinators.len() / 2 {
-            agreed = agreed_roster(node, invitation, &staying, staying.len()).await;
+        self.asked_about = ids(&heard);
+        self.drop_revoked(&heard);
+        // The worker is new, or all that it knew have left.
+        if self.coordinators.is_empty() {
+            self.coordinators = peers(&heard).cloned().collect();
         }
-        match agreed {
-            None => self.follow(&heard),
-            Some(agreed) => {
-                *self = Self { coordinators: peers(&agreed).cloned().collect(), asked_about: ids(&heard) };
-                session.send_if_modified(|session| session.take_if(|id| !self.has(*id)).is_some());
-                // The roster of a session that goes on may be the newer one, in a change that is half installed.
-                if session.borrow().is_none() && !self.matches(&node.roster()) {
-                    tracing::info!("the grid has other coordinators now");
-                    node.set_roster(agreed);
-                }
+        let is_grid_of_one = self.coordinators.len() == 1 && self.matches(&heard);
+        if !is_grid_of_one && let Some(agreed) = self.agreed_roster(node, invitation).await {
+            self.coordinators = peers(&agreed).cloned().collect();
+            session.send_if_modified(|session| session.take_if(|id| !self.has(*id)).is_some());
+            // The roster of a session that goes on may be the newer one, in a change that is half installed.
+            if session.borrow().is_none() && !self.matches(&node.roster()) {
+                tracing::info!("the grid has other coordinators now");
+                node.set_roster(agreed);
             }
         }
         node.saved_roster.iter().for_each(|saved| saved.save_trusted(self));
     }
 
-    /// Believes a roster that nobody has contradicted. Those who stay keep their addresses, which only a majority changes.
-    fn follow(&mut self, roster: &Roster) {
-        if self.is_news(roster) {
-            let known =
-                |peer: &Peer| self.coordinators.iter().find(|it| it.id == peer.id).unwrap_or(peer).clone();
-            *self = Self { coordinators: peers(roster).map(known).collect(), asked_about: ids(roster) };
+    /// The roster that most trusted coordinators have, not counting those that any answer revokes.
+    async fn agreed_roster(&mut self, node: &RunnerNode, invitation: &Invitation) -> Option<Roster> {
+        let ask = async |peer: Peer| {
+            let call = node.https.call(&peer, coordinator_path::ROSTER, &(), ROSTER_BYTES_MAX);
+            let signed: Signed<Roster> = tokio::time::timeout(PATIENCE, call).await.ok()?.ok()?;
+            signed.body.descends_from(invitation.grid_key).then_some((peer.id, signed.body))
+        };
+        let mut asking = FuturesUnordered::new();
+        self.coordinators.iter().for_each(|peer| asking.push(ask(peer.clone())));
+        let mut answers = Vec::new();
+        while let Some(answer) = asking.next().await {
+            let Some((coordinator, roster)) = answer else { continue };
+            self.drop_revoked(&roster);
+            answers.push((coordinator, roster));
+            answers.retain(|(coordinator, _)| self.has(*coordinator));
+            let votes = |roster: &Roster| answers.iter().filter(|(_, other)| other == roster).count();
+            if let Some((_, agreed)) = answers.iter().find(|(_, it)| votes(it) > self.coordinators.len() / 2)
+            {
+                return Some(agreed.clone());
+            }
         }
+        None
+    }
+
+    fn drop_revoked(&mut self, roster: &Roster) {
+        self.coordinators.retain(|peer| !roster.revokes(peer.id));
     }
 
     fn has(&self, coordinator: NodeId) -> bool {
@@ -132,35 +144,6 @@ impl Trusted {
         let ids = ids(roster);
         ids != self.asked_about && ids != self.coordinators.iter().map(|peer| peer.id).collect()
     }
-}
-
-/// The roster that `quorum` of these coordinators have.
-async fn agreed_roster(
-    node: &RunnerNode,
-    invitation: &Invitation,
-    asked: &[Peer],
-    quorum: usize,
-) -> Option<Roster> {
-    // With fewer, those that are left when one is replaced are no majority.
-    if asked.len() < 3 {
-        return None;
-    }
-    let ask = async |peer: &Peer| {
-        let call = node.https.call(peer, coordinator_path::ROSTER, &(), ROSTER_BYTES_MAX);
-        let signed: Signed<Roster> = tokio::time::timeout(PATIENCE, call).await.ok()?.ok()?;
-        signed.body.descends_from(invitation.grid_key).then_some(signed.body)
-    };
-    let mut asking = FuturesUnordered::new();
-    asked.iter().for_each(|peer| asking.push(ask(peer)));
-    let mut answers = Vec::new();
-    while let Some(answer) = asking.next().await {
-        let Some(roster) = answer else { continue };
-        if answers.iter().filter(|other| **other == roster).count() + 1 >= quorum {
-            return Some(roster);
-        }
-        answers.push(roster);
-    }
-    None
 }
 
 fn peers(roster: &Roster) -> impl Iterator<Item = &Peer> {

@@ -20,9 +20,9 @@ const FILE: &str = "roster";
 const TRUSTED_FILE: &str = "trusted-coordinators";
 pub(crate) const ROSTER_BYTES_MAX: usize = 1 << 20;
 
-/// The file in which a worker keeps its roster.
+/// The files in which a worker keeps its roster, and the coordinators that it trusts.
 pub(crate) struct SavedRoster {
-    path: PathBuf,
+    dir: PathBuf,
     /// Names the invitation that led to the roster. With another, the worker starts afresh.
     invitation: Hash,
 }
@@ -30,38 +30,47 @@ pub(crate) struct SavedRoster {
 impl SavedRoster {
     /// `None` for a notary, which has its roster from the operator.
     pub fn of(membership: &Membership, dir: &Path) -> Option<Self> {
-        Some(Self { path: dir.join(FILE), invitation: Hash::of(&membership.invitation()?.0) })
+        Some(Self { dir: dir.to_owned(), invitation: Hash::of(&membership.invitation()?.0) })
     }
 
     pub fn load(&self) -> Option<Roster> {
-        let (checksum, roster): (Hash, Roster) = postcard::from_bytes(&fs::read(&self.path).ok()?).ok()?;
-        (checksum == self.checksum(&roster)).then_some(roster)
+        // Release 0.3.0's roster ends before the revocations. A zero makes that an empty list, and is left over otherwise.
+        postcard::from_bytes(&[self.read(FILE)?, vec![0]].concat()).ok()
     }
 
-    /// A file that is lost or torn leaves the worker with its invitation, so this neither syncs nor fails.
     pub fn save(&self, roster: &Roster) {
-        let bytes = postcard::to_stdvec(&(self.checksum(roster), roster)).expect("a roster can be encoded");
-        if let Err(error) = fs::write(&self.path, bytes) {
-            tracing::debug!(%error, "the roster is not saved");
-        }
+        self.write(FILE, postcard::to_stdvec(roster).expect("a roster can be encoded"));
     }
 
     pub fn load_trusted(&self) -> Option<Trusted> {
-        let bytes = fs::read(self.path.with_file_name(TRUSTED_FILE)).ok()?;
-        let (checksum, trusted): (Hash, Trusted) = postcard::from_bytes(&bytes).ok()?;
-        (checksum == self.checksum(&trusted)).then_some(trusted)
+        postcard::from_bytes(&self.read(TRUSTED_FILE)?).ok()
     }
 
     /// Without this file, the worker trusts the coordinators of its roster.
     pub fn save_trusted(&self, trusted: &Trusted) {
-        let bytes = postcard::to_stdvec(&(self.checksum(trusted), trusted)).expect("peers can be encoded");
-        if let Err(error) = fs::write(self.path.with_file_name(TRUSTED_FILE), bytes) {
-            tracing::debug!(%error, "the trusted coordinators are not saved");
+        self.write(TRUSTED_FILE, postcard::to_stdvec(trusted).expect("peers can be encoded"));
+    }
+
+    fn read(&self, name: &str) -> Option<Vec<u8>> {
+        let file = fs::read(self.dir.join(name)).ok()?;
+        let (checksum, contents) = file.split_first_chunk()?;
+        (Hash(*checksum) == self.checksum(contents)).then(|| contents.to_vec())
+    }
+
+    /// A file that is lost or torn leaves the worker with its invitation, so this neither syncs nor fails.
+    fn write(&self, name: &str, contents: Vec<u8>) {
+        if self.read(name).as_ref() != Some(&contents)
+            && let Err(error) =
+                fs::write(self.dir.join(name), [&self.checksum(&contents).0, &*contents].concat())
+        {
+            tracing::debug!(%error, name, "a list of coordinators is not saved");
         }
     }
 
-    fn checksum(&self, saved: &impl serde::Serialize) -> Hash {
-        Hash::of_value("assay saved roster", &(self.invitation, saved))
+    fn checksum(&self, contents: &[u8]) -> Hash {
+        let prefix =
+            postcard::to_stdvec(&("assay saved roster", self.invitation)).expect("a hash can be encoded");
+        Hash::of(&[&prefix, contents].concat())
     }
 }
 
@@ -86,6 +95,19 @@ mod tests {
     use assay_commitment::SecretKey;
 
     use super::*;
+
+    #[test]
+    fn the_roster_that_0_3_0_saved_is_still_read() {
+        let dir = tempfile::tempdir().unwrap();
+        let saved = SavedRoster { dir: dir.path().to_owned(), invitation: Hash([1; 32]) };
+        let mut roster = Roster::new(SecretKey::from_bytes([2; 32]).id(), Vec::new(), Vec::new());
+        roster.changes.revision = 7;
+        let none = Vec::<u8>::new();
+        let old = (roster.grid_key, None::<String>, &none, &none, (7u64, &none, 0u8, &none, &none));
+        let checksum = Hash::of_value("assay saved roster", &(saved.invitation, &old));
+        fs::write(dir.path().join(FILE), postcard::to_stdvec(&(checksum, old)).unwrap()).unwrap();
+        assert_eq!(saved.load(), Some(roster));
+    }
 
     #[test]
     fn whoever_has_the_permanent_address_can_neither_invent_a_roster_nor_bring_back_an_old_one() {

@@ -89,6 +89,7 @@ fn one_host_grows_to_three_and_five_and_the_first_two_retire() {
         let mut list = cluster.command(["job", "list"]);
         list.env("ASSAY_API", &first_url).env("HOME", home.path()).env_remove("XDG_CACHE_HOME").succeed()
     };
+    let first_coordinator = cluster.roster().coordinators[0].peer.id;
     let old_job = reads.submit(&cluster, TASKS);
     reads.expect_result(&cluster, old_job);
 
@@ -108,6 +109,7 @@ fn one_host_grows_to_three_and_five_and_the_first_two_retire() {
     reads.expect_result(&cluster, running);
     until("the drain to end", TIMEOUT, || Ok(cluster.change(&GridChange::Remove).ok())).unwrap();
     assert_every_notary_holds(&cluster, &[old_job, running]);
+    assert!(cluster.roster().revokes(first_coordinator));
     install(&mut cluster);
     assert_refused(&mut cluster, GridChange::Drain { names: names("notary-2") }, "at least 3 must stay");
 

@@ -121,6 +121,17 @@ fn an_old_invitation_does_not_lead_to_a_thiefs_grid() {
     theft.await_workers(1, 4);
 }
 
+/// The invitation's coordinators have no majority for either side, until the one that stays shows its revocations.
+#[test]
+fn one_coordinator_that_stays_keeps_new_workers_from_the_thief_of_another() {
+    let mut theft = Theft::new();
+    theft.replace(0);
+    theft.replace(1);
+    let _thief = theft.run_grid_of_one();
+    let _pcs = [0, 1, 2, 3, 4, 5].map(|pc| theft.start_pc(pc));
+    theft.await_workers(2, 6);
+}
+
 #[test]
 fn replaced_hosts_do_not_take_back_a_worker_that_knows_their_successors() {
     let mut theft = Theft::new();
@@ -177,10 +188,9 @@ fn a_worker_leaves_a_thiefs_grid_that_the_other_coordinators_have_contradicted()
     theft.await_workers(1, 1);
 }
 
-/// The worker cannot tell this from a grid whose other two hosts have been retired.
+/// Only their revocations tell this from a grid whose other two hosts have been retired.
 #[test]
-#[should_panic(expected = "the worker stays with the thief")]
-fn a_thief_who_speaks_while_the_other_coordinators_are_silent_keeps_the_worker() {
+fn a_thief_who_speaks_while_the_other_coordinators_are_silent_does_not_keep_the_worker() {
     let mut theft = Theft::new();
     theft.replace(0);
     let _thief = theft.run_grid_of_one();
