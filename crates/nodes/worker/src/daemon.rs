@@ -25,7 +25,7 @@ use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep},
 };
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     Config, Error, Worker,
@@ -119,13 +119,18 @@ pub async fn run(
     let page = if options.has_page { bind_page(&folder).await } else { None };
     let mut daemon = Daemon::new(options, catalog)?;
     let (reports, info) = (daemon.reports.subscribe(), daemon.info.clone());
-    let page = page.map(|page| page.serve(folder.clone(), reports.clone(), info.clone()));
-    let _page = page.map(|serving| AbortOnDropHandle::new(tokio::spawn(serving)));
+    let closing = CancellationToken::new();
+    let page = page.map(|page| page.serve(folder.clone(), reports.clone(), info.clone(), closing.clone()));
+    let page = page.map(|serving| AbortOnDropHandle::new(tokio::spawn(serving)));
     let answers = answer_status(&folder, daemon.status_wanted.clone(), reports, info);
     let outcome = tokio::select! {
         outcome = daemon.connect_while_allowed(configure) => outcome,
         never = answers => match never {},
     };
+    closing.cancel();
+    if let Some(page) = page {
+        let _ = page.await;
+    }
     if folder.has_flag(FlagFile::Leave) {
         folder
             .delete_job_data()

@@ -6,7 +6,7 @@
 mod api;
 mod guard;
 
-use std::{collections::VecDeque, convert::Infallible, io, net::Ipv4Addr, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, net::Ipv4Addr, sync::Arc, time::Duration};
 
 use assay_api::web_page::{self, ConnectTo};
 use axum::{Extension, middleware};
@@ -18,7 +18,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use self::guard::{PageToken, TokenShown};
 use crate::{
@@ -61,21 +61,23 @@ impl Page {
         Ok(Self { listener, token, link })
     }
 
-    /// Serves for as long as it is polled.
+    /// Serves until `closing`, and then finishes the owner's requests. One of them may be why the worker stops, and a page
+    /// that got no answer would say that it had lost the worker.
     pub async fn serve(
         self,
         folder: WorkerFolder,
         reports: watch::Receiver<StatusReport>,
         info: Arc<GridInfo>,
-    ) -> Infallible {
+        closing: CancellationToken,
+    ) {
         let api = api::router(folder, reports, info)
             .layer(middleware::from_fn_with_state(self.token, guard::authorize));
         let router = web_page::router(FILES, ConnectTo::SameOrigin).nest("/api", api);
         let router = router.layer(middleware::from_fn(guard::isolate));
 
         let mut connections = VecDeque::<(TokenShown, AbortOnDropHandle<_>)>::new();
-        loop {
-            let Ok((stream, _)) = self.listener.accept().await else {
+        while let Some(accepted) = closing.run_until_cancelled(self.listener.accept()).await {
+            let Ok((stream, _)) = accepted else {
                 sleep(ACCEPT_RETRY).await;
                 continue;
             };
@@ -99,6 +101,9 @@ impl Page {
                 sleep(EVICTION_PAUSE).await;
             }
         }
+        drop(self.listener);
+        connections.retain(|(token, _)| token.is_shown());
+        futures::future::join_all(connections.into_iter().map(|(_, exchange)| exchange)).await;
     }
 }
 

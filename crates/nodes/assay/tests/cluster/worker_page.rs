@@ -217,3 +217,26 @@ fn another_user_who_holds_many_connections_does_not_keep_the_page_from_answering
     idle[63].set_nonblocking(true).unwrap();
     assert_eq!(idle[63].peek(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
 }
+
+#[test]
+fn a_worker_that_stops_answers_its_owners_request_first() {
+    let (_dir, pc, host, token) = idle_pc();
+    let (mut owner, body) = (TcpStream::connect(&host).unwrap(), r#"{"now":true}"#);
+    let head = format!(
+        "POST /api/pause HTTP/1.1\r\nHost: {host}\r\nAuthorization: Bearer {token}\r\nExpect: 100-continue\r\n\
+         Content-Type: application/json\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    );
+    owner.write_all(head.as_bytes()).unwrap();
+    owner.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+
+    assert_eq!(
+        send(&host, "POST /api/stop", &[&format!("Host: {host}"), &format!("Authorization: Bearer {token}")]),
+        200
+    );
+    until("the page to close", TIMEOUT, || Ok(TcpStream::connect(&host).err())).unwrap();
+    let mut reply = String::new();
+    let _ = owner.write_all(body.as_bytes()).and_then(|()| owner.read_to_string(&mut reply));
+    assert!(reply.starts_with("HTTP/1.1 200"), "the request was dropped: {reply:?}");
+    pc.await_status(|status| status["state"] == "stopped");
+}

@@ -1,6 +1,6 @@
 //! The requests that the page makes. A refusal's body is a sentence to show to the owner.
 
-use std::{fmt::Display, sync::Arc, thread::available_parallelism, time::Duration};
+use std::{fmt::Display, sync::Arc, thread::available_parallelism};
 
 use assay_protocol::Invitation;
 use axum::{
@@ -73,8 +73,6 @@ pub fn router(folder: WorkerFolder, reports: watch::Receiver<StatusReport>, info
         .with_state(PageApi { folder, reports, info })
 }
 
-const TIME_TO_ANSWER: Duration = Duration::from_millis(500);
-
 async fn status(State(api): State<PageApi>) -> Json<PageStatus> {
     let mut report = api.reports.borrow().clone();
     // The daemon's copy lags by a tick, and the form would flick back to it after a save.
@@ -113,20 +111,14 @@ async fn set_autostart(
 }
 
 async fn uninstall(State(PageApi { folder, .. }): State<PageApi>) -> Result<(), ErrorResponse> {
-    let to_leave = folder.clone();
     blocking(move || {
         autostart::disable(&folder)?;
         // On Windows the copy is running, and stays. Nothing will start it again.
         let _ = (autostart::remove_program(&folder), crate::update::remove_all(folder.path()));
-        folder.set_flag(FlagFile::Uninstalled)
+        folder.set_flag(FlagFile::Uninstalled)?;
+        folder.set_flag(FlagFile::Leave)
     })
-    .await?;
-    // An idle worker is gone at once, and a page that got no answer would say that it had lost the worker.
-    tokio::spawn(async move {
-        tokio::time::sleep(TIME_TO_ANSWER).await;
-        blocking(move || to_leave.set_flag(FlagFile::Leave)).await.ok();
-    });
-    Ok(())
+    .await
 }
 
 /// The page shares its threads with the worker's transfers, which must not wait for the disk.
