@@ -90,15 +90,18 @@ impl Downloads {
         Ok(self)
     }
 
-    /// Records that `version` works.
+    /// Records that `version` works, and deletes the downloads that it supersedes.
     ///
-    /// Only the installed program deletes older ones here. It may need an older download to vouch for a newer, whose key it lacks.
+    /// The installed program may lack the key that signed this download, and need an older one to vouch for it. That
+    /// cannot be one that the same key signed, or one whose signature was not kept, as under release 0.3.0.
     pub fn confirm(&self, version: &Version) -> io::Result<()> {
-        if !self.program(version).exists() {
-            self.delete_programs(|other| other < version);
-        } else if self.current().is_none_or(|current| current < *version) {
+        let is_download = self.program(version).exists();
+        if is_download && self.current().is_none_or(|current| current < *version) {
             self.replace(CURRENT, format!("{version}\n").as_bytes())?;
         }
+        let signer = |version: &Version| self.proof(version)?.key_id();
+        let may_vouch = |older: &Version| signer(older).is_some_and(|key| Some(key) != signer(version));
+        self.delete_programs(|other| other < version && !(is_download && may_vouch(other)));
         Ok(())
     }
 
@@ -203,19 +206,29 @@ mod tests {
         assert!(!is_trusted([0o755, 0o755]));
     }
 
-    /// 0.3.0 hands over to `current` and deletes nothing. It left that to the download.
+    /// An installed 0.3.0 hands over to `current`, and deletes nothing.
     #[test]
-    #[should_panic(expected = "a superseded update stays")]
-    fn under_an_installed_0_3_0_superseded_updates_stay_on_the_disk() {
+    fn an_update_deletes_all_older_ones_but_the_last_of_each_earlier_key() {
         let dir = tempfile::tempdir().unwrap();
-        let (downloads, versions) =
-            (Downloads::in_folder(dir.path()), [2, 3].map(|it| Version::new(it, 0, 0)));
+        let downloads = Downloads::in_folder(dir.path());
         fs::create_dir(&downloads.0).unwrap();
-        for version in &versions {
-            fs::write(downloads.program(version), "").unwrap();
-            downloads.confirm(version).unwrap();
-        }
-        assert_eq!(downloads.versions(), versions[1..], "a superseded update stays");
+        let kept_after = |major, key: Option<u8>| {
+            let version = Version::new(major, 0, 0);
+            fs::write(downloads.program(&version), "").unwrap();
+            if let Some(key) = key {
+                let line =
+                    data_encoding::BASE64.encode(&[&b"ED"[..], &[key; 8], &[major as u8; 64]].concat());
+                let proof = serde_json::json!({ "checksums": "", "signature": format!("comment\n{line}\n") });
+                downloads.replace(&proof_name(&version), proof.to_string().as_bytes()).unwrap();
+            }
+            downloads.confirm(&version).unwrap();
+            downloads.confirmed_after(&Version::new(0, 3, 0)).iter().map(|it| it.major).collect::<Vec<_>>()
+        };
+        assert_eq!(kept_after(1, None), [1]);
+        assert_eq!(kept_after(2, Some(1)), [2]);
+        assert_eq!(kept_after(3, Some(1)), [3]);
+        assert_eq!(kept_after(4, Some(2)), [4, 3]);
+        assert_eq!(kept_after(5, Some(2)), [5, 3]);
     }
 
     #[test]

@@ -12,7 +12,7 @@ use std::{
 
 use assay_limits::RateLimiter;
 use bytes::Bytes;
-use data_encoding::HEXLOWER;
+use data_encoding::{BASE64, HEXLOWER};
 use minisign_verify::{PublicKey, Signature};
 use reqwest::{Client, Response, StatusCode, redirect};
 use semver::Version;
@@ -55,6 +55,13 @@ pub(super) struct Proof {
 pub(super) struct SignedRelease {
     version: Version,
     proof: Proof,
+}
+
+impl Proof {
+    /// The id of the key that is said to have signed. Minisign puts it after two bytes that name the algorithm.
+    pub fn key_id(&self) -> Option<[u8; 8]> {
+        BASE64.decode(self.signature.lines().nth(1)?.as_bytes()).ok()?.get(2..10)?.try_into().ok()
+    }
 }
 
 impl ReleaseKeys {
