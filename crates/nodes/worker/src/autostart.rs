@@ -37,9 +37,13 @@ pub fn disable(folder: &WorkerFolder) -> io::Result<()> {
     if is_enabled(folder) { system::disable() } else { Ok(()) }
 }
 
-/// Whether the user's entry is for the worker in `folder`.
+/// Whether the user's entry is for the worker in `folder`, however either path is spelt.
 pub fn is_enabled(folder: &WorkerFolder) -> bool {
-    std::path::absolute(folder.path()).is_ok_and(|dir| text(&dir).is_ok_and(system::is_enabled))
+    // The folder may have been deleted.
+    let real = |path: &Path| fs::canonicalize(path).or_else(|_| std::path::absolute(path)).ok();
+    system::registered_dir()
+        .and_then(|dir| real(dir.as_ref()))
+        .is_some_and(|dir| real(folder.path()) == Some(dir))
 }
 
 /// Asks the system's service manager to start the worker, and says whether it did. It then restarts it after a crash.

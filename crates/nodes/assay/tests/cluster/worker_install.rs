@@ -121,6 +121,25 @@ fn under_systemd_the_worker_is_installed_as_a_user_unit() {
 }
 
 #[test]
+fn uninstall_finds_the_login_entry_however_the_folder_is_spelt() {
+    for (has_systemd, entry) in
+        [(true, "config/systemd/user/assay-worker.service"), (false, "config/autostart/assay-worker.desktop")]
+    {
+        let user = User::new(has_systemd);
+        let worker = |verb, dir: &str| {
+            user.runs(command(env!("CARGO_BIN_EXE_assay"), &["worker", verb, "--dir"], &user.path(dir)))
+                .unwrap()
+        };
+        let name = r"a\b `100%` $HOME";
+        std::os::unix::fs::symlink(name, user.path("link")).unwrap();
+        worker("install", &format!("{name}/"));
+        assert!(user.path(entry).exists());
+        worker("uninstall", "link");
+        assert!(!user.path(entry).exists());
+    }
+}
+
+#[test]
 fn the_page_installs_and_uninstalls_too() {
     let user = User::new(false);
     let (link, entry) = (user.tells_worker("open"), user.path("config/autostart/assay-worker.desktop"));

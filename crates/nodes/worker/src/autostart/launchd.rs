@@ -30,9 +30,10 @@ pub fn disable() -> io::Result<()> {
     unless_absent(fs::remove_file(plist_file()?))
 }
 
-pub fn is_enabled(dir: &str) -> bool {
-    let last_argument = format!("{}</array>", string(dir));
-    plist_file().and_then(fs::read_to_string).is_ok_and(|plist| plist.contains(&last_argument))
+pub fn registered_dir() -> Option<String> {
+    let plist = fs::read_to_string(plist_file().ok()?).ok()?;
+    let (dir, _) = plist.split_once("<string>--dir</string><string>")?.1.split_once("</string>")?;
+    Some(dir.replace("&gt;", ">").replace("&lt;", "<").replace("&amp;", "&"))
 }
 
 pub fn start() -> bool {

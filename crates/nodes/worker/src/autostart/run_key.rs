@@ -17,9 +17,9 @@ pub fn disable() -> io::Result<()> {
     CURRENT_USER.create(KEY).and_then(|key| key.remove_value(NAME)).map_err(io::Error::other)
 }
 
-pub fn is_enabled(dir: &str) -> bool {
-    let command = CURRENT_USER.open(KEY).and_then(|key| key.get_string(NAME));
-    command.is_ok_and(|command| command.ends_with(&argument(dir)))
+pub fn registered_dir() -> Option<String> {
+    let command = CURRENT_USER.open(KEY).and_then(|key| key.get_string(NAME)).ok()?;
+    Some(command.strip_suffix('"')?.rsplit_once('"')?.1.to_owned())
 }
 
 /// Windows has no service manager for a user without administrator's rights.

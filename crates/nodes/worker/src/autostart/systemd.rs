@@ -25,11 +25,15 @@ pub fn disable() -> io::Result<()> {
     unless_absent(fs::remove_file(desktop_file()?))
 }
 
-pub fn is_enabled(dir: &str) -> bool {
-    let has = |file: io::Result<PathBuf>, dir: String| {
-        file.and_then(fs::read_to_string).is_ok_and(|text| text.contains(&format!("--dir {dir}\n")))
+pub fn registered_dir() -> Option<String> {
+    let argument = |file: io::Result<PathBuf>| {
+        let entry = fs::read_to_string(file.ok()?).ok()?;
+        Some(entry.split_once(" --dir \"")?.1.split_once("\"\n")?.0.to_owned())
     };
-    has(unit_file(), unit_argument(dir)) || has(desktop_file(), desktop_argument(dir))
+    match argument(unit_file()) {
+        Some(dir) => Some(unescape(&dir, r"\%$")),
+        None => Some(unescape(&unescape(&argument(desktop_file())?, r"\%"), r"\")),
+    }
 }
 
 pub fn start() -> bool {
@@ -65,6 +69,15 @@ fn desktop_argument(text: &str) -> String {
     let quoted =
         ['\\', '"', '`', '$'].iter().fold(text.to_owned(), |text, it| text.replace(*it, &format!("\\{it}")));
     format!("\"{}\"", quoted.replace('\\', r"\\").replace('%', "%%"))
+}
+
+/// Each of `escapes` stands for the character after it.
+fn unescape(text: &str, escapes: &str) -> String {
+    let mut rest = text.chars();
+    std::iter::from_fn(|| {
+        rest.next().and_then(|it| if escapes.contains(it) { rest.next() } else { Some(it) })
+    })
+    .collect()
 }
 
 fn unit_file() -> io::Result<PathBuf> {
