@@ -37,6 +37,7 @@ A limit was also often written into the documents where a few lines would have m
 | [backup-leaves-incoming-out](backup-leaves-incoming-out.md) | A backup during a move of the store lacked results |
 | [backup-misses-new-hosts](backup-misses-new-hosts.md) | A backup was called complete without the hosts that had been added last |
 | [backup-of-an-empty-disk](backup-of-an-empty-disk.md) | A backup was "complete" with a notary that had nothing yet |
+| [backup-saves-damaged-object](backup-saves-damaged-object.md) | A backup of a bucket was called complete with a damaged object in it |
 | [backup-saves-the-left-bucket](backup-saves-the-left-bucket.md) | A host that had missed a move backed up the old bucket |
 | [ballast-not-retaken](ballast-not-retaken.md) | A coordinator's ballast was not taken again after it was spent |
 | [bam-loses-mates](bam-loses-mates.md) | A pipeline that read pairs from BAM could not tell a read from its mate |
@@ -135,7 +136,7 @@ A limit was also often written into the documents where a few lines would have m
 | [left-upload-stays](left-upload-stays.md) | A PC that was off keeps an abandoned upload's reads for up to a week |
 | [liar-fails-job](liar-fails-job.md) | One lying mapper failed a user's job, and the failure blamed the kernel |
 | [link-limit-ignored](link-limit-ignored.md) | `notary_link_mbit` does not hold uploads, downloads or copies between notaries |
-| [linked-store-never-freed](linked-store-never-freed.md) | A linked store that moves to a bucket stays on its disk |
+| [linked-store-never-freed](linked-store-never-freed.md) | A linked store that moved to a bucket stayed on its disk |
 | [linked-store-read-only](linked-store-read-only.md) | Under systemd, a data folder on another disk was read-only |
 | [list-flood-deposes-leader](list-flood-deposes-leader.md) | Many `job list` requests at once cost the grid its leader |
 | [listing-cut-short](listing-cut-short.md) | A folder's import had only its first 1,000 objects |
@@ -312,7 +313,7 @@ A limit was also often written into the documents where a few lines would have m
 | [unfilled-placeholder](unfilled-placeholder.md) | A sweep was finalized without its parameters |
 | [uninstall-loses-its-answer](uninstall-loses-its-answer.md) | The page could miss that its worker was uninstalled |
 | [uninstall-other-spelling](uninstall-other-spelling.md) | `worker uninstall` left the login entry if the folder was spelt in another way |
-| [unmarked-take-in](unmarked-take-in.md) | What only an absent notary has yet to put into the bucket can be called lost |
+| [unmarked-take-in](unmarked-take-in.md) | What only an absent notary had yet to put into the bucket was called lost |
 | [unreachable-leader](unreachable-leader.md) | A leader that nobody could connect to stayed leader, and the grid stopped |
 | [unread-lie-unpunished](unread-lie-unpunished.md) | A liar whose answer came too late was not convicted |
 | [untagged-command](untagged-command.md) | A held-up command without `Assay-Edit` undid a later one |

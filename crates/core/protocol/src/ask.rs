@@ -76,6 +76,8 @@ pub enum Ask {
     RevokedTokens,
     /// Notaries only: the newest roster that any coordinator has.
     Roster,
+    /// Notaries only: the backup with this id began before this one had copied its stores into the bucket, so end it.
+    SpoiledBackup(u64),
 }
 
 /// Something that a notary wants operators and submitters to see. No decision rests on it.
@@ -132,7 +134,7 @@ pub enum Reply {
     },
     /// One page of the outputs that the task reads, or `None` unless all of them are proven.
     Producers(Option<Vec<PersistedOutput>>),
-    /// The alert has been recorded.
+    /// The alert has been recorded, or the spoiled backup has ended.
     Noted,
     /// The number of the active format.
     Format(u32),

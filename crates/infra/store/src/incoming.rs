@@ -3,48 +3,79 @@
 //! A copy of a bucket is a disk's store without packs. So one mechanism restores a bucket, takes in the backup of a host that has
 //! retired since, and moves a store between disks and a bucket.
 //!
-//! The other notaries may be serving from a bucket while one copies into it. So that one leaves a mark there, `taking-in/NOTARY`,
-//! and while there is any, nothing is called lost and the bucket is not backed up.
+//! The other notaries may be serving from a bucket before one has copied into it, or has even been started. So a bucket follows
+//! the rule of the disks: nothing is called lost unless every notary has answered, here that it has nothing left to copy.
 
 use std::{
     collections::BTreeSet,
     io::{self, Read},
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
-use assay_commitment::NodeId;
+use assay_commitment::SecretKey;
 use assay_dataflow::JobId;
-use assay_protocol::stamp;
+use assay_https::{Client, Postcard, only_for};
+use assay_protocol::{Member, stamp};
+use axum::{Router, routing::post};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path as ObjectPath};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, time::timeout};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
-use crate::{Bucket, Error, Key, Kind, OpenError, Store, volume::Volume};
+use crate::{
+    Bucket, Error, Key, Kind, Object, OpenError, Store, Withdrawal, presence::SUSPECT_AFTER,
+    routes::OLD_SETTINGS, volume::Volume,
+};
 
 const COPIES_AT_ONCE: usize = 16;
 /// How often an object is asked for that is listed, and yet is not found.
 const READS_MAX: usize = 4;
-const MARKS: &str = "taking-in";
+/// Where a notary asks another whether all that it has is in the bucket. The question is the revision of the asker's settings.
+const TAKEN_IN: &str = "/store/taken-in";
+
+/// Who may have objects that a bucket has yet to get. It is empty for a disk, whose notary is silent until it has copied them.
+#[derive(Default)]
+pub(crate) struct Takers {
+    others: Vec<(Member, Client)>,
+    is_ours_unfinished: AtomicBool,
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+enum Answer {
+    Finished,
+    Unfinished,
+    /// Its roster may lack a notary.
+    AskerIsOutdated,
+    InAnotherBucket,
+}
 
 impl Bucket {
-    /// Gives `save` the path, the size and the bytes of each of the store's objects. It blocks, so call it through
-    /// `spawn_blocking`.
+    /// Gives `save` the path, the size and the bytes of each of the store's objects. Reading a damaged one fails. It blocks,
+    /// so call it through `spawn_blocking`.
     pub fn read_all(
         &self,
         mut save: impl FnMut(&str, u64, &mut dyn Read) -> io::Result<()>,
     ) -> io::Result<()> {
         let runtime = Handle::current();
         let volume = Volume::in_bucket(runtime.block_on(self.connect())?);
-        runtime.block_on(volume.check_nobody_takes_in())?;
         let mut read = |path: &ObjectPath| -> io::Result<bool> {
             let found = match runtime.block_on(volume.objects.get(path)) {
                 Err(object_store::Error::NotFound { .. }) => return Ok(false),
                 found => found?,
             };
-            let bytes = found.meta.size;
-            save(path.as_ref(), bytes, &mut SyncIoBridge::new(StreamReader::new(found.into_stream())))?;
+            let mut object =
+                Object { bytes: found.meta.size, chunks: found.into_stream().err_into().boxed() };
+            if let Some(key) = Key::from_path(path.as_ref()) {
+                object = object.verified(key);
+            }
+            let mut contents = SyncIoBridge::new(StreamReader::new(object.chunks));
+            save(path.as_ref(), object.bytes, &mut contents)?;
+            // An object that was cut to nothing has not been read yet.
+            io::copy(&mut contents, &mut io::sink())?;
             Ok(true)
         };
         let not_found = |path: &ObjectPath| io::Error::other(format!("the server does not find {path}"));
@@ -70,7 +101,7 @@ impl Bucket {
                 return Err(not_found(path));
             }
         }
-        Ok(runtime.block_on(volume.check_nobody_takes_in())?)
+        Ok(())
     }
 }
 
@@ -78,44 +109,60 @@ impl Volume {
     async fn paths_in(&self, folder: &str) -> Result<BTreeSet<ObjectPath>, Error> {
         Ok(self.objects.list(Some(&folder.into())).map_ok(|object| object.location).try_collect().await?)
     }
-
-    /// A disk has no marks: its notary is silent while it takes a store in, which has the same effect.
-    async fn marks(&self) -> Result<BTreeSet<ObjectPath>, Error> {
-        if self.is_on_disk() { Ok(BTreeSet::new()) } else { self.paths_in(MARKS).await }
-    }
-
-    /// Fails while what the bucket lacks may still be in some notary's folder.
-    pub async fn check_nobody_takes_in(&self) -> Result<(), Error> {
-        match self.marks().await?.first().and_then(ObjectPath::filename) {
-            Some(notary) => Err(Error::Unavailable(format!(
-                "notary {notary} has not finished copying its folder `incoming` into the bucket"
-            ))),
-            None => Ok(()),
-        }
-    }
-}
-
-fn mark(notary: NodeId) -> ObjectPath {
-    format!("{MARKS}/{notary}").into()
 }
 
 impl Store {
-    /// Tells the notaries that share our bucket that more is to come. The mark outlasts a crash.
-    pub async fn begin_taking_in(&self) -> Result<(), Error> {
-        if !self.volume.is_on_disk() {
-            self.volume.objects.put(&mark(self.me), "".into()).await?;
-        }
-        Ok(())
+    /// Names the `notaries` that share this bucket. Ours has this `key`.
+    pub fn shared_with(mut self, key: &SecretKey, notaries: &[Member]) -> Self {
+        let client = Client::new(key, Default::default());
+        let others = notaries.iter().filter(|notary| notary.peer.id != self.me);
+        self.takers.others = others.map(|notary| (notary.clone(), client.clone())).collect();
+        self
     }
 
-    /// Removes our mark, and that of any notary which is no longer one of the grid's `notaries`.
-    pub async fn end_taking_in(&self, notaries: &[NodeId]) -> Result<(), Error> {
-        for found in self.volume.marks().await? {
-            if !notaries.iter().any(|&other| other != self.me && found == mark(other)) {
-                self.volume.objects.delete(&found).await?;
-            }
+    /// Says that this notary serves although some of what it has is not in the bucket.
+    pub fn note_unfinished_take_in(&self) {
+        self.takers.is_ours_unfinished.store(true, Relaxed);
+    }
+
+    /// Fails while what the bucket lacks may still be in some notary's folder. Only what is missed after this is lost.
+    pub(crate) async fn check_all_is_taken_in(&self) -> Result<(), Error> {
+        let unfinished = |who: &str| format!("{who} has not finished copying its store into the bucket");
+        if self.takers.is_ours_unfinished.load(Relaxed) {
+            return Err(Error::Unavailable(unfinished("this notary")));
         }
-        Ok(())
+        let ask = async |(Member { name, peer, .. }, client): &(Member, Client)| {
+            let why = match timeout(SUSPECT_AFTER, client.call(peer, TAKEN_IN, &self.revision, 1)).await {
+                Ok(Ok(Answer::Finished)) => return Ok(()),
+                Ok(Ok(Answer::Unfinished)) => unfinished(name),
+                Ok(Ok(Answer::AskerIsOutdated)) => OLD_SETTINGS.into(),
+                Ok(Ok(Answer::InAnotherBucket) | Err(_)) | Err(_) => {
+                    format!(
+                        "{name} may have more to copy into the bucket: start it, with its newest settings"
+                    )
+                }
+            };
+            Err(Error::Unavailable(why))
+        };
+        future::try_join_all(self.takers.others.iter().map(ask)).await.map(drop)
+    }
+
+    /// A notary whose store is still on its disk knows no other takers, and so answers none.
+    pub(crate) fn taken_in_route(self: &Arc<Self>) -> Router {
+        let (store, callers) = (self.clone(), self.clone());
+        let answer = async move |Postcard(revision): Postcard<u64>| {
+            Postcard(if revision < store.revision {
+                Answer::AskerIsOutdated
+            } else if store.withdrawal() == Some(Withdrawal::StoreLeft) {
+                Answer::InAnotherBucket
+            } else if store.takers.is_ours_unfinished.load(Relaxed) {
+                Answer::Unfinished
+            } else {
+                Answer::Finished
+            })
+        };
+        let is_taker = move |caller| callers.takers.others.iter().any(|(it, _)| it.peer.id == caller);
+        only_for(is_taker, Router::new().route(TAKEN_IN, post(answer)))
     }
 
     /// Copies all that this notary's volume lacks from the store in the folder `dir`, and returns how many of that one's objects

@@ -9,6 +9,7 @@
 //! | `POST /store/sending` | The objects that this notary is writing to the caller just now. |
 //! | `POST /store/finalized` | Whether this notary has a record that a job was finalized. |
 //! | `POST /store/ping` | A [`Pong`]. |
+//! | `POST /store/taken-in` | With a bucket, whether this notary has [copied its stores into it](crate::incoming). |
 //!
 //! Every answer comes from this notary's own volume. Only the other notaries may ask: a stranger could not forge an
 //! object, but could read any job's data, or fill the disk.
@@ -85,6 +86,7 @@ impl Store {
             .with_state(self.clone());
         let store = self.clone();
         only_for(move |caller| store.peers.iter().any(|peer| peer.id() == caller), routes)
+            .merge(self.taken_in_route())
     }
 
     async fn until_disk_is_hung(self: Arc<Self>) -> Withdrawal {

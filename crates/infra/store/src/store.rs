@@ -31,6 +31,7 @@ use tokio::{
 use crate::{
     Bucket, Error, Key, Kind, LedgerQueries, Object, Withdrawal,
     health::RepairState,
+    incoming::Takers,
     multipart::UploadNotes,
     object::{CHECKSUM_BYTES, CHUNK_BYTES, with_checksum},
     peer::PeerStore,
@@ -61,6 +62,7 @@ pub struct Store {
     pub(crate) input_copies: Option<usize>,
     /// The revision of the settings that named the peers.
     pub(crate) revision: u64,
+    pub(crate) takers: Takers,
     pub(crate) collection_wanted: Notify,
     pub(crate) repair_state: Mutex<RepairState>,
     pub(crate) disk: DiskProbe,
@@ -138,6 +140,7 @@ impl Store {
             draining: Vec::new(),
             input_copies: None,
             revision: 0,
+            takers: Takers::default(),
             collection_wanted: Notify::new(),
             repair_state: Mutex::default(),
             disk: DiskProbe::default(),
@@ -340,7 +343,7 @@ impl Store {
             outcome => return outcome,
         }
         // Another notary may be about to put it into the bucket, or may have just finished.
-        self.volume.check_nobody_takes_in().await?;
+        self.check_all_is_taken_in().await?;
         self.offer_copies(key, scope, &take).await
     }
 

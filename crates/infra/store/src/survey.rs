@@ -65,13 +65,13 @@ impl Store {
         let mut survey = Survey { listed: Some(jobs.iter().copied().collect()), ..Survey::default() };
         while !jobs.is_empty() {
             let batch = jobs.split_off(jobs.len().saturating_sub(JOBS_AT_ONCE));
-            let before = self.volume.check_nobody_takes_in().await;
             let mut lost = self.survey_batch(&mut survey, batch, ledger).await;
-            if !lost.is_empty()
-                && let Err(error) = before.and(self.volume.check_nobody_takes_in().await)
-            {
-                survey.fail(error);
-                lost.clear();
+            if !lost.is_empty() && !self.volume.is_on_disk() {
+                // Another notary may be about to put those objects into the bucket, or may have just finished.
+                let doubted = lost.drain(..).map(|(job, needed, _)| (job, needed)).collect();
+                if survey.unless_failed(self.check_all_is_taken_in().await).is_some() {
+                    lost = self.survey_batch(&mut survey, doubted, ledger).await;
+                }
             }
             // A job that ended meanwhile has had objects deleted, which is no loss. It is surveyed again as what it has
             // become, which happens twice at most, since what a job needs only shrinks.

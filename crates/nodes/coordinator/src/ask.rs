@@ -146,6 +146,10 @@ async fn answer(
                 Err(why) => Reply::Unavailable(why.to_string()),
             }
         }
+        (Requester::Notary(_), Ask::SpoiledBackup(backup)) => {
+            let ended = replica.propose(Command::EndBackup(backup)).await;
+            ended.map_or_else(|why| Reply::Unavailable(why.to_string()), |_| Reply::Noted)
+        }
         (Requester::Notary(_), Ask::Fate(job)) => Reply::Fate(replica.read(|ledger| ledger.fate(job)).await?),
         (Requester::Notary(_), Ask::FinalizeAgain(record)) => {
             match replica.propose(Command::FinalizeAgain { record: Box::new(record), at: unix_time() }).await

@@ -17,6 +17,8 @@ use assay_protocol::{Ask, OpenBackup, Reply};
 use assay_store::Bucket;
 
 const BEGIN: &str = "run `assay cluster begin-backup` first";
+const BUCKET_FAILED: &str = "cannot save the bucket. If an object stays damaged, keep your earlier backup, and restore the \
+     object from it or delete its job. If you copy the bucket in another way, pass --bucket-is-copied";
 /// The services' user. Where there is one of this name, `tar` gives it the files, whatever its number is.
 const OWNER: &str = "assay";
 const REFILL_WAIT: Duration = Duration::from_secs(20);
@@ -187,8 +189,7 @@ fn archive(to: impl Write, contents: &Contents, bucket: Option<&Bucket>) -> Resu
         add(&mut archive, path, name)?;
     }
     if let Some(bucket) = bucket {
-        add_bucket(&mut archive, bucket)
-            .context("cannot save the bucket. If you copy it in another way, pass --bucket-is-copied")?;
+        add_bucket(&mut archive, bucket).context(BUCKET_FAILED)?;
     }
     Ok(archive.into_inner()?.flush()?)
 }

@@ -1,16 +1,23 @@
 //! Taking in the other stores that lie in a notary's folder, before it starts.
+//!
+//! A copy of the bucket may lack what a notary took in later. So a host is not saved while it has such a store, and the notary
+//! deletes that only once it has ended any backup that is open.
 
 use std::{
     fs, io,
     path::{Path, PathBuf},
+    sync::atomic::Ordering::Relaxed,
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
-use assay_protocol::stamp;
+use assay_dataflow::JobId;
+use assay_protocol::{Ask, Reply, stamp};
 use assay_store::{Error, OpenError, Store};
 
-use crate::Config;
+use crate::{Config, notary::Notary};
 
+const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// A store gets this name while it is being deleted, so that a crash leaves no half of it under its own.
 const DONE: &str = "taken-in.deleting";
 /// In a store on disk: how often the grid's store had moved when this one was last in use.
@@ -23,12 +30,17 @@ impl Config {
         if self.store.is_some()
             && moves_of(&own)? <= self.store_moves.unwrap_or(0)
             && own.join(stamp::FILE_NAME).exists()
-            && entries(&own)?.iter().any(|job| job.is_dir())
+            && entries(&own)?.iter().any(|entry| is_job(entry))
         {
             stores.push(own);
         }
         Ok(stores)
     }
+}
+
+fn is_job(entry: &Path) -> bool {
+    let name = entry.file_name().unwrap_or_default().to_string_lossy();
+    name.parse::<JobId>().is_ok_and(|job| job.to_string() == name)
 }
 
 /// Settings that know of fewer moves are old, and their bucket is one that the grid has left for this very store.
@@ -61,8 +73,14 @@ fn entries(dir: &Path) -> anyhow::Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
-/// Copies those stores into ours, and deletes each once that is done.
-pub(crate) async fn take_in(store: &Store, config: &Config) -> anyhow::Result<()> {
+/// The stores that have gone into the bucket whole, and are still to be deleted.
+pub(crate) struct TakenIn {
+    whole: Vec<PathBuf>,
+    own: PathBuf,
+}
+
+/// Copies those stores into ours. On a disk, each is deleted at once. With a bucket, [`Notary::finish_take_in`] must follow.
+pub(crate) async fn take_in(store: &Store, config: &Config) -> anyhow::Result<Option<TakenIn>> {
     for parent in [config.dir.clone(), config.dir.join(Config::INCOMING)] {
         fs::remove_dir_all(parent.join(DONE)).ok();
     }
@@ -71,12 +89,8 @@ pub(crate) async fn take_in(store: &Store, config: &Config) -> anyhow::Result<()
         tracing::warn!(%error, "cannot note in the store how often it has moved");
     }
     let stores = config.stores_to_take_in()?;
-    if !stores.is_empty() {
-        match store.begin_taking_in().await {
-            Ok(()) | Err(Error::Full) => {}
-            Err(error) => return Err(error).context("cannot tell the other notaries that a store is coming"),
-        }
-    }
+    let mut taken_in = (config.store.is_some() && !stores.is_empty())
+        .then(|| TakenIn { whole: Vec::new(), own: config.dir.join("store") });
     for dir in stores {
         let failed = || format!("cannot copy {} into the store", dir.display());
         // Whatever else lies there is not ours to delete.
@@ -87,31 +101,81 @@ pub(crate) async fn take_in(store: &Store, config: &Config) -> anyhow::Result<()
         );
         tracing::info!(?dir, "copying a store into this notary's, before it starts");
         match store.take_in(&dir).await {
-            Ok(0) => delete(&dir),
+            Ok(0) => match &mut taken_in {
+                Some(taken_in) => taken_in.whole.push(dir),
+                None => report(&dir, delete(&dir)),
+            },
             Ok(damaged) => tracing::error!(
                 ?dir,
                 damaged,
                 "some objects are damaged, so the folder is kept; the rest are copied. Move it away before the next backup"
             ),
-            // Only a notary that runs can free a bucket. Our mark stays, since what it lacks may be here.
+            // Only a notary that runs can free a bucket.
             Err(OpenError::Unavailable(Error::Full)) if config.store.is_some() => {
                 tracing::error!(
                     ?dir,
                     "the bucket is full, so the folder is kept. Make room, or move the folder away if the bucket has lost \
                      nothing, and restart this notary"
                 );
-                return Ok(());
+                store.note_unfinished_take_in();
+                break;
             }
             Err(error) => return Err(error).with_context(failed),
         }
     }
-    let notaries: Vec<_> = config.roster.notaries.iter().map(|member| member.peer.id).collect();
-    store.end_taking_in(&notaries).await.context("cannot use the store")
+    Ok(taken_in)
 }
 
-fn delete(dir: &Path) {
+impl Notary {
+    /// Ends the backup that is open, if any, and then deletes the stores.
+    pub async fn finish_take_in(&self, taken_in: Option<TakenIn>) {
+        let Some(TakenIn { whole, own }) = taken_in else { return };
+        loop {
+            match self.asker.ask(&Ask::Backup).await {
+                Ok(Reply::Backup(None)) => break,
+                Ok(Reply::Backup(Some(open))) => {
+                    if let Ok(Reply::Noted) = self.asker.ask(&Ask::SpoiledBackup(open.id)).await {
+                        tracing::warn!(open.id, "the backup may lack what was just copied, and is given up");
+                        break;
+                    }
+                }
+                _ => {}
+            }
+            tokio::time::sleep(RETRY_AFTER).await;
+        }
+        let delete_all = move || {
+            for dir in whole {
+                report(&dir, if dir == own { empty(&dir) } else { delete(&dir) });
+            }
+        };
+        tokio::task::spawn_blocking(delete_all).await.ok();
+        self.is_finishing_take_in.store(false, Relaxed);
+    }
+}
+
+/// Of a link, only the link goes. It may lead to the operator's backup.
+fn delete(dir: &Path) -> anyhow::Result<()> {
+    if let Ok(target) = fs::read_link(dir) {
+        tracing::warn!(?target, "this store is copied, and is kept, since `incoming` had only a link to it");
+    }
     let done = dir.with_file_name(DONE);
-    if let Err(error) = fs::rename(dir, &done).and_then(|()| fs::remove_dir_all(&done)) {
+    Ok(fs::rename(dir, &done).and_then(|()| fs::remove_dir_all(&done))?)
+}
+
+/// The notary's own store may be a link or a mount point, and its disk may hold other files. What a crash leaves is still a store.
+fn empty(own: &Path) -> anyhow::Result<()> {
+    for job in entries(own)?.into_iter().filter(|entry| is_job(entry)) {
+        fs::remove_dir_all(job)?;
+    }
+    fs::remove_file(own.join(MOVES)).ok();
+    fs::remove_file(own.join(stamp::FILE_NAME))?;
+    // Only a plain folder goes.
+    fs::remove_dir(own).ok();
+    Ok(())
+}
+
+fn report(dir: &Path, deleted: anyhow::Result<()>) {
+    if let Err(error) = deleted {
         tracing::error!(?dir, %error, "the folder is copied, but cannot be deleted. Remove it before the next backup");
     }
 }
@@ -131,7 +195,7 @@ mod tests {
             store_moves: Some(2),
             ..Config::new(key, Hash([0; 32]), dir.path().into(), address, address, roster)
         };
-        fs::create_dir_all(dir.path().join("store/job")).unwrap();
+        fs::create_dir_all(dir.path().join(format!("store/{}", JobId(1)))).unwrap();
         fs::write(dir.path().join("store").join(stamp::FILE_NAME), "").unwrap();
         note_moves(&on_disk).unwrap();
         let taken_in = |moves| {

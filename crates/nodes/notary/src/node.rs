@@ -55,7 +55,7 @@ impl NotaryNode {
             store.note_refilling();
         }
         store.check_format().await.context("cannot use the store")?;
-        incoming::take_in(&store, &config).await?;
+        let taken_in = incoming::take_in(&store, &config).await?;
         let mut services = JoinSet::new();
         services.spawn(store.clone().run_self_checks(&config.dir).with_context(unusable)?);
         let origins = http::ImportOrigins::open(&config)?;
@@ -67,6 +67,7 @@ impl NotaryNode {
             roster.coordinators.iter().map(|member| member.peer.clone()),
         );
         let notary = Arc::new(Notary::new(&config, store, asker, catalog));
+        notary.is_finishing_take_in.store(taken_in.is_some(), Relaxed);
         fs::remove_dir_all(&notary.scratch).ok();
         fs::create_dir_all(&notary.scratch).with_context(unusable)?;
         let own = roster.notaries.iter().find(|member| member.peer.id == config.key.id());
@@ -94,6 +95,7 @@ impl NotaryNode {
             };
             tokio::join!(
                 kept.store.maintain(&*kept),
+                kept.finish_take_in(taken_in),
                 kept.caches.keep_sweeping(),
                 kept.signing_keys.follow(&kept.asker, own_roster, note_moves),
                 kept.keep_store_migrated(),
@@ -224,7 +226,9 @@ fn lock(dir: &Path) -> anyhow::Result<File> {
 
 async fn open_store(config: &Config) -> anyhow::Result<Store> {
     if let Some(bucket) = &config.store {
-        return Ok(Store::in_bucket(bucket, config.key.id()).await?);
+        let store = Store::in_bucket(bucket, config.key.id()).await?;
+        let roster = &config.roster;
+        return Ok(store.shared_with(&config.key, &roster.notaries).at_revision(roster.changes.revision));
     }
     let notaries: Vec<_> = config.roster.notaries.iter().map(|member| member.peer.clone()).collect();
     let dir = config.dir.join("store");

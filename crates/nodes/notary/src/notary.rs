@@ -44,6 +44,8 @@ pub(crate) struct Notary {
     pub forgotten: crate::forgotten::ForgottenJobs,
     /// Whether its runner is in touch with a coordinator.
     pub has_session: AtomicBool,
+    /// Whether it has copied stores into the bucket, and has yet to end the open backup and delete them.
+    pub is_finishing_take_in: AtomicBool,
     /// Each part as it is saved, for the runner to announce to the leader.
     pub saved_parts: broadcast::Sender<JobId>,
     /// How many cores it was told to use.
@@ -81,6 +83,7 @@ impl Notary {
             standings: Default::default(),
             forgotten: Default::default(),
             has_session: AtomicBool::new(false),
+            is_finishing_take_in: AtomicBool::new(false),
             saved_parts: broadcast::Sender::new(UNANNOUNCED_MAX),
             core_count: config.cores() as usize,
             revision: config.roster.changes.revision,

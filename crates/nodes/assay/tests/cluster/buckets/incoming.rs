@@ -21,9 +21,9 @@ fn store_with_a_part(dir: &Path) {
 fn read_all(endpoint: &str) -> std::io::Result<usize> {
     let (bucket, mut objects) = (bucket(endpoint), 0);
     let count = move || {
-        let read = bucket.read_all(|_, _, _| {
+        let read = bucket.read_all(|_, _, contents| {
             objects += 1;
-            Ok(())
+            std::io::copy(contents, &mut std::io::sink()).map(drop)
         });
         read.map(|()| objects)
     };
@@ -66,17 +66,14 @@ fn a_store_that_is_taken_in_mends_a_damaged_object() {
 }
 
 #[test]
-fn nothing_is_missing_or_backed_up_while_another_notary_takes_a_store_in() {
-    let ((_s3, endpoint), other) = (serve(), SecretKey::from_bytes([2; 32]).id());
+fn nothing_is_missing_while_another_notary_may_have_a_store_to_take_in() {
+    let ((_s3, endpoint), [ours, other]) = (serve(), [1, 2].map(|it| SecretKey::from_bytes([it; 32])));
     let (store, key) = (block_on(open(&endpoint)), Kind::Input.key(JOB, part().name().hash));
-    let taker = block_on(Store::in_bucket(&bucket(&endpoint), other)).unwrap();
-    block_on(taker.begin_taking_in()).unwrap();
-    block_on(store.end_taking_in(&[other])).unwrap();
-    assert!(matches!(block_on(store.load(key)), Err(Error::Unavailable(_))));
-    assert!(read_all(&endpoint).unwrap_err().to_string().contains("has not finished"));
-    block_on(taker.end_taking_in(&[other])).unwrap();
     assert_eq!(block_on(store.load(key)), Err(Error::Missing(key)));
-    read_all(&endpoint).unwrap();
+    let peer = assay_protocol::Peer::open(other.id(), Vec::new());
+    let absent = assay_protocol::Member { name: "other".into(), peer, url: String::new() };
+    let loaded = block_on(async { store.shared_with(&ours, &[absent]).load(key).await });
+    assert!(matches!(loaded, Err(Error::Unavailable(_))));
 }
 
 #[test]
@@ -86,13 +83,11 @@ fn a_running_job_is_called_lost_only_once_nobody_takes_a_store_in() {
     start(&mut cluster);
     Reads::new("100K", 1).submit(&cluster, "--mappers 4");
     cluster.kill("notary-0");
-    // The notary's own mark stays, since the bucket is too full for it to finish.
+    // The bucket is too full for the notary to finish.
     store_with_a_part(&dir.join("incoming/bucket"));
-    let id = assay_notary::Config::read(&cluster.dir().join("config/notary-0.toml")).unwrap().key.id();
     {
         let mut s3 = s3.lock().unwrap();
         s3.objects.retain(|name, _| !name.contains('/'));
-        s3.objects.insert(format!("taking-in/{id}"), Bytes::new());
         s3.is_full = true;
     }
     let await_status = |cluster: &Cluster, text: &str| {
@@ -130,7 +125,8 @@ fn a_notary_starts_on_a_full_bucket_and_is_not_saved_until_it_has_taken_everythi
     cluster.kill("notary-0");
     s3.lock().unwrap().is_full = false;
     start(&mut cluster);
-    save_host(&cluster, 0).unwrap();
+    assert!(save_host(&cluster, 0).unwrap_err().contains("no backup is under way"));
+    run(&cluster, "cluster begin-backup").and_then(|_| save_host(&cluster, 0)).unwrap();
 }
 
 #[cfg(target_os = "linux")]
@@ -157,4 +153,99 @@ fn a_store_that_the_grid_has_left_is_not_saved() {
     let status = || run(&cluster, "cluster status").unwrap_or_else(|status| status);
     until("the withdrawal", TIMEOUT, || Ok(status().contains("has left").then_some(()))).unwrap();
     assert!(save_host(&cluster, 0).unwrap_err().contains("has left the store"));
+}
+
+/// Two hosts. A result is on the second one's disk alone, and only the first has been started on the bucket.
+fn half_moved_grid(endpoint: &str) -> (Cluster, JobId) {
+    let (mut cluster, reads) = (cluster("--coordinators 3 --notaries 2 --workers 1"), Reads::new("100K", 1));
+    let job = reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 4")).id;
+    cluster.kill("notary-1");
+    fs::remove_dir_all(name_bucket(&mut cluster, endpoint).join("store")).unwrap();
+    let config = cluster.dir().join("config/notary-1.toml");
+    fs::write(&config, fs::read_to_string(&config).unwrap() + &store_settings(endpoint)).unwrap();
+    cluster.restart("notary-0").unwrap();
+    (cluster, job)
+}
+
+fn await_no_loss_for(cluster: &Cluster, reason: &str) {
+    let says_why = || {
+        let status = run(cluster, "cluster status").unwrap_or_else(|status| status);
+        assert!(!status.contains("DATA IS LOST"), "{status}");
+        Ok(status.contains(reason).then_some(()))
+    };
+    until(reason, TIMEOUT, says_why).unwrap();
+}
+
+#[test]
+fn nothing_is_called_lost_that_an_absent_notary_or_one_with_no_room_may_have() {
+    let (s3, endpoint) = serve();
+    let (mut cluster, job) = half_moved_grid(&endpoint);
+    await_no_loss_for(&cluster, "notary-1 may have more");
+    s3.lock().unwrap().is_full = true;
+    cluster.restart("notary-1").unwrap();
+    await_no_loss_for(&cluster, "notary-1 has not finished copying");
+
+    cluster.kill("notary-1");
+    s3.lock().unwrap().is_full = false;
+    cluster.restart("notary-1").and_then(|()| cluster.await_trusted()).unwrap();
+    fetch(&cluster, job);
+    for notary in ["notary-0", "notary-1"] {
+        assert!(!fs::read_to_string(cluster.log(notary)).unwrap().contains("DATA IS LOST"));
+    }
+
+    // Once both have answered, a loss is reported.
+    s3.lock().unwrap().objects.retain(|name, _| !name.contains('/'));
+    cluster.kill("notary-0");
+    cluster.restart("notary-0").unwrap();
+    let lost = || Ok(block_on(cluster.client().cluster())?.store.filter(|store| store.lost_jobs > 0));
+    until("the loss", TIMEOUT, lost).unwrap();
+}
+
+#[test]
+fn a_backup_that_began_before_a_store_was_taken_in_is_never_complete() {
+    let (mut cluster, job) = half_moved_grid(&serve().1);
+    run(&cluster, "cluster begin-backup").unwrap();
+    save_host(&cluster, 0).unwrap();
+    assert!(save_host(&cluster, 1).unwrap_err().contains("has not taken in"));
+    cluster.restart("notary-1").and_then(|()| cluster.await_trusted()).unwrap();
+    save_host(&cluster, 1).unwrap_err();
+    run(&cluster, "cluster end-backup").unwrap_err();
+
+    fs::remove_file(cluster.dir().join("host-0.tar")).unwrap();
+    run(&cluster, "cluster begin-backup").unwrap();
+    (0..2).for_each(|host| _ = save_host(&cluster, host).unwrap());
+    assert!(run(&cluster, "cluster end-backup").unwrap().contains("is complete"));
+    let archive = fs::read(cluster.dir().join("host-0.tar")).unwrap();
+    assert!(String::from_utf8_lossy(&archive).contains(&format!("{job}/result/")));
+}
+
+#[test]
+fn a_linked_store_that_moves_to_a_bucket_is_emptied_and_nothing_else_on_its_disk() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 1));
+    let job = reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 4")).id;
+    let dir = name_bucket(&mut cluster, &serve().1);
+    let [disk, backup] = ["disk", "backup"].map(|name| cluster.dir().join(name));
+    fs::rename(dir.join("store"), &disk).unwrap();
+    fs::create_dir(disk.join("2024")).and_then(|()| fs::write(disk.join("2024/notes"), "mine")).unwrap();
+    store_with_a_part(&backup);
+    fs::create_dir(dir.join("incoming")).unwrap();
+    for (target, link) in [(&disk, "store"), (&backup, "incoming/backup")] {
+        std::os::unix::fs::symlink(target, dir.join(link)).unwrap();
+    }
+    start(&mut cluster);
+    fetch(&cluster, job);
+    let left: Vec<_> = fs::read_dir(&disk).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+    assert_eq!(left, ["2024"]);
+    assert!(backup.join(JOB.to_string()).exists());
+    run(&cluster, "cluster begin-backup").and_then(|_| save_host(&cluster, 0)).unwrap();
+}
+
+#[test]
+fn a_backup_does_not_save_a_damaged_object_of_the_bucket() {
+    let (s3, endpoint) = serve();
+    block_on(block_on(open(&endpoint)).save(JOB, Kind::Input, &part())).unwrap();
+    for (_, bytes) in s3.lock().unwrap().objects.iter_mut().filter(|(name, _)| name.contains('/')) {
+        *bytes = vec![2; 100].into();
+    }
+    assert!(read_all(&endpoint).unwrap_err().to_string().contains("does not match"));
 }
