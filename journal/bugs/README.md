@@ -278,6 +278,7 @@ A limit was also often written into the documents where a few lines would have m
 | [split-favours-draining](split-favours-draining.md) | In a split, draining notaries outvoted those that stay |
 | [staggered-backups](staggered-backups.md) | The runbook's backups, all restored, lost a result from before the newest of them |
 | [stale-roster-stalls-jobs](stale-roster-stalls-jobs.md) | Jobs stood still beside a coordinator that had missed a rotation |
+| [stale-tally-passes-lie](stale-tally-passes-lie.md) | After a restore, a liar's output for an upload's earlier closing passed its seal |
 | [stalled-downloads-exhaust-memory](stalled-downloads-exhaust-memory.md) | Downloads that were never read took a notary past its 2 GB |
 | [stalled-tables-hold-up-wide-jobs](stalled-tables-hold-up-wide-jobs.md) | The threat model said that hostile workers could hold up a job of over 3,000 reducers |
 | [stand-in-copies-not-restored](stand-in-copies-not-restored.md) | Replacing disks in turn beside absent notaries lost a result |

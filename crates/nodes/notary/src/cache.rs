@@ -35,6 +35,10 @@ impl<K: Hash + Eq + Clone + Send + Sync + 'static, V: Clone + Send + Sync + 'sta
         self.0.get(&(job, key)).await
     }
 
+    pub fn clear(&self) {
+        self.0.invalidate_all();
+    }
+
     pub async fn insert(&self, job: JobId, key: K, value: V) {
         self.0.insert((job, key), value).await;
     }

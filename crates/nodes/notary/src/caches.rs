@@ -41,8 +41,8 @@ pub(crate) struct Caches {
     pub listings: JobCache<(), Arc<Listing>>,
     pub inputs: JobCache<PieceRef, Piece>,
     pub tables: JobCache<Root, Arc<PieceTable>>,
-    /// By tally round and source: a tally for each task that reads the source.
-    pub tallies: JobCache<(u8, TallySource), Arc<[Tally]>>,
+    /// By plan, tally round and source: a tally for each task that reads the source.
+    pub tallies: JobCache<(Hash, u8, TallySource), Arc<[Tally]>>,
 }
 
 /// The proven bytes that imply a list of tallies.

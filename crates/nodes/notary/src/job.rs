@@ -5,20 +5,22 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use assay_commitment::{PieceRef, Root};
+use assay_commitment::{Hash, PieceRef, Root};
 use assay_dataflow::{JobId, Pipeline, Splits};
 use assay_protocol::{AttemptId, EarlyMapper, StorageState};
 
 use crate::error::Error;
 
 /// A job that was running when the notary last asked. The facts that come from the ledger change only if that goes back in
-/// time, so they are safe to cache until a fresh answer [undoes](Self::is_undone_by) them.
+/// time, so they are safe to cache until the next leader, or until a fresh answer [undoes](Self::is_undone_by) them.
 pub(crate) struct RunningJob {
     pub id: JobId,
     pub pipeline: Arc<Pipeline>,
     /// The pipeline that its parts were tallied for, as they came.
     pub draft: Arc<Pipeline>,
     input: KnownInput,
+    /// The hash of the pipeline and the input. A restore can reopen an upload, which may then be closed with others.
+    pub plan: Hash,
     sorted_parts: Vec<PieceRef>,
     /// The tables that each attempt has brought to this notary.
     pub table_uploads: Mutex<BTreeMap<AttemptId, Vec<Root>>>,
@@ -38,6 +40,7 @@ impl RunningJob {
         sorted_parts.sort();
         Self {
             id,
+            plan: Hash::of_value("assay closed job", &(&*pipeline, &*splits)),
             draft,
             pipeline,
             input: KnownInput::Closed(splits),
@@ -51,6 +54,7 @@ impl RunningJob {
         sorted_parts.sort();
         Self {
             id,
+            plan: Hash::of_value("assay early mapper", &(&*pipeline, index, &split)),
             draft,
             pipeline,
             input: KnownInput::OneSplit(index, split),

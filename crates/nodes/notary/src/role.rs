@@ -31,6 +31,9 @@ pub trait NotaryService: LocalStore {
     /// Adjudicates, spot-checks, seals, persists or publishes. The future is dropped if the attempt is ended first.
     async fn perform(&self, attempt: &mut Attempt) -> io::Result<Finding>;
 
+    /// A leader has got in touch. Its ledger may have gone back in time, and may say other things of a job than before.
+    fn meet_leader(&self) {}
+
     /// The job is over, so whatever is cached for it may go.
     fn forget(&self, job: JobId);
 }
@@ -93,6 +96,7 @@ impl Role for NotaryRole {
     fn hear(&self, node: &Arc<RunnerNode>, message: &ToRunner) {
         match *message {
             ToRunner::TakeInventory => {
+                self.service.meet_leader();
                 node.download_limit().into_iter().for_each(|limit| node.report(Report::LinkLimit(limit)));
             }
             ToRunner::TimeUplink(Peer { id: worker, .. }) => {

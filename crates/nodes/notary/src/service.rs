@@ -41,6 +41,10 @@ impl NotaryService for Notary {
         }
     }
 
+    fn meet_leader(&self) {
+        self.caches.jobs.clear();
+    }
+
     /// This is only a hint to the store, which asks the ledger before it deletes anything.
     fn forget(&self, job: JobId) {
         self.caches.evict(job);

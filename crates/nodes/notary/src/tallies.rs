@@ -52,7 +52,11 @@ impl Notary {
         if job.pipeline.is_sealed_against_input(task.stage) {
             job.whole_input()?;
             let load = async { Ok(self.implied_by_input(job, keys).await?.into()) };
-            let sums = self.caches.tallies.get(job.id, (keys.round, TallySource::WholeInput), load).await?;
+            let sums = self
+                .caches
+                .tallies
+                .get(job.id, (job.plan, keys.round, TallySource::WholeInput), load)
+                .await?;
             return Ok(sums[task.index as usize]);
         }
         if job.pipeline.producer_stage(task.stage).is_none() {
@@ -60,7 +64,7 @@ impl Notary {
         }
         let piece = job.pipeline.reads(task).piece as usize;
         stream::iter(job.pipeline.producers(task))
-            .map(|producer| self.implied_by_task(keys, producer))
+            .map(|producer| self.implied_by_task(job, keys, producer))
             .buffer_unordered(LOADS_AT_ONCE)
             .try_fold(Tally::default(), |sum, implied| future::ok(sum + implied[piece]))
             .await
@@ -136,19 +140,25 @@ impl Notary {
         Ok(tallies)
     }
 
-    async fn implied_by_task(&self, keys: &TallyKeys, task: TaskId) -> Result<Arc<[Tally]>, Error> {
+    async fn implied_by_task(
+        &self,
+        job: &RunningJob,
+        keys: &TallyKeys,
+        task: TaskId,
+    ) -> Result<Arc<[Tally]>, Error> {
         let load = async {
-            let key = Kind::Tally.key(keys.job, keys.name(Subject::Implied(task)));
+            let subject = Subject::Implied { task, plan: job.plan };
+            let key = Kind::Tally.key(keys.job, keys.name(subject));
             let stored = self.store.load(key).await.map_err(|why| Error::from(why).in_output_of(task))?;
-            let tallies = keys.decrypt(Subject::Implied(task), &stored);
+            let tallies = keys.decrypt(subject, &stored);
             Ok(tallies.ok_or(assay_store::Error::Corrupt(key))?.into())
         };
-        self.caches.tallies.get(keys.job, (keys.round, TallySource::Task(task)), load).await
+        self.caches.tallies.get(keys.job, (job.plan, keys.round, TallySource::Task(task)), load).await
     }
 
     /// Saves what an output implies for its consumers, once its seal holds.
     ///
-    /// Only one output of a task can pass its seal, so the tallies are named by the task and not by the root. After an
+    /// Under one plan, only one output of a task can pass its seal, so the tallies are not named by the root. After an
     /// audited stage that is not so, and those seals read their inputs instead ([`Seal::reads_inputs`]).
     pub async fn save_implied(
         &self,
@@ -157,7 +167,8 @@ impl Notary {
         task: TaskId,
         implied: &[Tally],
     ) -> Result<(), Error> {
-        self.save_tallies(keys, Subject::Implied(task), implied, job.pipeline.consumers(task).len()).await
+        let subject = Subject::Implied { task, plan: job.plan };
+        self.save_tallies(keys, subject, implied, job.pipeline.consumers(task).len()).await
     }
 
     /// Tallies that can be worked out again, if they are at hand.

@@ -32,8 +32,9 @@ pub(crate) enum Subject {
     /// What an input part implies for each of the `width` tasks of the first sealed stage. The program and
     /// the width are named too, so that tallies made for a draft cannot serve a pipeline that differs from it.
     Part { part: Hash, program: Hash, width: u32 },
-    /// What a task's output, once its seal holds, implies for each of its consumers.
-    Implied(TaskId),
+    /// What a task's output, once its seal holds, implies for each of its consumers, under this
+    /// [plan](crate::job::RunningJob::plan).
+    Implied { task: TaskId, plan: Hash },
     /// What each split of a [group](crate::tally_groups) implies for each task of the first sealed stage.
     GroupRows(Hash),
     /// What they imply together.
@@ -92,7 +93,7 @@ mod tests {
 
     use super::*;
 
-    const SUBJECT: Subject = Subject::Implied(TaskId::new(1, 0));
+    const SUBJECT: Subject = Subject::Implied { task: TaskId::new(1, 0), plan: Hash([0; 32]) };
 
     fn tally_keys(secret: u8, job: u64, round: u8) -> TallyKeys {
         TallyKeys::new(&TallySecret(Hash([secret; 32])), JobId(job), round)
@@ -116,7 +117,10 @@ mod tests {
         let stored = tally_keys(0, 0, 0).encrypt(SUBJECT, &tallies);
         assert!(tally_keys(0, 0, 0).decrypt(SUBJECT, &stored) == Some(tallies));
         assert!(others().iter().all(|other| other.decrypt(SUBJECT, &stored).is_none()));
-        assert!(tally_keys(0, 0, 0).decrypt(Subject::Implied(TaskId::new(1, 1)), &stored).is_none());
+        for (index, plan) in [(1, 0), (0, 1)] {
+            let other = Subject::Implied { task: TaskId::new(1, index), plan: Hash([plan; 32]) };
+            assert!(tally_keys(0, 0, 0).decrypt(other, &stored).is_none());
+        }
     }
 
     proptest! {

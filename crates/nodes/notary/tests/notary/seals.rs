@@ -126,6 +126,36 @@ async fn a_lie_breaks_the_seal_and_implies_nothing() {
     assert!(grid.files(0, "result").is_empty());
 }
 
+/// The ledger has gone back to the open upload, while the notary kept its store and went on running.
+#[tokio::test]
+async fn no_output_of_a_jobs_earlier_closing_passes_a_seal() {
+    let mut grid = Grid::start(1).await;
+    let mut names = Vec::new();
+    for part in parts(6, 40_000) {
+        names.push(grid.upload(0, &part).await.unwrap());
+    }
+    for input in [&names[..5], &names[1..]] {
+        let earlier = std::mem::take(&mut grid.outputs);
+        let assert_earlier_fails = async |grid: &mut Grid, task| {
+            let Some(output) = earlier.get(&task) else { return };
+            grid.outputs.insert(task, output.clone());
+            assert!(!grid.seal_holds(0, task).await, "the earlier output of {task:?} passes");
+        };
+        grid.begin(input.into());
+        grid.tell(&grid.notary(0), ToRunner::TakeInventory).await;
+        assert_earlier_fails(&mut grid, REDUCER).await;
+        let worker = grid.worker(None).await;
+        grid.produce_stage(&worker, 0).await;
+        for reducer in grid.stage(1) {
+            grid.produce(&worker, reducer).await;
+            assert!(grid.seal_holds(0, reducer).await, "an honest table");
+        }
+        assert_earlier_fails(&mut grid, SHARD).await;
+        grid.produce(&worker, SHARD).await;
+        assert!(grid.seal_holds(0, SHARD).await, "an honest shard");
+    }
+}
+
 #[tokio::test]
 async fn a_replacement_waits_while_the_table_that_it_replaces_is_out_of_reach() {
     let (mut grid, _worker) = mapped(3).await;
