@@ -46,7 +46,7 @@ fn check_gets_own_sample(earlier: &[&StageEntry], stage: &StageEntry, has_input:
         _ => false,
     };
     // A command's standard output is its output 0, which would make every record the first sample's.
-    let names_outputs = producer.command.iter().any(|argument| argument.contains("/out"));
+    let names_outputs = producer.command.iter().skip(1).any(|argument| names_other_outputs(argument));
     if producer_chooses && producer.is_command() && !names_outputs {
         return Err(format!(
             "has tasks = \"samples\", but all that the command of \"{}\" prints would go to the first sample; leave the \
@@ -62,6 +62,16 @@ fn check_gets_own_sample(earlier: &[&StageEntry], stage: &StageEntry, has_input:
          tasks = \"samples\" too, or say edge = \"all-to-all\" and have it write sample n to output n",
         producer.name
     ))
+}
+
+/// Whether the argument has `/out`, or a path in it other than that of the standard output, as in `--to=/out/1` or `-o/out/1`.
+fn names_other_outputs(argument: &str) -> bool {
+    argument.split(['=', ',', ':', ' ']).filter_map(|word| word.find('/').map(|at| word.split_at(at))).any(
+        |(before, path)| {
+            let begins_path = ["", "."].contains(&before) || before.starts_with('-');
+            begins_path && (path == "/out" || path.starts_with("/out/") && path != "/out/0")
+        },
+    )
 }
 
 fn words_in_braces(argument: &str) -> impl Iterator<Item = &str> {

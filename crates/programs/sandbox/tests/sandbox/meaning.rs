@@ -49,6 +49,20 @@ fn a_stage_by_sample_is_refused_after_one_that_mixes_samples() {
 }
 
 #[test]
+fn only_a_path_that_begins_with_out_shows_that_a_command_chooses_its_outputs() {
+    let after = |argument: &str| {
+        let command = format!("tasks = 'samples', command = ['m.wasm', '{argument}']");
+        refusal(LINES, &[&command, "tasks = 'samples', edge = 'all-to-all'"], SHEET)
+    };
+    for other in ["ref/outgroup.fa", "--in=build/out/1", "/output", "/out/0"] {
+        assert_refused(after(other), "would go to the first sample");
+    }
+    for output in ["/out", "--prefix=/out/", "-o/out/{task}", "./out/%d", "/out/0,/out/1"] {
+        assert_eq!(after(output), None, "{output}");
+    }
+}
+
+#[test]
 fn a_field_that_cannot_be_filled_in_is_refused() {
     let sweep = |tasks: &str, argument: &str, column: &str, more: &str| {
         let stage = format!("{more} tasks = {tasks}, command = ['m.wasm', '{argument}']");
