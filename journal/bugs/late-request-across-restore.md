@@ -1,10 +1,8 @@
 # A command that was held up across a whole restore undid later ones
 
-**Part of this bug is open.**
-
 - **Found by** an independent check of the promises under faults.
 - **How it showed:** A `retention set 1s --delete-older` that a proxy had held took effect after two confirmed corrections.
-- **Cause:** A restore takes the count of edits back, and a request with a higher count passed for one that had seen everything.
-- **Fix:** Such a request counts as having seen nothing. That holds only until the count has caught up again: the ledger should move it far ahead when it notices a restore.
-- **Test:** `a_request_from_before_a_restore_that_has_seen_more_edits_than_there_are_undoes_none`. What is left has none.
-- **Cost:** None.
+- **Cause:** A request said how many edits its sender had seen, and a restore takes that count back. The first fix refused only a count from the future, which held until the count had caught up.
+- **Fix:** A request names a *mark*, which is a hash of all edits so far. One whose mark is not in this history is refused. The ledger need not notice the restore, so that also holds after a forced recovery or a snapshot of whole disks.
+- **Test:** `a_request_from_another_history_undoes_nothing_however_many_edits_there_have_been`; `a_request_from_before_a_restore_that_has_seen_more_edits_than_there_are_undoes_none`.
+- **Cost:** 8 bytes for each edit that is remembered. `/v1/edits` gives `mark` in place of `count`.

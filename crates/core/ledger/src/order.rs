@@ -6,8 +6,9 @@
 //!
 //! 1. An order whose token has been revoked is refused.
 //! 2. A copy of an order that was decided already gets the same outcome, and has no effect. That holds for a refusal too.
-//! 3. An order is refused if another has been about the same [`Subject`] since its sender looked. One that only
-//!    carries an upload forward is never refused, but it counts against those that would discard the upload.
+//! 3. An order is refused if another has been about the same [`Subject`] since its sender looked, or if what its sender saw
+//!    is not in this history, as after a restore. One that only carries an upload forward is never refused, but it counts
+//!    against those that would discard the upload.
 //! 4. An order whose sender has not said how much it had seen may be of any age. It is refused unless nothing can have
 //!    overtaken it.
 
@@ -32,9 +33,9 @@ pub struct Order {
     pub token: Hash,
     /// The same for every copy of one request, whichever coordinator it went through.
     pub request: Hash,
-    /// [`Ledger::edit_count`], from before anything was read that the action depends on.
+    /// [`Ledger::edit_mark`], from before anything was read that the action depends on.
     pub edits_seen: u64,
-    /// Whether that is the sender's count. Otherwise it is the coordinator's, from when the request arrived.
+    /// Whether that is the sender's mark. Otherwise it is the coordinator's, from when the request arrived.
     pub is_tagged: bool,
     /// What to do.
     pub action: Action,
@@ -127,7 +128,8 @@ enum Subject<'a> {
 /// The latest orders that had a [`Subject`], oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Edits {
-    forgotten: u64,
+    /// The mark of the last one that is forgotten.
+    first_mark: u64,
     kept: Vector<Edit>,
     /// The uploads that have been taken up since they were opened, and the jobs that have since they were acknowledged.
     pub taken_up: OrdSet<JobId>,
@@ -139,28 +141,39 @@ struct Edit {
     fields: u8,
     request: Hash,
     outcome: Outcome,
+    /// The ledger's mark after it.
+    mark: u64,
 }
 
 impl Edits {
-    /// Those after the first `seen`, unless some of them are forgotten.
-    fn since(&self, seen: u64) -> Option<Vector<Edit>> {
-        let skipped = seen.checked_sub(self.forgotten)?.min(self.kept.len() as u64);
-        Some(self.kept.skip(skipped as usize))
+    fn mark(&self) -> u64 {
+        self.kept.last().map_or(self.first_mark, |edit| edit.mark)
     }
 
-    fn add(&mut self, edit: Edit) {
-        self.kept.push_back(edit);
+    /// Those after the mark `seen`, unless that is forgotten, or is another history's.
+    fn since(&self, seen: u64) -> Option<Vector<Edit>> {
+        match self.kept.iter().rev().position(|edit| edit.mark == seen) {
+            Some(unseen) => Some(self.kept.skip(self.kept.len() - unseen)),
+            None => (seen == self.first_mark).then(|| self.kept.clone()),
+        }
+    }
+
+    fn add(&mut self, subject: Hash, fields: u8, request: Hash, outcome: Outcome) {
+        let Hash(digest) = Hash::of_value("assay edit mark", &(self.mark(), request));
+        // JSON's readers can be relied on for 53 bits.
+        let mark = u64::from_le_bytes(*digest.first_chunk().expect("a hash is longer")) >> 11;
+        self.kept.push_back(Edit { subject, fields, request, outcome, mark });
         if self.kept.len() > EDITS_KEPT_MAX {
-            self.kept.pop_front();
-            self.forgotten += 1;
+            self.first_mark = self.kept.remove(0).mark;
         }
     }
 }
 
 impl Ledger {
-    /// How many orders there have been that could overtake another. It never falls.
-    pub fn edit_count(&self) -> u64 {
-        self.tables().edits.forgotten + self.tables().edits.kept.len() as u64
+    /// A hash of all the orders so far that could overtake another, or 0 before the first. A count would come again after a
+    /// restore, and the ledger cannot notice every restore.
+    pub fn edit_mark(&self) -> u64 {
+        self.tables().edits.mark()
     }
 
     pub(crate) fn order(&mut self, order: Order, changes: &mut Vec<Change>) -> Outcome {
@@ -170,7 +183,8 @@ impl Ledger {
             return Outcome::Refused(Refusal::TokenRevoked);
         }
         let unseen = self.tables().edits.since(edits_seen);
-        if let Some(copy) = unseen.iter().flatten().find(|edit| edit.request == request) {
+        let may_be_copies = unseen.as_ref().unwrap_or(&self.tables().edits.kept);
+        if let Some(copy) = may_be_copies.iter().find(|edit| edit.request == request) {
             return copy.outcome.clone();
         }
         let Some(subject) = self.subject(&action).map(|it| Hash::of_value("assay subject", &it)) else {
@@ -189,7 +203,7 @@ impl Ledger {
             self.tables_mut().edits.taken_up.insert(id);
         }
         let outcome = self.act(action, changes);
-        self.tables_mut().edits.add(Edit { subject, fields, request, outcome: outcome.clone() });
+        self.tables_mut().edits.add(subject, fields, request, outcome.clone());
         outcome
     }
 

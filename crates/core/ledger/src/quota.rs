@@ -10,7 +10,7 @@ use assay_protocol::QuotaField;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Job, Ledger, Outcome, Refusal, UnixTime};
+use crate::{Change, Ending, Job, Ledger, Outcome, Refusal, UnixTime};
 
 /// The most parts and attachments that one upload is charged for. It leaves room for all that a job may have.
 const CHARGES_MAX: usize = 2 * PARTS_MAX as usize;
@@ -173,10 +173,24 @@ impl Ledger {
     /// Fails a job whose own code has just had the notaries store more than its submitter has room for. Only proven
     /// outputs count, so no worker can bring this about by lying.
     pub(crate) fn fail_if_over_quota(&mut self, id: JobId, at: UnixTime, changes: &mut Vec<Change>) {
-        let is_over = |owner| self.quota(owner).bytes.is_some_and(|limit| self.usage(owner).bytes > limit);
-        if self.running_job(id).is_some_and(|job| job.can_write_without_bound() && is_over(&job.owner)) {
+        if self.running_job(id).is_some_and(|job| job.can_write_without_bound() && self.has_no_room(job)) {
             let reason = "its outputs passed the submitter's quota of stored bytes; see `assay quota list`";
             self.on_job(id, changes, |work| work.fail(reason.into(), at));
         }
+    }
+
+    /// A built-in job's result may pass the limit. That takes no room from the jobs that were accepted before it.
+    fn has_no_room(&self, job: &Job) -> bool {
+        let Some(limit) = self.quota(&job.owner).bytes else { return false };
+        let excess = self.usage(&job.owner).bytes.saturating_sub(limit);
+        let is_excused = |other: &&Job| {
+            self.format() >= 3
+                && other.owner == job.owner
+                && !other.can_write_without_bound()
+                && !other.is_deleted
+                && matches!(other.ending, Some(Ending::Finalized { at, .. }) if at >= job.submitted)
+        };
+        excess > 0
+            && excess > self.jobs().filter(is_excused).map(Job::charged_bytes).fold(0, u64::saturating_add)
     }
 }

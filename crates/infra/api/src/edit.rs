@@ -17,10 +17,10 @@ pub const EDIT_HEADER: &str = "assay-edit";
 /// How far the grid's settings, accounts and uploads have been changed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Edits {
-    /// How many changes there have been. Send a change with the header `Assay-Edit: COUNT NONCE`, where NONCE is a random
+    /// A number that stands for all changes so far. Send a change with the header `Assay-Edit: MARK NONCE`, where NONCE is a random
     /// 64-bit number, and it takes effect at most once, and never after a later change to the same thing.
     /// Changes to settings, accounts' standing and publications need it. So does cancelling or deleting, by name or after a retry of the submission.
-    pub count: u64,
+    pub mark: u64,
 }
 
 /// A new description of the project.
@@ -37,7 +37,7 @@ pub struct NewProject {
 /// Names one request, and says what its sender had seen.
 #[derive(Clone, Copy, Debug)]
 pub struct EditTag {
-    /// The [count](Edits::count) that the sender read.
+    /// The [mark](Edits::mark) that the sender read.
     pub seen: u64,
     /// Random, and the same in every copy of the request.
     pub nonce: u64,

@@ -542,7 +542,7 @@ impl Client {
         change: impl FnOnce(Self) -> F,
     ) -> Result<T, Error> {
         let tag = match self.get("/v1/edits").await {
-            Ok(Edits { count }) => Some(EditTag { seen: count, nonce: rand::random() }),
+            Ok(Edits { mark }) => Some(EditTag { seen: mark, nonce: rand::random() }),
             // A grid of release 0.3.0.
             Err(Error::Refused(problem)) if problem.cause == Cause::NotFound => None,
             Err(error) => return Err(error),

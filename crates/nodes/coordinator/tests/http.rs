@@ -496,6 +496,24 @@ async fn a_request_from_before_a_restore_that_has_seen_more_edits_than_there_are
     assert_eq!((reply.status().as_u16(), grid.root.retention().await.unwrap().seconds), (412, seconds));
 }
 
+/// The two grids stand for the histories before and after a restore that nobody could notice.
+#[tokio::test]
+async fn a_request_from_another_history_undoes_nothing_however_many_edits_there_have_been() {
+    let (before, after) = (Grid::start().await, Grid::start().await);
+    let days = |days: u64| assay_api::NewRetention { seconds: Some(days * 86_400), delete_older: false };
+    before.root.set_retention(days(1)).await.unwrap();
+    let edits = reqwest::Client::new().get(format!("{}/v1/edits", before.url)).bearer_auth(ROOT_TOKEN);
+    let edits: Value = edits.send().await.unwrap().json().await.unwrap();
+    let tag = format!("{} 7", edits.as_object().unwrap().values().next().unwrap());
+    for correction in [25, 26] {
+        after.root.set_retention(days(correction)).await.unwrap();
+        let held = reqwest::Client::new().post(format!("{}/v1/retention", after.url));
+        let held = held.bearer_auth(ROOT_TOKEN).header(assay_api::EDIT_HEADER, &tag);
+        let status = held.json(&serde_json::json!({"seconds": 25})).send().await.unwrap().status().as_u16();
+        assert_eq!((status, after.root.retention().await.unwrap().seconds), (412, days(correction).seconds));
+    }
+}
+
 #[tokio::test]
 async fn changes_to_one_quota_that_are_made_at_once_all_stand() {
     let grid = Grid::start().await;
@@ -745,8 +763,15 @@ async fn of_changes_to_one_limit_that_are_made_at_once_none_is_lost_and_equal_on
     let grid = Grid::start().await;
     grid.client(Scope::Submit).await;
     let add_one = |quota: &mut assay_api::Quota| quota.jobs_max = Some(quota.jobs_max.unwrap_or(0) + 1);
+    // Only another's success may cause a refusal, and there are nine others.
     let until_in_turn = async || {
-        while cause(grid.root.change_quota("someone", &[JobsMax], add_one).await) == Some(Cause::Outdated) {}
+        for _ in 0..9 {
+            match cause(grid.root.change_quota("someone", &[JobsMax], add_one).await) {
+                Some(Cause::Outdated) => {}
+                refusal => return assert_eq!(refusal, None),
+            }
+        }
+        grid.root.change_quota("someone", &[JobsMax], add_one).await.unwrap();
     };
     futures::future::join_all((0..10).map(|_| until_in_turn())).await;
     assert_eq!(grid.root.quotas().await.unwrap().pop().unwrap().quota.jobs_max, Some(10));

@@ -255,9 +255,9 @@ impl GridClient {
         // A cancel may work even if we never see it end, so the record learns of it beforehand too.
         self.record.note(RecordedEvent::Cancel { via, job: job.into(), reply: Reply::Abandoned });
         let call = async {
-            // Without a count, the cancellation is as old as can be, and is refused.
+            // Without a mark, the cancellation is as old as can be, and is refused.
             let seen = match send::<Value>(self.request(Method::GET, via, "/v1/edits")).await {
-                Reply::Ok(edits) => edits["count"].as_u64().unwrap_or(0),
+                Reply::Ok(edits) => edits["mark"].as_u64().unwrap_or(0),
                 _ => 0,
             };
             let request = self.request_as(token, Method::POST, via, &format!("/v1/jobs/{job}/cancel"));

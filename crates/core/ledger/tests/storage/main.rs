@@ -153,7 +153,7 @@ impl Grid {
     /// A new request by the root token, whose sender has seen all that there is now.
     fn draft(&mut self, action: Action) -> Command {
         self.requests += 1;
-        let (request, edits_seen) = (Hash::of_value("request", &self.requests), self.ledger.edit_count());
+        let (request, edits_seen) = (Hash::of_value("request", &self.requests), self.ledger.edit_mark());
         Command::Order(Box::new(Order { token: Hash([2; 32]), request, edits_seen, is_tagged: true, action }))
     }
 
@@ -345,4 +345,21 @@ fn a_built_in_jobs_outputs_do_not_use_up_the_quota_of_its_submitters_other_jobs(
     grid.submit(1, &[piece(1, 10)]);
     grid.store(1, 0);
     assert_eq!(grid.usage(), (10, 1));
+}
+
+#[test]
+fn a_users_pipeline_is_not_failed_for_a_built_in_result_that_came_after_it_was_accepted() {
+    for (limit, phase) in [(RESULT_BYTES + 10, Phase::Finalized), (RESULT_BYTES + 9, Phase::Failed)] {
+        let mut grid = Grid::new();
+        let built_in = grid.pipeline.clone();
+        grid.limit(Some(limit), None);
+        grid.pipeline.program.attachments = vec![piece(1, 10)];
+        grid.open(1);
+        grid.submit(1, &[]);
+        let users = std::mem::replace(&mut grid.pipeline, built_in);
+        grid.run(2, 5);
+        grid.pipeline = users;
+        grid.finish(1, 6);
+        assert_eq!(grid.ledger.job(JobId(1)).unwrap().phase, phase);
+    }
 }

@@ -14,10 +14,10 @@ use super::{
 };
 use crate::{rotation, shared::Shared};
 
-/// Count the changes so far, for the header that keeps a change from taking effect late.
+/// Get the mark of the changes so far, for the header that keeps a change from taking effect late.
 #[utoipa::path(get, path = "/v1/edits", tag = "jobs", responses((status = OK, body = Edits)))]
 pub async fn edits(Reader(ledger): Reader) -> Json<Edits> {
-    Json(Edits { count: ledger.edit_count() })
+    Json(Edits { mark: ledger.edit_mark() })
 }
 
 pub(super) fn edit_tag(headers: &HeaderMap) -> Result<Option<EditTag>, Problem> {
@@ -47,15 +47,14 @@ impl Submitter {
     }
 
     fn command(&self, action: Action) -> Command {
-        let read = self.ledger.edit_count();
+        let read = self.ledger.edit_mark();
         let EditTag { seen, nonce } = self.tag.unwrap_or(EditTag { seen: read, nonce: rand::random() });
         // One token cannot pass its request off as a copy of another's.
         let request = Hash::of_value("assay request", &(self.token, nonce));
         Command::Order(Box::new(Order {
             token: self.token,
             request,
-            // A count from the future is from before a restore, and its sender has seen nothing of this history.
-            edits_seen: if seen > read { 0 } else { seen },
+            edits_seen: seen,
             is_tagged: self.tag.is_some(),
             action,
         }))
