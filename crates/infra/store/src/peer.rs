@@ -36,7 +36,9 @@ use crate::{
     body::{IncomingObject, length},
     holdings::{self, Holdings, HoldingsQuery},
     presence::{Presence, SUSPECT_AFTER},
-    routes::{FINALIZED, HOLDINGS, OBJECTS, PING, Ping, Pong, REVISION, SENDING, WRITTEN_OFF, revision},
+    routes::{
+        FINALIZED, HOLDINGS, JOBS, OBJECTS, PING, Ping, Pong, REVISION, SENDING, WRITTEN_OFF, revision,
+    },
 };
 
 /// Each request that waits for its answer has a connection to itself. This many small objects still share one sync.
@@ -46,6 +48,8 @@ const BUFFERED_BYTES_MAX: u64 = 10 << 20;
 /// About the most uploads and copies that take turns on a notary's link.
 const STREAMS_ON_LINK_MAX: u64 = 256;
 const PONG_BYTES_MAX: usize = 32;
+/// Room for 1.6 million, which is more than the ledger can list.
+const JOBS_BYTES_MAX: usize = 16 << 20;
 
 /// Another notary's part of the store, as this notary sees it.
 pub(crate) struct PeerStore {
@@ -158,6 +162,11 @@ impl PeerStore {
     /// What it is writing to this notary. Like a ping, this waits for no turn.
     pub async fn on_their_way_here(&self) -> Result<Vec<Key>, Error> {
         Ok(self.client.call(&self.peer, SENDING, &(), arriving::ANSWER_BYTES_MAX).await?)
+    }
+
+    /// The jobs of which it has anything.
+    pub async fn jobs(&self) -> Result<Vec<JobId>, Error> {
+        Ok(self.wait(self.client.call(&self.peer, JOBS, &(), JOBS_BYTES_MAX), &Notify::new()).await?)
     }
 
     /// Whether it has a record that the job was finalized.

@@ -1,7 +1,7 @@
 //! Restoring missing copies (anti-entropy repair), and reading every copy back to find corruption (scrubbing).
 //!
 //! Each notary pulls what it should hold and lacks. So one mechanism covers an empty disk, an old disk, a corrupt
-//! file and a missed write. It copies only what the ledger says is still needed.
+//! file and a missed write. It copies only what the ledger says is still needed, or a backup may need.
 
 use std::time::Duration;
 

@@ -6,6 +6,7 @@
 //! | `GET` of the same | The object. A copy that fails its check breaks off before its last byte. |
 //! | `HEAD` of the same | Its length, once the copy has been read through and found good and durable. |
 //! | `POST /store/copies` | The good copies of each of some jobs, as a stream: see [`holdings`](mod@holdings). |
+//! | `POST /store/jobs` | The jobs of which it has anything. |
 //! | `POST /store/sending` | The objects that this notary is writing to the caller just now. |
 //! | `POST /store/finalized` | Whether this notary has a record that a job was finalized. |
 //! | `POST /store/ping` | A [`Pong`]. |
@@ -42,6 +43,7 @@ use crate::{
 
 pub(crate) const OBJECTS: &str = "/store/objects";
 pub(crate) const HOLDINGS: &str = "/store/copies";
+pub(crate) const JOBS: &str = "/store/jobs";
 pub(crate) const SENDING: &str = "/store/sending";
 pub(crate) const FINALIZED: &str = "/store/finalized";
 pub(crate) const PING: &str = "/store/ping";
@@ -79,6 +81,7 @@ impl Store {
         let routes = Router::new()
             .route(&format!("{OBJECTS}/{{*key}}"), get(read).put(write).head(confirm))
             .route(HOLDINGS, post(holdings))
+            .route(JOBS, post(jobs))
             .route(SENDING, post(sending))
             .route(FINALIZED, post(finalized))
             .route(PING, post(ping))
@@ -146,6 +149,10 @@ async fn holdings(
         [(REVISION, store.revision.to_string()), (WRITTEN_OFF, written_off.join(","))],
         Body::from_stream(frames),
     )
+}
+
+async fn jobs(State(store): State<Arc<Store>>, _: Postcard<()>) -> Result<Postcard<Vec<JobId>>, Error> {
+    store.volume.jobs().await.map(Postcard)
 }
 
 async fn sending(State(store): State<Arc<Store>>, caller: Caller, _: Postcard<()>) -> Postcard<Vec<Key>> {

@@ -23,24 +23,27 @@ impl Store {
     pub(crate) async fn keep_shedding(&self, ledger: &dyn LedgerQueries) {
         loop {
             sleep(RETRY_AFTER).await;
-            if self.health().is_complete() && self.shed(ledger).await == Ok(true) {
+            // A full disk may get the rest of its share only by this.
+            let is_full = self.repair_state.lock().unwrap().is_full;
+            if (is_full || self.health().is_complete()) && self.shed(ledger).await == Ok(true) {
                 sleep(SHED_EVERY).await;
             }
         }
     }
 
     /// Deletes this notary's copies of results that are not its share, and that all their owners have. Returns whether none
-    /// is left. A draining notary keeps everything.
+    /// is left. A draining notary keeps everything. One job's trouble, such as no room to rewrite its pack, holds up no other.
     pub async fn shed(&self, ledger: &dyn LedgerQueries) -> Result<bool, Error> {
-        let mut is_done = true;
+        let mut is_done = Ok(true);
         if self.peers.len() >= self.copies(Kind::Result) && !self.draining.contains(&self.me) {
             for (job, needed) in ledger.jobs().await? {
                 if matches!(needed, Needed::Result { .. }) {
-                    is_done &= self.shed_job(job, ledger).await?;
+                    let shed = self.shed_job(job, ledger).await;
+                    is_done = is_done.and_then(|so_far| Ok(so_far & shed?));
                 }
             }
         }
-        Ok(is_done)
+        is_done
     }
 
     async fn shed_job(&self, job: JobId, ledger: &dyn LedgerQueries) -> Result<bool, Error> {

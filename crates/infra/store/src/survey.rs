@@ -91,7 +91,36 @@ impl Store {
                 }
             }
         }
+        // Asked last: a job that the ledger no longer listed may have ended during a backup.
+        if !self.peers.is_empty()
+            && !self.health().is_caught_up()
+            && survey.unless_failed(ledger.is_backing_up().await) == Some(true)
+        {
+            self.survey_for_backup(&mut survey).await;
+        }
         survey
+    }
+
+    /// A backup's ledger may rely on what the present one no longer needs. None of that is deleted meanwhile, so a disk that may
+    /// have lost copies gets its share of all that the others hold.
+    async fn survey_for_backup(&self, survey: &mut Survey) {
+        for peer in &self.peers {
+            if peer.is_silent() {
+                survey.may_have_missed_objects |= !peer.presence.is_written_off();
+                continue;
+            }
+            let jobs = survey.unless_failed(peer.jobs().await).unwrap_or_default();
+            for jobs in jobs.chunks(JOBS_AT_ONCE) {
+                let query = HoldingsQuery { jobs: jobs.into(), scope: ListScope::Everything };
+                let Some(theirs) = survey.unless_failed(peer.holdings(&query, &[]).await) else { break };
+                let ours: Vec<_> = self.volume.clone().holdings(query).collect().await;
+                // A job that cannot be listed has no use to a backup. If the ledger needs it, the survey has failed already.
+                for (theirs, ours) in theirs.into_iter().zip(ours).filter_map(|(a, b)| a.ok().zip(b.ok())) {
+                    let lacking = theirs.into_iter().filter(|(key, _)| !ours.contains_key(key));
+                    survey.missing.extend(lacking.filter(|&(key, _)| self.should_hold(key)));
+                }
+            }
+        }
     }
 
     /// What a job needs that seems to have lost objects. If a restore has taken it back, its input is gone only because it was

@@ -24,7 +24,9 @@ const SLOW_OUTCOME_KEPT_FOR: Duration = Duration::from_secs(8);
 /// Each lists the whole upload, and several sources may finish at once.
 const FOR_AN_UPLOAD_MAX: usize = 8;
 
-type Outcome = watch::Receiver<Option<Result<(), Problem>>>;
+/// A piece that was found lost, if any.
+pub(crate) type Verdict = Result<Option<PieceRef>, Problem>;
+type Outcome = watch::Receiver<Option<Verdict>>;
 
 /// Those that are under way or kept, by their upload and the hash of their pieces.
 #[derive(Clone, Default)]
@@ -32,12 +34,12 @@ pub(crate) struct Confirmations(Arc<Mutex<BTreeMap<(JobId, Hash), Outcome>>>);
 
 impl Confirmations {
     /// The outcome of `confirm`, or of the confirmation of the same pieces that has already begun.
-    pub async fn join<F: Future<Output = Result<(), Problem>> + Send + 'static>(
+    pub async fn join<F: Future<Output = Verdict> + Send + 'static>(
         &self,
         upload: JobId,
         pieces: Vec<PieceRef>,
         confirm: impl FnOnce(Vec<PieceRef>) -> F,
-    ) -> Result<(), Problem> {
+    ) -> Verdict {
         let (key, later) = ((upload, Hash::of_value("assay confirmation", &pieces)), || {
             Cause::Unavailable.because(STILL_CONFIRMING)
         });
@@ -56,7 +58,7 @@ impl Confirmations {
     fn begin(
         &self,
         key: (JobId, Hash),
-        confirming: impl Future<Output = Result<(), Problem>> + Send + 'static,
+        confirming: impl Future<Output = Verdict> + Send + 'static,
     ) -> Outcome {
         let ((sender, outcome), all, began) = (watch::channel(None), self.0.clone(), Instant::now());
         tokio::spawn(async move {
@@ -80,7 +82,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_confirmation_outlasts_its_askers_and_only_its_outcome_is_kept_for_a_moment() {
-        let (all, lost) = (Confirmations::default(), Err(Cause::Lost.because("lost")));
+        let (all, lost) = (Confirmations::default(), Ok(Some(PieceRef::of(b"lost"))));
         let ask = |seconds, outcome| {
             let confirm = move |_| async move {
                 sleep(Duration::from_secs(seconds)).await;
@@ -89,11 +91,11 @@ mod tests {
             timeout(Duration::from_secs(4), all.join(JobId(1), Vec::new(), confirm))
         };
         for _ in 0..2 {
-            assert!(ask(16, Ok(())).await.is_err());
+            assert!(ask(16, Ok(None)).await.is_err());
             sleep(Duration::from_secs(5)).await;
         }
-        assert_eq!(ask(16, Ok(())).await.unwrap(), Ok(()));
+        assert_eq!(ask(16, Ok(None)).await.unwrap(), Ok(None));
         sleep(SLOW_OUTCOME_KEPT_FOR).await;
-        assert_eq!([ask(1, lost.clone()).await.unwrap(), ask(1, Ok(())).await.unwrap()], [lost, Ok(())]);
+        assert_eq!([ask(1, lost.clone()).await.unwrap(), ask(1, Ok(None)).await.unwrap()], [lost, Ok(None)]);
     }
 }

@@ -20,6 +20,8 @@ use crate::{Config, notary::Notary};
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 /// A store gets this name while it is being deleted, so that a crash leaves no half of it under its own.
 const DONE: &str = "taken-in.deleting";
+/// In `incoming`: the bucket's copy, for a move to disks. Settings that still name the bucket must not use it up.
+const TO_DISKS: &str = "to-disks";
 /// In a store on disk: how often the grid's store had moved when this one was last in use.
 const MOVES: &str = "MOVES";
 
@@ -27,6 +29,7 @@ impl Config {
     /// What lies in [`INCOMING`](Self::INCOMING). With a bucket, also the disk's own store, as a backup from before the move has it.
     pub fn stores_to_take_in(&self) -> anyhow::Result<Vec<PathBuf>> {
         let (mut stores, own) = (entries(&self.dir.join(Self::INCOMING))?, self.dir.join("store"));
+        stores.retain(|dir| self.store.is_none() || !dir.ends_with(TO_DISKS));
         if self.store.is_some()
             && moves_of(&own)? <= self.store_moves.unwrap_or(0)
             && own.join(stamp::FILE_NAME).exists()

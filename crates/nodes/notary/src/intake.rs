@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use assay_api::{Cause, Problem};
+use assay_api::{Cause, Problem, STILL_CONFIRMING};
 use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::{JobId, Pipeline};
 use assay_https::Client;
@@ -18,13 +18,15 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{error::Error, notary::Notary};
+use crate::{confirmations::Verdict, error::Error, notary::Notary};
 
 /// Each is a part that has lost a copy, and may be held in memory.
 const SAVES_AT_ONCE: usize = 4;
 /// A name takes up to 42 bytes, and a job has at most 262,144 parts.
 const QUESTION_BYTES_MAX: usize = 16 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Less than a coordinator waits for an answer.
+const SECOND_LOOK_MAX: Duration = Duration::from_secs(3);
 const RETRY_AFTER: Duration = Duration::from_millis(250);
 
 impl Notary {
@@ -62,32 +64,42 @@ impl Notary {
             let Some((number, job, names)) = question else { continue };
             let (notary, client, coordinator) = (self.clone(), client.clone(), coordinator.clone());
             answering.spawn(async move {
-                let confirm = |names| notary.clone().confirm_unless_hung(job, names);
-                let answer = (number, notary.confirmations.join(job, names, confirm).await);
+                let answer = (number, notary.answer_question(job, names).await);
                 // If it is lost, the coordinator asks another notary, or its client asks again.
                 _ = timeout(CALL_TIMEOUT, client.call::<_, ()>(&coordinator, INPUT_ANSWER, &answer, 0)).await;
             });
         }
     }
 
-    async fn confirm_unless_hung(self: Arc<Self>, job: JobId, names: Vec<PieceRef>) -> Result<(), Problem> {
+    async fn answer_question(self: Arc<Self>, job: JobId, names: Vec<PieceRef>) -> Result<(), Problem> {
+        let confirm = |names| self.clone().confirm_unless_hung(job, names);
+        let Some(lost) = self.confirmations.join(job, names, confirm).await? else { return Ok(()) };
+        // That finding may be older than the question, and the piece may have been sent again since.
+        match timeout(SECOND_LOOK_MAX, self.store.is_saved(job, Kind::Input, lost)).await {
+            Ok(true) => Err(Cause::Unavailable.because(STILL_CONFIRMING)),
+            _ => Err(Error::Lost(Kind::Input.key(job, lost.hash)).into()),
+        }
+    }
+
+    async fn confirm_unless_hung(self: Arc<Self>, job: JobId, names: Vec<PieceRef>) -> Verdict {
         tokio::select! {
             confirmed = self.confirm_whole_input(job, names) => Ok(confirmed?),
             why = self.store.until_withdrawn(|why| matches!(why, Withdrawal::Disk(_))) => Err(Cause::Unavailable.because(why)),
         }
     }
 
-    /// Succeeds if each of an upload's pieces has its copies now, whatever was acknowledged earlier.
-    async fn confirm_whole_input(&self, job: JobId, names: Vec<PieceRef>) -> Result<(), Error> {
+    /// Sees that each of an upload's pieces has its copies now, whatever was acknowledged earlier, or returns one that is lost.
+    async fn confirm_whole_input(&self, job: JobId, names: Vec<PieceRef>) -> Result<Option<PieceRef>, Error> {
         let Shortfall { too_few, gone } =
             self.store.input_shortfall(job, &names.into_iter().collect()).await?;
-        let confirm = |name: PieceRef| async move {
-            match self.confirm_input(job, name).await {
-                Err(error) if error.is_loss() => Err(Error::Lost(Kind::Input.key(job, name.hash))),
-                confirmed => confirmed.map(drop),
-            }
-        };
-        stream::iter([gone, too_few].concat()).map(Ok).try_for_each_concurrent(SAVES_AT_ONCE, confirm).await
+        let confirm =
+            |name| async move { self.confirm_input(job, name).await.map(drop).map_err(|why| (name, why)) };
+        let doubted = stream::iter([gone, too_few].concat()).map(Ok);
+        match doubted.try_for_each_concurrent(SAVES_AT_ONCE, confirm).await {
+            Ok(()) => Ok(None),
+            Err((name, error)) if error.is_loss() => Ok(Some(name)),
+            Err((_, error)) => Err(error),
+        }
     }
 
     /// Tallies and saves an uploaded part. Tallying comes first, since it also checks the part's form, and a malformed

@@ -45,6 +45,8 @@ pub struct World {
     links: Mutex<BTreeMap<usize, Link>>,
     /// What the ledger says of `JOB`. `None` while it cannot be reached.
     pub needed: Mutex<Option<Needed>>,
+    /// Finalized jobs other than [`JOB`], with their listings.
+    pub results: Mutex<BTreeMap<JobId, PieceRef>>,
     pub is_backing_up: AtomicBool,
     /// The parts of `JOB`, once it runs.
     pub input: Mutex<Vec<PieceRef>>,
@@ -129,13 +131,17 @@ impl World {
 
 impl LedgerQueries for World {
     fn of(&self, job: JobId) -> BoxFuture<'_, Result<Needed, Error>> {
-        let needed = if job == JOB { *self.needed.lock().unwrap() } else { Some(Needed::Everything) };
+        let listing = self.results.lock().unwrap().get(&job).copied();
+        let other = listing.map_or(Needed::Everything, |listing| Needed::Result { listing });
+        let needed = if job == JOB { *self.needed.lock().unwrap() } else { Some(other) };
         async move { needed.ok_or(Error::Unavailable("no majority".into())) }.boxed()
     }
 
     fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, Error>> {
         let uploads = self.uploads.lock().unwrap().clone().into_iter().map(|job| (job, Needed::Everything));
-        self.of(JOB).map(|needed| Ok(uploads.chain([(JOB, needed?)]).collect())).boxed()
+        let results = self.results.lock().unwrap().clone().into_iter();
+        let others = uploads.chain(results.map(|(job, listing)| (job, Needed::Result { listing })));
+        self.of(JOB).map(|needed| Ok(others.chain([(JOB, needed?)]).collect())).boxed()
     }
 
     fn fate(&self, job: JobId) -> BoxFuture<'_, Result<Fate, Error>> {

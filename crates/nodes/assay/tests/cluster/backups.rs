@@ -149,3 +149,26 @@ fn a_notary_whose_disk_is_not_mounted_is_not_saved() {
     assert!(save_host(&cluster, 0).unwrap_err().contains("does not have its share"));
     run(&cluster, "cluster end-backup").unwrap_err();
 }
+
+#[test]
+fn disks_that_are_replaced_in_turn_during_a_backup_get_back_what_its_ledger_needs() {
+    let (mut cluster, reads) = (cluster("--coordinators 3 --notaries 3 --workers 1"), Reads::new("300K", 1));
+    cluster.kill("worker-0");
+    let job = reads.submit(&cluster, "--mappers 4");
+    run(&cluster, "cluster begin-backup").unwrap();
+    run(&cluster, &format!("job cancel {job}")).unwrap();
+    for notary in cluster.names(Role::Notary) {
+        cluster.destroy(&notary).and_then(|()| cluster.restart(&notary)).unwrap();
+        let settled = || Ok(block_on(cluster.client().cluster())?.store.filter(|store| store.all_copies));
+        until("all copies", TIMEOUT, settled).unwrap();
+    }
+    (0..3).for_each(|host| _ = save_host(&cluster, host).unwrap());
+    assert!(run(&cluster, "cluster end-backup").unwrap().contains("is complete"));
+
+    restore(&mut cluster, 3);
+    let mut objects = cluster.nodes(Role::Notary).flat_map(|notary| inventory(&notary.dir.join("store")));
+    assert!(objects.any(|key| key.kind == Kind::Input), "the backup has none of the input");
+    drop(objects);
+    cluster.restart("worker-0").unwrap();
+    reads.expect_result(&cluster, job);
+}

@@ -40,6 +40,8 @@ struct Contents {
     is_full: bool,
     /// How many reads of a job's objects are still to be answered as by a proxy whose server is away.
     false_404s: u32,
+    /// Whether listing a job's input loses it, and takes ten seconds.
+    fails_input_slowly: bool,
 }
 
 type S3 = Arc<Mutex<Contents>>;
@@ -50,6 +52,12 @@ fn serve() -> (S3, String) {
     let routes = axum::Router::new().fallback(async move |Query(query), request: Request| {
         let (method, key) = (request.method().to_string(), request.uri().path().replacen("/grid/", "", 1));
         let body = to_bytes(request.into_body(), usize::MAX).await.unwrap_or_default();
+        let query: HashMap<String, String> = query;
+        let lists_input = query.get("prefix").is_some_and(|prefix| prefix.ends_with("/input/"));
+        if lists_input && served.lock().unwrap().fails_input_slowly {
+            served.lock().unwrap().objects.retain(|name, _| !name.contains("/input/"));
+            tokio::time::sleep(Duration::from_secs(10)).await;
+        }
         let answer = served.lock().unwrap().answer(&method, key, &query, body);
         match answer {
             Some(answer) => answer,

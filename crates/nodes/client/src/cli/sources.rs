@@ -1,12 +1,13 @@
 //! `assay job open`, `add` and `close`: one job's input from several machines.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, pin::pin, time::Duration};
 
 use assay_api::{Acknowledged, NewUpload};
 use assay_dataflow::JobId;
 use assay_program::Catalog;
 use clap::value_parser;
 use serde_json::json;
+use tokio::time::timeout;
 
 use super::{
     connect::GridArgs,
@@ -14,6 +15,9 @@ use super::{
     submit::{KmerArgs, ReadArgs, RepeatArgs, parse_name},
 };
 use crate::{InputSource, JobRequest};
+
+/// A notary waits minutes for a bucket that does not answer, and the user should hear of it sooner.
+const SILENCE_MAX: Duration = Duration::from_secs(8);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -79,7 +83,17 @@ impl Command {
                 output.print(&json!({ "id": id, "source": source }), format!("Source {source} is saved."))
             }
             Self::Close { id, name, repeats } => {
-                grid.connect()?.close_sources(id, name, repeats.allow_repeats).await?;
+                let client = grid.connect()?;
+                let mut closing = pin!(client.close_sources(id, name, repeats.allow_repeats));
+                match timeout(SILENCE_MAX, &mut closing).await {
+                    Ok(closed) => closed?,
+                    Err(_) => {
+                        eprintln!(
+                            "The grid is slow to confirm that its store has all the input. Still waiting."
+                        );
+                        closing.await?
+                    }
+                }
                 eprintln!("The grid has the job and its input. Follow it with: assay job wait {id}");
                 output.print(&Acknowledged { id }, id.to_string())
             }

@@ -249,3 +249,35 @@ fn a_backup_does_not_save_a_damaged_object_of_the_bucket() {
     }
     assert!(read_all(&endpoint).unwrap_err().to_string().contains("does not match"));
 }
+
+#[test]
+fn a_copy_that_is_meant_for_the_disks_outlasts_a_start_on_the_old_settings() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let config = cluster.dir().join("config/notary-0.toml");
+    let on_disks = fs::read(&config).unwrap();
+    let dir = name_bucket(&mut cluster, &serve().1);
+    store_with_a_part(&dir.join("incoming/to-disks"));
+    start(&mut cluster);
+    cluster.kill("notary-0");
+    fs::write(config, on_disks).unwrap();
+    start(&mut cluster);
+    assert_eq!(assay_store::inventory(&dir.join("store")).into_iter().count(), 1);
+}
+
+#[test]
+fn a_slow_confirmation_is_announced_and_calls_no_part_lost_that_was_sent_again() {
+    let ((s3, endpoint), mut cluster) = (serve(), cluster("--coordinators 1 --notaries 1 --workers 0"));
+    name_bucket(&mut cluster, &endpoint);
+    start(&mut cluster);
+    let (reads, id) = (Reads::new("100K", 1), run(&cluster, "job open --sources 1").unwrap());
+    let add = format!("job add {} --source 0 {}", id.trim(), reads.file.display());
+    run(&cluster, &add).unwrap();
+    let close = || cluster.command(["job", "close", id.trim()]).output().unwrap();
+    s3.lock().unwrap().fails_input_slowly = true;
+    let refused = close();
+    assert!(!refused.status.success());
+    s3.lock().unwrap().fails_input_slowly = false;
+    run(&cluster, &add).unwrap();
+    assert!(close().status.success());
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("Still waiting"), "{refused:?}");
+}
