@@ -37,6 +37,7 @@ A limit was also often written into the documents where a few lines would have m
 | [backup-leaves-incoming-out](backup-leaves-incoming-out.md) | A backup during a move of the store lacked results |
 | [backup-misses-new-hosts](backup-misses-new-hosts.md) | A backup was called complete without the hosts that had been added last |
 | [backup-of-an-empty-disk](backup-of-an-empty-disk.md) | A backup was "complete" with a notary that had nothing yet |
+| [backup-outlasts-two-stores](backup-outlasts-two-stores.md) | Disks that were replaced during a backup did not get back what it needed |
 | [backup-saves-damaged-object](backup-saves-damaged-object.md) | A backup of a bucket was called complete with a damaged object in it |
 | [backup-saves-the-left-bucket](backup-saves-the-left-bucket.md) | A host that had missed a move backed up the old bucket |
 | [ballast-not-retaken](ballast-not-retaken.md) | A coordinator's ballast was not taken again after it was spent |
@@ -100,6 +101,7 @@ A limit was also often written into the documents where a few lines would have m
 | [forgotten-job-keeps-files](forgotten-job-keeps-files.md) | The files of a job that a restore had forgotten could not be freed |
 | [full-bucket-stops-notaries](full-bucket-stops-notaries.md) | No notary started on a full bucket |
 | [full-bucket-stops-restored-notary](full-bucket-stops-restored-notary.md) | A restored notary exited at each start if the bucket was full |
+| [full-disk-keeps-moved-copies](full-disk-keeps-moved-copies.md) | A full disk did not give up the copies that had moved |
 | [full-disk-never-freed](full-disk-never-freed.md) | A full notary never freed an ended job's input |
 | [full-disk-stops-ledger](full-disk-stops-ledger.md) | One upload that was too large crashed every coordinator, for good |
 | [glob-picks-wrong-objects](glob-picks-wrong-objects.md) | A pattern for a bucket counted the wrong objects |
@@ -214,9 +216,11 @@ A limit was also often written into the documents where a few lines would have m
 | [python-forgets-pinned-key](python-forgets-pinned-key.md) | Python's `verify` accepted a stranger's receipt although a key was pinned |
 | [python-query-misaligned](python-query-misaligned.md) | Python's `query` gave counts to the wrong k-mers after an empty entry |
 | [python-wait-hangs](python-wait-hangs.md) | Python's `wait` never returned if connecting took over 2 s |
+| [quota-fails-small-pipeline](quota-fails-small-pipeline.md) | A small pipeline was failed for another job's result |
 | [quota-set-loses-a-limit](quota-set-loses-a-limit.md) | Of two `quota set` commands at once, one was confirmed and lost |
 | [quota-sets-at-once-fail](quota-sets-at-once-fail.md) | One of two changes to a quota was refused, or a late one undid a later one |
 | [reactor-kernel-loses-output](reactor-kernel-loses-output.md) | A kernel linked as a WASI reactor lost its output after the first line |
+| [reboot-eats-bucket-copy](reboot-eats-bucket-copy.md) | A reboot during a move to disks deleted the bucket's copy |
 | [receipt-names-are-submitters-word](receipt-names-are-submitters-word.md) | A receipt's file names and sums are the submitter's word |
 | [reference-limits](reference-limits.md) | `assay reference` passes its limits on memory and scratch space |
 | [reference-overwrites](reference-overwrites.md) | `assay reference` overwrote a fetched result |
@@ -278,6 +282,7 @@ A limit was also often written into the documents where a few lines would have m
 | [split-during-a-drain](split-during-a-drain.md) | Both sides of a split could go on, or both withdraw, during a rolling install |
 | [split-favours-draining](split-favours-draining.md) | In a split, draining notaries outvoted those that stay |
 | [staggered-backups](staggered-backups.md) | The runbook's backups, all restored, lost a result from before the newest of them |
+| [stale-loss-believed](stale-loss-believed.md) | A part that had been sent again was still called lost, and `job close` waited in silence |
 | [stale-roster-stalls-jobs](stale-roster-stalls-jobs.md) | Jobs stood still beside a coordinator that had missed a rotation |
 | [stale-tally-passes-lie](stale-tally-passes-lie.md) | After a restore, a liar's output for an upload's earlier closing passed its seal |
 | [stalled-downloads-exhaust-memory](stalled-downloads-exhaust-memory.md) | Downloads that were never read took a notary past its 2 GB |

@@ -126,6 +126,8 @@ impl Ledger {
             Format::V2(_) => next,
             Format::V3(mut tables) => {
                 tables.clock = self.migrate_clock();
+                // Nothing tells a backup of format 2 from the ledger that was in use.
+                tables.setbacks.is_retention_paused = self.retention.is_some();
                 tables.statuses = self.migrate_statuses();
                 tables.loads = self.migrate_loads();
                 tables.applicants = self.migrate_applicants();

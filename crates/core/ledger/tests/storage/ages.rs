@@ -72,8 +72,22 @@ fn results_of_format_2_keep_their_time_of_expiry_and_its_uploads_get_a_week() {
     grid.open(2);
     grid.apply(Command::SetRetention(Some(Retention { seconds: 30 * DAY, clock: 1023 * DAY })));
     grid.apply(grid.ledger.overdue_migration().unwrap());
+    assert_eq!(
+        grid.order(Action::SetRetention { seconds: Some(30 * DAY), delete_older: false }),
+        Outcome::Done
+    );
     grid.let_pass(7 * DAY - 1);
     assert!(grid.has_result(1) && grid.ledger.upload(JobId(2)).is_some());
     grid.let_pass(3600);
     assert!(!grid.has_result(1) && grid.ledger.upload(JobId(2)).is_none());
+}
+
+#[test]
+fn a_ledger_of_format_2_may_be_a_backup_so_nothing_expires_until_the_period_is_set_again() {
+    let mut grid = Grid { ledger: Ledger::at_start_of_log(), ..Grid::new() };
+    grid.run(1, 1000 * DAY);
+    grid.apply(Command::SetRetention(Some(Retention { seconds: 30 * DAY, clock: 1023 * DAY })));
+    grid.apply(grid.ledger.overdue_migration().unwrap());
+    grid.let_pass(8 * DAY);
+    assert!(grid.has_result(1) && grid.ledger.is_retention_paused());
 }

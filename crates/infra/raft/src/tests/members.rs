@@ -97,6 +97,23 @@ async fn three_that_all_remember_a_cluster_of_three_wait_for_the_other_two() {
     assert!(matches!(cluster.at(0).health(), MemberHealth::Waiting { absent, .. } if absent == [3, 4]));
 }
 
+/// Expected to fail: see journal/bugs/restore-after-growing.md. An earlier test demands the opposite of these very disks.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the newer members' log has won")]
+async fn a_backup_from_before_it_grew_takes_the_cluster_back_beside_newer_disks() {
+    let mut cluster: Cluster = Cluster::ready(1).await;
+    cluster.stop([0]).await;
+    let backup = cluster.back_up(0);
+    change(&mut cluster, members([0, 1, 2]), members([])).await;
+    cluster.at(0).propose(7).await.unwrap();
+
+    cluster.stop(0..3).await;
+    cluster.restore(0, &backup);
+    cluster.start(0..3).await;
+    cluster.settle(0..3).await;
+    assert!(cluster.at(0).read(values).await.unwrap().is_empty(), "the newer members' log has won");
+}
+
 #[tokio::test(start_paused = true)]
 async fn nobody_is_added_until_every_configuration_lists_it() {
     let mut cluster: Cluster = Cluster::ready(3).await;

@@ -182,3 +182,24 @@ fn a_new_disk_waits_for_a_dead_notary_however_often_it_restarts() {
         cluster.kill("notary-0");
     }
 }
+
+/// Expected to fail: see journal/bugs/restore-applies-old-retention.md. Files that are overwritten in place look like a snapshot's.
+#[test]
+#[should_panic(expected = "the forgotten period was applied")]
+fn after_a_restore_of_a_whole_disk_nothing_expires_by_a_period_that_was_ended_since() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
+    let run = |cluster: &Cluster, words: &str| cluster.command(words.split(' ')).succeed().unwrap();
+    run(&cluster, "retention set 1s");
+    cluster.kill(COORDINATOR);
+    let files = crate::files_in(&cluster.node(COORDINATOR).unwrap().dir).into_iter();
+    let snapshot: Vec<_> = files.map(|file| (fs::read(&file).unwrap(), file)).collect();
+    cluster.restart(COORDINATOR).and_then(|()| cluster.await_trusted()).unwrap();
+    run(&cluster, "retention off");
+
+    cluster.kill(COORDINATOR);
+    snapshot.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+    cluster.restart(COORDINATOR).and_then(|()| cluster.await_trusted()).unwrap();
+    let job = Reads::new("100K", 1).submit(&cluster, "--mappers 4");
+    let deletion = until("the deletion", TIMEOUT, || Ok(cluster.status(job)?.deleted.then_some(())));
+    assert!(deletion.is_err(), "the forgotten period was applied");
+}

@@ -19,8 +19,26 @@ new_grid() {
 }
 
 second_format() {
-    say "a host whose data is lost is not formatted again, even if release 0.3 did it first"
+    say "a host whose data is lost is not formatted again"
+    is_not_formatted_again
+    say "nor if release 0.3, which left no mark, did it first"
     on h1 rm /etc/assay/formatted && install_newest
+    is_not_formatted_again
+}
+
+# Only --new-grid itself can leave the mark here, since the ledger is not where release 0.3 had it.
+second_format_elsewhere() {
+    say "nor is one whose ledger is in a folder of its operator's choice"
+    assay init --dir elsewhere 198.51.100.9 >/dev/null
+    sed -i 's|/var/lib/assay/coordinator|/var/lib/assay/ledger|' elsewhere/grid.toml
+    assay reconfigure --dir elsewhere --forget-store >/dev/null
+    public h9 9
+    on h9 sh elsewhere/198.51.100.9/install.sh --new-grid >/dev/null
+    on h9 sh -c "systemctl stop assay-coordinator assay-notary && rm -r /var/lib/assay/ledger"
+    refused "not new" on h9 sh elsewhere/198.51.100.9/install.sh --new-grid
+}
+
+is_not_formatted_again() {
     on h1 sh -c "systemctl stop assay-coordinator && mv /var/lib/assay/coordinator /var/lib/assay/lost"
     refused "not new" install_from grid --new-grid
     on h1 mv -T /var/lib/assay/lost /var/lib/assay/coordinator
@@ -95,4 +113,4 @@ public_certificate() {
 }
 
 new_grid
-for part in ${PARTS:-second_format old_folder old_script moved_data full_disk cut_short public_certificate}; do $part; done
+for part in ${PARTS:-second_format second_format_elsewhere old_folder old_script moved_data full_disk cut_short public_certificate}; do $part; done

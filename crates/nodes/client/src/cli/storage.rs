@@ -157,7 +157,7 @@ fn parse_period(text: &str) -> anyhow::Result<Duration> {
 }
 
 pub(super) const RETENTION_PAUSED: &str = "No result expires until you run `assay retention set` again: a restore or a forced \
-    recovery may have forgotten a longer period, or that a result was published.";
+    recovery may have forgotten a longer period, or that a result was published. An upgrade from 0.3.0 looks like a restore.";
 
 const DAY_S: u64 = 24 * 3600;
 

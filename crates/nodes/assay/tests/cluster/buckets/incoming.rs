@@ -261,7 +261,7 @@ fn a_copy_that_is_meant_for_the_disks_outlasts_a_start_on_the_old_settings() {
     cluster.kill("notary-0");
     fs::write(config, on_disks).unwrap();
     start(&mut cluster);
-    assert_eq!(assay_store::inventory(&dir.join("store")).into_iter().count(), 1);
+    assert_eq!(assay_store::inventory(&dir.join("store")).len(), 1);
 }
 
 #[test]
