@@ -152,6 +152,13 @@ pub enum Report {
     Called(bool),
     /// More of the outputs of the latest inventory. The first page that is not [full](Inventory::PAGE) is the last.
     Holdings(Vec<Holding>),
+    /// Notaries only. Its own disk or the store has no room for this attempt, which it gives up next.
+    NoRoom {
+        /// The attempt.
+        attempt: AttemptId,
+        /// What uploads that are still open hold of this notary's store.
+        upload_bytes: u64,
+    },
 }
 
 /// A message from a coordinator on a session.

@@ -22,3 +22,4 @@ pub(crate) mod sybils;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tiny;
+pub(crate) mod uploads;

@@ -31,7 +31,7 @@ pub(crate) use self::{
     attempt::{AttemptCost, AttemptState},
     demand::{Credibility, Demand, ReadProgress},
     fleet::{FleetState, RunnerRank},
-    job::{Apportionment, JobState, Queued, Room, StageState, StageSummary, TaskState},
+    job::{Apportionment, JobState, Queued, Room, StageState, StageSummary, TaskState, UploadWait},
     meter::{RateMeter, RateSample},
     prefetch::{PrefetchLease, Prefetches},
     probation::{Blame, Excuse},
@@ -43,7 +43,7 @@ pub(crate) use self::{
 };
 use crate::{
     Effect, ProposalId, TermStart,
-    params::{NOTARY_FAILURES_MAX, RATE_WINDOW_HEARTBEATS},
+    params::{NOTARY_FAILURES_MAX, RATE_WINDOW_HEARTBEATS, UPLOAD_WAIT_MAX},
     throughput::Throughput,
 };
 
@@ -56,6 +56,8 @@ pub(crate) struct State {
     pub heartbeat: Duration,
     /// A job fails once notaries have failed this often at one of its tasks, in ways that waiting cannot mend.
     pub notary_failures_max: u8,
+    /// Or once it has waited this long for room that open uploads hold.
+    pub upload_wait_max: Duration,
     /// How many notaries the grid has, here or not. Zero if that was not said.
     pub notaries_listed: usize,
     pub takeover: Takeover,
@@ -80,8 +82,8 @@ pub(crate) struct State {
     pub lacking_sources: BTreeSet<AttemptId>,
     /// The size of all the outputs that notaries have forwarded in this term.
     pub forwarded_bytes: u64,
-    /// Whether a notary has given up an attempt since the last tick, perhaps for want of room.
-    pub may_notaries_be_full: bool,
+    /// Whether a notary has given up an attempt for want of room since the last tick.
+    pub are_notaries_full: bool,
     /// How many attempts the backstop has added since that was last asked.
     pub rescues: u32,
     /// When the waits and the accounts are next noted for this leader's successor.
@@ -100,6 +102,7 @@ impl State {
             known_date: (start.unix_time, Duration::ZERO),
             heartbeat: Duration::from_millis(400),
             notary_failures_max: NOTARY_FAILURES_MAX,
+            upload_wait_max: UPLOAD_WAIT_MAX,
             notaries_listed: 0,
             takeover: Takeover::new(ledger, &start.predecessors),
             fleet: FleetState::default(),
@@ -115,7 +118,7 @@ impl State {
             proposed: BTreeSet::new(),
             lacking_sources: BTreeSet::new(),
             forwarded_bytes: 0,
-            may_notaries_be_full: false,
+            are_notaries_full: false,
             rescues: 0,
             note_waits_at: Duration::ZERO,
             note_accounts_at: Duration::ZERO,

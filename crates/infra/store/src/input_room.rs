@@ -37,13 +37,24 @@ struct Input {
     is_acknowledged: bool,
 }
 
+impl Held {
+    fn open_bytes(&self) -> u64 {
+        let open = self.inputs.values().filter(|input| !input.is_acknowledged);
+        open.map(|input| input.bytes).fold(0, u64::saturating_add)
+    }
+}
+
 impl InputRoom {
+    /// What open uploads hold.
+    pub fn open_bytes(&self) -> u64 {
+        self.0.lock().unwrap().open_bytes()
+    }
+
     /// How much must be free for a new part of this size to be taken.
     pub fn needed_for(&self, bytes: u64) -> u64 {
         let held = self.0.lock().unwrap();
         let all = held.inputs.values().map(|input| input.bytes).fold(bytes, u64::saturating_add);
-        let open = held.inputs.values().filter(|input| !input.is_acknowledged);
-        let open = open.map(|input| input.bytes).fold(bytes, u64::saturating_add);
+        let open = held.open_bytes().saturating_add(bytes);
         let due = held
             .results_due_bytes
             .saturating_mul(ROOM_PER_RESULT_BYTE)

@@ -179,6 +179,11 @@ impl Store {
         self.volume.input.note_open(job, results_due_bytes);
     }
 
+    /// What open uploads hold of this notary's share.
+    pub fn open_upload_bytes(&self) -> u64 {
+        self.volume.input.open_bytes()
+    }
+
     /// Records that this job's input is no longer that of an open upload.
     pub fn note_acknowledged(&self, job: JobId) {
         self.volume.input.note_acknowledged(job);

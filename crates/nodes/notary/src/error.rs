@@ -66,7 +66,12 @@ impl From<io::Error> for Error {
     fn from(cause: io::Error) -> Self {
         match cause.downcast::<assay_store::Error>() {
             Ok(error) => Self::Store(error),
-            Err(cause) => Self::Attempt(cause.into()),
+            Err(cause) => match (cause.kind(), AttemptError::from(cause)) {
+                (io::ErrorKind::StorageFull, AttemptError { kind: FailureKind::Unavailable, .. }) => {
+                    Self::Store(assay_store::Error::Full)
+                }
+                (_, error) => Self::Attempt(error),
+            },
         }
     }
 }
@@ -88,6 +93,10 @@ impl From<Error> for io::Error {
     fn from(error: Error) -> Self {
         let kind = match &error {
             Error::Attempt(error) => error.kind,
+            // The scheduler waits it out like any outage of the store, but the runner must see that it is for want of room.
+            Error::Store(assay_store::Error::Full) => {
+                return Self::new(io::ErrorKind::StorageFull, FailureKind::Unavailable.because(error));
+            }
             Error::Invalid(_) => FailureKind::Program,
             Error::Lost(_)
             | Error::OutputsLost(_)

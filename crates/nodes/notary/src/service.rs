@@ -100,6 +100,10 @@ impl LocalStore for Notary {
         loss.map_or(Ok(names), |lost| Err(lost.into()))
     }
 
+    fn open_upload_bytes(&self) -> u64 {
+        self.store.open_upload_bytes()
+    }
+
     async fn pieces_of(&self, capability: &FetchCapability) -> io::Result<u32> {
         let pipeline = &self.job_of(capability.job, capability.task).await?.pipeline;
         Ok(if pipeline.contains(capability.task) { pipeline.pieces(capability.task) } else { 0 })

@@ -113,6 +113,11 @@ impl Attempt {
                 let Assignment { job, task, kind, .. } = *self.assignment;
                 tracing::warn!(%job, ?task, ?kind, %error, "gave up an attempt");
                 self.drop_corrupt_inputs().await;
+                if let (Some(store), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =
+                    (self.node.role.store(), error.kind())
+                {
+                    self.node.report(Report::NoRoom { attempt, upload_bytes: store.open_upload_bytes() });
+                }
                 Report::GaveUp { attempt, error: error.into() }
             }
         };

@@ -87,6 +87,11 @@ pub trait LocalStore: Send + Sync {
         replaces: Option<Root>,
     ) -> io::Result<Signed<TableAck>>;
 
+    /// What uploads that are still open hold of this runner's share of the store.
+    fn open_upload_bytes(&self) -> u64 {
+        0
+    }
+
     /// The name of this piece in each of these tables.
     async fn column(&self, job: JobId, piece: u32, roots: Vec<Root>) -> io::Result<Vec<PieceRef>> {
         let row = |root| async move {

@@ -89,6 +89,9 @@ impl Sim {
     pub(crate) fn give_up(&mut self, who: NodeIndex, id: AttemptId, kind: FailureKind) {
         self.close_transfers(who, id);
         self.totals.full_disks += u64::from(kind == FailureKind::DiskFull);
+        if kind == FailureKind::DiskFull && self.nodes[who].is_notary {
+            self.report(who, Report::NoRoom { attempt: id, upload_bytes: self.open_upload_bytes });
+        }
         let report = Report::GaveUp { attempt: id, error: kind.because("it was simulated") };
         let attempt = self.nodes[who].attempts.get_mut(&id).expect("it is running");
         (attempt.fetch.is_over, attempt.report) = (true, Some(report.clone()));

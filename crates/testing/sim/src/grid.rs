@@ -45,6 +45,7 @@ pub struct Sim {
     pub(crate) faulty_tallies: BTreeSet<(JobId, TaskId)>,
     pub(crate) seals_crash_on_lies: bool,
     pub(crate) store_fault: Option<FailureKind>,
+    pub(crate) open_upload_bytes: u64,
     pub(crate) checker: Checker,
     pub(crate) totals: Totals,
     pub(crate) assigned: Vec<Assigned>,
@@ -132,6 +133,7 @@ impl Sim {
             faulty_tallies: BTreeSet::new(),
             seals_crash_on_lies: false,
             store_fault: None,
+            open_upload_bytes: 0,
             checker: Checker::default(),
             totals: Totals::default(),
             assigned: Vec::new(),
@@ -267,6 +269,11 @@ impl Sim {
     /// While there is a fault, nothing can be saved, and notaries that try give up with a failure of this kind.
     pub fn set_store_fault(&mut self, fault: Option<FailureKind>) {
         self.store_fault = fault;
+    }
+
+    /// Notaries that have no room say that open uploads hold this much, beyond their machines' `disk_bytes`.
+    pub fn set_open_upload_bytes(&mut self, bytes: u64) {
+        self.open_upload_bytes = bytes;
     }
 
     /// Makes the task's seal break under the job's first tally key although nobody lied, as if a notary's memory had

@@ -37,6 +37,62 @@ fn every_promise_holds_when_departures_are_known_at_once() {
     common::for_each_seed(SEEDS / 3, |seed| run_with(seed, seed % 2 == 0, seed % 3 == 0, Sim::kill));
 }
 
+/// Users' pipelines, whose need of disk cannot be foreseen, and jobs that begin during their uploads, on disks that hold only
+/// some of them. One upload is never closed.
+#[test]
+fn jobs_that_collide_on_the_workers_disks_all_end() {
+    common::for_each_seed(SEEDS / 250, |seed| {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut grid = Sim::new(seed, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+        (0..3).for_each(|_| _ = grid.add_notary(MachineModel::NOTARY));
+        let disk_bytes = rng.random_range(10..120) * 1_000_000;
+        let add = |grid: &mut Sim| {
+            grid.add_worker(MachineModel { disk_bytes, ..MachineModel::HOME }, Behaviour::Honest)
+        };
+        (0..rng.random_range(2..8)).for_each(|_| _ = add(&mut grid));
+        let model = |rng: &mut StdRng| {
+            let (mappers, reducers) = (rng.random_range(4..24), rng.random_range(4..24));
+            let model = tidewater_job(rng.random_range(2e7..3e8), mappers, reducers, reducers);
+            JobModel { parts: mappers, ..model }
+        };
+        let left_open = grid.open_upload(model(rng));
+        grid.save_parts(left_open, 0..4);
+        let (mut jobs, mut uploading) = (Vec::new(), Vec::new());
+        for _ in 0..rng.random_range(3..30) {
+            grid.run_for(Duration::from_millis(rng.random_range(0..8000)));
+            uploading.retain_mut(|(job, saved)| (0..4).all(|_| go_on_uploading(&mut grid, *job, saved)));
+            let (worker, model) = (*grid.workers().choose(rng).unwrap(), model(rng));
+            match rng.random_range(0..9) {
+                0 => grid.fail_over(),
+                1 => {
+                    grid.kill(worker, true);
+                    add(&mut grid);
+                }
+                2 => grid.cut_off(worker, Duration::from_secs(rng.random_range(0..40))),
+                3..6 => {
+                    let stage = rng.random_range(0..3);
+                    jobs.push(grid.submit(model.with_tasks_of(rng.random_range(15..90), stage..stage + 1)));
+                }
+                6 => jobs.push(grid.submit_as("another", model)),
+                _ => {
+                    let job = grid.open_upload(model);
+                    jobs.push(job);
+                    uploading.push((job, 0));
+                }
+            }
+        }
+        uploading.into_iter().for_each(|(job, _)| grid.acknowledge(job));
+        let ended = |grid: &Sim| jobs.iter().filter(|&&job| grid.job(job).ending.is_some()).count();
+        while let before = ended(&grid)
+            && before < jobs.len()
+        {
+            let has_one_ended = grid.run_until(Duration::from_secs(3600), |grid| ended(grid) > before);
+            assert!(has_one_ended, "seed {seed}: no job has ended for an hour: {:?}", grid.activity());
+        }
+        assert!(jobs.iter().all(|&job| grid.is_right(job)), "seed {seed}");
+    });
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let (once, again) = (run(7), run(7));

@@ -7,8 +7,8 @@ use assay_protocol::{AttemptError, AttemptId, AttemptKind, FailureKind};
 use crate::{
     Outage, ProposalId, backstop,
     params::STALE_ANSWERS_FORGIVEN,
-    policy::{claims, retry, room, speculation},
-    state::{AttemptState, Excuse, SlotPool, State},
+    policy::{claims, retry, room, speculation, uploads},
+    state::{AttemptState, Excuse, SlotPool, State, UploadWait},
     step::{attempts, probation},
 };
 
@@ -39,6 +39,7 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             state.job_mut(job).outage.take_if(|outage| pool == SlotPool::Notary || !outage.is_from_notary);
             let (now, room) = (state.now, &mut state.job_mut(job).room);
             (room.starved_since, room.moved_at) = (None, now);
+            room.upload_wait.take_if(|_| kind != AttemptKind::Restore);
             ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
             // Until the next tick finds the output, its worker must not seem to have nothing to send.
             let made = state.attempts[&id].cost.uplink as f64;
@@ -138,8 +139,6 @@ pub(super) fn gave_up(
     let Some(job) = ledger.running_job(job).filter(|_| !is_rescuer) else { return };
     if pool == SlotPool::Notary {
         backstop::excuse(state, job, task, error.kind);
-        // A full store counts as unavailable, and the disk that is full may be another notary's.
-        state.may_notaries_be_full |= is_outage || error.kind == FailureKind::DiskFull;
         if state.fleet.get(runner).is_some_and(|notary| retry::is_too_large(job, task, notary, error.kind)) {
             state.job_mut(job.id).too_large_for.insert((task, runner));
             if retry::fits_no_notary(state, job, task) {
@@ -167,6 +166,33 @@ pub(super) fn gave_up(
         let stage = &job.pipeline.stage(task.stage).name;
         let reason = format!("the notaries cannot finish task {} of stage \"{stage}\": {error}", task.index);
         state.propose_once(ProposalId::Fail(job.id), Command::Fail { job: job.id, reason, at: state.date() });
+    }
+}
+
+/// A notary is about to give up an attempt for want of room.
+pub(super) fn no_room(state: &mut State, ledger: &Ledger, notary: NodeId, id: AttemptId, upload_bytes: u64) {
+    let Some(&AttemptState { job, pool: SlotPool::Notary, .. }) = attempts::open(state, notary, id) else {
+        return;
+    };
+    // The disk that is full may be another notary's.
+    state.are_notaries_full = true;
+    let Some(job) = ledger.running_job(job).filter(|job| !job.is_open() && upload_bytes > 0) else { return };
+    let newest_job = state.active_jobs(ledger).iter().map(|job| job.number).max().unwrap_or(0);
+    let fresh = UploadWait { since: state.now, newest_job, upload_bytes };
+    let wait = UploadWait { upload_bytes, ..state.jobs[&job.id].room.upload_wait.unwrap_or(fresh) };
+    let is_over = state.now >= wait.since + state.upload_wait_max;
+    state.job_mut(job.id).room.upload_wait =
+        Some(if is_over { UploadWait { since: state.now, ..wait } } else { wait });
+    if is_over && uploads::are_the_cause(state, ledger, job, wait) {
+        let reason = format!(
+            "the notaries' disks have no room for it, and unfinished uploads hold {} MB of one. \
+             Submit it again once those are finished or deleted: `assay quota list` shows them",
+            upload_bytes.div_ceil(1_000_000)
+        );
+        state.propose_once(ProposalId::Fail(job.id), Command::Fail { job: job.id, reason, at: state.date() });
+        // What it frees may be enough for the others.
+        let waits = state.jobs.values_mut().filter_map(|job| job.room.upload_wait.as_mut());
+        waits.for_each(|wait| wait.since = state.now);
     }
 }
 

@@ -3,7 +3,6 @@
 
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
-use assay_protocol::Reach;
 
 use super::needs;
 use crate::{
@@ -34,13 +33,10 @@ pub(crate) fn is_short_of_disk(worker: &RunnerState) -> bool {
     !worker.is_notary() && worker.free_disk_bytes() < worker.disk_bytes / DISK_RESERVE_ONE_IN
 }
 
-/// Whether a mapper's output was forwarded for readers that no longer lack it, and a worker that most can reach still has it.
+/// Whether no reader lacks a mapper's output, and a notary could fetch it from a worker again.
 pub(crate) fn is_forwarded_copy_spare(state: &State, job: &Job, id: TaskId) -> bool {
-    let is_steady = |it: &RunnerState| {
-        !it.is_notary() && it.takes_work() && !it.is_on_probation && it.can_serve(Reach::Punchable)
-    };
-    state.task(job.id, id).is_forwarded_for_a_reader
-        && job.feeds_a_shuffle(id.stage)
+    let is_steady = |it: &RunnerState| !it.is_notary() && it.takes_work() && !it.is_on_probation;
+    job.feeds_a_shuffle(id.stage)
         && state.stage(job.id, id.stage).demand.of(id.index).worst_reader().is_none()
         && needs::need_to_read(job, id).is_none()
         && state.holders(job, id).any(is_steady)

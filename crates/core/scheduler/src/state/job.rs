@@ -61,6 +61,18 @@ pub(crate) struct Room {
     pub is_admitted: bool,
     /// It does not fit even by itself.
     pub overflows: bool,
+    /// A notary that holds open uploads has had no room for it, and it has come no further since.
+    pub upload_wait: Option<UploadWait>,
+}
+
+/// A job's wait for room on the notaries, beside open uploads (`policy::uploads`).
+#[derive(Clone, Copy)]
+pub(crate) struct UploadWait {
+    pub since: Duration,
+    /// The number of the newest job at that time.
+    pub newest_job: u64,
+    /// What open uploads held of the disk of the notary that last had no room.
+    pub upload_bytes: u64,
 }
 
 /// A need that waits for a runner. Repairs go before first tries, and producers before their readers.

@@ -61,7 +61,7 @@ fn review_runners(state: &mut State, ledger: &Ledger) {
     for id in those(state, &disk::is_short_of_disk) {
         discard_redundant_outputs(state, ledger, id);
     }
-    if std::mem::take(&mut state.may_notaries_be_full) {
+    if std::mem::take(&mut state.are_notaries_full) {
         for id in those(state, &RunnerState::is_notary) {
             forwarding::discard_spare_copies(state, ledger, id);
         }

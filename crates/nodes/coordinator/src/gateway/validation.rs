@@ -89,6 +89,7 @@ pub(crate) fn validate_report(
         Report::Moved(peer) => validate_peer(runner, peer)?,
         Report::Draining | Report::DiskLimit(_) | Report::Offer(_) | Report::Dialled { .. } => {}
         Report::Called(_)
+        | Report::NoRoom { .. }
         | Report::Saved(_)
         | Report::UplinkTimed { .. }
         | Report::LinkLimit(_)

@@ -67,7 +67,7 @@ fn obstacles(ledger: &Ledger, job: &Job, shared: &Shared) -> Vec<String> {
         reasons.push(name_wait(wait, &job.pipeline.stage(wait.task.stage).name, &workers));
     }
     if let Some(outage) = view.jobs.get(&job.id).and_then(|job| job.outage.as_ref()) {
-        reasons.insert(0, name_outage(outage));
+        reasons.insert(0, name_outage(outage, view.jobs[&job.id].uploads_in_the_way_bytes));
     }
     if let Some(shortage) = view.jobs.get(&job.id).and_then(|job| job.shortage) {
         reasons.insert(0, name_shortage(shortage).into());
@@ -135,7 +135,7 @@ fn name_shortage(shortage: DiskShortage) -> &'static str {
     }
 }
 
-fn name_outage(outage: &Outage) -> String {
+fn name_outage(outage: &Outage, upload_bytes: Option<u64>) -> String {
     let runner = if outage.is_from_notary { "notary" } else { "worker" };
     let awaited = match outage.error.kind {
         FailureKind::DiskFull if !outage.is_from_notary => "room on the volunteers' disks",
@@ -145,8 +145,13 @@ fn name_outage(outage: &Outage) -> String {
         FailureKind::InputsUnreachable => "a task's inputs to be reachable",
         FailureKind::Unavailable | FailureKind::InputsLost | FailureKind::Program => "an outage to end",
     };
-    let outlook = match outage.error.kind {
-        FailureKind::OutputTooLarge => "A pipeline fails if no notary has room for one of its outputs",
+    let outlook = match (outage.error.kind, upload_bytes) {
+        (_, Some(bytes)) => &format!(
+            "Unfinished uploads hold {} MB of a notary's disk. If it is their room that the job lacks, it fails after \
+             ten minutes without progress",
+            bytes.div_ceil(1_000_000)
+        ),
+        (FailureKind::OutputTooLarge, _) => "A pipeline fails if no notary has room for one of its outputs",
         _ => "It will not fail, however long that takes",
     };
     let lasted = humantime::format_duration(Duration::from_secs(outage.latest - outage.since));
@@ -278,7 +283,7 @@ mod tests {
     fn a_full_disk_is_put_down_to_whoever_has_it() {
         let error = FailureKind::DiskFull.because("full");
         let named = |is_from_notary| {
-            name_outage(&Outage { error: error.clone(), is_from_notary, since: 0, latest: 0 })
+            name_outage(&Outage { error: error.clone(), is_from_notary, since: 0, latest: 0 }, None)
         };
         assert!(named(true).contains("a notary's disk") && named(false).contains("the volunteers' disks"));
     }

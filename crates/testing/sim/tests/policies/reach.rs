@@ -256,9 +256,18 @@ fn full_notaries_drop_what_they_have_forwarded_once_its_readers_have_it() {
     assert_job_ends_despite_full_disks(&mut grid);
 }
 
-/// A known bug: the notary's copy is the only one that a later reader could fetch, so it stays.
 #[test]
-#[should_panic(expected = "forwarded outputs have stopped the job")]
 fn full_notaries_make_room_among_the_outputs_of_workers_that_nobody_can_connect_to() {
     assert_job_ends_despite_full_disks(&mut small_notaries(Reach::None));
+}
+
+/// Two workers have room for few reducers at a time, so the shuffle passes through the notaries again and again.
+#[test]
+fn full_notaries_forward_an_output_again_for_reducers_that_begin_later() {
+    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    (0..3).for_each(|_| _ = grid.add_notary(MachineModel { disk_bytes: 30_000_000, ..MachineModel::NOTARY }));
+    add(&mut grid, 2, MachineModel { cores: 1, ..behind(Reach::None) });
+    let job = grid.submit(job(2e8, 96, 256));
+    grid.run_until(HOUR, |grid| grid.job(job).ending.is_some());
+    assert!(grid.is_right(job) && grid.totals().full_disks > 0, "{:?}", grid.activity());
 }

@@ -156,3 +156,51 @@ fn a_job_of_seconds_does_not_wait_for_the_end_of_one_that_overflows_the_disks() 
     }
     assert!(grid.totals().full_disks > 0 && times.iter().all(|&seconds| seconds < 30), "{times:?}");
 }
+
+/// The notaries have 4 MB left each, beside open uploads of this size. A job of a gigabase needs far more.
+fn full_notaries(upload_bytes: u64) -> Sim {
+    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    (0..3).for_each(|_| _ = grid.add_notary(MachineModel { disk_bytes: 4_000_000, ..MachineModel::NOTARY }));
+    add(&mut grid, 4, MachineModel::HOME);
+    grid.set_open_upload_bytes(upload_bytes);
+    grid
+}
+
+fn free_notaries(grid: &mut Sim) {
+    (0..3).for_each(|notary| grid.set_machine(notary, MachineModel::NOTARY));
+}
+
+#[test]
+fn a_job_that_lacks_the_room_of_open_uploads_fails_after_ten_minutes_and_says_why() {
+    let mut grid = full_notaries(500_000_000);
+    let job = grid.submit(job(1e9, 40, 40));
+    wait(&mut grid, |grid| grid.totals().full_disks > 0);
+    assert!(!grid.run_until(9 * MINUTE, |grid| grid.job(job).ending.is_some()));
+    assert_eq!(grid.activity().jobs[&job].uploads_in_the_way_bytes, Some(500_000_000));
+    assert!(grid.run_until(10 * MINUTE, |grid| grid.job(job).ending.is_some()), "the job still waits");
+    assert!(format!("{:?}", grid.job(job).ending).contains("unfinished uploads hold 500 MB"));
+}
+
+#[test]
+fn a_job_that_the_room_of_open_uploads_would_not_help_waits_for_the_operator() {
+    for upload_bytes in [0, 10_000] {
+        let mut grid = full_notaries(upload_bytes);
+        let job = grid.submit(job(1e9, 40, 40));
+        assert!(!grid.run_until(HOUR, |grid| grid.job(job).ending.is_some()));
+        free_notaries(&mut grid);
+        finish(&mut grid, job);
+    }
+}
+
+#[test]
+fn of_two_jobs_that_wait_beside_open_uploads_one_fails_and_the_other_has_time_to_use_its_room() {
+    let mut grid = full_notaries(500_000_000);
+    let jobs = [(); 2].map(|()| grid.submit(job(1e9, 40, 40)));
+    let running =
+        |grid: &Sim| jobs.into_iter().filter(|&job| grid.job(job).ending.is_none()).collect::<Vec<_>>();
+    wait(&mut grid, |grid| running(grid).len() < 2);
+    grid.run_for(5 * MINUTE);
+    let [other] = running(&grid)[..] else { panic!("both have failed") };
+    free_notaries(&mut grid);
+    finish(&mut grid, other);
+}
