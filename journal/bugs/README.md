@@ -110,7 +110,7 @@ A limit was also often written into the documents where a few lines would have m
 | [header-written-twice](header-written-twice.md) | A command that appends to an output wrote its header twice |
 | [histories-look-alike](histories-look-alike.md) | A coordinator could take another history for its own in silence |
 | [hung-leader-grows-log](hung-leader-grows-log.md) | A leader whose disk hung grew its log without bound |
-| [hung-notary-costs-outputs](hung-notary-costs-outputs.md) | Beside a notary whose disk hangs, two outputs are rarely made again without need |
+| [hung-notary-costs-outputs](hung-notary-costs-outputs.md) | Beside a notary whose disk hung, honest workers' outputs were made again without need |
 | [import-bucket-stops-notaries](import-bucket-stops-notaries.md) | No notary started while a bucket for imports was down |
 | [import-forbidden-object](import-forbidden-object.md) | One object that could not be read made an import wait for ever |
 | [import-memory](import-memory.md) | An import of `zstd --long` files took a notary well beyond 3 GB |

@@ -30,6 +30,8 @@ pub struct Missing {
     /// Sources that have partly arrived, with the share that has not. Without these, a transfer of several minutes
     /// would look stalled until its last byte.
     partial: Vec<(u32, u16)>,
+    /// The attempt asks no holder for anything, because it first needs something from the notaries' store.
+    pub awaits_store: bool,
 }
 
 impl Missing {
@@ -42,7 +44,7 @@ impl Missing {
     pub fn all(sources: u32) -> Self {
         let mut bits = vec![u8::MAX; sources as usize / 8];
         bits.extend((!sources.is_multiple_of(8)).then(|| (1 << (sources % 8)) - 1));
-        Self { bits, partial: Vec::new() }
+        Self { bits, partial: Vec::new(), awaits_store: false }
     }
 
     /// The share of a source that is missing, from 0 to [`WHOLE`](Self::WHOLE).

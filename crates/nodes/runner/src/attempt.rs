@@ -151,7 +151,11 @@ impl Attempt {
                 self.store_output(pieces).await?;
                 Ok(Report::Copied { attempt, root })
             }
-            _ => node.role.perform(self).await,
+            _ => {
+                // A notary reads its tallies before it asks for an output.
+                node.attempt_table.note_awaits_store(attempt, true);
+                node.role.perform(self).await
+            }
         }
     }
 

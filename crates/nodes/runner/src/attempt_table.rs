@@ -237,13 +237,17 @@ impl AttemptTable {
 
     /// Changes what an attempt's next progress report will say.
     pub fn note_progress(&self, attempt: AttemptId, change: impl FnOnce(&mut Missing)) {
+        self.track(attempt, |tracker| tracker.update(change));
+    }
+
+    /// Records whether only the notaries' store holds an attempt up, so that no holder is blamed for that time.
+    pub fn note_awaits_store(&self, attempt: AttemptId, awaits_store: bool) {
+        self.track(attempt, |tracker| tracker.set_awaits_store(awaits_store));
+    }
+
+    fn track(&self, attempt: AttemptId, makes_report_due: impl FnOnce(&mut ProgressTracker) -> bool) {
         let mut state = self.state.lock().unwrap();
-        if state
-            .entries
-            .get_mut(&attempt)
-            .and_then(AttemptEntry::tracker)
-            .is_some_and(|tracker| tracker.update(change))
-        {
+        if state.entries.get_mut(&attempt).and_then(AttemptEntry::tracker).is_some_and(makes_report_due) {
             self.progressed.notify_one();
         }
     }

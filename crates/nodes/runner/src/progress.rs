@@ -16,12 +16,19 @@ const BYTES_PER_INTERVAL: usize = 2048;
 pub struct ProgressTracker {
     missing: Missing,
     is_changed: bool,
+    /// Most waits for the store are over before a report is due, and then need none.
+    is_known_to_await_store: bool,
     timer: ReportTimer,
 }
 
 impl ProgressTracker {
     pub fn new(sources: u32, now: Duration) -> Self {
-        Self { missing: Missing::all(sources), is_changed: false, timer: ReportTimer::new(now) }
+        Self {
+            missing: Missing::all(sources),
+            is_changed: false,
+            is_known_to_await_store: false,
+            timer: ReportTimer::new(now),
+        }
     }
 
     /// Returns whether this is the first change since the last report.
@@ -36,6 +43,17 @@ impl ProgressTracker {
         self.is_changed
     }
 
+    /// Returns whether that has made a report due.
+    pub fn set_awaits_store(&mut self, awaits_store: bool) -> bool {
+        let had_news = self.has_news();
+        self.missing.awaits_store = awaits_store;
+        self.has_news() && !had_news
+    }
+
+    fn has_news(&self) -> bool {
+        self.is_changed || self.missing.awaits_store != self.is_known_to_await_store
+    }
+
     /// Makes a report due although nothing has changed, because a new session has heard none.
     pub fn repeat(&mut self) {
         self.is_changed = true;
@@ -43,13 +61,13 @@ impl ProgressTracker {
 
     /// When the next report is due, if there is anything to say.
     pub fn due(&self, heartbeat: Duration) -> Option<Duration> {
-        self.is_changed.then(|| self.timer.due(heartbeat))
+        self.has_news().then(|| self.timer.due(heartbeat))
     }
 
     /// A report, if one is near enough to go in a message that is being sent anyway.
     pub fn take_report(&mut self, now: Duration, heartbeat: Duration) -> Option<Missing> {
-        (self.is_changed && self.timer.is_half_due(now, heartbeat)).then(|| {
-            self.is_changed = false;
+        (self.has_news() && self.timer.is_half_due(now, heartbeat)).then(|| {
+            (self.is_changed, self.is_known_to_await_store) = (false, self.missing.awaits_store);
             self.timer.reported(now);
             self.missing.clone()
         })

@@ -10,7 +10,7 @@ use assay_commitment::{Hash, Root};
 use assay_dataflow::{JobId, TaskId};
 use assay_ledger::{Admin, Command, Job, Ledger};
 use assay_liveness::LEASE;
-use assay_protocol::{Assignment, AttemptId, AttemptKind, Build, FailureKind, Report};
+use assay_protocol::{Assignment, AttemptId, AttemptKind, Build, FailureKind, Report, Source};
 use assay_scheduler::SchedulerEvent;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -46,6 +46,8 @@ pub struct Sim {
     pub(crate) seals_crash_on_lies: bool,
     pub(crate) store_fault: Option<FailureKind>,
     pub(crate) open_upload_bytes: u64,
+    /// While the store answers no reader, the sources that attempts have been told of and cannot ask for yet.
+    pub(crate) unnamed: Option<Vec<(NodeIndex, AttemptId, Vec<Source>)>>,
     pub(crate) checker: Checker,
     pub(crate) totals: Totals,
     pub(crate) assigned: Vec<Assigned>,
@@ -134,6 +136,7 @@ impl Sim {
             seals_crash_on_lies: false,
             store_fault: None,
             open_upload_bytes: 0,
+            unnamed: None,
             checker: Checker::default(),
             totals: Totals::default(),
             assigned: Vec::new(),

@@ -32,6 +32,10 @@ impl Reporter {
         self.missing.set(source, if is_here { 0 } else { Missing::WHOLE });
     }
 
+    pub fn note_awaits_store(&mut self, awaits_store: bool) {
+        self.has_changed |= std::mem::replace(&mut self.missing.awaits_store, awaits_store) != awaits_store;
+    }
+
     /// Notes that some bytes have come.
     pub fn note_bytes(&mut self) {
         self.has_changed = true;

@@ -200,7 +200,26 @@ impl Sim {
         }
     }
 
+    /// Lets this time pass, in which the store tells no reader the names of the pieces that it is to ask for.
+    pub fn run_with_slow_store(&mut self, span: Duration) {
+        self.unnamed = Some(Vec::new());
+        self.run_for(span);
+        for (who, id, sources) in self.unnamed.take().into_iter().flatten() {
+            if let Some(attempt) = self.nodes[who].attempts.get_mut(&id) {
+                attempt.reporter.note_awaits_store(false);
+                self.learn(who, id, &sources);
+            }
+        }
+    }
+
     fn learn(&mut self, who: NodeIndex, id: AttemptId, sources: &[Source]) {
+        let SimAttempt { fetch, reporter, .. } =
+            self.nodes[who].attempts.get_mut(&id).expect("it is running");
+        if let Some(unnamed) = self.unnamed.as_mut().filter(|_| fetch.stage.is_some()) {
+            unnamed.push((who, id, sources.to_vec()));
+            reporter.note_awaits_store(true);
+            return self.plan_report(who, id);
+        }
         let fetch = &self.nodes[who].attempts[&id].fetch;
         if !fetch.is_over {
             let read = fetch.first..fetch.first + fetch.sources();

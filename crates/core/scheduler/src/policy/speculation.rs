@@ -145,7 +145,8 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     let make_s = estimate::quickest_attempt_s(state, job, id.stage) * soft.sharing.jobs;
     let is_slow = |holder: &RunnerState| {
         let Some(backlog) = soft.backlogs.get(&holder.id()) else { return false };
-        let is_about_this = |sample: &RateSample| sample.since >= state.task(job.id, id).held_since;
+        let task = state.task(job.id, id);
+        let is_about_this = |sample: &RateSample| sample.since >= task.held_since.max(task.unasked_at);
         let Some(rate) = backlog.latest.filter(is_about_this).map(|it| it.bytes_per_second) else {
             return false;
         };

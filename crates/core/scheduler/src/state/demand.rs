@@ -46,6 +46,15 @@ pub(crate) struct OutputDemand {
     /// What has arrived since the last tick, in the same unit.
     delivered: u64,
     was_believed: bool,
+    awaiting_store: AwaitingStore,
+}
+
+/// The part of an output's `readers`, `waiting` and `credible` that comes from attempts which wait for the notaries' store.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct AwaitingStore {
+    readers: u32,
+    waiting: u64,
+    credible: u64,
 }
 
 impl OutputDemand {
@@ -66,6 +75,19 @@ impl OutputDemand {
             0
         };
         by_quorum.max(self.credible) as f64 / WHOLE_OUTPUT as f64
+    }
+
+    /// Whether the demand is believed only thanks to readers that wait for the store, and have not asked any holder. A reader
+    /// that says so falsely takes only its own vote away.
+    pub fn is_yet_to_be_asked_for(self, is_announced: bool) -> bool {
+        let AwaitingStore { readers, waiting, credible } = self.awaiting_store;
+        let asking = Self {
+            readers: self.readers - readers,
+            waiting: self.waiting - waiting,
+            credible: self.credible - credible,
+            ..self
+        };
+        self.believed(is_announced) > 0.0 && asking.believed(is_announced) == 0.0
     }
 
     /// The share of the output that notaries, and readers that are believed by themselves, wait for.
@@ -115,8 +137,9 @@ impl Demand {
 
     /// Whether the two have the same readers, who lack the same. What has been delivered may differ.
     pub(super) fn is_like(&self, other: &Self) -> bool {
-        let lacking =
-            |it: &OutputDemand| (it.readers, it.readers_by_reach, it.waiting, it.awaited, it.credible);
+        let lacking = |it: &OutputDemand| {
+            (it.readers, it.readers_by_reach, it.waiting, it.awaited, it.credible, it.awaiting_store)
+        };
         (self.readers, self.pieces_lacking) == (other.readers, other.pieces_lacking)
             && (self.credible_readers, self.credible_lacking)
                 == (other.credible_readers, other.credible_lacking)
@@ -261,9 +284,10 @@ impl ReadProgress {
                 demand.outputs[(self.first + source) as usize].delivered += arrived;
             }
         }
-        if self.is_credible != self.is_credible_now() {
+        let standing = (self.is_credible_now(), report.awaits_store);
+        if (self.is_credible, self.missing.awaits_store) != standing {
             self.take_from(demand);
-            self.is_credible = !self.is_credible;
+            (self.is_credible, self.missing.awaits_store) = standing;
             self.add_to(demand);
         }
     }
@@ -291,11 +315,17 @@ impl ReadProgress {
             let readers = &mut output.readers_by_reach[reach as usize];
             *readers = readers.strict_add_signed(lacking);
         }
-        output.waiting = output
-            .waiting
-            .strict_add_signed(i64::from(lacking * i32::from(self.has_vote)) * self.weight as i64);
+        let votes = i64::from(lacking * i32::from(self.has_vote)) * self.weight as i64;
+        let credible = amount * i64::from(self.is_credible);
+        output.waiting = output.waiting.strict_add_signed(votes);
         output.awaited = output.awaited.strict_add_signed(amount);
-        output.credible = output.credible.strict_add_signed(amount * i64::from(self.is_credible));
+        output.credible = output.credible.strict_add_signed(credible);
+        if self.missing.awaits_store {
+            let part = &mut output.awaiting_store;
+            part.readers = part.readers.strict_add_signed(lacking);
+            part.waiting = part.waiting.strict_add_signed(votes);
+            part.credible = part.credible.strict_add_signed(credible);
+        }
         let credibly = i64::from(lacking) * i64::from(self.runs_kernel && self.is_credible);
         demand.credible_lacking = demand.credible_lacking.strict_add_signed(credibly);
         demand.pieces_lacking =
@@ -331,6 +361,17 @@ mod tests {
         });
         assert_eq!(believed, [false, false, false, false, false, false, true, true]);
         assert_eq!(demand.of(0).believed(false), 0.0);
+    }
+
+    #[test]
+    fn readers_that_say_they_wait_for_the_store_shield_no_holder_from_the_others() {
+        let demand = &mut Demand::new(MAPPERS);
+        let mut awaiting_store = lacking(1);
+        awaiting_store.awaits_store = true;
+        (0..50).for_each(|_| reducer(demand, Credibility::Always).advance(demand, &awaiting_store));
+        assert!(demand.of(0).is_yet_to_be_asked_for(true));
+        (0..7).for_each(|_| _ = reducer(demand, Credibility::Never));
+        assert!(!demand.of(0).is_yet_to_be_asked_for(true));
     }
 
     #[test]

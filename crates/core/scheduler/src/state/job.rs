@@ -202,6 +202,8 @@ pub(crate) struct TaskState {
     pub available: bool,
     /// When an attempt last gave it a holder. Nothing measured before then is about this output.
     pub held_since: Duration,
+    /// When its readers last waited for the store, and not for its holders. Nor is anything that was measured before then.
+    pub unasked_at: Duration,
     /// For how long its holders have been too slow. Time in which they were fast enough is subtracted, so an
     /// occasional burst does not reset it.
     pub slow_for: Duration,

@@ -97,6 +97,14 @@ fn balance_uplinks(state: &mut State, job: &Job, stage: u8) {
 fn copy_slow_outputs(state: &mut State, job: &Job, stage: u8) {
     for index in state.stage(job.id, stage).demand.active().collect::<Vec<_>>() {
         let id = TaskId::new(stage, index);
+        if state
+            .stage(job.id, stage)
+            .demand
+            .of(index)
+            .is_yet_to_be_asked_for(audits::may_be_announced(job, id))
+        {
+            state.task_mut(job.id, id).unasked_at = state.now;
+        }
         let is_candidate = state.task(job.id, id).is_held && !state.task(job.id, id).wants_copy;
         if is_candidate && speculation::is_forwarding_slow(state, job, id) {
             // Its holders are not to blame.

@@ -39,6 +39,8 @@ pub struct FetchDriver<'a> {
     plan: FetchPlan<NodeId>,
     wants: Vec<Option<WantedPiece>>,
     pieces: Vec<Option<Piece>>,
+    /// How many slots have a want and no piece.
+    unfilled: usize,
     arrived_bytes: u64,
     /// Each holder's latest addresses.
     peers: HashMap<NodeId, Peer>,
@@ -83,6 +85,7 @@ impl<'a> FetchDriver<'a> {
             plan: FetchPlan::new(slots as u32, seed),
             wants: vec![None; slots],
             pieces: vec![None; slots],
+            unfilled: 0,
             arrived_bytes: 0,
             peers: HashMap::new(),
             requests: HashMap::new(),
@@ -99,6 +102,11 @@ impl<'a> FetchDriver<'a> {
         self.plan.is_complete()
     }
 
+    /// Whether every piece that it has been told of is here.
+    pub fn has_all_it_wants(&self) -> bool {
+        self.unfilled == 0
+    }
+
     pub fn into_pieces(self) -> Vec<Piece> {
         self.pieces.into_iter().map(|piece| piece.expect("every slot is filled")).collect()
     }
@@ -108,6 +116,7 @@ impl<'a> FetchDriver<'a> {
         if self.wants[slot] != Some(want) {
             self.forget(slot);
             self.wants[slot] = Some(want);
+            self.unfilled += 1;
         }
         if self.pieces[slot].is_some() {
             return;
@@ -124,6 +133,7 @@ impl<'a> FetchDriver<'a> {
     pub fn forget(&mut self, slot: usize) {
         if self.wants[slot].take().is_some() {
             self.plan.forget(self.now(), slot as u32);
+            self.unfilled -= usize::from(self.pieces[slot].is_none());
             self.arrived_bytes -= self.pieces[slot].take().map_or(0, |piece| piece.name().bytes);
             self.report(slot as u32);
         }
@@ -313,6 +323,7 @@ impl<'a> FetchDriver<'a> {
         self.plan.have(self.now(), slot);
         let bytes = piece.name().bytes;
         if self.pieces[slot as usize].replace(piece).is_none() {
+            self.unfilled -= 1;
             self.arrived_bytes += bytes;
             self.report(slot);
         }

@@ -100,6 +100,7 @@ impl Fetcher<'_> {
                     None => driver.forget(slot),
                 }
             }
+            self.note_awaits_store(names.are_awaited() && driver.has_all_it_wants());
             if driver.is_complete() {
                 return Ok(driver.into_pieces());
             }
@@ -121,7 +122,9 @@ impl Fetcher<'_> {
         loop {
             sources.manifest().await;
             let source = sources.known()[0].clone().expect("the source was waited for");
+            self.note_awaits_store(true);
             let table = self.table(task, &source).await?;
+            self.note_awaits_store(false);
             let slots = choose(&table);
             let want = |&piece: &u32| {
                 WantedPiece::new(PieceLocation::Output { task, piece }, table.0[piece as usize])
@@ -131,6 +134,10 @@ impl Fetcher<'_> {
                 return Ok(FetchedOutput { root: source.root, table, places: slots, pieces });
             }
         }
+    }
+
+    fn note_awaits_store(self, awaits_store: bool) {
+        self.client.node.attempt_table.note_awaits_store(self.client.capability.body.attempt, awaits_store);
     }
 
     async fn table(self, task: TaskId, source: &Source) -> io::Result<Arc<PieceTable>> {

@@ -91,6 +91,11 @@ impl<'a> PieceNames<'a> {
         Ok(name)
     }
 
+    /// Whether some name has yet to come from a notary.
+    pub fn are_awaited(&self) -> bool {
+        self.query.is_some() || !self.to_query.is_empty()
+    }
+
     /// Waits until some more slots have names, and returns those. If there is nothing to ask it never returns, so
     /// it belongs in a `select!`. It is cancel-safe.
     ///

@@ -49,6 +49,26 @@ async fn a_notary_does_not_wait_for_a_workers_long_transfer() {
 }
 
 #[tokio::test]
+async fn a_reader_says_when_it_waits_for_the_store_and_not_for_a_holder() {
+    let (mut grid, notary) = Grid::start().await;
+    let (mut mapper, reducer) = (grid.worker().await, grid.worker().await);
+    let mut sources = map_all(&grid, &mut mapper).await;
+    sources[0].holders.clear();
+    let readers = [
+        (reducer, REDUCER, AttemptKind::Produce, &sources[..]),
+        (notary, MAPPER, AttemptKind::Persist, &sources[..1]),
+    ];
+    for (mut reader, task, kind, sources) in readers {
+        let hung = grid.notary_service.disk.lock().await;
+        let attempt = grid.assign(&reader, task, kind, sources);
+        assert!(reader.next_progress(attempt).await.awaits_store);
+        drop(hung);
+        let missing = reader.next_progress(attempt).await;
+        assert!(!missing.awaits_store && missing.share(0) > 0);
+    }
+}
+
+#[tokio::test]
 async fn what_is_missing_is_reported_as_it_changes_and_again_to_a_new_coordinator() {
     let (mut grid, _notary) = Grid::start().await;
     let (mut mapper, mut reducer) = (grid.worker().await, grid.worker().await);

@@ -117,6 +117,8 @@ pub struct MemoryNotary {
     pub key: SecretKey,
     pub parts: Mutex<HashMap<PieceRef, Piece>>,
     pub tables: Mutex<HashMap<Root, Arc<PieceTable>>>,
+    /// No table is read while a test holds it.
+    pub disk: tokio::sync::Mutex<()>,
 }
 
 #[async_trait]
@@ -142,6 +144,7 @@ impl LocalStore for MemoryNotary {
     }
 
     async fn table(&self, _: JobId, root: Root) -> io::Result<Arc<PieceTable>> {
+        let _disk = self.disk.lock().await;
         self.tables.lock().unwrap().get(&root).cloned().ok_or(io::ErrorKind::NotFound.into())
     }
 

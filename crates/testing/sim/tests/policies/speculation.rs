@@ -222,3 +222,16 @@ fn a_holder_that_serves_in_short_bursts_is_still_replaced() {
     grid.set_behaviour(holder, Behaviour::SendsInBursts);
     assert!(grid.run_until(20 * MINUTE, |grid| grid.is_right(job)));
 }
+
+/// First reducers wait for it, and then the notaries that seal their tables.
+#[test]
+fn no_holder_is_blamed_while_its_readers_wait_for_the_store() {
+    for reader in [AttemptKind::Produce, AttemptKind::Seal] {
+        let mut grid = grid_of(24, MachineModel::HOME.with_links_times(10.0));
+        let job = grid.submit(job(1e7, 4, 10));
+        wait(&mut grid, |grid| !attempts(grid, job, 1, reader).is_empty());
+        grid.run_with_slow_store(MINUTE / 15);
+        finish(&mut grid, job);
+        assert_eq!(grid.job(job).progress.regenerated, 0, "{reader:?}");
+    }
+}
