@@ -120,6 +120,7 @@ A limit was also often written into the documents where a few lines would have m
 | [j2-lost-piece-tables](j2-lost-piece-tables.md) | After its piece tables were lost, a job made every mapper five times over |
 | [jobs-collide-on-disks](jobs-collide-on-disks.md) | Jobs that did not fit on the volunteers' disks together redid their work, and disk was set aside too sparingly |
 | [jobs-deadlock-on-disks](jobs-deadlock-on-disks.md) | Jobs that each fitted on the volunteers' disks stood still when they ran together |
+| [jobs-deadlock-on-notaries](jobs-deadlock-on-notaries.md) | Jobs that ran together deadlocked on the notaries' disks |
 | [jobs-wait-for-new-hosts](jobs-wait-for-new-hosts.md) | Jobs were thought to wait for new hosts, and for a leader with closed ports |
 | [junk-spends-cap](junk-spends-cap.md) | Junk datagrams took a volunteer's PC out for the month |
 | [kinship-counts-sex-chromosomes](kinship-counts-sex-chromosomes.md) | The kinship example counted variants that PLINK leaves out |

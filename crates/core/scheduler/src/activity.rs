@@ -87,7 +87,7 @@ pub struct JobActivity {
     pub stages: Vec<StageActivity>,
     /// What the job is waiting out, if anything.
     pub outage: Option<Outage>,
-    /// If it waits for room on the notaries beside open uploads, what those hold of one notary's disk.
+    /// If it waits for room on the notaries, what open uploads hold of one notary's disk.
     pub uploads_in_the_way_bytes: Option<u64>,
     /// How it is short of the workers' disks, if it is.
     pub shortage: Option<DiskShortage>,
@@ -222,7 +222,7 @@ impl JobActivity {
             able_notaries: state.fleet.ranked(id, SlotPool::Notary).len() as u32,
             stages: job.stages.iter().map(stage).collect(),
             outage: job.outage.clone(),
-            uploads_in_the_way_bytes: job.room.upload_wait.map(|wait| wait.upload_bytes),
+            uploads_in_the_way_bytes: job.room.notary_wait.map(|wait| wait.upload_bytes),
             shortage: DiskShortage::of(&job.room),
             forecast: job.forecaster.latest(),
             longest_wait: LongestWait::of(state, id, job),

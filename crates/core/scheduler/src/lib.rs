@@ -76,9 +76,9 @@ impl Scheduler {
         self.state.notary_failures_max = failures;
     }
 
-    /// Has a job wait only so long for room that open uploads hold, so that a short test sees it fail.
-    pub fn set_upload_wait_max(&mut self, wait: Duration) {
-        self.state.upload_wait_max = wait;
+    /// Has a job wait only so long for room that uploads or other jobs hold on the notaries, so that a short test sees it fail.
+    pub fn set_room_wait_max(&mut self, wait: Duration) {
+        self.state.room_wait_max = wait;
     }
 
     /// Says what the date is at `now`. A host's clock may be put right at any time, so call it before each batch of events.

@@ -8,6 +8,7 @@ pub(crate) mod disk;
 pub(crate) mod estimate;
 pub(crate) mod inflow;
 pub(crate) mod needs;
+pub(crate) mod notary_room;
 pub(crate) mod placement;
 pub(crate) mod prefetch;
 pub(crate) mod reach;
@@ -22,4 +23,3 @@ pub(crate) mod sybils;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tiny;
-pub(crate) mod uploads;

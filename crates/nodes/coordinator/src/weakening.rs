@@ -17,8 +17,8 @@ pub struct Weakening {
     pub audit_rate: Option<f64>,
     /// Fail a job once notaries have failed this often at one task, in a way that waiting cannot mend.
     pub failures_max: Option<u8>,
-    /// Fail a job once it has waited this many seconds for room that open uploads hold.
-    pub upload_wait_s: Option<u64>,
+    /// Fail a job once it has waited this many seconds for room that uploads or other jobs hold on the notaries.
+    pub room_wait_s: Option<u64>,
 }
 
 /// How strictly a grid in the lab checks its workers.
@@ -45,8 +45,8 @@ impl Weakening {
         if let Some(failures) = self.failures_max {
             scheduler.set_failures_max(failures);
         }
-        if let Some(seconds) = self.upload_wait_s {
-            scheduler.set_upload_wait_max(Duration::from_secs(seconds));
+        if let Some(seconds) = self.room_wait_s {
+            scheduler.set_room_wait_max(Duration::from_secs(seconds));
         }
         scheduler
     }

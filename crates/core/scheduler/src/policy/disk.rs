@@ -7,7 +7,7 @@ use assay_ledger::Job;
 use super::needs;
 use crate::{
     params::DISK_RESERVE_ONE_IN,
-    state::{RunnerState, State},
+    state::{RunnerState, SlotPool, State},
 };
 
 /// How much of a worker's disk the job may count on. What is set aside for an open upload rests on its submitter's guess, and
@@ -33,13 +33,23 @@ pub(crate) fn is_short_of_disk(worker: &RunnerState) -> bool {
     !worker.is_notary() && worker.free_disk_bytes() < worker.disk_bytes / DISK_RESERVE_ONE_IN
 }
 
-/// Whether no reader lacks a mapper's output, and a notary could fetch it from a worker again.
-pub(crate) fn is_forwarded_copy_spare(state: &State, job: &Job, id: TaskId) -> bool {
+/// Whether a full notary can do without an output: no worker lacks it, and either a worker has it or nobody will read it.
+pub(crate) fn is_spare_on_notary(state: &State, job: &Job, id: TaskId) -> bool {
     let is_steady = |it: &RunnerState| !it.is_notary() && it.takes_work() && !it.is_on_probation;
-    job.feeds_a_shuffle(id.stage)
+    // A notary's own run of it may be on its way into the ledger.
+    state.attempts_at(job.id, id).all(|it| it.pool != SlotPool::Notary)
         && state.stage(job.id, id.stage).demand.of(id.index).worst_reader().is_none()
         && needs::need_to_read(job, id).is_none()
-        && state.holders(job, id).any(is_steady)
+        && (state.holders(job, id).any(is_steady) || is_unneeded(state, job, id))
+}
+
+/// Whether every task that reads an output is proven.
+fn is_unneeded(state: &State, job: &Job, id: TaskId) -> bool {
+    let is_read_for_good = || match job.pipeline.shuffled_to(id.stage) {
+        Some(reducers) => job.stage_proven(reducers),
+        None => job.task(id).proven && job.pipeline.consumers(id).all(|reader| job.task(reader).proven),
+    };
+    needs::need_to_read(job, id).is_none() && !needs::is_wanted(state, job, id) && is_read_for_good()
 }
 
 /// Whether a worker's copy of an output is redundant: either a holder that is no worse has it too, or every task that
@@ -52,10 +62,6 @@ pub(crate) fn is_redundant(state: &State, job: &Job, id: TaskId, worker: &Runner
             && (other.is_notary()
                 || other.uplink.rate() >= worker.uplink.rate() && other.peer.reach <= worker.peer.reach)
     };
-    let is_read_for_good = || match job.pipeline.shuffled_to(id.stage) {
-        Some(reducers) => job.stage_proven(reducers),
-        None => job.task(id).proven && job.pipeline.consumers(id).all(|reader| job.task(reader).proven),
-    };
     // A task that runs where its input is held reads it from there.
     let is_being_read_here = || {
         let mut readers = worker.attempts.iter().map(|attempt| &state.attempts[attempt]);
@@ -63,7 +69,5 @@ pub(crate) fn is_redundant(state: &State, job: &Job, id: TaskId, worker: &Runner
             && readers
                 .any(|it| it.job == job.id && job.pipeline.producers(it.task).any(|source| source == id))
     };
-    let is_unneeded =
-        || needs::need_to_read(job, id).is_none() && !needs::is_wanted(state, job, id) && is_read_for_good();
-    (state.holders(job, id).any(is_as_good) || is_unneeded()) && !is_being_read_here()
+    (state.holders(job, id).any(is_as_good) || is_unneeded(state, job, id)) && !is_being_read_here()
 }

@@ -61,13 +61,13 @@ pub(crate) struct Room {
     pub is_admitted: bool,
     /// It does not fit even by itself.
     pub overflows: bool,
-    /// A notary that holds open uploads has had no room for it, and it has come no further since.
-    pub upload_wait: Option<UploadWait>,
+    /// A notary has had no room for it, and it has come no further since.
+    pub notary_wait: Option<RoomWait>,
 }
 
-/// A job's wait for room on the notaries, beside open uploads (`policy::uploads`).
+/// A job's wait for room on the notaries (`policy::notary_room`).
 #[derive(Clone, Copy)]
-pub(crate) struct UploadWait {
+pub(crate) struct RoomWait {
     pub since: Duration,
     /// The number of the newest job at that time.
     pub newest_job: u64,

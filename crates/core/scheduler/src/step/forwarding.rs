@@ -34,7 +34,7 @@ pub(super) fn tick(state: &mut State, job: &Job, stage: u8) {
 /// Makes room on a notary. What a later reader cannot reach is forwarded again, or made by a notary once a cap is used up.
 pub(super) fn discard_spare_copies(state: &mut State, ledger: &Ledger, notary: NodeId) {
     for (job, task) in state.holdings_of(notary) {
-        if ledger.running_job(job).is_some_and(|job| disk::is_forwarded_copy_spare(state, job, task)) {
+        if ledger.running_job(job).is_some_and(|job| disk::is_spare_on_notary(state, job, task)) {
             state.task_mut(job, task).is_forwarded_for_a_reader = false;
             state.remove_holder(job, task, notary);
             state.send(vec![notary], ToRunner::Discard { job, task });

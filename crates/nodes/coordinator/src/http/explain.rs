@@ -147,7 +147,7 @@ fn name_outage(outage: &Outage, upload_bytes: Option<u64>) -> String {
     };
     let outlook = match (outage.error.kind, upload_bytes) {
         (_, Some(bytes)) => &format!(
-            "Unfinished uploads hold {} MB of a notary's disk. If it is their room that the job lacks, it fails after \
+            "Unfinished uploads hold {} MB of a notary's disk. If they, or other jobs that stand still, have the room that it lacks, it fails after \
              ten minutes without progress",
             bytes.div_ceil(1_000_000)
         ),

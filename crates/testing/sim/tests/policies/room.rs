@@ -204,3 +204,30 @@ fn of_two_jobs_that_wait_beside_open_uploads_one_fails_and_the_other_has_time_to
     free_notaries(&mut grid);
     finish(&mut grid, other);
 }
+
+fn jobs_on_notaries_of(disk_bytes: u64) -> (Sim, [JobId; 8]) {
+    let mut grid = full_notaries(0);
+    (0..3).for_each(|notary| grid.set_machine(notary, MachineModel { disk_bytes, ..MachineModel::NOTARY }));
+    let jobs = [(); 8].map(|()| grid.submit(job(2e8, 8, 16)));
+    (grid, jobs)
+}
+
+#[test]
+fn full_notaries_drop_the_sealed_outputs_that_they_can_do_without() {
+    let (mut grid, jobs) = jobs_on_notaries_of(10_000_000);
+    finish_all(&mut grid, &jobs);
+    assert!(grid.totals().full_disks > 0);
+}
+
+#[test]
+fn jobs_that_keep_each_other_from_the_notaries_room_fail_one_at_a_time() {
+    let (mut grid, jobs) = jobs_on_notaries_of(100_000);
+    let ended =
+        |grid: &Sim| jobs.into_iter().filter(|&job| grid.job(job).ending.is_some()).collect::<Vec<_>>();
+    assert!(grid.run_until(HOUR / 2, |grid| !ended(grid).is_empty()), "the jobs still wait");
+    grid.run_for(5 * MINUTE);
+    let [failed] = ended(&grid)[..] else { panic!("several have failed") };
+    assert!(format!("{:?}", grid.job(failed).ending).contains("other jobs that stand still"));
+    free_notaries(&mut grid);
+    jobs.into_iter().filter(|&job| job != failed).for_each(|job| finish(&mut grid, job));
+}

@@ -228,7 +228,7 @@ fn a_holder_that_serves_in_short_bursts_is_still_replaced() {
 fn no_holder_is_blamed_while_its_readers_wait_for_the_store() {
     for reader in [AttemptKind::Produce, AttemptKind::Seal] {
         let mut grid = grid_of(24, MachineModel::HOME.with_links_times(10.0));
-        let job = grid.submit(job(1e7, 4, 10));
+        let job = grid.submit(job(2e5, 4, 10));
         wait(&mut grid, |grid| !attempts(grid, job, 1, reader).is_empty());
         grid.run_with_slow_store(MINUTE / 15);
         finish(&mut grid, job);
