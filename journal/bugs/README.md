@@ -95,6 +95,7 @@ A limit was also often written into the documents where a few lines would have m
 | [file-replaced](file-replaced.md) | A file that was replaced during its upload gave a mixture of both versions |
 | [finalized-without-shards](finalized-without-shards.md) | After a restore, a job was finalized without its shards, or stalled |
 | [finalizes-without-its-files](finalizes-without-its-files.md) | A job was finalized although some of its files were gone, and its input was then deleted |
+| [firewalled-notaries-win](firewalled-notaries-win.md) | Healthy notaries withdrew in favour of those whose ports were closed |
 | [folder-marker-is-a-file](folder-marker-is-a-file.md) | The empty object that stands for a folder was imported as a file |
 | [force-hides-damage](force-hides-damage.md) | The status advised a forced recovery though a coordinator knew that its ledger was gone |
 | [foreign-disk](foreign-disk.md) | A new host with another grid's leftover data replaced the whole ledger |

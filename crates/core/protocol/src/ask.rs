@@ -80,7 +80,7 @@ pub enum Ask {
     SpoiledBackup(u64),
 }
 
-/// Something that a notary wants operators and submitters to see. No decision rests on it.
+/// Something that a notary wants operators and submitters to see. Nothing in the ledger rests on it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Trouble {
     /// No copy is left of some file of each of these jobs' results.
@@ -96,6 +96,8 @@ pub enum Trouble {
     },
     /// No copy is left of something that each of these jobs needs while it runs.
     LostWhileRunning(Vec<JobId>),
+    /// Too few others reach this notary for it to be on a side that can save.
+    Unreached(NodeId),
 }
 
 impl Trouble {
@@ -131,6 +133,8 @@ pub enum Reply {
         online: Vec<NodeId>,
         /// Those that its settings drain.
         draining: Vec<NodeId>,
+        /// Those that have lately said that they are [unreached](Trouble::Unreached).
+        unreached: Vec<NodeId>,
     },
     /// One page of the outputs that the task reads, or `None` unless all of them are proven.
     Producers(Option<Vec<PersistedOutput>>),

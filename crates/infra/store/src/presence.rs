@@ -35,6 +35,8 @@ pub(crate) struct Presence {
     started: Instant,
     detector: Mutex<FailureDetector>,
     refuses_pings: AtomicBool,
+    /// When its last ping came here.
+    pinged_us_at: Mutex<Instant>,
     has_answered: AtomicBool,
     is_written_off_by_another: AtomicBool,
     silent_since: watch::Sender<Option<Instant>>,
@@ -55,6 +57,7 @@ impl Presence {
             started: Instant::now(),
             detector: Mutex::new(FailureDetector::new(Duration::ZERO, PING_EVERY)),
             refuses_pings: AtomicBool::new(false),
+            pinged_us_at: Mutex::new(Instant::now()),
             has_answered: AtomicBool::new(false),
             is_written_off_by_another: AtomicBool::new(false),
             silent_since: watch::Sender::new(None),
@@ -71,6 +74,15 @@ impl Presence {
     pub fn heard(&self) {
         self.has_answered.store(true, Relaxed);
         self.detector.lock().unwrap().heard(self.started.elapsed());
+    }
+
+    pub fn pinged_us(&self) {
+        *self.pinged_us_at.lock().unwrap() = Instant::now();
+    }
+
+    /// Whether it can connect to us. That we can connect to it says nothing of that.
+    pub fn reaches_us(&self) -> bool {
+        self.pinged_us_at.lock().unwrap().elapsed() < SUSPECT_AFTER
     }
 
     /// Unlike [`is_silent`](Self::is_silent), this leaves a notary the time to restart.

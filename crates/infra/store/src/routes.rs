@@ -169,8 +169,11 @@ async fn finalized(
 
 async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Pong> {
     let Postcard(Ping { is_behind, has_started }) = ping;
-    if has_started && let Some(peer) = store.peers.iter().find(|peer| peer.id() == caller.id) {
-        peer.presence.has_restarted();
+    if let Some(peer) = store.peers.iter().find(|peer| peer.id() == caller.id) {
+        peer.presence.pinged_us();
+        if has_started {
+            peer.presence.has_restarted();
+        }
     }
     if is_behind {
         store.volume.repair_trigger.report();

@@ -185,6 +185,11 @@ impl Store {
         self.peers.iter().filter(|peer| peer.presence.is_suspect()).count() >= INPUT_COPIES_MIN
     }
 
+    /// Whether too few others reach this notary for it to be on a side that can save.
+    pub fn is_unreached(&self) -> bool {
+        1 + self.peers.iter().filter(|peer| peer.presence.reaches_us()).count() < self.quorum()
+    }
+
     /// Tells the store which notaries the coordinators have online, and so which of the silent ones are at work elsewhere.
     /// Both sides must come to the same conclusion, so they take the leader's word for who is `draining`.
     pub fn note_online(&self, online: &[NodeId], draining: &[NodeId]) {

@@ -97,7 +97,11 @@ async fn answer(
             // A coordinator that is cut off itself would say that nobody is.
             replica.read(|_| ()).await?;
             let view = shared.view();
-            Reply::NotariesOnline { online: view.notaries.clone(), draining: view.draining.clone() }
+            Reply::NotariesOnline {
+                online: view.notaries.clone(),
+                draining: view.draining.clone(),
+                unreached: shared.notary_alerts.unreached(),
+            }
         }
         (Requester::Notary(_), Ask::Producers { job, task, skip }) => {
             let page = |ledger: &Replicated| {

@@ -24,6 +24,7 @@ pub(crate) struct NotaryAlerts {
     lost_while_running: Mutex<BTreeMap<JobId, Instant>>,
     not_ready: Mutex<BTreeMap<NodeId, (Option<String>, Instant)>>,
     forgotten: Mutex<BTreeMap<JobId, Instant>>,
+    unreached: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl NotaryAlerts {
@@ -37,6 +38,7 @@ impl NotaryAlerts {
             Trouble::NotReady { notary, why } => {
                 _ = self.not_ready.lock().unwrap().insert(notary, (why, now))
             }
+            Trouble::Unreached(notary) => _ = self.unreached.lock().unwrap().insert(notary, now),
             Trouble::Forgotten(jobs) => {
                 self.forgotten.lock().unwrap().extend(jobs.into_iter().map(|job| (job, now)))
             }
@@ -56,6 +58,12 @@ impl NotaryAlerts {
         let mut jobs = self.forgotten.lock().unwrap();
         jobs.retain(|&job, told| told.elapsed() < ALERT_LIFETIME && ledger.is_unknown(job));
         jobs.keys().copied().collect()
+    }
+
+    pub fn unreached(&self) -> Vec<NodeId> {
+        let mut notaries = self.unreached.lock().unwrap();
+        notaries.retain(|_, told| told.elapsed() < ALERT_LIFETIME);
+        notaries.keys().copied().collect()
     }
 
     pub fn why_not_ready(&self, notary: NodeId) -> Option<String> {

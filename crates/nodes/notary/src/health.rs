@@ -79,6 +79,7 @@ impl Notary {
                     .into_iter()
                     .chain(losses)
                     .chain(self.forgotten.report())
+                    .chain(self.store.is_unreached().then(|| Trouble::Unreached(self.key.id())))
                     .map(Ask::Note)
                     .collect();
                 join_all(reports.iter().map(|reports| self.asker.tell_all(reports))).await;
@@ -103,9 +104,11 @@ impl Notary {
             sleep(LOOK_FOR_SPLIT_EVERY).await;
             if !self.store.may_be_split() {
                 self.store.note_online(&[], &[]);
-            } else if let Ok(Ok(Reply::NotariesOnline { online, draining })) =
+            } else if let Ok(Ok(Reply::NotariesOnline { mut online, draining, unreached })) =
                 timeout(ASK_TIMEOUT, self.asker.ask(&Ask::NotariesOnline)).await
             {
+                // Notaries whose ports are closed, or that are each alone, have sessions too, but make no other side.
+                online.retain(|notary| !unreached.contains(notary));
                 self.store.note_online(&online, &draining);
             }
         }

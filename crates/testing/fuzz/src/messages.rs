@@ -88,7 +88,12 @@ pub const MESSAGES: FuzzTarget = FuzzTarget {
             encode_frame(&ToCoordinator::Join(join)).to_vec(),
             encode_frame(&ToRunner::Renewed(Box::new(CAPABILITY.clone()))).to_vec(),
             encode_frame(&Ask::Charge { upload: JOB, piece: name }).to_vec(),
-            encode_frame(&Reply::NotariesOnline { online: vec![key(1).id()], draining: Vec::new() }).to_vec(),
+            encode_frame(&Reply::NotariesOnline {
+                online: vec![key(1).id()],
+                draining: Vec::new(),
+                unreached: Vec::new(),
+            })
+            .to_vec(),
             PieceTable(vec![name; 2]).encode(),
             Listing::new(vec![ResultFile::new("graph/{}.shard", 1, name)]).encode(),
             assay_api::notary::bearer(&CLIENT_CAPABILITY).into_bytes(),

@@ -34,6 +34,7 @@ for n in 1 2 3; do cut_off $n 198.51.100.4-198.51.100.6; done
 for n in 4 5 6; do cut_off $n 198.51.100.1-198.51.100.3; done
 eventually withdrawn 3
 eventually status_says '"notaries":3' --json
+if status_says '^notary-0 .*withdrawn' >/dev/null; then winners="4 5 6"; else winners="1 2 3"; fi
 reads second.fa 200000
 expect_result "$(submit second.fa)" second.fa
 expect_result "$first" first.fa
@@ -42,3 +43,14 @@ say "once the network is whole, that half rejoins"
 for n in 1 2 3 4 5 6; do on "h$n" nft delete table ip cut; done
 eventually status_says '"notaries":6' --json
 eventually status_says "Every object has all its copies"
+
+say "the half that would win a split has its ports closed to all, and the other half goes on"
+for n in $winners; do
+    on "h$n" nft 'add table ip cut; add chain ip cut in { type filter hook input priority 0; }; add rule ip cut in tcp dport 7401 drop'
+done
+# Time for a notary to miss the others, and to ask the coordinators about them.
+sleep 8
+reads third.fa 200000
+third() { assay job submit --min-count 1 --mappers 4 --reducers 4 --key third third.fa; }
+eventually third
+expect_result "$(third 2>/dev/null)" third.fa
