@@ -145,6 +145,7 @@ A limit was also often written into the documents where a few lines would have m
 | [list-flood-deposes-leader](list-flood-deposes-leader.md) | Many `job list` requests at once cost the grid its leader |
 | [listing-cut-short](listing-cut-short.md) | A folder's import had only its first 1,000 objects |
 | [log-write-panics](log-write-panics.md) | After a full disk a worker never rejoined, and said that it was connected |
+| [lone-claim-slows-a-job](lone-claim-slows-a-job.md) | One hostile worker can make a job of seconds take minutes, if it gets a stage's only task |
 | [lone-coordinator-restore-erases-result](lone-coordinator-restore-erases-result.md) | Restoring a grid's only coordinator made the other notaries erase a finalized result |
 | [long-url-list-refused](long-url-list-refused.md) | A list of 22,000 URLs or more could not be imported |
 | [long-window-called-corrupt](long-window-called-corrupt.md) | A file from `zstd --long=30` was called corrupt |

@@ -36,6 +36,21 @@ fn claiming_a_huge_output_buys_no_extra_time() {
     withstand(&mut grid, job, 4 * HOUR, |_| {});
 }
 
+/// A known bug: see `journal/bugs/lone-claim-slows-a-job.md`.
+#[test]
+#[should_panic(expected = "one claim has held the job up")]
+fn the_size_that_a_stages_only_task_claims_does_not_hold_up_a_job() {
+    let [calm, attacked] = [Behaviour::Honest, Behaviour::InflatesSlowly].map(|behaviour| {
+        let (mut grid, _) = grid(0, behaviour);
+        let job = grid.submit(tidewater_job(1e8, 1, 1, 5).with_audit_rate(0.0));
+        grid.run_until(HOUR, |grid| grid.job(job).counts(1).current == 1);
+        (0..49).for_each(|_| _ = grid.add_worker(MachineModel::HOME, Behaviour::Honest));
+        withstand(&mut grid, job, HOUR, |_| {});
+        grid.now().as_secs_f64()
+    });
+    assert!(attacked <= 1.5 * calm + 30.0, "one claim has held the job up: {attacked} s, against {calm} s");
+}
+
 /// Its inventories list the table again and again, in the hope of cancelling its restoration.
 #[test]
 fn a_slow_sender_that_was_replaced_cannot_claim_its_table_again() {
