@@ -60,7 +60,7 @@ A limit was also often written into the documents where a few lines would have m
 | [close-waits-for-notary](close-waits-for-notary.md) | `job close` waited ten minutes when one notary was down |
 | [closed-pipe-hides-failure](closed-pipe-hides-failure.md) | A closed standard output turned a failed job into exit 0 |
 | [compile-bomb](compile-bomb.md) | A module of 6 kB took 2.8 GB to compile |
-| [compiling-cannot-be-stopped](compiling-cannot-be-stopped.md) | A compilation goes on after its task is cancelled |
+| [compiling-cannot-be-stopped](compiling-cannot-be-stopped.md) | A compilation went on after its job was cancelled, and its memory had no limit |
 | [compiling-is-free](compiling-is-free.md) | Compiling on a notary was charged to nobody |
 | [contradictions](contradictions.md) | The documents contradicted each other, or the requirements, in 21 places |
 | [counted-twice](counted-twice.md) | A file that two sources or two patterns named was counted twice in silence |

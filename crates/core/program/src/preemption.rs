@@ -13,4 +13,7 @@ pub trait Preemptor: Send + Sync {
     /// Gives up the computation's core until its next yield point. The program calls it before a long step that cannot
     /// be paused, such as compiling, so that no other computation has to wait for that step to end.
     fn release_core(&self);
+
+    /// Takes the place of a yield point while the program compiles, and never blocks. An error is passed on likewise.
+    fn check_compiling(&self) -> io::Result<()>;
 }

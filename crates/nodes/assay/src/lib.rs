@@ -14,6 +14,10 @@ use std::{env, io, path::Path, process::ExitCode};
 
 use tokio::runtime::Runtime;
 
+/// It lets the sandbox limit the memory of a compilation.
+#[global_allocator]
+static ALLOCATOR: assay_sandbox::CountingAllocator = assay_sandbox::CountingAllocator;
+
 /// Runs a command to its end. A `long_lived` one gives the memory that it has freed back to the system.
 pub fn run(
     runtime: io::Result<Runtime>,

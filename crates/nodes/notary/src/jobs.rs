@@ -143,6 +143,12 @@ impl Notary {
         }
     }
 
+    /// Gives up the memory and the cores that a job still has, which has ended.
+    pub fn drop_job(&self, job: JobId) {
+        self.caches.evict(job);
+        self.cpu.stop_compiling(|other| other == job);
+    }
+
     /// The job's program, loaded for `pipeline`, which may still be a draft.
     pub async fn program(&self, job: JobId, pipeline: &Arc<Pipeline>) -> Result<Arc<dyn Program>, Error> {
         let load = async {
@@ -169,7 +175,7 @@ impl LedgerQueries for Notary {
                 StorageState::Finalized { listing } => Needed::Result { listing },
                 StorageState::Discarded => Needed::Nothing,
             };
-            self.caches.evict(job);
+            self.drop_job(job);
             Ok(needed)
         })
     }

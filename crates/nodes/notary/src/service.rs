@@ -47,7 +47,7 @@ impl NotaryService for Notary {
 
     /// This is only a hint to the store, which asks the ledger before it deletes anything.
     fn forget(&self, job: JobId) {
-        self.caches.evict(job);
+        self.drop_job(job);
         self.store.collect_garbage_soon();
     }
 }

@@ -15,7 +15,7 @@
 mod queue;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::{Arc, Mutex},
     time::{Duration, Instant},
@@ -45,6 +45,12 @@ pub(crate) struct Bounds {
     pub time: Option<Duration>,
 }
 
+impl Bounds {
+    fn check_time(&self, used: Duration) -> Result<(), StepError> {
+        self.time.filter(|&limit| used > limit).map_or(Ok(()), |limit| Err(StepError::TimeLimit(limit)))
+    }
+}
+
 struct State {
     /// Has a token for each computation.
     computations: TaskTracker,
@@ -53,6 +59,8 @@ struct State {
     has_time_limits: bool,
     /// For each computation that is still wanted, how to wake it if it is waiting. Dropping the sender cancels it.
     wakers: BTreeMap<ComputationId, Option<oneshot::Sender<()>>>,
+    /// The computations that no further task of their job is going to follow.
+    abandoned: BTreeSet<ComputationId>,
 }
 
 /// One computation's place in the queue. Its core and its memory slot are freed when this is dropped.
@@ -81,6 +89,7 @@ impl FairCpu {
             queue,
             has_time_limits: false,
             wakers: BTreeMap::new(),
+            abandoned: BTreeSet::new(),
         })))
     }
 
@@ -92,6 +101,15 @@ impl FairCpu {
     /// The memory that is set aside for users' kernels now.
     pub(crate) fn held_bytes(&self) -> u64 {
         self.0.lock().unwrap().queue.held_bytes()
+    }
+
+    /// Stops what is being compiled for these jobs, once nobody waits for it.
+    ///
+    /// The end of an attempt does not do that, since the job's next task needs the same module. If each began again, a
+    /// machine whose tasks are overtaken while it compiles would never finish one.
+    pub fn stop_compiling(&self, is_over: impl Fn(JobId) -> bool) {
+        let State { queue, abandoned, .. } = &mut *self.0.lock().unwrap();
+        abandoned.extend(queue.computations().filter(|&(_, job)| is_over(job)).map(|(id, _)| id));
     }
 
     /// Waits until no computation is left.
@@ -199,9 +217,7 @@ impl Preemptor for Computation {
             }
             clock.earlier_slices += slice;
         }
-        if let Some(limit) = self.bounds.time.filter(|&limit| clock.earlier_slices > limit) {
-            return Err(StepError::TimeLimit(limit).into());
-        }
+        self.bounds.check_time(clock.earlier_slices)?;
         let (waker, woken) = oneshot::channel();
         self.cpu.update(|state| {
             if let Some(slot) = state.wakers.get_mut(&self.id) {
@@ -226,11 +242,28 @@ impl Preemptor for Computation {
             self.cpu.update(|state| state.queue.run_without_core(self.id));
         }
     }
+
+    fn check_compiling(&self) -> io::Result<()> {
+        let CoreClock { slice_start, earlier_slices } = *self.clock.lock().unwrap();
+        self.bounds
+            .check_time(earlier_slices + slice_start.map_or(Duration::ZERO, |start| start.elapsed()))?;
+        let state = self.cpu.0.lock().unwrap();
+        if state.queue.is_displaced(self.id) {
+            return Err(StepError::Displaced.into());
+        }
+        if state.abandoned.contains(&self.id) && !state.wakers.contains_key(&self.id) {
+            return Err(cancelled());
+        }
+        Ok(())
+    }
 }
 
 impl Drop for Computation {
     fn drop(&mut self) {
-        self.cpu.update(|state| state.queue.remove(self.id));
+        self.cpu.update(|state| {
+            state.queue.remove(self.id);
+            state.abandoned.remove(&self.id);
+        });
     }
 }
 
@@ -288,6 +321,41 @@ mod tests {
         let outcome = tokio::time::timeout(Duration::from_secs(60), run).await.expect("it was never stopped");
         assert!(matches!(outcome, Ok(Err(Fault::Local(error))) if error.to_string().contains("limit")));
         cpu.emptied().await;
+    }
+
+    /// Compiles on `cpu` until it is stopped. Returns its attempt and its preemptor.
+    async fn compile_for_ever(
+        cpu: &FairCpu,
+        time: Option<Duration>,
+    ) -> (tokio::task::JoinHandle<io::Result<()>>, Arc<Computation>) {
+        let computation = cpu.computation(Bounds { memory_bytes: 0, time });
+        let ((started, has_started), compiling) = (oneshot::channel(), computation.clone());
+        let compile = move || {
+            started.send(()).unwrap();
+            while compiling.check_compiling().is_ok() {
+                std::thread::sleep(TIME_SLICE);
+            }
+        };
+        let attempt = tokio::spawn(computation.clone().execute(JobId(1), Instant::now(), true, compile));
+        has_started.await.unwrap();
+        (attempt, computation)
+    }
+
+    #[tokio::test]
+    async fn compiling_outlasts_its_attempt_but_not_its_job_or_its_time_limit() {
+        let cpu = FairCpu::new(1);
+        let (attempt, computation) = compile_for_ever(&cpu, None).await;
+        attempt.abort();
+        attempt.await.unwrap_err();
+        cpu.stop_compiling(|job| job == JobId(2));
+        assert!(computation.check_compiling().is_ok(), "the job's next task would have to begin again");
+        cpu.stop_compiling(|job| job == JobId(1));
+        assert!(computation.check_compiling().is_err());
+        drop(computation);
+
+        let (attempt, computation) = compile_for_ever(&cpu, Some(TIME_SLICE)).await;
+        attempt.await.unwrap().unwrap();
+        assert!(computation.check_compiling().unwrap_err().to_string().contains("limit"));
     }
 
     #[tokio::test]

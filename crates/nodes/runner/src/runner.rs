@@ -137,6 +137,7 @@ impl Runner {
     /// While paused it runs no kernel, and gives up those that were under way. It still serves its output store.
     pub fn set_paused(&self, paused: bool) {
         self.node.attempt_table.set_cores(if paused { 0 } else { self.node.limits().cores });
+        self.node.cpu.stop_compiling(|_| paused);
     }
 
     /// Asks for no more work, and finishes what is under way. The next [`set_paused`](Self::set_paused) ends this.
@@ -242,6 +243,7 @@ fn watched(
 impl Drop for Runner {
     fn drop(&mut self) {
         self.node.attempt_table.close();
+        self.node.cpu.stop_compiling(|_| true);
         self.node.stopped.cancel();
     }
 }

@@ -137,7 +137,9 @@ fn handle_message(
         ToRunner::TakeInventory => {
             let running = node.attempt_table.activity().0.into_iter().map(|attempt| attempt.job);
             let held = node.output_store.holdings().into_iter().map(|holding| holding.job);
-            node.programs.keep_only(&running.chain(held).collect());
+            let jobs = running.chain(held).collect();
+            node.programs.keep_only(&jobs);
+            node.cpu.stop_compiling(|job| !jobs.contains(&job));
             node.attempt_table.take_inventory(
                 || node.role.peer(),
                 node.limits().offer(),
@@ -167,6 +169,7 @@ fn handle_message(
         }
         ToRunner::Forget(job) => {
             node.attempt_table.forget(job);
+            node.cpu.stop_compiling(|other| other == job);
             node.programs.forget(job);
             node.output_store.forget(job);
         }

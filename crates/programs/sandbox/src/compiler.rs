@@ -1,17 +1,25 @@
 //! Compiling modules, once each.
 //!
 //! A module can take some 30 s for each MiB. Only its own tasks wait for the result. Compiling cannot be
-//! paused, so on a notary those tasks give up their cores meanwhile, and the operating system shares out the time.
+//! paused, so on a notary those tasks give up their cores meanwhile, and the operating system shares out the time. It can be
+//! [stopped](stop).
+
+mod heap;
+mod stop;
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, TryLockError},
+    thread,
+    time::Duration,
 };
 
 use assay_commitment::{Piece, PieceRef};
-use assay_program::Fault;
+use assay_program::{Fault, Preemptor};
 use wasmtime::{Config, Engine, InstancePre, Module, WasmFeatures};
 
+pub use self::heap::CountingAllocator;
+use self::stop::Checkpoints;
 use crate::{
     abi::{self, HostState},
     admit::{self, Exports, Rules},
@@ -25,6 +33,10 @@ const HOST_STACK_BYTES: usize = 2 << 20;
 const CACHED_MODULES_MAX: usize = 2 * assay_dataflow::STAGES_MAX;
 /// The largest kernel and its seal. Compiled, they take a few times as much.
 const CACHED_BYTES_MAX: u64 = 2 * admit::MODULE_BYTES_MAX;
+/// What any compilation may take, besides the cost that its stage declares. It is as much as a seal may have.
+const COMPILING_BYTES_ALLOWED: u64 = 256 << 20;
+/// How often a task that waits for another's compilation looks whether that has ended, or it is to stop.
+const WAITING_CHECK_PERIOD: Duration = Duration::from_millis(5);
 
 /// A module that is ready to be instantiated.
 pub struct CompiledModule {
@@ -58,18 +70,37 @@ impl Compiler {
         lock(&self.0).slot((module.name(), rules)).compiled.get().cloned()
     }
 
-    pub fn compile(&self, module: &Piece, rules: Rules) -> Result<Arc<CompiledModule>, Fault> {
-        self.once((module.name(), rules), |engine| compile(engine, module, rules))
+    /// If `preemptor` stops it, that is a local fault, and the next caller begins again.
+    pub fn compile(
+        &self,
+        module: &Piece,
+        rules: Rules,
+        preemptor: Option<&Arc<dyn Preemptor>>,
+    ) -> Result<Arc<CompiledModule>, Fault> {
+        self.once((module.name(), rules), preemptor, |engine| {
+            let bytes_max =
+                COMPILING_BYTES_ALLOWED + admit::cost_to_compile(module.name().bytes).memory_bytes;
+            Checkpoints::new(preemptor.cloned(), bytes_max).run(|| compile(engine, module, rules))
+        })
     }
 
     fn once(
         &self,
         name: (PieceRef, Rules),
+        preemptor: Option<&Arc<dyn Preemptor>>,
         compile: impl FnOnce(&Engine) -> Result<CompiledModule, Fault>,
     ) -> Result<Arc<CompiledModule>, Fault> {
         let engine = lock(&self.0).engine()?;
         let slot = lock(&self.0).slot(name);
-        let _compiling = lock(&slot.compiling);
+        // The compilation may be another job's, which goes on when this one is stopped.
+        let _compiling = loop {
+            preemptor.map_or(Ok(()), |preemptor| preemptor.check_compiling())?;
+            match slot.compiling.try_lock() {
+                Ok(compiling) => break compiling,
+                Err(TryLockError::Poisoned(compiling)) => break compiling.into_inner(),
+                Err(TryLockError::WouldBlock) => thread::sleep(WAITING_CHECK_PERIOD),
+            }
+        };
         if let Some(compiled) = slot.compiled.get() {
             return Ok(compiled.clone());
         }
@@ -132,7 +163,7 @@ fn compile(engine: &Engine, module: &Piece, rules: Rules) -> Result<CompiledModu
 
 #[cfg(test)]
 mod tests {
-    use std::{sync::mpsc, thread, time::Duration};
+    use std::sync::mpsc;
 
     use super::*;
 
@@ -140,7 +171,7 @@ mod tests {
     fn sparse_data_takes_no_more_room_in_the_cache_than_in_the_module() {
         let text = r#"(module (memory (export "memory") 256) (data (i32.const 0) "a") (data (i32.const 16700000) "b"))"#;
         let compiled = Compiler::default()
-            .compile(&Piece::from_bytes(wat::parse_str(text).unwrap()), Rules::Current)
+            .compile(&Piece::from_bytes(wat::parse_str(text).unwrap()), Rules::Current, None)
             .unwrap();
         let image = compiled.code.module().image_range();
         assert!(image.end.addr() - image.start.addr() < 1 << 20);
@@ -154,12 +185,14 @@ mod tests {
             ((Piece::from_bytes(Vec::new()).name(), Rules::Current), mpsc::channel());
         thread::scope(|scope| {
             let outlasting_another = |engine: &Engine| {
-                scope.spawn(move || other_is_done.send(compiler.compile(module, Rules::Current).is_ok()));
+                scope.spawn(move || {
+                    other_is_done.send(compiler.compile(module, Rules::Current, None).is_ok())
+                });
                 assert_eq!(done.recv_timeout(Duration::from_secs(60)), Ok(true), "the other has to wait");
                 compile(engine, module, Rules::Current)
             };
-            compiler.once(slow, outlasting_another).unwrap();
+            compiler.once(slow, None, outlasting_another).unwrap();
         });
-        compiler.once(slow, |_| panic!("it is compiled again")).unwrap();
+        compiler.once(slow, None, |_| panic!("it is compiled again")).unwrap();
     }
 }

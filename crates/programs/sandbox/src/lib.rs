@@ -45,6 +45,7 @@ mod streams;
 mod wasi;
 
 pub use check::{SealFlaw, Share, StageReport, check};
+pub use compiler::CountingAllocator;
 pub use file::{PipelineFileError, UserPipeline};
 pub use params::{NAME, VERSION};
 pub use program::Sandbox;

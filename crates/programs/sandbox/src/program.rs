@@ -83,7 +83,7 @@ impl Sandbox {
         let kernels = params_of(&user.draft)?.kernels;
         let mut entries = kernels.iter().flat_map(KernelParams::entries);
         entries.try_for_each(|entry| {
-            self.compiler.compile(&user.attachments[entry.module], Rules::Current).map(drop)
+            self.compiler.compile(&user.attachments[entry.module], Rules::Current, None).map(drop)
         })
     }
 }
@@ -163,7 +163,7 @@ impl LoadedPipeline {
             Some(module) => module,
             None => {
                 self.preemptor.iter().for_each(|preemptor| preemptor.release_core());
-                compiler.compile(wasm, rules)?
+                compiler.compile(wasm, rules, self.preemptor.as_ref())?
             }
         };
         module.exports.check(entry).map_err(rejected)?;

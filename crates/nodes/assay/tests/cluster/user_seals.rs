@@ -316,6 +316,36 @@ fn other_jobs_go_on_beside_an_endless_seal_or_kernel_and_cancelling_its_job_stop
     run_beside_endless_job(&cluster, Role::Worker, SPIN);
 }
 
+/// The slow module takes over a minute to compile. First it is the seal's, and then the kernel's.
+#[test]
+#[cfg(target_os = "linux")]
+fn cancelling_a_job_stops_the_compiling_of_its_modules() {
+    let (cluster, words) = (cluster("--notaries 1 --workers 1 --audit-rate 0"), Words::new());
+    let slow = format!("(func (param i32) {})", "(call_indirect (local.get 0))".repeat(1000)).repeat(250);
+    let slow = format!(r#"{slow} (@custom "padding" "{}")"#, "a".repeat(2 << 20));
+    for (name, more) in [("quick.wasm", ""), ("slow.wasm", &slow)] {
+        let kernel = r#"(func (export "hog") (export "hog_check") (param i32 i32 i32 i32))"#;
+        let text = format!(r#"(module (memory (export "memory") 1) (table 1 funcref) {kernel} {more})"#);
+        fs::write(words.path(name), wat::parse_str(text).unwrap()).unwrap();
+    }
+    for (role, kernel, seal) in [(Role::Notary, "quick", "slow"), (Role::Worker, "slow", "quick")] {
+        let modules = format!("module = '{kernel}.wasm', seal_module = '{seal}.wasm'");
+        let stage = format!("name = 'hog', {modules}, tasks = 1, files = ['out'], seal = 'check'");
+        fs::write(words.path("sealed.toml"), format!("input.split = 'lines'\nstage = [{{ {stage} }}]"))
+            .unwrap();
+        let job = cluster.submit(words.args()).unwrap();
+        until("it to compile", Duration::from_secs(120), || Ok(is_spinning(&cluster, role).then_some(())))
+            .unwrap();
+        assert!(is_spinning(&cluster, role));
+        cluster.command(["job", "cancel", &job.to_string()]).succeed().unwrap();
+        assert!(
+            (0..10).any(|_| !is_spinning(&cluster, role)),
+            "a {role:?} still compiles for a cancelled job"
+        );
+    }
+    Words::new().expect_result(&cluster);
+}
+
 /// A task that is late gets rivals on five workers, and then on a notary.
 #[test]
 #[cfg(target_os = "linux")]

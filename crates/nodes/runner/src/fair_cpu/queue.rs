@@ -190,6 +190,10 @@ impl RunQueue {
         self.displaced
     }
 
+    pub fn computations(&self) -> impl Iterator<Item = (ComputationId, JobId)> {
+        self.computations.iter().map(|(&id, computation)| (id, computation.job))
+    }
+
     pub fn is_displaced(&self, id: ComputationId) -> bool {
         self.displaced == Some(id)
     }

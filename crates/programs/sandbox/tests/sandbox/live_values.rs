@@ -42,3 +42,15 @@ fn an_acknowledged_job_of_version_6_still_runs_with_multi_value_but_no_new_one_i
     assert_eq!(run_as(6).unwrap(), [0, 0]);
     assert_rejected(run_as(7), "multi-value");
 }
+
+/// Each function is admitted, and so is their sum. But the compiler keeps far more for a call than admission reckons with.
+#[test]
+fn a_compilation_is_stopped_at_its_limit_of_memory_with_a_fault_that_is_never_signed() {
+    let calling = "(func (call $run) (call $run) (call $run) (call $run))".repeat(8000);
+    let largest = format!("(func (param f32) (result f32) local.get 0 {})", "f32.sqrt ".repeat(65_000));
+    let ran = run("", &module("", &format!("(func $run) {calling} {largest}")), &[]);
+    assert!(
+        matches!(&ran, Err(Fault::Local(why)) if why.to_string().contains("takes over 256 MiB")),
+        "{ran:?}"
+    );
+}

@@ -18,6 +18,9 @@ use assay_dataflow::{Risk, TaskId};
 use assay_program::{Catalog, Fault, Program, Scratch, Workspace};
 use assay_sandbox::{PipelineFileError, Sandbox, UserPipeline};
 
+#[global_allocator]
+static ALLOCATOR: assay_sandbox::CountingAllocator = assay_sandbox::CountingAllocator;
+
 const ONE_STAGE: &str = r#"
 [input]
 split = "lines"

@@ -136,6 +136,7 @@ fn widening_a_job_buys_its_seal_no_more_fuel() {
 struct CountingPreemptor {
     yield_points: AtomicU64,
     releases: AtomicU64,
+    compiling_checks: AtomicU64,
 }
 
 impl Preemptor for CountingPreemptor {
@@ -145,6 +146,14 @@ impl Preemptor for CountingPreemptor {
 
     fn release_core(&self) {
         self.releases.fetch_add(1, Relaxed);
+    }
+
+    fn check_compiling(&self) -> io::Result<()> {
+        if self.compiling_checks.fetch_add(1, Relaxed) < 1000 {
+            Ok(())
+        } else {
+            Err(io::Error::other("stop"))
+        }
     }
 }
 
@@ -182,19 +191,19 @@ fn a_module_gives_up_its_core_while_it_is_compiled_and_only_then() {
     }
 }
 
-/// A known bug: journal/bugs/compiling-cannot-be-stopped.md.
 #[test]
-#[should_panic(expected = "compiled to the end")]
-fn known_bug_a_compilation_that_is_no_longer_wanted_stops() {
+fn a_compilation_stops_at_any_pass_with_a_fault_that_is_never_signed_and_can_be_begun_again() {
     let (program, part) = (load(&sealed("", "", "")), Piece::from_bytes(Vec::new()));
-    let compilations = |yield_points: u64| {
-        let preemptor = Arc::new(CountingPreemptor { yield_points: yield_points.into(), releases: 0.into() });
-        let program = program.preemptible(preemptor.clone()).unwrap();
-        _ = program.seal().unwrap().tally_part(&TallyKey::new([0; 16]), &part);
-        preemptor.releases.load(Relaxed)
+    let is_stopped_after = |checks: &u64| {
+        let preemptor = CountingPreemptor { compiling_checks: (1000 - checks).into(), ..Default::default() };
+        let program = program.preemptible(Arc::new(preemptor)).unwrap();
+        let tallied = program.seal().unwrap().tally_part(&TallyKey::new([0; 16]), &part).map(drop);
+        assert!(matches!(tallied, Ok(()) | Err(Fault::Local(_))), "{tallied:?}");
+        tallied.is_err()
     };
-    assert_eq!(compilations(1000), 1);
-    assert_eq!(compilations(0), 1, "it was compiled to the end, though it was told to stop");
+    let stops = (0..1000).take_while(is_stopped_after).count();
+    assert!(stops > 10, "it was compiled to the end, though it was told to stop");
+    assert!(stops < 1000, "it could not be compiled again");
 }
 
 #[test]
