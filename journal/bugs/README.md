@@ -271,6 +271,7 @@ A limit was also often written into the documents where a few lines would have m
 | [signature-names](signature-names.md) | A parameter that is named like a signature's is taken for one |
 | [signed-url-expires](signed-url-expires.md) | An import failed when its URL's signature expired, and could not be resumed with a new one |
 | [slow-after-overload](slow-after-overload.md) | Jobs stay slow after a minute of overloaded notaries |
+| [slow-bucket](slow-bucket.md) | With a bucket behind a slow line, an upload never got anywhere |
 | [slow-confirmation-never-ends](slow-confirmation-never-ends.md) | No job was acknowledged if confirming its input took over 7 s |
 | [slow-disks-elect-nobody](slow-disks-elect-nobody.md) | With one slow disk among three, a leader that restarted was never replaced |
 | [slow-imports-keep-others-waiting](slow-imports-keep-others-waiting.md) | Two slow imports keep a third waiting |

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, whole_listings::WholeListings};
 
 /// How long a silent server is waited for. There is no limit on a whole request, as a file may be terabytes.
-const SILENCE_MAX: Duration = Duration::from_secs(30);
+pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(30);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Few enough that a wrong address is reported within seconds.
 const RETRIES_MAX: usize = 4;
 
@@ -72,6 +73,7 @@ impl Bucket {
         let is_plain = self.endpoint.as_ref().is_some_and(|url| url.starts_with("http://"));
         let options = ClientOptions::new()
             .with_allow_http(is_plain)
+            .with_connect_timeout(CONNECT_TIMEOUT)
             .with_timeout_disabled()
             .with_read_timeout(SILENCE_MAX);
         let mut builder = AmazonS3Builder::from_env()

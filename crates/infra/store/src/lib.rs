@@ -32,6 +32,7 @@ mod incoming;
 mod input_room;
 mod inventory;
 mod key;
+mod long_writes;
 mod multipart;
 mod object;
 mod pack;

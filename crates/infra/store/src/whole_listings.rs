@@ -9,11 +9,10 @@
 use futures::future::BoxFuture;
 use object_store::{
     ClientOptions,
-    client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-        ReqwestConnector,
-    },
+    client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
+
+use crate::long_writes::LongWrites;
 
 const CUT_SHORT: &str =
     "the server cut its listing short, and gave no way to go on: it must support ListObjectsV2";
@@ -29,7 +28,7 @@ struct CheckingClient(HttpClient);
 
 impl HttpConnector for WholeListings {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(CheckingClient(ReqwestConnector::default().connect(options)?)))
+        Ok(HttpClient::new(CheckingClient(LongWrites::connect(options)?)))
     }
 }
 

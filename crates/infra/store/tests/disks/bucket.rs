@@ -2,7 +2,11 @@
 
 use std::{
     io,
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use assay_store::{Bucket, Error, Kind, Store};
@@ -14,6 +18,8 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::{StreamExt, stream};
+use object_store::ObjectStoreExt;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::cluster::{JOB, World, key, piece, until};
 
@@ -27,7 +33,14 @@ type Log = Arc<Mutex<Vec<String>>>;
 
 /// A bucket that holds one input part. It cannot be listed whole, each read of it breaks off, and no part of a multipart upload is ever answered.
 async fn store_in_bucket() -> (Store, Log) {
-    let (listener, log) = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), Log::default());
+    let log = Log::default();
+    let requests = log.clone();
+    let bucket = serve(Router::new().fallback(move |request| answer(request, requests.clone()))).await;
+    (Store::in_bucket(&bucket, key(0).id()).await.unwrap(), log)
+}
+
+async fn serve(routes: Router) -> Bucket {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let bucket = Bucket {
         name: "b".into(),
         endpoint: Some(format!("http://{}", listener.local_addr().unwrap())),
@@ -35,10 +48,8 @@ async fn store_in_bucket() -> (Store, Log) {
         access_key_id: Some("id".into()),
         secret_access_key: Some("secret".into()),
     };
-    let requests = log.clone();
-    let routes = Router::new().fallback(move |request| answer(request, requests.clone()));
     tokio::spawn(axum::serve(listener, routes).into_future());
-    (Store::in_bucket(&bucket, key(0).id()).await.unwrap(), log)
+    bucket
 }
 
 async fn answer(request: Request, log: Log) -> Response {
@@ -52,7 +63,7 @@ async fn answer(request: Request, log: Log) -> Response {
     let text = match asked.as_str() {
         "GET " | "HEAD " => {
             let late_error = async {
-                tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+                tokio::time::sleep(Duration::from_millis(20)).await;
                 Err(io::Error::other("the bucket has gone"))
             };
             let half = stream::iter([Ok(vec![0; 100])]).chain(stream::once(late_error));
@@ -111,4 +122,42 @@ async fn a_write_to_a_bucket_that_is_given_up_is_aborted() {
         () = until(|| has_seen(&log, "PUT partNumber")) => {}
     }
     until(|| has_seen(&log, "DELETE uploadId")).await;
+}
+
+/// Writes 48 MB, of which sockets hold a few, and returns how many requests that took. `take` gets each one's number.
+async fn requests_for_a_long_write<F: Future<Output = ()> + Send>(
+    take: impl Fn(usize, Body) -> F + Clone + Send + Sync + 'static,
+) -> usize {
+    let requests = Arc::new(AtomicUsize::new(0));
+    let counter = requests.clone();
+    let answer = async move |request: Request| {
+        take(counter.fetch_add(1, Relaxed), request.into_body()).await;
+        [("etag", "\"1\"")]
+    };
+    let objects = serve(Router::new().fallback(answer)).await.client().unwrap();
+    objects.put(&"long".into(), vec![0; 48_000_000].into()).await.unwrap();
+    requests.load(Relaxed)
+}
+
+#[tokio::test]
+async fn a_write_is_not_cut_while_its_bytes_flow() {
+    let take_slowly = async |number, body: Body| {
+        let (mut chunks, mut due) = (body.into_data_stream(), Instant::now());
+        while let Some(Ok(chunk)) = chunks.next().await {
+            due += Duration::from_micros(if number == 0 { chunk.len() as u64 } else { 0 });
+            sleep_until(due).await;
+        }
+    };
+    assert_eq!(requests_for_a_long_write(take_slowly).await, 1);
+}
+
+#[tokio::test]
+async fn a_write_that_is_taken_and_never_answered_is_sent_again() {
+    let swallow_the_first = async |number, body| {
+        to_bytes(body, usize::MAX).await.unwrap();
+        if number == 0 {
+            std::future::pending().await
+        }
+    };
+    assert_eq!(timeout(Duration::from_secs(300), requests_for_a_long_write(swallow_the_first)).await, Ok(2));
 }
