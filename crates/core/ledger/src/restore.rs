@@ -8,7 +8,7 @@
 
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
-use assay_protocol::{Fate, Finalization};
+use assay_protocol::{Fate, Finalization, PlanId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Change, Ending, Job, Ledger, Outcome, UnixTime};
@@ -25,6 +25,26 @@ impl Job {
     pub(crate) fn plan(&self) -> Hash {
         Hash::of_value("assay plan", &(self.input, &*self.pipeline))
     }
+
+    /// What an attempt that is given out now is for.
+    pub fn plan_id(&self) -> PlanId {
+        if self.open.is_some() { self.early_plan_id() } else { shorten(self.plan()) }
+    }
+
+    /// Whether an attempt that was given out for `plan` is one of this job's, or of the early job that it has taken over from.
+    pub fn has_plan(&self, plan: PlanId) -> bool {
+        plan == self.plan_id() || plan == self.early_plan_id()
+    }
+
+    /// All that a mapper's output depends on besides its split. The close changes none of it.
+    fn early_plan_id(&self) -> PlanId {
+        let reducers = self.pipeline.stages.get(1).map(|stage| stage.tasks);
+        shorten(Hash::of_value("assay early plan", &(self.pipeline.program.digest(), reducers)))
+    }
+}
+
+fn shorten(hash: Hash) -> PlanId {
+    PlanId(*hash.0.first_chunk().expect("8 of 32 bytes"))
 }
 
 impl Ledger {

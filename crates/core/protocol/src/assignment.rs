@@ -90,6 +90,8 @@ pub struct Assignment {
     pub is_adjudicated: bool,
     /// Workers that probably have the program's large attachments. The notaries are the last resort.
     pub attachment_holders: Vec<Peer>,
+    /// For its [capability](FetchCapability::plan).
+    pub plan: PlanId,
 }
 
 /// A committed output, and who serves it.
@@ -107,12 +109,19 @@ pub struct Source {
     pub holders: Vec<Peer>,
 }
 
+/// The start of a hash of what a job computes. An upload keeps its id when the ledger goes back in time, and may then be
+/// closed with another input or other widths.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlanId(pub [u8; 8]);
+
 /// Permission for one runner to fetch what one attempt needs. A coordinator signs it with the grid key, and holders
 /// serve no worker without one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FetchCapability {
     /// The job that the attempt belongs to.
     pub job: JobId,
+    /// What that job was then. A later leader takes the attempt over only if it still is.
+    pub plan: PlanId,
     /// The attempt's task.
     pub task: TaskId,
     /// The attempt that it was issued for.
@@ -153,7 +162,14 @@ impl Statement for FetchCapability {
 impl Assignment {
     /// The capability for this assignment, if it is given to `bearer` at the Unix time `time`.
     pub fn capability(&self, bearer: NodeId, time: u64) -> FetchCapability {
-        FetchCapability::new(&self.pipeline, (self.job, self.task), self.attempt, self.kind, bearer, time)
+        FetchCapability::new(
+            &self.pipeline,
+            (self.job, self.plan, self.task),
+            self.attempt,
+            self.kind,
+            bearer,
+            time,
+        )
     }
 }
 
@@ -175,7 +191,7 @@ impl FetchCapability {
     /// A capability that is issued at the Unix time `time`.
     pub fn new(
         pipeline: &Pipeline,
-        (job, task): (JobId, TaskId),
+        (job, plan, task): (JobId, PlanId, TaskId),
         attempt: AttemptId,
         kind: AttemptKind,
         bearer: NodeId,
@@ -184,6 +200,7 @@ impl FetchCapability {
         let (grant, is_background) = (Grant::of(kind, pipeline, task), kind.is_background(pipeline, task));
         Self {
             job,
+            plan,
             task,
             attempt,
             kind,

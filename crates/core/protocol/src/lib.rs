@@ -27,7 +27,9 @@ pub use ask::{
     Access, Ask, ClientCapability, Credit, EarlyMapper, Fate, Finalization, OpenBackup, PersistedOutput,
     Reply, Standing, StorageAck, StorageState, Trouble,
 };
-pub use assignment::{Assignment, AttemptId, AttemptKind, FetchCapability, Grant, Source, spot_check_pieces};
+pub use assignment::{
+    Assignment, AttemptId, AttemptKind, FetchCapability, Grant, PlanId, Source, spot_check_pieces,
+};
 pub use changes::{KeyChain, KeyChange, RetiredKey, Revocation, RosterChanges};
 pub use failure::{AttemptError, FailureKind};
 pub use fields::{ProjectField, QuotaField};

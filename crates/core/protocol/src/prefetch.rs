@@ -29,6 +29,7 @@ impl Prefetch {
     pub fn capability(&self, bearer: NodeId, time: u64) -> FetchCapability {
         FetchCapability {
             job: self.job,
+            plan: Default::default(),
             task: TaskId::new(0, 0),
             attempt: self.attempt,
             kind: AttemptKind::Prefetch,

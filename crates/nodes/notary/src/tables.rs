@@ -160,6 +160,7 @@ mod tests {
             (TaskId::new(0, index), AttemptId(attempt), NodeId::from_bytes([0; 32]));
         let capability = FetchCapability {
             job: job.id,
+            plan: Default::default(),
             task,
             attempt,
             kind: AttemptKind::Produce,

@@ -38,6 +38,10 @@ pub(crate) fn add(mut sums: Vec<Tally>, more: &[Tally]) -> Vec<Tally> {
     sums
 }
 
+fn nth(tallies: &[Tally], at: usize) -> Result<Tally, Error> {
+    tallies.get(at).copied().ok_or(Error::Invalid("the tallies are for fewer tasks".into()))
+}
+
 pub(crate) fn seal_of(program: &dyn Program) -> Result<&dyn Seal, Error> {
     program.seal().ok_or(Error::Invalid("the pipeline asks for a seal, but its program has none".into()))
 }
@@ -57,16 +61,16 @@ impl Notary {
                 .tallies
                 .get(job.id, (job.plan, keys.round, TallySource::WholeInput), load)
                 .await?;
-            return Ok(sums[task.index as usize]);
+            return nth(&sums, task.index as usize);
         }
         if job.pipeline.producer_stage(task.stage).is_none() {
-            return Ok(self.implied_by_mapper(job, keys, task.index).await?[0]);
+            return nth(&self.implied_by_mapper(job, keys, task.index).await?, 0);
         }
         let piece = job.pipeline.reads(task).piece as usize;
         stream::iter(job.pipeline.producers(task))
             .map(|producer| self.implied_by_task(job, keys, producer))
             .buffer_unordered(LOADS_AT_ONCE)
-            .try_fold(Tally::default(), |sum, implied| future::ok(sum + implied[piece]))
+            .try_fold(Tally::default(), |sum, implied| future::ready(nth(&implied, piece).map(|it| sum + it)))
             .await
     }
 

@@ -159,7 +159,7 @@ pub const PEER_REQUEST: FuzzTarget = FuzzTarget {
 static CAPABILITY: LazyLock<Signed<FetchCapability>> = LazyLock::new(|| {
     key(0).sign(FetchCapability::new(
         &pipeline(0),
-        (JOB, TaskId::new(1, 0)),
+        (JOB, Default::default(), TaskId::new(1, 0)),
         AttemptId(1),
         AttemptKind::Produce,
         key(2).id(),

@@ -131,11 +131,15 @@ fn take_attempts(
 
 /// Takes on an earlier leader's attempt, if it may be.
 fn adopt(state: &mut State, ledger: &Ledger, runner: NodeId, capability: &FetchCapability) -> bool {
-    let FetchCapability { job, task, attempt, kind, expires, .. } = *capability;
+    let FetchCapability { job, plan, task, attempt, kind, expires, .. } = *capability;
     // An early job that was begun afresh at the close may have fewer mappers than it had.
     let Some(job) = state.running_job(ledger, job).filter(|job| job.pipeline.contains(task)) else {
         return false;
     };
+    // Snapshots of whole disks take the ledger back with no new epoch, and the attempt's term is still among ours.
+    if !job.has_plan(plan) {
+        return false;
+    }
     // No leader has counted on an expired one for minutes, and to adopt it would be to renew it.
     let has_expired = expires < state.date();
     let has_failed =

@@ -152,6 +152,7 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
         diagnose: kind == AttemptKind::Adjudicate && logged.seal == SealState::Broken,
         is_adjudicated: logged.adjudicated,
         attachment_holders: sources::attachments(state, job, task, to),
+        plan: job.plan_id(),
     };
     let reads_from_workers = job.pipeline.producer_stage(task.stage).is_some()
         || !assignment.attachment_holders.is_empty()

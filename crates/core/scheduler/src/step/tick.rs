@@ -175,7 +175,14 @@ fn review_attempt(state: &mut State, ledger: &Ledger, id: AttemptId) {
     });
     state.set_inflow(id, inflow);
     if capability_expires < state.date() + FetchCapability::LIFETIME_SECONDS * 2 / 3 {
-        let capability = FetchCapability::new(&job.pipeline, (job.id, task), id, kind, runner, state.date());
+        let capability = FetchCapability::new(
+            &job.pipeline,
+            (job.id, job.plan_id(), task),
+            id,
+            kind,
+            runner,
+            state.date(),
+        );
         state.attempts.entry(id).and_modify(|attempt| attempt.capability_expires = capability.expires);
         state.effects.push(Effect::Renew(capability));
     }

@@ -258,6 +258,7 @@ mod tests {
             let (kind, grant, bearer) = (AttemptKind::Audit, Grant::Output, key(bearer).id());
             let capability = key(signer).sign(FetchCapability {
                 job: JOB,
+                plan: Default::default(),
                 task: TASK,
                 attempt: ATTEMPT,
                 kind,
@@ -288,6 +289,7 @@ mod tests {
         let capability = |attempt| {
             key(GRID).sign(FetchCapability {
                 job: JOB,
+                plan: Default::default(),
                 task: TASK,
                 attempt: AttemptId(attempt),
                 kind: AttemptKind::Audit,

@@ -29,6 +29,10 @@ impl Notary {
     pub(super) async fn seal(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let Assignment { job, task, tally_round, is_adjudicated, .. } = *attempt.assignment();
         let (job, keys) = (self.job(job).await?, self.tally_keys(job, tally_round)?);
+        // What it implies would be saved under the wrong plan.
+        if job.pipeline != attempt.assignment().pipeline {
+            return Err(Error::Invalid("the job has another plan than this attempt".into()));
+        }
         let program = attempt.program().await?;
         let seal = seal_of(&*program)?;
         let (basis, bytes_max) = if seal.reads_inputs(task.stage) {

@@ -245,6 +245,7 @@ impl Grid {
             diagnose: kind == AttemptKind::Adjudicate,
             is_adjudicated: self.is_adjudicated,
             attachment_holders: Vec::new(),
+            plan: Default::default(),
         }
     }
 

@@ -242,6 +242,7 @@ impl Grid {
             diagnose: false,
             is_adjudicated: false,
             attachment_holders: Vec::new(),
+            plan: Default::default(),
         }
     }
 

@@ -150,6 +150,34 @@ fn a_new_leader_adopts_a_prefetch_once_and_has_its_worker_pass_the_side_input_on
     assert!(ends(&grid.run_for(1), prefetch.attempt));
 }
 
+/// The ledger is put back from snapshots of whole disks, so the forgotten leader's term is still among its predecessors.
+#[test]
+fn a_new_leader_adopts_no_attempt_for_another_closing_of_the_upload() {
+    let (job, pipeline) = (JobId(2), pipeline(2, [ProofMethod::FullAudit(0); 3]));
+    let close = |grid: &mut Grid, input: u8| {
+        let parts = vec![PieceRef { hash: Hash([input; 32]), bytes: PART_BYTES }; 2];
+        grid.apply(Command::Submit(
+            Submission::bare(job, pipeline.clone(), parts, AuditPolicy::Fixed(0.0)).into(),
+        ));
+    };
+    for second_input in [1, 2] {
+        let mut grid = Grid::new();
+        grid.open(job, &pipeline);
+        let snapshot = grid.ledger.clone();
+        grid.join(0, DISK_BYTES, Vec::new(), Vec::new());
+        close(&mut grid, 1);
+        let assigned =
+            |effect| if let Effect::Assign { assignment, .. } = effect { Some(assignment) } else { None };
+        let running = grid.run_for(3).into_iter().find_map(assigned).unwrap().capability(node(0), DATE);
+
+        grid.ledger = snapshot;
+        grid.fail_over();
+        close(&mut grid, second_input);
+        grid.join(0, DISK_BYTES, vec![running.clone()], Vec::new());
+        assert_eq!(ends(&grid.run_for(1), running.attempt), second_input != 1);
+    }
+}
+
 /// A leader of an earlier release ran all of a submitter's jobs at once.
 #[test]
 fn work_that_is_brought_for_a_job_beyond_the_active_ones_is_set_aside_and_done_again_in_its_turn() {
@@ -169,6 +197,7 @@ fn work_that_is_brought_for_a_job_beyond_the_active_ones_is_set_aside_and_done_a
     grid.apply(Command::Answer { answer, kind: AttemptKind::Produce });
     let running = FetchCapability {
         job,
+        plan: grid.ledger.job(job).unwrap().plan_id(),
         task: TaskId::new(0, 1),
         attempt: AttemptId(1 << 40 | 1 << 20),
         kind: AttemptKind::Produce,
