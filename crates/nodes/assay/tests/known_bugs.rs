@@ -94,3 +94,13 @@ fn reference_keeps_to_its_limits_on_memory_and_scratch_space() {
 fn a_restart_makes_no_worker_trust_a_thiefs_roster() {
     play("restart-confirms-thief", None);
 }
+
+#[test]
+fn notaries_stay_ready_during_an_upload_over_a_limited_link() {
+    play("survey-repeats-copies", None);
+}
+
+#[test]
+fn one_worker_that_loses_udp_does_not_have_the_shuffle_forwarded() {
+    play("one-reducer-forwards-the-shuffle", None);
+}
