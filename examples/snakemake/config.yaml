@@ -1,4 +1,4 @@
-# Each sample is one job. Its files may be in any format that `assay job submit` reads.
+# Each sample is one job. Its files may be in any format that `assay job submit` reads. Put a name such as "1.10" in quotes.
 samples:
   estuary: [reads/estuary_1.fq.gz, reads/estuary_2.fq.gz]
   harbour: [reads/harbour.fq]

@@ -283,6 +283,7 @@ A limit was also often written into the documents where a few lines would have m
 | [small-job-waits-for-overflowing-job](small-job-waits-for-overflowing-job.md) | A job of seconds waited for the end of one that overflowed the volunteers' disks |
 | [small-source-fixes-reducers](small-source-fixes-reducers.md) | A small source that ends first fixes the number of a large job's reducers |
 | [snakemake-attempt](snakemake-attempt.md) | Retrying one sample in the Snakemake example ran every sample again |
+| [snakemake-drops-a-sample](snakemake-drops-a-sample.md) | The Snakemake example took the samples 1.1 and 1.10 for one |
 | [split-during-a-drain](split-during-a-drain.md) | Both sides of a split could go on, or both withdraw, during a rolling install |
 | [split-favours-draining](split-favours-draining.md) | In a split, draining notaries outvoted those that stay |
 | [staggered-backups](staggered-backups.md) | The runbook's backups, all restored, lost a result from before the newest of them |
@@ -298,6 +299,7 @@ A limit was also often written into the documents where a few lines would have m
 | [statuses-keep-pipelines](statuses-keep-pipelines.md) | A submitter could make the ledger keep 100 kB for each failed or deleted job |
 | [stays-out-obeys-deletions](stays-out-obeys-deletions.md) | Results were erased while the operator could still choose a ledger that had them |
 | [stdin-file-changes](stdin-file-changes.md) | A file on the standard input that was overwritten was counted as a mixture |
+| [stdout-passes-for-a-file](stdout-passes-for-a-file.md) | A command's standard output said that it was a file, and behaved as a pipe |
 | [sticky-force](sticky-force.md) | A forced recovery that did nothing stayed armed, and later lost a finalized job |
 | [stolen-release-key](stolen-release-key.md) | One stolen release key signs updates for every volunteer |
 | [stranger-fills-worker](stranger-fills-worker.md) | A stranger could fill a worker's connections |

@@ -74,6 +74,8 @@ const OPEN_EXCLUSIVE: u64 = 1 << 2;
 const OPEN_TRUNCATING: u64 = 1 << 3;
 const FLAG_APPEND: u64 = 1;
 const RIGHT_TO_WRITE: u64 = 1 << 6;
+/// WASI has no type for pipes.
+const UNKNOWN_TYPE: u8 = 0;
 const DIRECTORY: u8 = 3;
 const REGULAR_FILE: u8 = 4;
 const PATH_BYTES_MAX: u64 = 4096;
@@ -277,6 +279,9 @@ fn each_vector(
 fn fd_seek(caller: &mut Caller<HostState>, [fd, by, whence, at, ..]: Arguments) -> Outcome {
     let Descriptor { source, offset, is_output_file, appends, .. } =
         *caller.data_mut().process.descriptor(fd)?;
+    if is_pipe(caller.data(), source, is_output_file) {
+        return Err(Errno::CannotSeek.into());
+    }
     let length = length(caller.data(), source);
     let end = length.or(written(caller.data(), source).filter(|_| is_output_file)).unwrap_or(offset);
     let origin = match whence {
@@ -305,7 +310,7 @@ fn fd_seek(caller: &mut Caller<HostState>, [fd, by, whence, at, ..]: Arguments) 
 fn change_output(caller: &mut Caller<HostState>, call: &str, arguments: Arguments) -> Option<Outcome> {
     let [fd, second, third, ..] = arguments;
     let source = match call {
-        "fd_pwrite" | "fd_filestat_set_size" => {
+        "fd_pwrite" | "fd_filestat_set_size" | "fd_allocate" => {
             let descriptor = caller.data_mut().process.descriptor(fd).ok();
             descriptor.filter(|it| it.is_output_file).map(|it| it.source)
         }
@@ -324,6 +329,7 @@ fn change_output(caller: &mut Caller<HostState>, call: &str, arguments: Argument
     let length = process.rewrites.length(output)?;
     Some(match call {
         "fd_filestat_set_size" if length == second => Ok(()),
+        "fd_allocate" if second.saturating_add(third) <= length => Ok(()),
         "path_unlink_file" | "path_rename" if !process.rewrites.exists(output) => {
             Err(Errno::NoSuchFile.into())
         }
@@ -353,8 +359,18 @@ fn succeed_if_open(caller: &mut Caller<HostState>, [fd, ..]: Arguments) -> Outco
     Ok(caller.data_mut().process.descriptor(fd).map(drop)?)
 }
 
-fn file_type(source: Source) -> u8 {
-    if source == Source::Root { DIRECTORY } else { REGULAR_FILE }
+/// The standard output and error must be pipes by every test. A program that took one for a file would go back to fill in a
+/// header, and not notice that it had failed.
+fn is_pipe(host: &HostState, source: Source, is_output_file: bool) -> bool {
+    matches!(source, Source::Output(_) | Source::Log) && !is_output_file && !host.process.rewrites.are_ignored
+}
+
+fn file_type(host: &HostState, source: Source, is_output_file: bool) -> u8 {
+    match source {
+        Source::Root => DIRECTORY,
+        _ if is_pipe(host, source, is_output_file) => UNKNOWN_TYPE,
+        _ => REGULAR_FILE,
+    }
 }
 
 /// Every descriptor claims every right. A call that it cannot serve fails all the same.
@@ -362,13 +378,13 @@ fn fd_fdstat_get(caller: &mut Caller<HostState>, [fd, at, ..]: Arguments) -> Out
     const ALL_RIGHTS: u64 = (1 << 30) - 1;
     let Descriptor { source, is_output_file, appends, .. } = *caller.data_mut().process.descriptor(fd)?;
     let flags = if is_output_file && appends { FLAG_APPEND } else { 0 };
-    let type_and_flags = u64::from(file_type(source)) | flags << 16;
+    let type_and_flags = u64::from(file_type(caller.data(), source, is_output_file)) | flags << 16;
     put(caller, at, [type_and_flags, ALL_RIGHTS, ALL_RIGHTS].map(u64::to_le_bytes).as_flattened())
 }
 
 fn fd_filestat_get(caller: &mut Caller<HostState>, [fd, at, ..]: Arguments) -> Outcome {
-    let source = caller.data_mut().process.descriptor(fd)?.source;
-    put_file_status(caller, at, source)
+    let Descriptor { source, is_output_file, .. } = *caller.data_mut().process.descriptor(fd)?;
+    put_file_status(caller, at, source, is_output_file)
 }
 
 fn path_filestat_get(
@@ -376,20 +392,18 @@ fn path_filestat_get(
     [root, _, path_at, bytes, at, ..]: Arguments,
 ) -> Outcome {
     let source = find(caller, root, path_at, bytes)?.ok_or(Errno::NoSuchFile)?;
-    if output_file(caller, source, path_at, bytes)?
-        .is_some_and(|output| !caller.data().process.rewrites.exists(output))
-    {
+    let output_file = output_file(caller, source, path_at, bytes)?;
+    if output_file.is_some_and(|output| !caller.data().process.rewrites.exists(output)) {
         return Err(Errno::NoSuchFile.into());
     }
-    put_file_status(caller, at, source)
+    put_file_status(caller, at, source, output_file.is_some())
 }
 
-fn put_file_status(caller: &mut Caller<HostState>, at: u64, source: Source) -> Outcome {
+fn put_file_status(caller: &mut Caller<HostState>, at: u64, source: Source, is_output_file: bool) -> Outcome {
     let (device, links, time) = (0, 1, 0);
-    let (kind, bytes) = (
-        file_type(source).into(),
-        length(caller.data(), source).or(written(caller.data(), source)).unwrap_or(0),
-    );
+    let host = caller.data();
+    let kind = file_type(host, source, is_output_file).into();
+    let bytes = length(host, source).or(written(host, source).filter(|_| is_output_file)).unwrap_or(0);
     put(
         caller,
         at,

@@ -36,5 +36,8 @@ fn the_snakemake_workflow_gives_the_references_counts_and_submits_no_job_twice()
 
     shell("sed -i 's/^attempts:.*/attempts: {harbour: 2}/' config.yaml && snakemake --cores 2");
     assert_eq!(shell("assay job list | grep -c estuary; assay job list | grep -c harbour"), "1\n2\n");
-    shell("sed -i 's/^  estuary:/  1001:/' config.yaml && snakemake --cores 2 results/k31-min2/1001/job");
+    shell(
+        "sed -i 's/^  estuary:/  1.10:/' config.yaml && ! snakemake --cores 2 >log 2>&1 && grep quotes log",
+    );
+    shell(r#"sed -i 's/^  1.10:/  "1001":/' config.yaml && snakemake --cores 2 results/k31-min2/1001/job"#);
 }

@@ -98,6 +98,7 @@ fn a_command_that_tries_to_rewrite_an_output_is_rejected() {
         r#"fflush(out), getc(fopen("/out/1", "r"))"#,
         r#"fflush(out), write(open("/out/1", O_WRONLY), "x", 1)"#,
         "fflush(out), ftruncate(fileno(out), 1)",
+        "fflush(out), posix_fallocate(fileno(out), 0, 99)",
         r#"fflush(out), remove("/out/1")"#,
         r#"remove("/out/1")"#,
         r#"fflush(out), open("/out/1", O_WRONLY | O_TRUNC | O_APPEND)"#,
@@ -116,6 +117,19 @@ fn a_command_that_tries_to_rewrite_an_output_is_rejected() {
     assert_eq!(run_c(&then(at_the_end), &[]).unwrap()[1], "oldnew");
     let as_a_pipe = r#"printf("a"), rewind(stdout), freopen("/dev/stdout", "w", stdout), printf("b");"#;
     assert_eq!(run_c(as_a_pipe, &[]).unwrap()[0], "ab");
+}
+
+#[test]
+fn every_way_to_ask_whether_the_standard_output_is_a_file_gets_a_pipes_answer() {
+    let body = r#"struct stat by_number, by_name, of_file;
+        printf("head "), fflush(stdout), fstat(1, &by_number), stat("/dev/stdout", &by_name);
+        fstat(fileno(fopen("/out/1", "w")), &of_file);
+        printf("%d%d%d ", S_ISREG(by_number.st_mode), S_ISREG(by_name.st_mode), S_ISREG(of_file.st_mode));
+        printf("%d %d %d ", (int)by_number.st_size, isatty(1), (int)lseek(1, 0, SEEK_CUR));
+        printf("%d %d", (int)ftell(stdout), fseek(fopen("/dev/stdout", "a"), 0, SEEK_END));"#;
+    assert_eq!(run_c(body, &[]).unwrap()[0], "head 001 0 0 -1 -1 -1");
+    // Otherwise the upgrade would convict whoever ran such a task before it.
+    assert_eq!(run_built(&[], ("", body), &[], 6).unwrap()[0], "head 111 0 0 5 15 0");
 }
 
 #[test]
