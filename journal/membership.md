@@ -37,7 +37,7 @@ Two things were found by thinking through the last entry of a removal:
 
 ## The model
 
-`crates/infra/raft/tests/model.rs` now has joint configurations of any two sets, a lone voter that commits by itself, and recoveries with any members absent.
+`crates/infra/raft/tests/model` now has joint configurations of any two sets, a lone voter that commits by itself, and recoveries with any members absent.
 
 | From | Writes | Crashes | Admissions | Elections | Rolls | Changes of voters | States, all visited |
 |---|---|---|---|---|---|---|---|

@@ -82,7 +82,7 @@ All of the first three leave some member free to listen to the absentee. Hence t
 
 ## What the model found
 
-`crates/infra/raft/tests/model.rs` runs the real gate under stateright, around a sketch of Raft with five members. Forgotten
+`crates/infra/raft/tests/model` runs the real gate under stateright, around a sketch of Raft with five members. Forgotten
 promises stay with whoever received them. Without the gate it finds the loss in seven steps.
 
 It also found a real bug in our first gate, which the random fault tests had passed. We had thought of voiding a late

@@ -4,5 +4,5 @@
 - **How it showed:** Replies with "notary-run" there failed validation.
 - **Cause:** It was declared an object.
 - **Fix:** It may be any value.
-- **Test:** The check of the document in `coordinator/tests/http.rs`.
+- **Test:** The check of the document in `coordinator/tests/http/access.rs`.
 - **Cost:** None.

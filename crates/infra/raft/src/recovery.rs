@@ -37,7 +37,7 @@
 //!
 //! A recovery that [may have forgotten](may_have_forgotten) a commit begins a new [`epoch`].
 //!
-//! This module does no I/O, so the model checker in `tests/model.rs` runs this very code. `rejoin` drives it.
+//! This module does no I/O, so the model checker in `tests/model` runs this very code. `rejoin` drives it.
 
 use serde::{Deserialize, Serialize};
 

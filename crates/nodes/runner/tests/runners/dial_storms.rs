@@ -1,22 +1,15 @@
 //! A reducer of many mappers must not drown its own uplink in dials and requests.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use assay_commitment::{NodeId, PieceRef, PieceTable};
+use assay_commitment::{PieceRef, PieceTable};
 use assay_fetch::params::ACKNOWLEDGEMENT_TIMEOUT;
-use assay_https::Error;
 use assay_limits::{LinkDirection, RateLimiter, WireBytes};
 use assay_protocol::{Assignment, AttemptKind, DIAL_BYTES, Peer, ToRunner};
-use assay_runner::{
-    Peers, Role, RunnerNode, async_trait,
-    transfer::{BATCH_MAX, Reply},
-};
+use assay_runner::{Peers, transfer::BATCH_MAX};
 use tokio::{
     net::UdpSocket,
     time::{Instant, sleep, timeout},
@@ -24,6 +17,7 @@ use tokio::{
 
 use super::{
     grid::{HANG, bind, eventually, new_key},
+    mute::Mute,
     *,
 };
 
@@ -88,42 +82,6 @@ async fn all_dials_together_have_one_turn_at_the_uplink() {
     assert!(most_between_turns < 6 * DIAL_BYTES, "{most_between_turns}");
 }
 
-/// A role that counts the requests that are opened, and sends none.
-struct Counter(NodeId, AtomicUsize);
-
-#[async_trait]
-impl Role for Counter {
-    fn peer(&self) -> Peer {
-        Peer::open(self.0, Vec::new())
-    }
-
-    async fn serve(&self, _: Arc<RunnerNode>) {
-        std::future::pending().await
-    }
-
-    fn reaches(&self, _: &Peer) -> bool {
-        true
-    }
-
-    async fn until_free_to_dial(&self, _: &Peer) {
-        self.1.fetch_add(1, Relaxed);
-    }
-
-    async fn ask_worker(
-        &self,
-        _: &RunnerNode,
-        _: &Peer,
-        _: &[u8],
-        _: &(dyn Fn() + Sync),
-    ) -> Result<Box<dyn Reply>, Error> {
-        std::future::pending().await
-    }
-
-    fn start_afresh(&self, _: &Peer) {}
-
-    fn hear(&self, _: &Arc<RunnerNode>, _: &ToRunner) {}
-}
-
 /// A request's timeout runs from its opening. If all waited at the limiter, each would time out just as it was sent.
 #[tokio::test]
 async fn requests_are_opened_one_at_a_time_only_while_the_uplink_is_in_debt() {
@@ -131,8 +89,8 @@ async fn requests_are_opened_one_at_a_time_only_while_the_uplink_is_in_debt() {
         let (mut grid, _notary) = Grid::start().await;
         let (key, wire) = (new_key(), Arc::<WireBytes>::default());
         let up = RateLimiter::metered(Some(250_000), wire.clone(), LinkDirection::Up);
-        let role = Arc::new(Counter(key.id(), 0.into()));
-        let (worker, opened) = (grid.worker_as(key, role.clone(), &up).await, || role.1.load(Relaxed));
+        let role = Arc::new(Mute::new(Peer::open(key.id(), Vec::new())));
+        let (worker, opened) = (grid.worker_as(key, role.clone(), &up).await, || role.opened.load(Relaxed));
         let (sources, _holders) = silent_sources(HOLDERS).await;
 
         // Nothing passes the limiter while this is held.

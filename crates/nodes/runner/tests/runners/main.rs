@@ -7,6 +7,7 @@ mod dial_storms;
 mod floods;
 mod grid;
 mod limits;
+mod mute;
 mod prefetch;
 mod serving;
 mod side_inputs;
