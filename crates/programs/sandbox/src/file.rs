@@ -212,7 +212,11 @@ impl PipelineParser<'_> {
             .iter()
             .zip(&params.kernels)
             .map(|(entry, kernel)| {
-                entry.get_ref().stage(sample_count, kernel.budget(&program.attachments), auditors)
+                entry.get_ref().stage(
+                    sample_count,
+                    kernel.budget(&program.attachments, program.version),
+                    auditors,
+                )
             })
             .collect();
         let draft = Pipeline { program, parts: 0, input_ends: Vec::new(), stages, risk };
@@ -350,7 +354,7 @@ impl PipelineParser<'_> {
                 fuel: entry.seal_fuel.unwrap_or(0),
             }),
         };
-        kernel.check(&attachments.pieces.iter().map(Piece::name).collect::<Vec<_>>())?;
+        kernel.check(&attachments.pieces.iter().map(Piece::name).collect::<Vec<_>>(), crate::VERSION)?;
         for called in kernel.entries() {
             let (path, exports) =
                 if called.module == module { (path, &exports) } else { (seal_path, &seal_exports) };

@@ -178,7 +178,7 @@ impl SandboxParams {
 
     /// Reads a pipeline's parameters, and checks them against the rest of it. A client may have written anything.
     pub fn of(pipeline: &Pipeline) -> Result<Self, String> {
-        let ProgramRef { params, attachments, seals, .. } = &pipeline.program;
+        let ProgramRef { params, attachments, seals, version, .. } = &pipeline.program;
         let params: Self = serde_json::from_str(params).map_err(|error| error.to_string())?;
         params.input.check()?;
         let is_attached = |kernel: &KernelParams| {
@@ -191,12 +191,12 @@ impl SandboxParams {
         if params.samples.is_some_and(|table| table >= attachments.len()) {
             return Err("the table of samples is not attached".into());
         }
-        params.kernels.iter().try_for_each(|kernel| kernel.check(attachments))?;
+        params.kernels.iter().try_for_each(|kernel| kernel.check(attachments, *version))?;
         if !pipeline
             .stages
             .iter()
             .map(|stage| stage.budget)
-            .eq(params.kernels.iter().map(|it| Some(it.budget(attachments))))
+            .eq(params.kernels.iter().map(|it| Some(it.budget(attachments, *version))))
         {
             return Err("each stage must declare its kernel's fuel and memory".into());
         }
@@ -249,17 +249,20 @@ impl InputSettings {
 
 impl KernelParams {
     /// What the stage must declare to the rest of the grid.
-    pub fn budget(&self, attachments: &[PieceRef]) -> Budget {
+    pub fn budget(&self, attachments: &[PieceRef], version: u32) -> Budget {
         let compiling = |module: usize| admit::cost_to_compile(attachments[module].bytes);
-        let in_seconds = |fuel: u64, module| {
-            fuel.div_ceil(FUEL_PER_SECOND)
-                .saturating_add(compiling(module).seconds)
-                .try_into()
-                .unwrap_or(u32::MAX)
+        let in_seconds = |fuel: u64, compiling_seconds| {
+            fuel.div_ceil(FUEL_PER_SECOND).saturating_add(compiling_seconds).try_into().unwrap_or(u32::MAX)
+        };
+        // A seal's module is compiled once for all its tasks, and the time that anybody may give a seal has no room for that.
+        let (with_kernel, with_seal) = match self.seal {
+            Some(seal) if version == LENIENT_VERSION => (0, compiling(seal.module).seconds),
+            Some(seal) if seal.module != self.module => (compiling(seal.module).seconds, 0),
+            _ => (0, 0),
         };
         Budget {
-            kernel_seconds: in_seconds(self.fuel, self.module),
-            seal_seconds: self.seal.map_or(0, |seal| in_seconds(seal.fuel, seal.module)),
+            kernel_seconds: in_seconds(self.fuel, compiling(self.module).seconds + with_kernel),
+            seal_seconds: self.seal.map_or(0, |seal| in_seconds(seal.fuel, with_seal)),
             memory_bytes: self
                 .entries()
                 .map(|it| compiling(it.module).memory_bytes)
@@ -295,8 +298,8 @@ impl KernelParams {
             .chain(functions.iter().filter_map(|&function| self.seal_entry(function)))
     }
 
-    pub fn check(&self, attachments: &[PieceRef]) -> Result<(), String> {
-        let (budget, most) = (self.budget(attachments), Budget::MAX);
+    pub fn check(&self, attachments: &[PieceRef], version: u32) -> Result<(), String> {
+        let (budget, most) = (self.budget(attachments, version), Budget::MAX);
         let too_long = |key, seconds| {
             format!(
                 "{key} is over the limit. It would last {seconds} s on a desktop core, counting any time to compile a large \

@@ -51,7 +51,7 @@ pub fn self_test_job() -> SelfTestJob {
         edge: Edge::FanIn,
         extras,
         output_bytes_max: PART_BYTES,
-        budget: Some(kernel(FUEL).budget(&[module.name()])),
+        budget: Some(kernel(FUEL).budget(&[module.name()], crate::VERSION)),
         proof_method: ProofMethod::FullAudit(1),
     };
     let stages = vec![stage("fed", Vec::new()), stage("starved", vec![Extra::File("never".into())])];

@@ -132,3 +132,18 @@ proptest::proptest! {
         assert!(read(&toml, &module("", "")).ok().is_none_or(|user| user.draft.validate().is_ok()));
     }
 }
+
+#[test]
+fn anybody_may_seal_with_a_module_of_seven_mib() {
+    let more =
+        format!(r#"(func (export "run_check") (param i32 i32 i32 i32)) (data "{}")"#, "x".repeat(13 << 19));
+    let mut user = read(&format!("{ONE_STAGE}seal = 'check'"), &module("", &more)).unwrap();
+    let Budget { kernel_seconds, seal_seconds, memory_bytes } = user.draft.budget();
+    assert!(seal_seconds <= Budget::ORDINARY.seal_seconds && memory_bytes <= Budget::ORDINARY.memory_bytes);
+    assert_eq!(kernel_seconds, 5 + 7 * 30);
+
+    // As release 0.3.0 declared it, for jobs that run across the upgrade.
+    user.draft.program.version = 6;
+    user.draft.stages[0].budget.as_mut().unwrap().seal_seconds += 7 * 30;
+    load(&user);
+}
