@@ -42,6 +42,7 @@ A limit was also often written into the documents where a few lines would have m
 | [backup-saves-the-left-bucket](backup-saves-the-left-bucket.md) | A host that had missed a move backed up the old bucket |
 | [ballast-not-retaken](ballast-not-retaken.md) | A coordinator's ballast was not taken again after it was spent |
 | [bam-loses-mates](bam-loses-mates.md) | A pipeline that read pairs from BAM could not tell a read from its mate |
+| [bam-refused-by-quota](bam-refused-by-quota.md) | A BAM file with large tags was refused for a quota that it fitted |
 | [bam-repeated-names](bam-repeated-names.md) | A read with several primary alignments in a BAM file was counted for each |
 | [break-in-outlasts-rotation](break-in-outlasts-rotation.md) | A thief kept workers and users after the host was replaced |
 | [broken-fasta-pipe](broken-fasta-pipe.md) | A FASTA pipe that broke off in mid-line gave a short result |
@@ -124,6 +125,7 @@ A limit was also often written into the documents where a few lines would have m
 | [jobs-deadlock-on-notaries](jobs-deadlock-on-notaries.md) | Jobs that ran together deadlocked on the notaries' disks |
 | [jobs-wait-for-new-hosts](jobs-wait-for-new-hosts.md) | Jobs were thought to wait for new hosts, and for a leader with closed ports |
 | [junk-spends-cap](junk-spends-cap.md) | Junk datagrams took a volunteer's PC out for the month |
+| [killed-fetch-blocks-folder](killed-fetch-blocks-folder.md) | A fetch that was killed while it moved its files could not be repeated |
 | [kinship-counts-sex-chromosomes](kinship-counts-sex-chromosomes.md) | The kinship example counted variants that PLINK leaves out |
 | [kinship-drops-last-sample](kinship-drops-last-sample.md) | The kinship example dropped the last sample of a file with no last line end |
 | [large-inventory-locks-worker-out](large-inventory-locks-worker-out.md) | A worker with over 186,000 outputs could never join again |
@@ -257,6 +259,7 @@ A limit was also often written into the documents where a few lines would have m
 | [rotation-finished-too-soon](rotation-finished-too-soon.md) | `finish-rotation` took a coordinator that was up, but not ready, for one that was down |
 | [rust-seal-unread-bytes](rust-seal-unread-bytes.md) | A Rust seal accepted up to 64 KiB that it never read |
 | [saved-copy-refused-as-full](saved-copy-refused-as-full.md) | A job waited for room for a result that was saved already |
+| [sealed-module-refused](sealed-module-refused.md) | A sealed module of 2 MiB was refused as heavy, though anybody may send 7 |
 | [second-new-grid](second-new-grid.md) | `install.sh --new-grid` on a replaced disk made it pass for a whole one |
 | [second-restore-mixes-folders](second-restore-mixes-folders.md) | The runbook's restore unpacked over the live folders the second time |
 | [secret-in-referer](secret-in-referer.md) | A redirect took a URL's secret to another server |

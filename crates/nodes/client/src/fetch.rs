@@ -63,6 +63,8 @@ impl Client {
         let (mut signed, admission) = tokio::try_join!(self.genuine_receipt(job, pinned), capability)?;
         ensure!(signed.receipt.job == job, "the coordinator sent the receipt of job {}", signed.receipt.job);
         if !is_empty_folder(out).with_context(|| format!("cannot write to {}", out.display()))? {
+            staging::finish_killed_fetch(out, &signed)
+                .with_context(|| format!("cannot write to {}", out.display()))?;
             return match verify_files(out, selection, pinned) {
                 Ok(present) if present.receipt.signature == signed.signature => {
                     // An earlier fetch may have been killed just before it had done this.

@@ -5,6 +5,7 @@
 //! killed fetch.
 
 use std::{
+    ffi::OsString,
     fs::{self, File, TryLockError},
     io,
     path::{Path, PathBuf},
@@ -16,6 +17,7 @@ use assay_program::in_parallel;
 use walkdir::WalkDir;
 
 const STAGING: &str = ".assay-partial";
+const FILES: &str = "files";
 /// Syncs that overlap share the file system's commits, and a result may have 400,000 files.
 const SYNCS_AT_ONCE: usize = 32;
 
@@ -30,7 +32,7 @@ pub(crate) struct Staging {
 impl Staging {
     pub fn create(out: &Path, files: &[ResultFile]) -> io::Result<Self> {
         let (made_out, hidden) = (!out.exists(), out.join(STAGING));
-        let staging = Self { _lock: lock(&hidden)?, dir: hidden.join("files"), out: out.into(), made_out };
+        let staging = Self { _lock: lock(&hidden)?, dir: hidden.join(FILES), out: out.into(), made_out };
         // Another process may have put a whole result there since the caller looked.
         if !is_empty_folder(out)? {
             return Err(io::Error::other("it is not empty: name a new folder, or empty this one"));
@@ -44,23 +46,51 @@ impl Staging {
     }
 
     pub fn publish(self, receipt: Option<&SignedReceipt>) -> io::Result<()> {
-        let mut names: Vec<_> =
-            fs::read_dir(&self.dir)?.map(|entry| Ok(entry?.file_name())).collect::<io::Result<_>>()?;
-        // So that a k-mer result with no receipt is complete once it has its summary.
-        names.sort();
         if let Some(receipt) = receipt {
             fs::write(self.dir.join(RECEIPT_FILE), receipt.encode())?;
-            names.push(RECEIPT_FILE.into());
         }
-        sync_tree(&self.dir)?;
-        let move_out = |name| fs::rename(self.dir.join(name), self.out.join(name));
-        if let Some((last, others)) = names.split_last() {
-            others.iter().try_for_each(move_out)?;
-            sync_folder(&self.out)?;
-            move_out(last)?;
-        }
-        sync_way_to(&self.out)
+        move_out(&self.dir, &self.out)
     }
+}
+
+/// Finishes a fetch of this result that was killed while it moved its files into `out`, if there was one.
+pub(crate) fn finish_killed_fetch(out: &Path, signed: &SignedReceipt) -> io::Result<()> {
+    let (hidden, dir) = (out.join(STAGING), out.join(STAGING).join(FILES));
+    if !hidden.exists() {
+        return Ok(());
+    }
+    let _lock = lock(&hidden)?;
+    // The receipt is written when all files are there, and moved last.
+    let receipt = fs::read(dir.join(RECEIPT_FILE)).ok();
+    let receipt = receipt.and_then(|bytes| SignedReceipt::decode(&bytes, None).ok());
+    if let Some(staged) = receipt.filter(|staged| staged.signature == signed.signature) {
+        let was_moved = |name: &OsString| {
+            staged.files.iter().any(|file| Path::new(&file.path).starts_with(name))
+                && !dir.join(name).exists()
+        };
+        if names_in(out)?.iter().all(|name| name == STAGING || was_moved(name)) {
+            move_out(&dir, out)?;
+        }
+    }
+    if out.join(RECEIPT_FILE).exists() { fs::remove_dir_all(hidden) } else { Ok(()) }
+}
+
+fn move_out(dir: &Path, out: &Path) -> io::Result<()> {
+    let mut names = names_in(dir)?;
+    // In the order of the alphabet, so that a k-mer result with no receipt is complete once it has its summary.
+    names.sort_by_key(|name| (name == RECEIPT_FILE, name.clone()));
+    sync_tree(dir)?;
+    let move_one = |name| fs::rename(dir.join(name), out.join(name));
+    if let Some((last, others)) = names.split_last() {
+        others.iter().try_for_each(move_one)?;
+        sync_folder(out)?;
+        move_one(last)?;
+    }
+    sync_way_to(out)
+}
+
+fn names_in(dir: &Path) -> io::Result<Vec<OsString>> {
+    fs::read_dir(dir)?.map(|entry| Ok(entry?.file_name())).collect()
 }
 
 /// Returns once all that is in `dir` would outlast a power cut.

@@ -112,7 +112,7 @@ impl Client {
             None
         };
         let fingerprint = Hash::of_value("assay request", &(plan.choices(), draft.risk, &samples, urls));
-        let expected_bytes = plan.stored_bytes_min(&samples);
+        let expected_bytes = plan.stored_bytes_min(&without_bam_sizes(&samples, &input.names()));
         let opening = NewUpload { key: key.clone(), fingerprint, draft, expected_bytes, sources: 0 };
 
         let mut upload = self.open_upload(&opening).await?;
@@ -269,6 +269,17 @@ fn guess_head(url: &str) -> Vec<u8> {
         Some("fa" | "fasta" | "fna") => vec![b'>'],
         _ => Vec::new(),
     }
+}
+
+/// A BAM file may be nearly all tags and secondary alignments, so its size says nothing of the least that it stores.
+fn without_bam_sizes(samples: &[InputSample], names: &[String]) -> Vec<InputSample> {
+    /// Not 0, which would mark an upload of pipes.
+    const TOKEN_BYTES: u64 = 100;
+    let bounded = |((bytes, head), name): (&InputSample, &String)| {
+        let is_bam = name.to_lowercase().ends_with(".bam");
+        (bytes.map(|bytes| if is_bam { bytes.min(TOKEN_BYTES) } else { bytes }), head.clone())
+    };
+    samples.iter().zip(names).map(bounded).collect()
 }
 
 fn valid(pipeline: Pipeline) -> anyhow::Result<Pipeline> {

@@ -212,3 +212,16 @@ fn a_quota_refuses_a_file_before_its_upload_and_a_pipe_as_soon_as_it_is_over() {
     as_ada(&cluster, &format!("job delete {upload}")).succeed().unwrap();
     as_ada(&cluster, "job submit").arg(&small.file).succeed().unwrap();
 }
+
+#[test]
+fn a_bam_file_whose_tags_outweigh_its_reads_is_not_refused_for_a_quota_that_it_fits() {
+    let (cluster, dir) = (cluster("--workers 0"), tempfile::tempdir().unwrap());
+    let (sam, bam) = (dir.path().join("a.sam"), dir.path().join("a.bam"));
+    let tag: String =
+        (0..100_000u32).map(|at| assay_commitment::Hash::of(&at.to_le_bytes()).to_string()).collect();
+    fs::write(&sam, format!("r\t4\t*\t0\t0\t*\t*\t0\t0\t{}\t*\tXX:Z:{tag}\n", "ACGT".repeat(100))).unwrap();
+    Command::new("samtools").args(["view", "-b", "-o"]).args([&bam, &sam]).succeed().unwrap();
+    let ada = token(&cluster, "ada");
+    command(&cluster, "quota set ada --bytes 100kB").succeed().unwrap();
+    command(&cluster, "job submit").arg(&bam).env("ASSAY_TOKEN", ada).succeed().unwrap();
+}

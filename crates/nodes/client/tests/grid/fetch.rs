@@ -70,3 +70,29 @@ async fn two_fetches_cannot_share_a_folder() {
     fetch(&fast, dir.path(), None).await.unwrap();
     verify(dir.path(), None).unwrap();
 }
+
+/// Each round leaves the folder as a kill would, with one more of the files moved into place.
+#[tokio::test]
+async fn a_fetch_that_was_killed_while_it_moved_its_files_can_be_repeated() {
+    let (grid, dir) = (Grid::with(&[Good]).await, tempfile::tempdir().unwrap());
+    let staged = dir.path().join(".assay-partial/files");
+    fetch(&grid, dir.path(), None).await.unwrap();
+    let mut names: Vec<_> = fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap().file_name()).collect();
+    names.sort_by_key(|name| name == "receipt.json");
+    let kill_after = |moved: usize| {
+        fs::create_dir_all(&staged).unwrap();
+        names[moved..].iter().for_each(|name| fs::rename(dir.path().join(name), staged.join(name)).unwrap());
+    };
+    for moved in 0..=names.len() {
+        kill_after(moved);
+        fetch(&grid, dir.path(), None).await.unwrap();
+        verify(dir.path(), None).unwrap();
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), names.len());
+    }
+
+    kill_after(1);
+    fs::write(dir.path().join(&names[1]), "my notes").unwrap();
+    assert!(fetch(&grid, dir.path(), None).await.unwrap_err().contains("is not empty"));
+    assert_eq!(fs::read(dir.path().join(&names[1])).unwrap(), b"my notes");
+    assert!(!dir.path().join("receipt.json").exists());
+}
