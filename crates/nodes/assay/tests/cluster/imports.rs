@@ -407,6 +407,29 @@ fn an_import_outlasts_its_signature_and_is_resumed_with_a_new_one() {
         .expect_result(&cluster, cluster.submit(["--key", "k", &url("file=1&X-Amz-Signature=new")]).unwrap());
 }
 
+/// Expected to fail: journal/bugs/signed-import-never-ends.md. Each signature lasts for two thirds of the files.
+#[test]
+#[should_panic(expected = "every try began again")]
+fn known_bug_an_import_that_takes_longer_than_any_signature_lasts_ends() {
+    let file = |number| (format!("{number}.fq"), fs::read(&Reads::new("100K", number).file).unwrap());
+    let site = Site::serve((1..=6).map(file));
+    let cluster = cluster(&format!("{FLAGS} --notary-cores 1 --bucket {}", site.url));
+    let ends = (0..4).any(|signature| {
+        site.set_for_downloads(|number, reply| {
+            if number >= 4 {
+                *reply = Reply::empty(403);
+            }
+        });
+        let urls = (1..=6).map(|number| format!("{}/lab/{number}.fq?X-Amz-Signature={signature}", site.url));
+        let Err(refused) = cluster.submit(["--key".into(), "k".into()].into_iter().chain(urls)) else {
+            return true;
+        };
+        assert!(refused.to_string().contains("lasts for the whole import"), "{refused}");
+        false
+    });
+    assert!(ends, "every try began again");
+}
+
 #[test]
 fn a_file_whose_signature_expires_before_it_is_seen_to_be_unchanged_is_refused() {
     let reads = Reads::new("100K", 1);

@@ -225,8 +225,18 @@ impl Read for Reader {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         if self.chunk.is_empty() {
             let next = self.runtime.block_on(self.stop.run_until_cancelled(self.download.next_chunk()));
-            self.chunk =
-                next.ok_or_else(|| io::Error::other("the import has stopped"))?.map_err(io::Error::other)?;
+            let advised = |why| match why {
+                SourceFailure::Denied(why)
+                    if matches!(self.download.file.remote, RemoteFile::Archived(_)) =>
+                {
+                    SourceFailure::Denied(format!(
+                        "{why}. If its signature has expired, use one that lasts for the whole import, which reads every file from its start again"
+                    ))
+                }
+                why => why,
+            };
+            let next = next.ok_or_else(|| io::Error::other("the import has stopped"))?;
+            self.chunk = next.map_err(advised).map_err(io::Error::other)?;
         }
         let given = self.chunk.split_to(into.len().min(self.chunk.len()));
         into[..given.len()].copy_from_slice(&given);
