@@ -50,6 +50,7 @@ A limit was also often written into the documents where a few lines would have m
 | [bucket-backup-skips-404](bucket-backup-skips-404.md) | One 404 from a proxy left a result's file out of a backup |
 | [bucket-blip-says-data-lost](bucket-blip-says-data-lost.md) | A short outage of the bucket made the grid call an intact result lost |
 | [bucket-copied-back-is-erased](bucket-copied-back-is-erased.md) | A restore lost results that were in the bucket's copy |
+| [bucket-cut-slows-jobs](bucket-cut-slows-jobs.md) | A notary that is cut off from the bucket goes on taking work |
 | [bucket-keeps-broken-uploads](bucket-keeps-broken-uploads.md) | An interrupted upload left multipart uploads in the bucket |
 | [bucket-object-changes](bucket-object-changes.md) | An object that was replaced during its import gave a mixed result |
 | [bucket-restore-erases-result](bucket-restore-erases-result.md) | Restoring the hosts of a grid with a bucket made the notaries erase a finalized result |
@@ -151,6 +152,7 @@ A limit was also often written into the documents where a few lines would have m
 | [lone-coordinator-restore-erases-result](lone-coordinator-restore-erases-result.md) | Restoring a grid's only coordinator made the other notaries erase a finalized result |
 | [long-url-list-refused](long-url-list-refused.md) | A list of 22,000 URLs or more could not be imported |
 | [long-window-called-corrupt](long-window-called-corrupt.md) | A file from `zstd --long=30` was called corrupt |
+| [lost-and-found-stops-notary](lost-and-found-stops-notary.md) | A notary did not start if its store was the root of a disk |
 | [lost-folder-forgets-store-moves](lost-folder-forgets-store-moves.md) | Every notary withdrew after the operator's folder was rebuilt |
 | [many-fetches-fail](many-fetches-fail.md) | Fetches failed when many shared a slow line |
 | [many-liars-stop-sealing](many-liars-stop-sealing.md) | With hundreds of liars, no table was proven for an hour |
@@ -257,6 +259,7 @@ A limit was also often written into the documents where a few lines would have m
 | [rolling-backup-loses-job](rolling-backup-loses-job.md) | Restoring five hosts lost a job that was finalized between their backups |
 | [rotation-finished-beside-old-certificates](rotation-finished-beside-old-certificates.md) | After `replace-authority`, hosts that were not yet installed passed for hosts that were down |
 | [rotation-finished-too-soon](rotation-finished-too-soon.md) | `finish-rotation` took a coordinator that was up, but not ready, for one that was down |
+| [runbook-copies-overwrite-packs](runbook-copies-overwrite-packs.md) | The runbook's steps for lost data and for a retired host did not fit every backup |
 | [rust-seal-unread-bytes](rust-seal-unread-bytes.md) | A Rust seal accepted up to 64 KiB that it never read |
 | [saved-copy-refused-as-full](saved-copy-refused-as-full.md) | A job waited for room for a result that was saved already |
 | [sealed-module-refused](sealed-module-refused.md) | A sealed module of 2 MiB was refused as heavy, though anybody may send 7 |

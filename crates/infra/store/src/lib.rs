@@ -53,6 +53,7 @@ mod whole_listings;
 
 pub use bucket::Bucket;
 pub use error::Error;
+pub use folders::is_job_folder;
 pub use format::OpenError;
 pub use garbage::{LedgerQueries, Needed};
 pub use health::ShareHealth;

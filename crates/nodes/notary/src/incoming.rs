@@ -11,7 +11,6 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use assay_dataflow::JobId;
 use assay_protocol::{Ask, Reply, stamp};
 use assay_store::{Error, OpenError, Store};
 
@@ -42,8 +41,7 @@ impl Config {
 }
 
 fn is_job(entry: &Path) -> bool {
-    let name = entry.file_name().unwrap_or_default().to_string_lossy();
-    name.parse::<JobId>().is_ok_and(|job| job.to_string() == name)
+    entry.file_name().is_some_and(assay_store::is_job_folder)
 }
 
 /// Settings that know of fewer moves are old, and their bucket is one that the grid has left for this very store.
@@ -186,6 +184,7 @@ fn report(dir: &Path, deleted: anyhow::Result<()>) {
 #[cfg(test)]
 mod tests {
     use assay_commitment::{Hash, SecretKey};
+    use assay_dataflow::JobId;
     use assay_protocol::Roster;
 
     use super::*;

@@ -305,3 +305,14 @@ async fn nothing_is_deleted_during_a_backup() {
         assert_eq!(cluster.holders(key).len(), usize::from(is_backing_up));
     }
 }
+
+#[tokio::test]
+async fn a_store_leaves_the_other_folders_of_its_disk_alone() {
+    let mut cluster = Cluster::of(1);
+    // That is how `fsck` names what it has recovered.
+    let recovered = cluster.dir(0).join("lost+found/#12");
+    fs::create_dir(cluster.dir(0).join("lost+found")).and_then(|()| fs::write(&recovered, "")).unwrap();
+    cluster.stop(0);
+    cluster.start(0);
+    assert!(recovered.exists());
+}

@@ -38,6 +38,7 @@ struct Contents {
     uploads: BTreeMap<String, BTreeMap<u32, Bytes>>,
     holds_parts: bool,
     is_full: bool,
+    is_frozen: bool,
     /// How many reads of a job's objects are still to be answered as by a proxy whose server is away.
     false_404s: u32,
     /// Whether listing a job's input loses it, and takes ten seconds.
@@ -83,6 +84,7 @@ impl Contents {
         let mut text = String::new();
         let headers = [("etag", "\"1\""), ("last-modified", "Sat, 01 Jan 2000 00:00:00 GMT")];
         match (method, query.contains_key("uploadId")) {
+            _ if self.is_frozen => return None,
             ("PUT", _) if self.is_full => {
                 return Some((StatusCode::FORBIDDEN, "QuotaExceeded").into_response());
             }
@@ -226,4 +228,23 @@ fn a_full_bucket_is_opened_and_read_and_says_that_it_is_full() {
     let store = block_on(open(&endpoint));
     block_on(store.load(Kind::Input.key(JOB, parts[0].name().hash))).unwrap();
     assert_eq!(block_on(store.save(JOB, Kind::Input, &parts[1])).unwrap_err(), Error::Full);
+}
+
+/// Expected to fail: see journal/bugs/bucket-cut-slows-jobs.md. With no job, two servers can stand for two ways to one bucket.
+#[test]
+#[should_panic(expected = "it still takes work")]
+fn a_notary_that_alone_is_cut_off_from_the_bucket_withdraws() {
+    let (mut cluster, servers) = (cluster("--coordinators 1 --notaries 2 --workers 0"), [serve(), serve()]);
+    for (notary, (_, endpoint)) in ["notary-0", "notary-1"].into_iter().zip(&servers) {
+        cluster.kill(notary);
+        let config = cluster.dir().join(format!("config/{notary}.toml"));
+        fs::write(&config, fs::read_to_string(&config).unwrap() + &store_settings(endpoint)).unwrap();
+        cluster.restart(notary).unwrap();
+    }
+    cluster.await_trusted().unwrap();
+    servers[0].0.lock().unwrap().is_frozen = true;
+    let status = || run(&cluster, "cluster status").unwrap_or_else(|status| status);
+    let withdrawal = || Ok(status().contains("withdrawn").then_some(()));
+    // A disk that hangs is given 15 s at most.
+    until("the withdrawal", Duration::from_secs(20), withdrawal).expect("it still takes work");
 }
