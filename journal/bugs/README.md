@@ -217,6 +217,7 @@ A limit was also often written into the documents where a few lines would have m
 | [ported-mutex-ignored](ported-mutex-ignored.md) | A ported thread passed a mutex that its creator held |
 | [presigned-url-refused](presigned-url-refused.md) | No presigned S3 URL could be imported |
 | [pthread-exit-same-name](pthread-exit-same-name.md) | A method with the name of a thread's function got past the check on `pthread_exit` |
+| [pthread-exit-too-complex](pthread-exit-too-complex.md) | A large function that called `pthread_exit` was refused as too complex |
 | [pthread-exit-typed-start](pthread-exit-typed-start.md) | A C++ thread whose function was cast could not call `pthread_exit` |
 | [pthread-exit](pthread-exit.md) | A thread went on after `pthread_exit` in an inner function |
 | [public-certificates](public-certificates.md) | With public certificates, no rotation or drain could be finished |
@@ -226,6 +227,7 @@ A limit was also often written into the documents where a few lines would have m
 | [quota-fails-small-pipeline](quota-fails-small-pipeline.md) | A small pipeline was failed for another job's result |
 | [quota-set-loses-a-limit](quota-set-loses-a-limit.md) | Of two `quota set` commands at once, one was confirmed and lost |
 | [quota-sets-at-once-fail](quota-sets-at-once-fail.md) | One of two changes to a quota was refused, or a late one undid a later one |
+| [quoted-out-refused](quoted-out-refused.md) | A command that named `/out/` inside a script was refused |
 | [reactor-kernel-loses-output](reactor-kernel-loses-output.md) | A kernel linked as a WASI reactor lost its output after the first line |
 | [reboot-eats-bucket-copy](reboot-eats-bucket-copy.md) | A reboot during a move to disks deleted the bucket's copy |
 | [receipt-names-are-submitters-word](receipt-names-are-submitters-word.md) | A receipt's file names and sums are the submitter's word |
@@ -263,6 +265,7 @@ A limit was also often written into the documents where a few lines would have m
 | [rust-seal-unread-bytes](rust-seal-unread-bytes.md) | A Rust seal accepted up to 64 KiB that it never read |
 | [saved-copy-refused-as-full](saved-copy-refused-as-full.md) | A job waited for room for a result that was saved already |
 | [sealed-module-refused](sealed-module-refused.md) | A sealed module of 2 MiB was refused as heavy, though anybody may send 7 |
+| [second-file-mixes-samples](second-file-mixes-samples.md) | A command with a second file could still give all records to the first sample |
 | [second-new-grid](second-new-grid.md) | `install.sh --new-grid` on a replaced disk made it pass for a whole one |
 | [second-restore-mixes-folders](second-restore-mixes-folders.md) | The runbook's restore unpacked over the live folders the second time |
 | [secret-in-referer](secret-in-referer.md) | A redirect took a URL's secret to another server |

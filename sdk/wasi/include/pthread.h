@@ -42,8 +42,7 @@ static __inline__ int pthread_create(pthread_t *thread, const pthread_attr_t *at
     return assay_thread_create(thread, run, with);
 }
 
-// It returns once. But clang never inlines a caller of what `returns_twice`, and an inlined one would have its caller's mark.
-__attribute__((weak, noinline, returns_twice)) void *assay_thread_exit(void *result, int stack_mark, const char *function) {
+__attribute__((weak, noinline)) void *assay_thread_exit(void *result, int stack_mark, const char *function) {
     struct assay_thread *self = assay_running_thread;
     // Elsewhere on the first thread there may be destructors to run.
     if (!self && !__builtin_strcmp(function, "main")) exit(0);
@@ -56,7 +55,14 @@ __attribute__((weak, noinline, returns_twice)) void *assay_thread_exit(void *res
 #else
 #define ASSAY_FUNCTION __func__
 #endif
-#define pthread_exit(result) return assay_thread_exit((void *)(result), assay_stack_mark(), ASSAY_FUNCTION)
+// An inlined function would have its caller's mark. clang inlines none that uses a label's address, and this use makes no code.
+#define pthread_exit(result) \
+    do { \
+        __label__ assay_label; \
+    assay_label: \
+        (void)__builtin_annotation(__extension__(long)&&assay_label, ""); \
+        return assay_thread_exit((void *)(result), assay_stack_mark(), ASSAY_FUNCTION); \
+    } while (0)
 
 static __inline__ int pthread_join(pthread_t thread, void **result) {
     if (result) *result = (void *)thread;

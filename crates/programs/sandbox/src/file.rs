@@ -188,11 +188,14 @@ impl PipelineParser<'_> {
         }
 
         let mut attachments = Attachments::default();
-        let mut kernel = |entry: &&Spanned<StageEntry>| {
-            self.kernel(entry.get_ref(), (input, &document.params), &mut attachments)
+        let kernel = |(at, entry): (usize, &&Spanned<StageEntry>)| {
+            let chooses_samples = stages.get(at + 1).is_some_and(|next| {
+                meaning::chooses_samples(&stages[..=at], next, input.split != RecordSplit::None)
+            });
+            self.kernel(entry.get_ref(), chooses_samples, (input, &document.params), &mut attachments)
                 .map_err(|cause| self.refuse_stage(entry, cause))
         };
-        let (kernels, cheats) = entries.iter().map(&mut kernel).collect::<Result<_, _>>()?;
+        let (kernels, cheats) = entries.iter().enumerate().map(kernel).collect::<Result<_, _>>()?;
         let Attachments { pieces: mut attachments, files: program_files, .. } = attachments;
         let params = SandboxParams {
             input: input.clone(),
@@ -318,6 +321,7 @@ impl PipelineParser<'_> {
     fn kernel(
         &self,
         entry: &StageEntry,
+        chooses_samples: bool,
         (input, params): (&InputSettings, &str),
         attachments: &mut Attachments,
     ) -> Result<(KernelParams, Vec<EntryPoint>), String> {
@@ -343,7 +347,7 @@ impl PipelineParser<'_> {
         let kernel = KernelParams {
             module,
             function: entry.function.as_ref().unwrap_or(&entry.name).clone(),
-            command: entry.command_line().map(Arc::new),
+            command: entry.command_line(chooses_samples).map(Arc::new),
             params: entry.params.as_deref().unwrap_or(params).into(),
             fuel: entry.fuel.unwrap_or(DEFAULT_FUEL),
             memory_bytes: u64::from(entry.memory_mib.unwrap_or(DEFAULT_MEMORY_MIB)) << 20,
@@ -451,7 +455,7 @@ impl StageEntry {
         if let Width::Tasks(tasks) = self.tasks { tasks } else { samples }
     }
 
-    fn command_line(&self) -> Option<CommandLine> {
+    fn command_line(&self, chooses_samples: bool) -> Option<CommandLine> {
         let (module, rest) = self.command.split_first()?;
         // As a shell would have it. Some programs go by the name under which they are started.
         let name = Path::new(module).file_stem().unwrap_or_default().to_string_lossy().into_owned();
@@ -460,6 +464,7 @@ impl StageEntry {
             arguments: [&[name], rest].concat(),
             side_paths,
             is_per_sample: self.is_per_sample(),
+            chooses_samples,
         })
     }
 

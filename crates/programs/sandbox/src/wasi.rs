@@ -18,6 +18,7 @@ pub use self::files::Process;
 use self::files::{Descriptor, Source};
 use crate::{
     abi::{self, BYTE_FUEL, HASHED_BYTE_FUEL, HostState},
+    fault::rejected,
     log::printable,
 };
 
@@ -243,6 +244,10 @@ fn fd_write(caller: &mut Caller<HostState>, [fd, vectors_at, vectors, done_at, .
         let (memory, host) = abi::enter(caller, BYTE_FUEL * u64::from(bytes))?;
         let text = span(memory, at.into(), bytes.into())?;
         match source {
+            Source::Output(_) if bytes > 0 && !is_output_file && !host.process.may_print() => {
+                let cause = "printed, which would all go to the first sample; write each sample n to /out/n";
+                return Err(Failure::End(rejected(cause).into()));
+            }
             Source::Output(output) => host.write(output, text)?,
             Source::Log => {
                 // Each line is a message, and costs what one does.

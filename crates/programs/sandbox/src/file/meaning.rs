@@ -2,6 +2,8 @@
 //!
 //! Nothing on the grid can notice these mistakes: the tasks succeed, and their outputs are proven.
 
+use std::collections::BTreeSet;
+
 use assay_dataflow::{Edge, ResultFile};
 
 use super::{StageEntry, Width};
@@ -29,8 +31,7 @@ pub(super) fn check(
 /// Task n is told that it stands for sample n, so whatever it reads must be that sample's.
 fn check_gets_own_sample(earlier: &[&StageEntry], stage: &StageEntry, has_input: bool) -> Result<(), String> {
     let (Some(first), Some(producer)) = (earlier.first(), earlier.last()) else { return Ok(()) };
-    let has_samples_data = has_input || earlier.iter().any(|stage| stage.is_per_sample());
-    if !has_samples_data {
+    if !has_samples_data(earlier, has_input) {
         return Ok(());
     }
     if has_input && !first.is_per_sample() && first.is_command() {
@@ -40,17 +41,12 @@ fn check_gets_own_sample(earlier: &[&StageEntry], stage: &StageEntry, has_input:
             first.name
         ));
     }
-    let producer_chooses = match stage.edge {
-        Some(Edge::AllToAll) => true,
-        Some(Edge::FanOut) => producer.tasks == Width::Tasks(1),
-        _ => false,
-    };
+    let producer_chooses = chooses_samples(earlier, stage, has_input);
     // A command's standard output is its output 0, which would make every record the first sample's.
-    let names_outputs = producer.command.iter().skip(1).any(|argument| names_other_outputs(argument));
-    if producer_chooses && producer.is_command() && !names_outputs {
+    if producer_chooses && producer.is_command() && !names_samples_outputs(producer) {
         return Err(format!(
             "has tasks = \"samples\", but all that the command of \"{}\" prints would go to the first sample; leave the \
-             edge out, or name /out/N in that command",
+             edge out, or have that command write each sample n to /out/n",
             producer.name
         ));
     }
@@ -64,14 +60,40 @@ fn check_gets_own_sample(earlier: &[&StageEntry], stage: &StageEntry, has_input:
     ))
 }
 
-/// Whether the argument has `/out`, or a path in it other than that of the standard output, as in `--to=/out/1` or `-o/out/1`.
-fn names_other_outputs(argument: &str) -> bool {
-    argument.split(['=', ',', ':', ' ']).filter_map(|word| word.find('/').map(|at| word.split_at(at))).any(
-        |(before, path)| {
-            let begins_path = ["", "."].contains(&before) || before.starts_with('-');
-            begins_path && (path == "/out" || path.starts_with("/out/") && path != "/out/0")
-        },
-    )
+fn has_samples_data(earlier: &[&StageEntry], has_input: bool) -> bool {
+    has_input || earlier.iter().any(|stage| stage.is_per_sample())
+}
+
+/// Whether the last of `earlier` must write sample n to output n, for `stage` to get it.
+pub(super) fn chooses_samples(earlier: &[&StageEntry], stage: &StageEntry, has_input: bool) -> bool {
+    let has_a_choice = earlier.last().is_some_and(|producer| match stage.edge {
+        Some(Edge::AllToAll) => true,
+        Some(Edge::FanOut) => producer.tasks == Width::Tasks(1),
+        _ => false,
+    });
+    has_a_choice && stage.is_per_sample() && has_samples_data(earlier, has_input)
+}
+
+/// Whether a command's arguments have the folder `/out`, a pattern in it, or two outputs more than the stage has files.
+///
+/// It is a guess, which spares a job. A command that passes and prints all the same fails its task.
+fn names_samples_outputs(stage: &StageEntry) -> bool {
+    let is_in_a_name = |letter: char| letter.is_alphanumeric() || "_-./".contains(letter);
+    let mut numbers = BTreeSet::new();
+    for argument in stage.command.iter().skip(1) {
+        for (at, folder) in argument.match_indices("/out") {
+            let before = argument[..at].rsplit(|letter| !is_in_a_name(letter)).next().unwrap_or_default();
+            let before = before.strip_suffix('.').unwrap_or(before);
+            if !(before.is_empty() || before.len() == 2 && before.starts_with('-')) {
+                continue;
+            }
+            match argument[at + folder.len()..].split(|letter| !is_in_a_name(letter)).next() {
+                Some("" | "/") => return true,
+                name => numbers.extend(name.and_then(|name| name.strip_prefix('/')?.parse::<u32>().ok())),
+            }
+        }
+    }
+    numbers.len() >= stage.files.len() + 2
 }
 
 fn words_in_braces(argument: &str) -> impl Iterator<Item = &str> {

@@ -92,6 +92,10 @@ impl Process {
         }
     }
 
+    pub fn may_print(&self) -> bool {
+        !self.command.as_ref().is_some_and(|command| command.chooses_samples)
+    }
+
     /// What `path` names, in a task that has so many outputs.
     pub fn find(&self, path: &str, outputs: u32) -> Option<Source> {
         let mut sides = self.command.iter().flat_map(|command| &command.side_paths);

@@ -244,6 +244,19 @@ fn the_call_that_a_thread_began_with_may_call_pthread_exit_however_it_was_starte
 }
 
 #[test]
+fn a_large_function_is_not_made_too_complex_by_calling_pthread_exit() {
+    let one_loop = |n| {
+        format!("for (int i = 0; i < p[{}]; i++) if (p[i] > {n}) s += p[i] * {n}; else p[i + 8] ^= s;", n % 7)
+    };
+    let loops: String = (3..153).map(one_loop).collect();
+    let functions = format!(
+        r#"int values[64]; void *run(void *with) {{ int *p = with, s = 0; {loops} printf("%d", s); pthread_exit(0); }}"#
+    );
+    let body = "pthread_t thread; pthread_create(&thread, 0, run, values);";
+    assert_eq!(run_built(&[], (&functions, body), &[], assay_sandbox::VERSION).unwrap()[0], "0");
+}
+
+#[test]
 fn pthread_exit_skips_no_destructor() {
     let functions = r#"struct Last { ~Last() { puts("last"); } };
         void *run(void *) { Last last; pthread_exit(0); }"#;
@@ -331,4 +344,27 @@ fn no_arguments_make_a_call_the_hosts_fault() {
             assert!(!matches!(outcome, Err(Fault::Local(_))), "{name}: {outcome:?}");
         }
     }
+}
+
+#[test]
+fn a_command_that_chooses_each_samples_task_may_not_print() {
+    let dir = tempfile::tempdir().unwrap();
+    let source = r#"#include <stdio.h>
+        int main(int argc, char **argv) { return fputs("record", argc > 2 ? fopen(argv[2], "w") : stdout) < 0; }"#;
+    fs::write(dir.path().join("m.c"), source).unwrap();
+    assert!(Command::new(CC).args(["m.c", "-o", "m.wasm"]).current_dir(&dir).status().unwrap().success());
+    let run = |edge: &str, arguments: &str| {
+        let stages = format!(
+            "input.split = 'lines'\nstage = [{{ name = 'a', tasks = 'samples', command = ['m.wasm', {arguments}] }},
+            {{ name = 'b', tasks = 'samples', {edge} command = ['m.wasm'], files = ['{{}}'] }}]"
+        );
+        fs::write(dir.path().join("p.toml"), stages).unwrap();
+        let samples = assay_sandbox::Samples::Files(&["ann".into(), "bo".into()]);
+        let user = UserPipeline::read_for(&dir.path().join("p.toml"), Risk::default(), samples).unwrap();
+        let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited("") };
+        load(&user).run(TaskId::new(0, 0), &[], &mut vec![Vec::new(); 2], &workspace).map(|()| Vec::new())
+    };
+    assert_rejected(run("edge = 'all-to-all',", "'/out'"), "go to the first sample");
+    run("edge = 'all-to-all',", "'-o', '/out/{task}'").unwrap();
+    run("", "'/out'").unwrap();
 }

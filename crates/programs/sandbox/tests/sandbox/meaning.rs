@@ -54,10 +54,20 @@ fn only_a_path_that_begins_with_out_shows_that_a_command_chooses_its_outputs() {
         let command = format!("tasks = 'samples', command = ['m.wasm', '{argument}']");
         refusal(LINES, &[&command, "tasks = 'samples', edge = 'all-to-all'"], SHEET)
     };
-    for other in ["ref/outgroup.fa", "--in=build/out/1", "/output", "/out/0"] {
+    for other in
+        ["ref/outgroup.fa", "--in=build/out/1", "/output", "/out/0", "/out/1", "./out/ref.fa", "-rbuild/out/"]
+    {
         assert_refused(after(other), "would go to the first sample");
     }
-    for output in ["/out", "--prefix=/out/", "-o/out/{task}", "./out/%d", "/out/0,/out/1"] {
+    for output in [
+        "/out",
+        "--prefix=/out/",
+        "-o/out/{task}",
+        "./out/%d",
+        "/out/0,/out/1",
+        r#"print > "/out/" n"#,
+        "open(/out/$n)",
+    ] {
         assert_eq!(after(output), None, "{output}");
     }
 }
