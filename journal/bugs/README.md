@@ -164,6 +164,7 @@ A limit was also often written into the documents where a few lines would have m
 | [misled-worker-never-returns](misled-worker-never-returns.md) | A worker that a thief had sent to wrong addresses came back only at its next start |
 | [module-cache-pins-memory](module-cache-pins-memory.md) | Modules of 70 bytes pinned 2.2 GB on a worker |
 | [moved-copies-stay](moved-copies-stay.md) | Old notaries kept the copies that had moved to new ones |
+| [moved-host-freezes-trust](moved-host-freezes-trust.md) | A worker's list of trusted coordinators could stop following the grid |
 | [moved-store-unreadable](moved-store-unreadable.md) | `reconfigure` offered to move the store to a bucket, where it could not be read |
 | [name-like-an-id](name-like-an-id.md) | A job whose name was 16 hexadecimal digits could not be fetched by it |
 | [needless-copies](needless-copies.md) | Near a large job's end, thousands of outputs were made again without need |
@@ -193,6 +194,7 @@ A limit was also often written into the documents where a few lines would have m
 | [old-settings-delete-store](old-settings-delete-store.md) | A notary with old settings moved the live store into a bucket that the grid had left |
 | [old-settings-say-data-lost](old-settings-say-data-lost.md) | A notary that had missed the growth of its grid called intact results lost |
 | [old-tally-secret](old-tally-secret.md) | A host that missed a rotation gave new jobs the stolen tally secret |
+| [old-worker-cannot-read-roster](old-worker-cannot-read-roster.md) | A worker of 0.3.0 could not find a grid whose coordinators had changed |
 | [one-address-stalls-published-results](one-address-stalls-published-results.md) | One address stalled every published result for everybody |
 | [one-reducer-forwards-the-shuffle](one-reducer-forwards-the-shuffle.md) | One PC that loses UDP has the whole shuffle forwarded |
 | [open-upload-takes-all-disks](open-upload-takes-all-disks.md) | An upload that was never closed filled the volunteers' disks, and stopped other jobs |

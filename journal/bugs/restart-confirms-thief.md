@@ -10,5 +10,5 @@
 - **Test:** [restart-confirms-thief](../../tests/known-bugs/restart-confirms-thief); `a_thief_who_speaks_while_the_other_coordinators_are_silent_does_not_keep_the_worker`; `only_a_coordinators_own_key_revokes_it`;
   `one_coordinator_that_stays_keeps_new_workers_from_the_thief_of_another`;
   `the_roster_that_0_3_0_saved_is_still_read`. `replaced_hosts_do_not_take_back_a_worker_that_knows_their_successors` now rests on the revocations.
-- **Cost:** A field in protocol 7's roster and in the settings, of about 100 bytes for each coordinator that has left. Release 0.3.0 signed no revocations. So if it retired half or more of an invitation's coordinators, a worker
+- **Cost:** A field in protocol 7's roster and in the settings, of about 200 bytes for each coordinator that has left. Release 0.3.0 signed no revocations. So if it retired half or more of an invitation's coordinators, a worker
   that first joins with that invitation goes on trusting them, and asks them every five minutes. It works as before, but their thief could take it. A new invitation ends that.

@@ -7,7 +7,7 @@
 use assay_commitment::{BadSignature, NodeId, Signed, Statement};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientCapability, FetchCapability, Roster};
+use crate::{ClientCapability, FetchCapability, Member, Roster};
 
 /// The part of a [`Roster`] that is empty in a new grid.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,8 +33,8 @@ pub struct RosterChanges {
 /// The thief of one host can sign anything with the grid's key, but cannot say this for any other host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocation {
-    /// The last revision that listed the coordinator.
-    pub after_revision: u64,
+    /// The grid's coordinators once this one had left. It is its last vote on who else has left.
+    pub remaining: Vec<NodeId>,
 }
 
 impl Statement for Revocation {
@@ -97,6 +97,28 @@ impl Statement for Roster {
     const DOMAIN: &'static str = "assay roster";
 }
 
+/// A [`Roster`] as release 0.3.0 reads it. Its workers must find the grid to be told that they are too old, so this never changes.
+#[derive(Clone, Debug, Serialize)]
+pub struct OldRoster {
+    grid_key: NodeId,
+    permanent_address: Option<String>,
+    coordinators: Vec<Member>,
+    notaries: Vec<Member>,
+    changes: (u64, Vec<NodeId>, u8, KeyChain, Vec<RetiredKey>),
+}
+
+impl Statement for OldRoster {
+    const DOMAIN: &'static str = Roster::DOMAIN;
+}
+
+impl From<Roster> for OldRoster {
+    fn from(Roster { grid_key, permanent_address, coordinators, notaries, changes }: Roster) -> Self {
+        let RosterChanges { revision, draining, tally_generation, key_changes, retired_keys, .. } = changes;
+        let changes = (revision, draining, tally_generation, key_changes, retired_keys);
+        Self { grid_key, permanent_address, coordinators, notaries, changes }
+    }
+}
+
 impl Roster {
     /// The key that the grid was founded with. It names the grid for good.
     pub fn first_key(&self) -> NodeId {
@@ -133,10 +155,9 @@ impl Roster {
         self.changes.draining.contains(&node)
     }
 
-    /// Whether this proves that the coordinator has left, whoever the roster came from.
-    pub fn revokes(&self, coordinator: NodeId) -> bool {
-        let revocation = self.changes.revocations.iter().find(|it| it.signer == coordinator);
-        revocation.is_some_and(|it| it.verify(coordinator).is_ok())
+    /// The proof that the coordinator has left, which holds whoever the roster came from.
+    pub fn revocation_of(&self, coordinator: NodeId) -> Option<&Revocation> {
+        self.changes.revocations.iter().find(|it| it.signer == coordinator)?.verify(coordinator).ok()
     }
 
     /// The fetch capability, if the grid signed it. Whether it has expired is left to the caller.
@@ -224,10 +245,13 @@ mod tests {
 
     #[test]
     fn only_a_coordinators_own_key_revokes_it() {
-        let signed = |seed| key(seed).sign(Revocation { after_revision: 0 });
+        let signed = |seed| key(seed).sign(Revocation { remaining: Vec::new() });
         let mut roster = Roster::new(key(0).id(), Vec::new(), Vec::new());
         roster.changes.revocations = vec![signed(1), Signed { signer: key(2).id(), ..signed(1) }];
-        assert_eq!([1, 2, 3].map(|seed| roster.revokes(key(seed).id())), [true, false, false]);
+        assert_eq!(
+            [1, 2, 3].map(|seed| roster.revocation_of(key(seed).id()).is_some()),
+            [true, false, false]
+        );
     }
 
     #[test]

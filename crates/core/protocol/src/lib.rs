@@ -30,7 +30,7 @@ pub use ask::{
 pub use assignment::{
     Assignment, AttemptId, AttemptKind, FetchCapability, Grant, PlanId, Source, spot_check_pieces,
 };
-pub use changes::{KeyChain, KeyChange, RetiredKey, Revocation, RosterChanges};
+pub use changes::{KeyChain, KeyChange, OldRoster, RetiredKey, Revocation, RosterChanges};
 pub use failure::{AttemptError, FailureKind};
 pub use fields::{ProjectField, QuotaField};
 pub use grid::{ADDRESSES_MAX, BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};
@@ -59,5 +59,7 @@ pub mod coordinator_path {
     /// Notaries only. Takes a question's number, and a `Result<(), Problem>` that says whether those pieces are stored.
     pub const INPUT_ANSWER: &str = "/input-answer";
     /// Takes nothing, and returns the [`Roster`](crate::Roster), signed with the grid key. Any key may call it.
-    pub const ROSTER: &str = "/roster";
+    pub const ROSTER: &str = "/roster-2";
+    /// The same with an [`OldRoster`](crate::OldRoster).
+    pub const OLD_ROSTER: &str = "/roster";
 }

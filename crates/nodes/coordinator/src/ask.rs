@@ -28,6 +28,7 @@ const PAGE_OUTPUTS_MAX: usize = 16_384;
 
 pub(crate) fn routes(shared: Arc<Shared>, public: PublicCache) -> Router {
     let (members, roster) = (shared.clone(), shared.config.grid_key.sign(shared.config.roster.clone()));
+    let old_roster = shared.config.grid_key.sign(assay_protocol::OldRoster::from(roster.body.clone()));
     let input_questions = crate::input_questions::routes(shared.clone());
     let respond = async move |caller: Caller, Postcard(ask)| {
         let requester = requester(&shared, caller.id).ok_or(StatusCode::FORBIDDEN)?;
@@ -44,6 +45,10 @@ pub(crate) fn routes(shared: Arc<Shared>, public: PublicCache) -> Router {
     only_for(move |key| requester(&members, key).is_some(), Router::new().route(coordinator_path::ASK, route))
         .merge(input_questions)
         .route(coordinator_path::ROSTER, post(async move || ([(CONNECTION, "close")], Postcard(roster))))
+        .route(
+            coordinator_path::OLD_ROSTER,
+            post(async move || ([(CONNECTION, "close")], Postcard(old_roster))),
+        )
 }
 
 #[derive(Clone, Copy)]

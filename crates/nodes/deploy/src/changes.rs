@@ -134,10 +134,11 @@ impl Grid {
 
     /// The last use of a coordinator's key. Without it, workers with old invitations would go on trusting that key.
     fn revoke_those_gone(&mut self, old_keys: &[SecretKey]) {
-        let roster = self.roster();
-        let gone = old_keys.iter().filter(|key| !roster.is_coordinator(key.id()));
-        let after_revision = self.changes.revision;
-        self.changes.revocations.extend(gone.map(|key| key.sign(Revocation { after_revision })));
+        let remaining: Vec<_> = self.coordinators.iter().map(|node| node.key.id()).collect();
+        let gone = old_keys.iter().filter(|key| !remaining.contains(&key.id()));
+        self.changes
+            .revocations
+            .extend(gone.map(|key| key.sign(Revocation { remaining: remaining.clone() })));
     }
 
     /// Has these coordinators give up their votes, and these notaries their shares of the store.

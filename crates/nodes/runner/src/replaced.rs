@@ -4,9 +4,9 @@
 //! with a roster of its own. But the thief has no other coordinator's key. So a worker keeps a list of *trusted*
 //! coordinators, at first those of its invitation, and believes what most of them say.
 //!
-//! That list must follow the grid, or retired hosts would have a majority in it for ever. It changes in two ways. If
+//! That list must follow the grid, or retired hosts would have a majority in it for ever. If
 //! most of them agree on a roster, it becomes that roster's. And a coordinator leaves it by a
-//! [revocation](assay_protocol::Revocation), which takes that coordinator's own key. Silence changes nothing, since a
+//! [revocation](assay_protocol::Revocation), which takes that coordinator's own key, or once most say that it has left. Silence changes nothing, since a
 //! thief may have caused it.
 
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
@@ -37,6 +37,8 @@ pub(crate) type Session = watch::Sender<Option<NodeId>>;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Trusted {
     coordinators: Vec<Peer>,
+    /// For each that a revocation has taken off the list: which of the others were still the grid's then.
+    last_votes: Vec<BTreeSet<NodeId>>,
     /// Those of the roster that we had when we last asked.
     asked_about: BTreeSet<NodeId>,
 }
@@ -86,13 +88,14 @@ impl Trusted {
         let heard = node.roster();
         self.asked_about = ids(&heard);
         self.drop_revoked(&heard);
+        self.drop_outvoted(&[]);
         // The worker is new, or all that it knew have left.
         if self.coordinators.is_empty() {
-            self.coordinators = peers(&heard).cloned().collect();
+            self.trust(&heard);
         }
         let is_grid_of_one = self.coordinators.len() == 1 && self.matches(&heard);
         if !is_grid_of_one && let Some(agreed) = self.agreed_roster(node, invitation).await {
-            self.coordinators = peers(&agreed).cloned().collect();
+            self.trust(&agreed);
             session.send_if_modified(|session| session.take_if(|id| !self.has(*id)).is_some());
             // The roster of a session that goes on may be the newer one, in a change that is half installed.
             if session.borrow().is_none() && !self.matches(&node.roster()) {
@@ -105,10 +108,16 @@ impl Trusted {
 
     /// The roster that most trusted coordinators have, not counting those that any answer revokes.
     async fn agreed_roster(&mut self, node: &RunnerNode, invitation: &Invitation) -> Option<Roster> {
-        let ask = async |peer: Peer| {
-            let call = node.https.call(&peer, coordinator_path::ROSTER, &(), ROSTER_BYTES_MAX);
+        let ask_at = async |peer: &Peer| {
+            let call = node.https.call(peer, coordinator_path::ROSTER, &(), ROSTER_BYTES_MAX);
             let signed: Signed<Roster> = tokio::time::timeout(PATIENCE, call).await.ok()?.ok()?;
             signed.body.descends_from(invitation.grid_key).then_some((peer.id, signed.body))
+        };
+        // It may have moved. TLS proves its key, so anybody may tell us where to try next.
+        let heard = node.roster();
+        let ask = async |peer: Peer| match ask_at(&peer).await {
+            None => ask_at(peers(&heard).find(|it| it.id == peer.id && **it != peer)?).await,
+            answer => answer,
         };
         let mut asking = FuturesUnordered::new();
         self.coordinators.iter().for_each(|peer| asking.push(ask(peer.clone())));
@@ -117,6 +126,7 @@ impl Trusted {
             let Some((coordinator, roster)) = answer else { continue };
             self.drop_revoked(&roster);
             answers.push((coordinator, roster));
+            self.drop_outvoted(&answers);
             answers.retain(|(coordinator, _)| self.has(*coordinator));
             let votes = |roster: &Roster| answers.iter().filter(|(_, other)| other == roster).count();
             if let Some((_, agreed)) = answers.iter().find(|(_, it)| votes(it) > self.coordinators.len() / 2)
@@ -127,8 +137,28 @@ impl Trusted {
         None
     }
 
+    fn trust(&mut self, roster: &Roster) {
+        (self.coordinators, self.last_votes) = (peers(roster).cloned().collect(), Vec::new());
+    }
+
     fn drop_revoked(&mut self, roster: &Roster) {
-        self.coordinators.retain(|peer| !roster.revokes(peer.id));
+        let trusted: Vec<_> = self.coordinators.iter().map(|peer| peer.id).collect();
+        for &id in &trusted {
+            let Some(revocation) = roster.revocation_of(id) else { continue };
+            self.last_votes
+                .push(trusted.iter().copied().filter(|it| revocation.remaining.contains(it)).collect());
+            self.coordinators.retain(|peer| peer.id != id);
+        }
+    }
+
+    /// One that release 0.3.0 replaced has no revocation, and with its silence the few that stay would never be a majority.
+    fn drop_outvoted(&mut self, answers: &[(NodeId, Roster)]) {
+        let answers = answers.iter().filter(|(coordinator, _)| self.has(*coordinator));
+        let votes: Vec<_> =
+            answers.map(|(_, roster)| ids(roster)).chain(self.last_votes.iter().cloned()).collect();
+        let voters = self.coordinators.len() + self.last_votes.len();
+        self.coordinators
+            .retain(|peer| votes.iter().filter(|vote| !vote.contains(&peer.id)).count() <= voters / 2);
     }
 
     fn has(&self, coordinator: NodeId) -> bool {

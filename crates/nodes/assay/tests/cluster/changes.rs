@@ -109,7 +109,7 @@ fn one_host_grows_to_three_and_five_and_the_first_two_retire() {
     reads.expect_result(&cluster, running);
     until("the drain to end", TIMEOUT, || Ok(cluster.change(&GridChange::Remove).ok())).unwrap();
     assert_every_notary_holds(&cluster, &[old_job, running]);
-    assert!(cluster.roster().revokes(first_coordinator));
+    assert!(cluster.roster().revocation_of(first_coordinator).is_some());
     install(&mut cluster);
     assert_refused(&mut cluster, GridChange::Drain { names: names("notary-2") }, "at least 3 must stay");
 

@@ -162,6 +162,59 @@ fn a_worker_that_was_sent_to_wrong_addresses_comes_back_with_no_restart() {
     theft.await_workers(1, 1);
 }
 
+/// The worker's invitation is made out of date, as by a change while it was off. It must still come to trust the present
+/// coordinators, or the later theft of one would lose it.
+fn assert_comes_back_although(outdate: impl Fn(&mut assay_protocol::Peer)) {
+    let mut theft = Theft::new();
+    let mut invitation: assay_protocol::Invitation = theft.invitation.trim().parse().unwrap();
+    outdate(&mut invitation.coordinators[2]);
+    theft.invitation = invitation.to_string();
+    theft.replace(1);
+    let _pc = theft.start_pc(0);
+    let successor = theft.cluster.roster().coordinators[1].peer.id;
+    // In the file, a trusted key is followed by its addresses: here one, of IPv4, on loopback.
+    let entry = [&successor.as_bytes()[..], &[1, 0, 127]].concat();
+    let is_trusted = || {
+        let file = fs::read(theft.cluster.dir().join("pc-0/trusted-coordinators")).unwrap_or_default();
+        Ok(file.windows(entry.len()).any(|it| it == entry).then_some(()))
+    };
+    until("the worker to trust the successor", TIMEOUT / 2, is_trusted).unwrap();
+    theft.mislead(|member| member.peer.addresses = vec!["127.0.0.1:1".parse().unwrap()]);
+    theft.await_workers(1, 1);
+}
+
+#[test]
+fn a_worker_keeps_up_with_the_grid_though_a_coordinator_has_moved() {
+    assert_comes_back_although(|peer| peer.addresses = vec!["127.0.0.1:1".parse().unwrap()]);
+}
+
+#[test]
+fn a_worker_keeps_up_with_the_grid_though_a_coordinator_has_left_with_no_revocation() {
+    assert_comes_back_although(|peer| peer.id = assay_commitment::SecretKey::from_bytes([1; 32]).id());
+}
+
+/// The types are those of release 0.3.0, whose workers are told to update only once they have found the grid.
+#[test]
+fn a_worker_of_0_3_0_can_read_the_roster_at_the_permanent_address() {
+    type Members = Vec<assay_protocol::Member>;
+    type Changes = (u64, Vec<NodeId>, u8, assay_protocol::KeyChain, Vec<assay_protocol::RetiredKey>);
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Roster(NodeId, Option<String>, Members, Members, Changes);
+    impl assay_commitment::Statement for Roster {
+        const DOMAIN: &'static str = "assay roster";
+    }
+    let mut theft = Theft::new();
+    theft.replace(0);
+    let roster = theft.cluster.roster();
+    let signed: assay_commitment::Signed<Roster> = block_on(async {
+        let stranger =
+            assay_https::Client::new(&assay_commitment::SecretKey::from_bytes([1; 32]), Default::default());
+        stranger.call(&roster.coordinators[0].peer, "/roster", &(), 1 << 20).await
+    })
+    .unwrap();
+    assert_eq!(signed.verify(roster.grid_key).unwrap().2, roster.coordinators);
+}
+
 #[test]
 fn a_worker_leaves_a_thiefs_grid_that_the_other_coordinators_have_contradicted() {
     let mut theft = Theft::new();
