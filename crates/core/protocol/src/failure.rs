@@ -39,8 +39,7 @@ pub enum FailureKind {
 }
 
 impl FailureKind {
-    /// Whether time, or an operator, can mend it. Such a failure fails no job, unless a user's output fits on no notary,
-    /// or uploads and waiting jobs hold the room that it needs.
+    /// Whether time, or an operator, can mend it. Such a failure fails no job, unless a user's output fits on no notary.
     pub fn is_transient(self) -> bool {
         !matches!(self, Self::InputsLost | Self::Program)
     }

@@ -222,7 +222,7 @@ impl JobActivity {
             able_notaries: state.fleet.ranked(id, SlotPool::Notary).len() as u32,
             stages: job.stages.iter().map(stage).collect(),
             outage: job.outage.clone(),
-            uploads_in_the_way_bytes: job.room.notary_wait.map(|wait| wait.upload_bytes),
+            uploads_in_the_way_bytes: job.room.uploads_in_the_way_bytes,
             shortage: DiskShortage::of(&job.room),
             forecast: job.forecaster.latest(),
             longest_wait: LongestWait::of(state, id, job),

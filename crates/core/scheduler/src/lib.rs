@@ -76,11 +76,6 @@ impl Scheduler {
         self.state.notary_failures_max = failures;
     }
 
-    /// Has a job wait only so long for room that uploads or other jobs hold on the notaries, so that a short test sees it fail.
-    pub fn set_room_wait_max(&mut self, wait: Duration) {
-        self.state.room_wait_max = wait;
-    }
-
     /// Says what the date is at `now`. A host's clock may be put right at any time, so call it before each batch of events.
     pub fn set_date(&mut self, now: Duration, date: assay_ledger::UnixTime) {
         self.state.known_date = (date, now);

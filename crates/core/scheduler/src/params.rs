@@ -273,8 +273,6 @@ pub const PREFETCH_DISK_ONE_IN: u64 = 4;
 pub const WORKER_FAILURES_MAX: u8 = 5;
 /// Even a notary's failure that looks permanent is retried for about ten minutes, in case it was taken for the wrong kind.
 pub const NOTARY_FAILURES_MAX: u8 = 26;
-/// A job waits as long for room that uploads or other jobs hold on the notaries (`policy::notary_room`).
-pub const ROOM_WAIT_MAX: Duration = seconds(600);
 pub const RETRY_DELAY_MIN: Duration = millis(250);
 pub const RETRY_DELAY_MAX: Duration = seconds(30);
 /// Answers overtaken by a change of inputs are nobody's fault, but a worker could also send them on purpose.

@@ -8,7 +8,6 @@ pub(crate) mod disk;
 pub(crate) mod estimate;
 pub(crate) mod inflow;
 pub(crate) mod needs;
-pub(crate) mod notary_room;
 pub(crate) mod placement;
 pub(crate) mod prefetch;
 pub(crate) mod reach;

@@ -31,7 +31,7 @@ pub(crate) use self::{
     attempt::{AttemptCost, AttemptState},
     demand::{Credibility, Demand, ReadProgress},
     fleet::{FleetState, RunnerRank},
-    job::{Apportionment, JobState, Queued, Room, RoomWait, StageState, StageSummary, TaskState},
+    job::{Apportionment, JobState, Queued, Room, StageState, StageSummary, TaskState},
     meter::{RateMeter, RateSample},
     prefetch::{PrefetchLease, Prefetches},
     probation::{Blame, Excuse},
@@ -43,7 +43,7 @@ pub(crate) use self::{
 };
 use crate::{
     Effect, ProposalId, TermStart,
-    params::{NOTARY_FAILURES_MAX, RATE_WINDOW_HEARTBEATS, ROOM_WAIT_MAX},
+    params::{NOTARY_FAILURES_MAX, RATE_WINDOW_HEARTBEATS},
     throughput::Throughput,
 };
 
@@ -56,8 +56,6 @@ pub(crate) struct State {
     pub heartbeat: Duration,
     /// A job fails once notaries have failed this often at one of its tasks, in ways that waiting cannot mend.
     pub notary_failures_max: u8,
-    /// Or once it has waited this long for room that uploads or other jobs hold on the notaries.
-    pub room_wait_max: Duration,
     /// How many notaries the grid has, here or not. Zero if that was not said.
     pub notaries_listed: usize,
     pub takeover: Takeover,
@@ -102,7 +100,6 @@ impl State {
             known_date: (start.unix_time, Duration::ZERO),
             heartbeat: Duration::from_millis(400),
             notary_failures_max: NOTARY_FAILURES_MAX,
-            room_wait_max: ROOM_WAIT_MAX,
             notaries_listed: 0,
             takeover: Takeover::new(ledger, &start.predecessors),
             fleet: FleetState::default(),

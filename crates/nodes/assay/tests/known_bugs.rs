@@ -71,8 +71,13 @@ fn an_upload_leaves_the_room_that_a_running_job_has_declared() {
 }
 
 #[test]
-fn a_job_ends_although_an_earlier_upload_has_the_room_that_its_result_needs() {
-    play("earlier-upload-stalls-jobs", None);
+fn an_earlier_upload_keeps_the_room_that_a_large_result_needs() {
+    expect_failure("earlier-upload-stalls-jobs", "beside the upload");
+}
+
+#[test]
+fn jobs_fill_the_notaries_disks_with_half_stored_results() {
+    expect_failure("jobs-deadlock-on-notaries", "jobs stand still");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Less assurance than a pipeline asks for, so that the lab can show what the checks catch and what they cost.
 
-use std::{fmt, str::FromStr, time::Duration};
+use std::{fmt, str::FromStr};
 
 use assay_dataflow::{Pipeline, ProofMethod};
 use assay_ledger::AuditPolicy;
@@ -17,8 +17,6 @@ pub struct Weakening {
     pub audit_rate: Option<f64>,
     /// Fail a job once notaries have failed this often at one task, in a way that waiting cannot mend.
     pub failures_max: Option<u8>,
-    /// Fail a job once it has waited this many seconds for room that uploads or other jobs hold on the notaries.
-    pub room_wait_s: Option<u64>,
 }
 
 /// How strictly a grid in the lab checks its workers.
@@ -44,9 +42,6 @@ impl Weakening {
     pub(crate) fn configure(&self, mut scheduler: Scheduler) -> Scheduler {
         if let Some(failures) = self.failures_max {
             scheduler.set_failures_max(failures);
-        }
-        if let Some(seconds) = self.room_wait_s {
-            scheduler.set_room_wait_max(Duration::from_secs(seconds));
         }
         scheduler
     }

@@ -7,8 +7,8 @@ use assay_protocol::{AttemptError, AttemptId, AttemptKind, FailureKind};
 use crate::{
     Outage, ProposalId, backstop,
     params::STALE_ANSWERS_FORGIVEN,
-    policy::{claims, notary_room, retry, room, speculation},
-    state::{AttemptState, Excuse, RoomWait, SlotPool, State},
+    policy::{claims, retry, room, speculation},
+    state::{AttemptState, Excuse, SlotPool, State},
     step::{attempts, probation},
 };
 
@@ -39,7 +39,7 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
             state.job_mut(job).outage.take_if(|outage| pool == SlotPool::Notary || !outage.is_from_notary);
             let (now, room) = (state.now, &mut state.job_mut(job).room);
             (room.starved_since, room.moved_at) = (None, now);
-            room.notary_wait.take_if(|_| kind != AttemptKind::Restore);
+            room.uploads_in_the_way_bytes.take_if(|_| pool == SlotPool::Notary);
             ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
             // Until the next tick finds the output, its worker must not seem to have nothing to send.
             let made = state.attempts[&id].cost.uplink as f64;
@@ -170,41 +170,11 @@ pub(super) fn gave_up(
 }
 
 /// A notary is about to give up an attempt for want of room.
-pub(super) fn no_room(state: &mut State, ledger: &Ledger, notary: NodeId, id: AttemptId, upload_bytes: u64) {
-    let Some(&AttemptState { job, task, kind, pool: SlotPool::Notary, .. }) =
-        attempts::open(state, notary, id)
-    else {
-        return;
-    };
-    // The disk that is full may be another notary's.
-    state.are_notaries_full = true;
-    let Some(job) = ledger.running_job(job).filter(|job| !job.is_open()) else { return };
-    // A lie may be what does not fit.
-    if retry::may_be_padded(state, job, task, kind, FailureKind::DiskFull)
-        || kind.runs_kernel() && retry::reads_unproven_input(job, task)
-    {
-        return;
-    }
-    let wait = match state.jobs[&job.id].room.notary_wait {
-        Some(wait) => RoomWait { upload_bytes, ..wait },
-        None => {
-            let newest_job = ledger.running_jobs().map(|job| job.number).max().unwrap_or(0);
-            RoomWait { since: state.now, newest_job, upload_bytes }
-        }
-    };
-    let is_over = state.now >= wait.since + state.room_wait_max;
-    let since = if is_over { state.now } else { wait.since };
-    state.job_mut(job.id).room.notary_wait = Some(RoomWait { since, ..wait });
-    if is_over && let Some(job_bytes) = notary_room::deadlocked_bytes(state, ledger, job, wait) {
-        let [uploads, jobs] = [upload_bytes, job_bytes].map(|bytes| bytes.div_ceil(1_000_000));
-        let reason = format!(
-            "the notaries' disks have no room for it: unfinished uploads hold {uploads} MB of one, and other jobs that \
-             stand still hold {jobs} MB. Submit it again once those have ended or are deleted: see `assay quota list`"
-        );
-        state.propose_once(ProposalId::Fail(job.id), Command::Fail { job: job.id, reason, at: state.date() });
-        // What it frees may be enough for the others.
-        let waits = state.jobs.values_mut().filter_map(|job| job.room.notary_wait.as_mut());
-        waits.for_each(|wait| wait.since = state.now);
+pub(super) fn no_room(state: &mut State, notary: NodeId, id: AttemptId, upload_bytes: u64) {
+    if let Some(&AttemptState { job, pool: SlotPool::Notary, .. }) = attempts::open(state, notary, id) {
+        // The disk that is full may be another notary's.
+        state.are_notaries_full = true;
+        state.job_mut(job).room.uploads_in_the_way_bytes = Some(upload_bytes);
     }
 }
 

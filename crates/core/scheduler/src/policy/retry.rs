@@ -2,7 +2,6 @@
 //!
 //! An outage is a wait of any length: a transient failure is retried for ever, with a bounded back-off, and counts
 //! against neither the task nor the job. Only a notary's failure that waiting cannot mend counts towards failing a job.
-//! (`notary_room` has the one wait that is given up.)
 
 use std::time::Duration;
 

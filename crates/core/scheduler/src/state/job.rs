@@ -61,18 +61,8 @@ pub(crate) struct Room {
     pub is_admitted: bool,
     /// It does not fit even by itself.
     pub overflows: bool,
-    /// A notary has had no room for it, and it has come no further since.
-    pub notary_wait: Option<RoomWait>,
-}
-
-/// A job's wait for room on the notaries (`policy::notary_room`).
-#[derive(Clone, Copy)]
-pub(crate) struct RoomWait {
-    pub since: Duration,
-    /// The number of the newest job at that time.
-    pub newest_job: u64,
-    /// What open uploads held of the disk of the notary that last had no room.
-    pub upload_bytes: u64,
+    /// If a notary has had no room for it, and none has finished anything since, what open uploads held of that disk.
+    pub uploads_in_the_way_bytes: Option<u64>,
 }
 
 /// A need that waits for a runner. Repairs go before first tries, and producers before their readers.

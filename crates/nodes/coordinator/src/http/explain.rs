@@ -140,24 +140,27 @@ fn name_outage(outage: &Outage, upload_bytes: Option<u64>) -> String {
     let awaited = match outage.error.kind {
         FailureKind::DiskFull if !outage.is_from_notary => "room on the volunteers' disks",
         FailureKind::DiskFull | FailureKind::OutputTooLarge => "room on a notary's disk",
+        FailureKind::Unavailable if upload_bytes.is_some() => "room on a notary's disk",
         FailureKind::OutOfMemory => "a notary with more memory",
         FailureKind::Machine => "a notary's machine to be repaired",
         FailureKind::InputsUnreachable => "a task's inputs to be reachable",
         FailureKind::Unavailable | FailureKind::InputsLost | FailureKind::Program => "an outage to end",
     };
-    let outlook = match (outage.error.kind, upload_bytes) {
-        (_, Some(bytes)) => &format!(
-            "Unfinished uploads hold {} MB of a notary's disk. If they, or other jobs that stand still, have the room that it lacks, it fails after \
-             ten minutes without progress",
-            bytes.div_ceil(1_000_000)
-        ),
-        (FailureKind::OutputTooLarge, _) => "A pipeline fails if no notary has room for one of its outputs",
+    let outlook = match outage.error.kind {
+        FailureKind::OutputTooLarge => "A pipeline fails if no notary has room for one of its outputs",
         _ => "It will not fail, however long that takes",
     };
+    let remedy = upload_bytes.map_or_else(String::new, |bytes| {
+        format!(
+            " Unfinished uploads hold {} MB of that notary's disk. To make room, delete results or uploads, or cancel \
+             another running job.",
+            bytes.div_ceil(1_000_000)
+        )
+    });
     let lasted = humantime::format_duration(Duration::from_secs(outage.latest - outage.since));
     format!(
         "The job is waiting for {awaited}, and has retried for {lasted}. {outlook}. \
-         A {runner} says: {}.",
+         A {runner} says: {}.{remedy}",
         outage.error
     )
 }

@@ -53,7 +53,6 @@ pub(super) fn provision(
             assurance: spec.assurance,
             audit_rate: spec.audit_rate,
             failures_max: spec.failures_max,
-            room_wait_s: spec.room_wait,
         };
         nodes.push(install(assay, lab, Role::Coordinator, host, &config)?);
         // By the binary that will read the folder, which need not be this one.

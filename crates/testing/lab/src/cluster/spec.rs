@@ -80,9 +80,6 @@ pub struct Spec {
     /// Fail a job after this many failures of one task that waiting cannot mend, instead of 26
     #[arg(long, value_name = "N")]
     pub failures_max: Option<u8>,
-    /// Fail a job after this many seconds of waiting for room that uploads or other jobs hold on the notaries, instead of 600
-    #[arg(long, value_name = "SECONDS")]
-    pub room_wait: Option<u64>,
     /// Workers open no UDP socket, so a notary forwards all that they send each other
     #[arg(long)]
     pub relay_only: bool,

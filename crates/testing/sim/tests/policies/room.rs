@@ -166,68 +166,23 @@ fn full_notaries(upload_bytes: u64) -> Sim {
     grid
 }
 
-fn free_notaries(grid: &mut Sim) {
-    (0..3).for_each(|notary| grid.set_machine(notary, MachineModel::NOTARY));
-}
-
 #[test]
-fn a_job_that_lacks_the_room_of_open_uploads_fails_after_ten_minutes_and_says_why() {
-    let mut grid = full_notaries(500_000_000);
-    let job = grid.submit(job(1e9, 40, 40));
-    wait(&mut grid, |grid| grid.totals().full_disks > 0);
-    assert!(!grid.run_until(9 * MINUTE, |grid| grid.job(job).ending.is_some()));
-    assert_eq!(grid.activity().jobs[&job].uploads_in_the_way_bytes, Some(500_000_000));
-    assert!(grid.run_until(10 * MINUTE, |grid| grid.job(job).ending.is_some()), "the job still waits");
-    assert!(format!("{:?}", grid.job(job).ending).contains("unfinished uploads hold 500 MB"));
-}
-
-#[test]
-fn a_job_that_the_room_of_open_uploads_would_not_help_waits_for_the_operator() {
-    for upload_bytes in [0, 10_000] {
-        let mut grid = full_notaries(upload_bytes);
-        let job = grid.submit(job(1e9, 40, 40));
-        assert!(!grid.run_until(HOUR, |grid| grid.job(job).ending.is_some()));
-        free_notaries(&mut grid);
-        finish(&mut grid, job);
-    }
-}
-
-#[test]
-fn of_two_jobs_that_wait_beside_open_uploads_one_fails_and_the_other_has_time_to_use_its_room() {
+fn jobs_that_lack_room_on_the_notaries_say_what_uploads_hold_and_wait_for_the_operator() {
     let mut grid = full_notaries(500_000_000);
     let jobs = [(); 2].map(|()| grid.submit(job(1e9, 40, 40)));
-    let running =
-        |grid: &Sim| jobs.into_iter().filter(|&job| grid.job(job).ending.is_none()).collect::<Vec<_>>();
-    wait(&mut grid, |grid| running(grid).len() < 2);
-    grid.run_for(5 * MINUTE);
-    let [other] = running(&grid)[..] else { panic!("both have failed") };
-    free_notaries(&mut grid);
-    finish(&mut grid, other);
-}
-
-fn jobs_on_notaries_of(disk_bytes: u64) -> (Sim, [JobId; 8]) {
-    let mut grid = full_notaries(0);
-    (0..3).for_each(|notary| grid.set_machine(notary, MachineModel { disk_bytes, ..MachineModel::NOTARY }));
-    let jobs = [(); 8].map(|()| grid.submit(job(2e8, 8, 16)));
-    (grid, jobs)
+    assert!(!grid.run_until(HOUR, |grid| jobs.iter().any(|&job| grid.job(job).ending.is_some())));
+    assert_eq!(grid.activity().jobs[&jobs[0]].uploads_in_the_way_bytes, Some(500_000_000));
+    (0..3).for_each(|notary| grid.set_machine(notary, MachineModel::NOTARY));
+    jobs.into_iter().for_each(|job| finish(&mut grid, job));
 }
 
 #[test]
 fn full_notaries_drop_the_sealed_outputs_that_they_can_do_without() {
-    let (mut grid, jobs) = jobs_on_notaries_of(10_000_000);
+    let mut grid = full_notaries(0);
+    (0..3).for_each(|notary| {
+        grid.set_machine(notary, MachineModel { disk_bytes: 10_000_000, ..MachineModel::NOTARY })
+    });
+    let jobs = [(); 8].map(|()| grid.submit(job(2e8, 8, 16)));
     finish_all(&mut grid, &jobs);
     assert!(grid.totals().full_disks > 0);
-}
-
-#[test]
-fn jobs_that_keep_each_other_from_the_notaries_room_fail_one_at_a_time() {
-    let (mut grid, jobs) = jobs_on_notaries_of(100_000);
-    let ended =
-        |grid: &Sim| jobs.into_iter().filter(|&job| grid.job(job).ending.is_some()).collect::<Vec<_>>();
-    assert!(grid.run_until(HOUR / 2, |grid| !ended(grid).is_empty()), "the jobs still wait");
-    grid.run_for(5 * MINUTE);
-    let [failed] = ended(&grid)[..] else { panic!("several have failed") };
-    assert!(format!("{:?}", grid.job(failed).ending).contains("other jobs that stand still"));
-    free_notaries(&mut grid);
-    jobs.into_iter().filter(|&job| job != failed).for_each(|job| finish(&mut grid, job));
 }
