@@ -101,6 +101,7 @@ A limit was also often written into the documents where a few lines would have m
 | [folder-marker-is-a-file](folder-marker-is-a-file.md) | The empty object that stands for a folder was imported as a file |
 | [force-hides-damage](force-hides-damage.md) | The status advised a forced recovery though a coordinator knew that its ledger was gone |
 | [foreign-disk](foreign-disk.md) | A new host with another grid's leftover data replaced the whole ledger |
+| [forged-first-key](forged-first-key.md) | A thief could make workers take their own grid for another |
 | [forgotten-job-keeps-files](forgotten-job-keeps-files.md) | The files of a job that a restore had forgotten could not be freed |
 | [full-bucket-stops-notaries](full-bucket-stops-notaries.md) | No notary started on a full bucket |
 | [full-bucket-stops-restored-notary](full-bucket-stops-restored-notary.md) | A restored notary exited at each start if the bucket was full |
@@ -296,6 +297,7 @@ A limit was also often written into the documents where a few lines would have m
 | [small-source-fixes-reducers](small-source-fixes-reducers.md) | A small source that ends first fixes the number of a large job's reducers |
 | [snakemake-attempt](snakemake-attempt.md) | Retrying one sample in the Snakemake example ran every sample again |
 | [snakemake-drops-a-sample](snakemake-drops-a-sample.md) | The Snakemake example took the samples 1.1 and 1.10 for one |
+| [snapshot-convicts-honest](snapshot-convicts-honest.md) | After snapshots of whole disks were put back, an honest volunteer was convicted |
 | [split-during-a-drain](split-during-a-drain.md) | Both sides of a split could go on, or both withdraw, during a rolling install |
 | [split-favours-draining](split-favours-draining.md) | In a split, draining notaries outvoted those that stay |
 | [staggered-backups](staggered-backups.md) | The runbook's backups, all restored, lost a result from before the newest of them |

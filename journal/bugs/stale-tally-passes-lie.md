@@ -23,7 +23,7 @@ This list was made by reading. Two more entries were at fault, and are marked.
 | A notary's cached listing | It goes at the next collection. Until then a fetch can fail, but checks all against the receipt. |
 | Loaded programs | They are cached with their pipeline. |
 | Held outputs and cached inputs | They are offered by their root, and [signed again](restore-convicts-honest-workers.md) only for the same program, widths and inputs. |
-| **Attempts under way, and answers and findings that wait for a leader** | Those of another [epoch](answer-from-before-a-restore.md) are ended. But snapshots begin no epoch, so an honest auditor's answer for other widths could be taken, or a notary's word on a seal. An attempt's capability now names its plan, and a leader takes over no other: `a_new_leader_adopts_no_attempt_for_another_closing_of_the_upload`. That costs 8 bytes in each, and a hash of the pipeline. |
+| **Attempts under way, and answers and findings that wait for a leader** | Those of another [epoch](answer-from-before-a-restore.md) are ended. Snapshots begin none, so a capability now [names its plan](snapshot-convicts-honest.md). |
 | **A seal that a notary had begun** | It now gives up if the job's pipeline is not its own. A list of tallies that is too short is an error, and no longer a panic. |
 | Signed commitments | One counts only from its signer's own session, for an attempt that is open. Nobody else can replay it. |
 | Storage acknowledgements, and what a client resumes from | They name bytes, and the store is [asked again](old-acknowledgement.md) before the job is acknowledged. |

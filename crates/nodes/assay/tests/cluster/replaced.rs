@@ -95,9 +95,13 @@ impl Theft {
 
     /// The first host tells the worker, which has joined, of another roster. Then the operator replaces that host.
     fn mislead(&mut self, forge: impl Fn(&mut assay_protocol::Member)) {
+        self.mislead_with(|roster| roster.coordinators[1..].iter_mut().for_each(forge));
+    }
+
+    fn mislead_with(&mut self, forge: impl FnOnce(&mut assay_protocol::Roster)) {
         let path = self.cluster.dir().join("config/coordinator-0.toml");
         let (mut config, before) = (Config::read(&path).unwrap(), self.saved_roster());
-        config.roster.coordinators[1..].iter_mut().for_each(forge);
+        forge(&mut config.roster);
         config.roster.changes.revision = 1000;
         fs::write(&path, toml::to_string(&config).unwrap()).unwrap();
         self.cluster.restart("coordinator-0").unwrap();
@@ -159,6 +163,23 @@ fn a_worker_that_was_sent_to_wrong_addresses_comes_back_with_no_restart() {
     let _pc = theft.start_pc(0);
     theft.await_workers(1, 1);
     theft.mislead(|member| member.peer.addresses = vec!["127.0.0.1:1".parse().unwrap()]);
+    theft.await_workers(1, 1);
+}
+
+#[test]
+fn a_thief_cannot_change_which_grid_a_worker_belongs_to() {
+    let mut theft = Theft::new();
+    let _pc = theft.start_pc(0);
+    theft.await_workers(1, 1);
+    fs::remove_file(theft.stolen[0].dir.join("GRID")).unwrap();
+    let made_up = assay_commitment::SecretKey::from_bytes([1; 32]);
+    theft.mislead_with(|roster| {
+        roster
+            .changes
+            .key_changes
+            .0
+            .push(made_up.sign(assay_protocol::KeyChange { successor: roster.grid_key }))
+    });
     theft.await_workers(1, 1);
 }
 

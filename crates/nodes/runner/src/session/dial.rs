@@ -177,7 +177,8 @@ pub(super) fn accept(
 }
 
 pub(super) fn adopt(node: &RunnerNode, roster: Roster) -> Result<(), JoinError> {
-    let (expected, found) = (node.roster().first_key(), roster.first_key());
+    // Not the last roster's first key, which a thief can make up.
+    let (expected, found) = (node.membership.first_roster().first_key(), roster.first_key());
     if !roster.descends_from(expected) {
         return Err(JoinError::WrongGrid { expected, found });
     }
