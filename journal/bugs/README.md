@@ -345,6 +345,7 @@ A limit was also often written into the documents where a few lines would have m
 | [unread-lie-unpunished](unread-lie-unpunished.md) | A liar whose answer came too late was not convicted |
 | [untagged-command](untagged-command.md) | A held-up command without `Assay-Edit` undid a later one |
 | [update-drops-relay-only](update-drops-relay-only.md) | An update from 0.3.0 dropped `--relay-only` |
+| [upgrade-stalls-beside-dead-host](upgrade-stalls-beside-dead-host.md) | A job that had lost its tallies stood still while any notary was down |
 | [upgraded-host-formatted](upgraded-host-formatted.md) | A host that came from 0.3.0 could be formatted a second time |
 | [upload-across-restore](upload-across-restore.md) | An upload that waited out a restore was acknowledged without some of its parts |
 | [upload-fills-disks](upload-fills-disks.md) | An upload that had filled the disks kept running jobs waiting until it was deleted |

@@ -168,8 +168,8 @@ pub enum Command {
         /// Recorded as the time of its end.
         at: UnixTime,
     },
-    /// Records that the log has begun this epoch, and so may have gone back in time.
-    WentBack(u64),
+    /// Records that the log has begun this epoch, and so may have gone back in time. The second number is random.
+    WentBack(u64, u64),
 }
 
 impl Command {

@@ -129,7 +129,7 @@ impl Ledger {
                 self.note_ledger_copied(coordinator, *in_its_view)
             }
             Command::EndBackup(backup) => self.end_backup(backup),
-            Command::WentBack(epoch) => self.went_back(epoch),
+            Command::WentBack(epoch, nonce) => self.went_back(epoch, nonce),
             Command::Timed(timing) => self.members.record_timing(timing),
             Command::HandOver(note) => self.hand_over(note),
             Command::SignUp(command) => self.sign_up(command),

@@ -158,10 +158,20 @@ impl Edits {
         }
     }
 
-    fn add(&mut self, subject: Hash, fields: u8, request: Hash, outcome: Outcome) {
-        let Hash(digest) = Hash::of_value("assay edit mark", &(self.mark(), request));
+    fn mark_after(&self, event: impl Serialize) -> u64 {
+        let Hash(digest) = Hash::of_value("assay edit mark", &(self.mark(), event));
         // JSON's readers can be relied on for 53 bits.
-        let mark = u64::from_le_bytes(*digest.first_chunk().expect("a hash is longer")) >> 11;
+        u64::from_le_bytes(*digest.first_chunk().expect("a hash is longer")) >> 11
+    }
+
+    /// Makes every mark so far another history's. What overtook an order may be what a restore has lost.
+    pub fn forget_all(&mut self, nonce: u64) {
+        self.first_mark = self.mark_after(nonce);
+        self.kept.clear();
+    }
+
+    fn add(&mut self, subject: Hash, fields: u8, request: Hash, outcome: Outcome) {
+        let mark = self.mark_after(request);
         self.kept.push_back(Edit { subject, fields, request, outcome, mark });
         if self.kept.len() > EDITS_KEPT_MAX {
             self.first_mark = self.kept.remove(0).mark;

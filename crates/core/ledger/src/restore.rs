@@ -71,9 +71,10 @@ impl Ledger {
         Outcome::Done
     }
 
-    pub(crate) fn went_back(&mut self, epoch: u64) -> Outcome {
+    pub(crate) fn went_back(&mut self, epoch: u64, nonce: u64) -> Outcome {
         if epoch > self.epoch() {
             self.tables_mut().setbacks = Setbacks { epoch, is_retention_paused: self.retention.is_some() };
+            self.tables_mut().edits.forget_all(nonce);
         }
         Outcome::Done
     }

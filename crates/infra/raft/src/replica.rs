@@ -208,6 +208,11 @@ impl<M: StateMachine> Replica<M> {
         self.node.leader.subscribe()
     }
 
+    /// The epoch of the last entry that this member has applied.
+    pub fn applied_epoch(&self) -> u64 {
+        self.node.with_applied(|history| history.last().map_or(0, |last| epoch(last.term)))
+    }
+
     /// The terms before `term` whose work it goes on with: those in this member's log since that last went back in time.
     pub fn terms_before(&self, term: u64) -> Vec<u64> {
         let is_continued = |&earlier: &u64| earlier < term && epoch(earlier) == epoch(term);

@@ -308,6 +308,13 @@ impl Store {
         self.gather(key, ReadScope::Everywhere).await
     }
 
+    /// Like [`load`](Self::load), for what can be made again. It is missing if enough notaries answer to save it anew, and none has it.
+    pub async fn load_replaceable(&self, key: Key) -> Result<Bytes, Error> {
+        let (answering, needed) = self.reach();
+        self.gather(key, if answering >= needed { ReadScope::SkipSilent } else { ReadScope::Everywhere })
+            .await
+    }
+
     /// Like [`load`](Self::load), for what the caller can do without: it waits for no silent notary.
     pub async fn find(&self, key: Key) -> Option<Bytes> {
         timeout(FIND_TIMEOUT, self.gather(key, ReadScope::SkipSilent)).await.ok()?.ok()

@@ -79,7 +79,7 @@ async fn lead_when_elected(shared: &Arc<Shared>, inbox: &LeaderInbox) {
 /// Moves the ledger's clock on, by which results and uploads expire. It never looks at the date.
 async fn keep_time(shared: &Shared, epoch: u64) {
     while shared.replica.peek(|ledger| ledger.epoch()) < epoch {
-        if shared.replica.propose(Command::WentBack(epoch)).await.is_err() {
+        if shared.replica.propose(Command::WentBack(epoch, rand::random())).await.is_err() {
             tokio::time::sleep(CLOCK_POLL).await;
         }
     }

@@ -153,7 +153,8 @@ impl Notary {
         let load = async {
             let subject = Subject::Implied { task, plan: job.plan };
             let key = Kind::Tally.key(keys.job, keys.name(subject));
-            let stored = self.store.load(key).await.map_err(|why| Error::from(why).in_output_of(task))?;
+            let stored =
+                self.store.load_replaceable(key).await.map_err(|why| Error::from(why).in_output_of(task))?;
             let tallies = keys.decrypt(subject, &stored);
             Ok(tallies.ok_or(assay_store::Error::Corrupt(key))?.into())
         };

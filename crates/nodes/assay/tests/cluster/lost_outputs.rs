@@ -59,6 +59,17 @@ fn a_shard_that_rots_on_the_only_notary_is_made_again() {
     fetch(&cluster, job);
 }
 
+/// The upgrade from 0.3.0 leaves a running job like this.
+#[test]
+fn lost_tallies_are_made_again_while_a_notary_is_down() {
+    let reads = Reads::new("300K", 3);
+    let (mut cluster, job, hold) = held_at(3, "graph", &reads);
+    lose(&mut cluster, job, &["tally"]);
+    cluster.kill("notary-2");
+    fs::remove_dir_all(hold).unwrap();
+    reads.expect_result(&cluster, job);
+}
+
 #[test]
 fn lost_tallies_and_piece_tables_are_made_again() {
     let reads = Reads::new("300K", 3);

@@ -203,3 +203,32 @@ fn after_a_restore_of_a_whole_disk_nothing_expires_by_a_period_that_was_ended_si
     let deletion = until("the deletion", TIMEOUT, || Ok(cluster.status(job)?.deleted.then_some(())));
     assert!(deletion.is_err(), "the forgotten period was applied");
 }
+
+#[test]
+fn a_command_from_before_a_restore_is_refused_although_the_backup_has_all_that_it_had_seen() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let run = |cluster: &Cluster, words: &str| cluster.command(words.split(' ')).succeed().unwrap();
+    run(&cluster, "retention set 30d");
+    let request = |cluster: &Cluster, method, path: &str| {
+        let url = format!("{}{path}", cluster.roster().coordinators[0].url);
+        reqwest::Client::new().request(method, url).bearer_auth(&cluster.manifest().token)
+    };
+    let edits = request(&cluster, reqwest::Method::GET, "/v1/edits");
+    let edits: assay_api::Edits = block_on(async { edits.send().await?.json().await }).unwrap();
+    let (ledger, copy) = (cluster.node(COORDINATOR).unwrap().dir.clone(), cluster.dir().join("backup"));
+    cluster.kill(COORDINATOR);
+    Command::new("cp").arg("-a").arg(&ledger).arg(&copy).succeed().unwrap();
+    cluster.destroy(COORDINATOR).unwrap();
+    fs::rename(copy, ledger).unwrap();
+    cluster.restart(COORDINATOR).unwrap();
+
+    // It comes as early as it can.
+    let answer = || {
+        let held = request(&cluster, reqwest::Method::POST, "/v1/retention");
+        let held = held.header(assay_api::EDIT_HEADER, format!("{} 7", edits.mark));
+        let sent = block_on(async { held.json(&serde_json::json!({"seconds": 1})).send().await });
+        Ok(sent.ok().map(|reply| reply.status().as_u16()).filter(|&status| status != 503))
+    };
+    assert_eq!(until("an answer", TIMEOUT, answer).unwrap(), 412);
+    assert!(!run(&cluster, "retention set 30d").contains("No result expires"));
+}
