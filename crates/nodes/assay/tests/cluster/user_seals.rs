@@ -267,15 +267,27 @@ fn a_hostile_seal_fails_only_its_own_job_convicts_nobody_and_tells_nothing() {
     Words::new().expect_result(&cluster);
 }
 
+/// A field of a process's or thread's `stat` in /proc, counted from its state. `None` if it has ended.
+fn stat_field(folder: &Path, field: usize) -> Option<String> {
+    Some(fs::read_to_string(folder.join("stat")).ok()?.rsplit(") ").next()?.split(' ').nth(field)?.into())
+}
+
+/// The processor time that the nodes of this role have used, in hundredths of a second.
+fn ticks_of(cluster: &Cluster, role: Role) -> u64 {
+    let of = |pid| stat_field(Path::new(&format!("/proc/{pid}")), 11).unwrap().parse::<u64>().unwrap();
+    cluster.nodes(role).map(|node| of(node.pid)).sum()
+}
+
+/// Whether no thread of this role's nodes runs, or waits for a core.
+fn is_asleep(cluster: &Cluster, role: Role) -> bool {
+    let mut threads =
+        cluster.nodes(role).flat_map(|node| fs::read_dir(format!("/proc/{}/task", node.pid)).unwrap());
+    threads.all(|thread| stat_field(&thread.unwrap().path(), 0).is_none_or(|state| state == "S"))
+}
+
 /// Whether the nodes of this role together use a tenth of a core or more.
 fn is_spinning(cluster: &Cluster, role: Role) -> bool {
-    let ticks = || -> u64 {
-        let of = |pid| {
-            let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
-            stat.rsplit(')').next().unwrap().split(' ').nth(12).unwrap().parse::<u64>().unwrap()
-        };
-        cluster.nodes(role).map(|node| of(node.pid)).sum()
-    };
+    let ticks = || ticks_of(cluster, role);
     let before = ticks();
     std::thread::sleep(Duration::from_secs(2));
     ticks() - before >= 20
@@ -316,7 +328,8 @@ fn other_jobs_go_on_beside_an_endless_seal_or_kernel_and_cancelling_its_job_stop
     run_beside_endless_job(&cluster, Role::Worker, SPIN);
 }
 
-/// The slow module takes over a minute to compile. First it is the seal's, and then the kernel's.
+/// The slow module takes over a minute to compile. First it is the seal's, and then the kernel's. Work is measured in
+/// processor time, since on a busy machine a worker's low priority gets it only a sliver of a core.
 #[test]
 #[cfg(target_os = "linux")]
 fn cancelling_a_job_stops_the_compiling_of_its_modules() {
@@ -334,14 +347,17 @@ fn cancelling_a_job_stops_the_compiling_of_its_modules() {
         fs::write(words.path("sealed.toml"), format!("input.split = 'lines'\nstage = [{{ {stage} }}]"))
             .unwrap();
         let job = cluster.submit(words.args()).unwrap();
-        until("it to compile", Duration::from_secs(120), || Ok(is_spinning(&cluster, role).then_some(())))
-            .unwrap();
-        assert!(is_spinning(&cluster, role));
+        let (ticks, patience) = (|| ticks_of(&cluster, role), Duration::from_secs(900));
+        let at_start = ticks();
+        until("it to compile", patience, || Ok((ticks() - at_start >= 300).then_some(()))).unwrap();
         cluster.command(["job", "cancel", &job.to_string()]).succeed().unwrap();
-        assert!(
-            (0..10).any(|_| !is_spinning(&cluster, role)),
-            "a {role:?} still compiles for a cancelled job"
-        );
+        let (at_cancel, mut times_asleep) = (ticks(), 0);
+        let has_stopped = || {
+            assert!(ticks() - at_cancel < 1000, "a {role:?} still compiles for a cancelled job");
+            times_asleep = if is_asleep(&cluster, role) { times_asleep + 1 } else { 0 };
+            Ok((times_asleep >= 5).then_some(()))
+        };
+        until("it to stop", patience, has_stopped).unwrap();
     }
     Words::new().expect_result(&cluster);
 }
