@@ -200,7 +200,10 @@ impl Store {
                 .map(|peer| peer.id())
         };
         let ours: Vec<_> = ids(false).chain([self.me]).collect();
-        let theirs: Vec<_> = ids(true).filter(|id| online.contains(id)).collect();
+        // One whose pings still come is behind a firewall. It sees no split, and clients may not reach it either.
+        let is_split_off =
+            |id: &NodeId| self.peers.iter().any(|it| it.id() == *id && !it.presence.reaches_us());
+        let theirs: Vec<_> = ids(true).filter(|id| online.contains(id) && is_split_off(id)).collect();
         self.is_outnumbered
             .store(is_outnumbered(ours, theirs, draining, self.quorum_without(draining)), Relaxed);
     }

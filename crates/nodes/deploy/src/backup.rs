@@ -66,9 +66,14 @@ impl BackupHost {
             check_nothing_is_incoming(notary)?;
             let has_store = notary.store.is_some() || notary.dir.join("store").is_dir();
             ensure!(has_store, "{} holds no store: is its disk mounted?", notary.dir.display());
-            await_refill(&notary.dir.join(assay_notary::Config::REFILLING)).await?;
+            await_share(&notary.dir).await?;
             let kept = assay_notary::Config::KEPT_FILES;
             contents.extend(kept.map(|name| (notary.dir.join(name), Path::new("notary").join(name))));
+            if notary.store.is_none() {
+                // Only its name matters, so any small file will do.
+                let mark = Path::new("notary").join(assay_notary::Config::CATCHING_UP);
+                contents.push((notary.dir.join(kept[0]), mark));
+            }
         }
         let ledger_dir = coordinator.filter(|it| !it.roster.is_draining(it.key.id())).map(|it| it.dir);
         let ledger = || {
@@ -127,16 +132,28 @@ fn check_nothing_is_incoming(notary: &assay_notary::Config) -> Result<()> {
 }
 
 /// The backup relies on each host for its share, as the grid does. A small share is copied within the wait.
-async fn await_refill(mark: &Path) -> Result<()> {
+async fn await_share(dir: &Path) -> Result<()> {
     let deadline = Instant::now() + REFILL_WAIT;
-    while mark.exists() {
-        ensure!(
-            Instant::now() < deadline,
-            "this notary began on an empty disk, and does not have its share yet. Is its disk mounted? Let the grid settle, \
-             and try again. If the status says that data is lost, and you accept that, delete {}",
-            mark.display()
-        );
-        tokio::time::sleep(Duration::from_millis(100)).await;
+    for (mark, why) in [
+        (
+            assay_notary::Config::REFILLING,
+            "began on an empty disk, and does not have its share yet. Is its disk mounted?",
+        ),
+        (
+            assay_notary::Config::CATCHING_UP,
+            "has not caught up since it was restarted or restored. Is it running?",
+        ),
+    ] {
+        let mark = dir.join(mark);
+        while mark.exists() {
+            ensure!(
+                Instant::now() < deadline,
+                "this notary {why} Let the grid settle, and try again. If the status says that data is lost, and you accept \
+                 that, delete {}",
+                mark.display()
+            );
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     }
     Ok(())
 }

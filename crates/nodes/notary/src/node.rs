@@ -50,6 +50,11 @@ impl NotaryNode {
         {
             File::create(&refilling).with_context(unusable)?;
         }
+        let catching_up = config.dir.join(Config::CATCHING_UP);
+        if config.store.is_none() {
+            // A notary whose disk is full must still start.
+            File::create(&catching_up).ok();
+        }
         let store = Arc::new(open_store(&config).await?);
         if refilling.exists() {
             store.note_refilling();
@@ -100,6 +105,7 @@ impl NotaryNode {
                 kept.signing_keys.follow(&kept.asker, own_roster, note_moves),
                 kept.keep_store_migrated(),
                 kept.remove_once_refilled(refilling),
+                kept.remove_once_caught_up(catching_up),
                 kept.revoked_tokens.follow(&kept.asker),
                 kept.keep_looking_for_a_split(),
                 kept.keep_reporting_troubles()

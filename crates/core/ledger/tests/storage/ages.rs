@@ -72,10 +72,9 @@ fn results_of_format_2_keep_their_time_of_expiry_and_its_uploads_get_a_week() {
     grid.open(2);
     grid.apply(Command::SetRetention(Some(Retention { seconds: 30 * DAY, clock: 1023 * DAY })));
     grid.apply(grid.ledger.overdue_migration().unwrap());
-    assert_eq!(
-        grid.order(Action::SetRetention { seconds: Some(30 * DAY), delete_older: false }),
-        Outcome::Done
-    );
+    let seconds = grid.ledger.retention().map(|period| period.seconds);
+    assert_eq!(seconds, Some(30 * DAY));
+    assert_eq!(grid.order(Action::SetRetention { seconds, delete_older: false }), Outcome::Done);
     grid.let_pass(7 * DAY - 1);
     assert!(grid.has_result(1) && grid.ledger.upload(JobId(2)).is_some());
     grid.let_pass(3600);

@@ -172,3 +172,26 @@ fn disks_that_are_replaced_in_turn_during_a_backup_get_back_what_its_ledger_need
     cluster.restart("worker-0").unwrap();
     reads.expect_result(&cluster, job);
 }
+
+#[test]
+fn a_restored_store_is_not_saved_until_it_has_caught_up() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    run(&cluster, "cluster begin-backup").and_then(|_| save_host(&cluster, 0)).unwrap();
+    run(&cluster, "cluster begin-backup").unwrap();
+    cluster.destroy("notary-0").unwrap();
+    let (dir, archive) = (cluster.node("notary-0").unwrap().dir.clone(), cluster.dir().join("host-0.tar"));
+    fs::create_dir_all(&dir).unwrap();
+    let mut unpack = Command::new("tar");
+    unpack
+        .arg("-C")
+        .arg(dir)
+        .arg("-xf")
+        .arg(&archive)
+        .args(["--strip-components=1", "notary"])
+        .succeed()
+        .unwrap();
+    fs::remove_file(archive).unwrap();
+    assert!(save_host(&cluster, 0).unwrap_err().contains("has not caught up"));
+    cluster.restart("notary-0").unwrap();
+    save_host(&cluster, 0).unwrap();
+}

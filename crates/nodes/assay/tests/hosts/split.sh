@@ -44,13 +44,21 @@ for n in 1 2 3 4 5 6; do on "h$n" nft delete table ip cut; done
 eventually status_says '"notaries":6' --json
 eventually status_says "Every object has all its copies"
 
-say "the half that would win a split has its ports closed to all, and the other half goes on"
-for n in $winners; do
-    on "h$n" nft 'add table ip cut; add chain ip cut in { type filter hook input priority 0; }; add rule ip cut in tcp dport 7401 drop'
-done
-# Time for a notary to miss the others, and to ask the coordinators about them.
-sleep 8
-reads third.fa 200000
-third() { assay job submit --min-count 1 --mappers 4 --reducers 4 --key third third.fa; }
-eventually third
-expect_result "$(third 2>/dev/null)" third.fa
+# close_ports NAME [SOURCES]: the half that would win a split takes no connection from those.
+close_ports() {
+    for n in $winners; do
+        on "h$n" nft "add table ip cut; flush table ip cut; add chain ip cut in { type filter hook input priority 0; }"
+        on "h$n" nft "add rule ip cut in ${2:-} tcp dport 7401 drop"
+    done
+    # Time for a notary to miss the others, and to ask the coordinators about them.
+    sleep 8
+    reads "$1.fa" 200000
+    eventually submit_once "$1"
+    expect_result "$(submit_once "$1" 2>/dev/null)" "$1.fa"
+}
+submit_once() { assay job submit --min-count 1 --mappers 4 --reducers 4 --key "$1" "$1.fa"; }
+
+say "the half that would win a split has its ports closed to all but itself, and the other half goes on"
+close_ports third "ip saddr != { $(printf '198.51.100.%s,' $winners) }"
+say "so it does when those are closed to all"
+close_ports fourth
