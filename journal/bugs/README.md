@@ -75,6 +75,7 @@ A limit was also often written into the documents where a few lines would have m
 | [damaged-shard-wrong-counts](damaged-shard-wrong-counts.md) | `result query` and `export` gave wrong counts from a damaged shard |
 | [declared-fuel-inflates-credit](declared-fuel-inflates-credit.md) | A stage that declares more fuel than it uses overpays whoever runs it |
 | [deleted-upload-keeps-result](deleted-upload-keeps-result.md) | Deleting an upload that a restore had reopened freed no result |
+| [deleted-upload-still-compiles](deleted-upload-still-compiles.md) | A deleted upload's seal was compiled to its end |
 | [deletes-wrong-job](deletes-wrong-job.md) | `job delete` with one character, or with another owner's name, deleted a result |
 | [dir-edit](dir-edit.md) | Pointing the notaries at a larger disk lost every result |
 | [distances-number-of-tasks](distances-number-of-tasks.md) | The distances template refused the number of tasks that it offers |
@@ -87,6 +88,7 @@ A limit was also often written into the documents where a few lines would have m
 | [emptied-store-all-copies](emptied-store-all-copies.md) | A notary that found its copies gone told nobody |
 | [endless-output-never-fails](endless-output-never-fails.md) | A kernel that wrote without end never failed its job on well filled disks |
 | [eta-is-rough](eta-is-rough.md) | The estimate of a job's end is often off by more than a quarter |
+| [failed-move-blocks-folder](failed-move-blocks-folder.md) | A fetch that failed while it moved its files could not be repeated |
 | [false-table-fills-notary-disk](false-table-fills-notary-disk.md) | One liar made a notary download a false table of any size |
 | [fast-clock-drops-uploads](fast-clock-drops-uploads.md) | A date that was a week ahead for one minute discarded open uploads |
 | [fasta-with-zeros](fasta-with-zeros.md) | A FASTA file of which a third was zeros was counted as whole |
@@ -110,6 +112,8 @@ A limit was also often written into the documents where a few lines would have m
 | [full-disk-never-freed](full-disk-never-freed.md) | A full notary never freed an ended job's input |
 | [full-disk-stops-ledger](full-disk-stops-ledger.md) | One upload that was too large crashed every coordinator, for good |
 | [glob-picks-wrong-objects](glob-picks-wrong-objects.md) | A pattern for a bucket counted the wrong objects |
+| [greedy-kernel-fails-slowly](greedy-kernel-fails-slowly.md) | A module over the limit of memory was compiled again for every attempt |
+| [greedy-seal-upload-never-ends](greedy-seal-upload-never-ends.md) | An upload never ended if its seal took too much memory to compile |
 | [grown-folder-cannot-resume](grown-folder-cannot-resume.md) | An import ended when its folder gained an object |
 | [half-written-folder](half-written-folder.md) | A command that ran out of room had half changed the grid, and could not be run again |
 | [header-written-twice](header-written-twice.md) | A command that appends to an output wrote its header twice |
@@ -326,6 +330,7 @@ A limit was also often written into the documents where a few lines would have m
 | [survey-repeats-copies](survey-repeats-copies.md) | During an upload over a limited link, notaries are not ready, and copy parts twice |
 | [sweep-exhausts-coordinators](sweep-exhausts-coordinators.md) | A few large sweeps exhausted each leader's memory |
 | [tables-are-proven-in-bursts](tables-are-proven-in-bursts.md) | After a wave of repairs, few tables are proven for about ten minutes |
+| [tagged-fastq-refused-by-quota](tagged-fastq-refused-by-quota.md) | A FASTQ file that is mostly tags is refused for a quota that it fits |
 | [task-outgrows-notaries](task-outgrows-notaries.md) | A task that the notaries had no memory for was retried, and nobody was told why |
 | [third-copy-in-flight](third-copy-in-flight.md) | "Every object has all its copies" was said while third copies were still on their way |
 | [three-notaries-split-the-store](three-notaries-split-the-store.md) | Three notaries that were cut off from the rest stopped every job and fetch |

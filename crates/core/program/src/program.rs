@@ -94,6 +94,27 @@ pub struct Workspace {
     pub scratch: Scratch,
 }
 
+/// Inside a [`Fault::Local`]: trying again on this machine would end in the same way. It tells nothing of a seal's secrets.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("compiling the module takes over {} MiB, the limit for its size", .bytes_max >> 20)]
+pub struct TooLargeToCompile {
+    /// The memory that compiling was allowed.
+    pub bytes_max: u64,
+}
+
+impl TooLargeToCompile {
+    /// The one that `error` holds, if any.
+    pub fn within(error: &io::Error) -> Option<Self> {
+        error.get_ref()?.downcast_ref().copied()
+    }
+}
+
+impl From<TooLargeToCompile> for Fault {
+    fn from(cause: TooLargeToCompile) -> Self {
+        io::Error::other(cause).into()
+    }
+}
+
 /// Why a kernel gave no output. The difference decides whether anything is signed.
 #[derive(Debug, thiserror::Error)]
 pub enum Fault {

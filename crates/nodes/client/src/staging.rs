@@ -26,13 +26,21 @@ pub(crate) struct Staging {
     pub dir: PathBuf,
     out: PathBuf,
     made_out: bool,
+    /// Some files have been moved into place, and the next fetch needs the rest.
+    is_half_moved: bool,
     _lock: File,
 }
 
 impl Staging {
     pub fn create(out: &Path, files: &[ResultFile]) -> io::Result<Self> {
         let (made_out, hidden) = (!out.exists(), out.join(STAGING));
-        let staging = Self { _lock: lock(&hidden)?, dir: hidden.join(FILES), out: out.into(), made_out };
+        let staging = Self {
+            _lock: lock(&hidden)?,
+            dir: hidden.join(FILES),
+            out: out.into(),
+            made_out,
+            is_half_moved: false,
+        };
         // Another process may have put a whole result there since the caller looked.
         if !is_empty_folder(out)? {
             return Err(io::Error::other("it is not empty: name a new folder, or empty this one"));
@@ -45,11 +53,12 @@ impl Staging {
         Ok(staging)
     }
 
-    pub fn publish(self, receipt: Option<&SignedReceipt>) -> io::Result<()> {
+    pub fn publish(mut self, receipt: Option<&SignedReceipt>) -> io::Result<()> {
         if let Some(receipt) = receipt {
             fs::write(self.dir.join(RECEIPT_FILE), receipt.encode())?;
         }
         move_out(&self.dir, &self.out)
+            .inspect_err(|_| self.is_half_moved = !is_empty_folder(&self.out).unwrap_or(false))
     }
 }
 
@@ -133,6 +142,9 @@ fn sync_folder(dir: &Path) -> io::Result<()> {
 
 impl Drop for Staging {
     fn drop(&mut self) {
+        if self.is_half_moved {
+            return;
+        }
         let _ = fs::remove_dir_all(self.out.join(STAGING));
         if self.made_out {
             let _fails_unless_empty = fs::remove_dir(&self.out);
@@ -164,6 +176,17 @@ pub(crate) fn is_empty_folder(dir: &Path) -> io::Result<bool> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_move_that_fails_halfway_leaves_the_other_files_for_the_next_fetch() {
+        let out = tempfile::tempdir().unwrap();
+        let staging = Staging::create(out.path(), &[]).unwrap();
+        let [first, second] = ["a", "b"].map(|name| staging.dir.join(name));
+        fs::write(first, "1").and(fs::write(&second, "2")).unwrap();
+        fs::create_dir_all(out.path().join("b/in the way")).unwrap();
+        staging.publish(None).unwrap_err();
+        assert!(out.path().join("a").exists() && second.exists());
+    }
 
     #[test]
     fn a_folder_that_was_filled_since_it_was_found_empty_is_refused() {

@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use assay_api::{Cause, Problem};
 use assay_commitment::Root;
 use assay_dataflow::{JobId, TaskId};
-use assay_program::Fault;
+use assay_program::{Fault, TooLargeToCompile};
 use assay_protocol::{AttemptError, FailureKind};
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -33,6 +33,9 @@ pub(crate) enum Error {
     /// This notary cannot do it at present. That says nothing about the job or its workers.
     #[error("{0}")]
     Local(String),
+    /// Waiting will not help, but it is no verdict on the job's data: another kind of processor might succeed.
+    #[error("the pipeline cannot be run: {0}")]
+    Uncompilable(TooLargeToCompile),
     /// A step of an attempt, or this machine, failed.
     #[error(transparent)]
     Attempt(AttemptError),
@@ -57,7 +60,9 @@ impl From<Fault> for Error {
     fn from(fault: Fault) -> Self {
         match fault {
             Fault::Rejected(why) => Self::Invalid(why),
-            Fault::Local(cause) => cause.into(),
+            Fault::Local(cause) => {
+                TooLargeToCompile::within(&cause).map_or_else(|| cause.into(), Self::Uncompilable)
+            }
         }
     }
 }
@@ -97,7 +102,7 @@ impl From<Error> for io::Error {
             Error::Store(assay_store::Error::Full) => {
                 return Self::new(io::ErrorKind::StorageFull, FailureKind::Unavailable.because(error));
             }
-            Error::Invalid(_) => FailureKind::Program,
+            Error::Invalid(_) | Error::Uncompilable(_) => FailureKind::Program,
             Error::Lost(_)
             | Error::OutputsLost(_)
             | Error::Store(assay_store::Error::Missing(_) | assay_store::Error::Corrupt(_)) => {
@@ -120,7 +125,7 @@ impl From<Error> for Problem {
                 return Error::Store(assay_store::Error::Full).into();
             }
             Error::Invalid(_) => Cause::Invalid,
-            Error::Phase { .. } | Error::Refused(_) => Cause::Conflict,
+            Error::Phase { .. } | Error::Refused(_) | Error::Uncompilable(_) => Cause::Conflict,
             Error::Lost(_) => Cause::Lost,
             Error::Store(assay_store::Error::Full) => Cause::Full,
             Error::Store(assay_store::Error::Missing(_)) => Cause::NotFound,

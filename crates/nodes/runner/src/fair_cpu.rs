@@ -103,7 +103,7 @@ impl FairCpu {
         self.0.lock().unwrap().queue.held_bytes()
     }
 
-    /// Stops what is being compiled for these jobs, once nobody waits for it.
+    /// Stops what is being compiled for these jobs.
     ///
     /// The end of an attempt does not do that, since the job's next task needs the same module. If each began again, a
     /// machine whose tasks are overtaken while it compiles would never finish one.
@@ -251,7 +251,7 @@ impl Preemptor for Computation {
         if state.queue.is_displaced(self.id) {
             return Err(StepError::Displaced.into());
         }
-        if state.abandoned.contains(&self.id) && !state.wakers.contains_key(&self.id) {
+        if state.abandoned.contains(&self.id) {
             return Err(cancelled());
         }
         Ok(())
@@ -351,6 +351,13 @@ mod tests {
         assert!(computation.check_compiling().is_ok(), "the job's next task would have to begin again");
         cpu.stop_compiling(|job| job == JobId(1));
         assert!(computation.check_compiling().is_err());
+        drop(computation);
+
+        let (awaited, computation) = compile_for_ever(&cpu, None).await;
+        cpu.stop_compiling(|job| job == JobId(1));
+        let is_stopped = computation.check_compiling().is_err();
+        awaited.abort();
+        assert!(is_stopped, "a client that waits keeps a deleted upload's seal compiling");
         drop(computation);
 
         let (attempt, computation) = compile_for_ever(&cpu, Some(TIME_SLICE)).await;

@@ -15,7 +15,7 @@ use std::{
 };
 
 use assay_commitment::{Piece, PieceRef};
-use assay_program::{Fault, Preemptor};
+use assay_program::{Fault, Preemptor, TooLargeToCompile};
 use wasmtime::{Config, Engine, InstancePre, Module, WasmFeatures};
 
 pub use self::heap::CountingAllocator;
@@ -61,13 +61,13 @@ struct ModuleCache {
 struct CacheSlot {
     /// Held while the module compiles, so that tasks which start together share one compilation.
     compiling: Mutex<()>,
-    compiled: OnceLock<Arc<CompiledModule>>,
+    compiled: OnceLock<Result<Arc<CompiledModule>, TooLargeToCompile>>,
 }
 
 impl Compiler {
     /// The module, if it is ready. This never waits for a compilation.
     pub fn cached(&self, module: &Piece, rules: Rules) -> Option<Arc<CompiledModule>> {
-        lock(&self.0).slot((module.name(), rules)).compiled.get().cloned()
+        lock(&self.0).slot((module.name(), rules)).compiled.get()?.clone().ok()
     }
 
     /// If `preemptor` stops it, that is a local fault, and the next caller begins again.
@@ -102,10 +102,13 @@ impl Compiler {
             }
         };
         if let Some(compiled) = slot.compiled.get() {
-            return Ok(compiled.clone());
+            return Ok(compiled.clone()?);
         }
-        let compiled = Arc::new(compile(&engine)?);
-        Ok(slot.compiled.get_or_init(|| compiled).clone())
+        let compiled = match compile(&engine) {
+            Err(Fault::Local(error)) => Err(TooLargeToCompile::within(&error).ok_or(error)?),
+            compiled => Ok(Arc::new(compiled?)),
+        };
+        Ok(slot.compiled.get_or_init(|| compiled).clone()?)
     }
 }
 

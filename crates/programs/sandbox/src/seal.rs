@@ -111,6 +111,9 @@ impl LoadedPipeline {
             .map_err(|fault| match fault {
                 fault if self.is_on_authors_machine() => fault,
                 Fault::Rejected(_) => Fault::Rejected(REFUSED.into()),
+                Fault::Local(error) if assay_program::TooLargeToCompile::within(&error).is_some() => {
+                    error.into()
+                }
                 Fault::Local(error) => io::Error::new(error.kind(), FAILED).into(),
             })
     }

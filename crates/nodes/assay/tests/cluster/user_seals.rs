@@ -362,6 +362,29 @@ fn cancelling_a_job_stops_the_compiling_of_its_modules() {
     Words::new().expect_result(&cluster);
 }
 
+/// A part is tallied before there is a job that could fail.
+#[test]
+fn an_upload_whose_seal_takes_too_much_memory_to_compile_is_refused() {
+    let (cluster, words) = (cluster("--notaries 1 --workers 0"), Words::new());
+    let calling = "(func (call $f) (call $f) (call $f) (call $f))".repeat(8000);
+    let largest = format!("(func (param f32) (result f32) local.get 0 {})", "f32.sqrt ".repeat(65_000));
+    let kernel =
+        r#"(func (export "hog") (export "hog_implies") (export "hog_tally") (param i32 i32 i32 i32))"#;
+    let text = format!(r#"(module (memory (export "memory") 1) {kernel} (func $f) {calling} {largest})"#);
+    fs::write(words.path("hog.wasm"), wat::parse_str(text).unwrap()).unwrap();
+    let stage = "name = 'hog', module = 'hog.wasm', tasks = 1, files = ['out'], seal = 'tally'";
+    fs::write(words.path("sealed.toml"), format!("input.split = 'lines'\nstage = [{{ {stage} }}]")).unwrap();
+    let mut submit = cluster.command(["job", "submit"]);
+    submit.args(words.args()).stderr(fs::File::create(words.path("log")).unwrap());
+    let _submitting = assay_lab::Process::spawn(&mut submit).unwrap();
+    let outcome = || {
+        let log = fs::read_to_string(words.path("log"))?;
+        assert!(!log.contains("Waiting to go on"), "{log}");
+        Ok(log.contains("takes over 256 MiB").then_some(()))
+    };
+    until("the refusal", Duration::from_secs(900), outcome).unwrap();
+}
+
 /// A task that is late gets rivals on five workers, and then on a notary.
 #[test]
 #[cfg(target_os = "linux")]

@@ -10,11 +10,10 @@ use std::{
     sync::Arc,
 };
 
-use assay_program::{Fault, Preemptor};
+use assay_program::{Fault, Preemptor, TooLargeToCompile};
 use cranelift_codegen::timing::{Pass, Profiler, set_thread_profiler};
 
 use super::heap;
-use crate::fault::local;
 
 /// What is checked before each pass of one compilation.
 pub struct Checkpoints {
@@ -40,8 +39,7 @@ impl Checkpoints {
 
     fn check(&self) -> Result<(), Fault> {
         if heap::balance().wrapping_sub(self.balance_at_start) as i64 > self.bytes_max as i64 {
-            let mib = self.bytes_max >> 20;
-            return Err(local(format!("compiling the module takes over {mib} MiB, the limit for its size")));
+            return Err(TooLargeToCompile { bytes_max: self.bytes_max }.into());
         }
         Ok(self.preemptor.as_ref().map_or(Ok(()), |preemptor| preemptor.check_compiling())?)
     }

@@ -48,9 +48,15 @@ fn an_acknowledged_job_of_version_6_still_runs_with_multi_value_but_no_new_one_i
 fn a_compilation_is_stopped_at_its_limit_of_memory_with_a_fault_that_is_never_signed() {
     let calling = "(func (call $run) (call $run) (call $run) (call $run))".repeat(8000);
     let largest = format!("(func (param f32) (result f32) local.get 0 {})", "f32.sqrt ".repeat(65_000));
-    let ran = run("", &module("", &format!("(func $run) {calling} {largest}")), &[]);
-    assert!(
-        matches!(&ran, Err(Fault::Local(why)) if why.to_string().contains("takes over 256 MiB")),
-        "{ran:?}"
-    );
+    let user = read(ONE_STAGE, &module("", &format!("(func $run) {calling} {largest}"))).unwrap();
+    let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited("") };
+    let (program, preemptor) = (load(&user), Arc::new(seals::CountingPreemptor::default()));
+    // The preemptor would stop a second compilation long before the limit.
+    for program in [program.clone(), program.preemptible(preemptor).unwrap()] {
+        let ran = program.run(TaskId::new(0, 0), &[], &mut vec![Vec::new()], &workspace);
+        assert!(
+            matches!(&ran, Err(Fault::Local(why)) if why.to_string().contains("takes over 256 MiB")),
+            "{ran:?}"
+        );
+    }
 }

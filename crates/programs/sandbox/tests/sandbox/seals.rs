@@ -133,7 +133,7 @@ fn widening_a_job_buys_its_seal_no_more_fuel() {
 
 /// Counts what a program tells it, and stops the program at its thousandth yield point.
 #[derive(Default)]
-struct CountingPreemptor {
+pub struct CountingPreemptor {
     yield_points: AtomicU64,
     releases: AtomicU64,
     compiling_checks: AtomicU64,
