@@ -184,6 +184,8 @@ A limit was also often written into the documents where a few lines would have m
 | [no-way-back-with-a-bucket](no-way-back-with-a-bucket.md) | With a bucket, an upgrade that was given up could not be undone |
 | [notaries-written-off](notaries-written-off.md) | A notary that restarted beside a dead one stayed unready for ten minutes |
 | [notary-foreign-folder](notary-foreign-folder.md) | A notary took another grid's folder for its own |
+| [notary-without-coordinators](notary-without-coordinators.md) | Mappers waited at notaries that could not reach the coordinators |
+| [notary-without-its-bucket](notary-without-its-bucket.md) | One notary whose packets to the bucket are dropped slows every job by a minute or more |
 | [numeric-sample-name](numeric-sample-name.md) | The Snakemake example failed for a sample named 1001 |
 | [odd-key-stops-notaries](odd-key-stops-notaries.md) | One object with `//` in its key spoiled every listing of its bucket |
 | [old-acknowledgement](old-acknowledgement.md) | A job was acknowledged although its input was lost during the upload |

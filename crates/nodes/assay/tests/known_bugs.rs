@@ -81,6 +81,11 @@ fn jobs_fill_the_notaries_disks_with_half_stored_results() {
 }
 
 #[test]
+fn workers_get_their_input_past_notaries_that_cannot_reach_the_coordinators() {
+    play("notary-without-coordinators", None);
+}
+
+#[test]
 fn a_job_whose_task_no_notary_has_the_memory_for_says_so_and_ends_once_one_has() {
     play("task-outgrows-notaries", None);
 }

@@ -3,7 +3,10 @@
 //! The answers say whether an upload is still open, what a running job's pipeline is, and where a finalized job's listing
 //! is. Through [`LedgerQueries`] they also tell the store what it must keep, and what it may delete.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{JobId, Listing, Pipeline, TaskId};
@@ -17,6 +20,8 @@ use crate::{error::Error, job::RunningJob, notary::Notary};
 
 /// How long a client waits here for the coordinators. It outlasts an election, and another notary may reach them.
 const CLIENT_WAIT_MAX: Duration = Duration::from_secs(5);
+/// How long a worker waits here for them, if this notary has no session with any. Another notary may have one.
+const CUT_OFF_WAIT_MAX: Duration = Duration::from_secs(1);
 const ATTACHMENTS_AT_ONCE: usize = 4;
 
 /// An upload that was open when we last asked.
@@ -62,6 +67,21 @@ impl Notary {
         match timeout(CLIENT_WAIT_MAX, self.asker.ask(&ask)).await.map_err(coordinator_timeout)?? {
             Reply::Charged(charged) => charged.map_err(Error::Refused),
             _ => Err(unexpected_reply()),
+        }
+    }
+
+    /// Gives a question to the coordinators up if this notary seems cut off from them. A worker would take the wait for a queue,
+    /// and not turn to the notaries that hold no copy.
+    pub async fn unless_cut_off<T>(
+        &self,
+        asking: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        let mut asking = std::pin::pin!(asking);
+        loop {
+            match timeout(CUT_OFF_WAIT_MAX, &mut asking).await {
+                Err(_) if self.has_session.load(Relaxed) => {}
+                answer => return answer.map_err(coordinator_timeout)?,
+            }
         }
     }
 

@@ -55,10 +55,10 @@ impl NotaryService for Notary {
 #[async_trait]
 impl LocalStore for Notary {
     async fn input(&self, reader: &FetchCapability, kind: UploadKind, name: PieceRef) -> io::Result<Piece> {
-        let mut job = self.job_of(reader.job, reader.task).await?;
+        let mut job = self.unless_cut_off(self.job_of(reader.job, reader.task)).await?;
         if kind == UploadKind::Part && !job.has_part(name) {
             // An early mapper may have been given another split at the close.
-            job = self.job(job.id).await?;
+            job = self.unless_cut_off(self.job(job.id)).await?;
         }
         let is_listed = match kind {
             UploadKind::Part => job.has_part(name),
