@@ -226,6 +226,7 @@ A limit was also often written into the documents where a few lines would have m
 | [planted-update](planted-update.md) | Another user of a PC could have their program run as a worker's update |
 | [ported-mutex-ignored](ported-mutex-ignored.md) | A ported thread passed a mutex that its creator held |
 | [presigned-url-refused](presigned-url-refused.md) | No presigned S3 URL could be imported |
+| [printing-kernel-mixes-samples](printing-kernel-mixes-samples.md) | A kernel that printed could give all records to the first sample |
 | [pthread-exit-same-name](pthread-exit-same-name.md) | A method with the name of a thread's function got past the check on `pthread_exit` |
 | [pthread-exit-too-complex](pthread-exit-too-complex.md) | A large function that called `pthread_exit` was refused as too complex |
 | [pthread-exit-typed-start](pthread-exit-typed-start.md) | A C++ thread whose function was cast could not call `pthread_exit` |

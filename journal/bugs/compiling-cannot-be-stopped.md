@@ -8,5 +8,5 @@
   A child process was rejected: it would escape the worker's limit on its resident size, and `--pause-when-busy` would take it for the owner's work.
 - **Test:** `cancelling_a_job_stops_the_compiling_of_its_modules`, `compiling_outlasts_its_attempt_but_not_its_job_or_its_time_limit`, `a_compilation_stops_at_any_pass_with_a_fault_that_is_never_signed_and_can_be_begun_again`,
   `a_compilation_is_stopped_at_its_limit_of_memory_with_a_fault_that_is_never_signed`
-- **Cost:** Every allocation adds to a counter of its thread. A stopped compilation begins again. A pass is not interrupted: the longest that we could make took 1 s in a module of 1 MiB, and 3 s in one of 7. Nor is linking, which added up to
+- **Cost:** Every allocation adds to a counter of its thread. The limit holds for jobs of version 6 too, since a new job can name that. A stopped compilation begins again. A pass is not interrupted: the longest that we could make took 1 s in a module of 1 MiB, and 3 s in one of 7. Nor is linking, which added up to
   half as much memory again. minimap2 takes 14 MiB.

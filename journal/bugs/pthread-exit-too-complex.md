@@ -5,4 +5,4 @@
 - **Cause:** That fix kept the caller from being inlined with `returns_twice`, after which clang gives each temporary a local of its own.
 - **Fix:** The macro uses a label's address instead, which makes no code.
 - **Test:** `a_large_function_is_not_made_too_complex_by_calling_pthread_exit`
-- **Cost:** None.
+- **Cost:** A function with a computed `goto` may not compile unless it returns instead, as the guide says.

@@ -347,7 +347,8 @@ impl PipelineParser<'_> {
         let kernel = KernelParams {
             module,
             function: entry.function.as_ref().unwrap_or(&entry.name).clone(),
-            command: entry.command_line(chooses_samples).map(Arc::new),
+            command: entry.command_line().map(Arc::new),
+            chooses_samples,
             params: entry.params.as_deref().unwrap_or(params).into(),
             fuel: entry.fuel.unwrap_or(DEFAULT_FUEL),
             memory_bytes: u64::from(entry.memory_mib.unwrap_or(DEFAULT_MEMORY_MIB)) << 20,
@@ -455,7 +456,7 @@ impl StageEntry {
         if let Width::Tasks(tasks) = self.tasks { tasks } else { samples }
     }
 
-    fn command_line(&self, chooses_samples: bool) -> Option<CommandLine> {
+    fn command_line(&self) -> Option<CommandLine> {
         let (module, rest) = self.command.split_first()?;
         // As a shell would have it. Some programs go by the name under which they are started.
         let name = Path::new(module).file_stem().unwrap_or_default().to_string_lossy().into_owned();
@@ -464,7 +465,6 @@ impl StageEntry {
             arguments: [&[name], rest].concat(),
             side_paths,
             is_per_sample: self.is_per_sample(),
-            chooses_samples,
         })
     }
 

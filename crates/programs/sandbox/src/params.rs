@@ -104,6 +104,9 @@ pub struct KernelParams {
     /// For each side input, the attachments that it is cut into.
     pub sides: Vec<Range<usize>>,
     pub seal: Option<SealCode>,
+    /// Whether output n is sample n's. It then must not print, since all of that would be the first sample's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub chooses_samples: bool,
 }
 
 /// How a WASI command is started.
@@ -116,9 +119,6 @@ pub struct CommandLine {
     pub side_paths: Vec<String>,
     /// Whether each task stands for the sample of its own number, whose fields then fill in the arguments.
     pub is_per_sample: bool,
-    /// Whether output n is sample n's. It then must not print, since all of that would be the first sample's.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub chooses_samples: bool,
 }
 
 /// Where a stage's seal is. Its functions are named after the kernel's.

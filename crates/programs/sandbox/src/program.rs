@@ -220,6 +220,7 @@ impl LoadedPipeline {
         let past_label = |part: &Piece| Tail { piece: part.clone(), skipped: LABEL_BYTES as u64 };
         let tails: Vec<_> = labelled.iter().map(past_label).chain(plain.iter().map(Tail::whole)).collect();
         let mut process = Process::new(command.cloned(), (index, tasks), samples.as_deref(), tails.clone());
+        process.may_print = !kernel.chooses_samples;
         process.rewrites.are_ignored = self.pipeline.program.version == LENIENT_VERSION;
         Ok(HostState {
             memory: None,

@@ -25,6 +25,7 @@ pub struct SelfTestJob {
 pub fn self_test_job() -> SelfTestJob {
     let module = Piece::from_bytes(MODULE.to_vec());
     let kernel = |fuel| KernelParams {
+        chooses_samples: false,
         module: 0,
         function: "mix".into(),
         command: None,

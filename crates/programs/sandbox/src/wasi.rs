@@ -244,7 +244,7 @@ fn fd_write(caller: &mut Caller<HostState>, [fd, vectors_at, vectors, done_at, .
         let (memory, host) = abi::enter(caller, BYTE_FUEL * u64::from(bytes))?;
         let text = span(memory, at.into(), bytes.into())?;
         match source {
-            Source::Output(_) if bytes > 0 && !is_output_file && !host.process.may_print() => {
+            Source::Output(_) if bytes > 0 && !is_output_file && !host.process.may_print => {
                 let cause = "printed, which would all go to the first sample; write each sample n to /out/n";
                 return Err(Failure::End(rejected(cause).into()));
             }

@@ -36,6 +36,8 @@ fn the_snakemake_workflow_gives_the_references_counts_and_submits_no_job_twice()
 
     shell("sed -i 's/^attempts:.*/attempts: {harbour: 2}/' config.yaml && snakemake --cores 2");
     assert_eq!(shell("assay job list | grep -c estuary; assay job list | grep -c harbour"), "1\n2\n");
+    shell("sed 's/^  estuary:/  harbour:/' config.yaml > twice.yaml");
+    shell("! snakemake --cores 2 --configfile twice.yaml >log 2>&1 && grep 'harbour twice' log");
     shell(
         "sed -i 's/^  estuary:/  1.10:/' config.yaml && ! snakemake --cores 2 >log 2>&1 && grep quotes log",
     );

@@ -28,6 +28,7 @@ pub struct Process {
     /// All of the task's inputs, as one.
     pub inputs: Inputs,
     pub rewrites: Rewrites,
+    pub may_print: bool,
     command: Option<Arc<CommandLine>>,
     descriptors: Vec<Option<Descriptor>>,
 }
@@ -87,13 +88,10 @@ impl Process {
                 .finalize_xof(),
             inputs: Inputs::new("input", iter::once(inputs)),
             rewrites: Rewrites::default(),
+            may_print: true,
             command,
             descriptors: at_start.map(|source| Some(Descriptor::of(source))).into(),
         }
-    }
-
-    pub fn may_print(&self) -> bool {
-        !self.command.as_ref().is_some_and(|command| command.chooses_samples)
     }
 
     /// What `path` names, in a task that has so many outputs.

@@ -115,3 +115,21 @@ fn a_sheet_with_two_columns_of_one_meaning_is_refused() {
         assert_refused(refusal(LINES, &["tasks = 'samples'"], &format!("{header}\nann,a,b")), "say the same");
     }
 }
+
+#[test]
+fn a_kernel_that_chooses_each_samples_task_may_not_print() {
+    let dir = tempfile::tempdir().unwrap();
+    let more = r#"(import "wasi_snapshot_preview1" "fd_write" (func $print (param i32 i32 i32 i32) (result i32)))
+        (data (i32.const 4) "\01")"#;
+    let print = "(drop (call $print (i32.const 1) (i32.const 0) (i32.const 1) (i32.const 8)))";
+    fs::write(dir.path().join("m.wasm"), module(print, more)).unwrap();
+    let keys = "tasks = 'samples', module = 'm.wasm', function = 'run'";
+    let stages =
+        format!("{{ name = 'a', {keys} }}, {{ name = 'b', {keys}, edge = 'all-to-all', files = ['{{}}'] }}");
+    fs::write(dir.path().join("p.toml"), format!("{LINES}\nstage = [{stages}]")).unwrap();
+    let samples = Samples::Files(&["ann".into(), "bo".into()]);
+    let user = UserPipeline::read_for(&dir.path().join("p.toml"), Risk::default(), samples).unwrap();
+    let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited("") };
+    let ran = load(&user).run(TaskId::new(0, 0), &[], &mut vec![Vec::new(); 2], &workspace);
+    assert_rejected(ran.map(|()| Vec::new()), "go to the first sample");
+}
