@@ -86,7 +86,8 @@ impl Store {
         listed.retain(|_, needed| *needed != Needed::Nothing);
         let has_result = |job: &JobId| matches!(listed.get(job), Some(Needed::Result { .. }));
         let has_one_ended = self.health().lost_while_running.iter().any(has_result);
-        if has_one_ended || lost.iter().any(|job| !listed.contains_key(job)) {
+        let wanted: Vec<_> = lost.iter().filter_map(|job| Some((*job, *listed.get(job)?))).collect();
+        if has_one_ended || wanted.len() < lost.len() || self.has_any_come_back(wanted, ledger).await {
             self.volume.repair_trigger.look_again();
         }
         // A dead coordinator makes this question slow, so it is put once a round at most.

@@ -123,6 +123,17 @@ impl Store {
         }
     }
 
+    /// Whether a bucket has got back what one of the `lost` jobs lacked. On disks, the notary that was given it tells the others.
+    pub(crate) async fn has_any_come_back(
+        &self,
+        lost: Vec<(JobId, Needed)>,
+        ledger: &dyn LedgerQueries,
+    ) -> bool {
+        let count = lost.len();
+        !self.volume.is_on_disk()
+            && self.survey_batch(&mut Survey::default(), lost, ledger).await.len() < count
+    }
+
     /// What a job needs that seems to have lost objects. If a restore has taken it back, its input is gone only because it was
     /// finalized, so the ledger is reminded of that first.
     async fn needed_now(

@@ -281,3 +281,23 @@ fn a_slow_confirmation_is_announced_and_calls_no_part_lost_that_was_sent_again()
     assert!(close().status.success());
     assert!(String::from_utf8_lossy(&refused.stderr).contains("Still waiting"), "{refused:?}");
 }
+
+#[test]
+fn a_job_that_is_put_back_into_the_bucket_is_no_longer_called_lost() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 1));
+    let (s3, endpoint) = serve();
+    reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 4"));
+    name_bucket(&mut cluster, &endpoint);
+    start(&mut cluster);
+    cluster.kill("notary-0");
+    let whole = s3.lock().unwrap().objects.clone();
+    s3.lock().unwrap().objects.retain(|name, _| !name.contains('/'));
+    start(&mut cluster);
+    let lost_jobs =
+        |count| Ok(block_on(cluster.client().cluster())?.store.filter(|store| store.lost_jobs == count));
+    until("the loss", TIMEOUT, || lost_jobs(1)).unwrap();
+    // Past the second round of repair. The third comes 64 s after it.
+    std::thread::sleep(Duration::from_secs(10));
+    s3.lock().unwrap().objects = whole;
+    until("the job's return", Duration::from_secs(50), || lost_jobs(0)).unwrap();
+}
