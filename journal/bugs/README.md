@@ -294,6 +294,7 @@ A limit was also often written into the documents where a few lines would have m
 | [signed-url-expires](signed-url-expires.md) | An import failed when its URL's signature expired, and could not be resumed with a new one |
 | [slow-after-overload](slow-after-overload.md) | Jobs stay slow after a minute of overloaded notaries |
 | [slow-bucket](slow-bucket.md) | With a bucket behind a slow line, an upload never got anywhere |
+| [slow-bucket-small-writes](slow-bucket-small-writes.md) | Hundreds of small shards were never saved to a bucket behind a slow line |
 | [slow-confirmation-never-ends](slow-confirmation-never-ends.md) | No job was acknowledged if confirming its input took over 7 s |
 | [slow-disks-elect-nobody](slow-disks-elect-nobody.md) | With one slow disk among three, a leader that restarted was never replaced |
 | [slow-imports-keep-others-waiting](slow-imports-keep-others-waiting.md) | Two slow imports keep a third waiting |

@@ -1,10 +1,16 @@
-//! Gives up on a long write to a bucket only when its bytes have stopped flowing.
+//! Gives up on a write to a bucket only when a slow line cannot explain its silence.
 //!
 //! The HTTP client's timeout on silence runs from the start of a request, however well its body is being sent. On a slow
 //! line every large write would pass it, and begin again. `object_store` does not show how far a body has got, so
-//! long ones are sent from here.
+//! writes are sent from here.
+//!
+//! What fits in the buffers shows no progress at all, and hundreds of such writes may share the line. So each is also
+//! waited for according to how long the others have lately taken.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,19 +23,24 @@ use object_store::{
 };
 use tokio::{
     sync::Notify,
-    time::{Instant, timeout},
+    time::{Instant, timeout_at},
 };
 
 use crate::bucket::{CONNECT_TIMEOUT, SILENCE_MAX};
 
-/// The HTTP client holds up to 16 of a body's frames, so a shorter body than that shows no progress.
+/// The HTTP client holds up to 16 of a body's frames.
 const FRAME_BYTES: usize = 16 << 10;
-const LONG_BYTES: usize = 16 * FRAME_BYTES;
+/// A write is given this many times as long as the slowest recent one. That may have been cut, so the wait grows until it is enough.
+const SLOWEST_FACTOR: u32 = 3;
+/// 256 writes of 300 kB take this long at 1 Mbit/s.
+const ALLOWANCE_MAX: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
 pub(crate) struct LongWrites {
     client: reqwest::Client,
     for_other_requests: HttpClient,
+    /// What the slowest recent write adds to every write's wait, and until when.
+    allowance: Mutex<(Duration, Instant)>,
 }
 
 impl LongWrites {
@@ -44,7 +55,11 @@ impl LongWrites {
             .build()
             .map_err(|cause| object_store::Error::Generic { store: "S3", source: cause.into() })?;
         let for_other_requests = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(Self { client, for_other_requests }))
+        Ok(HttpClient::new(Self {
+            client,
+            for_other_requests,
+            allowance: Mutex::new((Duration::ZERO, Instant::now())),
+        }))
     }
 
     async fn send(&self, request: HttpRequest, progress: Arc<Notify>) -> Result<HttpResponse, HttpError> {
@@ -61,29 +76,46 @@ impl LongWrites {
         (*response.status_mut(), *response.headers_mut()) = (status, headers);
         Ok(response)
     }
+
+    /// What has been handed over still lies in buffers, and leaves no faster than the rest did. So the time that the write
+    /// had taken by its last progress is added to the silence that it is allowed.
+    async fn until_silent(&self, began: Instant, progress: &Notify) -> HttpError {
+        let mut due = began + SILENCE_MAX;
+        loop {
+            match timeout_at(due + self.allowance(), progress.notified()).await {
+                Ok(()) => due = Instant::now() + SILENCE_MAX + began.elapsed(),
+                Err(_) if Instant::now() < due + self.allowance() => {}
+                Err(silence) => return HttpError::new(HttpErrorKind::Timeout, silence),
+            }
+        }
+    }
+
+    fn allowance(&self) -> Duration {
+        let (allowance, until) = *self.allowance.lock().unwrap();
+        if Instant::now() < until { allowance } else { Duration::ZERO }
+    }
+
+    fn note_ended(&self, took: Duration) {
+        let allowance = (took * SLOWEST_FACTOR).min(ALLOWANCE_MAX);
+        if allowance >= self.allowance() {
+            *self.allowance.lock().unwrap() = (allowance, Instant::now() + SILENCE_MAX + allowance);
+        }
+    }
 }
 
 #[async_trait::async_trait]
 impl HttpService for LongWrites {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if request.method() != reqwest::Method::PUT || request.body().content_length() <= LONG_BYTES {
+        if request.method() != reqwest::Method::PUT || request.body().content_length() == 0 {
             return self.for_other_requests.execute(request).await;
         }
-        let progress = Arc::new(Notify::new());
-        tokio::select! {
+        let (began, progress) = (Instant::now(), Arc::new(Notify::new()));
+        let outcome = tokio::select! {
             outcome = self.send(request, progress.clone()) => outcome,
-            Err(silence) = watch(&progress) => Err(silence),
-        }
-    }
-}
-
-/// What has been handed over still lies in buffers, and leaves no faster than the rest did. So the time that the write
-/// has taken so far is added to the silence that it is allowed.
-async fn watch(progress: &Notify) -> Result<Infallible, HttpError> {
-    let began = Instant::now();
-    loop {
-        let waiting = timeout(SILENCE_MAX + began.elapsed(), progress.notified());
-        waiting.await.map_err(|silence| HttpError::new(HttpErrorKind::Timeout, silence))?;
+            silence = self.until_silent(began, &progress) => Err(silence),
+        };
+        self.note_ended(began.elapsed());
+        outcome
     }
 }
 

@@ -161,3 +161,19 @@ async fn a_write_that_is_taken_and_never_answered_is_sent_again() {
     };
     assert_eq!(timeout(Duration::from_secs(300), requests_for_a_long_write(swallow_the_first)).await, Ok(2));
 }
+
+/// Each is swallowed by the buffers at once, and the line delivers one every six seconds.
+#[tokio::test]
+async fn many_short_writes_that_share_a_slow_line_are_not_cut() {
+    let (requests, began) = (Arc::new(AtomicUsize::new(0)), Instant::now());
+    let counter = requests.clone();
+    let answer = async move |request: Request| {
+        to_bytes(request.into_body(), usize::MAX).await.unwrap();
+        sleep_until(began + Duration::from_secs(6) * (1 + counter.fetch_add(1, Relaxed) as u32).min(8)).await;
+        [("etag", "\"1\"")]
+    };
+    let objects = &serve(Router::new().fallback(answer)).await.client().unwrap();
+    let write = async |number: u8| objects.put(&number.to_string().into(), vec![0; 100_000].into()).await;
+    futures::future::try_join_all((0..8).map(write)).await.unwrap();
+    assert_eq!(requests.load(Relaxed), 8);
+}
