@@ -326,6 +326,7 @@ A limit was also often written into the documents where a few lines would have m
 | [stdout-passes-for-a-file](stdout-passes-for-a-file.md) | A command's standard output said that it was a file, and behaved as a pipe |
 | [sticky-force](sticky-force.md) | A forced recovery that did nothing stayed armed, and later lost a finalized job |
 | [stolen-release-key](stolen-release-key.md) | One stolen release key signs updates for every volunteer |
+| [stop-leaves-a-worker](stop-leaves-a-worker.md) | `worker stop` could leave a worker running |
 | [stranger-fills-worker](stranger-fills-worker.md) | A stranger could fill a worker's connections |
 | [stranger-shares-account](stranger-shares-account.md) | A stranger who signed up under a name first got its real owner suspended |
 | [stuck-job-keeps-the-disks](stuck-job-keeps-the-disks.md) | A job that waited for its input kept the volunteers' disks from other jobs |

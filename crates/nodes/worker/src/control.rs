@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     autostart,
-    daemon::{TICK, today},
+    daemon::{CLAIM_TRIES, TICK, today},
     data_usage::DataUsage,
     folder::{FlagFile, StateFile, WorkerFolder},
     grid_info::GridInfo,
@@ -113,11 +113,18 @@ pub async fn report(folder: &WorkerFolder) -> anyhow::Result<StatusReport> {
 
 /// Sets [`FlagFile::Stop`] or [`FlagFile::Leave`], and waits until no daemon is running.
 pub async fn stop(folder: &WorkerFolder, flag: FlagFile) -> io::Result<()> {
-    if folder.is_running()? {
-        folder.set_flag(flag)?;
-        eprintln!("Handing over what the worker holds...");
+    if !folder.is_running()? {
+        return Ok(());
     }
-    while folder.is_running()? {
+    eprintln!("Handing over what the worker holds...");
+    // Another daemon may be waiting for the folder, or this one may be restarting. Either clears the flag when it starts.
+    let mut quiet_ticks = 0;
+    while quiet_ticks <= CLAIM_TRIES {
+        quiet_ticks += 1;
+        if folder.is_running()? {
+            folder.set_flag(flag)?;
+            quiet_ticks = 0;
+        }
         sleep(TICK).await;
     }
     Ok(())

@@ -45,6 +45,8 @@ use crate::{
 
 /// How often the daemon polls its folder, its sensors and its worker.
 pub const TICK: Duration = Duration::from_millis(250);
+/// For how many ticks a daemon that starts tries to get its folder.
+pub const CLAIM_TRIES: u32 = 4;
 /// How soon a worker that keeps running tries again after a refusal or a failed start. It may have been pardoned.
 const RETRY_AFTER: Duration = Duration::from_secs(3600);
 /// The same, after a part of it has panicked.
@@ -143,7 +145,7 @@ pub async fn run(
 /// Takes the folder's lock. It tries a few times, because a command that checks for a daemon holds the lock for an
 /// instant.
 async fn claim(folder: &WorkerFolder) -> io::Result<std::fs::File> {
-    for _ in 0..4 {
+    for _ in 0..CLAIM_TRIES {
         if let Some(lock) = folder.lock()? {
             return Ok(lock);
         }

@@ -139,6 +139,23 @@ fn uninstall_finds_the_login_entry_however_the_folder_is_spelt() {
     }
 }
 
+/// The second waits for the folder, and gets it as soon as the first has stopped.
+#[test]
+fn stop_ends_both_of_two_workers_that_were_started_together() {
+    let user = User::new(false);
+    for _ in 0..3 {
+        std::thread::scope(|scope| {
+            let start = || _ = user.runs(assay().command(["worker", "start"]));
+            scope.spawn(start);
+            scope.spawn(start);
+        });
+        user.runs(command("timeout", &["60", env!("CARGO_BIN_EXE_assay"), "worker"], "stop".as_ref()))
+            .unwrap();
+        std::thread::sleep(std::time::Duration::from_secs(2));
+        assert!(user.tells_worker("status --json").contains(r#""stopped""#));
+    }
+}
+
 #[test]
 fn the_page_installs_and_uninstalls_too() {
     let user = User::new(false);
