@@ -228,6 +228,7 @@ A limit was also often written into the documents where a few lines would have m
 | [ported-mutex-ignored](ported-mutex-ignored.md) | A ported thread passed a mutex that its creator held |
 | [presigned-url-refused](presigned-url-refused.md) | No presigned S3 URL could be imported |
 | [printing-kernel-mixes-samples](printing-kernel-mixes-samples.md) | A kernel that printed could give all records to the first sample |
+| [pthread-exit-beside-computed-goto](pthread-exit-beside-computed-goto.md) | A function with a computed `goto` may not compile if it calls `pthread_exit` |
 | [pthread-exit-same-name](pthread-exit-same-name.md) | A method with the name of a thread's function got past the check on `pthread_exit` |
 | [pthread-exit-too-complex](pthread-exit-too-complex.md) | A large function that called `pthread_exit` was refused as too complex |
 | [pthread-exit-typed-start](pthread-exit-typed-start.md) | A C++ thread whose function was cast could not call `pthread_exit` |
