@@ -1,7 +1,7 @@
 # Bugs
 
-Release 0.3.0 passed its 1,306 tests. Independent checks then found over a hundred bugs in an hour, by running its programs as users and operators would. None let a lie past
-the k-mer seals. Each bug has a file here: who found it, how it showed, its cause, its fix, its test and what the fix cost. Those that are still open are the
+Release 0.3.0 passed its 1,306 tests. Independent checks then found over a hundred bugs in an hour, by running its programs as users and operators would. None of those let a lie past
+the k-mer seals, but [one that was found later](stale-tally-passes-lie.md) did, after a restore. Each bug has a file here: who found it, how it showed, its cause, its fix, its test and what the fix cost. Those that are still open are the
 [known issues](../../README.md#known-issues).
 
 ## The causes that recurred
@@ -10,7 +10,7 @@ the k-mer seals. Each bug has a file here: who found it, how it showed, its caus
 |---|---|---|
 | We checked the computation, and believed what went into it and came out of it. | [truncated-bam](truncated-bam.md), [damaged-shard-wrong-counts](damaged-shard-wrong-counts.md) | The reference shares the grid's parser, so the two agreed. |
 | A fact was established once, and acted on later. | [late-change](late-change.md), [finalizes-without-its-files](finalizes-without-its-files.md), [two-fetches-one-folder](two-fetches-one-folder.md) | Faults were injected at random, and seldom fell between the check and the act. |
-| A counter, a name or a date stood in for an identity. | [foreign-disk](foreign-disk.md), [old-folder-revision](old-folder-revision.md), [retention-early](retention-early.md) | Tests had one grid, one history and one clock. |
+| A counter, a name or a date stood in for an identity. | [foreign-disk](foreign-disk.md), [old-folder-revision](old-folder-revision.md), [retention-early](retention-early.md), [stale-tally-passes-lie](stale-tally-passes-lie.md) | Tests had one grid, one history and one clock. |
 | Each thing was bounded, but not their sum. | [full-disk-stops-ledger](full-disk-stops-ledger.md), [request-bodies-unbounded](request-bodies-unbounded.md) | Tests ran one job, with the ledger and the store on separate or large disks. |
 | A deadline covered the whole, and a retry began from nothing. | [close-never-ends](close-never-ends.md), [import-never-ends](import-never-ends.md) | Tests were small, and their links fast. |
 | What was ambiguous was given a meaning in silence. | [unfilled-placeholder](unfilled-placeholder.md), [worker-deletes-own-files](worker-deletes-own-files.md) | Tests were written by those who knew what was meant. |
@@ -186,7 +186,6 @@ A limit was also often written into the documents where a few lines would have m
 | [notaries-written-off](notaries-written-off.md) | A notary that restarted beside a dead one stayed unready for ten minutes |
 | [notary-foreign-folder](notary-foreign-folder.md) | A notary took another grid's folder for its own |
 | [notary-without-coordinators](notary-without-coordinators.md) | Mappers waited at notaries that could not reach the coordinators |
-| [notary-without-its-bucket](notary-without-its-bucket.md) | One notary whose packets to the bucket are dropped slows every job by a minute or more |
 | [numeric-sample-name](numeric-sample-name.md) | The Snakemake example failed for a sample named 1001 |
 | [odd-key-stops-notaries](odd-key-stops-notaries.md) | One object with `//` in its key spoiled every listing of its bucket |
 | [old-acknowledgement](old-acknowledgement.md) | A job was acknowledged although its input was lost during the upload |
