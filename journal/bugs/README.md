@@ -338,6 +338,7 @@ A limit was also often written into the documents where a few lines would have m
 | [tables-are-proven-in-bursts](tables-are-proven-in-bursts.md) | After a wave of repairs, few tables are proven for about ten minutes |
 | [tagged-fastq-refused-by-quota](tagged-fastq-refused-by-quota.md) | A FASTQ file that is mostly tags is refused for a quota that it fits |
 | [task-outgrows-notaries](task-outgrows-notaries.md) | A task that the notaries had no memory for was retried, and nobody was told why |
+| [thief-hides-moved-host](thief-hides-moved-host.md) | A thief kept a worker by hiding another host's new address |
 | [third-copy-in-flight](third-copy-in-flight.md) | "Every object has all its copies" was said while third copies were still on their way |
 | [three-notaries-split-the-store](three-notaries-split-the-store.md) | Three notaries that were cut off from the rest stopped every job and fetch |
 | [three-tokens](three-tokens.md) | Three tokens stopped every other sealed pipeline |

@@ -9,7 +9,11 @@
 //! [revocation](assay_protocol::Revocation), which takes that coordinator's own key, or once most say that it has left. Silence changes nothing, since a
 //! thief may have caused it.
 
-use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    convert::Infallible,
+    time::Duration,
+};
 
 use assay_commitment::{NodeId, Signed};
 use assay_protocol::{Invitation, Peer, Roster, coordinator_path};
@@ -108,30 +112,38 @@ impl Trusted {
 
     /// The roster that most trusted coordinators have, not counting those that any answer revokes.
     async fn agreed_roster(&mut self, node: &RunnerNode, invitation: &Invitation) -> Option<Roster> {
-        let ask_at = async |peer: &Peer| {
-            let call = node.https.call(peer, coordinator_path::ROSTER, &(), ROSTER_BYTES_MAX);
+        let ask = async |peer: Peer| {
+            let call = node.https.call(&peer, coordinator_path::ROSTER, &(), ROSTER_BYTES_MAX);
             let signed: Signed<Roster> = tokio::time::timeout(PATIENCE, call).await.ok()?.ok()?;
             signed.body.descends_from(invitation.grid_key).then_some((peer.id, signed.body))
         };
-        // It may have moved. TLS proves its key, so anybody may tell us where to try next.
-        let heard = node.roster();
-        let ask = async |peer: Peer| match ask_at(&peer).await {
-            None => ask_at(peers(&heard).find(|it| it.id == peer.id && **it != peer)?).await,
-            answer => answer,
-        };
-        let mut asking = FuturesUnordered::new();
-        self.coordinators.iter().for_each(|peer| asking.push(ask(peer.clone())));
-        let mut answers = Vec::new();
-        while let Some(answer) = asking.next().await {
-            let Some((coordinator, roster)) = answer else { continue };
-            self.drop_revoked(&roster);
-            answers.push((coordinator, roster));
-            self.drop_outvoted(&answers);
-            answers.retain(|(coordinator, _)| self.has(*coordinator));
-            let votes = |roster: &Roster| answers.iter().filter(|(_, other)| other == roster).count();
-            if let Some((_, agreed)) = answers.iter().find(|(_, it)| votes(it) > self.coordinators.len() / 2)
-            {
-                return Some(agreed.clone());
+        // One that is silent may have moved. TLS proves its key, so any roster may tell us where to try next.
+        let mut leads = VecDeque::from([self.coordinators.clone(), peers(&node.roster()).cloned().collect()]);
+        let (mut tried, mut answers) = (BTreeSet::new(), Vec::<(NodeId, Roster)>::new());
+        while let Some(lead) = leads.pop_front() {
+            let mut asking = FuturesUnordered::new();
+            for trusted in &self.coordinators {
+                // Each key has one vote.
+                if answers.iter().all(|(coordinator, _)| *coordinator != trusted.id)
+                    && let Some(peer) = lead.iter().find(|peer| peer.id == trusted.id)
+                    && tried.insert(peer.clone())
+                {
+                    asking.push(ask(peer.clone()));
+                }
+            }
+            while let Some(answer) = asking.next().await {
+                let Some((coordinator, roster)) = answer else { continue };
+                leads.push_back(peers(&roster).cloned().collect());
+                self.drop_revoked(&roster);
+                answers.push((coordinator, roster));
+                self.drop_outvoted(&answers);
+                answers.retain(|(coordinator, _)| self.has(*coordinator));
+                let votes = |roster: &Roster| answers.iter().filter(|(_, other)| other == roster).count();
+                if let Some((_, agreed)) =
+                    answers.iter().find(|(_, it)| votes(it) > self.coordinators.len() / 2)
+                {
+                    return Some(agreed.clone());
+                }
             }
         }
         None

@@ -186,12 +186,18 @@ fn a_thief_cannot_change_which_grid_a_worker_belongs_to() {
 /// The worker's invitation is made out of date, as by a change while it was off. It must still come to trust the present
 /// coordinators, or the later theft of one would lose it.
 fn assert_comes_back_although(outdate: impl Fn(&mut assay_protocol::Peer)) {
+    let (mut theft, _pc) = await_trust_in_successor(|invitation| outdate(&mut invitation.coordinators[2]));
+    theft.mislead(|member| member.peer.addresses = vec!["127.0.0.1:1".parse().unwrap()]);
+    theft.await_workers(1, 1);
+}
+
+fn await_trust_in_successor(outdate: impl Fn(&mut assay_protocol::Invitation)) -> (Theft, Pc) {
     let mut theft = Theft::new();
     let mut invitation: assay_protocol::Invitation = theft.invitation.trim().parse().unwrap();
-    outdate(&mut invitation.coordinators[2]);
+    outdate(&mut invitation);
     theft.invitation = invitation.to_string();
     theft.replace(1);
-    let _pc = theft.start_pc(0);
+    let pc = theft.start_pc(0);
     let successor = theft.cluster.roster().coordinators[1].peer.id;
     // In the file, a trusted key is followed by its addresses: here one, of IPv4, on loopback.
     let entry = [&successor.as_bytes()[..], &[1, 0, 127]].concat();
@@ -200,8 +206,16 @@ fn assert_comes_back_although(outdate: impl Fn(&mut assay_protocol::Peer)) {
         Ok(file.windows(entry.len()).any(|it| it == entry).then_some(()))
     };
     until("the worker to trust the successor", TIMEOUT / 2, is_trusted).unwrap();
-    theft.mislead(|member| member.peer.addresses = vec!["127.0.0.1:1".parse().unwrap()]);
-    theft.await_workers(1, 1);
+    (theft, pc)
+}
+
+/// Its session might be with a thief, who would hide the address. This worker gets no session at all.
+#[test]
+fn a_worker_finds_a_coordinator_that_has_moved_by_anothers_answer() {
+    await_trust_in_successor(|invitation| {
+        invitation.coordinators[2].addresses = vec!["127.0.0.1:1".parse().unwrap()];
+        invitation.secret = assay_commitment::Hash([1; 32]);
+    });
 }
 
 #[test]
