@@ -39,6 +39,10 @@ fn the_snakemake_workflow_gives_the_references_counts_and_submits_no_job_twice()
     shell("sed 's/^  estuary:/  harbour:/' config.yaml > twice.yaml");
     shell("! snakemake --cores 2 --configfile twice.yaml >log 2>&1 && grep 'harbour twice' log");
     shell(
+        r#"printf '{\n\t"k": 31\n}' > tabs.json && printf '<<: {k: 31}\n<<: {min_count: 2}' > merged.yaml"#,
+    );
+    shell("snakemake --dry-run --cores 2 --configfiles tabs.json merged.yaml");
+    shell(
         "sed -i 's/^  estuary:/  1.10:/' config.yaml && ! snakemake --cores 2 >log 2>&1 && grep quotes log",
     );
     shell(r#"sed -i 's/^  1.10:/  "1001":/' config.yaml && snakemake --cores 2 results/k31-min2/1001/job"#);
