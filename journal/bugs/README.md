@@ -53,6 +53,7 @@ A limit was also often written into the documents where a few lines would have m
 | [bucket-copied-back-is-erased](bucket-copied-back-is-erased.md) | A restore lost results that were in the bucket's copy |
 | [bucket-cut-slows-jobs](bucket-cut-slows-jobs.md) | A notary that is cut off from the bucket goes on taking work |
 | [bucket-keeps-broken-uploads](bucket-keeps-broken-uploads.md) | An interrupted upload left multipart uploads in the bucket |
+| [bucket-loses-some-writes](bucket-loses-some-writes.md) | Each write that a fast bucket lost held its job up for longer than the last |
 | [bucket-object-changes](bucket-object-changes.md) | An object that was replaced during its import gave a mixed result |
 | [bucket-restore-erases-result](bucket-restore-erases-result.md) | Restoring the hosts of a grid with a bucket made the notaries erase a finalized result |
 | [bucket-stays-lost](bucket-stays-lost.md) | A job that was put back into the bucket was called lost for up to an hour more |

@@ -8,7 +8,10 @@
 //! waited for according to how long the others have lately taken.
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -34,6 +37,10 @@ const FRAME_BYTES: usize = 16 << 10;
 const SLOWEST_FACTOR: u32 = 3;
 /// 256 writes of 300 kB take this long at 1 Mbit/s.
 const ALLOWANCE_MAX: Duration = Duration::from_secs(600);
+/// About what the buffers hide of one write.
+const BUFFERED_BYTES_MAX: u64 = 512 << 10;
+/// The slowest line on which a write that was cut is put down to the others.
+const BYTES_PER_SECOND_MIN: u64 = 16 << 10;
 
 #[derive(Debug)]
 pub(crate) struct LongWrites {
@@ -41,6 +48,17 @@ pub(crate) struct LongWrites {
     for_other_requests: HttpClient,
     /// What the slowest recent write adds to every write's wait, and until when.
     allowance: Mutex<(Duration, Instant)>,
+    /// Of all writes under way, what may lie in buffers.
+    buffered_bytes: AtomicU64,
+}
+
+/// Takes a write's bytes off the count, however it ends.
+struct Counted<'a>(&'a AtomicU64, u64);
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
 }
 
 impl LongWrites {
@@ -58,6 +76,7 @@ impl LongWrites {
         Ok(HttpClient::new(Self {
             client,
             for_other_requests,
+            buffered_bytes: 0.into(),
             allowance: Mutex::new((Duration::ZERO, Instant::now())),
         }))
     }
@@ -95,8 +114,11 @@ impl LongWrites {
         if Instant::now() < until { allowance } else { Duration::ZERO }
     }
 
-    fn note_ended(&self, took: Duration) {
-        let allowance = (took * SLOWEST_FACTOR).min(ALLOWANCE_MAX);
+    /// A write with no answer may simply be lost. It shows a slow line only as far as what is under way could fill one.
+    fn note_ended(&self, took: Duration, is_answered: bool) {
+        let explained = Duration::from_secs(self.buffered_bytes.load(Relaxed) / BYTES_PER_SECOND_MIN);
+        let most = if is_answered { ALLOWANCE_MAX } else { explained.min(ALLOWANCE_MAX) };
+        let allowance = (took * SLOWEST_FACTOR).min(most);
         if allowance >= self.allowance() {
             *self.allowance.lock().unwrap() = (allowance, Instant::now() + SILENCE_MAX + allowance);
         }
@@ -109,12 +131,15 @@ impl HttpService for LongWrites {
         if request.method() != reqwest::Method::PUT || request.body().content_length() == 0 {
             return self.for_other_requests.execute(request).await;
         }
+        let counted =
+            Counted(&self.buffered_bytes, BUFFERED_BYTES_MAX.min(request.body().content_length() as u64));
+        self.buffered_bytes.fetch_add(counted.1, Relaxed);
         let (began, progress) = (Instant::now(), Arc::new(Notify::new()));
         let outcome = tokio::select! {
             outcome = self.send(request, progress.clone()) => outcome,
             silence = self.until_silent(began, &progress) => Err(silence),
         };
-        self.note_ended(began.elapsed());
+        self.note_ended(began.elapsed(), outcome.is_ok());
         outcome
     }
 }

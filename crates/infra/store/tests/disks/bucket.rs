@@ -177,3 +177,20 @@ async fn many_short_writes_that_share_a_slow_line_are_not_cut() {
     futures::future::try_join_all((0..8).map(write)).await.unwrap();
     assert_eq!(requests.load(Relaxed), 8);
 }
+
+#[tokio::test]
+async fn a_lost_write_does_not_lengthen_the_wait_for_the_next() {
+    let requests = Arc::new(AtomicUsize::new(0));
+    let lose_two = async move |_: axum::body::Bytes| {
+        if requests.fetch_add(1, Relaxed) < 2 {
+            std::future::pending().await
+        }
+        [("etag", "\"1\"")]
+    };
+    let objects = serve(Router::new().fallback(lose_two)).await.client().unwrap();
+    // Twice 30 s, where a growing wait makes it 150.
+    timeout(Duration::from_secs(140), objects.put(&"short".into(), vec![0; 1000].into()))
+        .await
+        .unwrap()
+        .unwrap();
+}
