@@ -8,5 +8,7 @@
 - **Fix:** Full notaries drop every output that no worker lacks, if a steady worker holds it too or nobody will read it again.
 - **Tried, and undone:** For the open part, one job failed after ten minutes, so that the others could use its room. [That did more harm than the wait](earlier-upload-stalls-jobs.md). `job explain` now says that cancelling a job makes room.
   Taking the newer jobs' stored files back was not built: the ledger would have to forget them, and the store delete a running job's files, without racing a seal, a repair or a backup.
+- **Also open:** With two of eight workers stalling and withholding, a second check saw jobs stop although they would fit, in 6 runs of 6. Up to 27 MB of 76 were intermediate outputs that were never dropped.
+  By reading, and not confirmed: a seal writes its output to the shelf while it saves it, and leaves it there if the save is refused. A notary's own runs of mappers stay too. No fix was tried, and no test shows it yet.
 - **Test:** `full_notaries_drop_the_sealed_outputs_that_they_can_do_without`, in the simulator. On real processes the eight jobs now end in seconds. [jobs-deadlock-on-notaries](../../tests/known-bugs/jobs-deadlock-on-notaries) has smaller disks, and is expected to fail.
 - **Cost:** A dropped output is made again if its worker then leaves. The protocol gains a report.

@@ -226,9 +226,11 @@ fn a_holder_that_serves_in_short_bursts_is_still_replaced() {
 /// First reducers wait for it, and then the notaries that seal their tables.
 #[test]
 fn no_holder_is_blamed_while_its_readers_wait_for_the_store() {
-    for reader in [AttemptKind::Produce, AttemptKind::Seal] {
+    let readers = [AttemptKind::Produce, AttemptKind::Seal];
+    // The larger job has so much left to send that its holders would be waited for anyway. The smaller needs the rule.
+    for (bases, reader) in [1e7, 2e5].into_iter().flat_map(|bases| readers.map(|reader| (bases, reader))) {
         let mut grid = grid_of(24, MachineModel::HOME.with_links_times(10.0));
-        let job = grid.submit(job(2e5, 4, 10));
+        let job = grid.submit(job(bases, 4, 10));
         wait(&mut grid, |grid| !attempts(grid, job, 1, reader).is_empty());
         grid.run_with_slow_store(MINUTE / 15);
         finish(&mut grid, job);
