@@ -136,6 +136,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [third-attack](runs/third-attack.md) | A third independent attack, on the new transport, sources and archives, WASI, publishing and the backstop. |
 | [third-check](runs/third-check.md) | An independent check of release 0.3.0 under faults, and whether the tests that it replaced are as strict. |
 | [fourth-check](runs/fourth-check.md) | An independent check of the work during an upload, the shared tallies, and the tests that were put back. |
+| [after-the-fixes](runs/after-the-fixes.md) | The torture and the liars after the fixes for 0.4.0, and what such runs did not find. |
 | [fuzzing](runs/fuzzing.md) | Coverage-guided fuzzing of the decoders of untrusted bytes: what it found, and which planted bug it missed. |
 | [mutation-testing](runs/mutation-testing.md) | Breaking the ledger and the scheduler on purpose, and what no test noticed. |
 | [terabytes](runs/terabytes.md) | A terabyte on 800 workers, with and without faults; how three runs with 400 workers collapsed, and what a wide shuffle costs. |
