@@ -268,6 +268,22 @@ mod tests {
         assert!(is_outnumbered(many.into(), few.into(), many, 2));
     }
 
+    /// Expected to fail: see journal/bugs/one-way-split.md. The others do not give way to it, so it should give way to them.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "nobody withdraws")]
+    async fn a_side_that_the_other_cannot_dial_withdraws() {
+        let keys: Vec<_> = (0..6).map(|seed| assay_commitment::SecretKey::from_bytes([seed; 32])).collect();
+        let ids: Vec<_> = keys.iter().map(|key| key.id()).collect();
+        let peers: Vec<_> = ids.iter().map(|&id| assay_protocol::Peer::open(id, Vec::new())).collect();
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::on_disks(dir.path(), &keys[0], &peers).unwrap();
+        sleep(Duration::from_secs(10)).await;
+        store.peers.iter().for_each(|peer| peer.presence.heard());
+        store.peers[..2].iter().for_each(|peer| peer.presence.pinged_us());
+        store.note_online(&ids, &[]);
+        assert!(store.is_outnumbered.load(Relaxed), "nobody withdraws");
+    }
+
     /// Each side has had the settings that drain a notary of its own, and the leader has had one of those.
     #[tokio::test(start_paused = true)]
     async fn exactly_one_side_withdraws_whatever_each_has_heard_of_a_drain() {
