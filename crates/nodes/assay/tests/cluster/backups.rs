@@ -195,3 +195,20 @@ fn a_restored_store_is_not_saved_until_it_has_caught_up() {
     cluster.restart("notary-0").unwrap();
     save_host(&cluster, 0).unwrap();
 }
+
+/// Expected to fail: see journal/bugs/backup-of-a-cold-restored-store.md.
+#[test]
+#[should_panic(expected = "the old store was saved")]
+fn a_store_from_a_plain_copy_is_not_saved_before_its_notary_has_started() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let (dir, copy) = (cluster.node("notary-0").unwrap().dir.clone(), cluster.dir().join("copy"));
+    let is_unmarked =
+        || Ok(["REFILLING", "CATCHING-UP"].iter().all(|it| !dir.join(it).exists()).then_some(()));
+    until("the notary to catch up", TIMEOUT, is_unmarked).unwrap();
+    cluster.kill("notary-0");
+    Command::new("cp").arg("-a").arg(&dir).arg(&copy).succeed().unwrap();
+    run(&cluster, "cluster begin-backup").unwrap();
+    cluster.destroy("notary-0").unwrap();
+    fs::rename(copy, dir).unwrap();
+    assert!(save_host(&cluster, 0).is_err(), "the old store was saved");
+}
