@@ -36,7 +36,7 @@ A limit was also often written into the documents where a few lines would have m
 | [backup-from-before-a-move](backup-from-before-a-move.md) | A backup from before a move to a bucket was restored as lost data |
 | [backup-leaves-incoming-out](backup-leaves-incoming-out.md) | A backup during a move of the store lacked results |
 | [backup-misses-new-hosts](backup-misses-new-hosts.md) | A backup was called complete without the hosts that had been added last |
-| [backup-of-a-cold-restored-store](backup-of-a-cold-restored-store.md) | A store from a plain copy can be saved before it has caught up |
+| [backup-of-a-cold-restored-store](backup-of-a-cold-restored-store.md) | A store from a plain copy was saved before it had caught up |
 | [backup-of-a-restored-store](backup-of-a-restored-store.md) | A restored store was saved before it had caught up |
 | [backup-of-an-empty-disk](backup-of-an-empty-disk.md) | A backup was "complete" with a notary that had nothing yet |
 | [backup-outlasts-two-stores](backup-outlasts-two-stores.md) | Disks that were replaced during a backup did not get back what it needed |

@@ -5,4 +5,4 @@
 - **Cause:** `backup-host` waited only for a disk that had been found empty.
 - **Fix:** A notary's folder has the file `CATCHING-UP` from each start, and in each backup, until the notary has copied what it lacks or is full. `backup-host` waits for that too.
 - **Test:** `a_restored_store_is_not_saved_until_it_has_caught_up`.
-- **Cost:** A notary that was stopped before it had caught up must be started before its host can be saved.
+- **Cost:** A notary that was stopped before it had caught up must be started before its host can be saved. Since [a later fix](backup-of-a-cold-restored-store.md), every one must.

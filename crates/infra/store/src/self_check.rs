@@ -123,11 +123,15 @@ fn identity(path: &Path) -> Option<FileId> {
 }
 
 impl Store {
+    /// The file in a notary's folder that it rewrites twice a second for as long as it runs.
+    pub const PROBE_FILE: &str = "probe";
+
     /// Probes the disk that holds the notary's folder `dir`, and keeps [`withdrawal`](Self::withdrawal) up to date for as long as
     /// the future is polled. It ends if another disk takes that one's place, and the notary must then start afresh.
     pub fn run_self_checks(self: Arc<Self>, dir: &Path) -> io::Result<impl Future<Output = ()> + use<>> {
-        let file = File::options().write(true).create(true).truncate(false).open(dir.join("probe"))?;
-        let paths = [Some(dir.to_owned()), Some(dir.join("probe")), self.volume.dir().map(Path::to_owned)];
+        let probe = dir.join(Self::PROBE_FILE);
+        let file = File::options().write(true).create(true).truncate(false).open(&probe)?;
+        let paths = [Some(dir.to_owned()), Some(probe), self.volume.dir().map(Path::to_owned)];
         let (dir, at_start) = (dir.to_owned(), identities(paths.clone()));
         Ok(async move {
             tokio::select! {
@@ -160,6 +164,11 @@ impl Store {
             }
             sleep(CHECK_EVERY).await;
         }
+    }
+
+    /// Waits until the store's folder has been emptied or replaced, if it has not been since the last call.
+    pub async fn until_replaced(&self) {
+        self.volume.replaced.notified().await;
     }
 
     /// Why this notary has withdrawn, if it has.

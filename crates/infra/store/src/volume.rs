@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::{
     GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload, WriteMultipart, local::LocalFileSystem,
 };
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 use crate::{
     Error, Key, Kind, Object,
@@ -64,6 +64,7 @@ pub(crate) struct Volume {
     /// Prefixes whose own directory entries are known to be on disk.
     synced: Mutex<BTreeSet<(JobId, Kind)>>,
     pub repair_trigger: Arc<RepairTrigger>,
+    pub replaced: Notify,
     /// Whether this process found the folder empty, as on a new disk.
     pub is_new: bool,
 }
@@ -103,6 +104,7 @@ impl Volume {
             collected,
             synced,
             repair_trigger,
+            replaced: Notify::new(),
             is_new: false,
         }
     }
@@ -387,6 +389,7 @@ impl Volume {
         self.synced.lock().unwrap().clear();
         self.collected.lock().unwrap().clear();
         self.repair_trigger.report();
+        self.replaced.notify_one();
     }
 
     pub fn is_on_disk(&self) -> bool {

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use assay_https::{Asker, Client};
 use assay_protocol::{Ask, OpenBackup, Reply};
-use assay_store::Bucket;
+use assay_store::{Bucket, Store};
 
 const BEGIN: &str = "run `assay cluster begin-backup` first";
 const BUCKET_FAILED: &str = "cannot save the bucket. If an object stays damaged, keep your earlier backup, and restore the \
@@ -22,6 +22,7 @@ const BUCKET_FAILED: &str = "cannot save the bucket. If an object stays damaged,
 /// The services' user. Where there is one of this name, `tar` gives it the files, whatever its number is.
 const OWNER: &str = "assay";
 const REFILL_WAIT: Duration = Duration::from_secs(20);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 const BUFFER_BYTES: usize = 1 << 20;
 
 /// The arguments of `assay backup-host`.
@@ -66,6 +67,9 @@ impl BackupHost {
             check_nothing_is_incoming(notary)?;
             let has_store = notary.store.is_some() || notary.dir.join("store").is_dir();
             ensure!(has_store, "{} holds no store: is its disk mounted?", notary.dir.display());
+            if notary.store.is_none() {
+                await_running(&notary.dir).await?;
+            }
             await_share(&notary.dir).await?;
             let kept = assay_notary::Config::KEPT_FILES;
             contents.extend(kept.map(|name| (notary.dir.join(name), Path::new("notary").join(name))));
@@ -131,6 +135,21 @@ fn check_nothing_is_incoming(notary: &assay_notary::Config) -> Result<()> {
     )
 }
 
+/// A folder that no notary runs in may be an old copy, which nothing marks as one. A notary sets its marks before its first probe.
+async fn await_running(dir: &Path) -> Result<()> {
+    let probed_at = || fs::metadata(dir.join(Store::PROBE_FILE)).and_then(|it| it.modified()).ok();
+    let (deadline, before) = (Instant::now() + REFILL_WAIT, probed_at());
+    while probed_at() == before {
+        ensure!(
+            Instant::now() < deadline,
+            "this notary is not running, so it has not caught up as far as anybody knows. Start it, and try again. To back up a \
+             grid that is stopped, use `tar` as docs/operating.md says"
+        );
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+    Ok(())
+}
+
 /// The backup relies on each host for its share, as the grid does. A small share is copied within the wait.
 async fn await_share(dir: &Path) -> Result<()> {
     let deadline = Instant::now() + REFILL_WAIT;
@@ -139,10 +158,7 @@ async fn await_share(dir: &Path) -> Result<()> {
             assay_notary::Config::REFILLING,
             "began on an empty disk, and does not have its share yet. Is its disk mounted?",
         ),
-        (
-            assay_notary::Config::CATCHING_UP,
-            "has not caught up since it was restarted or restored. Is it running?",
-        ),
+        (assay_notary::Config::CATCHING_UP, "has not caught up since it was restarted or restored."),
     ] {
         let mark = dir.join(mark);
         while mark.exists() {
@@ -152,7 +168,7 @@ async fn await_share(dir: &Path) -> Result<()> {
                  that, delete {}",
                 mark.display()
             );
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            tokio::time::sleep(LOOK_EVERY).await;
         }
     }
     Ok(())

@@ -128,7 +128,7 @@ impl Config {
     /// The file that lies in its folder from when it finds its store empty until it holds its share.
     pub const REFILLING: &str = "REFILLING";
 
-    /// The file that lies in its folder from each start on a disk, and in each backup, until it has copied what it lacks.
+    /// The file that lies in its folder from each start on a disk, after its store is replaced, and in each backup, until it has copied what it lacks.
     pub const CATCHING_UP: &str = "CATCHING-UP";
 
     /// The same, for a grid that has rotated its tally secret.

@@ -97,14 +97,19 @@ impl Notary {
         tokio::fs::remove_file(mark).await.ok();
     }
 
-    /// Removes the [mark](crate::Config::CATCHING_UP) of a disk that may be an old one. Others stand in for a disk that is full.
-    pub async fn remove_once_caught_up(&self, mark: PathBuf) {
+    /// Removes the [mark](crate::Config::CATCHING_UP) of a disk that may be an old one, and sets it again whenever the store's folder
+    /// is replaced. Others stand in for a disk that is full. It never returns.
+    pub async fn keep_marking_until_caught_up(&self, mark: PathBuf) {
         let is_done =
             |share: ShareHealth| share.is_caught_up() || share.obstacle == Some(assay_store::Error::Full);
-        while !is_done(self.store.health()) {
-            sleep(RECONSIDER_EVERY).await;
+        loop {
+            while !is_done(self.store.health()) {
+                sleep(RECONSIDER_EVERY).await;
+            }
+            tokio::fs::remove_file(&mark).await.ok();
+            self.store.until_replaced().await;
+            tokio::fs::File::create(&mark).await.ok();
         }
-        tokio::fs::remove_file(mark).await.ok();
     }
 
     /// With four notaries, or six and more, each side of a split can have enough to save, and then neither can read all that a job needs.

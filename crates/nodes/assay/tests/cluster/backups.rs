@@ -196,9 +196,7 @@ fn a_restored_store_is_not_saved_until_it_has_caught_up() {
     save_host(&cluster, 0).unwrap();
 }
 
-/// Expected to fail: see journal/bugs/backup-of-a-cold-restored-store.md.
 #[test]
-#[should_panic(expected = "the old store was saved")]
 fn a_store_from_a_plain_copy_is_not_saved_before_its_notary_has_started() {
     let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
     let (dir, copy) = (cluster.node("notary-0").unwrap().dir.clone(), cluster.dir().join("copy"));
@@ -211,4 +209,25 @@ fn a_store_from_a_plain_copy_is_not_saved_before_its_notary_has_started() {
     cluster.destroy("notary-0").unwrap();
     fs::rename(copy, dir).unwrap();
     assert!(save_host(&cluster, 0).is_err(), "the old store was saved");
+    cluster.restart("notary-0").and_then(|()| cluster.await_trusted()).unwrap();
+    save_host(&cluster, 0).unwrap();
+}
+
+#[test]
+fn a_store_that_is_replaced_under_its_notary_is_marked_until_it_has_caught_up() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let (dir, copy) = (cluster.node("notary-0").unwrap().dir.clone(), cluster.dir().join("copy"));
+    let until_marked_is = |is_marked| {
+        let is_so = || Ok((dir.join("CATCHING-UP").exists() == is_marked).then_some(()));
+        until(&format!("the mark to be {is_marked}"), TIMEOUT, is_so).unwrap()
+    };
+    until_marked_is(false);
+    // Without the ledger it cannot catch up.
+    cluster.kill("coordinator-0");
+    Command::new("cp").arg("-a").arg(dir.join("store")).arg(&copy).succeed().unwrap();
+    fs::rename(dir.join("store"), cluster.dir().join("newer")).unwrap();
+    fs::rename(copy, dir.join("store")).unwrap();
+    until_marked_is(true);
+    cluster.restart("coordinator-0").unwrap();
+    until_marked_is(false);
 }
