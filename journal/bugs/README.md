@@ -163,6 +163,7 @@ A limit was also often written into the documents where a few lines would have m
 | [long-window-called-corrupt](long-window-called-corrupt.md) | A file from `zstd --long=30` was called corrupt |
 | [lost-and-found-stops-notary](lost-and-found-stops-notary.md) | A notary did not start if its store was the root of a disk |
 | [lost-folder-forgets-store-moves](lost-folder-forgets-store-moves.md) | Every notary withdrew after the operator's folder was rebuilt |
+| [lost-large-writes](lost-large-writes.md) | Large writes whose answers a bucket had lost were waited for long after it was well again |
 | [many-fetches-fail](many-fetches-fail.md) | Fetches failed when many shared a slow line |
 | [many-liars-stop-sealing](many-liars-stop-sealing.md) | With hundreds of liars, no table was proven for an hour |
 | [many-pieces-crash-workers](many-pieces-crash-workers.md) | One tiny job with 65,536 reducers put every worker into a loop of restarts |

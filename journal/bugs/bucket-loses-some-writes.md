@@ -5,4 +5,4 @@
 - **Cause:** A write that was cut counted as a sign of a slow line, and its own wait included the last allowance.
 - **Fix:** It counts only for as long as the writes that are under way would take at 16 KiB a second.
 - **Test:** `a_lost_write_does_not_lengthen_the_wait_for_the_next`.
-- **Cost:** While megabytes are under way, as in a large upload, a lost write still looks like a slow line, and the waits still grow, to ten and a half minutes at most.
+- **Cost:** While megabytes are under way, as in a large upload, a lost write still looks like a slow line, which took [a further fix](lost-large-writes.md).

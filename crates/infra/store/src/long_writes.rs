@@ -6,10 +6,13 @@
 //!
 //! What fits in the buffers shows no progress at all, and hundreds of such writes may share the line. So each is also
 //! waited for according to how long the others have lately taken.
+//!
+//! That can be minutes, and the write's answer may simply be lost. So meanwhile a silent write is sent a second time, and the
+//! first success counts. Only one such *spare* is under way at a time, so spares add little to a line that is full.
 
 use std::{
     sync::{
-        Arc, Mutex,
+        Mutex,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -25,8 +28,8 @@ use object_store::{
     },
 };
 use tokio::{
-    sync::Notify,
-    time::{Instant, timeout_at},
+    sync::watch,
+    time::{Instant, sleep_until, timeout_at},
 };
 
 use crate::bucket::{CONNECT_TIMEOUT, SILENCE_MAX};
@@ -41,15 +44,76 @@ const ALLOWANCE_MAX: Duration = Duration::from_secs(600);
 const BUFFERED_BYTES_MAX: u64 = 512 << 10;
 /// The slowest line on which a write that was cut is put down to the others.
 const BYTES_PER_SECOND_MIN: u64 = 16 << 10;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(crate) struct LongWrites {
     client: reqwest::Client,
     for_other_requests: HttpClient,
-    /// What the slowest recent write adds to every write's wait, and until when.
-    allowance: Mutex<(Duration, Instant)>,
+    /// What the slowest recent write adds to every write's wait.
+    allowance: RecentMax,
+    /// The longest that a write took whose answer has just come.
+    slowest_answer: RecentMax,
+    /// When the next spare may be sent. Whoever sends one holds the lock.
+    spare_turn: tokio::sync::Mutex<Instant>,
     /// Of all writes under way, what may lie in buffers.
     buffered_bytes: AtomicU64,
+}
+
+/// The longest of some durations, and until when it counts.
+#[derive(Debug)]
+struct RecentMax(Mutex<(Duration, Instant)>);
+
+impl RecentMax {
+    fn new() -> Self {
+        Self(Mutex::new((Duration::ZERO, Instant::now())))
+    }
+
+    fn get(&self) -> Duration {
+        let (longest, until) = *self.0.lock().unwrap();
+        if Instant::now() < until { longest } else { Duration::ZERO }
+    }
+
+    fn note(&self, duration: Duration, counts_for: Duration) {
+        if duration >= self.get() {
+            *self.0.lock().unwrap() = (duration, Instant::now() + counts_for);
+        }
+    }
+}
+
+/// When one request began, and when it is silent for too long by its own progress.
+#[derive(Clone)]
+struct Progress {
+    began: Instant,
+    due: watch::Sender<Instant>,
+}
+
+impl Progress {
+    fn begin() -> Self {
+        let began = Instant::now();
+        Self { began, due: watch::Sender::new(began + SILENCE_MAX) }
+    }
+
+    /// What has been handed over still lies in buffers, and leaves no faster than the rest did. So the time that the write
+    /// has taken so far is added to the silence that it is allowed.
+    fn note(&self) {
+        self.due.send_replace(Instant::now() + SILENCE_MAX + self.began.elapsed());
+    }
+
+    fn due(&self) -> Instant {
+        *self.due.borrow()
+    }
+
+    async fn until_silent(&self, allowance: impl Fn() -> Duration) -> HttpError {
+        let mut changes = self.due.subscribe();
+        loop {
+            if let Err(silence) = timeout_at(self.due() + allowance(), changes.changed()).await
+                && Instant::now() >= self.due() + allowance()
+            {
+                return HttpError::new(HttpErrorKind::Timeout, silence);
+            }
+        }
+    }
 }
 
 /// Takes a write's bytes off the count, however it ends.
@@ -77,17 +141,19 @@ impl LongWrites {
             client,
             for_other_requests,
             buffered_bytes: 0.into(),
-            allowance: Mutex::new((Duration::ZERO, Instant::now())),
+            allowance: RecentMax::new(),
+            slowest_answer: RecentMax::new(),
+            spare_turn: Instant::now().into(),
         }))
     }
 
-    async fn send(&self, request: HttpRequest, progress: Arc<Notify>) -> Result<HttpResponse, HttpError> {
+    async fn send(&self, request: HttpRequest, progress: Progress) -> Result<HttpResponse, HttpError> {
         let (head, body) = request.into_parts();
         let frames = axum::body::Body::new(body)
             .into_data_stream()
             .map_ok(|chunk| stream::iter(in_frames(chunk)).map(Ok::<_, axum::Error>))
             .try_flatten()
-            .inspect(move |_| progress.notify_one());
+            .inspect(move |_| progress.note());
         let request = self.client.put(head.uri.to_string()).headers(head.headers);
         let mut answer = request.body(reqwest::Body::wrap_stream(frames)).send().await.map_err(broken)?;
         let (status, headers) = (answer.status(), std::mem::take(answer.headers_mut()));
@@ -96,22 +162,41 @@ impl LongWrites {
         Ok(response)
     }
 
-    /// What has been handed over still lies in buffers, and leaves no faster than the rest did. So the time that the write
-    /// had taken by its last progress is added to the silence that it is allowed.
-    async fn until_silent(&self, began: Instant, progress: &Notify) -> HttpError {
-        let mut due = began + SILENCE_MAX;
+    /// Sends spares while the `first` request seems lost, until one succeeds. A refusal may be only for the signature's age.
+    async fn send_spares(&self, request: &HttpRequest, first: &Progress) -> HttpResponse {
         loop {
-            match timeout_at(due + self.allowance(), progress.notified()).await {
-                Ok(()) => due = Instant::now() + SILENCE_MAX + began.elapsed(),
-                Err(_) if Instant::now() < due + self.allowance() => {}
-                Err(silence) => return HttpError::new(HttpErrorKind::Timeout, silence),
+            sleep_until(first.due().max(Instant::now() + LOOK_EVERY)).await;
+            if !self.wants_spare(first) {
+                continue;
+            }
+            let mut turn = self.spare_turn.lock().await;
+            sleep_until(*turn).await;
+            if !self.wants_spare(first) {
+                continue;
+            }
+            // The buffers go on sending a spare that is dropped.
+            *turn = Instant::now() + SILENCE_MAX;
+            let spare = Progress::begin();
+            let outcome = tokio::select! {
+                outcome = self.send(request.clone(), spare.clone()) => outcome,
+                silence = spare.until_silent(|| Duration::ZERO) => Err(silence),
+            };
+            match outcome {
+                Ok(answer) if answer.status().is_success() => {
+                    *turn = Instant::now();
+                    return answer;
+                }
+                _ => {
+                    tracing::warn!(waited = ?first.began.elapsed(), "the bucket does not answer a write, or its line is full")
+                }
             }
         }
     }
 
-    fn allowance(&self) -> Duration {
-        let (allowance, until) = *self.allowance.lock().unwrap();
-        if Instant::now() < until { allowance } else { Duration::ZERO }
+    /// None is needed for a write that is about to be cut, or while answers come that took about as long as it has waited.
+    fn wants_spare(&self, first: &Progress) -> bool {
+        let grace = if self.allowance.get() < SILENCE_MAX { SILENCE_MAX } else { Duration::ZERO };
+        Instant::now() >= first.due() + grace && first.began.elapsed() > 2 * self.slowest_answer.get()
     }
 
     /// A write with no answer may simply be lost. It shows a slow line only as far as what is under way could fill one.
@@ -119,8 +204,9 @@ impl LongWrites {
         let explained = Duration::from_secs(self.buffered_bytes.load(Relaxed) / BYTES_PER_SECOND_MIN);
         let most = if is_answered { ALLOWANCE_MAX } else { explained.min(ALLOWANCE_MAX) };
         let allowance = (took * SLOWEST_FACTOR).min(most);
-        if allowance >= self.allowance() {
-            *self.allowance.lock().unwrap() = (allowance, Instant::now() + SILENCE_MAX + allowance);
+        self.allowance.note(allowance, SILENCE_MAX + allowance);
+        if is_answered {
+            self.slowest_answer.note(took, SILENCE_MAX);
         }
     }
 }
@@ -134,12 +220,13 @@ impl HttpService for LongWrites {
         let counted =
             Counted(&self.buffered_bytes, BUFFERED_BYTES_MAX.min(request.body().content_length() as u64));
         self.buffered_bytes.fetch_add(counted.1, Relaxed);
-        let (began, progress) = (Instant::now(), Arc::new(Notify::new()));
+        let progress = Progress::begin();
         let outcome = tokio::select! {
-            outcome = self.send(request, progress.clone()) => outcome,
-            silence = self.until_silent(began, &progress) => Err(silence),
+            outcome = self.send(request.clone(), progress.clone()) => outcome,
+            silence = progress.until_silent(|| self.allowance.get()) => Err(silence),
+            answer = self.send_spares(&request, &progress) => return Ok(answer),
         };
-        self.note_ended(began.elapsed(), outcome.is_ok());
+        self.note_ended(progress.began.elapsed(), outcome.is_ok());
         outcome
     }
 }

@@ -1,9 +1,10 @@
 //! The store in a bucket that misbehaves. The notary's tests use a real server, which does not.
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -193,4 +194,44 @@ async fn a_lost_write_does_not_lengthen_the_wait_for_the_next() {
         .await
         .unwrap()
         .unwrap();
+}
+
+/// One write is cut, which with so much under way makes the others' wait four times as long.
+#[tokio::test]
+async fn large_writes_whose_answers_are_lost_are_sent_again_before_they_are_cut() {
+    const WRITES: usize = 8;
+    let firsts = Arc::new(Mutex::new(BTreeMap::<String, Weak<()>>::new()));
+    let lose_each_once = async move |request: Request| {
+        let path = request.uri().path().to_owned();
+        to_bytes(request.into_body(), usize::MAX).await.unwrap();
+        let open = Arc::new(());
+        let first = firsts.lock().unwrap().entry(path).or_insert(Arc::downgrade(&open)).upgrade();
+        match first {
+            Some(first) if Arc::ptr_eq(&first, &open) => std::future::pending().await,
+            Some(_) => [("etag", "open")],
+            None => [("etag", "cut")],
+        }
+    };
+    let objects = &serve(Router::new().fallback(lose_each_once)).await.client().unwrap();
+    let write = async |number: usize| objects.put(&number.to_string().into(), vec![0; 600_000].into()).await;
+    let answers = futures::future::try_join_all((0..WRITES).map(write)).await.unwrap();
+    let were_open = answers.iter().filter(|answer| answer.e_tag.as_deref() == Some("open")).count();
+    assert!(were_open > WRITES / 2, "all but {were_open} waited to be cut");
+}
+
+/// The line delivers nothing for 70 s, and then all at once.
+#[tokio::test]
+async fn spare_writes_add_little_to_a_line_that_is_full() {
+    let (requests, began) = (Arc::new(AtomicUsize::new(0)), Instant::now());
+    let counter = requests.clone();
+    let answer = async move |_: axum::body::Bytes| {
+        counter.fetch_add(1, Relaxed);
+        sleep_until(began + Duration::from_secs(70)).await;
+        [("etag", "\"1\"")]
+    };
+    let objects = &serve(Router::new().fallback(answer)).await.client().unwrap();
+    let write = async |number: u8| objects.put(&number.to_string().into(), vec![0; 100_000].into()).await;
+    futures::future::try_join_all((0..40).map(write)).await.unwrap();
+    // One write is cut, and there is a spare for each half minute after the first.
+    assert!(requests.load(Relaxed) as u64 <= 40 + 1 + began.elapsed().as_secs() / 30, "{requests:?}");
 }
