@@ -52,7 +52,7 @@ A limit was also often written into the documents where a few lines would have m
 | [bucket-backup-skips-404](bucket-backup-skips-404.md) | One 404 from a proxy left a result's file out of a backup |
 | [bucket-blip-says-data-lost](bucket-blip-says-data-lost.md) | A short outage of the bucket made the grid call an intact result lost |
 | [bucket-copied-back-is-erased](bucket-copied-back-is-erased.md) | A restore lost results that were in the bucket's copy |
-| [bucket-cut-slows-jobs](bucket-cut-slows-jobs.md) | A notary that is cut off from the bucket goes on taking work |
+| [bucket-cut-slows-jobs](bucket-cut-slows-jobs.md) | A notary that was cut off from the bucket went on taking work |
 | [bucket-keeps-broken-uploads](bucket-keeps-broken-uploads.md) | An interrupted upload left multipart uploads in the bucket |
 | [bucket-loses-some-writes](bucket-loses-some-writes.md) | Each write that a fast bucket lost held its job up for longer than the last |
 | [bucket-object-changes](bucket-object-changes.md) | An object that was replaced during its import gave a mixed result |

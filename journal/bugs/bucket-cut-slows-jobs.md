@@ -1,10 +1,10 @@
-# A notary that is cut off from the bucket goes on taking work
-
-**This bug is open.**
+# A notary that was cut off from the bucket went on taking work
 
 - **Found by** an independent check of the core, under faults.
-- **How it showed:** One notary's packets to the bucket were dropped, and a job of 2 s took 75 s. Nothing was lost, and `cluster status` named the notary and the cause. If its connections are refused instead, a job takes 4 to 6 s.
-- **Cause:** A notary probes its disk, and not its bucket. What it is given waits for timeouts before it goes to another.
-- **Fix:** None yet. A probe cannot tell a cut from a line that uploads have filled, or from an outage of the bucket itself, and in those a withdrawal would only throw work away. The notaries would have to compare their probes, as they do for disks.
-- **Test:** Expected to fail: `a_notary_that_alone_is_cut_off_from_the_bucket_withdraws`.
-- **Cost:** None.
+- **How it showed:** One notary's packets to the bucket were dropped, and every job of 2 s took 75 s. Nothing was lost.
+- **Cause:** A notary probed its disk, and not its bucket. What it was given waited for timeouts before it went to another.
+- **Fix:** Notaries that share a bucket probe it every second. One that gets no answer for eight rounds withdraws, but only if another says within a second that its own last eight were each answered within a second. It rejoins at its first answer.
+  So nobody withdraws in an outage of the bucket itself. Nor does a line that uploads have filled pass for a cut: it also delays the question to the other notary, or that one's probes.
+- **Test:** `a_notary_that_alone_is_cut_off_from_the_bucket_withdraws`; `no_notary_withdraws_from_a_bucket_that_answers_none_or_is_only_slow`.
+- **Cost:** Each such notary sends the bucket one HEAD request a second, which is about a dollar a month at Amazon. One request between notaries is new. The job that meets the cut still loses about ten seconds.
+  A bucket that answers a notary's reads and not its writes does not make it withdraw.

@@ -27,8 +27,8 @@ use tokio::{runtime::Handle, time::timeout};
 use tokio_util::io::{StreamReader, SyncIoBridge};
 
 use crate::{
-    Bucket, Error, Key, Kind, Object, OpenError, Store, Withdrawal, presence::SUSPECT_AFTER,
-    routes::OLD_SETTINGS, volume::Volume,
+    Bucket, Error, Key, Kind, Object, OpenError, Store, Withdrawal, bucket_probe::REACHES_BUCKET,
+    presence::SUSPECT_AFTER, routes::OLD_SETTINGS, volume::Volume,
 };
 
 const COPIES_AT_ONCE: usize = 16;
@@ -40,7 +40,7 @@ const TAKEN_IN: &str = "/store/taken-in";
 /// Who may have objects that a bucket has yet to get. It is empty for a disk, whose notary is silent until it has copied them.
 #[derive(Default)]
 pub(crate) struct Takers {
-    others: Vec<(Member, Client)>,
+    pub others: Vec<(Member, Client)>,
     is_ours_unfinished: AtomicBool,
 }
 
@@ -148,8 +148,8 @@ impl Store {
     }
 
     /// A notary whose store is still on its disk knows no other takers, and so answers none.
-    pub(crate) fn taken_in_route(self: &Arc<Self>) -> Router {
-        let (store, callers) = (self.clone(), self.clone());
+    pub(crate) fn bucket_routes(self: &Arc<Self>) -> Router {
+        let (store, probed, callers) = (self.clone(), self.clone(), self.clone());
         let answer = async move |Postcard(revision): Postcard<u64>| {
             Postcard(if revision < store.revision {
                 Answer::AskerIsOutdated
@@ -162,7 +162,8 @@ impl Store {
             })
         };
         let is_taker = move |caller| callers.takers.others.iter().any(|(it, _)| it.peer.id == caller);
-        only_for(is_taker, Router::new().route(TAKEN_IN, post(answer)))
+        let reaches = async move |_: Postcard<()>| probed.reaches_bucket();
+        only_for(is_taker, Router::new().route(TAKEN_IN, post(answer)).route(REACHES_BUCKET, post(reaches)))
     }
 
     /// Copies all that this notary's volume lacks from the store in the folder `dir`, and returns how many of that one's objects

@@ -5,7 +5,7 @@
 //! - Objects never change, and every read is checked against the object's name.
 //! - A save returns once the object would survive a power cut and the loss of any one notary, or any two of five.
 //! - Each notary knows whether it holds its share, and what is lost for good: see [`ShareHealth`].
-//! - A notary whose disk hangs, or that is cut off from the others, says so within seconds: see [`Withdrawal`].
+//! - A notary whose disk hangs, or that is cut off from the others or from their bucket, says so within seconds: see [`Withdrawal`].
 //! - Nothing is deleted unless the ledger has said, of that job, that it is no longer [`Needed`], or every notary
 //!   that should have a copy has confirmed its own.
 //!
@@ -19,6 +19,7 @@
 mod arriving;
 mod body;
 mod bucket;
+mod bucket_probe;
 mod error;
 mod finalizations;
 mod folders;

@@ -11,6 +11,7 @@
 //! | `POST /store/finalized` | Whether this notary has a record that a job was finalized. |
 //! | `POST /store/ping` | A [`Pong`]. |
 //! | `POST /store/taken-in` | With a bucket, whether this notary has [copied its stores into it](crate::incoming). |
+//! | `POST /store/reaches-bucket` | With a bucket, whether that [answers this notary promptly](crate::bucket_probe). |
 //!
 //! Every answer comes from this notary's own volume. Only the other notaries may ask: a stranger could not forge an
 //! object, but could read any job's data, or fill the disk.
@@ -89,7 +90,7 @@ impl Store {
             .with_state(self.clone());
         let store = self.clone();
         only_for(move |caller| store.peers.iter().any(|peer| peer.id() == caller), routes)
-            .merge(self.taken_in_route())
+            .merge(self.bucket_routes())
     }
 
     async fn until_disk_is_hung(self: Arc<Self>) -> Withdrawal {

@@ -47,6 +47,11 @@ pub enum Withdrawal {
     /// It could save, but the notaries that it cannot reach are more, and could not read that. It still serves what its side holds.
     #[error("withdrawn, because the notaries are split, and most are on the other side: fix the network")]
     Outnumbered,
+    /// It can neither save nor read, and another notary can.
+    #[error(
+        "withdrawn, because the bucket does not answer it, though it answers another notary: fix this host's network or its keys"
+    )]
+    BucketCutOff,
     /// What it saved would be lost, and what it lacks may be in the new place. Only new settings end this.
     #[error(
         "withdrawn, because its settings name a store that the grid has left: install its host's newest folder"
@@ -223,7 +228,9 @@ impl Store {
             let in_reach = 1 + self.peers.iter().filter(|peer| !peer.presence.is_suspect()).count();
             let cut_off = (in_reach < self.quorum()).then_some(Withdrawal::CutOff);
             let outnumbered = self.is_outnumbered.load(Relaxed).then_some(Withdrawal::Outnumbered);
-            let withdrawal = self.disk_fault().map(Withdrawal::Disk).or(cut_off).or(outnumbered);
+            let no_bucket = self.bucket.is_cut_off.load(Relaxed).then_some(Withdrawal::BucketCutOff);
+            let withdrawal =
+                self.disk_fault().map(Withdrawal::Disk).or(cut_off).or(outnumbered).or(no_bucket);
             self.withdrawal.send_if_modified(|present| {
                 if *present == withdrawal || *present == Some(Withdrawal::StoreLeft) {
                     return false;

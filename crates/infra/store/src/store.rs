@@ -30,6 +30,7 @@ use tokio::{
 
 use crate::{
     Bucket, Error, Key, Kind, LedgerQueries, Object, Withdrawal,
+    bucket_probe::BucketProbe,
     health::RepairState,
     incoming::Takers,
     multipart::UploadNotes,
@@ -66,6 +67,7 @@ pub struct Store {
     pub(crate) collection_wanted: Notify,
     pub(crate) repair_state: Mutex<RepairState>,
     pub(crate) disk: DiskProbe,
+    pub(crate) bucket: BucketProbe,
     pub(crate) is_outnumbered: AtomicBool,
     pub(crate) withdrawal: watch::Sender<Option<Withdrawal>>,
     /// The bytes of objects that other notaries have read from this one.
@@ -144,6 +146,7 @@ impl Store {
             collection_wanted: Notify::new(),
             repair_state: Mutex::default(),
             disk: DiskProbe::default(),
+            bucket: BucketProbe::default(),
             is_outnumbered: AtomicBool::new(false),
             served_bytes: AtomicU64::new(0),
             format: AtomicU32::new(0),
@@ -161,6 +164,7 @@ impl Store {
         let watching = future::join_all(self.peers.iter().map(|peer| peer.watch(&self.volume)));
         tokio::join!(
             watching,
+            self.keep_probing_bucket(),
             self.keep_repairing(ledger),
             self.keep_scrubbing(),
             self.keep_shedding(ledger),

@@ -82,9 +82,10 @@ impl Notary {
     }
 
     async fn confirm_unless_hung(self: Arc<Self>, job: JobId, names: Vec<PieceRef>) -> Verdict {
+        let cannot_read = |why: &Withdrawal| matches!(why, Withdrawal::Disk(_) | Withdrawal::BucketCutOff);
         tokio::select! {
             confirmed = self.confirm_whole_input(job, names) => Ok(confirmed?),
-            why = self.store.until_withdrawn(|why| matches!(why, Withdrawal::Disk(_))) => Err(Cause::Unavailable.because(why)),
+            why = self.store.until_withdrawn(cannot_read) => Err(Cause::Unavailable.because(why)),
         }
     }
 

@@ -9,7 +9,10 @@ use std::{
 
 use assay_commitment::{Piece, SecretKey};
 use assay_dataflow::JobId;
-use assay_lab::waiting::{block_on, until};
+use assay_lab::{
+    Cluster,
+    waiting::{block_on, until},
+};
 use assay_protocol::stamp;
 use assay_store::{Bucket, Error, Kind, Store};
 use axum::{
@@ -39,6 +42,8 @@ struct Contents {
     holds_parts: bool,
     is_full: bool,
     is_frozen: bool,
+    /// How long each request takes to arrive.
+    delay: Duration,
     /// How many reads of a job's objects are still to be answered as by a proxy whose server is away.
     false_404s: u32,
     /// Whether listing a job's input loses it, and takes ten seconds.
@@ -59,6 +64,8 @@ fn serve() -> (S3, String) {
             served.lock().unwrap().objects.retain(|name, _| !name.contains("/input/"));
             tokio::time::sleep(Duration::from_secs(10)).await;
         }
+        let delay = served.lock().unwrap().delay;
+        tokio::time::sleep(delay).await;
         let answer = served.lock().unwrap().answer(&method, key, &query, body);
         match answer {
             Some(answer) => answer,
@@ -230,10 +237,8 @@ fn a_full_bucket_is_opened_and_read_and_says_that_it_is_full() {
     assert_eq!(block_on(store.save(JOB, Kind::Input, &parts[1])).unwrap_err(), Error::Full);
 }
 
-/// Expected to fail: see journal/bugs/bucket-cut-slows-jobs.md. With no job, two servers can stand for two ways to one bucket.
-#[test]
-#[should_panic(expected = "it still takes work")]
-fn a_notary_that_alone_is_cut_off_from_the_bucket_withdraws() {
+/// With no job, two servers can stand for two notaries' ways to one bucket.
+fn cluster_with_two_ways() -> (Cluster, [S3; 2]) {
     let (mut cluster, servers) = (cluster("--coordinators 1 --notaries 2 --workers 0"), [serve(), serve()]);
     for (notary, (_, endpoint)) in ["notary-0", "notary-1"].into_iter().zip(&servers) {
         cluster.kill(notary);
@@ -242,9 +247,39 @@ fn a_notary_that_alone_is_cut_off_from_the_bucket_withdraws() {
         cluster.restart(notary).unwrap();
     }
     cluster.await_trusted().unwrap();
-    servers[0].0.lock().unwrap().is_frozen = true;
-    let status = || run(&cluster, "cluster status").unwrap_or_else(|status| status);
-    let withdrawal = || Ok(status().contains("withdrawn").then_some(()));
-    // A disk that hangs is given 15 s at most.
-    until("the withdrawal", Duration::from_secs(20), withdrawal).expect("it still takes work");
+    (cluster, servers.map(|(s3, _)| s3))
+}
+
+fn has_any_withdrawn(cluster: &Cluster) -> bool {
+    run(cluster, "cluster status").unwrap_or_else(|status| status).contains("the bucket does not answer it")
+}
+
+#[test]
+fn a_notary_that_alone_is_cut_off_from_the_bucket_withdraws() {
+    let (mut cluster, ways) = cluster_with_two_ways();
+    ways[0].lock().unwrap().is_frozen = true;
+    until("the withdrawal", TIMEOUT, || Ok(has_any_withdrawn(&cluster).then_some(()))).unwrap();
+    ways[0].lock().unwrap().is_frozen = false;
+    until("it to rejoin", TIMEOUT, || Ok((!has_any_withdrawn(&cluster)).then_some(()))).unwrap();
+    cluster.await_trusted().unwrap();
+}
+
+#[test]
+fn no_notary_withdraws_from_a_bucket_that_answers_none_or_is_only_slow() {
+    let (cluster, ways) = cluster_with_two_ways();
+    let assert_none_withdraws = |when| {
+        let withdrawal = || Ok(has_any_withdrawn(&cluster).then_some(()));
+        assert!(until("a withdrawal", Duration::from_secs(14), withdrawal).is_err(), "{when}");
+    };
+    ways[0].lock().unwrap().delay = Duration::from_secs(2);
+    assert_none_withdraws("its own line is slow");
+    ways[1].lock().unwrap().delay = Duration::from_secs(2);
+    ways[0].lock().unwrap().is_frozen = true;
+    assert_none_withdraws("the other's line is slow");
+    ways[1].lock().unwrap().is_frozen = true;
+    assert_none_withdraws("the bucket is down");
+    // One hears of its return a little before the other.
+    ways.iter().for_each(|way| way.lock().unwrap().is_frozen = false);
+    ways[1].lock().unwrap().delay = Duration::ZERO;
+    assert_none_withdraws("the bucket is back");
 }
