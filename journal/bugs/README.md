@@ -311,6 +311,7 @@ A limit was also often written into the documents where a few lines would have m
 | [small-source-fixes-reducers](small-source-fixes-reducers.md) | A small source that ends first fixes the number of a large job's reducers |
 | [snakemake-attempt](snakemake-attempt.md) | Retrying one sample in the Snakemake example ran every sample again |
 | [snakemake-drops-a-sample](snakemake-drops-a-sample.md) | The Snakemake example took the samples 1.1 and 1.10 for one |
+| [snakemake-merges-a-sample](snakemake-merges-a-sample.md) | The Snakemake example missed a sample that was repeated through a merge key |
 | [snakemake-refuses-json-config](snakemake-refuses-json-config.md) | The Snakemake example refused some legal configurations |
 | [snapshot-convicts-honest](snapshot-convicts-honest.md) | After snapshots of whole disks were put back, an honest volunteer was convicted |
 | [split-during-a-drain](split-during-a-drain.md) | Both sides of a split could go on, or both withdraw, during a rolling install |

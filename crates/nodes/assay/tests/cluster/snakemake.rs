@@ -41,7 +41,20 @@ fn the_snakemake_workflow_gives_the_references_counts_and_submits_no_job_twice()
     shell(
         r#"printf '{\n\t"k": 31\n}' > tabs.json && printf '<<: {k: 31}\n<<: {min_count: 2}' > merged.yaml"#,
     );
-    shell("snakemake --dry-run --cores 2 --configfiles tabs.json merged.yaml");
+    shell(r#"printf '{"k"\n: 31}' > colon.json && printf 'note: |\n  \tone\n  two\n' > block.yaml"#);
+    shell("printf '<<: {k: 21}\\nk: 31' > overridden.yaml");
+    shell("snakemake --dry-run --configfiles {tabs,colon}.json {merged,block,overridden}.yaml");
+    for (twice, config) in [
+        ("bay", "samples: {<<: [{bay: [config.yaml]}, {bay: [Snakefile]}]}"),
+        ("bay", "<<: {samples: {<<: {bay: [config.yaml]}, bay: [Snakefile]}}"),
+        ("bay", r#"{"samples": {"bay": ["config.yaml"], "bay": ["Snakefile"]}}"#),
+        ("samples", "<<: [{samples: {bay: [config.yaml]}}, {samples: {cove: [Snakefile]}}]"),
+    ] {
+        fs::write(dir.path().join("twice.yaml"), config).unwrap();
+        shell(&format!(
+            "! snakemake --dry-run --configfile twice.yaml >log 2>&1 && grep '{twice} twice' log"
+        ));
+    }
     shell(
         "sed -i 's/^  estuary:/  1.10:/' config.yaml && ! snakemake --cores 2 >log 2>&1 && grep quotes log",
     );
