@@ -314,6 +314,7 @@ A limit was also often written into the documents where a few lines would have m
 | [snakemake-merges-a-sample](snakemake-merges-a-sample.md) | The Snakemake example missed a sample that was repeated through a merge key |
 | [snakemake-refuses-json-config](snakemake-refuses-json-config.md) | The Snakemake example refused some legal configurations |
 | [snapshot-convicts-honest](snapshot-convicts-honest.md) | After snapshots of whole disks were put back, an honest volunteer was convicted |
+| [source-not-mapped-early](source-not-mapped-early.md) | A source's parts were sometimes not mapped until the close |
 | [split-during-a-drain](split-during-a-drain.md) | Both sides of a split could go on, or both withdraw, during a rolling install |
 | [split-favours-draining](split-favours-draining.md) | In a split, draining notaries outvoted those that stay |
 | [staggered-backups](staggered-backups.md) | The runbook's backups, all restored, lost a result from before the newest of them |

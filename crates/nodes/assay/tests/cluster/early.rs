@@ -1,12 +1,15 @@
 //! Work that is done while the input is still being uploaded.
 
 use std::{
-    io::Write,
+    io::{Read, Write},
+    net::{Shutdown, TcpListener, TcpStream},
     process::{Child, Command, Stdio},
-    time::Duration,
+    sync::{Arc, OnceLock},
+    thread,
+    time::{Duration, Instant},
 };
 
-use assay_api::Acknowledged;
+use assay_api::{Acknowledged, COORDINATORS_HEADER};
 use assay_lab::{Metrics, Role, waiting::until};
 
 use super::*;
@@ -125,6 +128,46 @@ fn one_sources_reads_are_mapped_while_another_has_yet_to_come() {
     cluster.command(["job", "close", id.trim()]).succeed().unwrap();
     let root = assay().reference(halves.iter().map(|half| &half.file)).unwrap();
     assert_eq!(cluster.wait(id.trim().parse().unwrap()).unwrap().root, Some(root));
+}
+
+/// Returns the URL of a way to a coordinator, which breaks off every request that tells of saved parts, until two seconds after
+/// the first.
+fn deaf_to_parts_for_a_while(coordinator: &str) -> String {
+    let (listener, first) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(OnceLock::new()));
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let pass_on = move |mut from: TcpStream, mut to: TcpStream| {
+        let mut buffer = [0; 1 << 16];
+        while let Ok(count @ 1..) = from.read(&mut buffer) {
+            // The client must not learn of another way.
+            let text = String::from_utf8_lossy(&buffer[..count]).replace(COORDINATORS_HEADER, "nothing");
+            let is_deaf = || first.get_or_init(Instant::now).elapsed() < Duration::from_secs(2);
+            if text.contains("/parts HTTP") && is_deaf() || to.write_all(text.as_bytes()).is_err() {
+                break;
+            }
+        }
+        let _ = to.shutdown(Shutdown::Both);
+    };
+    let address = coordinator.trim_start_matches("http://").to_owned();
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let server = TcpStream::connect(&address).unwrap();
+            for (from, to) in [(client.try_clone().unwrap(), server.try_clone().unwrap()), (server, client)] {
+                let pass_on = pass_on.clone();
+                thread::spawn(move || pass_on(from, to));
+            }
+        }
+    });
+    url
+}
+
+#[test]
+fn a_source_is_mapped_although_the_coordinators_are_slow_to_hear_of_its_parts() {
+    let (cluster, reads) = (cluster("--coordinators 1 --workers 4"), Reads::new("12M", 6));
+    let id = cluster.command(["job", "open", "--sources", "2"]).succeed().unwrap();
+    let mut add = cluster.command(["job", "add", id.trim(), "--source", "0"]);
+    add.env("ASSAY_API", deaf_to_parts_for_a_while(&cluster.manifest().api[0]));
+    add.arg(&reads.file).succeed().unwrap();
+    await_mappers(&cluster, 12_000_000);
 }
 
 /// Every mapper is audited, and an auditor reads its parts from the worker that ran it first.

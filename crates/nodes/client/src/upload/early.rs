@@ -41,9 +41,16 @@ impl SavedParts {
         self.0.lock().unwrap().1
     }
 
-    fn take(&self) -> Vec<SignedAck> {
+    /// The next to tell of. They stay here until the answer has come, since a call may be dropped.
+    fn untold(&self) -> Vec<SignedAck> {
+        self.0.lock().unwrap().0.iter().take(PARTS_AT_ONCE_MAX).cloned().collect()
+    }
+
+    /// Forgets the first `count`, and returns whether any are left.
+    fn mark_told(&self, count: usize) -> bool {
         let (untold, _) = &mut *self.0.lock().unwrap();
-        untold.drain(..untold.len().min(PARTS_AT_ONCE_MAX)).collect()
+        untold.drain(..count);
+        !untold.is_empty()
     }
 }
 
@@ -69,11 +76,10 @@ impl EarlyWork<'_> {
         let (began, mut saving) = (Instant::now(), pin!(saving));
         let mut begun = self.upload.early.as_ref().map(|early| early.pipeline.clone());
         let telling = async {
-            let mut untold = Vec::new();
             loop {
                 sleep(TOLD_EVERY).await;
                 if let Some(plan) = self.plan(begun.as_ref(), began.elapsed(), false) {
-                    self.tell(plan, &mut untold, &mut begun).await;
+                    self.tell(&plan, &mut begun).await;
                 }
             }
         };
@@ -81,10 +87,14 @@ impl EarlyWork<'_> {
             saved = &mut saving => saved?,
             never = telling => never,
         };
-        // The last parts need not wait while the submission is checked, nor this source's for the other sources.
-        let is_awaited = begun.is_some() || self.sources.is_some_and(|sources| sources > 1);
-        if let Some(plan) = self.plan(begun.as_ref(), began.elapsed(), true).filter(|_| is_awaited) {
-            let _ = timeout(TOLD_EVERY, self.tell(plan, &mut Vec::new(), &mut begun)).await;
+        if let Some(plan) = self.plan(begun.as_ref(), began.elapsed(), true) {
+            if self.sources.is_some_and(|sources| sources > 1) {
+                // Nobody else will tell of this source's parts, and the other sources may take days.
+                while self.tell(&plan, &mut begun).await {}
+            } else if begun.is_some() {
+                // The submission follows at once, and has them all. They only need not wait while it is checked.
+                let _ = timeout(TOLD_EVERY, self.tell(&plan, &mut begun)).await;
+            }
         }
         Ok((saved, begun))
     }
@@ -112,27 +122,25 @@ impl EarlyWork<'_> {
             .filter(|_| is_due || begun.is_some())
     }
 
-    /// Tells the coordinators of the `untold` parts, or of the next. They stay untold if that can be tried again.
-    async fn tell(&self, plan: EarlyPlan, untold: &mut Vec<SignedAck>, begun: &mut Option<Pipeline>) {
-        if untold.is_empty() {
-            *untold = self.saved.take();
+    /// Tells the coordinators of the next parts, and returns whether they have answered, and there are more.
+    async fn tell(&self, plan: &EarlyPlan, begun: &mut Option<Pipeline>) -> bool {
+        let parts = self.saved.untold();
+        if parts.is_empty() && begun.is_none() {
+            return false;
         }
-        if untold.is_empty() && begun.is_none() {
-            return;
-        }
-        let EarlyPlan { pipeline, split_bytes, expected_bytes } = plan;
+        let (count, &EarlyPlan { split_bytes, expected_bytes, .. }) = (parts.len(), plan);
         // It may take effect even if no answer comes.
-        let pipeline = begun.get_or_insert(pipeline).clone();
-        let extension = Extension { pipeline, parts: untold.clone(), split_bytes, expected_bytes };
+        let pipeline = begun.get_or_insert_with(|| plan.pipeline.clone()).clone();
+        let extension = Extension { pipeline, parts, split_bytes, expected_bytes };
         match self.client.extend_upload(self.upload.id, &extension).await {
             Ok(work) => {
                 self.progress
                     .set_message(format!("mapped {} of {} splits so far", work.mapped, work.mappers));
                 *begun = Some(work.pipeline);
             }
-            Err(error) if error.is_transient() => return,
+            Err(error) if error.is_transient() => return false,
             Err(_) => {}
         }
-        untold.clear();
+        self.saved.mark_told(count)
     }
 }
