@@ -39,9 +39,9 @@ pub trait JobPlanner: Send + Sync {
     /// The user's choices that the program's parameters do not show. A retry must make the same ones.
     fn choices(&self) -> String;
 
-    /// A low estimate of the bytes that the upload will store, by which a grid can refuse it at once if it cannot fit in
-    /// the submitter's quota. Cutting drops a little, such as blank lines, and compressed files only grow.
-    fn stored_bytes_min(&self, input: &[InputSample]) -> u64 {
+    /// A low estimate of the bytes that the upload will store, from the files' sizes. An input is measured before its upload
+    /// only if this does not fit in the submitter's quota. Cutting drops a little, such as blank lines, and compressed files only grow.
+    fn guess_stored_bytes(&self, input: &[InputSample]) -> u64 {
         let files: u64 = input.iter().filter_map(|(bytes, _)| *bytes).sum();
         files / 10 * 9 + self.attachments().iter().map(|piece| piece.name().bytes).sum::<u64>()
     }
@@ -110,7 +110,7 @@ impl JobPlanner for TidewaterPlanner {
 
     /// Four bases pack into a byte. But their number is a guess, which long names and poor compression can make three
     /// times too high.
-    fn stored_bytes_min(&self, input: &[InputSample]) -> u64 {
+    fn guess_stored_bytes(&self, input: &[InputSample]) -> u64 {
         bases(input) / 4 / 3
     }
 

@@ -11,16 +11,18 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, ensure};
 use assay_api::{
-    Cause, Fleet, NewUpload, Submission, Upload, notary::Measured, signed_url::without_signature,
+    Cause, Fleet, NewUpload, Submission, Upload,
+    notary::{Measured, parse_bearer},
+    signed_url::without_signature,
 };
 use assay_commitment::{Hash, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
 use assay_program::{Catalog, CutError, Program};
-use indicatif::ProgressBar;
+use indicatif::{DecimalBytes, ProgressBar};
 
 use crate::{
     Client, Error, InputSource, JobPlanner, LocalFile,
-    input::set_length,
+    input::{set_length, warn},
     plan::{InputSample, pipes},
     repeats,
     upload::{Cutter, EarlyWork, MalformedImport, Uploader},
@@ -112,10 +114,20 @@ impl Client {
             None
         };
         let fingerprint = Hash::of_value("assay request", &(plan.choices(), draft.risk, &samples, urls));
-        let expected_bytes = plan.stored_bytes_min(&without_bam_sizes(&samples, &input.names()));
-        let opening = NewUpload { key: key.clone(), fingerprint, draft, expected_bytes, sources: 0 };
+        let expected_bytes = plan.guess_stored_bytes(&samples);
+        let mut opening = NewUpload { key: key.clone(), fingerprint, draft, expected_bytes, sources: 0 };
 
-        let mut upload = self.open_upload(&opening).await?;
+        let mut upload = match self.open_upload(&opening).await {
+            // No guess may refuse an input: a file can be nearly all names and tags, which are not stored.
+            Err(Error::Refused(problem)) if problem.cause == Cause::Conflict => {
+                let room = self.own_room().await?.filter(|room| (1..expected_bytes).contains(room));
+                let room = room.ok_or(Error::Refused(problem))?;
+                let counting = stored_bytes_min(request, &opening.draft, program.clone(), room, progress);
+                opening.expected_bytes = counting.await?;
+                self.open_upload(&opening).await?
+            }
+            upload => upload?,
+        };
         let mut outcome = self.complete(request, &upload, &measured, fleet, program.clone(), progress).await;
         // Another client with the same key may have submitted the job first, after which notaries refuse our parts.
         // Opening the upload again then finds that job.
@@ -135,6 +147,14 @@ impl Client {
             }
             Err(error) => Err(UnfinishedUpload { id: upload.id, error }.into()),
         }
+    }
+
+    /// How many more bytes the caller's quota allows, if it limits them.
+    async fn own_room(&self) -> Result<Option<u64>, Error> {
+        let capability = parse_bearer(&self.measure_capability().await?.capability);
+        let is_own = |owner: &str| capability.as_ref().is_some_and(|it| it.body.name() == owner);
+        let own = self.quotas().await?.into_iter().rfind(|usage| is_own(&usage.quota.owner));
+        Ok(own.and_then(|usage| Some(usage.quota.bytes_max?.saturating_sub(usage.bytes))))
     }
 
     /// Finds an input's size, and gives the progress bar that length. An input that names a file twice is refused.
@@ -271,15 +291,29 @@ fn guess_head(url: &str) -> Vec<u8> {
     }
 }
 
-/// A BAM file may be nearly all tags and secondary alignments, so its size says nothing of the least that it stores.
-fn without_bam_sizes(samples: &[InputSample], names: &[String]) -> Vec<InputSample> {
-    /// Not 0, which would mark an upload of pipes.
-    const TOKEN_BYTES: u64 = 100;
-    let bounded = |((bytes, head), name): (&InputSample, &String)| {
-        let is_bam = name.to_lowercase().ends_with(".bam");
-        (bytes.map(|bytes| if is_bam { bytes.min(TOKEN_BYTES) } else { bytes }), head.clone())
+/// The least that an input is sure to store, as far as it takes to tell whether that is over `room`. It is never 0, which
+/// would mark an upload of pipes.
+async fn stored_bytes_min(
+    JobRequest { plan, input, options, .. }: &JobRequest,
+    draft: &Pipeline,
+    program: Arc<dyn Program>,
+    room: u64,
+    progress: &ProgressBar,
+) -> anyhow::Result<u64> {
+    let doubt = format!("the input may not fit in the {} that your quota has left", DecimalBytes(room));
+    let files = match input {
+        InputSource::Files(files) if files.iter().all(|file| file.bytes.is_some()) => files,
+        // A pipe can be read only once, and a download may be paid for.
+        _ => {
+            warn(progress, &format!("{doubt}. If so, its upload will stop there"));
+            return Ok(1);
+        }
     };
-    samples.iter().zip(names).map(bounded).collect()
+    warn(progress, &format!("{doubt}. It is read first, to find out"));
+    let cutting = plan.cutting(draft, &MeasuredInput::Files(files).samples());
+    let (options, read) = (ReadOptions { checksums: false, ..*options }, ProgressBar::hidden());
+    let cutter = Cutter::start(program, files, cutting, options, &read);
+    Ok(cutter.bytes_up_to(room, plan.attachments()).await?.max(1))
 }
 
 fn valid(pipeline: Pipeline) -> anyhow::Result<Pipeline> {

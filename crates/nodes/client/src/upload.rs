@@ -8,7 +8,7 @@ mod import;
 mod window;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::{
         Arc,
@@ -89,6 +89,22 @@ impl Cutter {
         let names: BTreeMap<_, _> = self.parts().map(|part| (part.place, part.name)).collect().await;
         self.thread.await??;
         Ok(names.into_values().collect())
+    }
+
+    /// What a quota is charged for the parts and these attachments, with nothing uploaded. It stops once that is over `most`.
+    pub async fn bytes_up_to(mut self, most: u64, attachments: &[Piece]) -> anyhow::Result<u64> {
+        let (mut seen, mut bytes) = (BTreeSet::new(), 0);
+        let attachments = stream::iter(attachments).map(Piece::name);
+        let mut names = attachments.chain(self.parts().map(|part| part.name));
+        while let Some(name) = names.next().await {
+            bytes += if seen.insert(name) { name.bytes } else { 0 };
+            if bytes > most {
+                return Ok(bytes);
+            }
+        }
+        drop(names);
+        self.thread.await??;
+        Ok(bytes)
     }
 
     fn parts(&mut self) -> impl Stream<Item = CutPart> {

@@ -407,6 +407,20 @@ fn an_import_outlasts_its_signature_and_is_resumed_with_a_new_one() {
         .expect_result(&cluster, cluster.submit(["--key", "k", &url("file=1&X-Amz-Signature=new")]).unwrap());
 }
 
+#[test]
+fn an_import_is_refused_by_a_quota_only_if_it_does_not_fit() {
+    let read = format!("@r\tXX:Z:{}\n{}\n+\n{}\n", "x".repeat(50_000), "ACGT".repeat(25), "I".repeat(100));
+    let large = fs::read(&Reads::new("4M", 1).file).unwrap();
+    let site = Site::serve([("tagged.fq".into(), read.repeat(200).into()), ("large.fq".into(), large)]);
+    let cluster = cluster(&format!("--coordinators 1 --notaries 1 --workers 0 --bucket {}", site.url));
+    let ada = crate::storage::token(&cluster, "ada");
+    cluster.command("quota set ada --bytes 100kB".split(' ')).succeed().unwrap();
+    let submit = |url| cluster.command(["job", "submit", url]).env("ASSAY_TOKEN", &ada).succeed();
+    submit("s3://lab/tagged.fq").unwrap();
+    let refusal = submit("s3://lab/large.fq").unwrap_err().to_string();
+    assert!(refusal.contains("your quota is 100.0 kB"), "{refusal}");
+}
+
 /// Expected to fail: journal/bugs/signed-import-never-ends.md. Each signature lasts for two thirds of the files.
 #[test]
 #[should_panic(expected = "every try began again")]

@@ -16,7 +16,7 @@ fn command(cluster: &Cluster, words: &str) -> Command {
     cluster.command(words.split_whitespace())
 }
 
-fn token(cluster: &Cluster, name: &str) -> String {
+pub fn token(cluster: &Cluster, name: &str) -> String {
     command(cluster, &format!("token create {name}")).succeed().unwrap().trim().into()
 }
 
@@ -226,14 +226,21 @@ fn a_bam_file_whose_tags_outweigh_its_reads_is_not_refused_for_a_quota_that_it_f
     command(&cluster, "job submit").arg(&bam).env("ASSAY_TOKEN", ada).succeed().unwrap();
 }
 
-/// Expected to fail: journal/bugs/tagged-fastq-refused-by-quota.md.
 #[test]
-#[should_panic(expected = "no room for")]
-fn known_bug_a_fastq_file_whose_names_outweigh_its_reads_is_not_refused_for_a_quota_that_it_fits() {
+fn a_fastq_file_whose_names_outweigh_its_reads_is_not_refused_for_a_quota_that_it_fits() {
     let (cluster, dir) = (cluster("--workers 0"), tempfile::tempdir().unwrap());
     let read = format!("@r\tXX:Z:{}\n{}\n+\n{}\n", "x".repeat(50_000), "ACGT".repeat(25), "I".repeat(100));
     fs::write(dir.path().join("a.fq"), read.repeat(200)).unwrap();
     let ada = token(&cluster, "ada");
     command(&cluster, "quota set ada --bytes 100kB").succeed().unwrap();
-    command(&cluster, "job submit").arg(dir.path().join("a.fq")).env("ASSAY_TOKEN", ada).succeed().unwrap();
+    let submit = || {
+        let mut submit = command(&cluster, "job submit");
+        submit.arg(dir.path().join("a.fq")).env("ASSAY_TOKEN", &ada);
+        submit
+    };
+    submit().succeed().unwrap();
+    let piped = Reads::new("10K", 1);
+    let mut cat = Command::new("cat").arg(&piped.file).stdout(std::process::Stdio::piped()).spawn().unwrap();
+    submit().arg("-").stdin(cat.stdout.take().unwrap()).succeed().unwrap();
+    cat.wait().unwrap();
 }
