@@ -89,6 +89,8 @@ pub(crate) fn router(
     let unknown = async || Cause::NotFound.because("there is no such route; /v1/openapi.json lists them");
     let router = router.fallback(unknown);
     let router = router.layer(from_fn_with_state((shared.clone(), Default::default()), bodies::limit));
+    let router =
+        router.layer(from_fn_with_state((shared.clone(), Default::default()), bodies::limit_replies));
     let describe = map_response_with_state(roster_headers(&shared.config), add_headers);
     let router = router.layer(map_response(as_problem)).layer(describe).with_state(shared.clone());
     let router = router.layer(Extension(gateway)).layer(Extension(public)).layer(Extension(history));

@@ -1,7 +1,8 @@
-//! One budget for the bodies of all requests that are under way.
+//! One budget for the bodies of all requests that are under way, and another for those of the replies.
 //!
 //! A route bounds each body, but a sender has many connections. So bytes are counted as they come, for each submitter and in
 //! all, until their request has been answered. A body is dropped when it falls silent, or its token is revoked.
+//! A reply that is built whole, such as a list of accounts, is counted until its last byte is sent.
 
 use std::{
     collections::HashMap,
@@ -11,7 +12,7 @@ use std::{
 
 use assay_api::{Cause, Problem};
 use axum::{
-    body::{Body, HttpBody},
+    body::{Body, Bytes, HttpBody, to_bytes},
     extract::{Request, State},
     http::HeaderMap,
     middleware::Next,
@@ -47,6 +48,10 @@ struct Share {
 }
 
 impl Share {
+    fn of(budget: BodyBudget) -> Self {
+        Self { budget, submitter: String::new(), received: 0, counted: 0, problem: None }
+    }
+
     fn count(&mut self, bytes: usize, shared: &Shared, headers: &HeaderMap) -> Result<(), Problem> {
         self.received += bytes;
         if self.received <= UNCOUNTED_BYTES_MAX {
@@ -62,6 +67,20 @@ impl Share {
         }
         *held.entry(self.submitter.clone()).or_default() += more;
         self.counted = self.received;
+        Ok(())
+    }
+
+    /// Each reader may have one reply of any length, so that no list is too long to get.
+    fn count_reply(&mut self, reader: String, bytes: usize) -> Result<(), Problem> {
+        let mut held = self.budget.0.lock().unwrap();
+        let (own, all) = (held.get(&reader).copied().unwrap_or(0), held.values().sum::<usize>());
+        if own > 0 && !has_room(own + bytes, all + bytes) {
+            return Err(
+                Cause::Unavailable.because("too many long replies are under way; try again in a moment")
+            );
+        }
+        held.insert(reader.clone(), own + bytes);
+        (self.submitter, self.counted) = (reader, bytes);
         Ok(())
     }
 }
@@ -89,8 +108,7 @@ pub(super) async fn limit(
     if request.body().is_end_stream() {
         return next.run(request).await;
     }
-    let share = Share { budget, submitter: String::new(), received: 0, counted: 0, problem: None };
-    let (share, (head, body)) = (Arc::new(Mutex::new(share)), request.into_parts());
+    let (share, (head, body)) = (Arc::new(Mutex::new(Share::of(budget))), request.into_parts());
     let reading = (body.into_data_stream(), share.clone(), shared, head.headers.clone());
     let counted = stream::try_unfold(reading, async |(mut body, share, shared, headers)| {
         let verdict = match timeout(SILENCE_MAX, body.next()).await {
@@ -107,6 +125,37 @@ pub(super) async fn limit(
     let response = next.run(Request::from_parts(head, Body::from_stream(counted))).await;
     let problem = share.lock().unwrap().problem.take();
     problem.map_or(response, IntoResponse::into_response)
+}
+
+/// A reply's bytes, which have their share for as long as the connection keeps any of them.
+struct CountedReply {
+    bytes: Bytes,
+    _share: Share,
+}
+
+impl AsRef<[u8]> for CountedReply {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Only what a token reads is counted. The public's replies, and those to commands, do not grow with the ledger.
+pub(super) async fn limit_replies(
+    State((shared, budget)): State<(Arc<Shared>, BodyBudget)>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let (is_read, headers) = (request.method().is_safe(), request.headers().clone());
+    let response = next.run(request).await;
+    let is_long = response.body().size_hint().exact().is_some_and(|bytes| bytes > UNCOUNTED_BYTES_MAX as u64);
+    let Some(Ok(reader)) = (is_read && is_long).then(|| auth::known_name(&shared, &headers)) else {
+        return Ok(response);
+    };
+    let (head, body) = response.into_parts();
+    let bytes = to_bytes(body, usize::MAX).await.map_err(|why| Cause::Unavailable.because(why))?;
+    let mut share = Share::of(budget);
+    share.count_reply(reader, bytes.len())?;
+    Ok(Response::from_parts(head, Bytes::from_owner(CountedReply { bytes, _share: share }).into()))
 }
 
 #[cfg(test)]

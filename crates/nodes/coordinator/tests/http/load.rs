@@ -44,3 +44,27 @@ async fn an_api_with_a_port_of_its_own_does_not_run_on_rafts_threads() {
     stream.write_all(b"GET /v1/openapi.json HTTP/1.1\r\nHost: grid\r\n\r\n").unwrap();
     stream.read_exact(&mut [0; 12]).unwrap();
 }
+
+#[tokio::test]
+async fn long_lists_that_are_never_read_hold_bounded_memory_and_keep_nobody_else_out() {
+    let (grid, http) = (Grid::start().await, reqwest::Client::new());
+    for batch in 0..60 {
+        let new = |number| serde_json::json!({ "account": format!("{batch:032}{number:032}") });
+        let request = http.post(format!("{}/v1/invitations", grid.url)).bearer_auth(ROOT_TOKEN);
+        let invitations: Vec<_> = (0..1000).map(new).collect();
+        request.json(&invitations).send().await.unwrap().error_for_status().unwrap();
+    }
+    let [eve, ada] = ["eve", "ada"].map(|name| grid.root.create_token(name, Scope::Read));
+    let (eve, ada) = (eve.await.unwrap().token, ada.await.unwrap().token);
+    let list = async |token: &str| {
+        http.get(format!("{}/v1/accounts", grid.url)).bearer_auth(token).send().await.unwrap()
+    };
+    let mut unread = Vec::new();
+    while let Ok(reply) = list(&eve).await.error_for_status() {
+        unread.push(reply);
+        assert!(unread.len() < 100, "the unread lists have no bound");
+    }
+    assert_eq!(list(&ada).await.json::<Vec<Value>>().await.unwrap().len(), 60_000);
+    drop(unread);
+    while !list(&eve).await.status().is_success() {}
+}
