@@ -18,7 +18,7 @@
 | Three copies of input from five notaries. | Kept. The section on quotas was wrong. |
 | An upload waits out a full store. | Kept for one that has begun. The guide says that new ones are refused, and that a lost part stops it. |
 | Jobs do not hold up others'. | Kept for slots and for thousands of tiny jobs. What is left is among [the known issues](../../tests/known-bugs/README.md#lesser-known-issues). |
-| No message takes unbounded memory. | Kept: requests, open connections and the ledger have bounds. A worker's QUIC connections that are closing are bounded only by the rate of handshakes, as [the threat model](../../docs/threat-model.md#hostile-workers) says. To count them would let one address keep every reader out. |
+| No message takes unbounded memory. | Kept: requests, open connections and the ledger have bounds. So have [a worker's QUIC connections that are closing](closing-connections-exhaust-memory.md). |
 | Submitters share a notary equally. | Kept: [compiling is charged](compiling-is-free.md). |
 | A revoked token stops working. | Kept: its transfers end. |
 | A name picks one job, and one's own. | Kept. |

@@ -5,7 +5,8 @@
 //! validation (RFC 9000, 8.1), in a round trip that punching a hole takes anyway.
 //!
 //! A worker that begins more handshakes than it can finish spends its CPU on callers who have already given up. So
-//! handshakes run in a [`ConnectionLimiter`], and a dial that finds no slot is ignored too. Its caller repeats it.
+//! handshakes run in a [`ConnectionLimiter`], and a dial that finds no slot is ignored too. Its caller repeats it. So is one for
+//! which the [`Census`] has no room.
 
 use std::sync::{
     Arc,
@@ -13,12 +14,13 @@ use std::sync::{
 };
 
 use assay_limits::ConnectionLimiter;
-use quinn::Incoming;
+use quinn::{Incoming, ServerConfig};
 use tokio::{sync::mpsc, task::JoinSet, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Connection,
+    census::Census,
     junk::JunkMeter,
     quic::HANDSHAKE_TIMEOUT,
     rendezvous::Rendezvous,
@@ -39,6 +41,7 @@ impl Listener {
     /// Without `quic`, nothing ever arrives.
     pub(crate) fn new(
         quic: Option<(quinn::Endpoint, Arc<Rendezvous>)>,
+        config: ServerConfig,
         handshakes_max: usize,
         connections_max: usize,
     ) -> Self {
@@ -48,13 +51,15 @@ impl Listener {
         let accepting = tokio::spawn(async move {
             let Some((quic, rendezvous)) = quic else { return std::future::pending().await };
             let mut handshakes = ConnectionLimiter::new(handshakes_max);
+            let census = Census::new(config, handshakes_max + connections_max, connections_max);
             while let Some(dial) = quic.accept().await {
                 let origin = dial.remote_address().ip().into();
                 if rendezvous.is_expected(dial.remote_address(), &dial.orig_dst_cid())
                     && handshakes.has_room_for(origin)
+                    && let Some(config) = census.admit(origin)
                 {
                     let junk = rendezvous.socket.junk.clone();
-                    handshakes.spawn(origin, shake_hands(dial, slots.clone(), junk, deliver.clone()));
+                    handshakes.spawn(origin, shake_hands(dial, config, slots.clone(), junk, deliver.clone()));
                 } else {
                     ignored.fetch_add(1, Relaxed);
                     dial.ignore();
@@ -94,10 +99,12 @@ impl Listener {
 
 async fn shake_hands(
     dial: Incoming,
+    config: Arc<ServerConfig>,
     slots: Arc<Slots>,
     junk: Arc<JunkMeter>,
     deliver: mpsc::Sender<Connection>,
 ) {
+    let Ok(dial) = dial.accept_with(config) else { return };
     let Ok(Ok(quic)) = timeout(HANDSHAKE_TIMEOUT, dial).await else { return };
     let Some(slot) = slots.take(&quic) else {
         return quic.close(0u32.into(), FULL);

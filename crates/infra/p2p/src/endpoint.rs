@@ -175,7 +175,17 @@ impl Endpoint {
     /// that is not [vouched for](Connection::vouch). An endpoint has one listener at a time.
     pub fn listen(&self, connections_max: usize) -> Listener {
         let quic = self.0.udp.as_ref().map(|udp| (udp.quic.clone(), udp.rendezvous.clone()));
-        Listener::new(quic, self.0.config.handshakes_max, connections_max)
+        Listener::new(
+            quic,
+            quic::server_config(&self.0.identity),
+            self.0.config.handshakes_max,
+            connections_max,
+        )
+    }
+
+    /// How many connections QUIC has in memory, with those that are being opened or closed.
+    pub fn connections_kept(&self) -> usize {
+        self.0.udp.as_ref().map_or(0, |udp| udp.quic.open_connections())
     }
 
     /// What strangers have sent since this was last called. It is negative if some of them have turned out to be wanted.

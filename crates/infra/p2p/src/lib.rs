@@ -14,6 +14,7 @@
 mod accept;
 #[cfg(target_os = "linux")]
 mod arrival;
+mod census;
 mod congestion;
 mod connection;
 mod dial_pacer;

@@ -1,9 +1,13 @@
 //! Callers who show no right to call. Other systems than Linux have only one loopback address.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use assay_p2p::{Config, Endpoint};
-use tokio::time::timeout;
+use assay_protocol::Peer;
+use tokio::{
+    net::UdpSocket,
+    time::{sleep, timeout},
+};
 
 use crate::{PATIENCE, new_key};
 
@@ -33,6 +37,42 @@ async fn a_stranger_who_takes_every_connection_keeps_no_reader_out_and_evicts_no
     timeout(PATIENCE, listener.accept()).await.unwrap().unwrap();
     assert!(working.iter().all(|(_, accepted)| !accepted.is_closed()));
     assert_eq!(kept.iter().filter(|(_, accepted)| accepted.is_closed()).count(), 5);
+}
+
+/// Where `caller` reaches `callee` from 127.0.0.2, with a round trip of `delay`.
+async fn detour(caller: &Endpoint, callee: &Endpoint, delay: Duration) -> Peer {
+    let socket = Arc::new(UdpSocket::bind("127.0.0.2:0").await.unwrap());
+    let peer = Peer::open(callee.id(), vec![socket.local_addr().unwrap()]);
+    let (caller, callee, mut packet) = (caller.peer().addresses[0], callee.peer().addresses[0], [0; 2048]);
+    tokio::spawn(async move {
+        while let Ok((bytes, from)) = socket.recv_from(&mut packet).await {
+            let (socket, packet) = (socket.clone(), packet[..bytes].to_vec());
+            tokio::spawn(async move {
+                sleep(delay / 2).await;
+                socket.send_to(&packet, if from == caller { callee } else { caller }).await
+            });
+        }
+    });
+    peer
+}
+
+/// QUIC keeps a closed connection for about nine round trips, and the caller decides how long those are.
+#[tokio::test]
+async fn connections_that_a_stranger_leaves_closing_are_bounded_and_keep_no_reader_out() {
+    const LIMIT: usize = 8;
+    let holder = Endpoint::bind(&Config { handshakes_max: LIMIT, ..Config::loopback() }, &new_key()).unwrap();
+    tokio::spawn(holder.listen(LIMIT).serve(async |connection| connection.closed().await));
+    let stranger = at(2);
+    let far = detour(&stranger, &holder, Duration::from_secs(1)).await;
+    for _ in 0..200 {
+        let (stranger, far) = (stranger.clone(), far.clone());
+        tokio::spawn(async move { stranger.connect(&far).await.map(drop) });
+        sleep(Duration::from_millis(40)).await;
+        assert!(holder.connections_kept() <= 3 * LIMIT, "closing connections have no bound");
+    }
+    at(3).connect(&holder.peer()).await.unwrap();
+    // Its address is let in again, once they have closed.
+    timeout(PATIENCE, async { while stranger.connect(&holder.peer()).await.is_err() {} }).await.unwrap();
 }
 
 #[tokio::test]
