@@ -209,7 +209,7 @@ A limit was also often written into the documents where a few lines would have m
 | [old-worker-cannot-read-roster](old-worker-cannot-read-roster.md) | A worker of 0.3.0 could not find a grid whose coordinators had changed |
 | [one-address-stalls-published-results](one-address-stalls-published-results.md) | One address stalled every published result for everybody |
 | [one-reducer-forwards-the-shuffle](one-reducer-forwards-the-shuffle.md) | One PC that loses UDP has the whole shuffle forwarded |
-| [one-way-split](one-way-split.md) | Jobs are slow while one site's notaries cannot dial the other's |
+| [one-way-split](one-way-split.md) | Jobs were slow while one site's notaries could not dial the other's |
 | [open-upload-takes-all-disks](open-upload-takes-all-disks.md) | An upload that was never closed filled the volunteers' disks, and stopped other jobs |
 | [open-uploads-count-as-wide](open-uploads-count-as-wide.md) | An idle grid refused a submitter's 531st `job open` |
 | [orphaned-imports](orphaned-imports.md) | Imports whose clients had gone read on, and exhausted a notary's memory |

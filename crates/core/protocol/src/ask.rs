@@ -96,7 +96,7 @@ pub enum Trouble {
     },
     /// No copy is left of something that each of these jobs needs while it runs.
     LostWhileRunning(Vec<JobId>),
-    /// Too few others reach this notary for it to be on a side that can save.
+    /// Too few others reach this notary, and are reached by it, for it to be on a side that can save.
     Unreached(NodeId),
 }
 

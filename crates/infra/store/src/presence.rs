@@ -7,7 +7,7 @@
 use std::{
     sync::{
         Mutex,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -28,6 +28,8 @@ use crate::{
 const PING_EVERY: Duration = Duration::from_millis(750);
 /// How long the detector takes to suspect a notary.
 pub(crate) const SUSPECT_AFTER: Duration = PING_EVERY.checked_mul(HEARTBEATS_MISSED_MAX).unwrap();
+/// A notary that answers this many of our pings, and sends none, cannot connect to us. A pause or a full link holds up both.
+pub(crate) const ONE_WAY_AFTER_PINGS: u32 = 2 * HEARTBEATS_MISSED_MAX;
 /// It is longer than a reboot, since copying a notary's share takes hours.
 const WRITE_OFF_AFTER: Duration = Duration::from_secs(600);
 
@@ -37,6 +39,8 @@ pub(crate) struct Presence {
     refuses_pings: AtomicBool,
     /// When its last ping came here.
     pinged_us_at: Mutex<Instant>,
+    /// How many of ours it has answered since.
+    pings_unreturned: AtomicU32,
     has_answered: AtomicBool,
     is_written_off_by_another: AtomicBool,
     silent_since: watch::Sender<Option<Instant>>,
@@ -58,6 +62,7 @@ impl Presence {
             detector: Mutex::new(FailureDetector::new(Duration::ZERO, PING_EVERY)),
             refuses_pings: AtomicBool::new(false),
             pinged_us_at: Mutex::new(Instant::now()),
+            pings_unreturned: AtomicU32::new(0),
             has_answered: AtomicBool::new(false),
             is_written_off_by_another: AtomicBool::new(false),
             silent_since: watch::Sender::new(None),
@@ -78,6 +83,17 @@ impl Presence {
 
     pub fn pinged_us(&self) {
         *self.pinged_us_at.lock().unwrap() = Instant::now();
+        self.pings_unreturned.store(0, Relaxed);
+    }
+
+    pub fn answered_our_ping(&self) {
+        self.pings_unreturned.fetch_add(1, Relaxed);
+        self.heard();
+    }
+
+    /// Whether we can connect to it, and it cannot connect to us.
+    pub fn is_one_way(&self) -> bool {
+        self.pings_unreturned.load(Relaxed) >= ONE_WAY_AFTER_PINGS && !self.is_suspect()
     }
 
     /// Whether it can connect to us. That we can connect to it says nothing of that.
@@ -163,7 +179,7 @@ impl PeerStore {
                     volume.repair_trigger.look_again();
                 }
                 has_started = false;
-                presence.heard();
+                presence.answered_our_ping();
                 presence.missed_writes.fetch_sub(missed, Relaxed);
             }
             self.reconsider(volume);

@@ -47,6 +47,9 @@ pub enum Withdrawal {
     /// It could save, but the notaries that it cannot reach are more, and could not read that. It still serves what its side holds.
     #[error("withdrawn, because the notaries are split, and most are on the other side: fix the network")]
     Outnumbered,
+    /// It reaches the others, but enough to go on without it cannot connect to it, and could not read what it saved.
+    #[error("withdrawn, because other notaries cannot connect to it: open its port to them")]
+    Undialled,
     /// It can neither save nor read, and another notary can.
     #[error(
         "withdrawn, because the bucket does not answer it, though it answers another notary: fix this host's network or its keys"
@@ -193,15 +196,18 @@ impl Store {
         self.withdrawal.send_replace(Some(Withdrawal::StoreLeft));
     }
 
-    /// Whether those that do not answer are enough to go on as a second store. They may as well be dead. It does not
-    /// depend on who is draining, of which the other side may have heard more.
+    /// Whether those that do not answer, or cannot connect to us, are enough to go on as a second store. They may as well be dead.
+    /// It does not depend on who is draining, of which the other side may have heard more.
     pub fn may_be_split(&self) -> bool {
-        self.peers.iter().filter(|peer| peer.presence.is_suspect()).count() >= INPUT_COPIES_MIN
+        let apart = self.peers.iter().filter(|peer| peer.presence.is_suspect() || peer.presence.is_one_way());
+        apart.count() >= INPUT_COPIES_MIN
     }
 
-    /// Whether too few others reach this notary for it to be on a side that can save.
+    /// Whether too few others reach this notary, and are reached by it, for it to be on a side that can save.
     pub fn is_unreached(&self) -> bool {
-        1 + self.peers.iter().filter(|peer| peer.presence.reaches_us()).count() < self.quorum()
+        let linked =
+            self.peers.iter().filter(|peer| peer.presence.reaches_us() && !peer.presence.is_suspect());
+        1 + linked.count() < self.quorum()
     }
 
     /// Tells the store which notaries the coordinators have online, and so which of the silent ones are at work elsewhere.
@@ -214,12 +220,18 @@ impl Store {
                 .map(|peer| peer.id())
         };
         let ours: Vec<_> = ids(false).chain([self.me]).collect();
-        // One whose pings still come is behind a firewall. It sees no split, and clients may not reach it either.
+        // One whose pings still come is behind a firewall. Clients may not reach it either, so it is the one to give way.
         let is_split_off =
             |id: &NodeId| self.peers.iter().any(|it| it.id() == *id && !it.presence.reaches_us());
         let theirs: Vec<_> = ids(true).filter(|id| online.contains(id) && is_split_off(id)).collect();
-        self.is_outnumbered
-            .store(is_outnumbered(ours, theirs, draining, self.quorum_without(draining)), Relaxed);
+        let shut_out = self.peers.iter().filter(|peer| peer.presence.is_one_way()).map(|peer| peer.id());
+        let shut_out = shut_out.filter(|id| online.contains(id) && !draining.contains(id));
+        let quorum = self.quorum_without(draining);
+        *self.split.lock().unwrap() = if shut_out.count() >= quorum {
+            Some(Withdrawal::Undialled)
+        } else {
+            is_outnumbered(ours, theirs, draining, quorum).then_some(Withdrawal::Outnumbered)
+        };
     }
 
     async fn keep_checking(&self) {
@@ -227,10 +239,9 @@ impl Store {
             sleep(CHECK_EVERY).await;
             let in_reach = 1 + self.peers.iter().filter(|peer| !peer.presence.is_suspect()).count();
             let cut_off = (in_reach < self.quorum()).then_some(Withdrawal::CutOff);
-            let outnumbered = self.is_outnumbered.load(Relaxed).then_some(Withdrawal::Outnumbered);
+            let split = self.split.lock().unwrap().clone();
             let no_bucket = self.bucket.is_cut_off.load(Relaxed).then_some(Withdrawal::BucketCutOff);
-            let withdrawal =
-                self.disk_fault().map(Withdrawal::Disk).or(cut_off).or(outnumbered).or(no_bucket);
+            let withdrawal = self.disk_fault().map(Withdrawal::Disk).or(cut_off).or(split).or(no_bucket);
             self.withdrawal.send_if_modified(|present| {
                 if *present == withdrawal || *present == Some(Withdrawal::StoreLeft) {
                     return false;
@@ -284,20 +295,29 @@ mod tests {
         assert!(is_outnumbered(many.into(), few.into(), many, 2));
     }
 
-    /// Expected to fail: see journal/bugs/one-way-split.md. The others do not give way to it, so it should give way to them.
+    /// The others do not give way to it, so it gives way to them, but only while they are enough to go on.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "nobody withdraws")]
     async fn a_side_that_the_other_cannot_dial_withdraws() {
         let keys: Vec<_> = (0..6).map(|seed| assay_commitment::SecretKey::from_bytes([seed; 32])).collect();
         let ids: Vec<_> = keys.iter().map(|key| key.id()).collect();
         let peers: Vec<_> = ids.iter().map(|&id| assay_protocol::Peer::open(id, Vec::new())).collect();
         let dir = tempfile::tempdir().unwrap();
         let store = Store::on_disks(dir.path(), &keys[0], &peers).unwrap();
+        let verdict = |online, draining| {
+            store.note_online(online, draining);
+            store.split.lock().unwrap().clone()
+        };
         sleep(Duration::from_secs(10)).await;
-        store.peers.iter().for_each(|peer| peer.presence.heard());
-        store.peers[..2].iter().for_each(|peer| peer.presence.pinged_us());
-        store.note_online(&ids, &[]);
-        assert!(store.is_outnumbered.load(Relaxed), "nobody withdraws");
+        for _ in 0..crate::presence::ONE_WAY_AFTER_PINGS {
+            assert_eq!(verdict(&ids, &[]), None, "it was only paused");
+            store.peers.iter().for_each(|peer| peer.presence.answered_our_ping());
+            store.peers[..2].iter().for_each(|peer| peer.presence.pinged_us());
+        }
+        assert!(store.may_be_split());
+        assert_eq!(verdict(&ids, &[]), Some(Withdrawal::Undialled));
+        assert_eq!([verdict(&ids[..5], &[]), verdict(&ids, &ids[5..])], [None, None]);
+        store.peers[4].presence.pinged_us();
+        assert_eq!(verdict(&ids, &[]), None);
     }
 
     /// Each side has had the settings that drain a notary of its own, and the leader has had one of those.
@@ -316,7 +336,7 @@ mod tests {
             tokio::time::timeout(Duration::from_secs(10), watching).await.unwrap_err();
             assert!(store.may_be_split());
             store.note_online(&ids, &ids[1..2]);
-            withdrawn.push(store.is_outnumbered.load(Relaxed));
+            withdrawn.push(store.split.lock().unwrap().is_some());
         }
         assert_eq!(withdrawn, [true, false]);
     }

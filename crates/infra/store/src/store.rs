@@ -68,7 +68,7 @@ pub struct Store {
     pub(crate) repair_state: Mutex<RepairState>,
     pub(crate) disk: DiskProbe,
     pub(crate) bucket: BucketProbe,
-    pub(crate) is_outnumbered: AtomicBool,
+    pub(crate) split: Mutex<Option<Withdrawal>>,
     pub(crate) withdrawal: watch::Sender<Option<Withdrawal>>,
     /// The bytes of objects that other notaries have read from this one.
     pub(crate) served_bytes: AtomicU64,
@@ -147,7 +147,7 @@ impl Store {
             repair_state: Mutex::default(),
             disk: DiskProbe::default(),
             bucket: BucketProbe::default(),
-            is_outnumbered: AtomicBool::new(false),
+            split: Mutex::default(),
             served_bytes: AtomicU64::new(0),
             format: AtomicU32::new(0),
             withdrawal: watch::Sender::new(None),
