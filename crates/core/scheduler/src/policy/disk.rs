@@ -39,7 +39,8 @@ pub(crate) fn is_spare_on_notary(state: &State, job: &Job, id: TaskId) -> bool {
     // A notary's own run of it may be on its way into the ledger.
     state.attempts_at(job.id, id).all(|it| it.pool != SlotPool::Notary)
         && state.stage(job.id, id.stage).demand.of(id.index).worst_reader().is_none()
-        && needs::need_to_read(job, id).is_none()
+        // If that run is yet to be checked or stored, workers have failed at the task, and may withhold it again.
+        && !(job.task(id).adjudicated && needs::need_to_read(job, id).is_some())
         && (state.holders(job, id).any(is_steady) || is_unneeded(state, job, id))
 }
 

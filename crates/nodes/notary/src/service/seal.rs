@@ -2,6 +2,9 @@
 //!
 //! The finding is reported last. By the time the ledger hears that a seal holds, all that later steps need of this output
 //! is in the store, so they do not depend on this notary's staying alive.
+//!
+//! The notary holds the output for the next stage only once all is saved. The leader hears of that copy through the finding,
+//! so one that a refused save had left behind would take up a full disk until its job ended.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -58,10 +61,11 @@ impl Notary {
         match next.filter(|&next| job.pipeline.stage(next).proof_method == ProofMethod::Seal) {
             Some(next) if !seal.reads_inputs(next) => {
                 let saving = self.save_implied(&job, &keys, task, &implied);
-                tokio::try_join!(saving, self.keep_output(attempt, pieces, false))?;
+                tokio::try_join!(saving, self.save_output(attempt, &pieces, false))?;
             }
-            sealed => self.keep_output(attempt, pieces, sealed.is_some()).await?,
+            sealed => self.save_output(attempt, &pieces, sealed.is_some()).await?,
         }
+        attempt.store_output(pieces).await?;
         self.metrics.seals_held.inc();
         Ok(Finding::Sealed { root, tally_round, holds: true })
     }
@@ -69,20 +73,19 @@ impl Notary {
     pub(super) async fn persist(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let FetchedOutput { root, pieces, .. } = attempt.output().await?;
         let Assignment { task, ref pipeline, .. } = *attempt.assignment();
-        self.keep_output(attempt, pieces, pipeline.feeds_seal_unsealed(task.stage)).await?;
+        self.save_output(attempt, &pieces, pipeline.feeds_seal_unsealed(task.stage)).await?;
+        attempt.store_output(pieces).await?;
         Ok(Finding::Persisted { root })
     }
 
-    /// Saves an output's result files, and holds it for the next stage to read. If that stage's seal reads its
-    /// inputs, they are saved too, until the job ends.
-    async fn keep_output(
+    /// Saves an output's result files. If the next stage's seal reads its inputs, they are saved too, until the job ends.
+    async fn save_output(
         &self,
         attempt: &Attempt,
-        pieces: Vec<Piece>,
+        pieces: &[Piece],
         is_read_by_seal: bool,
     ) -> Result<(), Error> {
         let Assignment { job, task, ref pipeline, .. } = *attempt.assignment();
-        let pieces = &pieces;
         let files = pipeline.extras(task).filter(|(_, extra)| **extra != Extra::Witness).map(|(at, _)| at);
         let consumers = if is_read_by_seal { pipeline.consumers(task).len() as u32 } else { 0 };
         let places: Vec<u32> = files.chain(0..consumers).collect();
@@ -92,8 +95,7 @@ impl Notary {
             self.metrics.result_bytes.inc_by(file.name().bytes);
             Ok::<_, Error>(())
         };
-        let saving = stream::iter(places).map(save).buffer_unordered(SAVES_AT_ONCE).try_collect::<()>();
-        tokio::try_join!(saving, async { Ok(attempt.store_output(pieces.clone()).await?) }).map(drop)
+        stream::iter(places).map(save).buffer_unordered(SAVES_AT_ONCE).try_collect().await
     }
 }
 

@@ -93,6 +93,30 @@ async fn a_result_outlives_its_workers_and_a_notary_and_all_else_is_then_deleted
     assert_eq!(download(&grid, 1, listing).await, expected);
 }
 
+/// The leader would not know of that copy, and so could not have a full notary drop it.
+#[tokio::test]
+async fn an_output_whose_save_is_refused_is_not_left_on_the_notarys_disk() {
+    let (mut grid, worker) = mapped(2).await;
+    let (unsealed, last) = (TaskId::new(1, 1), TaskId::new(3, 0));
+    for task in [grid.stage(1), grid.stage(2), grid.stage(3)].concat() {
+        grid.produce(&worker, task).await;
+    }
+    assert!(grid.seal_holds(0, REDUCER).await);
+    let shelf = grid.configs[0].dir.join("shelf");
+    let held_bytes = || files_under(&shelf).iter().map(|file| file.metadata().unwrap().len()).sum::<u64>();
+    let before = held_bytes();
+    assert!(before > 0, "a sealed output is held");
+
+    grid.stop_notary(1);
+    for (kind, task) in
+        [(AttemptKind::Seal, unsealed), (AttemptKind::Seal, SHARD), (AttemptKind::Persist, last)]
+    {
+        let report = grid.attempt(&grid.notary(0), kind, task).await;
+        assert!(matches!(report, Report::GaveUp { .. }), "{report:?}");
+    }
+    assert_eq!(held_bytes(), before);
+}
+
 #[tokio::test]
 async fn a_listing_that_lacks_an_output_is_not_published() {
     let (mut grid, worker) = mapped(1).await;

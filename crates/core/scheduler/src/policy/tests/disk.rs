@@ -45,6 +45,22 @@ fn the_only_copy_is_given_up_once_its_readers_are_proven() {
 }
 
 #[test]
+fn a_full_notary_gives_up_its_copy_of_an_unsealed_output_only_for_a_steady_workers() {
+    let mut fixture = Fixture::sealed(1);
+    (0..2).for_each(|stage| fixture.commit_stage(stage));
+    fixture.hold(NOTARY, REDUCER);
+    let is_spare = [true, false].map(|is_on_probation| {
+        fixture.change(0, |worker| worker.is_on_probation = is_on_probation);
+        disk::is_spare_on_notary(&fixture.state, &fixture.job, REDUCER)
+    });
+    assert_eq!(is_spare, [false, true]);
+
+    let finding = Finding::Ran { answer: fixture.answer(NOTARY, REDUCER, MB), blame: None, rejection: None };
+    fixture.apply(Command::Finding { job: JOB, task: REDUCER, finding, at: 0 });
+    assert!(!disk::is_spare_on_notary(&fixture.state, &fixture.job, REDUCER), "it has run the task itself");
+}
+
+#[test]
 fn a_copy_is_kept_while_a_task_on_the_same_worker_reads_it() {
     let mut fixture = Fixture::sealed(2);
     (0..2).for_each(|stage| fixture.commit_stage(stage));
