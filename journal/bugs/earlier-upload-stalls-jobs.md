@@ -9,3 +9,4 @@
   A disk that another program had filled could then fail jobs, and so could any token with a large upload. Waiting does less harm. What stays is that `job explain` says how much the uploads hold, and how to make room.
 - **Fix:** No other was built. The grid would have to delete the upload, and tell its owner. That must not be open to any job that writes much, or follow from a disk that something else has filled: a piped upload cannot be sent again, and one that a restore reopened may hold a result. Refusing the job instead needs the notaries' free room in the ledger.
 - **Test:** [earlier-upload-stalls-jobs](../../tests/known-bugs/earlier-upload-stalls-jobs), which is expected to fail. Its result of 105 MB now fits, since [full notaries drop their spare outputs](jobs-deadlock-on-notaries.md), so it has one of 157 MB.
+  `a_result_that_fits_beside_an_earlier_upload_is_stored` has the smaller one, and must pass.

@@ -24,14 +24,16 @@ fn expect_failure(script: &str, symptom: &str) {
     play(script, Some(symptom));
 }
 
-/// With no `symptom`, the bug is mended, and must not show.
+/// With no `symptom`, the bug is mended, and must not show. The script's name may be followed by its flags.
 fn play(script: &str, symptom: Option<&str>) {
     let probe = Command::new("unshare").args(["-nmpf", "--mount-proc", "sh", "-c", PROBE]).output();
     if !probe.is_ok_and(|probe| probe.status.success()) {
         return skip::skip("root, network namespaces, overlayfs, loop devices, iproute2 and nftables");
     }
+    let mut words = script.split(' ');
     let played = Command::new("timeout")
-        .args(["--signal=KILL", SECONDS_MAX, &format!("{SCRIPTS}/{script}")])
+        .args(["--signal=KILL", SECONDS_MAX, &format!("{SCRIPTS}/{}", words.next().unwrap())])
+        .args(words)
         .env("ASSAY", env!("CARGO_BIN_EXE_assay"))
         .env("PYTHONDONTWRITEBYTECODE", "1")
         .output()
@@ -73,6 +75,11 @@ fn an_upload_leaves_the_room_that_a_running_job_has_declared() {
 #[test]
 fn an_earlier_upload_keeps_the_room_that_a_large_result_needs() {
     expect_failure("earlier-upload-stalls-jobs", "beside the upload");
+}
+
+#[test]
+fn a_result_that_fits_beside_an_earlier_upload_is_stored() {
+    play("earlier-upload-stalls-jobs --fits", None);
 }
 
 #[test]
