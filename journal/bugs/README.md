@@ -217,6 +217,7 @@ A limit was also often written into the documents where a few lines would have m
 | [other-url-same-key](other-url-same-key.md) | Another URL under a used key was given the first one's job |
 | [others-serve-during-take-in](others-serve-during-take-in.md) | Data was called lost while a notary was putting it back into the bucket |
 | [out-in-a-path-mixes-samples](out-in-a-path-mixes-samples.md) | Any path with "/out" in it let a command give all records to the first sample |
+| [outage-covers-withholder](outage-covers-withholder.md) | After an outage of the notaries, a job waited a minute for a worker that withheld |
 | [outage-fails-lied-to-job](outage-fails-lied-to-job.md) | An outage of three notaries of six failed a job in which a mapper had lied |
 | [output-exists-and-reads-empty](output-exists-and-reads-empty.md) | A command that looked for its output found it there, and empty |
 | [output-fills-notaries](output-fills-notaries.md) | A kernel that wrote without end filled the notaries' disks again and again |

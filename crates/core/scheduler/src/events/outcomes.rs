@@ -162,6 +162,9 @@ pub(super) fn gave_up(
     soft.notary_failures = soft.notary_failures.saturating_add(counts.into());
     if error.kind.is_transient() {
         note_outage(state, job, error, pool == SlotPool::Notary);
+        if pool == SlotPool::Notary {
+            state.job_mut(job.id).outage_task = Some(task);
+        }
     } else if soft.notary_failures >= failures_max && !retry::reads_unproven_input(job, task) {
         let stage = &job.pipeline.stage(task.stage).name;
         let reason = format!("the notaries cannot finish task {} of stage \"{stage}\": {error}", task.index);

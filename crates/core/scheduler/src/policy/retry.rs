@@ -13,7 +13,7 @@ use super::estimate;
 use crate::{
     Outage,
     params::{OUTSIZED_BYTES_MIN, RETRY_DELAY_MAX, RETRY_DELAY_MIN, UNBELIEVED_ONE_IN},
-    state::{AttemptState, RunnerState, SlotPool, State},
+    state::{AttemptState, ReadProgress, RunnerState, SlotPool, State},
 };
 
 /// Whether the task should wait and be tried again, with nothing counted against it.
@@ -91,7 +91,17 @@ pub(crate) fn are_notaries_out(state: &State, job: JobId) -> bool {
     let is_fresh = |outage: &Outage| state.date().abs_diff(outage.latest) <= 2 * RETRY_DELAY_MAX.as_secs();
     let outage = state.jobs[&job].outage.as_ref().filter(|outage| outage.is_from_notary);
     outage.is_some_and(|outage| outage.error.kind == FailureKind::Unavailable && is_fresh(outage))
+        && !does_retry_await_holders(state, job)
         || state.fleet.ranked(job, SlotPool::Notary).len() == 0
+}
+
+/// Whether the attempt that a notary last gave up is being made again, and now waits for workers. If those withhold, no
+/// notary finishes anything, and so nothing else would show that the outage is over.
+fn does_retry_await_holders(state: &State, job: JobId) -> bool {
+    let mut attempts = state.jobs[&job].outage_task.into_iter().flat_map(|task| state.attempts_at(job, task));
+    attempts.any(|it| {
+        it.pool == SlotPool::Notary && it.reading.as_ref().is_some_and(ReadProgress::awaits_holders)
+    })
 }
 
 /// Whether a worker that cannot get an answer from the notaries is to be believed, and not put on probation. Overloaded

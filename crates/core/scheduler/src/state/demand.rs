@@ -228,6 +228,11 @@ impl ReadProgress {
         self.missing.share(0) == Missing::WHOLE || self.least_missing.is_some()
     }
 
+    /// Whether it lacks something that only a holder can send.
+    pub fn awaits_holders(&self) -> bool {
+        !self.missing.awaits_store && self.lacking().next().is_some()
+    }
+
     /// Whether none of this task's output has arrived.
     pub fn has_nothing_of(&self, index: u32) -> bool {
         self.missing.share(index - self.first) == Missing::WHOLE

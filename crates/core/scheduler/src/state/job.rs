@@ -32,8 +32,10 @@ pub(crate) struct JobState {
     /// The size of the outputs that were to be forwarded because each account's readers could not reach them.
     pub forwarded_for_bytes: BTreeMap<AccountId, u64>,
     pub outage: Option<Outage>,
+    /// The task at which a notary last failed for an outage.
+    pub outage_task: Option<TaskId>,
     pub room: Room,
-    /// The notaries for whose disks a task's output has turned out too large.
+    /// The notaries for which a task's output or module has turned out too large.
     pub too_large_for: BTreeSet<(TaskId, NodeId)>,
     /// The accounts that ran a task, or held its output, when the backstop found it overdue.
     pub overdue_accounts: BTreeSet<AccountId>,
@@ -240,6 +242,7 @@ impl JobState {
             forwarded_bytes: BTreeMap::new(),
             forwarded_for_bytes: BTreeMap::new(),
             outage: None,
+            outage_task: None,
             room: Room { moved_at: now, ..Room::default() },
             too_large_for: BTreeSet::new(),
             overdue_accounts: BTreeSet::new(),
@@ -251,6 +254,7 @@ impl JobState {
 
     pub(super) fn fit_to_final_pipeline(&mut self, job: &Job, now: Duration) {
         let (mappers, fresh) = (job.pipeline.stage(0).tasks, Self::new(job, now));
+        self.outage_task.take_if(|task| !job.pipeline.contains(*task));
         self.stages.truncate(2);
         self.stages.extend(fresh.stages.into_iter().skip(2));
         let spare = self.stages[0].tasks.split_off(mappers as usize);

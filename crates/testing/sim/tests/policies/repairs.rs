@@ -59,6 +59,19 @@ fn an_outage_is_retried_ever_less_often() {
     assert!((10..40).contains(&attempts(&grid, job, 1, AttemptKind::Seal).len()));
 }
 
+/// No notary finishes anything after the outage, since all that is left to check is withheld.
+#[test]
+fn a_withholder_is_not_covered_by_an_outage_that_has_ended() {
+    let mut grid = grid(4);
+    grid.set_store_fault(Some(FailureKind::Unavailable));
+    let job = grid.submit(job(1e6, 1, 1));
+    let holder = producer(&mut grid, job, FIRST_REDUCER);
+    wait(&mut grid, |grid| grid.activity().jobs[&job].outage.is_some());
+    grid.set_store_fault(None);
+    grid.set_behaviour(holder, Behaviour::Withholds);
+    assert!(grid.run_until(MINUTE / 2, |grid| grid.is_right(job)), "{:?}", grid.activity());
+}
+
 #[test]
 fn a_strangers_claim_to_hold_an_output_does_not_put_off_its_restoration() {
     for (leave, patience) in DEPARTURES {
