@@ -36,12 +36,14 @@ pub enum FailureKind {
     Program,
     /// The task's own output has filled a notary's disk.
     OutputTooLarge,
+    /// Compiling a user's module takes more memory than it may, on this notary's kind of processor.
+    ModuleTooLarge,
 }
 
 impl FailureKind {
     /// Whether time, or an operator, can mend it. Such a failure fails no job, unless a user's output fits on no notary.
     pub fn is_transient(self) -> bool {
-        !matches!(self, Self::InputsLost | Self::Program)
+        !matches!(self, Self::InputsLost | Self::Program | Self::ModuleTooLarge)
     }
 
     /// An error of this kind.

@@ -60,15 +60,16 @@ impl From<Fault> for Error {
     fn from(fault: Fault) -> Self {
         match fault {
             Fault::Rejected(why) => Self::Invalid(why),
-            Fault::Local(cause) => {
-                TooLargeToCompile::within(&cause).map_or_else(|| cause.into(), Self::Uncompilable)
-            }
+            Fault::Local(cause) => cause.into(),
         }
     }
 }
 
 impl From<io::Error> for Error {
     fn from(cause: io::Error) -> Self {
+        if let Some(too_large) = TooLargeToCompile::within(&cause) {
+            return Self::Uncompilable(too_large);
+        }
         match cause.downcast::<assay_store::Error>() {
             Ok(error) => Self::Store(error),
             Err(cause) => match (cause.kind(), AttemptError::from(cause)) {
@@ -102,7 +103,8 @@ impl From<Error> for io::Error {
             Error::Store(assay_store::Error::Full) => {
                 return Self::new(io::ErrorKind::StorageFull, FailureKind::Unavailable.because(error));
             }
-            Error::Invalid(_) | Error::Uncompilable(_) => FailureKind::Program,
+            Error::Invalid(_) => FailureKind::Program,
+            Error::Uncompilable(_) => FailureKind::ModuleTooLarge,
             Error::Lost(_)
             | Error::OutputsLost(_)
             | Error::Store(assay_store::Error::Missing(_) | assay_store::Error::Corrupt(_)) => {

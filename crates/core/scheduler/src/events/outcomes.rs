@@ -1,6 +1,7 @@
 //! How attempts end: with an outcome that the ledger takes or refuses, or by being given up.
 
 use assay_commitment::NodeId;
+use assay_dataflow::TaskId;
 use assay_ledger::{Command, Job, Ledger, Outcome};
 use assay_protocol::{AttemptError, AttemptId, AttemptKind, FailureKind};
 
@@ -142,12 +143,7 @@ pub(super) fn gave_up(
         if state.fleet.get(runner).is_some_and(|notary| retry::is_too_large(job, task, notary, error.kind)) {
             state.job_mut(job.id).too_large_for.insert((task, runner));
             if retry::fits_no_notary(state, job, task) {
-                let reason = format!(
-                    "the output of task {} of stage \"{}\" fits on no notary's disk: {error}. \
-                     Have the task write less, or ask the operator for more room",
-                    task.index,
-                    job.pipeline.stage(task.stage).name
-                );
+                let reason = why_too_large(job, task, &error);
                 state.propose_once(
                     ProposalId::Fail(job.id),
                     Command::Fail { job: job.id, reason, at: state.date() },
@@ -169,6 +165,19 @@ pub(super) fn gave_up(
         let stage = &job.pipeline.stage(task.stage).name;
         let reason = format!("the notaries cannot finish task {} of stage \"{stage}\": {error}", task.index);
         state.propose_once(ProposalId::Fail(job.id), Command::Fail { job: job.id, reason, at: state.date() });
+    }
+}
+
+fn why_too_large(job: &Job, task: TaskId, error: &AttemptError) -> String {
+    let (index, stage) = (task.index, &job.pipeline.stage(task.stage).name);
+    match error.kind {
+        FailureKind::ModuleTooLarge => {
+            format!("no notary can compile a module of stage \"{stage}\": {error}")
+        }
+        _ => format!(
+            "the output of task {index} of stage \"{stage}\" fits on no notary's disk: {error}. \
+             Have the task write less, or ask the operator for more room"
+        ),
     }
 }
 

@@ -63,17 +63,19 @@ pub(crate) fn may_be_padded(
 }
 
 /// Whether a notary has failed because the true output of a user's task is too large for its disk, and not because that is
-/// full. A built-in program's output is bounded by its input, which the operator has made room for.
+/// full, or because a user's module is too large to compile. A built-in program's output is bounded by its input, which the
+/// operator has made room for.
 pub(crate) fn is_too_large(job: &Job, task: TaskId, notary: &RunnerState, failure: FailureKind) -> bool {
     // A notary has the output as it came, and the copy that it holds.
     let cannot_take_in = job.is_confirmed(task)
         && job.task(task).output.as_ref().is_some_and(|output| output.bytes > notary.disk_bytes / 2);
     job.pipeline.stage(task.stage).budget.is_some()
         && !reads_unproven_input(job, task)
-        && (failure == FailureKind::OutputTooLarge || failure == FailureKind::DiskFull && cannot_take_in)
+        && (matches!(failure, FailureKind::OutputTooLarge | FailureKind::ModuleTooLarge)
+            || failure == FailureKind::DiskFull && cannot_take_in)
 }
 
-/// Whether the task's output has been too large for every notary of the grid.
+/// Whether the task has been too large for every notary of the grid.
 pub(crate) fn fits_no_notary(state: &State, job: &Job, task: TaskId) -> bool {
     let mut notaries = state.fleet.ranked(job.id, SlotPool::Notary);
     let refusals = state.jobs[&job.id].too_large_for.iter().filter(|&&(of, _)| of == task).count();

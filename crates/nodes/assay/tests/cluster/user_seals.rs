@@ -362,16 +362,38 @@ fn cancelling_a_job_stops_the_compiling_of_its_modules() {
     Words::new().expect_result(&cluster);
 }
 
+/// A module whose kernel and seals do nothing. If it `is_greedy`, it is admitted, but takes too much memory to compile.
+fn idle_module(is_greedy: bool) -> Vec<u8> {
+    let calling = "(func (call $f) (call $f) (call $f) (call $f))".repeat(8000);
+    let largest = format!("(func (param f32) (result f32) local.get 0 {})", "f32.sqrt ".repeat(65_000));
+    let more = if is_greedy { format!("(func $f) {calling} {largest}") } else { String::new() };
+    let exports = r#"(export "hog") (export "hog_check") (export "hog_implies") (export "hog_tally")"#;
+    let kernel = format!("(func {exports} (param i32 i32 i32 i32))");
+    wat::parse_str(format!(r#"(module (memory (export "memory") 1) {kernel} {more})"#)).unwrap()
+}
+
+#[test]
+fn a_job_fails_once_each_notary_has_found_its_module_too_large_to_compile() {
+    let (cluster, words) = (cluster("--notaries 2 --workers 1 --audit-rate 0"), Words::new());
+    fs::write(words.path("greedy.wasm"), idle_module(true)).unwrap();
+    fs::write(words.path("modest.wasm"), idle_module(false)).unwrap();
+    for (kernel, seal) in [("greedy", "modest"), ("modest", "greedy")] {
+        let modules = format!("module = '{kernel}.wasm', seal_module = '{seal}.wasm'");
+        let stage = format!("name = 'hog', {modules}, tasks = 1, files = ['out'], seal = 'check'");
+        fs::write(words.path("sealed.toml"), format!("input.split = 'lines'\nstage = [{{ {stage} }}]"))
+            .unwrap();
+        let job = cluster.submit(words.args()).unwrap();
+        let failure = || Ok(cluster.status(job)?.failure);
+        let reason = until("it to fail", Duration::from_secs(900), failure).unwrap();
+        assert!(reason.contains("no notary can compile") && reason.contains("over 256 MiB"), "{reason}");
+    }
+}
+
 /// A part is tallied before there is a job that could fail.
 #[test]
 fn an_upload_whose_seal_takes_too_much_memory_to_compile_is_refused() {
     let (cluster, words) = (cluster("--notaries 1 --workers 0"), Words::new());
-    let calling = "(func (call $f) (call $f) (call $f) (call $f))".repeat(8000);
-    let largest = format!("(func (param f32) (result f32) local.get 0 {})", "f32.sqrt ".repeat(65_000));
-    let kernel =
-        r#"(func (export "hog") (export "hog_implies") (export "hog_tally") (param i32 i32 i32 i32))"#;
-    let text = format!(r#"(module (memory (export "memory") 1) {kernel} (func $f) {calling} {largest})"#);
-    fs::write(words.path("hog.wasm"), wat::parse_str(text).unwrap()).unwrap();
+    fs::write(words.path("hog.wasm"), idle_module(true)).unwrap();
     let stage = "name = 'hog', module = 'hog.wasm', tasks = 1, files = ['out'], seal = 'tally'";
     fs::write(words.path("sealed.toml"), format!("input.split = 'lines'\nstage = [{{ {stage} }}]")).unwrap();
     let mut submit = cluster.command(["job", "submit"]);

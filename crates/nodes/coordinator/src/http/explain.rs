@@ -144,7 +144,10 @@ fn name_outage(outage: &Outage, upload_bytes: Option<u64>) -> String {
         FailureKind::OutOfMemory => "a notary with more memory",
         FailureKind::Machine => "a notary's machine to be repaired",
         FailureKind::InputsUnreachable => "a task's inputs to be reachable",
-        FailureKind::Unavailable | FailureKind::InputsLost | FailureKind::Program => "an outage to end",
+        FailureKind::Unavailable
+        | FailureKind::InputsLost
+        | FailureKind::Program
+        | FailureKind::ModuleTooLarge => "an outage to end",
     };
     let outlook = match outage.error.kind {
         FailureKind::OutputTooLarge => "A pipeline fails if no notary has room for one of its outputs",
