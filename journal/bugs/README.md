@@ -140,6 +140,7 @@ A limit was also often written into the documents where a few lines would have m
 | [kinship-counts-sex-chromosomes](kinship-counts-sex-chromosomes.md) | The kinship example counted variants that PLINK leaves out |
 | [kinship-drops-last-sample](kinship-drops-last-sample.md) | The kinship example dropped the last sample of a file with no last line end |
 | [large-inventory-locks-worker-out](large-inventory-locks-worker-out.md) | A worker with over 186,000 outputs could never join again |
+| [large-output-never-fails](large-output-never-fails.md) | A job whose output no notary could hold waited, if the store was full too |
 | [last-tables-wait-for-forwarding](last-tables-wait-for-forwarding.md) | A large job's last tables stood still while one mapper was forwarded |
 | [late-change](late-change.md) | An old `retention set` or `job publish` took effect after its correction |
 | [late-delete-after-close](late-delete-after-close.md) | A late deletion erased a result whose job had been closed again since |

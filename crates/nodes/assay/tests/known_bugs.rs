@@ -68,6 +68,11 @@ fn an_endless_output_fails_its_job_on_well_filled_disks() {
 }
 
 #[test]
+fn an_output_that_no_notary_can_hold_fails_its_job_although_the_store_is_full_too() {
+    play("large-output-never-fails", None);
+}
+
+#[test]
 fn an_upload_leaves_the_room_that_a_running_job_has_declared() {
     play("upload-still-stalls-jobs", None);
 }

@@ -298,13 +298,26 @@ impl Attempt {
     /// what a notary takes in. The result's files are in the store.
     pub async fn store_output(&self, pieces: Vec<Piece>) -> io::Result<Arc<HeldOutput>> {
         let (node, job_outputs, task) = (self.node.clone(), self.job_outputs.clone(), self.assignment.task);
-        let is_sealed = self.assignment.kind == AttemptKind::Seal;
-        let omitted = if is_sealed { self.assignment.pipeline.extras(task).count() } else { 0 };
-        let superseded = self.superseded;
+        let (omitted, superseded) = (self.omitted_pieces(), self.superseded);
         tokio::task::spawn_blocking(move || {
             node.output_store.put_fetched(&job_outputs, task, pieces, omitted, superseded)
         })
         .await?
+    }
+
+    /// Fails as [`store_output`](Self::store_output) would for want of room, and writes nothing.
+    pub async fn check_room_for_output(&self, pieces: &[Piece]) -> io::Result<()> {
+        if self.job_outputs.get(self.assignment.task).is_some() {
+            return Ok(());
+        }
+        let kept = pieces.iter().rev().skip(self.omitted_pieces());
+        let (node, bytes) = (self.node.clone(), kept.map(|piece| piece.name().bytes).sum());
+        tokio::task::spawn_blocking(move || node.output_store.allocate_disk(bytes).map(drop)).await?
+    }
+
+    fn omitted_pieces(&self) -> usize {
+        let Assignment { task, kind, ref pipeline, .. } = *self.assignment;
+        if kind == AttemptKind::Seal { pipeline.extras(task).count() } else { 0 }
     }
 
     /// Signs an outcome. A table that the ledger needs, and that is too long for it, goes to a notary first.
