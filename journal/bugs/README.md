@@ -290,6 +290,7 @@ A limit was also often written into the documents where a few lines would have m
 | [secret-in-referer](secret-in-referer.md) | A redirect took a URL's secret to another server |
 | [set-aside-for-a-waiting-job](set-aside-for-a-waiting-job.md) | Jobs that were set aside never went on, beside a job that waited for something else |
 | [sheet-drops-a-column](sheet-drops-a-column.md) | A sheet with two columns for files lost the second's reads |
+| [sheet-ignores-mates](sheet-ignores-mates.md) | A sheet whose column of mates was misspelt lost half of its reads |
 | [short-copy-blocks-fetch](short-copy-blocks-fetch.md) | One truncated copy made `job fetch` fail, though two good ones existed |
 | [short-copy-counted](short-copy-counted.md) | A copy of the wrong length counted as good, so replacing another disk lost input |
 | [short-of-files-exits](short-of-files-exits.md) | A stranger's idle connections made coordinators exit |

@@ -79,6 +79,15 @@ impl SampleSheet {
             if file.is_none() && paths != [None; 2] {
                 return Err(refuse("it names no file"));
             }
+            if let Some(&at) =
+                kept[1..].iter().find(|&&at| file.is_some() && looks_like_input(&header[at], &row[at]))
+            {
+                return Err(refuse(&format!(
+                    "its column \"{}\" looks like input, but would not be read. Call it \"mate\", or give its files rows of their own. \
+                     If it is only a label, call it otherwise, and end none of its fields in .fq or .fastq",
+                    &header[at]
+                )));
+            }
             if file.is_some() && mate.is_none() {
                 sheet.unpaired_line.get_or_insert(line);
             }
@@ -127,6 +136,16 @@ impl SampleSheet {
 /// A sheet's paths start from its own folder.
 fn beside(sheet: &Path, file: &str) -> PathBuf {
     if file.contains("://") || file.starts_with("job:") { file.into() } else { sheet.with_file_name(file) }
+}
+
+/// Whether a further field is probably a file whose column is misspelt. Its reads would be left out in silence.
+fn looks_like_input(column: &str, field: &str) -> bool {
+    let letters = column.to_lowercase().replace(|letter: char| !letter.is_alphabetic(), "");
+    let field = field.to_lowercase();
+    let ending =
+        field.rsplit_once('.').and_then(|_| field.rsplit('.').find(|end| !COMPRESSIONS.contains(end)));
+    !field.is_empty() && ["file", "fastq", "mate"].contains(&&*letters)
+        || matches!(ending, Some("fq" | "fastq"))
 }
 
 /// `runs/ann.fq.gz` is `ann`.

@@ -117,6 +117,22 @@ fn a_sheet_with_two_columns_of_one_meaning_is_refused() {
 }
 
 #[test]
+fn a_sheet_whose_mates_would_be_taken_for_a_field_is_refused() {
+    let read = |column: &str, field: &str| {
+        let sheet = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&sheet, format!("sample,fastq_1,{column}\nann,a.fq,{field}")).unwrap();
+        assay_sandbox::SampleSheet::read(sheet.path()).map(drop).map_err(|why| why.to_string())
+    };
+    let slips = ["fastq2", "Fastq_2", "Mate", "file2"].map(|column| (column, "b.fa"));
+    for (column, field) in [("R2", "b.fq"), ("reverse", "b.FASTQ.gz")].into_iter().chain(slips) {
+        assert!(read(column, field).is_err_and(|why| why.contains("would not be read")), "{column}");
+    }
+    for (column, field) in [("fastq_2", "b.fq"), ("reference", "hg38.fa"), ("format", "fastq")] {
+        read(column, field).unwrap();
+    }
+}
+
+#[test]
 fn a_kernel_that_chooses_each_samples_task_may_not_print() {
     let dir = tempfile::tempdir().unwrap();
     let more = r#"(import "wasi_snapshot_preview1" "fd_write" (func $print (param i32 i32 i32 i32) (result i32)))
