@@ -270,6 +270,7 @@ A limit was also often written into the documents where a few lines would have m
 | [restore-keeps-bad-object](restore-keeps-bad-object.md) | A restore kept a bucket's damaged object, and deleted the good copy |
 | [restore-order](restore-order.md) | The newest backup's ledger was overwritten in silence if its host started last |
 | [restored-result-called-lost](restored-result-called-lost.md) | A result that was finalized again was called lost for some seconds |
+| [resubmit-acknowledges-cancelled](resubmit-acknowledges-cancelled.md) | A repeated submission said that the grid had the input of a cancelled job |
 | [result-checked-by-length](result-checked-by-length.md) | A job could be finalized on copies of its result that had rotted |
 | [result-name-too-long](result-name-too-long.md) | A result was finalized with a file name that no disk can hold |
 | [retention-early](retention-early.md) | A clock that was slow at an election made results expire early |
@@ -380,6 +381,7 @@ A limit was also often written into the documents where a few lines would have m
 | [url-secret](url-secret.md) | The secret in an imported URL was signed into the receipt, and shown to strangers |
 | [urls-differ-in-query](urls-differ-in-query.md) | Two files whose URLs differed only in their queries were refused as one |
 | [v1-bucket-stops-notaries](v1-bucket-stops-notaries.md) | No notary started on a large store whose server has only the first ListObjects |
+| [wait-denies-finalized](wait-denies-finalized.md) | A short `job wait --timeout` said that a finalized job had not ended |
 | [weak-tests](weak-tests.md) | Some fixes had no test, and some tests were eased, could hardly fail, or failed now and then |
 | [wide-jobs-exhaust-coordinators](wide-jobs-exhaust-coordinators.md) | A few tiny jobs with millions of tasks made every coordinator run out of memory |
 | [wide-shuffle-restarts-workers](wide-shuffle-restarts-workers.md) | A wide shuffle of tiny pieces sent workers into a loop of restarts |

@@ -63,8 +63,11 @@ pub struct UsageError(pub String);
 
 /// `job wait --timeout` ran out before the job ended. The exit code is 3.
 #[derive(Debug, thiserror::Error)]
-#[error("job {0} has not ended yet. To go on waiting: assay job wait {0}")]
-pub struct TimedOut(String);
+#[error("job {job} {state}. To go on waiting: assay job wait {job}")]
+pub struct TimedOut {
+    job: String,
+    state: &'static str,
+}
 
 /// Runs a command. `catalog` has the programs that cut a job's input into parts.
 pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {

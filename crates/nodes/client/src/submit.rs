@@ -95,13 +95,14 @@ pub struct UnfinishedUpload {
 }
 
 impl Client {
-    /// Returns once the job is acknowledged. A failure that leaves the upload open is an [`UnfinishedUpload`].
+    /// Returns once the job is acknowledged, and says whether the key had made it earlier, so that it may have ended. A failure
+    /// that leaves the upload open is an [`UnfinishedUpload`].
     pub async fn submit(
         &self,
         request: &JobRequest,
         catalog: &dyn Catalog,
         progress: &ProgressBar,
-    ) -> anyhow::Result<JobId> {
+    ) -> anyhow::Result<(JobId, bool)> {
         let JobRequest { plan, input, key, options, .. } = request;
         let fleet = self.fleet().await?;
         let measured = self.measured(input, *options, progress).await?;
@@ -137,7 +138,7 @@ impl Client {
             outcome = self.complete(request, &upload, &measured, fleet, program, progress).await;
         }
         match outcome {
-            Ok(()) => Ok(upload.id),
+            Ok(()) => Ok((upload.id, upload.submitted_input.is_some())),
             Err(error) if upload.submitted_input.is_some() => Err(error),
             // A pipe that ends in the middle of a record is more likely a broken download than a malformed file.
             Err(error) if is_malformed(&error) && pipes(&samples) == 0 => {

@@ -116,6 +116,21 @@ fn an_upload_outlasts_the_loss_of_every_notary() {
 }
 
 #[test]
+fn a_cancelled_job_is_called_so_by_a_repeated_submission_and_by_a_wait_with_no_time() {
+    let (cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 0"), Reads::new("100K", 3));
+    let job = reads.submit(&cluster, "--key k").to_string();
+    let poll = || cluster.command(["job", "wait", &job, "--timeout", "0"]).output().unwrap().status.code();
+    assert_eq!(poll(), Some(3));
+    cluster.command(["job", "cancel", &job]).succeed().unwrap();
+    assert_eq!([(); 50].map(|()| poll()), [Some(1); 50]);
+
+    let again = cluster.command(["job", "submit", "--key", "k"]).arg(&reads.file).output().unwrap();
+    let said = String::from_utf8_lossy(&again.stderr);
+    assert!(said.contains("was cancelled") && !said.contains("The grid has"), "{said}");
+    assert_eq!((again.status.code(), String::from_utf8_lossy(&again.stdout).trim()), (Some(0), &*job));
+}
+
+#[test]
 fn a_wait_that_begins_in_an_outage_goes_on_until_the_job_ends_or_its_timeout() {
     let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 0"), Reads::new("100K", 3));
     let job = reads.submit(&cluster, "").to_string();

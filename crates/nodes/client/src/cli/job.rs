@@ -109,7 +109,10 @@ impl Command {
             Self::Wait { job, timeout } => {
                 let client = grid.connect()?;
                 let waiting = tokio::time::timeout(timeout.unwrap_or(Duration::MAX), wait(&client, &job));
-                let status = waiting.await.map_err(|_| TimedOut(job.clone()))??;
+                let status = match waiting.await {
+                    Ok(status) => status?,
+                    Err(_) => last_look(&client, &job).await?,
+                };
                 if status.failure.is_none() || output.json {
                     output.print(&status, show::headline(&status))?;
                 }
@@ -170,6 +173,17 @@ pub(super) async fn wait(client: &Client, job: &str) -> anyhow::Result<JobStatus
         Ok(client.wait(id, |event| bars.show(event)).await?)
     };
     interruptible(waiting, format!("The job is still running. To stop it: assay job cancel {job}")).await
+}
+
+/// A wait's time may run out before its first answer. So only the grid's word shows that the job has not ended.
+async fn last_look(client: &Client, job: &str) -> anyhow::Result<JobStatus> {
+    let state = match async { client.status(client.resolve(job).await?).await }.await {
+        Ok(status) if status.phase.is_final() => return Ok(status),
+        Ok(_) => "has not ended yet",
+        Err(Error::Unavailable(_)) => "may not have ended, but the grid does not answer",
+        Err(error) => return Err(error.into()),
+    };
+    Err(TimedOut { job: job.into(), state }.into())
 }
 
 /// The error that a command ends with if the job that it waited for has no result.

@@ -155,7 +155,7 @@ impl Submit {
         );
         let submitted = interruptible(client.submit(&request, catalog, &bar), &resume).await;
         bar.finish_and_clear();
-        let id = submitted.map_err(|error| match error.downcast_ref() {
+        let (id, is_earlier) = submitted.map_err(|error| match error.downcast_ref() {
             Some(UnfinishedUpload { id, .. }) => anyhow!(
                 "{error}\nThe parts that were saved are kept. {resume}\n\
                  If the input has changed, it is another job: leave that key out.\nTo give them up: assay job delete {id}"
@@ -163,10 +163,16 @@ impl Submit {
             None if is_outage(&error) => anyhow!("{error:#}\n{resume}"),
             None => error,
         })?;
+        if is_earlier {
+            eprintln!("{}", fate_of_earlier(&client, id).await);
+        } else if self.wait {
+            eprintln!("The grid has job {id} and its input. It will go on if you stop waiting.");
+        } else {
+            eprintln!("The grid has the job and its input. Follow it with: assay job wait {id}");
+        }
         if self.wait {
             return wait_for(&client, id, output).await;
         }
-        eprintln!("The grid has the job and its input. Follow it with: assay job wait {id}");
         output.print(&Acknowledged { id }, id.to_string())
     }
 
@@ -187,9 +193,21 @@ pub(super) fn parse_name(text: &str) -> Result<String, String> {
     is_valid.then(|| text.into()).ok_or_else(|| format!("give 1 to {bytes_max} bytes of printable text"))
 }
 
+/// What to say of a job that a key has found.
+async fn fate_of_earlier(client: &Client, id: JobId) -> String {
+    match client.status(id).await.ok().and_then(|status| status.failure) {
+        Some(why) => {
+            format!(
+                "This key made job {id}, which {}\nTo run it again, use another key.",
+                show::failure(&why)
+            )
+        }
+        None => format!("This key has already made job {id}. Follow it with: assay job wait {id}"),
+    }
+}
+
 /// As text, stdout gets the id alone, as it does without `--wait`, so that a script can capture it either way.
 async fn wait_for(client: &Client, id: JobId, output: Printer) -> anyhow::Result<()> {
-    eprintln!("The grid has job {id} and its input. It will go on if you stop waiting.");
     if !output.json {
         output.print(&id, id.to_string())?;
     }

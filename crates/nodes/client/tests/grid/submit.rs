@@ -28,7 +28,7 @@ async fn submit_with(grid: &Grid, plan: Box<dyn JobPlanner>, letters: &str) -> a
         options: ReadOptions { threads: 1, checksums: true, allow_repeats: false },
         name: None,
     };
-    grid.client.submit(&request, &Verbatim, &ProgressBar::hidden()).await
+    grid.client.submit(&request, &Verbatim, &ProgressBar::hidden()).await.map(|(id, _)| id)
 }
 
 fn assert_submitted_once(grid: &Grid, letters: &str) {
