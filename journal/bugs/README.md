@@ -69,6 +69,7 @@ A limit was also often written into the documents where a few lines would have m
 | [compile-bomb](compile-bomb.md) | A module of 6 kB took 2.8 GB to compile |
 | [compiling-cannot-be-stopped](compiling-cannot-be-stopped.md) | A compilation went on after its job was cancelled, and its memory had no limit |
 | [compiling-is-free](compiling-is-free.md) | Compiling on a notary was charged to nobody |
+| [container-cannot-restore-bucket](container-cannot-restore-bucket.md) | On a host with containers, a backup of the bucket was restored as root's files |
 | [contradictions](contradictions.md) | The documents contradicted each other, or the requirements, in 21 places |
 | [counted-twice](counted-twice.md) | A file that two sources or two patterns named was counted twice in silence |
 | [cover-has-wrong-schema](cover-has-wrong-schema.md) | The OpenAPI document gave a receipt's `cover` the wrong type |
@@ -248,6 +249,7 @@ A limit was also often written into the documents where a few lines would have m
 | [quota-sets-at-once-fail](quota-sets-at-once-fail.md) | One of two changes to a quota was refused, or a late one undid a later one |
 | [quoted-out-refused](quoted-out-refused.md) | A command that named `/out/` inside a script was refused |
 | [reactor-kernel-loses-output](reactor-kernel-loses-output.md) | A kernel linked as a WASI reactor lost its output after the first line |
+| [read-only-incoming](read-only-incoming.md) | A notary did not start if a store in `incoming` was on a disk that it could not write to |
 | [reboot-eats-bucket-copy](reboot-eats-bucket-copy.md) | A reboot during a move to disks deleted the bucket's copy |
 | [receipt-names-are-submitters-word](receipt-names-are-submitters-word.md) | A receipt's file names and sums are the submitter's word |
 | [reference-limits](reference-limits.md) | `assay reference` passes its limits on memory and scratch space |

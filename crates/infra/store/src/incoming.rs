@@ -169,7 +169,7 @@ impl Store {
     /// Copies all that this notary's volume lacks from the store in the folder `dir`, and returns how many of that one's objects
     /// are damaged. Repair then spreads the copies, and those that the ledger does not need are collected.
     pub async fn take_in(&self, dir: &Path) -> Result<u64, OpenError> {
-        let source = Arc::new(Volume::on_disk(dir)?);
+        let source = Arc::new(Volume::read_only(dir)?);
         let (jobs, mut damaged) = (source.jobs().await?, 0);
         stamp::check(source.read_stamp().await?.as_deref(), !jobs.is_empty())?;
         for job in jobs {

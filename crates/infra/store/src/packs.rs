@@ -28,6 +28,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// At most 16 MiB between two syncs.
 const BATCH_OPS_MAX: usize = 1024;
 
+/// [`Pack::open`], or [`Pack::read`] for packs that nothing is added to.
+pub(crate) type PackOpener = fn(&Path, JobId, Kind) -> io::Result<Pack>;
 type PackWriter = mpsc::UnboundedSender<PackOp>;
 type Responder<T> = oneshot::Sender<Result<T, Error>>;
 type Visit = Box<dyn FnOnce(Result<&mut Pack, Error>) + Send>;
@@ -42,6 +44,7 @@ enum PackOp {
 #[derive(Clone)]
 pub(crate) struct Packs {
     dir: Arc<Path>,
+    open_pack: PackOpener,
     writers: Arc<Mutex<BTreeMap<(JobId, Kind), PackWriter>>>,
     /// The damage that has been reported of each pack that has any. It stays in the file after repair, and is no news then.
     skipped_bytes: Arc<Mutex<BTreeMap<(JobId, Kind), u64>>>,
@@ -55,8 +58,14 @@ struct OpenPack {
 }
 
 impl Packs {
-    pub fn new(dir: &Path, repair_trigger: Arc<RepairTrigger>) -> Self {
-        Self { dir: dir.into(), writers: Arc::default(), skipped_bytes: Arc::default(), repair_trigger }
+    pub fn new(dir: &Path, open_pack: PackOpener, repair_trigger: Arc<RepairTrigger>) -> Self {
+        Self {
+            dir: dir.into(),
+            open_pack,
+            writers: Arc::default(),
+            skipped_bytes: Arc::default(),
+            repair_trigger,
+        }
     }
 
     /// Returns once the object is synced.
@@ -150,7 +159,7 @@ impl Packs {
             tracing::warn!(%job, ?kind, "a pack has been changed from outside");
             self.repair_trigger.report();
         }
-        let pack = Pack::open(&self.dir, job, kind)?;
+        let pack = (self.open_pack)(&self.dir, job, kind)?;
         self.report_damage(job, kind, &pack);
         Ok(pack)
     }

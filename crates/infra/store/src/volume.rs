@@ -26,8 +26,8 @@ use crate::{
     input_room::InputRoom,
     multipart::UploadNotes,
     object::CHUNK_BYTES,
-    pack::PACKED_BYTES_MAX,
-    packs::Packs,
+    pack::{PACKED_BYTES_MAX, Pack},
+    packs::{PackOpener, Packs},
 };
 
 /// Larger objects go to a bucket in parts of this size, or in 10,000 parts, which is as many as S3 takes.
@@ -76,14 +76,22 @@ impl Volume {
         let is_new = fs::read_dir(&dir)?.flatten().all(|entry| entry.file_name() == "lost+found");
         sync_folders(&dir.join("JOB"))?;
         remove_unfinished(&dir)?;
+        Ok(Self { is_new, ..Self::in_folder(dir, Pack::open)? })
+    }
+
+    /// A store that is only read, and may be on a disk that we cannot write to.
+    pub fn read_only(dir: &Path) -> Result<Self, Error> {
+        Self::in_folder(dir.canonicalize()?, Pack::read)
+    }
+
+    fn in_folder(dir: PathBuf, open_pack: PackOpener) -> Result<Self, Error> {
         // By default `object_store` syncs nothing. With this it syncs the file, renames it, and syncs the folder.
         let objects = LocalFileSystem::new_with_prefix(&dir)?.with_fsync(true).with_automatic_cleanup(true);
         let volume = Self::in_bucket(Arc::new(objects));
         Ok(Self {
-            packs: Some(Packs::new(&dir, volume.repair_trigger.clone())),
+            packs: Some(Packs::new(&dir, open_pack, volume.repair_trigger.clone())),
             reserve: DiskReserve::of(&dir),
             dir: Some(dir),
-            is_new,
             writes: Semaphore::new(DISK_WRITES_AT_ONCE),
             ..volume
         })

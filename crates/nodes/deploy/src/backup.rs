@@ -44,6 +44,8 @@ pub struct BackupHost {
 
 /// What to save, and its name in the archive.
 type Contents = Vec<(PathBuf, PathBuf)>;
+/// A bucket to save, and the folder of the notary that is to own its objects.
+type BucketOfNotary = (Bucket, PathBuf);
 
 impl BackupHost {
     pub(crate) async fn run(self) -> Result<()> {
@@ -93,8 +95,8 @@ impl BackupHost {
         let id = id.or(copy.as_ref().map(|&(_, id)| id));
         let id = id.context("no settings were found in /etc/assay: run this on a host, as root")?;
 
-        let (file, bucket) =
-            (self.file.clone(), notary.and_then(|it| it.store).filter(|_| !self.bucket_is_copied));
+        let bucket = notary.and_then(|it| Some((it.store?, it.dir))).filter(|_| !self.bucket_is_copied);
+        let file = self.file.clone();
         let draft = tokio::task::spawn_blocking(move || write(&file, &contents, bucket.as_ref())).await?;
         let draft = draft.with_context(|| format!("cannot write {}", self.file.display()))?;
         // The file gets its name only if the backup has lasted, and the grid hears of it only once it has that name.
@@ -188,7 +190,7 @@ async fn open_backup(asker: &Asker) -> Result<u64> {
 fn write(
     file: &Path,
     contents: &Contents,
-    bucket: Option<&Bucket>,
+    bucket: Option<&BucketOfNotary>,
 ) -> Result<Option<tempfile::NamedTempFile>> {
     if file == Path::new("-") {
         ensure!(!io::stdout().is_terminal(), "standard output is a terminal");
@@ -212,7 +214,7 @@ fn folder_of(file: &Path) -> &Path {
     file.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-fn archive(to: impl Write, contents: &Contents, bucket: Option<&Bucket>) -> Result<()> {
+fn archive(to: impl Write, contents: &Contents, bucket: Option<&BucketOfNotary>) -> Result<()> {
     let mut archive = tar::Builder::new(BufWriter::with_capacity(BUFFER_BYTES, to));
     for (path, name) in contents {
         // Otherwise `tar` would make the notary's folder for root, and the notary could not write to it.
@@ -221,34 +223,37 @@ fn archive(to: impl Write, contents: &Contents, bucket: Option<&Bucket>) -> Resu
         }
         add(&mut archive, path, name)?;
     }
-    if let Some(bucket) = bucket {
-        add_bucket(&mut archive, bucket).context(BUCKET_FAILED)?;
+    if let Some((bucket, dir)) = bucket {
+        add_bucket(&mut archive, bucket, &header(&fs::metadata(dir)?)?).context(BUCKET_FAILED)?;
     }
     Ok(archive.into_inner()?.flush()?)
 }
 
-/// Adds the bucket's objects where a restored notary finds them, and puts back those that the bucket has lost.
-fn add_bucket(archive: &mut tar::Builder<impl Write>, bucket: &Bucket) -> io::Result<()> {
+/// Adds the bucket's objects where a restored notary finds them, and puts back those that the bucket has lost. They get the owner of
+/// its `folder`, since a host with containers has no user of the name [`OWNER`].
+fn add_bucket(
+    archive: &mut tar::Builder<impl Write>,
+    bucket: &Bucket,
+    folder: &tar::Header,
+) -> io::Result<()> {
     let (root, mut folders) = (Path::new("notary").join(assay_notary::Config::INCOMING), BTreeSet::new());
     let now = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
     let header = |kind, mode, bytes| {
-        let mut header = tar::Header::new_gnu();
+        let mut header = folder.clone();
         header.set_entry_type(kind);
         header.set_mode(mode);
         header.set_size(bytes);
         header.set_mtime(now);
-        header.set_uid(0);
-        header.set_gid(0);
-        owned(header)
+        header
     };
     bucket.read_all(|path, bytes, contents| {
         let name = root.join("bucket").join(path);
         let above: Vec<_> = name.ancestors().skip(1).take_while(|folder| folder.starts_with(&root)).collect();
         for folder in above.into_iter().rev().filter(|folder| folders.insert(folder.to_path_buf())) {
-            archive.append_data(&mut header(tar::EntryType::Directory, 0o700, 0)?, folder, io::empty())?;
+            archive.append_data(&mut header(tar::EntryType::Directory, 0o700, 0), folder, io::empty())?;
         }
         let mut contents = contents.take(bytes);
-        archive.append_data(&mut header(tar::EntryType::Regular, 0o600, bytes)?, name, &mut contents)?;
+        archive.append_data(&mut header(tar::EntryType::Regular, 0o600, bytes), name, &mut contents)?;
         if contents.limit() == 0 { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     })
 }
@@ -288,10 +293,6 @@ fn add(archive: &mut tar::Builder<impl Write>, path: &Path, name: &Path) -> Resu
 fn header(file: &fs::Metadata) -> io::Result<tar::Header> {
     let mut header = tar::Header::new_gnu();
     header.set_metadata(file);
-    owned(header)
-}
-
-fn owned(mut header: tar::Header) -> io::Result<tar::Header> {
     header.set_username(OWNER)?;
     header.set_groupname(OWNER)?;
     Ok(header)

@@ -82,6 +82,19 @@ moved_data() {
     on h1 grep -q '^ReadWritePaths="-/var/lib/assay/large"' /etc/systemd/system/assay-notary.service || fail "it is read-only"
 }
 
+read_only_incoming() {
+    say "a store is taken in through a link to a disk that the notary cannot write to"
+    local job dir=/var/lib/assay/large
+    on h1 grep -q "^ReadWritePaths=.* \"-$dir/incoming\"" /etc/systemd/system/assay-notary.service || fail "it could not be emptied"
+    job=$(on h1 sh -c "cd $dir/store && ls -d */" | head -n 1)
+    on h1 sh -ec "systemctl stop assay-notary; mkdir -p /var/lib/other $dir/incoming; mount -t tmpfs tmpfs /var/lib/other
+        cp -a $dir/store /var/lib/other; touch '/var/lib/other/store/${job}pack#1'; mount -o remount,ro /var/lib/other; rm -r $dir/store/$job
+        ln -s /var/lib/other/store $dir/incoming/retired; chown assay: $dir/incoming; systemctl start assay-notary"
+    eventually on h1 test ! -L $dir/incoming/retired
+    on h1 test -d $dir/store/$job || fail "it was not copied"
+    eventually all_ready
+}
+
 full_disk() {
     say "on a full disk, a command changes nothing"
     local before
@@ -113,4 +126,4 @@ public_certificate() {
 }
 
 new_grid
-for part in ${PARTS:-second_format second_format_elsewhere old_folder old_script moved_data full_disk cut_short public_certificate}; do $part; done
+for part in ${PARTS:-second_format second_format_elsewhere old_folder old_script moved_data read_only_incoming full_disk cut_short public_certificate}; do $part; done

@@ -43,6 +43,24 @@ fn start(cluster: &mut Cluster) {
 }
 
 #[test]
+fn a_backup_gives_the_buckets_objects_to_the_owner_of_the_notarys_folder() {
+    let (mut cluster, endpoint) = (cluster("--coordinators 1 --notaries 1 --workers 0"), serve().1);
+    let dir = name_bucket(&mut cluster, &endpoint);
+    start(&mut cluster);
+    // Only root may, and only root needs to.
+    std::os::unix::fs::chown(dir, Some(10001), Some(10001)).ok();
+    run(&cluster, "cluster begin-backup").and_then(|_| save_host(&cluster, 0)).unwrap();
+    let mut list = std::process::Command::new("tar");
+    let listed =
+        list.args(["--numeric-owner", "-tvf"]).arg(cluster.dir().join("host-0.tar")).output().unwrap();
+    let listed = String::from_utf8(listed.stdout).unwrap();
+    let owner = |name| {
+        listed.lines().find(|line| line.trim_end_matches('/').ends_with(name)).unwrap().split(' ').nth(1)
+    };
+    assert_eq!([" notary/incoming", "/bucket/FORMAT"].map(owner), [owner(" notary"); 2]);
+}
+
+#[test]
 fn a_backup_skips_no_object_for_a_404() {
     let (s3, endpoint) = serve();
     block_on(block_on(open(&endpoint)).save(JOB, Kind::Input, &part())).unwrap();
