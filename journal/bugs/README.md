@@ -144,6 +144,7 @@ A limit was also often written into the documents where a few lines would have m
 | [large-output-never-fails](large-output-never-fails.md) | A job whose output no notary could hold waited, if the store was full too |
 | [last-tables-wait-for-forwarding](last-tables-wait-for-forwarding.md) | A large job's last tables stood still while one mapper was forwarded |
 | [late-change](late-change.md) | An old `retention set` or `job publish` took effect after its correction |
+| [late-command-unpauses-retention](late-command-unpauses-retention.md) | A held-up command ended the pause of retention after a restore |
 | [late-delete-after-close](late-delete-after-close.md) | A late deletion erased a result whose job had been closed again since |
 | [late-delete-discards-source](late-delete-discards-source.md) | An interrupted `job delete` discarded a source that was saved after it |
 | [late-delete-during-add](late-delete-during-add.md) | A held-up `job delete` discarded an upload to which a `job add` had since begun |
@@ -303,6 +304,7 @@ A limit was also often written into the documents where a few lines would have m
 | [signature-names](signature-names.md) | A parameter that is named like a signature's is taken for one |
 | [signed-import-never-ends](signed-import-never-ends.md) | An import that takes longer than a signature lasts cannot be finished by resuming it |
 | [signed-url-expires](signed-url-expires.md) | An import failed when its URL's signature expired, and could not be resumed with a new one |
+| [site-firewall-wins](site-firewall-wins.md) | Healthy notaries withdrew in favour of a whole site whose ports were closed |
 | [slow-after-overload](slow-after-overload.md) | Jobs stay slow after a minute of overloaded notaries |
 | [slow-bucket](slow-bucket.md) | With a bucket behind a slow line, an upload never got anywhere |
 | [slow-bucket-small-writes](slow-bucket-small-writes.md) | Hundreds of small shards were never saved to a bucket behind a slow line |
@@ -385,6 +387,7 @@ A limit was also often written into the documents where a few lines would have m
 | [v1-bucket-stops-notaries](v1-bucket-stops-notaries.md) | No notary started on a large store whose server has only the first ListObjects |
 | [wait-denies-finalized](wait-denies-finalized.md) | A short `job wait --timeout` said that a finalized job had not ended |
 | [weak-tests](weak-tests.md) | Some fixes had no test, and some tests were eased, could hardly fail, or failed now and then |
+| [whole-output-called-damaged](whole-output-called-damaged.md) | A notary logged damage to its disk when a table was sealed again |
 | [wide-jobs-exhaust-coordinators](wide-jobs-exhaust-coordinators.md) | A few tiny jobs with millions of tasks made every coordinator run out of memory |
 | [wide-shuffle-restarts-workers](wide-shuffle-restarts-workers.md) | A wide shuffle of tiny pieces sent workers into a loop of restarts |
 | [wiped-grid-cannot-begin-again](wiped-grid-cannot-begin-again.md) | A grid that had lost every ledger could not begin again |

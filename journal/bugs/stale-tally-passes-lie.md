@@ -6,7 +6,7 @@
 - **Cause:** What a proven table implies was stored under its job, round and task, and the store keeps the first object of a name. Also, a notary that had kept running sealed against the input
   that it had cached, for up to 15 s.
 - **Fix:** Those tallies are named, in the store and in memory, by the hash of the job's pipeline and input too, as all other tallies were. A notary drops its cached jobs whenever a leader gets in touch.
-- **Test:** `no_output_of_a_jobs_earlier_closing_passes_a_seal`, which fails without either half.
+- **Test:** `no_output_of_a_jobs_earlier_closing_passes_a_seal`, which fails without either half; `a_seal_that_was_given_out_for_another_pipeline_is_given_up_and_implies_nothing`; `a_seal_of_a_task_for_which_there_is_no_tally_is_given_up_without_a_panic`.
 - **Cost:** A job that is running at the upgrade has its proven tables sealed again, and made again where nobody holds them. After an election each notary asks once more about each running job.
 
 ## All else that is kept under a job's id

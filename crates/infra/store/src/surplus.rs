@@ -85,3 +85,56 @@ impl Store {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use assay_commitment::{PieceRef, SecretKey};
+    use assay_protocol::{Fate, Finalization, Peer};
+    use futures::future::{BoxFuture, pending};
+
+    use super::*;
+
+    /// Notes that a round has begun, and answers nothing.
+    #[derive(Default)]
+    struct SilentLedger(AtomicBool);
+
+    impl LedgerQueries for SilentLedger {
+        fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, Error>> {
+            self.0.store(true, Relaxed);
+            pending().boxed()
+        }
+        fn of(&self, _: JobId) -> BoxFuture<'_, Result<Needed, Error>> {
+            pending().boxed()
+        }
+        fn input(&self, _: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>> {
+            pending().boxed()
+        }
+        fn is_backing_up(&self) -> BoxFuture<'_, Result<bool, Error>> {
+            pending().boxed()
+        }
+        fn fate(&self, _: JobId) -> BoxFuture<'_, Result<Fate, Error>> {
+            pending().boxed()
+        }
+        fn finalize_again(&self, _: Finalization) -> BoxFuture<'_, Result<(), Error>> {
+            pending().boxed()
+        }
+        fn is_contested(&self) -> BoxFuture<'_, bool> {
+            pending().boxed()
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_notary_that_lacks_copies_gives_up_its_surplus_only_if_it_is_full() {
+        let keys: Vec<_> = (0..4).map(|seed| SecretKey::from_bytes([seed; 32])).collect();
+        let peers: Vec<_> = keys.iter().map(|key| Peer::open(key.id(), Vec::new())).collect();
+        for is_full in [false, true] {
+            let (dir, ledger) = (tempfile::tempdir().unwrap(), SilentLedger::default());
+            let store = Store::on_disks(dir.path(), &keys[0], &peers).unwrap();
+            store.repair_state.lock().unwrap().is_full = is_full;
+            tokio::time::timeout(2 * RETRY_AFTER, store.keep_shedding(&ledger)).await.unwrap_err();
+            assert_eq!(ledger.0.load(Relaxed), is_full);
+        }
+    }
+}

@@ -16,7 +16,7 @@ use crate::{
     FairCpu, HeldOutput, Limits, Membership, Role,
     attempt_table::AttemptTable,
     links::{PeerLink, PeerLinks},
-    output_store::OutputStore,
+    output_store::{NotKept, OutputStore},
     programs::ProgramCache,
     roster::SavedRoster,
     session_state::SessionState,
@@ -120,7 +120,7 @@ impl RunnerNode {
         known.ok().and_then(|it| it.time()).expect("the node holds the sender")
     }
 
-    /// Gives up an output whose file turned out to be damaged. Other errors, such as a shortage of
+    /// Gives up an output whose file turned out to be damaged, or to lack a piece that is wanted. Other errors, such as a shortage of
     /// descriptors, say nothing about the file.
     pub(crate) fn note_unreadable(&self, output: &Arc<HeldOutput>, error: &io::Error) {
         let is_damage = matches!(
@@ -128,8 +128,13 @@ impl RunnerNode {
             io::ErrorKind::InvalidData | io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof
         );
         if is_damage && self.output_store.discard(output) {
-            tracing::warn!(job = %output.job(), task = ?output.task(), %error, "an output is damaged on disk");
-            self.attempt_table.send(Report::Dropped { job: output.job(), task: output.task() });
+            let (job, task) = (output.job(), output.task());
+            if error.get_ref().is_some_and(|cause| cause.is::<NotKept>()) {
+                tracing::info!(%job, ?task, %error, "an output is needed whole again, and only part of it is here");
+            } else {
+                tracing::warn!(%job, ?task, %error, "an output is damaged on disk");
+            }
+            self.attempt_table.send(Report::Dropped { job, task });
         }
     }
 

@@ -70,6 +70,17 @@ fn lost_tallies_are_made_again_while_a_notary_is_down() {
     reads.expect_result(&cluster, job);
 }
 
+/// The notary holds the tables without their witnesses, which sealing them again takes.
+#[test]
+fn a_table_that_is_sealed_again_is_not_called_damaged() {
+    let reads = Reads::new("300K", 3);
+    let (mut cluster, job, hold) = held_at(1, "graph", &reads);
+    lose(&mut cluster, job, &["tally"]);
+    fs::remove_dir_all(hold).unwrap();
+    reads.expect_result(&cluster, job);
+    assert!(!fs::read_to_string(cluster.log("notary-0")).unwrap().contains("damaged on disk"));
+}
+
 #[test]
 fn lost_tallies_and_piece_tables_are_made_again() {
     let reads = Reads::new("300K", 3);

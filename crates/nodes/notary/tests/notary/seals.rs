@@ -180,6 +180,28 @@ async fn no_output_of_a_jobs_earlier_closing_passes_a_seal() {
     }
 }
 
+/// The leader that gave the attempt out had closed the upload with another number of mappers.
+#[tokio::test]
+async fn a_seal_that_was_given_out_for_another_pipeline_is_given_up_and_implies_nothing() {
+    let (mut grid, worker) = mapped(1).await;
+    grid.produce(&worker, REDUCER).await;
+    let tallies = grid.stored(0, Kind::Tally).len();
+    std::sync::Arc::make_mut(&mut grid.pipeline).stages[0].tasks += 1;
+    let report = grid.attempt(&grid.notary(0), AttemptKind::Seal, REDUCER).await;
+    assert!(matches!(report, Report::GaveUp { .. }), "{report:?}");
+    assert_eq!(grid.stored(0, Kind::Tally).len(), tallies);
+}
+
+#[tokio::test]
+async fn a_seal_of_a_task_for_which_there_is_no_tally_is_given_up_without_a_panic() {
+    let (mut grid, worker) = mapped(1).await;
+    grid.produce(&worker, REDUCER).await;
+    let beyond = TaskId::new(1, grid.pipeline.stage(1).tasks);
+    grid.outputs.insert(beyond, grid.outputs[&REDUCER].clone());
+    let report = grid.attempt(&grid.notary(0), AttemptKind::Seal, beyond).await;
+    assert!(format!("{report:?}").contains("fewer tasks"), "{report:?}");
+}
+
 #[tokio::test]
 async fn a_replacement_waits_while_the_table_that_it_replaces_is_out_of_reach() {
     let (mut grid, _worker) = mapped(3).await;

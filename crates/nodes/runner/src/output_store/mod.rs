@@ -27,6 +27,7 @@ use assay_dataflow::{JobId, TaskId};
 use assay_limits::DiskReserve;
 use assay_protocol::Holding;
 
+pub(crate) use self::output::NotKept;
 use self::{
     budget::{Allocation, ByteBudget},
     prefetched::Prefetched,

@@ -23,6 +23,11 @@ const PIECES_UNCOUNTED_MAX: usize = 8;
 /// What an index takes for each piece.
 const INDEX_ENTRY_BYTES: usize = size_of::<PieceRef>() + size_of::<(u64, OnceLock<Piece>)>();
 
+/// Why a piece that was left out on purpose cannot be read.
+#[derive(Debug, thiserror::Error)]
+#[error("piece {0} was not kept")]
+pub(crate) struct NotKept(usize);
+
 /// A task's output that this runner has on its disk, and serves.
 pub struct HeldOutput {
     job: JobId,
@@ -188,7 +193,7 @@ impl HeldOutput {
 
     /// Reads a piece, and checks it against its name. One that was omitted has no offset.
     fn check(&self, header: &RecordHeader, index: usize, offset: Option<u64>) -> io::Result<Piece> {
-        let not_kept = || io::Error::new(io::ErrorKind::NotFound, format!("piece {index} was not kept"));
+        let not_kept = || io::Error::new(io::ErrorKind::NotFound, NotKept(index));
         let ranges = header.layout.as_ref().and_then(|layout| layout.get(index).cloned());
         let at = Extent { ranges, ..Extent::at(self.file.clone(), offset.ok_or_else(not_kept)?) };
         Piece::verify_file(header.table.0[index], at)
