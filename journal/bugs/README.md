@@ -33,6 +33,7 @@ A limit was also often written into the documents where a few lines would have m
 | [archive-file-rewritten](archive-file-rewritten.md) | A file that was overwritten while an archive sent it was imported as a mixture |
 | [archive-without-ranges](archive-without-ranges.md) | A large gzip file could not be imported from a server that knows no ranges |
 | [authority-signs-any-site](authority-signs-any-site.md) | The certificate that operators imported into browsers could vouch for any site |
+| [backup-across-activation](backup-across-activation.md) | A backup of a store that was being migrated lacked files |
 | [backup-from-before-a-move](backup-from-before-a-move.md) | A backup from before a move to a bucket was restored as lost data |
 | [backup-leaves-incoming-out](backup-leaves-incoming-out.md) | A backup during a move of the store lacked results |
 | [backup-misses-new-hosts](backup-misses-new-hosts.md) | A backup was called complete without the hosts that had been added last |

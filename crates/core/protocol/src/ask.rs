@@ -215,6 +215,8 @@ pub struct OpenBackup {
     pub id: u64,
     /// Whether every coordinator has copied its ledger. No store may be saved before that.
     pub has_ledgers: bool,
+    /// The grid's active format. No store may be saved while it is being migrated to that.
+    pub format: u32,
 }
 
 /// All that a notary needs in order to serve and check one mapper, while its job's input is still being uploaded.

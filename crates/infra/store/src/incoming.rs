@@ -54,6 +54,11 @@ enum Answer {
 }
 
 impl Bucket {
+    /// The contents of the store's [`stamp`], if it has one.
+    pub async fn read_stamp(&self) -> Result<Option<Vec<u8>>, Error> {
+        Ok(Volume::in_bucket(self.connect().await?).read_stamp().await?.map(Vec::from))
+    }
+
     /// Gives `save` the path, the size and the bytes of each of the store's objects. Reading a damaged one fails. It blocks,
     /// so call it through `spawn_blocking`.
     pub fn read_all(

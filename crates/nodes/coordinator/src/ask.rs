@@ -145,7 +145,12 @@ async fn answer(
         }
         (Requester::Notary(_), Ask::Backup) => {
             let open = |ledger: &Replicated| {
-                ledger.backup().map(|it| OpenBackup { id: it.id, has_ledgers: it.ledgers_due.is_empty() })
+                let format = ledger.format();
+                ledger.backup().map(|it| OpenBackup {
+                    id: it.id,
+                    has_ledgers: it.ledgers_due.is_empty(),
+                    format,
+                })
             };
             Reply::Backup(replica.read(open).await?)
         }

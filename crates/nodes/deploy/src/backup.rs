@@ -1,7 +1,8 @@
 //! `assay backup-host`: one host's part of a backup, as a tar file.
 //!
 //! It holds the ledger as the coordinator set it aside when the backup began, and the notary's store or bucket as it is now. The store
-//! can be read while it is in use: its files never change, a pack only grows, and nothing is deleted during a backup.
+//! can be read while it is in use: its files never change, a pack only grows, and nothing is deleted during a backup. Only a
+//! migration breaks that, so a store is saved only if it is in the grid's active format throughout.
 
 use std::{
     collections::BTreeSet,
@@ -13,10 +14,11 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use assay_https::{Asker, Client};
-use assay_protocol::{Ask, OpenBackup, Reply};
+use assay_protocol::{Ask, OLDEST_WRITTEN_FORMAT, OpenBackup, Reply, stamp};
 use assay_store::{Bucket, Store};
 
 const BEGIN: &str = "run `assay cluster begin-backup` first";
+const AFTER_MIGRATION: &str = "Try again once the status says that the store has been migrated";
 const BUCKET_FAILED: &str = "cannot save the bucket. If an object stays damaged, keep your earlier backup, and restore the \
      object from it or delete its job. If you copy the bucket in another way, pass --bucket-is-copied";
 /// The services' user. Where there is one of this name, `tar` gives it the files, whatever its number is.
@@ -62,9 +64,9 @@ impl BackupHost {
             Asker::new(Client::new(&notary.key, Default::default()), coordinators)
         });
 
-        let (mut contents, mut id) = (Contents::new(), None);
+        let (mut contents, mut open) = (Contents::new(), None);
         if let Some((notary, asker)) = notary.as_ref().zip(asker.as_ref()) {
-            id = Some(open_backup(asker).await?);
+            let active = open.insert(open_backup(asker).await?).format;
             check_store_is_the_grids(notary, asker).await?;
             check_nothing_is_incoming(notary)?;
             let has_store = notary.store.is_some() || notary.dir.join("store").is_dir();
@@ -73,6 +75,9 @@ impl BackupHost {
                 await_running(&notary.dir).await?;
             }
             await_share(&notary.dir).await?;
+            if notary.store.is_none() || !self.bucket_is_copied {
+                check_is_migrated(notary, active).await?;
+            }
             let kept = assay_notary::Config::KEPT_FILES;
             contents.extend(kept.map(|name| (notary.dir.join(name), Path::new("notary").join(name))));
             if notary.store.is_none() {
@@ -81,6 +86,7 @@ impl BackupHost {
                 contents.push((notary.dir.join(kept[0]), mark));
             }
         }
+        let id = open.map(|open| open.id);
         let ledger_dir = coordinator.filter(|it| !it.roster.is_draining(it.key.id())).map(|it| it.dir);
         let ledger = || {
             let copy = assay_coordinator::ledger_for_backup(ledger_dir.as_ref()?);
@@ -102,8 +108,13 @@ impl BackupHost {
         // The file gets its name only if the backup has lasted, and the grid hears of it only once it has that name.
         let overtaken = "the backup has ended meanwhile, or another has begun, so this one is of no use";
         ensure!(ledger() == copy, overtaken);
-        if let Some(asker) = &asker {
-            ensure!(open_backup(asker).await.context(overtaken)? == id, overtaken);
+        if let Some((asker, before)) = asker.as_ref().zip(open) {
+            let now = open_backup(asker).await.context(overtaken)?;
+            ensure!(now.id == id, overtaken);
+            ensure!(
+                now.format == before.format,
+                "a new format has been activated meanwhile. {AFTER_MIGRATION}"
+            );
         }
         draft.map(|draft| keep(draft, &self.file)).transpose()?;
         if let Some(asker) = &asker {
@@ -123,6 +134,17 @@ async fn check_store_is_the_grids(notary: &assay_notary::Config, asker: &Asker) 
         store_moves <= notary.store_moves.unwrap_or(0),
         "the grid has left the store that this notary's settings name: install this host's newest folder first"
     );
+    Ok(())
+}
+
+/// A migration may move what has been listed and not yet saved.
+async fn check_is_migrated(notary: &assay_notary::Config, active: u32) -> Result<()> {
+    let found = match &notary.store {
+        Some(bucket) => bucket.read_stamp().await.context(BUCKET_FAILED)?,
+        None => fs::read(notary.dir.join("store").join(stamp::FILE_NAME)).ok(),
+    };
+    let format = stamp::check(found.as_deref(), false)?.unwrap_or(OLDEST_WRITTEN_FORMAT);
+    ensure!(format >= active, "the store is being migrated to format {active}. {AFTER_MIGRATION}");
     Ok(())
 }
 
@@ -176,9 +198,9 @@ async fn await_share(dir: &Path) -> Result<()> {
     Ok(())
 }
 
-async fn open_backup(asker: &Asker) -> Result<u64> {
+async fn open_backup(asker: &Asker) -> Result<OpenBackup> {
     match asker.ask(&Ask::Backup).await.context("cannot ask the coordinators about the backup")? {
-        Reply::Backup(Some(OpenBackup { id, has_ledgers: true })) => Ok(id),
+        Reply::Backup(Some(open)) if open.has_ledgers => Ok(open),
         Reply::Backup(Some(_)) => {
             bail!("not every coordinator has copied its ledger: let `begin-backup` finish")
         }

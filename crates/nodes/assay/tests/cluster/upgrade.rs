@@ -3,7 +3,14 @@
 //! That release has a new session protocol, a new format of the ledger and the store, a new k-mer kernel beside the old
 //! one, and a new sandbox in place of the old one.
 
-use std::{os::unix::fs::PermissionsExt, process::Command, sync::LazyLock, thread, time::Duration};
+use std::{
+    io::Read,
+    os::unix::fs::PermissionsExt,
+    process::{Child, Command, Stdio},
+    sync::LazyLock,
+    thread,
+    time::Duration,
+};
 
 use assay_lab::{Role, waiting::until};
 use assay_protocol::{FORMATS, RELEASE, stamp};
@@ -89,6 +96,38 @@ fn a_grid_is_upgraded_host_by_host_while_jobs_run() {
 }
 
 /// As after an upgrade of Wasmtime, the next release has only the new version.
+#[test]
+fn no_store_is_saved_while_it_is_being_migrated() {
+    LazyLock::force(&NEXT);
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let mut grid = Upgrade { cluster, reads: Reads::new("100K", 1) };
+    grid.install_on_host(0, &NEXT);
+    let store = grid.cluster.node("notary-0").unwrap().dir.join("store");
+    // More than a pipe holds.
+    fs::write(store.join("large"), vec![0; 8 << 20]).unwrap();
+    grid.next_client(["cluster", "begin-backup"]).succeed().unwrap();
+    let save = || {
+        let mut save = NEXT.command(["backup-host", "-", "--notary"]);
+        save.arg(grid.cluster.dir().join("config/notary-0.toml"))
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped());
+        save.spawn().unwrap()
+    };
+    let complaint = |saving: Child| String::from_utf8(saving.wait_with_output().unwrap().stderr).unwrap();
+
+    let mut saving = save();
+    saving.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    grid.activate().unwrap();
+    assert!(complaint(saving).contains("activated meanwhile"));
+
+    grid.await_migration();
+    // As it is until the migration has ended.
+    fs::write(store.join(stamp::FILE_NAME), stamp::encode(FORMATS.newest)).unwrap();
+    assert!(complaint(save()).contains("is being migrated"));
+    fs::write(store.join(stamp::FILE_NAME), stamp::encode(FORMATS.newest + 1)).unwrap();
+    assert!(complaint(save()).contains("is saved"));
+}
+
 #[test]
 fn a_job_whose_sandbox_version_is_gone_waits_and_says_why() {
     LazyLock::force(&NEXT);
