@@ -112,6 +112,7 @@ A limit was also often written into the documents where a few lines would have m
 | [foreign-disk](foreign-disk.md) | A new host with another grid's leftover data replaced the whole ledger |
 | [forged-first-key](forged-first-key.md) | A thief could make workers take their own grid for another |
 | [forgotten-job-keeps-files](forgotten-job-keeps-files.md) | The files of a job that a restore had forgotten could not be freed |
+| [four-hosts-restore-forks](four-hosts-restore-forks.md) | Of four restored coordinators, the last to start could stay out |
 | [full-bucket-stops-notaries](full-bucket-stops-notaries.md) | No notary started on a full bucket |
 | [full-bucket-stops-restored-notary](full-bucket-stops-restored-notary.md) | A restored notary exited at each start if the bucket was full |
 | [full-disk-keeps-moved-copies](full-disk-keeps-moved-copies.md) | A full disk did not give up the copies that had moved |

@@ -32,6 +32,11 @@ fn everybody(reports: &[MemberReport]) -> MemberSet {
     Voters::newest(reports).any() | listed(reports)
 }
 
+/// The members of whose disks nothing shows that they have forgotten anything.
+fn intact(reports: &[MemberReport]) -> MemberSet {
+    members(reports, |report| matches!(report.trust, DiskTrust::Unproven | DiskTrust::Proven))
+}
+
 /// The listed members that do not answer.
 fn missing(reports: &[MemberReport]) -> MemberSet {
     listed(reports) - members(reports, |_| true)
@@ -64,7 +69,7 @@ pub fn is_new(reports: &[MemberReport]) -> bool {
 /// Whether a whole quorum could consist of voters that are absent, or whose disks are lost or restored. What it committed
 /// is then in none of these logs.
 pub fn may_have_forgotten(reports: &[MemberReport]) -> bool {
-    let intact = members(reports, |report| matches!(report.trust, DiskTrust::Unproven | DiskTrust::Proven));
+    let intact = intact(reports);
     Voters::newest(reports).sets().any(|set| (set - intact).len() >= majority(set.len()))
 }
 
@@ -80,14 +85,19 @@ pub fn absent(reports: &[MemberReport]) -> Vec<MemberId> {
 /// quorum could consist of voters that are absent and voters that have forgotten. Any minority of *everybody's* disks
 /// may have been rolled back, and only a [proven](DiskTrust::Proven) one is known not to be among them. The same count
 /// shows that the list of voters is current: a change to it would have been committed by such a quorum.
+///
+/// More disks than that may be *known* to be copies or empty, as in a whole restore. An absent voter is then waited for too.
 pub(crate) fn remember_everything(reports: &[MemberReport]) -> bool {
     let (everybody, present) = (everybody(reports), members(reports, |_| true));
     let (voters, lost) = (Voters::newest(reports), lost_disks(reports));
     let unproven = members(reports, |report| report.trust != DiskTrust::Proven);
+    let intact = intact(reports);
     // Two members have no minority to spare, but neither may go on alone from a backup of when it was the only one.
     let forgetful_max = if everybody.len() == 2 { 1 } else { everybody.len().saturating_sub(1) / 2 };
     let remembers = |set: MemberSet| {
-        (set - present).len() + (set & unproven).len().min(forgetful_max) < majority(set.len())
+        let (absent, majority) = ((set - present).len(), majority(set.len()));
+        absent + (set & unproven).len().min(forgetful_max) < majority
+            && (absent == 0 || (set - intact).len() < majority)
     };
     (missing(reports).is_empty() || voters.sets().all(remembers))
         && voters.sets().all(|set| (set & lost).len() < majority(set.len()))

@@ -96,6 +96,31 @@ async fn five_that_stopped_together_need_all_five() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn four_or_six_that_are_all_restored_wait_for_the_last() {
+    for members in [4, 6] {
+        let (cluster, last): (Cluster, _) = (Cluster::ready(members).await, members - 1);
+        cluster.stop(0..members).await;
+        let mut backups: Vec<_> = (0..last).map(|id| cluster.back_up(id)).collect();
+        cluster.start(0..members).await;
+        cluster.settle(0..members).await;
+        cluster.at(last).propose(7).await.unwrap();
+        cluster.stop(0..members).await;
+        backups.push(cluster.back_up(last));
+        backups.iter().enumerate().for_each(|(id, backup)| cluster.restore(id, backup));
+
+        cluster.start(0..last).await;
+        wait(30).await;
+        assert_eq!(
+            cluster.at(0).health(),
+            MemberHealth::Waiting { absent: vec![last], lost: vec![], can_force: true }
+        );
+        cluster.start([last]).await;
+        cluster.settle(0..members).await;
+        assert_eq!(cluster.at(0).read(values).await, Ok(vec![7]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn four_of_five_keep_a_write_when_forced_though_one_of_them_is_wiped() {
     let cluster = stopped_after_a_write(5).await;
     cluster.wipe(3);
