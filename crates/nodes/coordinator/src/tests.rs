@@ -361,3 +361,14 @@ async fn a_new_leader_draws_no_auditor_until_the_accounts_of_a_lost_coordinator_
     let _slow = grid.join(follower, slow.key, None).await;
     until(is_drawn).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_fails_when_one_of_its_parts_ends_or_panics() {
+    let mut grid = Grid::start().await;
+    for (member_id, panics) in [(0, false), (1, true)] {
+        let mut coordinator = grid.take(member_id);
+        coordinator.parts.spawn(async move { assert!(!panics) });
+        let failure = tokio::time::timeout(harness::TEST_TIMEOUT, coordinator.failed()).await.unwrap();
+        assert!(failure.unwrap_err().to_string().contains("a part of the coordinator has stopped"));
+    }
+}

@@ -1,11 +1,11 @@
-//! Nodes that cannot write their logs, or their status.
+//! Nodes that cannot write their logs, their status or their ledger.
 
 use std::process::{Command, Stdio};
 
-use assay_lab::Process;
+use assay_lab::{Process, waiting::until};
 
 use super::*;
-use crate::volunteer::Pc;
+use crate::volunteer::{Pc, TIMEOUT};
 
 #[test]
 fn a_grid_works_although_no_line_of_its_logs_can_be_written() {
@@ -30,4 +30,25 @@ fn a_worker_that_cannot_write_its_status_does_not_answer_with_an_old_one() {
     Command::new("prlimit").args(["--fsize=0", "--pid", &pc.process.pid().to_string()]).succeed().unwrap();
     let refusal = pc.tell("status").unwrap_err().to_string();
     assert!(refusal.contains("Is its disk full?"), "{refusal}");
+}
+
+#[test]
+fn a_coordinator_whose_ledger_has_stopped_exits() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    restart_after(&mut cluster, "coordinator-0", "trap '' XFSZ");
+    let pid = cluster.node("coordinator-0").unwrap().pid.to_string();
+    Command::new("prlimit").args(["--fsize=0", "--pid", &pid]).succeed().unwrap();
+    let _writing =
+        Process::spawn(cluster.command(["invitation", "create", "ann"]).stderr(Stdio::null())).unwrap();
+    until("it to exit", TIMEOUT, || Ok((!cluster.is_running("coordinator-0")).then_some(()))).unwrap();
+}
+
+/// Its self-checks end when another file has taken the place of the one that they write.
+#[test]
+fn a_notary_exits_and_says_why_when_one_of_its_parts_ends() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    let dir = cluster.node("notary-0").unwrap().dir.clone();
+    fs::write(dir.join("other"), "").and_then(|()| fs::rename(dir.join("other"), dir.join("probe"))).unwrap();
+    until("it to exit", TIMEOUT, || Ok((!cluster.is_running("notary-0")).then_some(()))).unwrap();
+    assert!(fs::read_to_string(cluster.log("notary-0")).unwrap().contains("a part of the notary stopped"));
 }

@@ -105,6 +105,10 @@ impl Grid {
         self.coordinators[member_id] = None;
     }
 
+    pub fn take(&mut self, member_id: usize) -> Coordinator {
+        self.coordinators[member_id].take().unwrap()
+    }
+
     /// Stops every coordinator, does `meanwhile` to each one's folder, and starts them again.
     pub async fn restart(&mut self, meanwhile: impl Fn(&std::path::Path)) {
         let mut configs = Vec::new();

@@ -1,14 +1,16 @@
 //! A stand-in for the coordinators: it says what the test tells it to.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use assay_commitment::{NodeId, SecretKey};
 use assay_dataflow::JobId;
-use assay_https::{Error, NodeRoutes, Postcard, Server, Stream, StreamListener, read_frame, write_frame};
+use assay_https::{
+    Caller, Error, NodeRoutes, Postcard, Server, Stream, StreamListener, read_frame, write_frame,
+};
 use assay_protocol::{
     Ask, AttemptId, Fate, Finalization, PersistedOutput, Reply, Report, Roster, Standing, StorageState,
     ToCoordinator, ToRunner, Welcome, coordinator_path,
@@ -29,12 +31,23 @@ pub struct Coordinator {
     /// All that it has been told, from which a real one would make receipts and explanations.
     pub heard: Vec<Report>,
     pub store_moves: u32,
+    /// These have no session, and get no answer about a mapper.
+    pub cut_off: BTreeSet<NodeId>,
+    /// Who has asked, in order.
+    pub asked_about_mappers: Vec<NodeId>,
 }
 
 pub async fn serve(state: Arc<Mutex<Coordinator>>, server: Server, key: SecretKey, roster: Roster) {
     let (asked, (mut sessions, session_route)) = (state.clone(), StreamListener::new(64));
     let newest = Box::new(roster.clone());
-    let answer = async move |Postcard(ask)| match ask {
+    let answer = async move |caller: Caller, Postcard(ask)| match ask {
+        Ask::EarlyMapper { .. } => {
+            asked.lock().unwrap().asked_about_mappers.push(caller.id);
+            if asked.lock().unwrap().cut_off.contains(&caller.id) {
+                std::future::pending().await
+            }
+            Postcard(Reply::EarlyMapper(None))
+        }
         Ask::Roster => {
             Postcard(Reply::Roster { roster: newest, store_moves: asked.lock().unwrap().store_moves })
         }
@@ -45,7 +58,9 @@ pub async fn serve(state: Arc<Mutex<Coordinator>>, server: Server, key: SecretKe
         .route(coordinator_path::SESSION, session_route);
     tokio::spawn(server.with_nodes(NodeRoutes::new(key, router)).serve(Router::new()));
     while let Some((caller, stream)) = sessions.accept().await {
-        tokio::spawn(converse(state.clone(), caller.id, stream, roster.clone()));
+        if !state.lock().unwrap().cut_off.contains(&caller.id) {
+            tokio::spawn(converse(state.clone(), caller.id, stream, roster.clone()));
+        }
     }
 }
 
@@ -67,7 +82,6 @@ impl Coordinator {
             }),
             Ask::RevokedTokens => Reply::RevokedTokens(Vec::new()),
             Ask::Backup => Reply::Backup(None),
-            Ask::EarlyMapper { .. } => Reply::EarlyMapper(None),
             Ask::Persisted { skip, .. } => {
                 let outputs = self.kept.iter().skip(skip as usize).take(KEPT_PAGE).cloned().collect();
                 Reply::Persisted { revision: 1, outputs }
@@ -126,6 +140,10 @@ async fn converse(
     loop {
         let message = read_frame(&mut receive, FRAME_BYTES_MAX).await?;
         let mut state = state.lock().unwrap();
+        if state.cut_off.contains(&runner) {
+            state.sessions.remove(&runner);
+            return Ok(());
+        }
         match message {
             ToCoordinator::Inventory(_) => drop(state.sessions.insert(runner, outbox.clone())),
             ToCoordinator::Report(Report::Summon { worker, id }) => {

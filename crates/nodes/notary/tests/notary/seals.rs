@@ -360,3 +360,27 @@ async fn a_sealed_output_is_held_only_for_the_next_stage_and_given_up_if_it_is_w
         () = until(|| grid.coordinator.lock().unwrap().heard.contains(&dropped)) => {}
     }
 }
+
+/// A notary tries a silent coordinator three times, which takes long. The worker must have turned to another before that.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_mapper_gets_a_part_whose_every_copy_is_on_notaries_that_cannot_reach_the_coordinators() {
+    let mut grid = Grid::start(4).await;
+    grid.mappers = 1;
+    grid.submit(&parts(1, 40_000)).await;
+    let ranked = grid.configs[0].roster.notaries_for(grid.parts[0].hash);
+    let holders: Vec<_> = ranked.iter().take(2).map(|notary| notary.peer.id).collect();
+    let sessions = || {
+        let coordinator = grid.coordinator.lock().unwrap();
+        holders.iter().filter(|holder| coordinator.sessions.contains_key(holder)).count()
+    };
+    until(|| sessions() == holders.len()).await;
+    grid.coordinator.lock().unwrap().cut_off.extend(&holders);
+    until(|| sessions() == 0).await;
+    let worker = grid.worker(None).await;
+    grid.produce(&worker, TaskId::new(0, 0)).await;
+
+    let askers = grid.coordinator.lock().unwrap().asked_about_mappers.clone();
+    let in_vain = askers.split(|asker| !holders.contains(asker)).next().unwrap();
+    let tries = |holder| in_vain.iter().filter(|&asker| asker == holder).count();
+    assert!(holders.iter().all(|holder| tries(holder) < 3), "the worker waited for every try");
+}
