@@ -285,12 +285,31 @@ fn is_asleep(cluster: &Cluster, role: Role) -> bool {
     threads.all(|thread| stat_field(&thread.unwrap().path(), 0).is_none_or(|state| state == "S"))
 }
 
-/// Whether the nodes of this role together use a tenth of a core or more.
+/// Whether the nodes of this role use a fifth of a second of processor time before they come to rest. How long that takes
+/// does not count, since a busy machine may give them only a sliver of a core.
 fn is_spinning(cluster: &Cluster, role: Role) -> bool {
-    let ticks = || ticks_of(cluster, role);
-    let before = ticks();
-    std::thread::sleep(Duration::from_secs(2));
-    ticks() - before >= 20
+    let (before, mut times_asleep) = (ticks_of(cluster, role), 0);
+    while times_asleep < 3 && ticks_of(cluster, role) - before < 20 {
+        times_asleep = if is_asleep(cluster, role) { times_asleep + 1 } else { 0 };
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    times_asleep < 3
+}
+
+/// Whether they come to rest within ten seconds of processor time, and then use under a tenth of a core.
+fn stops_spinning(cluster: &Cluster, role: Role) -> bool {
+    let works_in_bursts = || {
+        let before = ticks_of(cluster, role);
+        std::thread::sleep(Duration::from_secs(2));
+        ticks_of(cluster, role) - before >= 20
+    };
+    let before = ticks_of(cluster, role);
+    while is_spinning(cluster, role) || works_in_bursts() {
+        if ticks_of(cluster, role) - before >= 1000 {
+            return false;
+        }
+    }
+    true
 }
 
 /// Division is the slowest that a unit of fuel can be.
@@ -312,7 +331,7 @@ fn run_beside_endless_job(cluster: &Cluster, role: Role, kernel: &str) -> JobSta
     assert!(is_spinning(cluster, role) && !status.phase.is_final());
 
     cluster.command(["job", "cancel", &job.to_string()]).succeed().unwrap();
-    assert!((0..5).any(|_| !is_spinning(cluster, role)), "a {role:?} still works on a cancelled job");
+    assert!(stops_spinning(cluster, role), "a {role:?} still works on a cancelled job");
     status
 }
 
@@ -609,5 +628,5 @@ fn other_jobs_finish_while_the_notary_runs_a_hostile_kernel_to_settle_a_dispute(
     );
     reads.expect_result(&cluster, other);
     cluster.command(["job", "cancel", &job.to_string()]).succeed().unwrap();
-    assert!((0..5).any(|_| !is_spinning(&cluster, Role::Notary)), "it still works on a cancelled job");
+    assert!(stops_spinning(&cluster, Role::Notary), "it still works on a cancelled job");
 }
