@@ -370,6 +370,7 @@ A limit was also often written into the documents where a few lines would have m
 | [two-imports-at-once](two-imports-at-once.md) | The second of two imports at once failed |
 | [unfilled-placeholder](unfilled-placeholder.md) | A sweep was finalized without its parameters |
 | [uninstall-loses-its-answer](uninstall-loses-its-answer.md) | The page could miss that its worker was uninstalled |
+| [uninstall-misses-worker](uninstall-misses-worker.md) | `worker uninstall` and `worker set` reported success in a folder that was not the installed worker's |
 | [uninstall-other-spelling](uninstall-other-spelling.md) | `worker uninstall` left the login entry if the folder was spelt in another way |
 | [unmarked-take-in](unmarked-take-in.md) | What only an absent notary had yet to put into the bucket was called lost |
 | [unreachable-leader](unreachable-leader.md) | A leader that nobody could connect to stayed leader, and the grid stopped |

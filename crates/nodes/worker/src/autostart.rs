@@ -46,6 +46,11 @@ pub fn is_enabled(folder: &WorkerFolder) -> bool {
         .is_some_and(|dir| real(folder.path()) == Some(dir))
 }
 
+/// The folder that the user's entry is for, if that is not `folder`.
+pub fn enabled_elsewhere(folder: &WorkerFolder) -> Option<String> {
+    system::registered_dir().filter(|_| !is_enabled(folder))
+}
+
 /// Asks the system's service manager to start the worker, and says whether it did. It then restarts it after a crash.
 pub fn start_as_service(folder: &WorkerFolder) -> bool {
     is_enabled(folder) && system::start()

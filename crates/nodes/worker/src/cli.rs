@@ -146,6 +146,9 @@ pub async fn run(
     if !matches!(command, Command::Status { .. }) {
         command.folder_args().folder()?.check_is_workers()?;
     }
+    if let Command::Uninstall(dir) | Command::Set { dir, .. } = &command {
+        dir.check_misses_no_worker()?;
+    }
     // Only the newest program is sure to understand the folder's files. Uninstalling deletes that program.
     if !matches!(command, Command::Uninstall(_)) {
         update::hand_over_to_newer(command.folder_args().folder()?.path())?;
@@ -155,7 +158,7 @@ pub async fn run(
         Command::Install { invitation, dir, changes } => {
             install(&dir.folder()?, invitation.parse()?, changes).await?
         }
-        Command::Uninstall(dir) => uninstall(&dir.folder()?).await?,
+        Command::Uninstall(dir) => uninstall(&dir).await?,
         Command::Start(dir) => {
             control::start(&dir.folder()?).await?;
             eprintln!(
@@ -169,6 +172,7 @@ pub async fn run(
         Command::Status { dir, json } => {
             let report = control::report(&dir.folder()?).await?;
             print(&if json { serde_json::to_string(&report)? } else { report.to_string() })?;
+            mention_installed_elsewhere(&dir.folder()?);
         }
         Command::Set { dir, changes } => print(&dir.folder()?.change_settings(changes)?.describe())?,
         Command::Pause { dir, now } => {
@@ -219,6 +223,18 @@ impl FolderArgs {
         let folder = WorkerFolder::new(&dir.context("you have no data folder, so give one with --dir")?);
         folder.check_owner()?;
         Ok(folder)
+    }
+
+    /// Refuses a folder that was probably not meant, since the command would succeed there and leave the installed worker as it is.
+    fn check_misses_no_worker(&self) -> anyhow::Result<()> {
+        let folder = self.folder()?;
+        let Some(installed) = autostart::enabled_elsewhere(&folder) else { return Ok(()) };
+        ensure!(
+            self.dir.is_some() && folder.has_had_a_worker(),
+            "the installed worker is in {installed}, and not in {}. Give the folder of the worker that you mean with --dir",
+            folder.path().display()
+        );
+        Ok(())
     }
 
     fn running(&self) -> anyhow::Result<WorkerFolder> {
@@ -372,7 +388,19 @@ async fn install(
     Ok(())
 }
 
-async fn uninstall(folder: &WorkerFolder) -> anyhow::Result<()> {
+fn mention_installed_elsewhere(folder: &WorkerFolder) {
+    if let Some(installed) = autostart::enabled_elsewhere(folder) {
+        eprintln!("Another worker starts at login. To reach it, give --dir {installed}");
+    }
+}
+
+async fn uninstall(args: &FolderArgs) -> anyhow::Result<()> {
+    let folder = &args.folder()?;
+    if !folder.has_had_a_worker() && !autostart::is_enabled(folder) {
+        ensure!(args.dir.is_none(), "no worker has run in {}. Give its --dir", folder.path().display());
+        eprintln!("No worker is installed. If you started one with --dir, give that here too.");
+        return Ok(());
+    }
     autostart::disable(folder).context("cannot stop the worker from starting at login")?;
     control::stop(folder, FlagFile::Leave).await?;
     folder.delete_job_data().context("cannot delete the job data")?;
@@ -384,6 +412,7 @@ async fn uninstall(folder: &WorkerFolder) -> anyhow::Result<()> {
     }
     eprintln!("The worker has stopped, will not start at login, and its job data is deleted.");
     eprintln!("Your invitation and limits are still in {}, which you may delete.", folder.path().display());
+    mention_installed_elsewhere(folder);
     Ok(())
 }
 

@@ -101,7 +101,7 @@ impl WorkerFolder {
             entries => entries?.flatten().any(|entry| !NOBODYS.iter().any(|name| entry.file_name() == *name)),
         };
         // In this order, since another command may be making the folder, and makes the marker first.
-        if !is_in_use || self.0.join(MARKER).exists() || self.is_of_earlier_release() {
+        if !is_in_use || self.has_had_a_worker() {
             return Ok(());
         }
         let (dir, inside) = (self.0.display(), self.0.join("assay"));
@@ -109,6 +109,10 @@ impl WorkerFolder {
             "{dir} has files in it that are not a worker's. Give it a new or empty folder, as with --dir {}",
             inside.display()
         )))
+    }
+
+    pub fn has_had_a_worker(&self) -> bool {
+        self.0.join(MARKER).exists() || self.is_of_earlier_release()
     }
 
     /// Release 0.3.0 left no marker, but saved its settings or its invitation before anything else.

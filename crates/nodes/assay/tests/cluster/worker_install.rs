@@ -110,7 +110,7 @@ fn under_systemd_the_worker_is_installed_as_a_user_unit() {
     // This also checks that the unit's program exists.
     user.runs(command("systemd-analyze", &["verify"], &unit)).unwrap();
 
-    user.tells_worker("uninstall");
+    user.runs(assay().command(["worker", "uninstall"])).unwrap_err();
     assert!(unit.exists(), "it belongs to the worker in another folder");
     worker("uninstall");
     let calls = fs::read_to_string(user.path("systemctl.calls")).unwrap();
@@ -246,4 +246,31 @@ fn no_program_is_registered_in_a_folder_where_another_user_could_swap_it() {
     }
     let refusal = user.runs(assay().command(["worker", "install", "--invitation", invitation.trim()]));
     assert!(refusal.unwrap_err().to_string().contains("could swap the program"));
+}
+
+#[test]
+fn a_command_that_misses_the_installed_workers_folder_fails_and_names_it() {
+    let user = User::new(false);
+    let (installed, mistyped) = (user.path("installed"), user.path("mistyped"));
+    let worker = |verb, dir| user.runs(command(env!("CARGO_BIN_EXE_assay"), &["worker", verb, "--dir"], dir));
+    worker("install", &installed).unwrap();
+    worker("stop", &installed).unwrap();
+    let without_dir = |words: &str| user.runs(assay().command(words.split(' ')));
+    let second = user.path("second");
+    worker("open", &second).and_then(|_| worker("stop", &second)).unwrap();
+    let outcomes = [
+        without_dir("worker uninstall"),
+        without_dir("worker set --cores 1"),
+        worker("uninstall", &mistyped),
+        worker("set", &mistyped),
+    ];
+    for outcome in outcomes {
+        let refusal = outcome.unwrap_err().to_string();
+        assert!(refusal.contains(installed.to_str().unwrap()), "{refusal}");
+    }
+    worker("set", &second).and_then(|_| worker("uninstall", &second)).unwrap();
+    assert!(user.path("config/autostart/assay-worker.desktop").exists());
+    worker("uninstall", &installed).unwrap();
+    assert!(worker("uninstall", &mistyped).unwrap_err().to_string().contains("no worker has run in"));
+    without_dir("worker uninstall").unwrap();
 }
