@@ -343,6 +343,7 @@ A limit was also often written into the documents where a few lines would have m
 | [stdin-file-changes](stdin-file-changes.md) | A file on the standard input that was overwritten was counted as a mixture |
 | [stdout-passes-for-a-file](stdout-passes-for-a-file.md) | A command's standard output said that it was a file, and behaved as a pipe |
 | [sticky-force](sticky-force.md) | A forced recovery that did nothing stayed armed, and later lost a finalized job |
+| [stolen-acme-account](stolen-acme-account.md) | The thief of a host kept the grid's account with the certificate authority |
 | [stolen-release-key](stolen-release-key.md) | One stolen release key signs updates for every volunteer |
 | [stop-leaves-a-worker](stop-leaves-a-worker.md) | `worker stop` could leave a worker running |
 | [stranger-fills-worker](stranger-fills-worker.md) | A stranger could fill a worker's connections |

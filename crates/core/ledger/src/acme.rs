@@ -13,7 +13,7 @@ use crate::UnixTime;
 /// The latest value of each [`AcmeUpdate`].
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Acme {
-    /// The grid's account with the authority, once it has one.
+    /// The account that release 0.3.0 kept, until it is deactivated.
     pub account: Option<AcmeAccount>,
     /// The answer to the latest HTTP-01 challenge: its token, a dot, and the thumbprint of the account's key.
     pub key_authorization: Option<String>,
@@ -24,12 +24,14 @@ pub struct Acme {
 /// One step of an order.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum AcmeUpdate {
-    /// The leader has registered an account.
+    /// A leader of release 0.3.0 has registered an account.
     Account(AcmeAccount),
     /// The authority has set a challenge, and this is the answer.
     KeyAuthorization(String),
     /// The authority has issued a certificate.
     Certificate(PublicCertificate),
+    /// The stored account can no longer be used.
+    AccountDeactivated,
 }
 
 /// The grid's account with a certificate authority.
@@ -64,6 +66,7 @@ impl Acme {
             AcmeUpdate::Account(account) => self.account = Some(account),
             AcmeUpdate::KeyAuthorization(answer) => self.key_authorization = Some(answer),
             AcmeUpdate::Certificate(certificate) => self.certificate = Some(certificate),
+            AcmeUpdate::AccountDeactivated => self.account = None,
         }
     }
 }

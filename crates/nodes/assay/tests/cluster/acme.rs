@@ -193,6 +193,11 @@ fn three_hosts_share_a_public_certificate_that_is_renewed_and_outlives_restarts_
     let lasting = grid.await_certificate(&root, &renewed);
 
     drop((pebble, coordinators));
+    // A thief could order certificates with an account, or deactivate it.
+    for file in crate::files_in(&grid.path(&format!("{}/coordinator", grid.hosts[0]))) {
+        let text = String::from_utf8_lossy(&fs::read(file).unwrap()).into_owned();
+        assert!(!text.contains("key_pkcs8"), "the account's key is on the disk");
+    }
     fs::remove_dir_all(grid.path(&format!("{}/coordinator", grid.hosts[0]))).unwrap();
     let _coordinators = grid.start("coordinator");
     assert_eq!(grid.await_certificate(&root, &[]), lasting);

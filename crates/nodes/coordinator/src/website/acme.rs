@@ -2,6 +2,9 @@
 //!
 //! Only the leader orders. If each coordinator ordered its own, five hosts would use up Let's Encrypt's five
 //! certificates a week for one name at once, and a host that then lost its disk would be refused.
+//!
+//! Each order has a new account, whose key is never stored. With a stored one, the thief of any coordinator's disk could
+//! order and revoke certificates for the name, or deactivate the account.
 
 use std::{future::pending, pin::Pin, time::Duration};
 
@@ -21,7 +24,8 @@ use crate::shared::{Shared, unix_time};
 const CHECK_PERIOD: Duration = Duration::from_secs(1);
 const ORDER_TIMEOUT: Duration = Duration::from_secs(300);
 const POLLING: RetryPolicy = RetryPolicy::new().timeout(Duration::from_secs(120));
-/// The waits after failures are 15 s, then 1, 4, 16 and 60 minutes. Let's Encrypt allows five failures an hour.
+/// The waits after failures are 15 s, then 1, 4, 16 and 60 minutes. Let's Encrypt allows five failures an hour, and ten new
+/// accounts in three hours.
 const BACKOFF_FIRST: Duration = Duration::from_secs(15);
 const BACKOFF_FACTOR: u32 = 4;
 const BACKOFF_MAX: Duration = Duration::from_secs(3600);
@@ -31,6 +35,10 @@ const CHAIN_BYTES_MAX: usize = 64 << 10;
 /// Keeps the ledger's certificate valid, for as long as this coordinator leads. It never returns.
 pub(crate) async fn keep_renewed(shared: &Shared) {
     let Some(config) = &shared.config.website else { return pending().await };
+    tokio::join!(deactivate_stored_account(shared, config), keep_ordering(shared, config));
+}
+
+async fn keep_ordering(shared: &Shared, config: &WebsiteConfig) {
     let mut backoff = BACKOFF_FIRST;
     loop {
         sleep(CHECK_PERIOD).await;
@@ -62,7 +70,8 @@ fn is_current(certificate: &PublicCertificate, config: &WebsiteConfig) -> bool {
 }
 
 async fn renew(shared: &Shared, config: &WebsiteConfig) -> anyhow::Result<()> {
-    let mut order = open_order(shared, config).await?;
+    let names = [Identifier::Dns(config.domain.clone())];
+    let mut order = register(config).await?.new_order(&NewOrder::new(&names)).await?;
     prove_control_of_domain(shared, &mut order).await?;
     let key_pem = order.finalize().await?;
     let chain_pem = order.poll_certificate(&POLLING).await?;
@@ -86,22 +95,29 @@ async fn renew(shared: &Shared, config: &WebsiteConfig) -> anyhow::Result<()> {
     store(shared, AcmeUpdate::Certificate(certificate)).await
 }
 
-/// Uses the ledger's account, unless it has none that this authority knows.
-async fn open_order(shared: &Shared, config: &WebsiteConfig) -> anyhow::Result<Order> {
-    let names = [Identifier::Dns(config.domain.clone())];
-    let stored = shared.replica.peek(|ledger| ledger.acme().account.clone());
-    if let Some(stored) = stored.filter(|account| account.directory == config.directory()) {
-        let account = connect(config)?.from_credentials(serde_json::from_str(&stored.credentials)?).await?;
-        match account.new_order(&NewOrder::new(&names)).await {
-            Err(Error::Api(problem))
-                if problem.r#type.as_deref() == Some("urn:ietf:params:acme:error:accountDoesNotExist") => {}
-            opened => return Ok(opened?),
+/// Release 0.3.0 kept its account in the ledger, so that key is on old disks and in backups.
+async fn deactivate_stored_account(shared: &Shared, config: &WebsiteConfig) {
+    sleep(CHECK_PERIOD).await;
+    while let Some(stored) = shared.replica.peek(|ledger| ledger.acme().account.clone()) {
+        let deactivating = timeout(ORDER_TIMEOUT, deactivate(shared, config, stored));
+        if let Err(why) = deactivating.await.unwrap_or_else(|late| Err(late.into())) {
+            tracing::warn!("cannot deactivate the ACME account of an earlier release: {why:#}");
         }
+        sleep(BACKOFF_MAX).await;
     }
-    Ok(register(shared, config).await?.new_order(&NewOrder::new(&names)).await?)
 }
 
-async fn register(shared: &Shared, config: &WebsiteConfig) -> anyhow::Result<Account> {
+async fn deactivate(shared: &Shared, config: &WebsiteConfig, stored: AcmeAccount) -> anyhow::Result<()> {
+    let account = connect(config)?.from_credentials(serde_json::from_str(&stored.credentials)?).await?;
+    let means_gone = |kind: &str| kind.ends_with(":accountDoesNotExist") || kind.ends_with(":unauthorized");
+    match account.deactivate().await {
+        Err(Error::Api(problem)) if problem.r#type.as_deref().is_some_and(means_gone) => {}
+        deactivated => deactivated?,
+    }
+    store(shared, AcmeUpdate::AccountDeactivated).await
+}
+
+async fn register(config: &WebsiteConfig) -> anyhow::Result<Account> {
     let contact = config.contact.as_ref().map(|address| format!("mailto:{address}"));
     let contact = contact.as_deref();
     let new = NewAccount {
@@ -109,10 +125,7 @@ async fn register(shared: &Shared, config: &WebsiteConfig) -> anyhow::Result<Acc
         terms_of_service_agreed: config.agree_to_terms,
         only_return_existing: false,
     };
-    let directory = config.directory().to_owned();
-    let (account, credentials) = connect(config)?.create(&new, directory.clone(), None).await?;
-    let credentials = serde_json::to_string(&credentials)?;
-    store(shared, AcmeUpdate::Account(AcmeAccount { directory, credentials })).await?;
+    let (account, _key) = connect(config)?.create(&new, config.directory().to_owned(), None).await?;
     Ok(account)
 }
 
