@@ -282,6 +282,7 @@ A limit was also often written into the documents where a few lines would have m
 | [retention-set-trusts-clock](retention-set-trusts-clock.md) | Lengthening the retention period under a fast clock deleted results |
 | [revocation-stops-nothing](revocation-stops-nothing.md) | Revoking a token stopped nothing that was under way |
 | [revoked-token-finishes-request](revoked-token-finishes-request.md) | A revoked admin token issued a new one |
+| [revoked-token-keeps-replies](revoked-token-keeps-replies.md) | A revoked token kept its unread lists, and locked its successor out |
 | [rewritten-output](rewritten-output.md) | A command that emptied or rewound an output appended to it instead |
 | [rolling-backup-loses-job](rolling-backup-loses-job.md) | Restoring five hosts lost a job that was finalized between their backups |
 | [rotation-finished-beside-old-certificates](rotation-finished-beside-old-certificates.md) | After `replace-authority`, hosts that were not yet installed passed for hosts that were down |

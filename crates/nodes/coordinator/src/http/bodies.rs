@@ -2,10 +2,11 @@
 //!
 //! A route bounds each body, but a sender has many connections. So bytes are counted as they come, for each submitter and in
 //! all, until their request has been answered. A body is dropped when it falls silent, or its token is revoked.
-//! A reply that is built whole, such as a list of accounts, is counted until its last byte is sent.
+//! A reply that is built whole, such as a list of accounts, is counted until its last byte is sent, or its token is revoked.
 
 use std::{
     collections::HashMap,
+    convert::Infallible,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -14,12 +15,12 @@ use assay_api::{Cause, Problem};
 use axum::{
     body::{Body, Bytes, HttpBody, to_bytes},
     extract::{Request, State},
-    http::HeaderMap,
+    http::{HeaderMap, header::CONTENT_LENGTH},
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use futures::{StreamExt, stream};
-use tokio::time::timeout;
+use tokio::{sync::mpsc, time::timeout};
 
 use super::{SUBMISSION_BYTES_MAX, auth};
 use crate::shared::Shared;
@@ -32,6 +33,8 @@ const ALL_BYTES_MAX: usize = 3 * SUBMITTER_BYTES_MAX;
 /// What a submitter may hold whatever the others do: a submission of 40,000 parts. Only the operator can add submitters.
 const ASSURED_BYTES: usize = 16 << 20;
 const SILENCE_MAX: Duration = Duration::from_secs(30);
+const REPLY_CHUNK_BYTES: usize = 64 << 10;
+const TOKEN_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// The bytes that each submitter's requests hold.
 #[derive(Clone, Default)]
@@ -127,18 +130,6 @@ pub(super) async fn limit(
     problem.map_or(response, IntoResponse::into_response)
 }
 
-/// A reply's bytes, which have their share for as long as the connection keeps any of them.
-struct CountedReply {
-    bytes: Bytes,
-    _share: Share,
-}
-
-impl AsRef<[u8]> for CountedReply {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
 /// Only what a token reads is counted. The public's replies, and those to commands, do not grow with the ledger.
 pub(super) async fn limit_replies(
     State((shared, budget)): State<(Arc<Shared>, BodyBudget)>,
@@ -147,15 +138,44 @@ pub(super) async fn limit_replies(
 ) -> Result<Response, Problem> {
     let (is_read, headers) = (request.method().is_safe(), request.headers().clone());
     let response = next.run(request).await;
-    let is_long = response.body().size_hint().exact().is_some_and(|bytes| bytes > UNCOUNTED_BYTES_MAX as u64);
+    let length = response.body().size_hint().exact();
+    let is_long = length.is_none_or(|bytes| bytes > UNCOUNTED_BYTES_MAX as u64);
     let Some(Ok(reader)) = (is_read && is_long).then(|| auth::known_name(&shared, &headers)) else {
         return Ok(response);
     };
-    let (head, body) = response.into_parts();
+    let check_token = move || auth::known_name(&shared, &headers).map(drop);
+    let (mut head, body) = response.into_parts();
+    if length.is_none() {
+        let chunks =
+            body.into_data_stream().map(move |chunk| check_token().map_err(axum::Error::new).and(chunk));
+        return Ok(Response::from_parts(head, Body::from_stream(chunks)));
+    }
     let bytes = to_bytes(body, usize::MAX).await.map_err(|why| Cause::Unavailable.because(why))?;
     let mut share = Share::of(budget);
     share.count_reply(reader, bytes.len())?;
-    Ok(Response::from_parts(head, Bytes::from_owner(CountedReply { bytes, _share: share }).into()))
+    // By this a reader sees that a reply was cut short.
+    head.headers.insert(CONTENT_LENGTH, bytes.len().into());
+    Ok(Response::from_parts(head, send_until_revoked(bytes, share, check_token)))
+}
+
+/// A connection that is not read keeps whatever it was given. So it is given small copies, by a task that can drop the rest.
+fn send_until_revoked(
+    bytes: Bytes,
+    share: Share,
+    check_token: impl Fn() -> Result<(), Problem> + Send + 'static,
+) -> Body {
+    let (sender, mut chunks) = mpsc::channel(1);
+    tokio::spawn(async move {
+        let (_share, mut rest) = (share, bytes.chunks(REPLY_CHUNK_BYTES).peekable());
+        while rest.peek().is_some() && check_token().is_ok() {
+            match timeout(TOKEN_CHECK_PERIOD, sender.reserve()).await {
+                Ok(Ok(room)) => room.send(rest.next().unwrap_or_default().to_vec()),
+                Ok(Err(_has_hung_up)) => return,
+                Err(_is_not_reading) => {}
+            }
+        }
+    });
+    Body::from_stream(stream::poll_fn(move |context| chunks.poll_recv(context)).map(Ok::<_, Infallible>))
 }
 
 #[cfg(test)]

@@ -45,15 +45,20 @@ async fn an_api_with_a_port_of_its_own_does_not_run_on_rafts_threads() {
     stream.read_exact(&mut [0; 12]).unwrap();
 }
 
-#[tokio::test]
-async fn long_lists_that_are_never_read_hold_bounded_memory_and_keep_nobody_else_out() {
-    let (grid, http) = (Grid::start().await, reqwest::Client::new());
+/// Their list takes about 10 MB.
+async fn add_accounts(grid: &Grid, http: &reqwest::Client) {
     for batch in 0..60 {
         let new = |number| serde_json::json!({ "account": format!("{batch:032}{number:032}") });
         let request = http.post(format!("{}/v1/invitations", grid.url)).bearer_auth(ROOT_TOKEN);
         let invitations: Vec<_> = (0..1000).map(new).collect();
         request.json(&invitations).send().await.unwrap().error_for_status().unwrap();
     }
+}
+
+#[tokio::test]
+async fn long_lists_that_are_never_read_hold_bounded_memory_and_keep_nobody_else_out() {
+    let (grid, http) = (Grid::start().await, reqwest::Client::new());
+    add_accounts(&grid, &http).await;
     let [eve, ada] = ["eve", "ada"].map(|name| grid.root.create_token(name, Scope::Read));
     let (eve, ada) = (eve.await.unwrap().token, ada.await.unwrap().token);
     let list = async |token: &str| {
@@ -67,4 +72,26 @@ async fn long_lists_that_are_never_read_hold_bounded_memory_and_keep_nobody_else
     assert_eq!(list(&ada).await.json::<Vec<Value>>().await.unwrap().len(), 60_000);
     drop(unread);
     while !list(&eve).await.status().is_success() {}
+}
+
+#[tokio::test]
+async fn revoking_a_token_ends_its_unread_lists_and_leaves_their_memory_to_its_successor() {
+    let (grid, http) = (Grid::start().await, reqwest::Client::new());
+    add_accounts(&grid, &http).await;
+    let list = async |token: &str| {
+        http.get(format!("{}/v1/accounts", grid.url)).bearer_auth(token).send().await?.error_for_status()
+    };
+    let (stolen, mut unread) = (grid.root.create_token("lab", Scope::Read).await.unwrap(), Vec::new());
+    while let Ok(reply) = list(&stolen.token).await {
+        unread.push(reply);
+    }
+    grid.root.revoke_token(stolen.id).await.unwrap();
+    let successor = grid.root.create_token("lab", Scope::Read).await.unwrap().token;
+    // Each that it holds is a share that the revoked token has given back.
+    let (mut held, began) = (Vec::new(), std::time::Instant::now());
+    while held.len() < unread.len() {
+        held.extend(list(&successor).await);
+        assert!(began.elapsed().as_secs() < 120, "the revoked token keeps its share");
+    }
+    assert!(unread.pop().unwrap().bytes().await.is_err());
 }
