@@ -305,7 +305,7 @@ A limit was also often written into the documents where a few lines would have m
 | [side-input-upload](side-input-upload.md) | A side input's upload neither outlasted an outage nor resumed |
 | [side-inputs-escape-limits](side-inputs-escape-limits.md) | Side inputs took a worker past its disk and memory limits |
 | [signature-names](signature-names.md) | A parameter that is named like a signature's is taken for one |
-| [signed-import-never-ends](signed-import-never-ends.md) | An import that takes longer than a signature lasts cannot be finished by resuming it |
+| [signed-import-never-ends](signed-import-never-ends.md) | An import that took longer than a signature lasts could not be finished by resuming it |
 | [signed-url-expires](signed-url-expires.md) | An import failed when its URL's signature expired, and could not be resumed with a new one |
 | [site-firewall-wins](site-firewall-wins.md) | Healthy notaries withdrew in favour of a whole site whose ports were closed |
 | [slow-after-overload](slow-after-overload.md) | Jobs stay slow after a minute of overloaded notaries |

@@ -1,11 +1,11 @@
-# An import that takes longer than a signature lasts cannot be finished by resuming it
-
-**This bug is open.**
+# An import that took longer than a signature lasts could not be finished by resuming it
 
 - **Found by** an independent check of the clients.
-- **How it shows:** Each try with a fresh URL and the same key, as the guide advised, was refused at the same place. Nothing is lost, and no job is made.
+- **How it showed:** Each try with a fresh URL and the same key, as the guide advised, was refused at the same place. Nothing was lost, and no job was made.
 - **Cause:** A share is always cut from its first slice, and a saved part is skipped only once it has been downloaded and cut again.
-- **Fix:** None yet. The error and the guide now ask for a signature that lasts. To skip a slice, notaries would have to store its parts' names, its counts, the leftover that is joined with other slices', and the state of its file's SHA-256.
-  That is a new stored type on the path that decides what is counted, and it was not built. [Slow imports](slow-imports-keep-others-waiting.md) could then give way too.
-- **Test:** `known_bug_an_import_that_takes_longer_than_any_signature_lasts_ends`, which is expected to fail.
-- **Meanwhile:** sign for longer, share the files among sources, or have the operator add the bucket to the notaries' imports.
+- **Fix:** A notary pauses an import from signed URLs when one is refused or its client goes, and keeps one that has ended (`notary/http/import/resumable`). The client sends each share to the same notary as before.
+  If the job, its pipeline and every file's version are the same, each read goes on from its byte, as after any failed request, and the saved parts are confirmed again.
+  Storing checkpoints lost: it needs a new stored type on the path that decides what is counted, and cannot stop within a gzip file.
+- **Test:** `an_import_that_takes_longer_than_any_signature_lasts_ends`; `each_notary_goes_on_in_the_middle_of_its_files_under_each_new_signature`; `a_paused_import_does_not_go_on_with_a_file_that_has_changed_and_keeps_no_other_waiting`.
+- **Cost:** A paused import keeps its memory for up to a day, within the bound of two imports. A notary keeps the updates of up to four shares. A share still begins again if its notary has restarted or needed that memory, if it failed for another reason,
+  or if its URLs are not signed.

@@ -116,7 +116,7 @@ pub struct Measured {
 }
 
 /// One line of the reply to an [`Import`]. The import stops if the client disconnects or does not read, and a repeat
-/// skips the parts that are already saved.
+/// skips the parts that are already saved. A repeat with signed URLs, at the same notary, goes on where that stopped.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Imported {

@@ -37,6 +37,11 @@ pub fn without_signature(url: &str) -> String {
     format!("{place}?{}", query.split('&').filter(is_kept).collect::<Vec<_>>().join("&"))
 }
 
+/// Whether this URL has a signature, which a fresh one may replace.
+pub fn is_signed(url: &str) -> bool {
+    !url.starts_with("s3://") && url.split_once('?').is_some_and(|(_, query)| schemes(query).next().is_some())
+}
+
 /// Whether a store of objects signed this URL. An object is replaced whole, so it cannot change in the middle of a reply,
 /// as a file can.
 pub fn is_signed_by_a_store(url: &str) -> bool {

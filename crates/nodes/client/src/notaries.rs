@@ -51,6 +51,16 @@ pub(crate) enum Purpose {
     Download(JobId),
 }
 
+/// Which notary to try first for a transfer.
+#[derive(Clone, Copy)]
+pub(crate) enum FirstChoice {
+    LeastUsed,
+    /// One that is to hold this part of an input, which saves the notaries one copy of it.
+    OwnerOf(Hash),
+    /// The same one for the same number, and after it always the same others.
+    Numbered(usize),
+}
+
 /// The notaries of one upload or download, with the capability that they demand.
 pub(crate) struct NotaryPool {
     list: Arc<NotaryList>,
@@ -144,20 +154,19 @@ impl NotaryPool {
         &self,
         transfer: impl Fn(NotaryEndpoint) -> F,
     ) -> Result<T, Error> {
-        self.run_for(None, transfer).await
+        self.run_for(FirstChoice::LeastUsed, transfer).await
     }
 
-    /// Like [`run`](Self::run). If an input `part` is named, a notary that is to hold it is tried first, which saves
-    /// the notaries one copy of it.
+    /// Like [`run`](Self::run), with a say in which notary is tried first.
     pub async fn run_for<T, F: Future<Output = Result<T, RequestFailure>>>(
         &self,
-        part: Option<Hash>,
+        first: FirstChoice,
         transfer: impl Fn(NotaryEndpoint) -> F,
     ) -> Result<T, Error> {
         let (mut failing_since, mut round) = (None, 0);
         loop {
             let (mut full, mut failures) = (None, Vec::new());
-            for notary in self.order(part) {
+            for notary in self.order(first) {
                 let failure = match self.attempt(&notary.url, round, &transfer).await {
                     Ok(done) => return Ok(done),
                     Err(failure) => failure,
@@ -195,17 +204,25 @@ impl NotaryPool {
         }
     }
 
-    /// The order in which to try the notaries. First come the owners of `part`, then those that would only forward
-    /// it, and last any that failed recently. Among equals, the one with the fewest transfers comes first, which
-    /// spreads the load.
-    fn order(&self, part: Option<Hash>) -> Vec<Arc<Notary>> {
+    /// The order in which to try the notaries. First come those that are chosen, then the others, and last any that failed
+    /// recently. Among equals, the one with the fewest transfers comes first, which spreads the load.
+    fn order(&self, first: FirstChoice) -> Vec<Arc<Notary>> {
         let notaries = self.list.notaries.lock().unwrap();
         let mut owners: Vec<_> = notaries.iter().map(|notary| notary.id).collect();
-        if let Some(part) = part {
-            owners.sort_by_cached_key(|&notary| score(notary, part));
-            owners.truncate(INPUT_COPIES_MIN);
-        }
         let (now, mut order) = (Instant::now(), notaries.clone());
+        match first {
+            FirstChoice::LeastUsed => {}
+            FirstChoice::OwnerOf(part) => {
+                owners.sort_by_cached_key(|&notary| score(notary, part));
+                owners.truncate(INPUT_COPIES_MIN);
+            }
+            FirstChoice::Numbered(number) => {
+                order.sort_by_key(|notary| notary.id);
+                order.rotate_left(number % notaries.len().max(1));
+                order.sort_by_cached_key(|notary| *notary.avoided_until.lock().unwrap() > now);
+                return order;
+            }
+        }
         order.shuffle(&mut rand::rng());
         order.sort_by_cached_key(|notary| {
             let is_avoided = *notary.avoided_until.lock().unwrap() > now;

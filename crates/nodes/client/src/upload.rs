@@ -36,7 +36,7 @@ use self::{early::SavedParts, window::UploadWindow};
 use crate::{
     Client, Error, LocalFile,
     error::{RequestFailure, send},
-    notaries::{NotaryEndpoint, NotaryPool, Purpose, RECHECK_EVERY},
+    notaries::{FirstChoice, NotaryEndpoint, NotaryPool, Purpose, RECHECK_EVERY},
     repeats,
     submit::{MeasuredInput, ReadOptions},
 };
@@ -201,7 +201,7 @@ impl Uploader {
             }
             put(notary, path, bytes.clone()).await
         };
-        self.retry_through_outages(|| self.notaries.run_for(Some(name.hash), save)).await
+        self.retry_through_outages(|| self.notaries.run_for(FirstChoice::OwnerOf(name.hash), save)).await
     }
 
     /// Replaces the acknowledgements of notaries that have left the grid. No part is sent again, but this waits
@@ -234,7 +234,7 @@ impl Uploader {
         let renew = |notary: NotaryEndpoint| async move {
             Ok(send(notary.request(Method::POST, path)).await?.json().await?)
         };
-        self.retry_through_outages(|| self.notaries.run_for(Some(part.hash), renew)).await
+        self.retry_through_outages(|| self.notaries.run_for(FirstChoice::OwnerOf(part.hash), renew)).await
     }
 
     /// Repeats `transfer` for as long as the grid is down or full, unless nothing has been saved yet.

@@ -35,7 +35,11 @@ use axum::{
 use serde::{Deserialize, de::DeserializeOwned};
 use tower_http::cors::{Any, CorsLayer};
 
-use self::{download_slots::DownloadSlots, import::ImportSlots, upload_buffer::UploadBuffer};
+use self::{
+    download_slots::DownloadSlots,
+    import::{ImportSlots, PausedImports},
+    upload_buffer::UploadBuffer,
+};
 pub(crate) use self::{import::ImportOrigins, revocation::RevokedTokens};
 use crate::notary::Notary;
 
@@ -46,6 +50,7 @@ struct NotaryApi {
     origins: ImportOrigins,
     upload_buffer: UploadBuffer,
     imports: ImportSlots,
+    paused_imports: Arc<PausedImports>,
     downloads: Arc<DownloadSlots>,
 }
 
@@ -84,6 +89,7 @@ pub(crate) fn router(notary: Arc<Notary>, scrapers: Scrapers, origins: ImportOri
             origins,
             upload_buffer,
             imports,
+            paused_imports: Arc::default(),
             downloads: Arc::default(),
         }))
 }

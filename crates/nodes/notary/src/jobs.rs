@@ -30,7 +30,7 @@ pub(crate) struct OpenUpload {
     /// The pipeline as it was planned before the input was read. Parts are tallied for it as they arrive.
     pub draft: Arc<Pipeline>,
     /// Whether the submitter has a quota.
-    is_metered: bool,
+    pub is_metered: bool,
 }
 
 impl Notary {

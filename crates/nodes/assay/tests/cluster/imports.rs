@@ -421,10 +421,9 @@ fn an_import_is_refused_by_a_quota_only_if_it_does_not_fit() {
     assert!(refusal.contains("your quota is 100.0 kB"), "{refusal}");
 }
 
-/// Expected to fail: journal/bugs/signed-import-never-ends.md. Each signature lasts for two thirds of the files.
+/// Each signature lasts for two thirds of the files.
 #[test]
-#[should_panic(expected = "every try began again")]
-fn known_bug_an_import_that_takes_longer_than_any_signature_lasts_ends() {
+fn an_import_that_takes_longer_than_any_signature_lasts_ends() {
     let file = |number| (format!("{number}.fq"), fs::read(&Reads::new("100K", number).file).unwrap());
     let site = Site::serve((1..=6).map(file));
     let cluster = cluster(&format!("{FLAGS} --notary-cores 1 --bucket {}", site.url));
@@ -438,10 +437,76 @@ fn known_bug_an_import_that_takes_longer_than_any_signature_lasts_ends() {
         let Err(refused) = cluster.submit(["--key".into(), "k".into()].into_iter().chain(urls)) else {
             return true;
         };
-        assert!(refused.to_string().contains("lasts for the whole import"), "{refused}");
+        assert!(refused.to_string().contains("a URL that lasts longer"), "{refused}");
         false
     });
     assert!(ends, "every try began again");
+}
+
+impl Site {
+    /// Submits these files under the key `k` and a new signature, which lasts for `downloads` replies of up to 100 kB.
+    fn submit_signed(&self, cluster: &Cluster, files: &[String], downloads: usize) -> anyhow::Result<JobId> {
+        let (signature, mut numbers) = (format!("X-Amz-Signature={}", rand::random::<u64>()), 0..);
+        let urls = Vec::from_iter(files.iter().map(|name| format!("{}/lab/{name}?{signature}", self.url)));
+        self.set(move |request, reply| match request.range {
+            Some(_) if request.query != signature || numbers.next() >= Some(downloads) => {
+                *reply = Reply::empty(403)
+            }
+            _ => reply.cut_after = Some(reply.body.len().min(100_000)),
+        });
+        cluster.submit(["--key".into(), "k".into()].into_iter().chain(urls))
+    }
+}
+
+/// The shares differ in size, so some end several signatures before the others.
+#[test]
+fn each_notary_goes_on_in_the_middle_of_its_files_under_each_new_signature() {
+    let reads =
+        [("400K", 1), ("200K", 2), ("50K", 3), ("50K", 4)].map(|(bases, seed)| Reads::new(bases, seed));
+    let names = Vec::from_iter((0..reads.len()).map(|number| format!("{number}.fq")));
+    let files = reads.each_ref().map(|reads| fs::read(&reads.file).unwrap());
+    let site = Site::serve(names.iter().cloned().zip(files.clone()));
+    let cluster = cluster(&format!("--coordinators 1 --notaries 3 --workers 2 --bucket {}", site.url));
+    let job =
+        (0..30).find_map(|_| site.submit_signed(&cluster, &names, 4).ok()).expect("every try began again");
+    let root = assay().reference(reads.iter().map(|reads| &reads.file)).unwrap();
+    assert_eq!(cluster.wait(job).unwrap().root, Some(root));
+    let inputs = block_on(cluster.client().receipt(job)).unwrap().receipt.inputs;
+    let expected = files.map(|file| (file.len() as u64, Some(assay_program::Sha256::of(&file))));
+    assert!(inputs.iter().map(|file| (file.bytes, file.sha256)).eq(expected), "{inputs:?}");
+}
+
+#[test]
+fn a_paused_import_does_not_go_on_with_a_file_that_has_changed_and_keeps_no_other_waiting() {
+    let reads = Reads::new("200K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    site.submit_signed(&cluster, &["reads.fq".into()], 2).unwrap_err();
+    let url = format!("{}?X-Amz-Signature=new", site.urls()[1]);
+    site.set(|_, reply| _ = reply.headers.insert("etag", "\"2\"".into()));
+    refusal(&cluster, &["--key", "k", &url]);
+
+    site.set_for_downloads(|_, reply| *reply = Reply::empty(403));
+    for key in ["a", "b", "c"] {
+        assert!(refusal(&cluster, &["--key", key, &url]).contains("403"));
+    }
+    site.set(|_, _| {});
+    for args in [["--key", "d", "s3://lab/reads.fq"], ["--key", "k", &url]] {
+        reads.expect_result(&cluster, cluster.submit(args).unwrap());
+    }
+}
+
+/// Expected to fail: only a notary's memory keeps what a try has gained. See journal/bugs/signed-import-never-ends.md.
+#[test]
+#[should_panic(expected = "it began again")]
+fn known_bug_an_import_keeps_what_it_has_read_when_its_notary_restarts() {
+    let (site, mut cluster) = Site::with_grid(&Reads::new("200K", 1));
+    let files = ["reads.fq".to_owned()];
+    let downloads = site.state.lock().unwrap().files["reads.fq"].len().div_ceil(100_000);
+    site.submit_signed(&cluster, &files, downloads - 1).unwrap_err();
+    cluster.kill("notary-0");
+    cluster.restart("notary-0").unwrap();
+    cluster.await_trusted().unwrap();
+    site.submit_signed(&cluster, &files, downloads - 1).expect("it began again");
 }
 
 #[test]

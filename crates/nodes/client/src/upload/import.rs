@@ -12,6 +12,7 @@ use std::{
 use assay_api::{
     Cause, Problem,
     notary::{IMPORT_SIZE_PATH, Import, Imported, Measured, import_path},
+    signed_url::is_signed,
 };
 use assay_program::{InputShare, InputSummary};
 use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all};
@@ -27,7 +28,7 @@ use crate::{
     Client,
     error::{Error, RequestFailure, send},
     input::warn,
-    notaries::{NotaryEndpoint, NotaryPool, Purpose},
+    notaries::{FirstChoice, NotaryEndpoint, NotaryPool, Purpose},
 };
 
 /// The last line of an import describes every file.
@@ -116,7 +117,12 @@ impl Uploader {
             let outcome = self.follow(notary, &import, &mut shown_bytes, &tries).await;
             outcome.inspect_err(|_| self.progress.dec(shown_bytes))
         };
-        Ok(self.retry_through_outages(|| self.notaries.run(follow)).await??)
+        // A notary keeps what it has read from signed URLs, so each try at such a share goes to the same one.
+        let first = match import.urls.iter().any(|url| is_signed(url)) {
+            true => FirstChoice::Numbered(usize::from(import.version.0[0]) + usize::from(import.share.index)),
+            false => FirstChoice::LeastUsed,
+        };
+        Ok(self.retry_through_outages(|| self.notaries.run_for(first, follow)).await??)
     }
 
     async fn follow(

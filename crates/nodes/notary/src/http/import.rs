@@ -8,6 +8,7 @@ mod bucket;
 mod limits;
 mod pattern;
 mod remote;
+mod resumable;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -44,13 +45,14 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-pub use self::limits::ImportSlots;
 use self::{
     archive::Archives,
     bucket::BucketObject,
-    limits::{ImportSlot, WaitBudget},
+    limits::WaitBudget,
     remote::{Reading, RemoteFile, SourceFailure},
+    resumable::ResumableImport,
 };
+pub use self::{limits::ImportSlots, resumable::PausedImports};
 use super::{Measuring, NotaryApi, Uploading, invalid};
 use crate::{
     Config,
@@ -125,28 +127,45 @@ pub async fn start(
         let why = "the files have changed since their import began: one has been added, removed or replaced";
         return Err(Cause::Conflict.because(why));
     }
+    let upload = api.notary.open_upload(job).await?;
+    let identity = (job, &upload.draft, upload.is_metered, version, part_bytes, share, checksums);
+    let identity = Hash::of_value("assay import share", &identity);
+    let (names, remotes): (Vec<_>, Vec<_>) =
+        files.into_iter().map(|(url, file)| (shown_name(&url), file)).unzip();
+    let remotes = Arc::<[RemoteFile]>::from(remotes);
+    let (updates, mut lines) = mpsc::channel(UPDATES_QUEUED_MAX);
+    let reply = respond(stream::poll_fn(move |context| lines.poll_recv(context)));
+    if let Some(paused) = api.paused_imports.resume(identity, &remotes) {
+        tokio::spawn(paused.follow(api, updates, total_bytes, slot));
+        return Ok(reply);
+    }
+
     let (read_bytes, mut reading) =
-        (Arc::<AtomicU64>::default(), Reading::within(api.notary.store.link.down.clone()));
-    let input = |(url, file): (String, RemoteFile)| {
-        let (file, read_bytes) = (reading.add(shown_name(&url), file), read_bytes.clone());
+        (Arc::<AtomicU64>::default(), Reading::within(api.notary.store.link.down.clone(), remotes.clone()));
+    let input = |(name, file)| {
+        let (file, read_bytes) = (reading.add(name, file), read_bytes.clone());
         file.with_checksum(checksums).on_progress(move |bytes| _ = read_bytes.fetch_add(bytes, Relaxed))
     };
-    let files = files.into_iter().map(input).collect();
-    let importer =
-        Importer { upload: api.notary.open_upload(job).await?, notary: api.notary.clone(), reading };
+    let files = names.into_iter().zip(&*remotes).map(input).collect();
+    let importer = Importer { upload, notary: api.notary.clone(), reading };
     let threads = SLICES_PER_CORE * api.notary.core_count;
     let cutting = CutOptions { share, threads, ..CutOptions::new(part_bytes as usize) };
-    let (updates, mut lines) = mpsc::channel(UPDATES_QUEUED_MAX);
+    let memory = api.paused_imports.make_room().await;
+    if remotes.iter().any(RemoteFile::is_signed) {
+        let import = ResumableImport::start(identity, importer, files, cutting, read_bytes, memory);
+        tokio::spawn(import.follow(api, updates, total_bytes, slot));
+        return Ok(reply);
+    }
     tokio::spawn(async move {
         let outcome = tokio::select! {
             biased;
             () = updates.closed() => return,
             () = send_progress(&updates, &read_bytes, total_bytes) => return,
-            outcome = importer.run(files, cutting, &updates, slot) => outcome,
+            outcome = importer.run(files, cutting, &updates, (memory, slot)) => outcome,
         };
         updates.send(outcome.map_or_else(Imported::Failed, Imported::Done)).await.ok();
     });
-    Ok(respond(stream::poll_fn(move |context| lines.poll_recv(context))))
+    Ok(reply)
 }
 
 /// A list of URLs may be large. So it is read only by the holder of a slot, who may not be slow about it.
@@ -190,7 +209,7 @@ impl Importer {
         files: Vec<InputFile>,
         cutting: CutOptions,
         updates: &Updates,
-        slot: ImportSlot,
+        slot: impl Send + 'static,
     ) -> Result<Vec<InputSummary>, Problem> {
         let program =
             self.notary.program(self.upload.job, &self.upload.draft).await.map_err(keeping_parts)?;

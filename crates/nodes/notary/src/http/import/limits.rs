@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 use crate::error::Error;
 
 /// Each import uses every core, and with the largest parts up to 3 GB of memory.
-const AT_ONCE_MAX: usize = 2;
+pub const AT_ONCE_MAX: usize = 2;
 /// The longest wait for a client, once the network's buffers are full of updates that it has not read.
 const WAIT_MAX: Duration = Duration::from_secs(60);
 /// A storage acknowledgement is a line of about 400 bytes, so a client needs 32 kbit/s.

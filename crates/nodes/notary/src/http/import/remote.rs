@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use assay_api::signed_url::is_signed_by_a_store;
+use assay_api::signed_url::{is_signed, is_signed_by_a_store};
 use assay_limits::RateLimiter;
 use assay_liveness::backoff;
 use assay_program::{CutError, InputFile};
@@ -23,6 +23,7 @@ use futures::{
 };
 use tokio::{
     runtime::Handle,
+    sync::watch,
     time::{Instant, sleep},
 };
 use tokio_util::sync::CancellationToken;
@@ -91,6 +92,10 @@ impl RemoteFile {
         }
     }
 
+    pub fn is_signed(&self) -> bool {
+        matches!(self, Self::Archived(file) if is_signed(file.url()))
+    }
+
     async fn open(&self, range: Range<u64>) -> Result<Chunks, SourceFailure> {
         match self {
             Self::Archived(file) => file.open(range).await,
@@ -99,33 +104,61 @@ impl RemoteFile {
     }
 }
 
+/// Where an import's files are read from just now.
+#[derive(Clone)]
+pub enum Sources {
+    /// Each time the same versions of the same files, in the same order. Only the signatures may differ.
+    Given(Arc<[RemoteFile]>),
+    /// Every read waits, since a signed URL has been refused in these words.
+    Refused(String),
+    /// Every read waits, since the client has gone.
+    Withdrawn,
+}
+
+impl Sources {
+    fn given(&self) -> Option<Arc<[RemoteFile]>> {
+        if let Self::Given(files) = self { Some(files.clone()) } else { None }
+    }
+}
+
 /// The files of one share of an import, as they are read.
 pub struct Reading {
     link: RateLimiter,
     files: Vec<Arc<NamedFile>>,
+    pub sources: watch::Sender<Sources>,
     /// Makes every read fail.
     pub stop: CancellationToken,
 }
 
 struct NamedFile {
     name: String,
-    remote: RemoteFile,
+    /// Its place among the `sources`.
+    at: usize,
+    sources: watch::Sender<Sources>,
+    bytes: u64,
+    is_archived: bool,
+    is_an_object: bool,
     link: RateLimiter,
     was_opened: AtomicBool,
 }
 
 impl Reading {
-    /// Reads that keep within the notary's inbound `link`.
-    pub fn within(link: RateLimiter) -> Self {
-        Self { link, files: Vec::new(), stop: CancellationToken::new() }
+    /// Reads of `files` that keep within the notary's inbound `link`.
+    pub fn within(link: RateLimiter, files: Arc<[RemoteFile]>) -> Self {
+        let sources = watch::Sender::new(Sources::Given(files));
+        Self { link, files: Vec::new(), sources, stop: CancellationToken::new() }
     }
 
-    /// Returns the file, for threads that may block.
-    pub fn add(&mut self, name: String, remote: RemoteFile) -> InputFile {
+    /// Returns the next of those files, for threads that may block.
+    pub fn add(&mut self, name: String, remote: &RemoteFile) -> InputFile {
         let (bytes, runtime, stop) = (remote.bytes(), Handle::current(), self.stop.clone());
         let file = Arc::new(NamedFile {
             name: name.clone(),
-            remote,
+            at: self.files.len(),
+            sources: self.sources.clone(),
+            bytes,
+            is_archived: matches!(remote, RemoteFile::Archived(_)),
+            is_an_object: remote.is_an_object(),
             link: self.link.clone(),
             was_opened: false.into(),
         });
@@ -147,10 +180,11 @@ impl Reading {
     pub async fn check_unchanged(&self) -> Result<(), CutError> {
         // Async closures here crash incremental builds with Rust 1.95.
         let check = |file: Arc<NamedFile>| async move {
-            let why = match Download::of(&file, 0..1).next_chunk().await {
+            let mut download = Download { waits_if_denied: !file.is_an_object, ..Download::of(&file, 0..1) };
+            let why = match download.next_chunk().await {
                 Ok(_) => return Ok(()),
                 // A signature may expire during a long download, and would again during the next.
-                Err(SourceFailure::Denied(_)) if file.remote.is_an_object() => return Ok(()),
+                Err(SourceFailure::Denied(_)) if file.is_an_object => return Ok(()),
                 Err(SourceFailure::Denied(why)) => SourceFailure::Denied(format!(
                     "{why} now, so nothing shows that it stayed the same while it was read. \
                      Use a URL that lasts longer than the download, or a pipe from curl"
@@ -170,18 +204,40 @@ struct Download {
     file: Arc<NamedFile>,
     due: Range<u64>,
     body: Option<Chunks>,
+    /// Whether a signed URL that is refused pauses the import, instead of failing it.
+    waits_if_denied: bool,
 }
 
 impl Download {
     fn of(file: &Arc<NamedFile>, range: Range<u64>) -> Self {
-        Self { file: file.clone(), due: range.start..range.end.min(file.remote.bytes()), body: None }
+        Self {
+            file: file.clone(),
+            due: range.start..range.end.min(file.bytes),
+            body: None,
+            waits_if_denied: true,
+        }
     }
 
     /// The next bytes of the range. They are empty only at its end.
     async fn next_chunk(&mut self) -> Result<Bytes, SourceFailure> {
         let (mut failing_since, mut retries) = (None, 0);
         loop {
-            match self.try_next_chunk().await {
+            let given = self.file.sources.borrow().given();
+            let Some(files) = given else {
+                (self.body, failing_since) = (None, None);
+                _ = self.file.sources.subscribe().wait_for(|now| now.given().is_some()).await;
+                continue;
+            };
+            let remote = &files[self.file.at];
+            match self.try_next_chunk(remote).await {
+                Err(SourceFailure::Denied(why)) if self.waits_if_denied && remote.is_signed() => {
+                    self.file.sources.send_modify(|now| {
+                        // New signatures may have come while this request was under way.
+                        if now.given().is_some_and(|now| Arc::ptr_eq(&now, &files)) {
+                            *now = Sources::Refused(format!("{}: {why}", self.file.name));
+                        }
+                    });
+                }
                 Err(SourceFailure::Passing(_))
                     if failing_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
                 {
@@ -194,11 +250,11 @@ impl Download {
         }
     }
 
-    async fn try_next_chunk(&mut self) -> Result<Bytes, SourceFailure> {
+    async fn try_next_chunk(&mut self, remote: &RemoteFile) -> Result<Bytes, SourceFailure> {
         let body = match &mut self.body {
             Some(body) => body,
             None if self.due.is_empty() => return Ok(Bytes::new()),
-            None => self.body.insert(self.file.link.pace(self.file.remote.open(self.due.clone()).await?)),
+            None => self.body.insert(self.file.link.pace(remote.open(self.due.clone()).await?)),
         };
         while let Some(chunk) = body.try_next().await? {
             if chunk.len() as u64 > self.due.end - self.due.start {
@@ -226,9 +282,7 @@ impl Read for Reader {
         if self.chunk.is_empty() {
             let next = self.runtime.block_on(self.stop.run_until_cancelled(self.download.next_chunk()));
             let advised = |why| match why {
-                SourceFailure::Denied(why)
-                    if matches!(self.download.file.remote, RemoteFile::Archived(_)) =>
-                {
+                SourceFailure::Denied(why) if self.download.file.is_archived => {
                     SourceFailure::Denied(format!(
                         "{why}. If its signature has expired, use one that lasts for the whole import, which reads every file from its start again"
                     ))
