@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use assay_commitment::{Hash, NodeId, PieceRef, Root};
 use assay_dataflow::{Budget, JobId, TaskId};
-use assay_protocol::{Answer, AttemptKind, Finalization, Finding, Project};
+use assay_protocol::{Answer, AttemptKind, Finalization, Finding, Project, RetentionMark};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
@@ -170,6 +170,8 @@ pub enum Command {
     },
     /// Records that the log has begun this epoch, and so may have gone back in time. The second number is random.
     WentBack(u64, u64),
+    /// Records that the ledger has gone back in time, if it has forgotten this mark of a notary's. The number is random.
+    Forgot(RetentionMark, u64),
 }
 
 impl Command {

@@ -130,6 +130,7 @@ impl Ledger {
             }
             Command::EndBackup(backup) => self.end_backup(backup),
             Command::WentBack(epoch, nonce) => self.went_back(epoch, nonce),
+            Command::Forgot(mark, nonce) => self.forgot(mark, nonce),
             Command::Timed(timing) => self.members.record_timing(timing),
             Command::HandOver(note) => self.hand_over(note),
             Command::SignUp(command) => self.sign_up(command),

@@ -130,6 +130,8 @@ enum Subject<'a> {
 pub(crate) struct Edits {
     /// The mark of the last one that is forgotten.
     first_mark: u64,
+    /// How many are forgotten.
+    forgotten: u64,
     kept: Vector<Edit>,
     /// The uploads that have been taken up since they were opened, and the jobs that have since they were acknowledged.
     pub taken_up: OrdSet<JobId>,
@@ -146,8 +148,17 @@ struct Edit {
 }
 
 impl Edits {
-    fn mark(&self) -> u64 {
+    pub fn mark(&self) -> u64 {
         self.kept.last().map_or(self.first_mark, |edit| edit.mark)
+    }
+
+    pub fn count(&self) -> u64 {
+        self.forgotten + self.kept.len() as u64
+    }
+
+    /// Whether it is certain that this history did not have this `mark` after `count` edits.
+    pub fn lack(&self, count: u64, mark: u64) -> bool {
+        count > self.forgotten && self.kept.iter().rev().all(|edit| edit.mark != mark)
     }
 
     /// Those after the mark `seen`, unless that is forgotten, or is another history's.
@@ -167,6 +178,7 @@ impl Edits {
     /// Makes every mark so far another history's. What overtook an order may be what a restore has lost.
     pub fn forget_all(&mut self, nonce: u64) {
         self.first_mark = self.mark_after(nonce);
+        self.forgotten = self.count();
         self.kept.clear();
     }
 
@@ -175,6 +187,7 @@ impl Edits {
         self.kept.push_back(Edit { subject, fields, request, outcome, mark });
         if self.kept.len() > EDITS_KEPT_MAX {
             self.first_mark = self.kept.remove(0).mark;
+            self.forgotten += 1;
         }
     }
 }
@@ -212,8 +225,13 @@ impl Ledger {
         if let Some(id) = self.taken_up_by(&action) {
             self.tables_mut().edits.taken_up.insert(id);
         }
+        let may_keep_results =
+            matches!(action, Action::SetRetention { .. } | Action::SetPublication(_, Some(_)));
         let outcome = self.act(action, changes);
         self.tables_mut().edits.add(subject, fields, request, outcome.clone());
+        if may_keep_results && outcome == Outcome::Done {
+            self.move_retention_mark();
+        }
         outcome
     }
 

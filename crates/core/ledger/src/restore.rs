@@ -5,19 +5,25 @@
 //!
 //! The ledger may also have forgotten that a result was published, or that the retention period was lengthened. So nothing expires
 //! until the operator has set that period again.
+//!
+//! Nothing on a snapshot of a whole disk shows that it is one. So notaries also store a [`RetentionMark`] of the latest such change,
+//! and a store that was not taken back is the witness.
 
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
-use assay_protocol::{Fate, Finalization, PlanId};
+use assay_protocol::{Fate, Finalization, PlanId, RetentionMark};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Ending, Job, Ledger, Outcome, UnixTime};
+use crate::{Change, Ending, Job, Ledger, Outcome, Tables, UnixTime};
 
 /// What the ledger knows of having gone back in time.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Setbacks {
     epoch: u64,
+    /// Rises whenever the ledger finds that it has gone back. The marks from before have then been dealt with.
+    count: u64,
     pub is_retention_paused: bool,
+    retention_mark: Option<RetentionMark>,
 }
 
 impl Job {
@@ -73,10 +79,44 @@ impl Ledger {
 
     pub(crate) fn went_back(&mut self, epoch: u64, nonce: u64) -> Outcome {
         if epoch > self.epoch() {
-            self.tables_mut().setbacks = Setbacks { epoch, is_retention_paused: self.retention.is_some() };
-            self.tables_mut().edits.forget_all(nonce);
+            self.tables_mut().setbacks.epoch = epoch;
+            self.note_setback(self.tables().setbacks.count, nonce);
         }
         Outcome::Done
+    }
+
+    /// The mark of the latest change to the retention period, or publication, if there has been any.
+    pub fn retention_mark(&self) -> Option<RetentionMark> {
+        self.tables().setbacks.retention_mark
+    }
+
+    /// Marks the latest edit as one that must not be forgotten unnoticed.
+    pub(crate) fn move_retention_mark(&mut self) {
+        let Tables { setbacks, edits, .. } = self.tables_mut();
+        setbacks.retention_mark =
+            Some(RetentionMark { setbacks: setbacks.count, edits: edits.count(), edit_mark: edits.mark() });
+    }
+
+    /// Whether this mark shows a setback that the ledger has not recorded. One that is merely old does not.
+    pub fn has_forgotten(&self, mark: RetentionMark) -> bool {
+        let Tables { setbacks, edits, .. } = self.tables();
+        mark.setbacks > setbacks.count
+            || mark.setbacks == setbacks.count && edits.lack(mark.edits, mark.edit_mark)
+    }
+
+    pub(crate) fn forgot(&mut self, mark: RetentionMark, nonce: u64) -> Outcome {
+        if !self.has_forgotten(mark) {
+            return Outcome::Stale;
+        }
+        self.note_setback(mark.setbacks, nonce);
+        Outcome::Done
+    }
+
+    fn note_setback(&mut self, earlier_setbacks: u64, nonce: u64) {
+        let has_period = self.retention.is_some();
+        let Tables { setbacks, edits, .. } = self.tables_mut();
+        (setbacks.count, setbacks.is_retention_paused) = (earlier_setbacks.saturating_add(1), has_period);
+        edits.forget_all(nonce);
     }
 
     /// What has become of the job's result.

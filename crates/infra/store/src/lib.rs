@@ -43,6 +43,7 @@ mod placement;
 mod presence;
 mod quorum;
 mod repair;
+mod retention_mark;
 mod routes;
 mod self_check;
 mod store;

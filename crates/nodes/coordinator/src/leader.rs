@@ -83,6 +83,9 @@ async fn keep_time(shared: &Shared, epoch: u64) {
             tokio::time::sleep(CLOCK_POLL).await;
         }
     }
+    while !shared.witnesses.have_spoken(shared.config.roster.notaries.len(), Instant::now()) {
+        tokio::time::sleep(CLOCK_POLL).await;
+    }
     let clock = || shared.replica.peek(|ledger| ledger.clock());
     let (mut from, mut read_at) = (clock(), Instant::now());
     loop {

@@ -41,6 +41,7 @@ mod threads;
 #[cfg(feature = "lab")]
 mod weakening;
 mod website;
+mod witnesses;
 
 use std::{sync::Arc, time::Duration};
 
@@ -111,6 +112,7 @@ impl Coordinator {
             view,
             metrics,
             notary_alerts: Default::default(),
+            witnesses: Default::default(),
             input_questions: Default::default(),
         });
 

@@ -23,6 +23,7 @@ use crate::{
     metrics::Metrics,
     newest_roster::{NewestRoster, Survey},
     notary_alerts::NotaryAlerts,
+    witnesses::Witnesses,
 };
 
 /// By this time after a change, nobody still looks at the ledger from before it.
@@ -42,6 +43,7 @@ pub(crate) struct Shared {
     pub view: watch::Sender<Arc<View>>,
     pub metrics: Metrics,
     pub notary_alerts: NotaryAlerts,
+    pub witnesses: Witnesses,
     pub input_questions: crate::input_questions::InputQuestions,
 }
 

@@ -104,6 +104,7 @@ impl NotaryNode {
                 kept.caches.keep_sweeping(),
                 kept.signing_keys.follow(&kept.asker, own_roster, note_moves),
                 kept.keep_store_migrated(),
+                kept.keep_witnessing(),
                 kept.remove_once_refilled(refilling),
                 kept.keep_marking_until_caught_up(catching_up),
                 kept.revoked_tokens.follow(&kept.asker),
