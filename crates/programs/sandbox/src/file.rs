@@ -281,6 +281,8 @@ impl PipelineParser<'_> {
         if let Some(line) = sheet.unpaired_line.filter(|_| is_paired) {
             return Err(refuse(format!("it reads pairs, but line {line} of the sheet has no mate")));
         }
+        let stages: Vec<_> = entries.iter().map(|entry| entry.get_ref()).collect();
+        meaning::check_no_file_is_left_out(sheet, &stages).map_err(refuse)?;
         Ok((input, Some(sheet.table())))
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use assay_dataflow::{Edge, ResultFile};
 
 use super::{StageEntry, Width};
-use crate::samples;
+use crate::samples::{self, sheet::SampleSheet};
 
 /// The longest name of a file on common file systems.
 const NAME_BYTES_MAX: usize = 255;
@@ -26,6 +26,23 @@ pub(super) fn check(
     let mut words = stage.command.iter().skip(1).flat_map(|argument| words_in_braces(argument));
     words.try_for_each(|word| check_is_filled_in(word, stage, columns))?;
     stage.files.iter().try_for_each(|template| check_can_be_saved(template))
+}
+
+/// A column of mates under another heading would be left out in silence. It differs from one of references in having no use.
+pub(super) fn check_no_file_is_left_out(sheet: &SampleSheet, stages: &[&StageEntry]) -> Result<(), String> {
+    let arguments = stages.iter().flat_map(|stage| stage.command.iter().skip(1));
+    let words: BTreeSet<_> = arguments.flat_map(|argument| words_in_braces(argument)).collect();
+    let sides: BTreeSet<_> = stages.iter().flat_map(|it| &it.side_inputs).map(|it| it.file_name()).collect();
+    match sheet
+        .unread_files()
+        .find(|(column, file)| !words.contains(&**column) && !sides.contains(&file.file_name()))
+    {
+        None => Ok(()),
+        Some((column, _)) => Err(format!(
+            "the sheet's column \"{column}\" names a file like the input, which would not be read. Call it \"mate\", or give \
+             its files rows of their own. If it is only a label, remove it, or shorten its fields so that they name no file"
+        )),
+    }
 }
 
 /// Task n is told that it stands for sample n, so whatever it reads must be that sample's.

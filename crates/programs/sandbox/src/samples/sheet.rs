@@ -1,10 +1,12 @@
 //! Which files are which sample: from a sample sheet, or else from the files' names.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
 };
+
+use assay_program::shown_name;
 
 use super::{NAME, Sample, SampleTable};
 use crate::PipelineFileError;
@@ -21,6 +23,8 @@ pub struct SampleSheet {
     entries: Vec<Entry>,
     /// The line of the first row that has a file and no mate.
     pub(crate) unpaired_line: Option<u64>,
+    /// The further fields that name a file of the same format as their row's, each with its column. They may be mates.
+    like_input: Vec<(String, PathBuf)>,
 }
 
 #[derive(Clone)]
@@ -63,7 +67,8 @@ impl SampleSheet {
         let fields_of =
             |row: &csv::StringRecord| kept.iter().map(|&at| row[at].to_owned()).collect::<Vec<_>>();
 
-        let mut sheet = Self { columns: fields_of(&header), entries: Vec::new(), unpaired_line: None };
+        let columns = fields_of(&header);
+        let mut sheet = Self { columns, entries: Vec::new(), unpaired_line: None, like_input: Vec::new() };
         let mut places = BTreeMap::new();
         for row in reader.records() {
             let row = row.map_err(|error| refuse(error.to_string()))?;
@@ -87,6 +92,10 @@ impl SampleSheet {
                      If it is only a label, call it otherwise, and end none of its fields in .fq or .fastq",
                     &header[at]
                 )));
+            }
+            for &at in kept[1..].iter().filter(|&&at| file.is_some_and(|it| is_file_like(it, &row[at], path)))
+            {
+                sheet.like_input.push((header[at].to_owned(), beside(path, &row[at])));
             }
             if file.is_some() && mate.is_none() {
                 sheet.unpaired_line.get_or_insert(line);
@@ -119,12 +128,18 @@ impl SampleSheet {
             let fields = vec![name.replace(char::is_control, " ")];
             entries.push(Entry { fields, files: files.iter().map(PathBuf::from).collect() });
         }
-        Ok(Self { columns: vec![NAME.into()], entries, unpaired_line: None })
+        Ok(Self { columns: vec![NAME.into()], entries, unpaired_line: None, like_input: Vec::new() })
     }
 
     /// Every file, in the order in which the job must read them.
     pub fn files(&self) -> Vec<PathBuf> {
         self.entries.iter().flat_map(|entry| entry.files.clone()).collect()
+    }
+
+    /// The fields that name a file like the input, which is not among it. Each comes with its column.
+    pub(crate) fn unread_files(&self) -> impl Iterator<Item = &(String, PathBuf)> {
+        let read: BTreeSet<_> = self.entries.iter().flat_map(|entry| &entry.files).collect();
+        self.like_input.iter().filter(move |(_, file)| !read.contains(file))
     }
 
     pub(crate) fn table(&self) -> SampleTable {
@@ -135,17 +150,34 @@ impl SampleSheet {
 
 /// A sheet's paths start from its own folder.
 fn beside(sheet: &Path, file: &str) -> PathBuf {
-    if file.contains("://") || file.starts_with("job:") { file.into() } else { sheet.with_file_name(file) }
+    if is_remote(file) { file.into() } else { sheet.with_file_name(file) }
+}
+
+fn is_remote(file: &str) -> bool {
+    file.contains("://") || file.starts_with("job:")
+}
+
+/// Whether a `field` of the `sheet` names a real file, of the same format as `file`.
+fn is_file_like(file: &str, field: &str, sheet: &Path) -> bool {
+    let is_real = || match is_remote(field) {
+        true => is_remote(file),
+        false => fs::metadata(beside(sheet, field)).is_ok_and(|found| !found.is_dir()),
+    };
+    !field.is_empty() && format_of(file) == format_of(field) && is_real()
+}
+
+/// `runs/ann.FNA.gz` has the format `fa`.
+fn format_of(file: &str) -> Option<String> {
+    let name = shown_name(file).rsplit('/').next()?.to_lowercase();
+    let ending = name.split_once('.')?.1.rsplit('.').find(|end| !COMPRESSIONS.contains(end))?;
+    Some(if ["fasta", "fna", "fas"].contains(&ending) { "fa" } else { ending }.into())
 }
 
 /// Whether a further field is probably a file whose column is misspelt. Its reads would be left out in silence.
 fn looks_like_input(column: &str, field: &str) -> bool {
     let letters = column.to_lowercase().replace(|letter: char| !letter.is_alphabetic(), "");
-    let field = field.to_lowercase();
-    let ending =
-        field.rsplit_once('.').and_then(|_| field.rsplit('.').find(|end| !COMPRESSIONS.contains(end)));
     !field.is_empty() && ["file", "fastq", "mate"].contains(&&*letters)
-        || matches!(ending, Some("fq" | "fastq"))
+        || matches!(format_of(field).as_deref(), Some("fq" | "fastq"))
 }
 
 /// `runs/ann.fq.gz` is `ann`.

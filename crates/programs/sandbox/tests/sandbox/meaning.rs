@@ -124,11 +124,42 @@ fn a_sheet_whose_mates_would_be_taken_for_a_field_is_refused() {
         assay_sandbox::SampleSheet::read(sheet.path()).map(drop).map_err(|why| why.to_string())
     };
     let slips = ["fastq2", "Fastq_2", "Mate", "file2"].map(|column| (column, "b.fa"));
-    for (column, field) in [("R2", "b.fq"), ("reverse", "b.FASTQ.gz")].into_iter().chain(slips) {
+    for (column, field) in
+        [("R2", "b.fq"), ("reverse", "b.FASTQ.gz"), ("R2", "https://runs/b.fq.gz?signed=1.2")]
+            .into_iter()
+            .chain(slips)
+    {
         assert!(read(column, field).is_err_and(|why| why.contains("would not be read")), "{column}");
     }
     for (column, field) in [("fastq_2", "b.fq"), ("reference", "hg38.fa"), ("format", "fastq")] {
         read(column, field).unwrap();
+    }
+}
+
+#[test]
+fn a_field_that_names_a_file_like_the_input_must_be_put_to_some_use() {
+    let dir = tempfile::tempdir().unwrap();
+    let refusal = |file: &str, field: &str, keys: &str| {
+        let at = |name: &str| dir.path().join(name).display().to_string();
+        let keys = format!("tasks = 'samples', {}", keys.replace("FIELD", &at(field)));
+        let [file, field] = [file, field].map(|name| if name.contains(':') { name.into() } else { at(name) });
+        refusal(LINES, &[&keys], &format!("sample,file,R2\nann,{file},{field}"))
+    };
+    let pairs =
+        [("a.fa", "b.fa"), ("a.fna.gz", "b.FASTA"), ("a.bam", "b.bam"), ("a.txt", "b.txt"), ("a", "b")];
+    pairs.iter().for_each(|(_, mate)| fs::write(dir.path().join(mate), ">b\nA\n").unwrap());
+    for (file, mate) in pairs.into_iter().chain([("s3://runs/a.fa", "https://runs/b.fa?signed=1.2")]) {
+        assert_refused(refusal(file, mate, "params = ''"), "column \"R2\" names a file");
+    }
+    for (file, field, keys) in [
+        ("a.fq", "b.fa", "params = ''"),
+        ("a.fa", "only-a-name.fa", "params = ''"),
+        ("b.fa", "b.fa", "params = ''"),
+        ("a", "https://papers/1", "params = ''"),
+        ("a.fa", "b.fa", "side_inputs = ['FIELD']"),
+        ("a.fa", "b.fa", "command = ['m.wasm', '--title={R2}']"),
+    ] {
+        assert_eq!(refusal(file, field, keys), None, "{field}, {keys}");
     }
 }
 
