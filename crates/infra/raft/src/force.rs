@@ -33,7 +33,7 @@ impl<M: StateMachine> RaftNode<M> {
         let deadline = Instant::now() + FORCE_TIMEOUT;
         let reports = self.ask_each(self.plan.listed, Request::Report).await;
         if self.leader.borrow().is_some()
-            || recovery::remember_everything(&reports) && recovery::can_elect(&reports)
+            || recovery::needs_no_force(&reports) && recovery::can_elect(&reports)
         {
             return Err(ForceError::NotNeeded);
         }

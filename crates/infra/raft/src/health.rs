@@ -83,6 +83,11 @@ pub enum MemberHealth {
         /// The members that do not answer, and might know that the cluster is not new.
         absent: Vec<MemberId>,
     },
+    /// Most disks are restored from before some members came, and those have kept their logs.
+    PartlyRestored {
+        /// Those members.
+        newer: Vec<MemberId>,
+    },
 }
 
 impl MemberHealth {
@@ -159,6 +164,13 @@ impl fmt::Display for MemberHealth {
                  lacks, though that looks newest. One side is from a history that a restore or a forced recovery gave \
                  up. Start any member that is down. If that settles nothing, move the coordinator's folder away on the \
                  side that you do not want, and restart it"
+            ),
+            Self::PartlyRestored { newer } => write!(
+                f,
+                "waiting: most ledgers are restored from before members {newer:?} (counted from 0) could vote, and those \
+                 still have their newer ones. To go back to the backup, stop those hosts, move their folders away, and start \
+                 them. To keep their ledger, though the restored stores may lack its files, start every host and run \
+                 `assay cluster recover --accept-data-loss`"
             ),
             Self::Forked => write!(f, "stays out: {FORKED}"),
             Self::Unformatted => write!(

@@ -263,6 +263,10 @@ impl<M: StateMachine> RaftNode<M> {
         if let Some((newest, others)) = recovery::disagreement(reports) {
             return MemberHealth::Disagreeing { newest, others: others.iter().collect() };
         }
+        let newer = recovery::newer_than_restore(reports);
+        if !newer.is_empty() {
+            return MemberHealth::PartlyRestored { newer: newer.iter().collect() };
+        }
         let absent = recovery::absent(reports);
         if absent.is_empty() {
             return MemberHealth::WithoutVoters;

@@ -87,7 +87,7 @@ pub fn absent(reports: &[MemberReport]) -> Vec<MemberId> {
 /// shows that the list of voters is current: a change to it would have been committed by such a quorum.
 ///
 /// More disks than that may be *known* to be copies or empty, as in a whole restore. An absent voter is then waited for too.
-pub(crate) fn remember_everything(reports: &[MemberReport]) -> bool {
+fn remember_everything(reports: &[MemberReport]) -> bool {
     let (everybody, present) = (everybody(reports), members(reports, |_| true));
     let (voters, lost) = (Voters::newest(reports), lost_disks(reports));
     let unproven = members(reports, |report| report.trust != DiskTrust::Proven);
@@ -103,9 +103,30 @@ pub(crate) fn remember_everything(reports: &[MemberReport]) -> bool {
         && voters.sets().all(|set| (set & lost).len() < majority(set.len()))
 }
 
+/// If most disks are restored: the members that have become voters since that backup, and still have their newer logs.
+///
+/// They have no backup to be restored from, so they are easily overlooked. Their log would undo the restore, and name files
+/// that the restored hosts lack. But it may also be all that is left after a disaster, so the operator must choose. A
+/// minority of restored disks is no such case: it must catch up by itself.
+pub fn newer_than_restore(reports: &[MemberReport]) -> MemberSet {
+    let (listed, restored) = (listed(reports), members(reports, |it| it.trust == DiskTrust::Restored));
+    if (listed & restored).len() < majority(listed.len()) {
+        return MemberSet::default();
+    }
+    let backups = || reports.iter().filter(|report| restored.contains(report.member_id));
+    let known = backups().fold(MemberSet::default(), |all, report| all | report.voters.any());
+    let last = backups().filter_map(MemberReport::last).max();
+    (intact(reports) & members(reports, |report| report.last() > last)) - known
+}
+
 /// Whether these members may recover together, and can.
 pub fn is_enough(reports: &[MemberReport]) -> bool {
     Election::allowed(reports).is_some()
+}
+
+/// Whether nothing is left for the operator to decide, if these members can elect a leader.
+pub(crate) fn needs_no_force(reports: &[MemberReport]) -> bool {
+    remember_everything(reports) && newer_than_restore(reports).is_empty()
 }
 
 /// Whether these members could elect a leader, if their disks were taken on trust.
@@ -203,7 +224,7 @@ impl Election {
         if reports.iter().any(|report| report.force.is_some_and(|force| force == Force::naming(reports))) {
             return Self::forced(reports);
         }
-        remember_everything(reports).then(|| Self::ordinary(reports))?
+        needs_no_force(reports).then(|| Self::ordinary(reports))?
     }
 
     /// The voter with the newest log, among the voters of the newest log.

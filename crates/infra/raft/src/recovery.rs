@@ -33,7 +33,7 @@
 //! After a whole restore, an old disk may hold a [`History`] that the cluster has given up, and even look newest. So
 //! the candidate's log must have all that any of the members has applied. If none has, a member that a majority
 //! contradicts is [forked](DiskTrust::Forked), and the rest go on as if its disk were empty. Without such a majority
-//! they wait for the operator.
+//! they wait for the operator. So they do if members that are [newer than the restore](newer_than_restore) would undo it.
 //!
 //! A recovery that [may have forgotten](may_have_forgotten) a commit begins a new [`epoch`].
 //!

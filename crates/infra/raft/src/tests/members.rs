@@ -97,6 +97,47 @@ async fn three_that_all_remember_a_cluster_of_three_wait_for_the_other_two() {
     assert!(matches!(cluster.at(0).health(), MemberHealth::Waiting { absent, .. } if absent == [3, 4]));
 }
 
+/// Returns a cluster of five whose first three members are restored from before the others came.
+async fn restored_beside_newer_members() -> Cluster {
+    let mut cluster: Cluster = Cluster::ready(3).await;
+    cluster.at(0).propose(1).await.unwrap();
+    cluster.stop(0..3).await;
+    let backups = [0, 1, 2].map(|id| cluster.back_up(id));
+    change(&mut cluster, members([0, 1, 2, 3, 4]), members([])).await;
+    cluster.at(3).propose(7).await.unwrap();
+
+    // One of the newer members is not even stopped.
+    cluster.stop(0..4).await;
+    (0..3).for_each(|id| cluster.restore(id, &backups[id]));
+    cluster.start(0..4).await;
+    wait(30).await;
+    for id in 0..5 {
+        let health = cluster.at(id).health().to_string();
+        assert!(health.contains("before members [3, 4]"), "member {id}: {health}");
+    }
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_of_most_members_waits_until_those_that_came_later_are_emptied() {
+    let cluster = restored_beside_newer_members().await;
+    for id in [3, 4] {
+        assert!(!cluster.at(0).health().is_ready());
+        cluster.stop([id]).await;
+        cluster.wipe(id);
+        cluster.start([id]).await;
+        wait(30).await;
+    }
+    assert_all_have(&cluster, members([0, 1, 2, 3, 4]), &[1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_force_keeps_the_log_of_the_members_that_came_after_the_backup() {
+    let cluster = restored_beside_newer_members().await;
+    cluster.at(0).force_recovery(&[]).await.unwrap();
+    assert_all_have(&cluster, members([0, 1, 2, 3, 4]), &[1, 7]).await;
+}
+
 /// Expected to fail: see journal/bugs/restore-after-growing.md. An earlier test demands the opposite of these very disks.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the newer members' log has won")]
