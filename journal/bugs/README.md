@@ -67,6 +67,7 @@ A limit was also often written into the documents where a few lines would have m
 | [close-waits-for-notary](close-waits-for-notary.md) | `job close` waited ten minutes when one notary was down |
 | [closed-pipe-hides-failure](closed-pipe-hides-failure.md) | A closed standard output turned a failed job into exit 0 |
 | [closing-connections-exhaust-memory](closing-connections-exhaust-memory.md) | A stranger could fill a worker's memory with connections that were closing |
+| [cold-backup-unpack](cold-backup-unpack.md) | The runbook's steps found nothing in its own cold backup, and no ledger once every host had retired |
 | [compile-bomb](compile-bomb.md) | A module of 6 kB took 2.8 GB to compile |
 | [compiling-cannot-be-stopped](compiling-cannot-be-stopped.md) | A compilation went on after its job was cancelled, and its memory had no limit |
 | [compiling-is-free](compiling-is-free.md) | Compiling on a notary was charged to nobody |
@@ -274,6 +275,7 @@ A limit was also often written into the documents where a few lines would have m
 | [restore-ends-open-backup](restore-ends-open-backup.md) | Restoring one host from the backup that was still open ended that backup |
 | [restore-keeps-bad-object](restore-keeps-bad-object.md) | A restore kept a bucket's damaged object, and deleted the good copy |
 | [restore-order](restore-order.md) | The newest backup's ledger was overwritten in silence if its host started last |
+| [restored-beside-a-silent-notary](restored-beside-a-silent-notary.md) | A restored notary was saved without its share while another was down |
 | [restored-result-called-lost](restored-result-called-lost.md) | A result that was finalized again was called lost for some seconds |
 | [resubmit-acknowledges-cancelled](resubmit-acknowledges-cancelled.md) | A repeated submission said that the grid had the input of a cancelled job |
 | [result-checked-by-length](result-checked-by-length.md) | A job could be finalized on copies of its result that had rotted |
@@ -347,6 +349,7 @@ A limit was also often written into the documents where a few lines would have m
 | [stolen-acme-account](stolen-acme-account.md) | The thief of a host kept the grid's account with the certificate authority |
 | [stolen-release-key](stolen-release-key.md) | One stolen release key signs updates for every volunteer |
 | [stop-leaves-a-worker](stop-leaves-a-worker.md) | `worker stop` could leave a worker running |
+| [store-unmounted-during-backup](store-unmounted-during-backup.md) | A backup was "complete" without a store that was unmounted under its notary |
 | [stranger-fills-worker](stranger-fills-worker.md) | A stranger could fill a worker's connections |
 | [stranger-shares-account](stranger-shares-account.md) | A stranger who signed up under a name first got its real owner suspended |
 | [stuck-job-keeps-the-disks](stuck-job-keeps-the-disks.md) | A job that waited for its input kept the volunteers' disks from other jobs |

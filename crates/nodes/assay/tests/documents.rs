@@ -177,6 +177,30 @@ fn anchors(text: &str) -> impl Iterator<Item = String> {
 
 #[cfg(target_os = "linux")]
 #[test]
+fn the_runbook_finds_a_retired_hosts_store_and_ledger_in_its_own_cold_backup() {
+    let runbook = include_str!("../../../../docs/operating.md");
+    let command = |word: &str| {
+        let found = runbook.split(['\n', '`']).find(|text| text.contains(word)).expect(word);
+        let found = found.replace("/var/lib/assay", "$ROOT/host").replace("/mnt/backup", "$ROOT");
+        found.replace(" && sync", "").replace("chown -R assay:", "ls").replace("cold", "retired-1")
+    };
+    let script = format!(
+        "set -e; mkdir -p host/notary/store host/coordinator; touch host/notary/store/saved host/coordinator/saved
+        {}; rm -r host/*; ({}); ({})
+        ls host/notary/incoming/retired-1/saved host/coordinator/saved",
+        command("umask 077"),
+        command("--strip-components=2"),
+        command("retired-1.tar coordinator"),
+    );
+    let dir = tempfile::tempdir().unwrap();
+    let mut shell = std::process::Command::new("sh");
+    assert!(
+        shell.args(["-c", &script]).env("ROOT", dir.path()).current_dir(&dir).status().unwrap().success()
+    );
+}
+
+#[cfg(target_os = "linux")]
+#[test]
 fn the_runbooks_restore_never_unpacks_over_the_present_folders() {
     let mut lines = include_str!("../../../../docs/operating.md").lines();
     let restore = lines.find(|line| line.contains("tar -xf /mnt/backup/today.tar")).unwrap();

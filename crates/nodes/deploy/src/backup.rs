@@ -17,6 +17,8 @@ use assay_https::{Asker, Client};
 use assay_protocol::{Ask, OLDEST_WRITTEN_FORMAT, OpenBackup, Reply, stamp};
 use assay_store::{Bucket, Store};
 
+use crate::store_watch::StoreWatch;
+
 const BEGIN: &str = "run `assay cluster begin-backup` first";
 const AFTER_MIGRATION: &str = "Try again once the status says that the store has been migrated";
 const BUCKET_FAILED: &str = "cannot save the bucket. If an object stays damaged, keep your earlier backup, and restore the \
@@ -64,7 +66,7 @@ impl BackupHost {
             Asker::new(Client::new(&notary.key, Default::default()), coordinators)
         });
 
-        let (mut contents, mut open) = (Contents::new(), None);
+        let (mut contents, mut open, mut watch) = (Contents::new(), None, StoreWatch::default());
         if let Some((notary, asker)) = notary.as_ref().zip(asker.as_ref()) {
             let active = open.insert(open_backup(asker).await?).format;
             check_store_is_the_grids(notary, asker).await?;
@@ -73,6 +75,7 @@ impl BackupHost {
             ensure!(has_store, "{} holds no store: is its disk mounted?", notary.dir.display());
             if notary.store.is_none() {
                 await_running(&notary.dir).await?;
+                watch = StoreWatch::begin(&notary.dir.join("store"))?;
             }
             await_share(&notary.dir).await?;
             if notary.store.is_none() || !self.bucket_is_copied {
@@ -103,7 +106,8 @@ impl BackupHost {
 
         let bucket = notary.and_then(|it| Some((it.store?, it.dir))).filter(|_| !self.bucket_is_copied);
         let file = self.file.clone();
-        let draft = tokio::task::spawn_blocking(move || write(&file, &contents, bucket.as_ref())).await?;
+        let save = move || (write(&file, &contents, bucket.as_ref(), &mut watch), watch);
+        let (draft, watch) = tokio::task::spawn_blocking(save).await?;
         let draft = draft.with_context(|| format!("cannot write {}", self.file.display()))?;
         // The file gets its name only if the backup has lasted, and the grid hears of it only once it has that name.
         let overtaken = "the backup has ended meanwhile, or another has begun, so this one is of no use";
@@ -116,6 +120,7 @@ impl BackupHost {
                 "a new format has been activated meanwhile. {AFTER_MIGRATION}"
             );
         }
+        watch.check()?;
         draft.map(|draft| keep(draft, &self.file)).transpose()?;
         if let Some(asker) = &asker {
             ensure!(asker.ask(&Ask::BackedUp(id)).await? == Reply::BackedUp(true), overtaken);
@@ -180,9 +185,12 @@ async fn await_share(dir: &Path) -> Result<()> {
     for (mark, why) in [
         (
             assay_notary::Config::REFILLING,
-            "began on an empty disk, and does not have its share yet. Is its disk mounted?",
+            "began on an empty disk, or its store was replaced, and it does not have its share yet. Is its disk mounted?",
         ),
-        (assay_notary::Config::CATCHING_UP, "has not caught up since it was restarted or restored."),
+        (
+            assay_notary::Config::CATCHING_UP,
+            "has not caught up since it was restarted or restored, for which every notary must be up.",
+        ),
     ] {
         let mark = dir.join(mark);
         while mark.exists() {
@@ -213,14 +221,15 @@ fn write(
     file: &Path,
     contents: &Contents,
     bucket: Option<&BucketOfNotary>,
+    watch: &mut StoreWatch,
 ) -> Result<Option<tempfile::NamedTempFile>> {
     if file == Path::new("-") {
         ensure!(!io::stdout().is_terminal(), "standard output is a terminal");
-        return archive(io::stdout(), contents, bucket).map(|()| None);
+        return archive(io::stdout(), contents, bucket, watch).map(|()| None);
     }
     ensure!(!file.exists(), "it exists, and an earlier backup must stay until this one is complete");
     let draft = tempfile::NamedTempFile::new_in(folder_of(file))?;
-    archive(draft.as_file(), contents, bucket)?;
+    archive(draft.as_file(), contents, bucket, watch)?;
     draft.as_file().sync_all()?;
     Ok(Some(draft))
 }
@@ -236,14 +245,20 @@ fn folder_of(file: &Path) -> &Path {
     file.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
-fn archive(to: impl Write, contents: &Contents, bucket: Option<&BucketOfNotary>) -> Result<()> {
+fn archive(
+    to: impl Write,
+    contents: &Contents,
+    bucket: Option<&BucketOfNotary>,
+    watch: &mut StoreWatch,
+) -> Result<()> {
     let mut archive = tar::Builder::new(BufWriter::with_capacity(BUFFER_BYTES, to));
     for (path, name) in contents {
         // Otherwise `tar` would make the notary's folder for root, and the notary could not write to it.
         if let Some((folder, name)) = path.parent().zip(name.parent().filter(|it| *it != Path::new(""))) {
             archive.append_data(&mut header(&fs::metadata(folder)?)?, name, io::empty())?;
         }
-        add(&mut archive, path, name)?;
+        add(&mut archive, path, name, watch)?;
+        watch.look();
     }
     if let Some((bucket, dir)) = bucket {
         add_bucket(&mut archive, bucket, &header(&fs::metadata(dir)?)?).context(BUCKET_FAILED)?;
@@ -281,7 +296,12 @@ fn add_bucket(
 }
 
 /// Adds a file or a whole folder. Symbolic links are followed, since a large store is often linked to another disk.
-fn add(archive: &mut tar::Builder<impl Write>, path: &Path, name: &Path) -> Result<()> {
+fn add(
+    archive: &mut tar::Builder<impl Write>,
+    path: &Path,
+    name: &Path,
+    watch: &mut StoreWatch,
+) -> Result<()> {
     let unreadable = || format!("cannot save {}", path.display());
     let added = match fs::metadata(path) {
         Ok(found) if found.is_dir() => {
@@ -294,7 +314,8 @@ fn add(archive: &mut tar::Builder<impl Write>, path: &Path, name: &Path) -> Resu
                 let entry = entry.with_context(unreadable)?.file_name();
                 // Writes that are under way have a `#`. A disk's `lost+found` is not ours.
                 if !entry.as_encoded_bytes().contains(&b'#') && entry != "lost+found" {
-                    add(archive, &path.join(&entry), &name.join(&entry))?;
+                    add(archive, &path.join(&entry), &name.join(&entry), watch)?;
+                    watch.look();
                 }
             }
             return Ok(());

@@ -18,6 +18,7 @@ mod install;
 #[cfg(test)]
 mod mended_tests;
 mod status;
+mod store_watch;
 
 pub use changes::Secret;
 pub use grid::{Grid, Node};

@@ -88,27 +88,31 @@ impl Notary {
         }
     }
 
-    /// Removes the [mark](crate::Config::REFILLING) of a new disk. If data is lost, the real disk may only be unmounted.
-    pub async fn remove_once_refilled(&self, mark: PathBuf) {
-        let is_refilled = |share: assay_store::ShareHealth| share.is_caught_up() && share.lost.is_empty();
-        while !is_refilled(self.store.health()) {
-            sleep(RECONSIDER_EVERY).await;
-        }
-        tokio::fs::remove_file(mark).await.ok();
-    }
-
-    /// Removes the [mark](crate::Config::CATCHING_UP) of a disk that may be an old one, and sets it again whenever the store's folder
-    /// is replaced. Others stand in for a disk that is full. It never returns.
-    pub async fn keep_marking_until_caught_up(&self, mark: PathBuf) {
-        let is_done =
-            |share: ShareHealth| share.is_caught_up() || share.obstacle == Some(assay_store::Error::Full);
+    /// Keeps the marks of a disk that may be [a new one](crate::Config::REFILLING), or [an old one](crate::Config::CATCHING_UP). Both
+    /// are set again whenever the store's folder is replaced. It never returns.
+    pub async fn keep_marking(&self, refilling: PathBuf, catching_up: PathBuf) {
+        // If data is lost, the real disk may only be unmounted.
+        let is_refilled = |share: &ShareHealth| share.is_caught_up() && share.lost.is_empty();
+        // Others stand in for a disk that is full.
+        let has_share = |share: &ShareHealth| {
+            share.is_caught_up() && !share.may_lack_for_backup
+                || share.obstacle == Some(assay_store::Error::Full)
+        };
+        let marks = [(refilling, is_refilled as fn(&ShareHealth) -> bool), (catching_up, has_share)];
+        let mut are_set = [true; 2];
         loop {
-            while !is_done(self.store.health()) {
-                sleep(RECONSIDER_EVERY).await;
+            for ((mark, is_done), is_set) in marks.iter().zip(&mut are_set) {
+                if *is_set && is_done(&self.store.health()) {
+                    tokio::fs::remove_file(mark).await.ok();
+                    *is_set = false;
+                }
             }
-            tokio::fs::remove_file(&mark).await.ok();
-            self.store.until_replaced().await;
-            tokio::fs::File::create(&mark).await.ok();
+            if timeout(RECONSIDER_EVERY, self.store.until_replaced()).await.is_ok() {
+                for (mark, _) in &marks {
+                    tokio::fs::File::create(mark).await.ok();
+                }
+                are_set = [true; 2];
+            }
         }
     }
 

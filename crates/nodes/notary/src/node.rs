@@ -105,8 +105,7 @@ impl NotaryNode {
                 kept.signing_keys.follow(&kept.asker, own_roster, note_moves),
                 kept.keep_store_migrated(),
                 kept.keep_witnessing(),
-                kept.remove_once_refilled(refilling),
-                kept.keep_marking_until_caught_up(catching_up),
+                kept.keep_marking(refilling, catching_up),
                 kept.revoked_tokens.follow(&kept.asker),
                 kept.keep_looking_for_a_split(),
                 kept.keep_reporting_troubles()

@@ -1,6 +1,11 @@
 //! The runbook's backup, taken one host at a time on a grid that works, restores every job that was acknowledged before it.
 
-use std::{fs, process::Command, time::Duration};
+use std::{
+    fs,
+    io::Read,
+    process::{Command, Stdio},
+    time::Duration,
+};
 
 use assay_lab::{
     Cluster, Role, RunToEnd,
@@ -230,4 +235,61 @@ fn a_store_that_is_replaced_under_its_notary_is_marked_until_it_has_caught_up() 
     until_marked_is(true);
     cluster.restart("coordinator-0").unwrap();
     until_marked_is(false);
+}
+
+/// Leaves an empty folder in place of the store, as an unmounted disk does.
+fn unmount_store(cluster: &Cluster) {
+    let store = cluster.node("notary-0").unwrap().dir.join("store");
+    fs::rename(&store, cluster.dir().join("disk")).and_then(|()| fs::create_dir_all(store)).unwrap();
+}
+
+#[test]
+fn a_store_that_goes_away_while_it_is_read_is_not_saved() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
+    Reads::new("10M", 1).submit(&cluster, "--mappers 4");
+    run(&cluster, "cluster begin-backup").unwrap();
+    let mut save = assay().command(["backup-host", "-", "--notary"]);
+    save.arg(cluster.dir().join("config/notary-0.toml"));
+    let mut saving = save.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // The store is larger than the buffers, so the rest of it waits for us.
+    saving.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    unmount_store(&cluster);
+    let ended = saving.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(!ended.status.success() && said.contains("while it was being saved"), "{said}");
+}
+
+#[test]
+fn a_store_that_has_gone_away_under_its_notary_is_not_saved_until_it_is_back() {
+    let (cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 1));
+    reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 4"));
+    unmount_store(&cluster);
+    let (store, loss) = (cluster.node("notary-0").unwrap().dir.join("store"), || {
+        Ok(block_on(cluster.client().cluster())?.store.filter(|store| store.lost_jobs > 0))
+    });
+    until("the loss", TIMEOUT, loss).unwrap();
+    until("a new stamp", TIMEOUT, || Ok(store.join("FORMAT").exists().then_some(()))).unwrap();
+    run(&cluster, "cluster begin-backup").unwrap();
+    assert!(save_host(&cluster, 0).unwrap_err().contains("does not have its share"));
+
+    let mount =
+        || Ok(fs::remove_dir_all(&store).and_then(|()| fs::rename(cluster.dir().join("disk"), &store)).ok());
+    until("the disk to be back", TIMEOUT, mount).unwrap();
+    until("the host to be saved", TIMEOUT, || Ok(save_host(&cluster, 0).ok())).unwrap();
+}
+
+#[test]
+fn a_notary_that_restarts_during_a_backup_is_not_saved_until_it_has_heard_every_other() {
+    let mut cluster = cluster("--coordinators 1 --notaries 3 --workers 0");
+    run(&cluster, "cluster begin-backup").unwrap();
+    ["notary-0", "notary-1"].into_iter().for_each(|notary| cluster.kill(notary));
+    cluster.restart("notary-0").unwrap();
+    let is_ready = || {
+        let notary = block_on(cluster.client().cluster())?.notaries.remove(0);
+        Ok(notary.store.filter(|_| notary.detail.is_none()))
+    };
+    until("the notary to be ready all the same", TIMEOUT, is_ready).unwrap();
+    assert!(save_host(&cluster, 0).unwrap_err().contains("has not caught up"));
+    cluster.restart("notary-1").and_then(|()| cluster.await_trusted()).unwrap();
+    save_host(&cluster, 0).unwrap();
 }
