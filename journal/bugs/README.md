@@ -152,6 +152,7 @@ A limit was also often written into the documents where a few lines would have m
 | [late-delete-discards-source](late-delete-discards-source.md) | An interrupted `job delete` discarded a source that was saved after it |
 | [late-delete-during-add](late-delete-during-add.md) | A held-up `job delete` discarded an upload to which a `job add` had since begun |
 | [late-mount](late-mount.md) | After a disk was mounted late, the status counted the copies that it hid |
+| [late-options-ignored](late-options-ignored.md) | A ported command ignored the options that followed a file's name |
 | [late-refusal-discards-import](late-refusal-discards-import.md) | An import of too many files was read to its end, refused, and discarded |
 | [late-request-across-restore](late-request-across-restore.md) | A command that was held up across a whole restore undid later ones |
 | [late-retention](late-retention.md) | A `retention set` was applied a second time, after a later one |

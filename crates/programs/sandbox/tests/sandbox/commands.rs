@@ -175,6 +175,23 @@ fn sprintf_appends_to_its_own_buffer_in_c_and_in_cpp() {
 }
 
 #[test]
+fn getopt_reads_the_options_after_a_name_unless_it_is_told_not_to_or_is_the_programs_own() {
+    let run = |functions, options: &str| {
+        let body = format!(
+            r#"char *words[] = {{"tool", "a", "-vq", "30", "-", "-v", "--", "-b", 0}};
+            for (int letter; (letter = getopt(8, words, "{options}")) != -1;) printf("%c%s ", letter, letter == 'q' ? optarg : "");
+            while (optind < 8) printf("[%s]", words[optind++]);"#
+        );
+        run_built(&[], (functions, &body), &[], assay_sandbox::VERSION).unwrap().remove(0)
+    };
+    assert_eq!(run("", "vq:"), "v q30 v [a][-][-b]");
+    let own = "int optind = 1; char *optarg; int getopt(int n, char *const *w, const char *o) { return w[optind][0] == '-' ? w[optind++][1] : -1; }";
+    for unread in [run("", "+vq:"), run(own, "vq:")] {
+        assert_eq!(unread, "[a][-vq][30][-][-v][--][-b]");
+    }
+}
+
+#[test]
 fn a_thread_that_would_go_on_after_pthread_exit_fails_its_task() {
     let functions = r#"void *leave(void *with) { pthread_exit(with); }
         void *go_on(void *with) { leave(with), puts("too far"); return 0; }

@@ -1,0 +1,3 @@
+#pragma once
+#include_next <getopt.h>
+#include "assay_getopt.h"

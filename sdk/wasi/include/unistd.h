@@ -1,0 +1,3 @@
+#pragma once
+#include_next <unistd.h>
+#include "assay_getopt.h"
