@@ -140,6 +140,7 @@ A limit was also often written into the documents where a few lines would have m
 | [jobs-deadlock-on-notaries](jobs-deadlock-on-notaries.md) | Jobs that ran together deadlocked on the notaries' disks |
 | [jobs-wait-for-new-hosts](jobs-wait-for-new-hosts.md) | Jobs were thought to wait for new hosts, and for a leader with closed ports |
 | [junk-spends-cap](junk-spends-cap.md) | Junk datagrams took a volunteer's PC out for the month |
+| [key-lost-in-upgrade](key-lost-in-upgrade.md) | After the client was upgraded, a pipeline's key did not find its job |
 | [killed-fetch-blocks-folder](killed-fetch-blocks-folder.md) | A fetch that was killed while it moved its files could not be repeated |
 | [kinship-counts-sex-chromosomes](kinship-counts-sex-chromosomes.md) | The kinship example counted variants that PLINK leaves out |
 | [kinship-drops-last-sample](kinship-drops-last-sample.md) | The kinship example dropped the last sample of a file with no last line end |

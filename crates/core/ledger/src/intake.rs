@@ -123,6 +123,11 @@ impl Ledger {
         self.uploads.keys().chain(self.jobs.keys()).copied().filter_map(state)
     }
 
+    /// The acknowledged job that this owner's key has made.
+    pub fn job_of_key(&self, owner: &str, key: &str) -> Option<&Job> {
+        self.job(*self.keys.get(&(owner.to_owned(), key.to_owned()))?)
+    }
+
     pub(crate) fn open(&mut self, upload: Upload) -> Outcome {
         let key = (upload.owner.clone(), upload.key.clone());
         if let Some(&id) = self.keys.get(&key) {

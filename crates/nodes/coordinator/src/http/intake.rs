@@ -44,7 +44,11 @@ pub async fn open(
     check_name("the key", &key, KEY_BYTES_MAX)?;
     check_pipeline(&draft, shared.catalog.as_ref())?;
     shared.config.apply_assurance(&mut draft);
-    let fingerprint = Hash::of_value("assay upload", &(fingerprint, &draft.program, sources));
+    // A client that has been upgraded since its first try plans the same job for a newer version of the program.
+    let earlier = submitter.ledger.job_of_key(&submitter.name, &key);
+    let version = earlier.map_or(draft.program.version, |job| job.draft.program.version);
+    let program = assay_dataflow::ProgramRef { version, ..draft.program.clone() };
+    let fingerprint = Hash::of_value("assay upload", &(fingerprint, &program, sources));
     let generation = tally_generation(&shared.config.roster, &submitter.ledger);
     let submitter_tag = Hash::of_value("assay submitter tag", &submitter.name).0[0];
     let (fresh, draft) = (JobId::new(rand::random(), submitter_tag, generation), Arc::new(draft));

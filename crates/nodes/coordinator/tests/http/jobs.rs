@@ -27,6 +27,16 @@ async fn a_retry_gets_the_first_draft_even_when_the_job_has_another_plan() {
 }
 
 #[tokio::test]
+async fn a_client_that_has_been_upgraded_finds_its_job_by_its_key() {
+    let (grid, mut newer) = (Grid::start().await, pipeline());
+    let id = grid.job("key").await;
+    newer.program.version += 1;
+    assert_eq!(grid.open("key", newer.clone()).await.unwrap().id, id);
+    newer.program.params = "other".into();
+    assert_eq!(cause(grid.open("key", newer).await), Some(Cause::Conflict));
+}
+
+#[tokio::test]
 async fn a_key_cannot_be_reused_for_other_parameters_or_input() {
     let grid = Grid::start().await;
     let id = grid.job("key").await;
