@@ -62,6 +62,7 @@ A limit was also often written into the documents where a few lines would have m
 | [carrier-nat](carrier-nat.md) | Volunteers behind one carrier's NAT make a job of seconds take minutes |
 | [changed-while-signature-expires](changed-while-signature-expires.md) | A file that changed while its URL's signature expired drew only a warning |
 | [claimed-checksums](claimed-checksums.md) | A receipt's readers showed a submitter's claims about files as if the grid had checked them |
+| [client-blip-restarts-import](client-blip-restarts-import.md) | A pause of a few seconds on the client's line began every transfer again |
 | [clock-put-right](clock-put-right.md) | After a coordinator's clock was put right, no worker could run a task |
 | [close-never-ends](close-never-ends.md) | `job close` could never succeed on a store of ordinary speed |
 | [close-waits-for-notary](close-waits-for-notary.md) | `job close` waited ten minutes when one notary was down |

@@ -46,7 +46,7 @@ impl Client {
             async move {
                 tokio::select! {
                     reply = reply => reply,
-                    () = until_suspect(&self.http, &url, round) => Err(silence()),
+                    _ = until_suspect(&self.http, &url, round) => Err(silence()),
                     () = sleep(patience) => Err(silence()),
                 }
             }

@@ -9,6 +9,8 @@
 //! again and again. The replies keep the client's list of coordinators fresh too.
 
 use std::{
+    future::ready,
+    pin::pin,
     sync::{
         Arc, Mutex,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
@@ -93,6 +95,15 @@ impl NotaryList {
             Purpose::Download(job) => self.client.download_capability(job).await?,
         });
         Ok(())
+    }
+
+    fn all_servers(&self) -> Vec<String> {
+        let notaries = self.notaries.lock().unwrap();
+        notaries
+            .iter()
+            .map(|notary| notary.url.clone())
+            .chain(self.client.coordinators.known.urls().to_vec())
+            .collect()
     }
 
     fn accept(&self, Admission { notaries: urls, notary_ids, capability }: Admission) {
@@ -242,23 +253,51 @@ impl NotaryPool {
             (self.list.client.http.clone(), self.list.capability.lock().unwrap().clone());
         tokio::select! {
             outcome = transfer(NotaryEndpoint { http, url: url.into(), capability }) => outcome,
-            () = until_suspect(&self.list.client.http, url, round) => {
+            () = until_lost(&self.list.client.http, url, round, || self.list.all_servers()) => {
                 Err(RequestFailure::NoAnswer("it stopped answering".into()))
             }
         }
     }
 }
 
-/// Completes once the failure detector suspects the server. Any answer to a probe, even a refusal, is a sign of life.
-pub(crate) async fn until_suspect(http: &reqwest::Client, url: &str, round: u32) {
-    let (began, mut probes) = (Instant::now(), FuturesUnordered::new());
+/// Completes once a transfer with the notary at `url` should be given up. If all `servers` fall silent in the middle of one, the
+/// fault is in our own line. Beginning again elsewhere would then only lose what has been done, so that is borne for a lease.
+async fn until_lost(http: &reqwest::Client, url: &str, round: u32, servers: impl Fn() -> Vec<String>) {
+    let answers = async |server: String| {
+        let probe = http.get(format!("{server}/healthz")).timeout(2 * PROBE_EVERY);
+        probe.send().await.is_ok().then_some(server)
+    };
+    if !until_suspect(http, url, round).await {
+        return;
+    }
+    let mut deadline = Instant::now() + LEASE;
+    while Instant::now() < deadline {
+        let probes = FuturesUnordered::from_iter(servers().into_iter().map(answers));
+        match pin!(probes.filter_map(ready)).next().await {
+            None => sleep(PROBE_EVERY).await,
+            Some(other) if other != url && answers(url.into()).await.is_none() => return,
+            Some(_) => {
+                until_suspect(http, url, round).await;
+                deadline = Instant::now() + LEASE;
+            }
+        }
+    }
+}
+
+/// Completes once the failure detector suspects the server, and says whether it had answered before. Any answer to a probe,
+/// even a refusal, is a sign of life.
+pub(crate) async fn until_suspect(http: &reqwest::Client, url: &str, round: u32) -> bool {
+    let (began, mut probes, mut has_answered) = (Instant::now(), FuturesUnordered::new(), false);
     let mut detector = FailureDetector::new(Duration::ZERO, PROBE_EVERY * 2u32.pow(round.min(4)));
     loop {
         tokio::select! {
-            Some(Ok(_)) = probes.next() => detector.heard(began.elapsed()),
+            Some(Ok(_)) = probes.next() => {
+                detector.heard(began.elapsed());
+                has_answered = true;
+            }
             () = sleep_until(began + detector.next_check()) => {
                 if detector.check(began.elapsed()) != Liveness::Alive {
-                    return;
+                    return has_answered;
                 }
                 if probes.is_empty() {
                     probes.push(http.get(format!("{url}/healthz")).send());
@@ -272,4 +311,41 @@ pub(crate) async fn until_suspect(http: &reqwest::Client, url: &str, round: u32)
 /// reach.
 fn is_local_to_one_notary(cause: Cause) -> bool {
     matches!(cause, Cause::Unavailable | Cause::NotFound)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::OnceLock;
+
+    use super::*;
+
+    /// It answers its first request, and then none for `pause`.
+    async fn server(pause: Duration) -> String {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (url, back_at) =
+            (format!("http://{}", listener.local_addr().unwrap()), Arc::new(OnceLock::new()));
+        let answer = async move || {
+            if back_at.set(Instant::now() + pause).is_err() {
+                sleep_until(*back_at.get().unwrap()).await;
+            }
+        };
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+        url
+    }
+
+    #[tokio::test]
+    async fn a_transfer_outlasts_a_pause_of_our_own_line_but_leaves_a_notary_that_alone_is_silent() {
+        #[expect(deprecated, reason = "it is the provider that the program uses")]
+        rustls::crypto::ring::default_provider().install_default().ok();
+        let http = reqwest::Client::builder().tls_certs_only([]).no_proxy().build().unwrap();
+        let is_lost = async |servers: Vec<String>, within| {
+            tokio::time::timeout(within, until_lost(&http, &servers[0], 0, || servers.clone())).await.is_ok()
+        };
+        let paused = vec![server(Duration::from_secs(8)).await];
+        let frozen = vec![server(10 * LEASE).await, server(Duration::ZERO).await];
+        assert_eq!(
+            tokio::join!(is_lost(paused, Duration::from_secs(10)), is_lost(frozen, LEASE)),
+            (false, true)
+        );
+    }
 }
