@@ -31,6 +31,7 @@ A limit was also often written into the documents where a few lines would have m
 | [append-flag-lost](append-flag-lost.md) | A command gets other answers than natively about an output that it appends to |
 | [archive-blip-discards-upload](archive-blip-discards-upload.md) | An archive's maintenance page made the client throw away all that was imported |
 | [archive-file-rewritten](archive-file-rewritten.md) | A file that was overwritten while an archive sent it was imported as a mixture |
+| [archive-limits-connections](archive-limits-connections.md) | An import from an archive that limits connections never ended |
 | [archive-without-ranges](archive-without-ranges.md) | A large gzip file could not be imported from a server that knows no ranges |
 | [authority-signs-any-site](authority-signs-any-site.md) | The certificate that operators imported into browsers could vouch for any site |
 | [backup-across-activation](backup-across-activation.md) | A backup of a store that was being migrated lacked files |
@@ -120,6 +121,7 @@ A limit was also often written into the documents where a few lines would have m
 | [full-disk-keeps-moved-copies](full-disk-keeps-moved-copies.md) | A full disk did not give up the copies that had moved |
 | [full-disk-never-freed](full-disk-never-freed.md) | A full notary never freed an ended job's input |
 | [full-disk-stops-ledger](full-disk-stops-ledger.md) | One upload that was too large crashed every coordinator, for good |
+| [full-store-downloads-again](full-store-downloads-again.md) | An import that waited for a full store downloaded its input again and again |
 | [glob-picks-wrong-objects](glob-picks-wrong-objects.md) | A pattern for a bucket counted the wrong objects |
 | [greedy-kernel-fails-slowly](greedy-kernel-fails-slowly.md) | A module over the limit of memory was compiled again for every attempt |
 | [greedy-seal-upload-never-ends](greedy-seal-upload-never-ends.md) | An upload never ended if its seal took too much memory to compile |

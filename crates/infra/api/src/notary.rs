@@ -95,6 +95,9 @@ pub struct Import {
     pub share: InputShare,
     /// Whether to work out each object's SHA-256.
     pub checksums: bool,
+    /// Whether some of the upload is saved already, so that a full store is waited for.
+    #[serde(default)]
+    pub has_begun: bool,
 }
 
 /// What some URLs stand for just now.

@@ -73,6 +73,11 @@ fn an_output_that_no_notary_can_hold_fails_its_job_although_the_store_is_full_to
 }
 
 #[test]
+fn an_import_that_waits_for_a_full_store_downloads_nothing_again() {
+    play("full-store-downloads-again", None);
+}
+
+#[test]
 fn an_upload_leaves_the_room_that_a_running_job_has_declared() {
     play("upload-still-stalls-jobs", None);
 }

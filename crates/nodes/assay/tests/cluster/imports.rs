@@ -266,6 +266,24 @@ fn an_import_goes_on_from_where_a_request_failed() {
     reads.expect_result(&cluster, cluster.submit([&site.urls()[1]]).unwrap());
 }
 
+/// So it answers while the import's other reads have all the connections that it allows.
+#[test]
+fn an_archive_that_says_it_is_busy_is_waited_for_and_nothing_is_downloaded_again() {
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    let (mut began, starts) = (None, Arc::new(AtomicUsize::new(0)));
+    let counter = starts.clone();
+    site.set(move |request, reply| match request.range {
+        Some((0, 1..)) => (_, reply.cut_after) = (counter.fetch_add(1, Relaxed), Some(1000)),
+        Some(_) if began.get_or_insert_with(std::time::Instant::now).elapsed() < Duration::from_secs(36) => {
+            *reply = Reply::empty(503)
+        }
+        _ => {}
+    });
+    reads.expect_result(&cluster, cluster.submit([&site.urls()[1]]).unwrap());
+    assert_eq!(starts.load(Relaxed), 1);
+}
+
 #[test]
 fn an_import_whose_client_has_gone_stops_reading() {
     let reads = Reads::new("100K", 1);

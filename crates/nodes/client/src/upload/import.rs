@@ -94,6 +94,7 @@ impl Uploader {
                     part_bytes: part_bytes as u64,
                     share,
                     checksums,
+                    has_begun: false,
                 },
                 &locks,
             )
@@ -166,7 +167,8 @@ impl Uploader {
         notary: NotaryEndpoint,
         import: &Import,
     ) -> Result<impl Lines + use<>, RequestFailure> {
-        let response = send(notary.request(Method::POST, &import_path(self.job)).json(import)).await?;
+        let import = Import { has_begun: self.has_begun.load(Relaxed), ..import.clone() };
+        let response = send(notary.request(Method::POST, &import_path(self.job)).json(&import)).await?;
         let bytes = StreamReader::new(response.bytes_stream().map_err(io::Error::other));
         Ok(FramedRead::new(bytes, LinesCodec::new_with_max_length(EVENT_BYTES_MAX)).map(Result::ok))
     }

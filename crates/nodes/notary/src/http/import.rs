@@ -16,7 +16,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -41,7 +41,7 @@ use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use serde::de::DeserializeOwned;
 use tokio::{
-    sync::mpsc,
+    sync::{SetOnce, mpsc},
     time::{Instant, timeout_at},
 };
 
@@ -76,6 +76,9 @@ const LOOKUPS_AT_ONCE: usize = 4;
 const REQUEST_BYTES_MAX: usize = 64 << 20;
 /// A request may take this long for each MiB, so a client needs 140 kbit/s.
 const REQUEST_WAIT_PER_MIB: Duration = Duration::from_secs(60);
+/// After this another notary is tried, in case only this one lacks room.
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(3600);
+const ROOM_CHECK_EVERY: Duration = Duration::from_secs(5);
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 
 type Updates = mpsc::Sender<Imported>;
@@ -114,7 +117,8 @@ pub async fn start(
     body: Body,
 ) -> Result<Response, Problem> {
     let slot = api.imports.take(submitter)?;
-    let Import { urls, version, newest_ms, part_bytes, share, checksums } = read_request(body).await?;
+    let Import { urls, version, newest_ms, part_bytes, share, checksums, has_begun } =
+        read_request(body).await?;
     if !(1..=PART_BYTES_MAX).contains(&part_bytes) {
         return Err(invalid(format!("part_bytes must be between 1 and {PART_BYTES_MAX}")));
     }
@@ -147,7 +151,13 @@ pub async fn start(
         file.with_checksum(checksums).on_progress(move |bytes| _ = read_bytes.fetch_add(bytes, Relaxed))
     };
     let files = names.into_iter().zip(&*remotes).map(input).collect();
-    let importer = Importer { upload, notary: api.notary.clone(), reading };
+    let importer = Importer {
+        upload,
+        notary: api.notary.clone(),
+        reading,
+        has_begun: has_begun.into(),
+        full_store: SetOnce::new(),
+    };
     let threads = SLICES_PER_CORE * api.notary.core_count;
     let cutting = CutOptions { share, threads, ..CutOptions::new(part_bytes as usize) };
     let memory = api.paused_imports.make_room().await;
@@ -201,6 +211,10 @@ struct Importer {
     notary: Arc<Notary>,
     upload: OpenUpload,
     reading: Reading,
+    /// Whether some of the upload is saved. A store that is full before that refuses the import.
+    has_begun: AtomicBool,
+    /// What to tell the user, once a part has waited for room.
+    full_store: SetOnce<String>,
 }
 
 impl Importer {
@@ -231,8 +245,9 @@ impl Importer {
             let parts = stream::poll_fn(move |context| parts.poll_recv(context));
             let at_once =
                 (PARTS_PER_CORE * self.notary.core_count).min(SAVING_BYTES_MAX / cutting.part_bytes);
-            let save =
-                |(at, (place, part))| self.save(at, part).map_ok(move |ack| Imported::Part(place, ack));
+            let save = |(at, (place, part))| {
+                self.save_when_there_is_room(at, part).map_ok(move |ack| Imported::Part(place, ack))
+            };
             let mut acks = parts.enumerate().map(save).buffer_unordered(at_once);
             let mut wait_budget = WaitBudget::new();
             while let Some(ack) = acks.try_next().await? {
@@ -241,12 +256,35 @@ impl Importer {
             Ok::<_, Error>(())
         };
         // If saving fails, cutting fails too, for want of a receiver. The first is the cause.
-        let (saved, summaries) = tokio::join!(saving, reading);
+        let (saved, summaries) = tokio::select! {
+            ended = async { tokio::join!(saving, reading) } => ended,
+            (never, _) = async { tokio::join!(tell(&self.reading.busy_server, updates), tell(&self.full_store, updates)) } => match never {},
+        };
         let (summaries, _slot) = saved.and(summaries).map_err(keeping_parts)?;
         if matches!(summaries, Ok(_) | Err(CutError::Malformed { .. })) {
             self.reading.check_unchanged().await.map_err(cut_problem)?;
         }
         summaries.map_err(cut_problem)
+    }
+
+    /// The client would wait for room too, but each of its tries downloads the share from its start.
+    async fn save_when_there_is_room(&self, at: usize, part: Piece) -> Result<Signed<StorageAck>, Error> {
+        let began = Instant::now();
+        loop {
+            match self.save(at, part.clone()).await {
+                Err(full @ Error::Store(assay_store::Error::Full))
+                    if self.has_begun.load(Relaxed) && began.elapsed() < ROOM_WAIT_MAX =>
+                {
+                    self.full_store.set(format!("{full}. What was imported is safe. Waiting to go on.")).ok();
+                }
+                saved => return saved.inspect(|_| self.has_begun.store(true, Relaxed)),
+            }
+            tokio::time::sleep(ROOM_CHECK_EVERY).await;
+            // The user may have given up the upload meanwhile.
+            if let Err(closed @ Error::Phase { .. }) = self.notary.open_upload(self.upload.job).await {
+                return Err(closed);
+            }
+        }
     }
 
     async fn save(&self, at: usize, part: Piece) -> Result<Signed<StorageAck>, Error> {
@@ -263,13 +301,21 @@ impl Importer {
     }
 }
 
+/// Passes a warning on, once there is one. It never returns.
+async fn tell(warning: &SetOnce<String>, updates: &Updates) -> Infallible {
+    updates.send(Imported::Warning(warning.wait().await.clone())).await.ok();
+    std::future::pending().await
+}
+
 /// Tells the client what to do about an import that failed. See [`Imported::Failed`].
 fn cut_problem(error: CutError) -> Problem {
     let cause = match &error {
         CutError::Malformed { .. } => Cause::Invalid,
         CutError::Unreadable { cause, .. } => match cause.get_ref().and_then(|cause| cause.downcast_ref()) {
             Some(SourceFailure::Denied(_) | SourceFailure::Changed) => Cause::Conflict,
-            Some(SourceFailure::Passing(_) | SourceFailure::WrongRange) => Cause::NotFound,
+            Some(SourceFailure::Passing(_) | SourceFailure::Busy(_) | SourceFailure::WrongRange) => {
+                Cause::NotFound
+            }
             None => Cause::Unavailable,
         },
         CutError::Emit(_) => Cause::Unavailable,

@@ -113,6 +113,7 @@ async fn request_for(grid: &Grid, url: &str, part_bytes: u64) -> Import {
         part_bytes,
         share: InputShare::ALL,
         checksums: false,
+        has_begun: false,
     }
 }
 

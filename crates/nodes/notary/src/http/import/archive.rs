@@ -132,6 +132,9 @@ impl ArchivedFile {
         if is_denial(status) {
             return Err(SourceFailure::Denied(answered()));
         }
+        if [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE].contains(&status) {
+            return Err(SourceFailure::Busy(answered()));
+        }
         // That includes a redirect or a 404, as an archive answers while it is being maintained.
         if !status.is_success() {
             return Err(SourceFailure::Passing(answered()));

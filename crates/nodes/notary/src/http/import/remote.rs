@@ -23,7 +23,7 @@ use futures::{
 };
 use tokio::{
     runtime::Handle,
-    sync::watch,
+    sync::{SetOnce, watch},
     time::{Instant, sleep},
 };
 use tokio_util::sync::CancellationToken;
@@ -45,6 +45,9 @@ pub enum SourceFailure {
     /// The same request may succeed in a moment.
     #[error("{0}")]
     Passing(String),
+    /// The server has told us to come back later. It may limit our connections, which our other reads then have.
+    #[error("{0}")]
+    Busy(String),
     /// The answer was not to the question, so nothing that came with it can be trusted.
     #[error(
         "the server did not send the range of it that was asked for. If it knows no ranges, use a pipe from curl"
@@ -126,6 +129,8 @@ pub struct Reading {
     link: RateLimiter,
     files: Vec<Arc<NamedFile>>,
     pub sources: watch::Sender<Sources>,
+    /// What to tell the user, once a read has waited long for a busy server.
+    pub busy_server: Arc<SetOnce<String>>,
     /// Makes every read fail.
     pub stop: CancellationToken,
 }
@@ -135,6 +140,7 @@ struct NamedFile {
     /// Its place among the `sources`.
     at: usize,
     sources: watch::Sender<Sources>,
+    busy_server: Arc<SetOnce<String>>,
     bytes: u64,
     is_archived: bool,
     is_an_object: bool,
@@ -146,7 +152,7 @@ impl Reading {
     /// Reads of `files` that keep within the notary's inbound `link`.
     pub fn within(link: RateLimiter, files: Arc<[RemoteFile]>) -> Self {
         let sources = watch::Sender::new(Sources::Given(files));
-        Self { link, files: Vec::new(), sources, stop: CancellationToken::new() }
+        Self { link, files: Vec::new(), sources, busy_server: Arc::default(), stop: CancellationToken::new() }
     }
 
     /// Returns the next of those files, for threads that may block.
@@ -156,6 +162,7 @@ impl Reading {
             name: name.clone(),
             at: self.files.len(),
             sources: self.sources.clone(),
+            busy_server: self.busy_server.clone(),
             bytes,
             is_archived: matches!(remote, RemoteFile::Archived(_)),
             is_an_object: remote.is_an_object(),
@@ -220,7 +227,7 @@ impl Download {
 
     /// The next bytes of the range. They are empty only at its end.
     async fn next_chunk(&mut self) -> Result<Bytes, SourceFailure> {
-        let (mut failing_since, mut retries) = (None, 0);
+        let (mut failing_since, mut busy_since, mut retries) = (None, None, 0);
         loop {
             let given = self.file.sources.borrow().given();
             let Some(files) = given else {
@@ -242,6 +249,14 @@ impl Download {
                     if failing_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
                 {
                     self.body = None;
+                    sleep(backoff(retries).min(PAUSE_MAX)).await;
+                    retries += 1;
+                }
+                Err(SourceFailure::Busy(why)) => {
+                    failing_since = None;
+                    if busy_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+                        self.file.busy_server.set(format!("{}: {why}. Waiting for it", self.file.name)).ok();
+                    }
                     sleep(backoff(retries).min(PAUSE_MAX)).await;
                     retries += 1;
                 }
