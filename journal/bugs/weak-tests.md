@@ -36,6 +36,7 @@ All were seen to fail, but for the last two.
 |---|---|
 | `two_percent_of_the_workers_cannot_hold_up_a_job_with_the_parts_that_they_hold` | It now also demands that the backstop was unused. The new `two_percent_of_the_workers_cannot_hold_up_the_auditors_that_ask_them_for_parts` demands that workers served parts and that the attackers were asked. It fails if readers keep to one holder and audits are never late, where the old one passes. |
 | `a_job_finalizes_when_no_worker_can_use_udp` | It demands 100 kB of the 281 that are forwarded. It waits for that figure, which it used to read once, at times too early. Its first demand, 450 kB from the notaries, depends on placement: 4 runs of 30 sent just less. |
+| `two_stages_of_seqtk_equal_the_native_pipe` | Its trimming left no read, so it compared two empty files. It now demands 3,366 equal reads. |
 | The coordinator's flood | Each kind of flood goes on until it is turned away, and an honest worker joins after each. Seen to fail without either limit, and without the sharing of joins by address. |
 | The governor with jitter | It has a calm line's bounds on delay and loss. Seen to fail. |
 | The store's `no_request_panics_or_stores_wrong_bytes` | Beside it, `a_nearly_true_request_panics_nowhere_and_only_true_bytes_are_stored` sends true requests with at most one flaw. Seen to fail. |

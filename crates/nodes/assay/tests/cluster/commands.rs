@@ -21,7 +21,7 @@ fn minimap2_among_liars_aligns_as_the_native_program_does() {
 
 #[test]
 fn two_stages_of_seqtk_equal_the_native_pipe() {
-    assert!(run_example("seqtk").contains("reads equal"));
+    assert!(run_example("seqtk").contains("All 3366 reads equal"));
 }
 
 /// Prodigal appends so. Its first port passed every check, and had lost most of each line.
