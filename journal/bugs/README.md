@@ -160,6 +160,7 @@ A limit was also often written into the documents where a few lines would have m
 | [late-refusal-discards-import](late-refusal-discards-import.md) | An import of too many files was read to its end, refused, and discarded |
 | [late-request-across-restore](late-request-across-restore.md) | A command that was held up across a whole restore undid later ones |
 | [late-retention](late-retention.md) | A `retention set` was applied a second time, after a later one |
+| [late-write-never-freed](late-write-never-freed.md) | A copy that landed after its sender had given up was never freed |
 | [leader-loses-large-packets](leader-loses-large-packets.md) | A leader whose large packets were lost stayed leader, and no job ended |
 | [left-upload-stays](left-upload-stays.md) | A PC that was off keeps an abandoned upload's reads for up to a week |
 | [liar-fails-job](liar-fails-job.md) | One lying mapper failed a user's job, and the failure blamed the kernel |
@@ -267,6 +268,7 @@ A limit was also often written into the documents where a few lines would have m
 | [relay-only-forgotten](relay-only-forgotten.md) | `--relay-only` was dropped when the worker started at login |
 | [remove-drained-with-lost-data](remove-drained-with-lost-data.md) | `remove-drained` told the operator to wipe disks while data was lost |
 | [replace-live-leader](replace-live-leader.md) | The steps of `replace-host` never ended if the replaced host still led |
+| [replace-only-host](replace-only-host.md) | The steps for replacing a host wiped a grid of one |
 | [replaced-host-splits-grid](replaced-host-splits-grid.md) | After `replace-host` the old and the new host shared one vote, and the grid split in two |
 | [replaced-hosts-take-workers-back](replaced-hosts-take-workers-back.md) | The thief of two replaced hosts took a worker that knew their successors |
 | [replaced-notary-locks-workers-out](replaced-notary-locks-workers-out.md) | After `replace-host`, honest workers were thrown out of every session |

@@ -2,7 +2,7 @@
 //!
 //! A silent bucket may also be down for all, or lie behind a line that uploads have filled, and then a withdrawal would only throw work
 //! away. So a notary withdraws only if another, which the bucket has answered promptly all the while, says so promptly. A full line
-//! between us and the bucket also lies between us and that notary, or between that notary and the bucket.
+//! between us and the bucket usually also lies between us and that notary, or between that notary and the bucket.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},

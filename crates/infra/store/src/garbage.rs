@@ -76,6 +76,7 @@ impl Store {
     /// One round of garbage collection on our own volume. One job's trouble does not hold up the others.
     pub async fn collect(&self, ledger: &dyn LedgerQueries) -> Result<(), Error> {
         let (mut outcome, here) = (Ok(()), self.volume.jobs().await?);
+        let given_up = self.volume.given_up.jobs();
         let lost: Vec<_> = self.health().lost.into_keys().collect();
         if here.is_empty() && lost.is_empty() {
             return outcome;
@@ -93,7 +94,7 @@ impl Store {
         // A dead coordinator makes this question slow, so it is put once a round at most.
         let is_contested = OnceCell::new();
         for job in here {
-            if !self.volume.is_collected(job) || !has_result(&job) {
+            if !self.volume.is_collected(job) || !has_result(&job) || given_up.contains(&job) {
                 outcome = outcome.and(self.collect_job(job, ledger, &is_contested).await);
             }
         }

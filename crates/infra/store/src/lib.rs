@@ -27,6 +27,7 @@ mod format;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod garbage;
+mod given_up;
 mod health;
 mod holdings;
 mod incoming;

@@ -22,6 +22,7 @@ use crate::{
     Error, Key, Kind, Object,
     error::is_shortage,
     folders::{remove_unfinished, sync_folders},
+    given_up::GivenUp,
     health::RepairTrigger,
     input_room::InputRoom,
     multipart::UploadNotes,
@@ -61,6 +62,7 @@ pub(crate) struct Volume {
     pub awaited: Mutex<BTreeSet<Key>>,
     /// Ended jobs whose garbage has been collected here. A late write removes its job from the set.
     collected: Mutex<BTreeSet<JobId>>,
+    pub given_up: GivenUp,
     /// Prefixes whose own directory entries are known to be on disk.
     synced: Mutex<BTreeSet<(JobId, Kind)>>,
     pub repair_trigger: Arc<RepairTrigger>,
@@ -110,6 +112,7 @@ impl Volume {
             corrupt,
             awaited: Mutex::default(),
             collected,
+            given_up: GivenUp::default(),
             synced,
             repair_trigger,
             replaced: Notify::new(),
@@ -128,6 +131,7 @@ impl Volume {
     /// Stores an object durably. If its stream fails, nothing is left.
     pub async fn put(self: &Arc<Self>, key: Key, object: Object) -> Result<(), Error> {
         let name = PieceRef { hash: key.name, bytes: object.bytes };
+        let write = self.given_up.begin(key.job);
         match (self.reserve.claim(object.bytes), self.packs_for(object.bytes)) {
             (Ok(_claim), Some(packs)) => packs.add(key, object.gather().await?).await?,
             (Ok(_claim), None) => self.put_alone(key, object).await?,
@@ -135,6 +139,7 @@ impl Volume {
             (Err(_), _) if self.confirm(key).await == Ok(object.bytes) => {}
             (Err(full), _) => return Err(full.into()),
         }
+        write.finish();
         self.note_held(key.job, key.kind, &[name]);
         self.corrupt.lock().unwrap().remove(&key);
         self.awaited.lock().unwrap().remove(&key);

@@ -319,6 +319,15 @@ impl ReplaceHost {
             "First, if the old {} still runs, stop it: systemctl disable --now assay-coordinator assay-notary",
             self.old
         );
+        let is_only = |nodes: &[Node]| {
+            nodes.iter().all(|node| grid.is_draining(node) || folder_of(node) == self.new.name)
+        };
+        if is_only(&grid.coordinators) || is_only(&grid.notaries) {
+            advise!(
+                "It has the only copy of the ledger, or of a store on disks, so do not wipe it yet. Install the new host, stop it \
+                 likewise, put the old /var/lib/assay, or a backup, in place of its own, and install it again."
+            );
+        }
         Dir { dir: self.dir }.say_how_to_install(&grid, &[self.new.name]);
         Ok(())
     }

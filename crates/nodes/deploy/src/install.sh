@@ -19,6 +19,13 @@ for file in coordinator.toml notary.toml; do
 done
 install -d -m 700 -o assay -g assay /var/lib/assay
 install -m 644 ./*.service /etc/systemd/system
+if [ -e notary.toml ]; then
+    dir=$(sed -n '/^dir = /{s/^dir = .\(.*\).$/\1/p;q;}' notary.toml)
+    for link in "$dir/store" "$dir/incoming"; do
+        [ ! -L "$link" ] || printf '\n[Service]\nReadWritePaths="-%s"\n' "$(realpath -m "$link" | sed 's/[\\"]/\\&/g; s/%/%%/g')" \
+            >>/etc/systemd/system/assay-notary.service
+    done
+fi
 
 if [ "${1:-}" = --new-grid ]; then
     rm -f /etc/assay/formatted

@@ -281,6 +281,22 @@ async fn a_discarded_job_leaves_nothing_even_after_a_late_write() {
 }
 
 #[tokio::test]
+async fn a_write_that_was_given_up_is_collected_although_it_lands_after_the_jobs_end() {
+    let cluster = Cluster::of(1);
+    let listing = Piece::from_bytes(Listing::new(Vec::new()).encode());
+    cluster.save_fully(Kind::Result, &listing).await;
+    let (part, nowhere) = (piece(1, 20_000), Extent::start_of(cluster.dir(0).with_file_name("nowhere")));
+    cluster.node(0).save(JOB, Kind::Input, &part.clone().moved_to(nowhere)).await.unwrap_err();
+    cluster.ledger_says(Some(Needed::Result { listing: listing.name() }));
+    cluster.node(0).collect(&*cluster.world).await.unwrap();
+
+    let landed = cluster.path(0, Kind::Input.key(JOB, part.name().hash));
+    fs::create_dir_all(landed.parent().unwrap()).and_then(|()| fs::write(&landed, "late")).unwrap();
+    cluster.node(0).collect(&*cluster.world).await.unwrap();
+    assert!(!landed.exists());
+}
+
+#[tokio::test]
 async fn a_write_that_fails_or_is_cut_off_leaves_no_partial_file() {
     let mut cluster = Cluster::of(1);
     let (source, whole) = (cluster.dir(0).with_file_name("source"), piece(1, 30 << 20));

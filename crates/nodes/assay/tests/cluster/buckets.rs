@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     fs,
+    net::SocketAddr,
     sync::{Arc, Mutex},
     time::Duration,
 };
@@ -17,7 +18,7 @@ use assay_protocol::stamp;
 use assay_store::{Bucket, Error, Kind, Store};
 use axum::{
     body::{Bytes, to_bytes},
-    extract::{Query, Request},
+    extract::{ConnectInfo, Query, Request},
     http::StatusCode,
     response::{IntoResponse, Response},
 };
@@ -42,6 +43,11 @@ struct Contents {
     holds_parts: bool,
     is_full: bool,
     is_frozen: bool,
+    /// Whether only the bucket's probes go unanswered.
+    holds_probes: bool,
+    /// The connections so far, and whether a firewall lets no others through.
+    connections: BTreeSet<SocketAddr>,
+    drops_new_connections: bool,
     /// How long each request takes to arrive.
     delay: Duration,
     /// How many reads of a job's objects are still to be answered as by a proxy whose server is away.
@@ -55,32 +61,46 @@ type S3 = Arc<Mutex<Contents>>;
 fn serve() -> (S3, String) {
     let s3 = S3::default();
     let served = s3.clone();
-    let routes = axum::Router::new().fallback(async move |Query(query), request: Request| {
-        let (method, key) = (request.method().to_string(), request.uri().path().replacen("/grid/", "", 1));
-        let body = to_bytes(request.into_body(), usize::MAX).await.unwrap_or_default();
-        let query: HashMap<String, String> = query;
-        let lists_input = query.get("prefix").is_some_and(|prefix| prefix.ends_with("/input/"));
-        if lists_input && served.lock().unwrap().fails_input_slowly {
-            served.lock().unwrap().objects.retain(|name, _| !name.contains("/input/"));
-            tokio::time::sleep(Duration::from_secs(10)).await;
-        }
-        let delay = served.lock().unwrap().delay;
-        tokio::time::sleep(delay).await;
-        let answer = served.lock().unwrap().answer(&method, key, &query, body);
-        match answer {
-            Some(answer) => answer,
-            None => std::future::pending().await,
-        }
-    });
+    let routes =
+        axum::Router::new().fallback(async move |Query(query), ConnectInfo(from), request: Request| {
+            if !served.lock().unwrap().admits(from) {
+                return std::future::pending().await;
+            }
+            let (method, key) =
+                (request.method().to_string(), request.uri().path().replacen("/grid/", "", 1));
+            let body = to_bytes(request.into_body(), usize::MAX).await.unwrap_or_default();
+            let query: HashMap<String, String> = query;
+            let lists_input = query.get("prefix").is_some_and(|prefix| prefix.ends_with("/input/"));
+            if lists_input && served.lock().unwrap().fails_input_slowly {
+                served.lock().unwrap().objects.retain(|name, _| !name.contains("/input/"));
+                tokio::time::sleep(Duration::from_secs(10)).await;
+            }
+            let delay = served.lock().unwrap().delay;
+            tokio::time::sleep(delay).await;
+            let answer = served.lock().unwrap().answer(&method, key, &query, body);
+            match answer {
+                Some(answer) => answer,
+                None => std::future::pending().await,
+            }
+        });
     block_on(async {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        tokio::spawn(axum::serve(listener, routes).into_future());
+        tokio::spawn(
+            axum::serve(listener, routes.into_make_service_with_connect_info::<SocketAddr>()).into_future(),
+        );
         (s3, endpoint)
     })
 }
 
 impl Contents {
+    fn admits(&mut self, connection: SocketAddr) -> bool {
+        if !self.drops_new_connections {
+            self.connections.insert(connection);
+        }
+        self.connections.contains(&connection)
+    }
+
     fn answer(
         &mut self,
         method: &str,
@@ -92,6 +112,7 @@ impl Contents {
         let headers = [("etag", "\"1\""), ("last-modified", "Sat, 01 Jan 2000 00:00:00 GMT")];
         match (method, query.contains_key("uploadId")) {
             _ if self.is_frozen => return None,
+            ("HEAD", _) if self.holds_probes => return None,
             ("PUT", _) if self.is_full => {
                 return Some((StatusCode::FORBIDDEN, "QuotaExceeded").into_response());
             }
@@ -262,6 +283,31 @@ fn a_notary_that_alone_is_cut_off_from_the_bucket_withdraws() {
     ways[0].lock().unwrap().is_frozen = false;
     until("it to rejoin", TIMEOUT, || Ok((!has_any_withdrawn(&cluster)).then_some(()))).unwrap();
     cluster.await_trusted().unwrap();
+}
+
+/// Expected to fail: see journal/bugs/bucket-cut-slows-jobs.md.
+#[test]
+#[should_panic(expected = "it goes on taking work")]
+fn a_notary_that_can_open_no_new_connection_to_the_bucket_withdraws() {
+    let (cluster, ways) = cluster_with_two_ways();
+    // Its other readers could take the only open connection, and leave the probe with a new one.
+    ways[0].lock().unwrap().delay = Duration::from_secs(3);
+    std::thread::sleep(Duration::from_secs(4));
+    ways[0].lock().unwrap().delay = Duration::ZERO;
+    ways[0].lock().unwrap().drops_new_connections = true;
+    let withdrawal = || Ok(has_any_withdrawn(&cluster).then_some(()));
+    assert!(until("the withdrawal", Duration::from_secs(14), withdrawal).is_ok(), "it goes on taking work");
+}
+
+/// Expected to fail: see journal/bugs/bucket-cut-slows-jobs.md.
+#[test]
+#[should_panic(expected = "a full line passed for a cut")]
+fn a_notary_whose_writes_get_through_does_not_withdraw_for_its_probes() {
+    let (cluster, ways) = cluster_with_two_ways();
+    ways[0].lock().unwrap().holds_probes = true;
+    // Each of these makes the notaries write.
+    let withdrawal = || Ok(run(&cluster, "retention off").ok().filter(|_| has_any_withdrawn(&cluster)));
+    assert!(until("a withdrawal", TIMEOUT, withdrawal).is_err(), "a full line passed for a cut");
 }
 
 #[test]

@@ -86,6 +86,10 @@ read_only_incoming() {
     say "a store is taken in through a link to a disk that the notary cannot write to"
     local job dir=/var/lib/assay/large
     on h1 grep -q "^ReadWritePaths=.* \"-$dir/incoming\"" /etc/systemd/system/assay-notary.service || fail "it could not be emptied"
+    on h1 sh -ec "mkdir /var/lib/assay/spare; ln -s ../spare $dir/incoming"
+    install_newest
+    on h1 grep -qx 'ReadWritePaths="-/var/lib/assay/spare"' /etc/systemd/system/assay-notary.service || fail "its target is read-only"
+    on h1 rm -d $dir/incoming /var/lib/assay/spare
     job=$(on h1 sh -c "cd $dir/store && ls -d */" | head -n 1)
     on h1 sh -ec "systemctl stop assay-notary; mkdir -p /var/lib/other $dir/incoming; mount -t tmpfs tmpfs /var/lib/other
         cp -a $dir/store /var/lib/other; touch '/var/lib/other/store/${job}pack#1'; mount -o remount,ro /var/lib/other; rm -r $dir/store/$job
@@ -103,6 +107,13 @@ full_disk() {
     refused "No space" assay add-host --notary-only 198.51.100.2
     rm grid/filler
     [ "$(contents)" = "$before" ] || fail "a command that failed has changed the folder"
+}
+
+only_host() {
+    say "whoever replaces the only host is told to take its data along"
+    cp -a grid moved
+    assay replace-host --dir moved $HOST 198.51.100.9 >steps
+    grep -q "only copy" steps || fail "the steps would lose everything: $(cat steps)"
 }
 
 cut_short() {
@@ -126,4 +137,4 @@ public_certificate() {
 }
 
 new_grid
-for part in ${PARTS:-second_format second_format_elsewhere old_folder old_script moved_data read_only_incoming full_disk cut_short public_certificate}; do $part; done
+for part in ${PARTS:-second_format second_format_elsewhere old_folder old_script moved_data read_only_incoming full_disk only_host cut_short public_certificate}; do $part; done
