@@ -93,6 +93,7 @@ A limit was also often written into the documents where a few lines would have m
 | [draws-after-an-election](draws-after-an-election.md) | Just after an election, auditors could be drawn among those who were first back |
 | [draws-wait-for-ever](draws-wait-for-ever.md) | While leaders changed quickly, one volunteer who had left put off every full audit |
 | [earlier-upload-stalls-jobs](earlier-upload-stalls-jobs.md) | An upload that came first keeps a job with a large result waiting |
+| [early-outage-ends-import](early-outage-ends-import.md) | An archive's outage ended an import that had saved no part yet |
 | [elections-restart-deadlines](elections-restart-deadlines.md) | A job that only the backstop could end never ended, if leaders changed often |
 | [emptied-store-all-copies](emptied-store-all-copies.md) | A notary that found its copies gone told nobody |
 | [endless-output-never-fails](endless-output-never-fails.md) | A kernel that wrote without end never failed its job on well filled disks |

@@ -285,6 +285,21 @@ fn an_archive_that_says_it_is_busy_is_waited_for_and_nothing_is_downloaded_again
 }
 
 #[test]
+fn an_archive_that_goes_down_before_a_part_is_saved_is_waited_for() {
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    let mut down_since = None::<std::time::Instant>;
+    site.set(move |request, reply| match down_since {
+        None if request.range.is_some() => {
+            (down_since, reply.cut_after) = (Some(std::time::Instant::now()), Some(100_000))
+        }
+        Some(since) if since.elapsed() < Duration::from_secs(55) => *reply = Reply::empty(502),
+        _ => {}
+    });
+    reads.expect_result(&cluster, cluster.submit([&site.urls()[1]]).unwrap());
+}
+
+#[test]
 fn an_import_whose_client_has_gone_stops_reading() {
     let reads = Reads::new("100K", 1);
     let (site, cluster) = Site::with_grid(&reads);

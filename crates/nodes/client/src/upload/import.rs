@@ -157,7 +157,11 @@ impl Uploader {
                     let problem = Cause::Conflict.because(format!("{problem} (it was tried several times)"));
                     return Err(RequestFailure::Problem(problem));
                 }
-                Imported::Failed(problem) => return Err(RequestFailure::Problem(problem)),
+                Imported::Failed(problem) => {
+                    // A server that has sent bytes is the right one, so its outage is waited out though no part is saved yet.
+                    self.has_begun.fetch_or(problem.cause == Cause::NotFound && *shown_bytes > 0, Relaxed);
+                    return Err(RequestFailure::Problem(problem));
+                }
             }
         }
     }
