@@ -623,6 +623,8 @@ fn urls_that_differ_in_their_queries_are_one_file_only_if_their_bytes_are_equal(
     let url = |query| format!("{}?{query}", site.urls()[1]);
     cluster.submit([url("mate=1"), url("mate=2")]).unwrap();
     assert!(refusal(&cluster, &[&url("sig=1"), &url("sig=2")]).contains("is given more than once"));
+    let signed = ["--no-checksums", &url("X-Amz-Signature=1"), &url("X-Amz-Signature=2")];
+    assert!(refusal(&cluster, &signed).contains("is given more than once"));
 }
 
 #[test]

@@ -363,12 +363,12 @@ async fn find(
     Ok((files, measured))
 }
 
-/// The name of a file that is there twice. URLs that differ in their queries may be of different files.
+/// The name of a file that is there twice. URLs that differ in their queries, other than by a signature, may be of different files.
 fn repeated(files: &[(String, RemoteFile)]) -> Option<String> {
     let mut seen = BTreeSet::new();
     let mut is_new = |url: &str, file: &RemoteFile| {
         let place = if let RemoteFile::Archived(file) = file { file.url() } else { url };
-        file.bytes() == 0 || seen.insert(place.to_owned())
+        file.bytes() == 0 || seen.insert(without_signature(place))
     };
     files.iter().find(|(url, file)| !is_new(url, file)).map(|(url, _)| shown_name(url))
 }
