@@ -104,6 +104,7 @@ A limit was also often written into the documents where a few lines would have m
 | [fasta-with-zeros](fasta-with-zeros.md) | A FASTA file of which a third was zeros was counted as whole |
 | [fastq-after-fasta](fastq-after-fasta.md) | FASTQ that followed FASTA in one stream had its qualities counted as bases |
 | [fetch-not-synced](fetch-not-synced.md) | A power cut after a successful fetch left empty files |
+| [fetch-waits-on-dropped-connections](fetch-waits-on-dropped-connections.md) | A fetch took 30 s after the notaries' connections had been dropped in silence |
 | [few-accounts-slow-a-job](few-accounts-slow-a-job.md) | A few hostile accounts made a job six or seven times as slow |
 | [file-name-fills-ledger](file-name-fills-ledger.md) | Each deleted job could keep 12 MB in the ledger |
 | [file-name-forges-lines](file-name-forges-lines.md) | A file name with line breaks forged lines in `result verify` and `job list` |

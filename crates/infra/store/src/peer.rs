@@ -26,7 +26,7 @@ use axum::{
 };
 use futures::TryStreamExt;
 use tokio::{
-    sync::{Notify, Semaphore},
+    sync::{Mutex, Notify, Semaphore, watch},
     time::{Instant, sleep},
 };
 
@@ -43,6 +43,8 @@ use crate::{
 
 /// Each request that waits for its answer has a connection to itself. This many small objects still share one sync.
 const REQUESTS_AT_ONCE: usize = 64;
+/// A read that has had no answer for this long is also sent over a new connection.
+const REDIAL_AFTER: Duration = SUSPECT_AFTER.checked_div(2).unwrap();
 /// What the sockets at both ends of a connection may hold.
 const BUFFERED_BYTES_MAX: u64 = 10 << 20;
 /// About the most uploads and copies that take turns on a notary's link.
@@ -55,7 +57,9 @@ const JOBS_BYTES_MAX: usize = 16 << 20;
 pub(crate) struct PeerStore {
     pub sending: Sending,
     peer: Peer,
-    client: Client,
+    /// It is replaced when its connections are found dead.
+    clients: watch::Sender<Client>,
+    redialling: Mutex<()>,
     link: Link,
     turns: Semaphore,
     pub presence: Presence,
@@ -73,7 +77,8 @@ impl PeerStore {
         Self {
             sending: Sending::default(),
             peer,
-            client,
+            clients: watch::Sender::new(client),
+            redialling: Mutex::default(),
             link,
             turns,
             presence: Presence::new(),
@@ -81,6 +86,10 @@ impl PeerStore {
             own_revision: AtomicU64::new(0),
             is_ahead: AtomicBool::new(false),
         }
+    }
+
+    fn client(&self) -> Client {
+        self.clients.borrow().clone()
     }
 
     pub fn id(&self) -> NodeId {
@@ -108,8 +117,9 @@ impl PeerStore {
         });
         let mut request = object_request(Method::PUT, key, Body::from_stream(chunks));
         request.headers_mut().insert(CONTENT_LENGTH, object.bytes.into());
+        let client = self.client();
         let answer = tokio::select! {
-            answer = self.wait(self.client.send(&self.peer, request), &progress) => answer,
+            answer = self.wait(client.send(&self.peer, request), &progress) => answer,
             never = self.vouch_for_reading(object.bytes, &progress, &is_taken) => match never {},
         };
         answer.map(drop).map_err(|failure| Error::about(key, failure))
@@ -150,7 +160,7 @@ impl PeerStore {
     pub async fn holdings(&self, query: &HoldingsQuery, others: &[Arc<Self>]) -> Result<Holdings, Error> {
         let body = Body::from(postcard::to_stdvec(query).expect("a query always encodes"));
         let request = Request::post(HOLDINGS).body(body).expect("our paths are valid");
-        let response = self.wait(self.client.send(&self.peer, request), &Notify::new()).await?;
+        let response = self.wait(self.client().send(&self.peer, request), &Notify::new()).await?;
         self.is_ahead.store(revision(response.headers()) > self.own_revision.load(Relaxed), Relaxed);
         let written_off = response.headers().get(WRITTEN_OFF).and_then(|keys| keys.to_str().ok());
         let is_named =
@@ -161,28 +171,55 @@ impl PeerStore {
 
     /// What it is writing to this notary. Like a ping, this waits for no turn.
     pub async fn on_their_way_here(&self) -> Result<Vec<Key>, Error> {
-        Ok(self.client.call(&self.peer, SENDING, &(), arriving::ANSWER_BYTES_MAX).await?)
+        Ok(self.client().call(&self.peer, SENDING, &(), arriving::ANSWER_BYTES_MAX).await?)
     }
 
     /// The jobs of which it has anything.
     pub async fn jobs(&self) -> Result<Vec<JobId>, Error> {
-        Ok(self.wait(self.client.call(&self.peer, JOBS, &(), JOBS_BYTES_MAX), &Notify::new()).await?)
+        Ok(self.wait(self.client().call(&self.peer, JOBS, &(), JOBS_BYTES_MAX), &Notify::new()).await?)
     }
 
     /// Whether it has a record that the job was finalized.
     pub async fn knows_finalized(&self, job: JobId) -> Result<bool, Error> {
-        Ok(self.wait(self.client.call(&self.peer, FINALIZED, &job, PONG_BYTES_MAX), &Notify::new()).await?)
+        Ok(self.wait(self.client().call(&self.peer, FINALIZED, &job, PONG_BYTES_MAX), &Notify::new()).await?)
     }
 
     /// It waits for no turn, so that our own queue cannot make the notary look dead.
     pub async fn ping(&self, ping: Ping) -> Result<Pong, Error> {
-        Ok(self.client.call(&self.peer, PING, &ping, PONG_BYTES_MAX).await?)
+        Ok(self.client().call(&self.peer, PING, &ping, PONG_BYTES_MAX).await?)
     }
 
     async fn read(&self, method: Method, key: Key) -> Result<(u64, Body), Error> {
-        let mut request = object_request(method, key, Body::empty());
-        request.headers_mut().insert(REVISION, self.own_revision.load(Relaxed).into());
-        let request = self.client.send(&self.peer, request);
+        let send = async |client: Client| {
+            let mut request = object_request(method.clone(), key, Body::empty());
+            request.headers_mut().insert(REVISION, self.own_revision.load(Relaxed).into());
+            client.send(&self.peer, request).await
+        };
+        let mut clients = self.clients.subscribe();
+        let kept = clients.borrow_and_update().clone();
+        // A firewall may have forgotten the connections that we keep, while pings get through on a new one. So one slow read at
+        // a time is also sent over a new connection. If that is answered first, the others follow it.
+        let send_anew = async {
+            sleep(REDIAL_AFTER).await;
+            let turn = self.redialling.lock().await;
+            if clients.has_changed().is_ok_and(|has_changed| has_changed) {
+                drop(turn);
+                return send(self.client()).await;
+            }
+            let fresh = kept.apart();
+            let answer = send(fresh.clone()).await;
+            if is_answer(&answer) {
+                self.clients.send_replace(fresh);
+            }
+            answer
+        };
+        // A `HEAD` is answered only once the whole object has been read, so its silence says nothing.
+        let request = async {
+            tokio::select! {
+                answer = send(kept.clone()) => answer,
+                Some(answer) = async { Some(send_anew.await).filter(is_answer) }, if method == Method::GET => answer,
+            }
+        };
         let response =
             self.wait(request, &Notify::new()).await.map_err(|failure| Error::about(key, failure))?;
         Ok((length(response.headers())?, response.into_body()))
@@ -218,6 +255,10 @@ impl PeerStore {
         sleep(LEASE - SUSPECT_AFTER).await;
         LEASE
     }
+}
+
+fn is_answer<T>(outcome: &Result<T, assay_https::Error>) -> bool {
+    matches!(outcome, Ok(_) | Err(assay_https::Error::Refused { .. }))
 }
 
 fn object_request(method: Method, key: Key, body: Body) -> Request<Body> {

@@ -57,6 +57,8 @@ pub struct World {
     /// How many requests have been made in all, and over which connections.
     pub requests: AtomicUsize,
     pub connections: Mutex<BTreeSet<SocketAddr>>,
+    /// Those over which nothing is answered any more.
+    pub dropped_connections: Mutex<BTreeSet<SocketAddr>>,
     /// The requests that have reached frozen nodes. Their bodies are not read.
     pub held_requests: Mutex<Vec<(usize, HeldRequest)>>,
 }
@@ -112,6 +114,9 @@ impl World {
     async fn route(self: Arc<Self>, at: usize, caller: Caller, request: Request) -> Response {
         self.requests.fetch_add(1, Relaxed);
         self.connections.lock().unwrap().insert(caller.address);
+        if self.dropped_connections.lock().unwrap().contains(&caller.address) {
+            return std::future::pending().await;
+        }
         let link = self.links.lock().unwrap().get(&at).cloned();
         let response = match link {
             Some(Link::Up(routes)) => routes.oneshot(request).await.ok(),

@@ -145,6 +145,18 @@ async fn stand_ins_are_tried_beside_owners_that_froze_unnoticed() {
 }
 
 #[tokio::test]
+async fn a_read_gets_past_connections_that_were_dropped_in_silence() {
+    let (cluster, piece) = (Cluster::of(5), piece(1, 3 << 20));
+    let key = cluster.save_fully(Kind::Result, &piece).await;
+    let reader = cluster.node((0..5).find(|at| !cluster.holders(key).contains(at)).unwrap());
+    // A search for what nobody has leaves a connection to each notary.
+    let absent = Kind::Result.key(JOB, Hash::of(b"absent"));
+    assert_eq!(reader.load(absent).await, Err(Error::Missing(absent)));
+    *cluster.world.dropped_connections.lock().unwrap() = cluster.world.connections.lock().unwrap().clone();
+    assert_eq!(reader.load(key).await.map(|bytes| Hash::of(&bytes)), Ok(key.name));
+}
+
+#[tokio::test]
 async fn missing_is_said_only_when_every_notary_says_so() {
     for (kind, _) in KINDS {
         let mut cluster = Cluster::of(3);
