@@ -380,7 +380,7 @@ pub enum Refusal {
 /// Something for the scheduler to look at again. It says where, not what: the ledger has the facts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
-    /// A job began or ended, its input was closed, or an upload was abandoned.
+    /// A job began, ended or was deleted, its input was closed, or an upload was abandoned.
     Job(JobId),
     /// Something about this task has changed.
     Task(JobId, TaskId),

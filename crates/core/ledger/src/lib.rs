@@ -113,7 +113,11 @@ impl Ledger {
                 self.project = project.into();
                 Outcome::Done
             }
-            Command::Delete(job) => self.delete(job),
+            Command::Delete(job) => {
+                let outcome = self.delete(job);
+                changes.extend((outcome == Outcome::Done).then_some(Change::Job(job)));
+                outcome
+            }
             Command::SetPublication(job, publication) => self.set_publication(job, publication),
             Command::SetRetention(retention) => {
                 self.retention = retention;

@@ -70,6 +70,16 @@ impl DiskReserve {
             <= stats.available_space()
     }
 
+    /// How much could be claimed now. It is `u64::MAX` if that is not known.
+    pub fn room_bytes(&self) -> u64 {
+        let Some((disk, Ok(stats))) = self.0.as_ref().map(|disk| (disk, fs4::statvfs(&disk.dir))) else {
+            return u64::MAX;
+        };
+        stats
+            .available_space()
+            .saturating_sub(disk.claimed_bytes.load(SeqCst) + reserve_bytes(stats.total_space()))
+    }
+
     /// Whether the two are known to be of one file system.
     pub fn is_on_same_disk(&self, other: &Self) -> bool {
         let device = |reserve: &Self| device_of(&reserve.0.as_ref()?.dir);

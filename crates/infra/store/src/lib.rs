@@ -44,6 +44,7 @@ mod placement;
 mod presence;
 mod quorum;
 mod repair;
+mod result_room;
 mod retention_mark;
 mod routes;
 mod self_check;

@@ -9,6 +9,7 @@
 //! | `POST /store/jobs` | The jobs of which it has anything. |
 //! | `POST /store/sending` | The objects that this notary is writing to the caller just now. |
 //! | `POST /store/finalized` | Whether this notary has a record that a job was finalized. |
+//! | `POST /store/room` | How many bytes it could still write to its share. |
 //! | `POST /store/ping` | A [`Pong`]. |
 //! | `POST /store/taken-in` | With a bucket, whether this notary has [copied its stores into it](crate::incoming). |
 //! | `POST /store/reaches-bucket` | With a bucket, whether that [answers this notary promptly](crate::bucket_probe). |
@@ -46,6 +47,7 @@ pub(crate) const OBJECTS: &str = "/store/objects";
 pub(crate) const HOLDINGS: &str = "/store/copies";
 pub(crate) const JOBS: &str = "/store/jobs";
 pub(crate) const SENDING: &str = "/store/sending";
+pub(crate) const ROOM: &str = "/store/room";
 pub(crate) const FINALIZED: &str = "/store/finalized";
 pub(crate) const PING: &str = "/store/ping";
 /// The header with the revision of its sender's settings.
@@ -84,6 +86,7 @@ impl Store {
             .route(HOLDINGS, post(holdings))
             .route(JOBS, post(jobs))
             .route(SENDING, post(sending))
+            .route(ROOM, post(room))
             .route(FINALIZED, post(finalized))
             .route(PING, post(ping))
             .route_layer(from_fn_with_state(self.clone(), unless_disk_is_hung))
@@ -166,6 +169,10 @@ async fn finalized(
     Postcard(job): Postcard<JobId>,
 ) -> Result<Postcard<bool>, Error> {
     Ok(Postcard(!store.volume.finalization_names(job).await?.is_empty()))
+}
+
+async fn room(State(store): State<Arc<Store>>) -> Postcard<u64> {
+    Postcard(store.room_bytes())
 }
 
 async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Pong> {

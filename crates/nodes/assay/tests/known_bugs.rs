@@ -93,8 +93,13 @@ fn a_result_that_fits_beside_an_earlier_upload_is_stored() {
 }
 
 #[test]
-fn jobs_fill_the_notaries_disks_with_half_stored_results() {
-    expect_failure("jobs-deadlock-on-notaries", "jobs stand still");
+fn jobs_whose_results_do_not_fit_together_take_turns_on_the_notaries_disks() {
+    play("jobs-deadlock-on-notaries --patient", None);
+}
+
+#[test]
+fn the_inputs_of_several_jobs_leave_room_for_none_of_their_results() {
+    expect_failure("jobs-deadlock-on-notaries --inputs", "jobs stand still");
 }
 
 #[test]

@@ -186,6 +186,7 @@ pub(super) fn no_room(state: &mut State, notary: NodeId, id: AttemptId, upload_b
     if let Some(&AttemptState { job, pool: SlotPool::Notary, .. }) = attempts::open(state, notary, id) {
         // The disk that is full may be another notary's.
         state.are_notaries_full = true;
+        state.job_mut(job).has_lacked_notary_room = true;
         state.job_mut(job).room.uploads_in_the_way_bytes = Some(upload_bytes);
     }
 }

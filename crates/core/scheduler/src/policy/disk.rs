@@ -1,7 +1,7 @@
 //! How much room a worker's disk has, and which outputs it gives up when that runs short. It never gives up the only copy of
 //! one that may be read.
 
-use assay_dataflow::TaskId;
+use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::Job;
 
 use super::needs;
@@ -33,7 +33,7 @@ pub(crate) fn is_short_of_disk(worker: &RunnerState) -> bool {
     !worker.is_notary() && worker.free_disk_bytes() < worker.disk_bytes / DISK_RESERVE_ONE_IN
 }
 
-/// Whether a full notary can do without an output: no worker lacks it, and either a worker has it or nobody will read it.
+/// Whether a full notary can do without an output: no worker lacks it, and either a worker has it or nobody is due to read it.
 pub(crate) fn is_spare_on_notary(state: &State, job: &Job, id: TaskId) -> bool {
     let is_steady = |it: &RunnerState| !it.is_notary() && it.takes_work() && !it.is_on_probation;
     // A notary's own run of it may be on its way into the ledger.
@@ -41,7 +41,19 @@ pub(crate) fn is_spare_on_notary(state: &State, job: &Job, id: TaskId) -> bool {
         && state.stage(job.id, id.stage).demand.of(id.index).worst_reader().is_none()
         // If that run is yet to be checked or stored, workers have failed at the task, and may withhold it again.
         && !(job.task(id).adjudicated && needs::need_to_read(job, id).is_some())
-        && (state.holders(job, id).any(is_steady) || is_unneeded(state, job, id))
+        && (state.holders(job, id).any(is_steady) || is_unneeded(state, job, id) || has_been_read(state, job, id))
+}
+
+/// Whether the readers of a proven output have all run, and only await their seals. Those do not read it from a holder, and
+/// may be waiting for its room.
+fn has_been_read(state: &State, job: &Job, id: TaskId) -> bool {
+    let has_run = |reader: TaskId| {
+        job.pipeline.stage(reader.stage).proof_method == ProofMethod::Seal && job.task(reader).is_readable()
+    };
+    job.task(id).proven
+        && needs::need_to_read(job, id).is_none()
+        && !needs::is_wanted(state, job, id)
+        && job.pipeline.consumers(id).all(has_run)
 }
 
 /// Whether every task that reads an output is proven.

@@ -13,7 +13,7 @@ use super::estimate;
 use crate::{
     Outage,
     params::{OUTSIZED_BYTES_MIN, RETRY_DELAY_MAX, RETRY_DELAY_MIN, UNBELIEVED_ONE_IN},
-    state::{AttemptState, ReadProgress, RunnerState, SlotPool, State},
+    state::{AttemptState, JobState, ReadProgress, RunnerState, SlotPool, State},
 };
 
 /// Whether the task should wait and be tried again, with nothing counted against it.
@@ -42,10 +42,7 @@ pub(crate) fn delay(retries: u8) -> Duration {
 
 /// A notary has arrived, which may end an outage. The tasks that were waiting it out are tried at once.
 pub(crate) fn forget_back_offs(state: &mut State) {
-    let waiting = state.jobs.values_mut().filter(|job| job.outage.is_some());
-    for task in waiting.flat_map(|job| &mut job.stages).flat_map(|stage| &mut stage.tasks) {
-        (task.retry_at, task.retries) = (Duration::ZERO, 0);
-    }
+    state.jobs.values_mut().filter(|job| job.outage.is_some()).for_each(JobState::forget_back_offs);
 }
 
 /// Whether a notary may have run out of room because the output that it read is a lie, and far too large.

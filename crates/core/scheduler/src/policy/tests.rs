@@ -15,6 +15,7 @@ mod prefetch;
 mod probation;
 mod retry;
 mod speculation;
+mod store_room;
 mod sybils;
 mod takeover;
 

@@ -35,6 +35,10 @@ pub(crate) struct JobState {
     /// The task at which a notary last failed for an outage.
     pub outage_task: Option<TaskId>,
     pub room: Room,
+    /// A notary has had no room for it at some time.
+    pub has_lacked_notary_room: bool,
+    /// When the notaries are short of room, the least goes first (`policy::store_room`).
+    pub place_in_store_line: Option<(u64, u64)>,
     /// The notaries for which a task's output or module has turned out too large.
     pub too_large_for: BTreeSet<(TaskId, NodeId)>,
     /// The accounts that ran a task, or held its output, when the backstop found it overdue.
@@ -244,6 +248,8 @@ impl JobState {
             outage: None,
             outage_task: None,
             room: Room { moved_at: now, ..Room::default() },
+            has_lacked_notary_room: false,
+            place_in_store_line: None,
             too_large_for: BTreeSet::new(),
             overdue_accounts: BTreeSet::new(),
             outage_claims: BTreeMap::new(),
@@ -264,6 +270,13 @@ impl JobState {
         self.stages[1].tasks.iter_mut().for_each(|reducer| reducer.failures = 0);
         self.forecaster = fresh.forecaster;
         self.room = Room { is_set_aside: self.room.is_set_aside, ..fresh.room };
+    }
+
+    /// Lets every task that was backing off be tried at once.
+    pub fn forget_back_offs(&mut self) {
+        for task in self.stages.iter_mut().flat_map(|stage| &mut stage.tasks) {
+            (task.retry_at, task.retries) = (Duration::ZERO, 0);
+        }
     }
 
     pub fn stage(&self, stage: u8) -> &StageState {

@@ -47,6 +47,7 @@ pub struct Grid {
     pub outputs: BTreeMap<TaskId, Source>,
     pub tally_round: u8,
     pub is_adjudicated: bool,
+    pub bytes_to_fit: u64,
     notaries: Vec<Option<Process>>,
     workers: Vec<Runner>,
     http: reqwest::Client,
@@ -119,6 +120,7 @@ impl Grid {
             outputs: BTreeMap::new(),
             tally_round: 0,
             is_adjudicated: false,
+            bytes_to_fit: 0,
             notaries: (0..notaries).map(|_| None).collect(),
             workers: Vec::new(),
             http: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build().unwrap(),
@@ -244,6 +246,7 @@ impl Grid {
             tally_round: self.tally_round,
             diagnose: kind == AttemptKind::Adjudicate,
             is_adjudicated: self.is_adjudicated,
+            bytes_to_fit: self.bytes_to_fit,
             attachment_holders: Vec::new(),
             plan: Default::default(),
         }

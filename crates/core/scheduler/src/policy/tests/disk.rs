@@ -61,6 +61,20 @@ fn a_full_notary_gives_up_its_copy_of_an_unsealed_output_only_for_a_steady_worke
 }
 
 #[test]
+fn a_full_notary_gives_up_a_proven_output_whose_readers_only_await_their_seals() {
+    let mut fixture = Fixture::sealed(1);
+    (0..2).for_each(|stage| fixture.commit_stage(stage));
+    fixture.seal(REDUCER);
+    fixture.hold(NOTARY, REDUCER);
+    fixture.change(0, |worker| worker.is_on_probation = true);
+    assert!(!disk::is_spare_on_notary(&fixture.state, &fixture.job, REDUCER));
+    fixture.commit_stage(2);
+    assert!(disk::is_spare_on_notary(&fixture.state, &fixture.job, REDUCER));
+    fixture.state.task_mut(JOB, SHARD).wants_inputs = true;
+    assert!(!disk::is_spare_on_notary(&fixture.state, &fixture.job, REDUCER));
+}
+
+#[test]
 fn a_copy_is_kept_while_a_task_on_the_same_worker_reads_it() {
     let mut fixture = Fixture::sealed(2);
     (0..2).for_each(|stage| fixture.commit_stage(stage));
