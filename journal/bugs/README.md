@@ -203,6 +203,7 @@ A limit was also often written into the documents where a few lines would have m
 | [no-way-back-with-a-bucket](no-way-back-with-a-bucket.md) | With a bucket, an upgrade that was given up could not be undone |
 | [notaries-written-off](notaries-written-off.md) | A notary that restarted beside a dead one stayed unready for ten minutes |
 | [notary-foreign-folder](notary-foreign-folder.md) | A notary took another grid's folder for its own |
+| [notary-stays-with-withdrawn-side](notary-stays-with-withdrawn-side.md) | A notary stayed at work alone among others that had withdrawn |
 | [notary-without-coordinators](notary-without-coordinators.md) | Mappers waited at notaries that could not reach the coordinators |
 | [numeric-sample-name](numeric-sample-name.md) | The Snakemake example failed for a sample named 1001 |
 | [odd-key-stops-notaries](odd-key-stops-notaries.md) | One object with `//` in its key spoiled every listing of its bucket |
@@ -408,6 +409,7 @@ A limit was also often written into the documents where a few lines would have m
 | [wide-jobs-exhaust-coordinators](wide-jobs-exhaust-coordinators.md) | A few tiny jobs with millions of tasks made every coordinator run out of memory |
 | [wide-shuffle-restarts-workers](wide-shuffle-restarts-workers.md) | A wide shuffle of tiny pieces sent workers into a loop of restarts |
 | [wiped-grid-cannot-begin-again](wiped-grid-cannot-begin-again.md) | A grid that had lost every ledger could not begin again |
+| [withdrawn-side-rejoins-at-failover](withdrawn-side-rejoins-at-failover.md) | In a split, a change of leader brought the withdrawn side back for a moment |
 | [withholder-gets-readers-blamed](withholder-gets-readers-blamed.md) | A worker that withheld an input got its honest readers put on probation |
 | [witness-panics-spot-check](witness-panics-spot-check.md) | A mapper with a witness made the notary's spot check panic |
 | [work-after-pthread-exit](work-after-pthread-exit.md) | A ported thread can still work on after `pthread_exit` |

@@ -42,6 +42,8 @@ pub(crate) struct Presence {
     /// How many of ours it has answered since.
     pings_unreturned: AtomicU32,
     has_answered: AtomicBool,
+    /// Whether it last said that it has given way to notaries that cannot connect to it.
+    pub is_undialled: AtomicBool,
     is_written_off_by_another: AtomicBool,
     silent_since: watch::Sender<Option<Instant>>,
     /// How long its disk takes to sync, if it answered the last ping.
@@ -64,6 +66,7 @@ impl Presence {
             pinged_us_at: Mutex::new(Instant::now()),
             pings_unreturned: AtomicU32::new(0),
             has_answered: AtomicBool::new(false),
+            is_undialled: AtomicBool::new(false),
             is_written_off_by_another: AtomicBool::new(false),
             silent_since: watch::Sender::new(None),
             disk_delay: Mutex::default(),
@@ -173,7 +176,8 @@ impl PeerStore {
             presence.refuses_pings.store(matches!(answer, Ok(Err(_))), Relaxed);
             let pong = answer.ok().and_then(Result::ok);
             *presence.disk_delay.lock().unwrap() = pong.as_ref().map(|pong| pong.disk_delay);
-            if let Some(Pong { share, .. }) = pong {
+            if let Some(Pong { share, is_undialled, .. }) = pong {
+                presence.is_undialled.store(is_undialled, Relaxed);
                 let before = std::mem::replace(&mut *presence.share.lock().unwrap(), share);
                 if share == ShareState::Full && before != share {
                     volume.repair_trigger.look_again();

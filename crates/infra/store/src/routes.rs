@@ -76,6 +76,8 @@ pub(crate) struct Pong {
     /// How long its disk now takes to sync a block.
     pub disk_delay: Duration,
     pub share: ShareState,
+    /// Whether it has given way to notaries that cannot connect to it.
+    pub is_undialled: bool,
 }
 
 impl Store {
@@ -186,7 +188,8 @@ async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Pi
     if is_behind {
         store.volume.repair_trigger.report();
     }
-    Postcard(Pong { disk_delay: store.disk.delay(), share: store.share_state() })
+    let is_undialled = store.withdrawal() == Some(crate::Withdrawal::Undialled);
+    Postcard(Pong { disk_delay: store.disk.delay(), share: store.share_state(), is_undialled })
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Key {

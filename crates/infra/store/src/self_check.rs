@@ -219,7 +219,11 @@ impl Store {
                 .filter(move |peer| peer.presence.is_suspect() == are_suspect)
                 .map(|peer| peer.id())
         };
-        let ours: Vec<_> = ids(false).chain([self.me]).collect();
+        // Those that have given way already are no help, or we would stay at work alone among them.
+        let has_given_way = |id: &NodeId| {
+            self.peers.iter().any(|it| it.id() == *id && it.presence.is_undialled.load(Relaxed))
+        };
+        let ours: Vec<_> = ids(false).filter(|id| !has_given_way(id)).chain([self.me]).collect();
         // One whose pings still come is behind a firewall. Clients may not reach it either, so it is the one to give way.
         let is_split_off =
             |id: &NodeId| self.peers.iter().any(|it| it.id() == *id && !it.presence.reaches_us());
@@ -318,6 +322,34 @@ mod tests {
         assert_eq!([verdict(&ids[..5], &[]), verdict(&ids, &ids[5..])], [None, None]);
         store.peers[4].presence.pinged_us();
         assert_eq!(verdict(&ids, &[]), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_notary_whose_side_has_given_way_does_not_stay_alone() {
+        let keys: Vec<_> = (0..7).map(|seed| assay_commitment::SecretKey::from_bytes([seed; 32])).collect();
+        let ids: Vec<_> = keys.iter().map(|key| key.id()).collect();
+        let peers: Vec<_> = ids.iter().map(|&id| assay_protocol::Peer::open(id, Vec::new())).collect();
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::on_disks(dir.path(), &keys[0], &peers).unwrap();
+        let (ours, theirs): (Vec<_>, Vec<_>) = store.peers.iter().partition(|it| ids[..4].contains(&it.id()));
+        let watching = futures::future::join_all(theirs.iter().map(|peer| peer.watch(&store.volume)));
+        tokio::time::timeout(Duration::from_secs(10), watching).await.unwrap_err();
+        for (have_given_way, verdict) in [(false, None), (true, Some(Withdrawal::Outnumbered))] {
+            ours.iter().for_each(|peer| peer.presence.is_undialled.store(have_given_way, Relaxed));
+            store.note_online(&ids[4..], &[]);
+            assert_eq!(*store.split.lock().unwrap(), verdict);
+        }
+    }
+
+    /// Expected to fail: see journal/bugs/withdrawn-side-rejoins-at-failover.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "it may be on the smaller side")]
+    async fn a_notary_that_has_just_started_takes_no_work_before_it_has_heard_the_others() {
+        let keys: Vec<_> = (0..7).map(|seed| assay_commitment::SecretKey::from_bytes([seed; 32])).collect();
+        let peers: Vec<_> = keys.iter().map(|key| assay_protocol::Peer::open(key.id(), Vec::new())).collect();
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::on_disks(dir.path(), &keys[0], &peers).unwrap();
+        assert!(store.withdrawal().is_some(), "it may be on the smaller side");
     }
 
     /// Each side has had the settings that drain a notary of its own, and the leader has had one of those.

@@ -3,9 +3,10 @@
 //! A notary whose disk has failed, or that is cut off from the others or from their bucket, *withdraws*: it ends its session, so that its work
 //! goes to other notaries.
 
-use std::{path::PathBuf, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{collections::VecDeque, path::PathBuf, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use assay_api::{StoreHealth, notary::Health};
+use assay_commitment::NodeId;
 use assay_protocol::{Ask, Reply, Trouble};
 use assay_store::{ShareHealth, Withdrawal};
 use futures::future::join_all;
@@ -16,6 +17,8 @@ use crate::notary::Notary;
 /// How often a notary looks at its health, to tell of a change or to act on it.
 const RECONSIDER_EVERY: Duration = Duration::from_millis(250);
 const LOOK_FOR_SPLIT_EVERY: Duration = Duration::from_secs(1);
+/// In a split, the other side is taken for gone only once so many answers in a row have left it out.
+const OFFLINE_AFTER_ANSWERS: usize = 6;
 /// Time enough to get past one dead coordinator.
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -119,13 +122,16 @@ impl Notary {
     /// With four notaries, or six and more, each side of a split can have enough to save, and then neither can read all that a job needs.
     /// So the smaller side withdraws. It never returns, and asks nothing while most notaries answer.
     pub async fn keep_looking_for_a_split(&self) {
+        let mut lately = LatelyOnline::default();
         loop {
             sleep(LOOK_FOR_SPLIT_EVERY).await;
             if !self.store.may_be_split() {
+                lately = LatelyOnline::default();
                 self.store.note_online(&[], &[]);
-            } else if let Ok(Ok(Reply::NotariesOnline { mut online, draining, unreached })) =
+            } else if let Ok(Ok(Reply::NotariesOnline { online, draining, unreached })) =
                 timeout(ASK_TIMEOUT, self.asker.ask(&Ask::NotariesOnline)).await
             {
+                let mut online = lately.with(online);
                 // Notaries whose ports are closed, or that are each alone, have sessions too, but make no other side.
                 online.retain(|notary| !unreached.contains(notary));
                 self.store.note_online(&online, &draining);
@@ -169,6 +175,19 @@ impl Notary {
     }
 }
 
+/// The coordinators' latest answers to who is online. Just after one of them has failed, they list only those that have come back.
+#[derive(Default)]
+struct LatelyOnline(VecDeque<Vec<NodeId>>);
+
+impl LatelyOnline {
+    /// Adds an answer, and returns who is in any of those that are kept.
+    fn with(&mut self, online: Vec<NodeId>) -> Vec<NodeId> {
+        self.0.push_front(online);
+        self.0.truncate(OFFLINE_AFTER_ANSWERS);
+        self.0.iter().flatten().copied().collect()
+    }
+}
+
 fn catching_up(share: &ShareHealth) -> String {
     let progress = match share.missing_objects {
         0 => "checking which copies it lacks".to_owned(),
@@ -177,4 +196,13 @@ fn catching_up(share: &ShareHealth) -> String {
         }
     };
     share.obstacle.iter().fold(progress, |progress, obstacle| format!("{progress} ({obstacle})"))
+}
+
+#[test]
+fn the_other_side_outlasts_a_change_of_leader_but_not_its_own_end() {
+    let (mut lately, other) =
+        (LatelyOnline::default(), assay_commitment::SecretKey::from_bytes([1; 32]).id());
+    lately.with(vec![other]);
+    assert_eq!(lately.with(Vec::new()), [other]);
+    assert!((0..OFFLINE_AFTER_ANSWERS).any(|_| lately.with(Vec::new()).is_empty()));
 }
