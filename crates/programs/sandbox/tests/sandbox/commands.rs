@@ -192,6 +192,16 @@ fn getopt_reads_the_options_after_a_name_unless_it_is_told_not_to_or_is_the_prog
 }
 
 #[test]
+fn optind_is_the_word_after_an_option_and_starts_at_one_even_if_getopt_is_never_called() {
+    let run = |body| run_built(&[], ("", body), &[], assay_sandbox::VERSION).unwrap().remove(0);
+    let two_values = r#"char *words[] = {"tool", "a", "-r", "20", "30", "b", "-r", "4", "5", 0};
+        while (getopt(9, words, "r:") == 'r') printf("%s-%s ", optarg, words[optind]), optind++;
+        while (optind < 9) printf("[%s]", words[optind++]);"#;
+    assert_eq!(run(two_values), "20-30 4-5 [a][b]");
+    assert_eq!(run(r#"printf("%d", optind);"#), "1");
+}
+
+#[test]
 fn a_thread_that_would_go_on_after_pthread_exit_fails_its_task() {
     let functions = r#"void *leave(void *with) { pthread_exit(with); }
         void *go_on(void *with) { leave(with), puts("too far"); return 0; }
