@@ -20,7 +20,10 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::{StreamExt, stream};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{
+    sync::{mpsc, watch},
+    time::timeout,
+};
 
 use super::{SUBMISSION_BYTES_MAX, auth};
 use crate::shared::Shared;
@@ -158,6 +161,18 @@ pub(super) async fn limit_replies(
     Ok(Response::from_parts(head, send_until_revoked(bytes, share, check_token)))
 }
 
+/// A part of a reply, by which its task knows that the connection still has it.
+struct Chunk {
+    bytes: Vec<u8>,
+    _in_use: watch::Receiver<()>,
+}
+
+impl AsRef<[u8]> for Chunk {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 /// A connection that is not read keeps whatever it was given. So it is given small copies, by a task that can drop the rest.
 fn send_until_revoked(
     bytes: Bytes,
@@ -166,14 +181,21 @@ fn send_until_revoked(
 ) -> Body {
     let (sender, mut chunks) = mpsc::channel(1);
     tokio::spawn(async move {
-        let (_share, mut rest) = (share, bytes.chunks(REPLY_CHUNK_BYTES).peekable());
-        while rest.peek().is_some() && check_token().is_ok() {
+        let (in_use, mut unsent) = (watch::Sender::new(()), bytes.chunks(REPLY_CHUNK_BYTES).peekable());
+        while unsent.peek().is_some() && check_token().is_ok() {
             match timeout(TOKEN_CHECK_PERIOD, sender.reserve()).await {
-                Ok(Ok(room)) => room.send(rest.next().unwrap_or_default().to_vec()),
-                Ok(Err(_has_hung_up)) => return,
+                Ok(Ok(room)) => {
+                    let bytes = unsent.next().unwrap_or_default().to_vec();
+                    room.send(Bytes::from_owner(Chunk { bytes, _in_use: in_use.subscribe() }))
+                }
+                Ok(Err(_has_hung_up)) => break,
                 Err(_is_not_reading) => {}
             }
         }
+        drop((sender, bytes));
+        // The connection's buffer takes several chunks, which may be the whole reply.
+        while check_token().is_ok() && timeout(TOKEN_CHECK_PERIOD, in_use.closed()).await.is_err() {}
+        drop(share);
     });
     Body::from_stream(stream::poll_fn(move |context| chunks.poll_recv(context)).map(Ok::<_, Infallible>))
 }
@@ -181,6 +203,20 @@ fn send_until_revoked(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reply_is_counted_until_its_connection_has_let_go_of_every_chunk() {
+        let budget = BodyBudget::default();
+        let (mut share, bytes) = (Share::of(budget.clone()), 3 * REPLY_CHUNK_BYTES);
+        share.count_reply("eve".into(), bytes).unwrap();
+        let body = send_until_revoked(vec![0; bytes].into(), share, || Ok(()));
+        let mut buffered: Vec<_> = body.into_data_stream().collect().await;
+        for held in [bytes, 0] {
+            tokio::time::sleep(5 * TOKEN_CHECK_PERIOD).await;
+            assert_eq!(budget.0.lock().unwrap()["eve"], held);
+            buffered.clear();
+        }
+    }
 
     #[test]
     fn submitters_who_hold_the_whole_budget_keep_out_no_submission_of_full_size() {
