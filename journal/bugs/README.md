@@ -166,6 +166,7 @@ A limit was also often written into the documents where a few lines would have m
 | [leader-loses-large-packets](leader-loses-large-packets.md) | A leader whose large packets were lost stayed leader, and no job ended |
 | [left-upload-stays](left-upload-stays.md) | A PC that was off keeps an abandoned upload's reads for up to a week |
 | [liar-fails-job](liar-fails-job.md) | One lying mapper failed a user's job, and the failure blamed the kernel |
+| [limited-notaries-send-no-pieces](limited-notaries-send-no-pieces.md) | With `notary_link_mbit`, no notary ever sent another a piece of an output |
 | [link-limit-ignored](link-limit-ignored.md) | `notary_link_mbit` does not hold uploads, downloads or copies between notaries |
 | [linked-store-never-freed](linked-store-never-freed.md) | A linked store that moved to a bucket stayed on its disk |
 | [linked-store-read-only](linked-store-read-only.md) | Under systemd, a data folder on another disk was read-only |

@@ -99,7 +99,7 @@ impl Runner {
         });
         let (uplink_owner, served) = (node.clone(), node.clone());
         let tasks = [
-            watched(&node, "uplink", async move { uplink_owner.peers.metered.up.dispatch().await }),
+            watched(&node, "uplink", async move { uplink_owner.peers.dispatch().await }),
             watched(&node, "progress reports", progress::report(node.clone())),
             watched(&node, "session", session::maintain(node.clone())),
             watched(&node, "serving", async move { served.role.serve(served.clone()).await }),

@@ -14,7 +14,10 @@ use assay_runner::transfer::STORE_TABLE_PATH;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 
-use crate::grid::{Grid, new_key, parts};
+use crate::{
+    grid::{Grid, new_key, parts},
+    seals::finish,
+};
 
 const MBIT: f64 = 4.0;
 /// A second of that.
@@ -36,6 +39,20 @@ async fn an_upload_and_its_copy_keep_within_the_link_of_whichever_notary_has_a_l
         let least = Duration::from_millis([1800, 900][limited]);
         assert!(began.elapsed() >= least, "{:?} with a limit on notary {limited}", began.elapsed());
     }
+}
+
+/// The notaries take turns at sealing, so the last task's inputs are held partly by the one that does not run it.
+#[tokio::test]
+async fn notaries_with_a_limit_send_each_other_outputs_that_no_worker_holds() {
+    let mut grid = Grid::plan(2).await;
+    for at in 0..2 {
+        grid.configs[at].link_mbit = Some(100.0);
+        grid.start_notary(at).await.unwrap();
+    }
+    grid.submit(&parts(5, 40_000)).await;
+    let worker = grid.worker(None).await;
+    grid.produce_stage(&worker, 0).await;
+    finish(&mut grid, &worker, &[0, 1]).await;
 }
 
 #[tokio::test]

@@ -39,6 +39,12 @@ impl PeerLinks {
         }
     }
 
+    /// Runs the [dispatcher](Uplink::dispatch) of each uplink, for ever. Under a limit, one without it would acknowledge requests
+    /// and never serve them, and a request that is acknowledged has no deadline.
+    pub async fn dispatch(&self) {
+        tokio::join!(self.metered.up.dispatch(), self.unmetered.up.dispatch());
+    }
+
     /// Bytes sent and received.
     pub fn traffic(&self) -> (u64, u64) {
         (self.metered.up.limiter.bytes(), self.metered.down.limiter.bytes())
