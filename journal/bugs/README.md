@@ -392,6 +392,7 @@ A limit was also often written into the documents where a few lines would have m
 | [unreachable-leader](unreachable-leader.md) | A leader that nobody could connect to stayed leader, and the grid stopped |
 | [unread-lie-unpunished](unread-lie-unpunished.md) | A liar whose answer came too late was not convicted |
 | [unread-lists-exhaust-memory](unread-lists-exhaust-memory.md) | Lists that were never read could fill a coordinator's memory |
+| [unread-pack-taken-in](unread-pack-taken-in.md) | A store was deleted as "taken in" although part of a pack could not be read |
 | [untagged-command](untagged-command.md) | A held-up command without `Assay-Edit` undid a later one |
 | [update-drops-relay-only](update-drops-relay-only.md) | An update from 0.3.0 dropped `--relay-only` |
 | [upgrade-stalls-beside-dead-host](upgrade-stalls-beside-dead-host.md) | A job that had lost its tallies stood still while any notary was down |

@@ -34,7 +34,9 @@ fn everybody(reports: &[MemberReport]) -> MemberSet {
 
 /// The members of whose disks nothing shows that they have forgotten anything.
 fn intact(reports: &[MemberReport]) -> MemberSet {
-    members(reports, |report| matches!(report.trust, DiskTrust::Unproven | DiskTrust::Proven))
+    members(reports, |report| {
+        matches!(report.trust, DiskTrust::Unproven | DiskTrust::Unmarked | DiskTrust::Proven)
+    })
 }
 
 /// The listed members that do not answer.
@@ -109,7 +111,9 @@ fn remember_everything(reports: &[MemberReport]) -> bool {
 /// that the restored hosts lack. But it may also be all that is left after a disaster, so the operator must choose. A
 /// minority of restored disks is no such case: it must catch up by itself.
 pub fn newer_than_restore(reports: &[MemberReport]) -> MemberSet {
-    let (listed, restored) = (listed(reports), members(reports, |it| it.trust == DiskTrust::Restored));
+    // In a plain upgrade every disk is unmarked, and so none is newer than all of those.
+    let restored = members(reports, |it| matches!(it.trust, DiskTrust::Restored | DiskTrust::Unmarked));
+    let listed = listed(reports);
     if (listed & restored).len() < majority(listed.len()) {
         return MemberSet::default();
     }
@@ -300,4 +304,20 @@ impl RecoveryQuorum {
             present: fenced.iter().filter_map(|report| Some((report.member_id, report.fenced?))).collect(),
         })
     }
+}
+
+#[test]
+fn disks_of_release_0_3_count_as_a_restore_only_beside_newer_members() {
+    use crate::recovery::{LogPosition, RecoveryState};
+    let newer_with = |latecomers_trust| {
+        let report = |id| {
+            let (trust, voters) = if id < 3 { (DiskTrust::Unmarked, 3) } else { (latecomers_trust, 5) };
+            let mut log = History::default();
+            log.push(LogPosition { term: 1, index: voters as u64 });
+            let voters = Voters::steady((0..voters).collect());
+            RecoveryState::boot(0, trust).report(id, (1, (0..5).collect()), 1, (log, None), voters)
+        };
+        Vec::from_iter(newer_than_restore(&[0, 1, 2, 3, 4].map(report)).iter())
+    };
+    assert_eq!([DiskTrust::Unproven, DiskTrust::Unmarked].map(newer_with), [vec![3, 4], vec![]]);
 }

@@ -63,12 +63,14 @@ pub enum DiskTrust {
     Proven,
     /// The member has applied entries that the cluster has lost. It keeps them, and stays fenced.
     Forked,
+    /// Like `Unproven`, but release 0.3 wrote the disk, so nothing would show it if its files were copies.
+    Unmarked,
 }
 
 impl DiskTrust {
     /// Whether the disk may have all that its member has acknowledged.
     pub fn is_whole(self) -> bool {
-        matches!(self, Self::Restored | Self::Unproven | Self::Proven)
+        matches!(self, Self::Restored | Self::Unproven | Self::Unmarked | Self::Proven)
     }
 }
 

@@ -187,14 +187,16 @@ impl Store {
         for record in source.finalizations(job).await? {
             self.volume.put_finalization(record).await?;
         }
-        let mut keys = Vec::new();
+        let (mut keys, mut unread_packs) = (Vec::new(), 0);
         for kind in Kind::ALL {
             keys.extend(source.names(job, kind).await?.into_iter().map(|name| kind.key(job, name.hash)));
+            // The fault may pass, and the folder may have the only copies.
+            unread_packs += u64::from(source.is_pack_partly_unread(job, kind).await?);
         }
         let copies = stream::iter(keys).map(|key| self.take_in_object(source, key));
         copies
             .buffer_unordered(COPIES_AT_ONCE)
-            .try_fold(0, |sum, is_ours| future::ok(sum + u64::from(!is_ours)))
+            .try_fold(unread_packs, |sum, is_ours| future::ok(sum + u64::from(!is_ours)))
             .await
     }
 

@@ -111,6 +111,10 @@ impl Pack {
         self.skipped_bytes
     }
 
+    pub fn has_unread(&self) -> bool {
+        self.has_unread
+    }
+
     /// The length of the file that is at its path now.
     pub fn file_bytes(&self) -> u64 {
         fs::metadata(&self.path).map_or(0, |file| file.len())

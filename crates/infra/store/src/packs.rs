@@ -82,6 +82,11 @@ impl Packs {
         self.visit(job, kind, |pack| Ok(pack.objects().collect())).await
     }
 
+    /// Whether a read failed, so that it may have more objects than it names.
+    pub async fn has_unread(&self, job: JobId, kind: Kind) -> Result<bool, Error> {
+        self.visit(job, kind, |pack| Ok(pack.has_unread())).await
+    }
+
     pub async fn read_again(&self, job: JobId, kind: Kind) -> Result<(), Error> {
         let this = self.clone();
         self.visit(job, kind, move |pack| {

@@ -380,6 +380,13 @@ impl Volume {
         Ok(copies)
     }
 
+    pub async fn is_pack_partly_unread(&self, job: JobId, kind: Kind) -> Result<bool, Error> {
+        match &self.packs {
+            Some(packs) => packs.has_unread(job, kind).await,
+            None => Ok(false),
+        }
+    }
+
     pub async fn read_pack_again(&self, job: JobId, kind: Kind) -> Result<(), Error> {
         match &self.packs {
             Some(packs) => packs.read_again(job, kind).await,

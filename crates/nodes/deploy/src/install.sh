@@ -22,8 +22,12 @@ install -m 644 ./*.service /etc/systemd/system
 if [ -e notary.toml ]; then
     dir=$(sed -n '/^dir = /{s/^dir = .\(.*\).$/\1/p;q;}' notary.toml)
     for link in "$dir/store" "$dir/incoming"; do
-        [ ! -L "$link" ] || printf '\n[Service]\nReadWritePaths="-%s"\n' "$(realpath -m "$link" | sed 's/[\\"]/\\&/g; s/%/%%/g')" \
-            >>/etc/systemd/system/assay-notary.service
+        [ -L "$link" ] && target=$(realpath -m "$link") || continue
+        # The service's user can choose the target, and must not be able to write the unit with it.
+        case $target in
+        *[[:cntrl:]\"\\%]*) echo "$link leads to a name with odd letters, and stays read-only" >&2 ;;
+        *) printf '\n[Service]\nReadWritePaths="-%s"\n' "$target" >>/etc/systemd/system/assay-notary.service ;;
+        esac
     done
 fi
 

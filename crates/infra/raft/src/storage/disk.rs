@@ -43,6 +43,8 @@ pub struct LogContents {
     pub whole: bool,
     /// Whether it has been copied since, as it is in a restore.
     pub is_copy: bool,
+    /// Whether it does not say which file it was in, as release 0.3 left it.
+    pub is_unmarked: bool,
     /// The last entry that is known to have been applied. Without it a restarted member would take all that follows its
     /// snapshot for uncommitted, and let another history overwrite it.
     pub applied: Option<LogPosition>,
@@ -145,6 +147,7 @@ impl Disk {
             applied: facts.get(APPLIED)?.map(|applied| decode(applied.value())).transpose()?,
             whole: facts.get(WHOLE)?.is_some(),
             is_copy: facts.get(FILE)?.is_some_and(|file| file.value() != self.identity),
+            is_unmarked: facts.get(FILE)?.is_none(),
             ..LogContents::default()
         };
         for row in transaction.open_table(ENTRIES)?.iter()? {

@@ -121,6 +121,8 @@ impl<M: StateMachine> Storage<M> {
             DiskTrust::Wiped
         } else if contents.is_copy {
             DiskTrust::Restored
+        } else if contents.is_unmarked {
+            DiskTrust::Unmarked
         } else {
             DiskTrust::Unproven
         };

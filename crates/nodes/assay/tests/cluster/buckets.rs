@@ -279,7 +279,9 @@ fn has_any_withdrawn(cluster: &Cluster) -> bool {
 fn a_notary_that_alone_is_cut_off_from_the_bucket_withdraws() {
     let (mut cluster, ways) = cluster_with_two_ways();
     ways[0].lock().unwrap().is_frozen = true;
-    until("the withdrawal", TIMEOUT, || Ok(has_any_withdrawn(&cluster).then_some(()))).unwrap();
+    // A disk that hangs is given 15 s at most.
+    until("the withdrawal", Duration::from_secs(20), || Ok(has_any_withdrawn(&cluster).then_some(())))
+        .unwrap();
     ways[0].lock().unwrap().is_frozen = false;
     until("it to rejoin", TIMEOUT, || Ok((!has_any_withdrawn(&cluster)).then_some(()))).unwrap();
     cluster.await_trusted().unwrap();

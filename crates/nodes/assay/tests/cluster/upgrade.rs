@@ -95,7 +95,6 @@ fn a_grid_is_upgraded_host_by_host_while_jobs_run() {
     grid.during_a_job(|_| ());
 }
 
-/// As after an upgrade of Wasmtime, the next release has only the new version.
 #[test]
 fn no_store_is_saved_while_it_is_being_migrated() {
     LazyLock::force(&NEXT);
@@ -128,6 +127,7 @@ fn no_store_is_saved_while_it_is_being_migrated() {
     assert!(complaint(save()).contains("is saved"));
 }
 
+/// As after an upgrade of Wasmtime, the next release has only the new version.
 #[test]
 fn a_job_whose_sandbox_version_is_gone_waits_and_says_why() {
     LazyLock::force(&NEXT);

@@ -90,6 +90,10 @@ read_only_incoming() {
     install_newest
     on h1 grep -qx 'ReadWritePaths="-/var/lib/assay/spare"' /etc/systemd/system/assay-notary.service || fail "its target is read-only"
     on h1 rm -d $dir/incoming /var/lib/assay/spare
+    on h1 ln -s $'/spare\nExecStartPre=+/bin/true\n#' $dir/incoming
+    install_from grid 2>/dev/null
+    ! on h1 grep -q ExecStartPre /etc/systemd/system/assay-notary.service || fail "a link has written the unit"
+    on h1 rm $dir/incoming
     job=$(on h1 sh -c "cd $dir/store && ls -d */" | head -n 1)
     on h1 sh -ec "systemctl stop assay-notary; mkdir -p /var/lib/other $dir/incoming; mount -t tmpfs tmpfs /var/lib/other
         cp -a $dir/store /var/lib/other; touch '/var/lib/other/store/${job}pack#1'; mount -o remount,ro /var/lib/other; rm -r $dir/store/$job

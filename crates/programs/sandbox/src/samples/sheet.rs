@@ -166,10 +166,11 @@ fn is_file_like(file: &str, field: &str, sheet: &Path) -> bool {
     !field.is_empty() && format_of(file) == format_of(field) && is_real()
 }
 
-/// `runs/ann.FNA.gz` has the format `fa`.
+/// `runs/ann.FNA.2.gz` has the format `fa`.
 fn format_of(file: &str) -> Option<String> {
     let name = shown_name(file).rsplit('/').next()?.to_lowercase();
-    let ending = name.split_once('.')?.1.rsplit('.').find(|end| !COMPRESSIONS.contains(end))?;
+    let is_format = |end: &&str| !COMPRESSIONS.contains(end) && end.contains(char::is_alphabetic);
+    let ending = name.split_once('.')?.1.rsplit('.').find(is_format)?;
     Some(if ["fasta", "fna", "fas"].contains(&ending) { "fa" } else { ending }.into())
 }
 

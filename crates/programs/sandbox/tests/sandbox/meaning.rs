@@ -145,8 +145,14 @@ fn a_field_that_names_a_file_like_the_input_must_be_put_to_some_use() {
         let [file, field] = [file, field].map(|name| if name.contains(':') { name.into() } else { at(name) });
         refusal(LINES, &[&keys], &format!("sample,file,R2\nann,{file},{field}"))
     };
-    let pairs =
-        [("a.fa", "b.fa"), ("a.fna.gz", "b.FASTA"), ("a.bam", "b.bam"), ("a.txt", "b.txt"), ("a", "b")];
+    let pairs = [
+        ("a.fa", "b.fa"),
+        ("a.fna.gz", "b.FASTA"),
+        ("a.bam", "b.bam"),
+        ("a.txt", "b.txt"),
+        ("a", "b"),
+        ("a.fa.1.gz", "a.fa.2.gz"),
+    ];
     pairs.iter().for_each(|(_, mate)| fs::write(dir.path().join(mate), ">b\nA\n").unwrap());
     for (file, mate) in pairs.into_iter().chain([("s3://runs/a.fa", "https://runs/b.fa?signed=1.2")]) {
         assert_refused(refusal(file, mate, "params = ''"), "column \"R2\" names a file");

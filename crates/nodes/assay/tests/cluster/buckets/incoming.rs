@@ -84,6 +84,16 @@ fn a_store_that_is_taken_in_mends_a_damaged_object() {
 }
 
 #[test]
+fn a_store_whose_pack_cannot_be_read_is_not_called_whole() {
+    let ((_s3, endpoint), dir) = (serve(), tempfile::tempdir().unwrap());
+    store_with_a_part(dir.path());
+    // It opens, and every read of it fails.
+    let pack = dir.path().join(format!("{JOB}/result/pack"));
+    fs::create_dir_all(pack.join("anything")).unwrap();
+    assert_eq!(block_on(block_on(open(&endpoint)).take_in(dir.path())).unwrap(), 1);
+}
+
+#[test]
 fn nothing_is_missing_while_another_notary_may_have_a_store_to_take_in() {
     let ((_s3, endpoint), [ours, other]) = (serve(), [1, 2].map(|it| SecretKey::from_bytes([it; 32])));
     let (store, key) = (block_on(open(&endpoint)), Kind::Input.key(JOB, part().name().hash));
