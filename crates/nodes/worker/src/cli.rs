@@ -219,7 +219,7 @@ impl InvitationFlag {
 
 impl FolderArgs {
     fn folder(&self) -> anyhow::Result<WorkerFolder> {
-        let dir = self.dir.clone().or_else(|| Some(dirs::data_local_dir()?.join("assay").join("worker")));
+        let dir = self.dir.clone().or_else(default_dir);
         let folder = WorkerFolder::new(&dir.context("you have no data folder, so give one with --dir")?);
         folder.check_owner()?;
         Ok(folder)
@@ -375,7 +375,7 @@ async fn install(
     folder.change_settings(changes)?;
     invitation.iter().try_for_each(|it| folder.save_invitation(it)).context("cannot save the invitation")?;
     autostart::enable(folder).context("cannot make the worker start at login")?;
-    eprintln!("The worker will start whenever you log in. `assay worker uninstall` undoes that.");
+    eprintln!("The worker will start whenever you log in. `{}` undoes that.", uninstall_command(folder));
     if folder.invitation().is_none() {
         return open(folder).await;
     }
@@ -386,6 +386,17 @@ async fn install(
         eprintln!("It is still paused, as you left it. `assay worker resume` goes on.");
     }
     Ok(())
+}
+
+fn default_dir() -> Option<PathBuf> {
+    Some(dirs::data_local_dir()?.join("assay").join("worker"))
+}
+
+fn uninstall_command(folder: &WorkerFolder) -> String {
+    match default_dir().as_deref() == Some(folder.path()) {
+        true => "assay worker uninstall".into(),
+        false => format!("assay worker uninstall --dir {}", folder.path().display()),
+    }
 }
 
 fn mention_installed_elsewhere(folder: &WorkerFolder) {
@@ -426,7 +437,7 @@ async fn leave(folder: &WorkerFolder) -> anyhow::Result<()> {
     folder.delete_job_data().context("cannot delete the job data")?;
     eprintln!("The worker has stopped, and its job data is deleted. `assay worker run` joins again.");
     if autostart::is_enabled(folder) {
-        eprintln!("So does your next login, unless you run `assay worker uninstall`.");
+        eprintln!("So does your next login, unless you run `{}`.", uninstall_command(folder));
     }
     Ok(())
 }
