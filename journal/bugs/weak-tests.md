@@ -50,6 +50,6 @@ No limit was changed.
 | `a_strangers_claim…` and `a_lost_output_does_not_wait…` | Both still hold a killed worker to the first 3 and 5 s. Waiting for a silent one is [deliberate](../liveness.md): without it, `short_silences_cost_no_output` sees 49 outputs made again for naps of 5 s. |
 | `a_worker_keeps_to_its_rates_on_the_wire` | It passed 8 runs of 8, two at a time on three busy cores, and 4 of 4 with three workers stopped for 2.8 s in every 7.8. No failure was seen, so nothing was mended. |
 | `other_jobs_go_on_beside_an_endless_seal_or_kernel…` | It passed 4 runs of 4 in under 30 s of its 600, beside six busy loops and other tests on three cores. |
-| Its check that nodes spin | It demanded a tenth of a core, which a busy machine may not give. It now demands a fifth of a second of processor time before the nodes rest. After the cancel they must rest, and then stay under a tenth of a core, within ten seconds of processor time. Seen to fail with code that is never stopped. |
+| Its check that nodes spin | It demanded a tenth of a core, which a busy machine may not give. It now demands a fifth of a second of processor time before the nodes rest. After the cancel they must rest, and then stay under a tenth of a core, within eight seconds of processor time. Seen to fail with code that is never stopped. |
 | The limits on `pilot` | **Still thin.** On ten other seeds, 11 to 20, three tests held on all. `liars_and_churn_do_not_hold_up_a_job` gave 1.55 to 1.83 against its 1.75, and one seed was over. Its seeds are fixed, so load cannot fail it, but a change to the scheduler can. Seeds 1 to 30 were run later: 1.55 to 1.83, with a median of 1.64. Seeds 9, 15 and 29 were over. All were right. Seed 15 needed no rescue, and never went over 8 s without proving a table: it made 92 outputs again for churn and liars. The limit guards speed, and no promise rests on it. |
 | Two tests that failed at a load of 400 | Nothing names them, so they could not be looked for. |

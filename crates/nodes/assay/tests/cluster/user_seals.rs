@@ -285,27 +285,31 @@ fn is_asleep(cluster: &Cluster, role: Role) -> bool {
     threads.all(|thread| stat_field(&thread.unwrap().path(), 0).is_none_or(|state| state == "S"))
 }
 
+const SPIN_WAIT_MAX: Duration = Duration::from_secs(600);
+
 /// Whether the nodes of this role use a fifth of a second of processor time before they come to rest. How long that takes
 /// does not count, since a busy machine may give them only a sliver of a core.
 fn is_spinning(cluster: &Cluster, role: Role) -> bool {
     let (before, mut times_asleep) = (ticks_of(cluster, role), 0);
+    let began = std::time::Instant::now();
     while times_asleep < 3 && ticks_of(cluster, role) - before < 20 {
+        assert!(began.elapsed() < SPIN_WAIT_MAX, "a {role:?} neither rests nor runs");
         times_asleep = if is_asleep(cluster, role) { times_asleep + 1 } else { 0 };
         std::thread::sleep(Duration::from_millis(50));
     }
     times_asleep < 3
 }
 
-/// Whether they come to rest within ten seconds of processor time, and then use under a tenth of a core.
+/// Whether they come to rest within eight seconds of processor time, and then use under a tenth of a core.
 fn stops_spinning(cluster: &Cluster, role: Role) -> bool {
     let works_in_bursts = || {
         let before = ticks_of(cluster, role);
         std::thread::sleep(Duration::from_secs(2));
         ticks_of(cluster, role) - before >= 20
     };
-    let before = ticks_of(cluster, role);
+    let (before, began) = (ticks_of(cluster, role), std::time::Instant::now());
     while is_spinning(cluster, role) || works_in_bursts() {
-        if ticks_of(cluster, role) - before >= 1000 {
+        if ticks_of(cluster, role) - before >= 800 || began.elapsed() > SPIN_WAIT_MAX {
             return false;
         }
     }

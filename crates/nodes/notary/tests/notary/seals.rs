@@ -394,7 +394,9 @@ async fn a_mapper_gets_a_part_whose_every_copy_is_on_notaries_that_cannot_reach_
     let worker = grid.worker(None).await;
     grid.produce(&worker, TaskId::new(0, 0)).await;
 
-    let askers = grid.coordinator.lock().unwrap().asked_about_mappers.clone();
+    let askers = || grid.coordinator.lock().unwrap().asked_about_mappers.clone();
+    until(|| askers().contains(&holders[0])).await;
+    let askers = askers();
     let in_vain = askers.split(|asker| !holders.contains(asker)).next().unwrap();
     let tries = |holder| in_vain.iter().filter(|&asker| asker == holder).count();
     assert!(holders.iter().all(|holder| tries(holder) < 3), "the worker waited for every try");
