@@ -317,6 +317,7 @@ A limit was also often written into the documents where a few lines would have m
 | [side-input-interrupted](side-input-interrupted.md) | A side input that was slow to come failed with "operation interrupted" |
 | [side-input-upload](side-input-upload.md) | A side input's upload neither outlasted an outage nor resumed |
 | [side-inputs-escape-limits](side-inputs-escape-limits.md) | Side inputs took a worker past its disk and memory limits |
+| [signature-expires-with-400](signature-expires-with-400.md) | A signature that expired with 400 made the import wait for ever |
 | [signature-names](signature-names.md) | A parameter that is named like a signature's is taken for one |
 | [signed-import-never-ends](signed-import-never-ends.md) | An import that took longer than a signature lasts could not be finished by resuming it |
 | [signed-url-expires](signed-url-expires.md) | An import failed when its URL's signature expired, and could not be resumed with a new one |

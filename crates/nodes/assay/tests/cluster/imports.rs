@@ -543,6 +543,20 @@ fn known_bug_an_import_keeps_what_it_has_read_when_its_notary_restarts() {
 }
 
 #[test]
+fn a_signature_that_expires_with_400_or_410_pauses_the_import_too() {
+    let reads = Reads::new("100K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    let url = |signature| format!("{}?X-Amz-Signature={signature}", site.urls()[1]);
+    for status in [400, 410] {
+        site.set_for_downloads(move |_, reply| *reply = Reply::empty(status));
+        let refused = refusal(&cluster, &["--key", "k", &url(status)]);
+        assert!(refused.contains("go on within a day"), "{refused}");
+    }
+    site.set(|_, _| {});
+    reads.expect_result(&cluster, cluster.submit(["--key", "k", &url(0)]).unwrap());
+}
+
+#[test]
 fn a_file_whose_signature_expires_before_it_is_seen_to_be_unchanged_is_refused() {
     let reads = Reads::new("100K", 1);
     let (site, cluster) = Site::with_grid(&reads);

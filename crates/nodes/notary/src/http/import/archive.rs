@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use anyhow::{Context, ensure};
-use assay_api::{Cause, Problem};
+use assay_api::{Cause, Problem, signed_url::is_signed};
 use assay_liveness::{LEASE, backoff};
 use assay_program::shown_name;
 use futures::stream;
@@ -100,7 +100,7 @@ impl Archives {
                 return Err(refused("it redirects to a site that is not allowed"));
             }
             status @ (StatusCode::NOT_FOUND | StatusCode::GONE) => return Err(refused(&status.to_string())),
-            status if is_denial(status) => return Err(refused(&status.to_string())),
+            status if is_denial(status, url) => return Err(refused(&status.to_string())),
             status => return Err(unavailable(&status)),
         }
         // Some servers give every HEAD a length of zero. Such a file would never be asked for, so nothing would show the loss.
@@ -129,7 +129,7 @@ impl ArchivedFile {
         let response = request.send().await.map_err(no_answer)?;
         let status = response.status();
         let answered = || format!("the server answers {status}");
-        if is_denial(status) {
+        if is_denial(status, self.url()) {
             return Err(SourceFailure::Denied(answered()));
         }
         if [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE].contains(&status) {
@@ -167,8 +167,10 @@ impl ArchivedFile {
     }
 }
 
-fn is_denial(status: StatusCode) -> bool {
+/// Some servers answer an expired signature with 400 or 410.
+fn is_denial(status: StatusCode, url: &str) -> bool {
     [StatusCode::UNAUTHORIZED, StatusCode::FORBIDDEN].contains(&status)
+        || [StatusCode::BAD_REQUEST, StatusCode::GONE].contains(&status) && is_signed(url)
 }
 
 /// Only an error's last cause says what is wrong, such as a certificate. The first has the URL, with any secret in it.
