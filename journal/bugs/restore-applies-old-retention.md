@@ -1,6 +1,6 @@
 # A restored grid deleted results by its backup's retention period
 
-**Part of this bug is open:** a restore from snapshots of whole disks, with every store on them.
+**Part of this bug is open:** a restore from snapshots of whole disks, with every store on them, or before a store has heard of the change.
 
 - **Found by** reading the fix of [lone-coordinator-restore-erases-result](lone-coordinator-restore-erases-result.md).
 - **How it showed:** The operator turned retention off after a backup. After the restore, results expired again.
@@ -14,8 +14,8 @@
   After a power cut they must go on deleting: a grid of one host has a cold start at every restart, and would otherwise keep users' data, and fill its disks, until somebody noticed. The date does not tell the two apart either, since a power cut can last as long as a snapshot is old.
   Only the operator knows, and the runbook has them run `assay retention off` before they start the notaries. Ages do not grow while the grid is down, so each result has as long left as it had in the snapshot.
   A store that was not taken back is no witness either if no such notary ran for a second after the change, or if all of them stay away for those ten minutes. Waiting longer would let one dead notary stop expiry, and
-  storing the mark before the change is confirmed would let it stop `retention off`. A held-up command can still take effect before a witness has spoken, or if the restore forgot no such change.
+  storing the mark before the change is confirmed would let it stop `retention off`. A wait of a few seconds before confirming would narrow that second, but not close it, and would slow every such command beside a dead notary. It was not built. A held-up command can still take effect before a witness has spoken, or if the restore forgot no such change.
 - **Test:** `after_a_restore_nothing_expires_until_the_period_is_set_again`; `a_ledger_of_format_2_may_be_a_backup_so_nothing_expires_until_the_period_is_set_again`; `a_store_that_was_not_taken_back_stops_expiry_after_a_restore_of_the_ledgers_whole_disk`; `results_go_on_expiring_after_a_power_cut`.
-  Expected to fail: `after_a_restore_of_every_whole_disk_nothing_expires_by_a_period_that_was_ended_since`.
-- **Cost:** Results outlast their period until the operator acts, also after the upgrade from 0.3.0. After a coordinator's start, ages stand still under its lead for a second, or for ten minutes if a notary is dead, and for as long as all are.
+  Expected to fail: `after_a_restore_of_a_whole_disk_nothing_expires_by_a_period_that_was_ended_since`, for that second; `after_a_restore_of_every_whole_disk_nothing_expires_by_a_period_that_was_ended_since`.
+- **Cost:** Results outlast their period until the operator acts, also after the upgrade from 0.3.0. After a coordinator's start, ages stand still under its lead for a second, or for ten minutes if a notary is dead, and for as long as all are. The date in `job status` is that much too early.
   Each notary asks each coordinator once a second. Two commands, one question, one table, one small stored object and two fields of JSON are new.

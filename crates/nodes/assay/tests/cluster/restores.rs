@@ -274,6 +274,29 @@ fn after_a_restore_of_every_whole_disk_nothing_expires_by_a_period_that_was_ende
     assert!(!does_expire(&cluster, job), "the forgotten period was applied");
 }
 
+/// Expected to fail: see journal/bugs/restore-applies-old-retention.md. The notary is paused so that it is sure to miss the change, as
+/// it would by chance if the coordinator died within a second.
+#[test]
+#[should_panic(expected = "the forgotten period was applied")]
+fn after_a_restore_of_a_whole_disk_nothing_expires_by_a_period_that_was_ended_since() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
+    let run = |cluster: &Cluster, words: &str| cluster.command(words.split(' ')).succeed().unwrap();
+    run(&cluster, "retention set 1s");
+    cluster.kill(COORDINATOR);
+    let files = crate::files_in(&cluster.node(COORDINATOR).unwrap().dir).into_iter();
+    let snapshot: Vec<_> = files.map(|file| (fs::read(&file).unwrap(), file)).collect();
+    cluster.restart(COORDINATOR).and_then(|()| cluster.await_trusted()).unwrap();
+    cluster.pause(NOTARY).unwrap();
+    run(&cluster, "retention off");
+
+    cluster.kill(COORDINATOR);
+    cluster.resume(NOTARY).unwrap();
+    snapshot.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+    cluster.restart(COORDINATOR).and_then(|()| cluster.await_trusted()).unwrap();
+    let job = Reads::new("100K", 1).submit(&cluster, "--mappers 4");
+    assert!(!does_expire(&cluster, job), "the forgotten period was applied");
+}
+
 #[test]
 fn a_command_from_before_a_restore_is_refused_although_the_backup_has_all_that_it_had_seen() {
     let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
