@@ -7,5 +7,6 @@
   If the job, its pipeline and every file's version are the same, each read goes on from its byte, as after any failed request, and the saved parts are confirmed again.
   Storing checkpoints lost: it needs a new stored type on the path that decides what is counted, and cannot stop within a gzip file.
 - **Test:** `an_import_that_takes_longer_than_any_signature_lasts_ends`; `each_notary_goes_on_in_the_middle_of_its_files_under_each_new_signature`; `a_paused_import_does_not_go_on_with_a_file_that_has_changed_and_keeps_no_other_waiting`.
-- **Cost:** A paused import keeps its memory for up to a day, within the bound of two imports. A notary keeps the updates of up to four shares. A share still begins again if its notary has restarted or needed that memory, if it failed for another reason,
+  `imports_that_have_ended_do_not_push_out_a_paused_one` guards against a fault that an independent check found in this fix.
+- **Cost:** A paused import keeps its memory for up to a day, within the bound of two imports. A notary keeps the updates of up to four shares, and drops those that have ended first. A share still begins again if its notary has restarted or needed that memory, if it failed for another reason,
   or if its URLs are not signed.

@@ -543,6 +543,20 @@ fn known_bug_an_import_keeps_what_it_has_read_when_its_notary_restarts() {
 }
 
 #[test]
+fn imports_that_have_ended_do_not_push_out_a_paused_one() {
+    let reads = Reads::new("200K", 1);
+    let (site, cluster) = Site::with_grid(&reads);
+    let files = ["reads.fq".to_owned()];
+    let downloads = site.state.lock().unwrap().files["reads.fq"].len().div_ceil(100_000);
+    site.submit_signed(&cluster, &files, downloads - 1).unwrap_err();
+    site.set(|_, _| {});
+    for _ in 0..5 {
+        cluster.submit([format!("{}?X-Amz-Signature=other", site.urls()[1])]).unwrap();
+    }
+    reads.expect_result(&cluster, site.submit_signed(&cluster, &files, downloads - 1).unwrap());
+}
+
+#[test]
 fn a_signature_that_expires_with_400_or_410_pauses_the_import_too() {
     let reads = Reads::new("100K", 1);
     let (site, cluster) = Site::with_grid(&reads);

@@ -95,7 +95,9 @@ impl PausedImports {
         let mut kept = self.kept.lock().unwrap();
         kept.push_back((import, AbortOnDropHandle::new(expiry)));
         if kept.len() > KEPT_MAX {
-            kept.pop_front();
+            // One that has ended is probably wanted by nobody.
+            let oldest_ended = kept.iter().position(|(import, _)| import.task.is_finished());
+            kept.remove(oldest_ended.unwrap_or(0));
         }
     }
 
