@@ -242,6 +242,7 @@ A limit was also often written into the documents where a few lines would have m
 | [page-held-by-another-user](page-held-by-another-user.md) | Another user of a PC could keep the worker's page from answering |
 | [page-uninstall-keeps-updates](page-uninstall-keeps-updates.md) | The page's Uninstall button left downloaded updates behind |
 | [paired-pipes-deadlock](paired-pipes-deadlock.md) | Reads and their much longer mates, from one program through two pipes, hung for ever |
+| [pairs-wait-for-own-connection](pairs-wait-for-own-connection.md) | An import of pairs waits for a connection that it holds itself |
 | [passes-for-kmers](passes-for-kmers.md) | `result query` answered from a pipeline's made-up k-mer result |
 | [pipe-cut-between-records](pipe-cut-between-records.md) | A pipe whose writer dies between two records is counted as whole |
 | [pipeline-dry-pipe](pipeline-dry-pipe.md) | A pipeline took a pipe whose download had failed for an empty file |

@@ -78,6 +78,11 @@ fn an_import_that_waits_for_a_full_store_downloads_nothing_again() {
 }
 
 #[test]
+fn an_import_of_pairs_does_not_wait_for_its_own_connection() {
+    expect_failure("pairs-wait-for-own-connection", "the import still waits");
+}
+
+#[test]
 fn an_upload_leaves_the_room_that_a_running_job_has_declared() {
     play("upload-still-stalls-jobs", None);
 }
