@@ -17,9 +17,9 @@
   The ledger knows the sizes of the committed outputs, and their mean stands for the others. No share is kept for anybody, and nothing is deleted from the store. The estimate may be too high, so the job with the least left may always try, with one output at a time.
   Its first form let all of that job's attempts pass, and deadlocked: the turn moved on while they were under way. Its second looked only at the saving notary's disk, and deadlocked on five: retries found the emptiest one.
 - **Two more, found on the way:** Tables whose workers were on probation stayed on a full notary until their shards were sealed, which needed their room. They now go once their readers have run. And notaries learned of a deleted result up to 15 s late.
-- **What is left:** A k-mer job's result is between a few hundredths of its input and three times as much, and that is known only once it is computed. So refusing input for it would refuse jobs that fit, and the input of an acknowledged job cannot be taken back.
+- **What is left:** A k-mer job's result may be far smaller than its input, or nearly three times as large, and that is known only once it is computed. So refusing input for it would refuse jobs that fit, and the input of an acknowledged job cannot be taken back.
   A stage that has no output yet counts for nothing, so pipelines that store much in several stages can still meet as before. So can jobs on disks of very different sizes, since a notary with ample room does not ask the others.
-  Nor are the look at the room and the saves one step, so on several notaries that have room for barely one result, jobs can still miss by a file or two.
+  Nor are the look at the room and the saves one step, so on several notaries that have room for barely one result, jobs can still miss by a file or two: in 1 run of 12 on five, under load.
 - **Test:** `full_notaries_drop_the_sealed_outputs_that_they_can_do_without`, in the simulator; `an_output_whose_save_is_refused_is_not_left_on_the_notarys_disk`;
   `a_full_notary_gives_up_its_copy_of_an_unsealed_output_only_for_a_steady_workers`. `a_job_must_have_room_for_all_that_it_has_left_unless_no_other_has_less`; `no_file_is_saved_while_the_rest_of_its_result_would_not_fit`;
   `a_full_notary_gives_up_a_proven_output_whose_readers_only_await_their_seals`. [jobs-deadlock-on-notaries](../../tests/known-bugs/jobs-deadlock-on-notaries) must pass, and with `--inputs` is expected to fail.
