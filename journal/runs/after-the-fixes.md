@@ -14,3 +14,20 @@
 | 7884cdec | `assay lab liars --jobs 1000` | 1,001 with a lie | 2,749 lies | 0 |
 
 No run of the torture or the liars was repeated. Two of the 35 runs stood still for under a minute.
+
+Later, an independent record of 123 runs on 4e9fad8b, with about 15,500 jobs and 2,300 faults, showed nothing lost or wrong, and [one stall](../bugs/limited-notaries-send-no-pieces.md). None of these runs was repeated on the last commit.
+
+## What the fixes cost
+
+Each figure is the median and range of three runs, alternated with 0.3.0 on a quiet machine of 32 cores. Every result was right.
+
+| | Commit | 0.3.0 | After the fixes |
+|---|---|---|---|
+| `pilot`, calm | 4e9fad8b | 262 s (262 to 275) | 324 s (305 to 342) |
+| Its upload | 4e9fad8b | 2.5 s (2.4 to 2.6) | 145 s (142 to 146) |
+| Uploading 2 Gbases with no limit on the link, plain | 4e9fad8b | 6.3 s (6.3 to 7.1) | 7.3 s (6.6 to 7.4) |
+| The same as gzip | 4e9fad8b | 5.5 s (4.9 to 5.6) | 5.9 s (5.8 to 6.1) |
+| `swarm`, calm, with 25,000 workers | eed8e2ce | 129 s (125 to 134) | 135 s (128 to 138) |
+| Its largest coordinator | eed8e2ce | 917 MB (901 to 935) | 994 MB (972 to 1,005) |
+
+The likely cause of `pilot`'s slower upload is that it now [keeps to the notaries' link](../bugs/link-limit-ignored.md) of 200 Mbit/s, which 0.3.0 ignored.
