@@ -10,6 +10,7 @@ mod job;
 mod output;
 mod pipeline;
 mod publish;
+mod query;
 mod result;
 mod show;
 mod sign_up;

@@ -19,6 +19,7 @@ use super::{
     job::selection,
     output::{Printer, bytes_bar, unless_reader_left},
     pipeline::{PipelineFile, SheetArgs, verbose_sandbox},
+    query::Query,
     show,
     submit::KmerArgs,
 };
@@ -42,17 +43,7 @@ pub enum Command {
         pin: GridKeyArgs,
     },
     /// Print the count of each k-mer, or 0 for one that is not solid (seen at least --min-count times)
-    Query {
-        /// The folder that `assay job fetch` wrote
-        dir: PathBuf,
-        /// K-mers from either strand, or - to read them from the standard input, one a line
-        #[arg(required = true, value_name = "KMER")]
-        kmers: Vec<String>,
-        #[command(flatten)]
-        output: Printer,
-        #[command(flatten)]
-        pin: GridKeyArgs,
-    },
+    Query(Query),
     /// Print a result as text that other tools read
     Export {
         /// What to print
@@ -93,7 +84,7 @@ impl Command {
     pub(super) fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Verify { dir, only, output, pin } => check(dir, &selection(&only)?, &pin, output),
-            Self::Query { dir, kmers, output, pin } => query(dir, kmers, &pin, output),
+            Self::Query(query) => query.run(),
             Self::Export { format, dir, memory, pin } => export(format, dir, memory, &pin),
             Self::Read { dir, name, output, pin } => {
                 KmerResultChecker::open(&dir, pin.grid_key()?)?.check_all_of(&name)?;
@@ -133,7 +124,7 @@ fn check(dir: PathBuf, only: &Selection, pin: &GridKeyArgs, output: Printer) -> 
     output.print(&verdict, show::receipt(&verified))
 }
 
-fn open_graph(dir: &Path, pin: &GridKeyArgs) -> anyhow::Result<KmerResultChecker> {
+pub(super) fn open_graph(dir: &Path, pin: &GridKeyArgs) -> anyhow::Result<KmerResultChecker> {
     ensure!(dir.is_dir(), "there is no folder {}; `assay job fetch` writes one", dir.display());
     let checker = KmerResultChecker::open(dir, pin.grid_key()?)?;
     ensure!(
@@ -143,23 +134,6 @@ fn open_graph(dir: &Path, pin: &GridKeyArgs) -> anyhow::Result<KmerResultChecker
     );
     checker.check_all_of("summary.json")?;
     Ok(checker)
-}
-
-fn query(dir: PathBuf, mut kmers: Vec<String>, pin: &GridKeyArgs, output: Printer) -> anyhow::Result<()> {
-    let checker = open_graph(&dir, pin)?;
-    if kmers == ["-"] {
-        kmers = io::read_to_string(io::stdin())?.split_whitespace().map(String::from).collect();
-    }
-    let counts = assay_tidewater::query_checking(&dir, &kmers, |shard| checker.check(shard))?;
-    let mut answers = kmers.iter().zip(counts);
-    if output.json {
-        let answers: Vec<_> = answers.map(|(kmer, count)| json!({ "kmer": kmer, "count": count })).collect();
-        return output.print(&answers, "");
-    }
-    // Programs read these lines, so their tabs are not turned into aligned columns.
-    let mut stdout = BufWriter::new(io::stdout().lock());
-    let written = answers.try_for_each(|(kmer, count)| writeln!(stdout, "{kmer}\t{count}"));
-    unless_reader_left(written.and_then(|()| stdout.flush()))
 }
 
 fn export(format: ExportFormat, dir: PathBuf, memory: ByteSize, pin: &GridKeyArgs) -> anyhow::Result<()> {
