@@ -15,6 +15,7 @@ use crate::{
     data::{self, is_harmful},
     event::SimEvent,
     node::SimAttempt,
+    store::ObjectKind,
 };
 
 impl Sim {
@@ -46,10 +47,21 @@ impl Sim {
             return;
         }
         let bytes = self.jobs[&assignment.job].output_bytes(assignment.task);
-        if !node.has_room_for(bytes) {
+        let is_held = node.disk.output((assignment.job, assignment.task)).is_some();
+        let keeps_nothing = matches!(assignment.kind, AttemptKind::Publish | AttemptKind::SpotCheck);
+        let bytes = if keeps_nothing || is_held && !assignment.kind.runs_kernel() { 0 } else { bytes };
+        let assignment = assignment.clone();
+        if !node.claim_disk(bytes) {
             return self.give_up(who, id, FailureKind::DiskFull);
         }
-        let mut attempt = node.attempts.remove(&id).expect("it was just there");
+        let is_saved = self.save_output(&assignment);
+        self.nodes[who].disk.release(bytes);
+        if !is_saved {
+            let kind =
+                if self.nodes[who].is_notary { FailureKind::DiskFull } else { FailureKind::Unavailable };
+            return self.give_up(who, id, kind);
+        }
+        let mut attempt = self.nodes[who].attempts.remove(&id).expect("it was just there");
         let finding = |finding| Report::Finding { attempt: id, finding };
         let report = match attempt.assignment.kind {
             _ if self.nodes[who].behaviour == Behaviour::GivesUp => {
@@ -83,6 +95,25 @@ impl Sim {
         attempt.report = Some(report.clone());
         self.nodes[who].attempts.insert(id, attempt);
         self.report(who, report);
+    }
+
+    /// Stores what an attempt has to before it reports, and says whether there was room.
+    fn save_output(&mut self, assignment: &Assignment) -> bool {
+        let Assignment { job, task, kind, ref pipeline, bytes_to_fit, .. } = *assignment;
+        if self.store.is_none() || !writes_to_store(assignment) || kind == AttemptKind::Publish {
+            return true;
+        }
+        let hash = Hash::of_value("stored", &(job, task));
+        if kind.runs_kernel() {
+            let bytes = u64::from(pipeline.pieces(task)) * size_of::<PieceRef>() as u64;
+            return self.save(job, ObjectKind::Table, PieceRef { hash, bytes });
+        }
+        let model = &self.jobs[&job].model;
+        let bytes = model.extra_bytes(task);
+        let share = bytes as f64 / model.output_bytes(task).max(1) as f64;
+        !pipeline.must_store(task.stage)
+            || self.has_room_for_result((bytes_to_fit as f64 * share) as u64)
+                && self.save(job, ObjectKind::Result, PieceRef { hash, bytes })
     }
 
     /// Ends an attempt that has not finished, for a fault of its own machine.

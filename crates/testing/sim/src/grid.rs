@@ -23,6 +23,7 @@ use crate::{
     leader::SimLeader,
     network::SimNetwork,
     node::{FifoServer, SimNode},
+    store::SimStore,
     strategy::Adversary,
 };
 
@@ -40,6 +41,7 @@ pub struct Sim {
     pub(crate) shared_lies: BTreeMap<(JobId, TaskId), (Option<Flaws>, Option<Flaws>)>,
     pub(crate) adversary: Adversary,
     pub(crate) stored: BTreeSet<Root>,
+    pub(crate) store: Option<SimStore>,
     pub(crate) network: SimNetwork,
     /// The seals that break under a job's first key although nobody lied, as if a notary's memory had failed.
     pub(crate) faulty_tallies: BTreeSet<(JobId, TaskId)>,
@@ -131,6 +133,7 @@ impl Sim {
             shared_lies: BTreeMap::new(),
             adversary: Adversary::default(),
             stored: BTreeSet::new(),
+            store: None,
             network: SimNetwork::default(),
             faulty_tallies: BTreeSet::new(),
             seals_crash_on_lies: false,
@@ -194,6 +197,7 @@ impl Sim {
         node.cpu = FifoServer::default();
         if loses_disk {
             node.disk = SimDisk::default();
+            self.lose_copies(who);
         }
         self.fall_silent(who);
     }
@@ -201,6 +205,7 @@ impl Sim {
     /// Starts a runner that was killed.
     pub fn restart(&mut self, who: NodeIndex) {
         self.nodes[who].is_up = true;
+        self.repair_store();
         self.at(self.now, SimEvent::Connect(who));
     }
 

@@ -202,6 +202,12 @@ impl JobModel {
         Self { audits: AuditPolicy::Fixed(rate), ..self }
     }
 
+    /// The size of its result's files.
+    pub fn result_bytes(&self) -> u64 {
+        let extras = self.stages.iter().filter_map(|stage| stage.extra.as_ref());
+        extras.filter(|(extra, _)| *extra != Extra::Witness).map(|(_, bytes)| bytes).sum()
+    }
+
     pub(crate) fn stage(&self, task: TaskId) -> &StageModel {
         &self.stages[usize::from(task.stage)]
     }

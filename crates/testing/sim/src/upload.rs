@@ -5,7 +5,7 @@ use assay_dataflow::{JobId, Pipeline};
 use assay_ledger::{Command, Extension, Submission, Upload};
 use assay_tidewater::plan;
 
-use crate::{JobModel, Sim, data::JobData};
+use crate::{JobModel, Sim, data::JobData, store::ObjectKind};
 
 impl Sim {
     /// Uploads a job in no time, and returns once it is acknowledged.
@@ -49,6 +49,14 @@ impl Sim {
         self.leader.append(Command::Open(upload.into()));
         self.jobs.insert(job, JobData::new(job, model));
         job
+    }
+
+    /// Saves an upload's parts in order until one is refused, and returns how many were taken.
+    pub(crate) fn store_parts(&mut self, job: JobId) -> u32 {
+        let parts = self.jobs[&job].model.parts;
+        (0..parts)
+            .find(|&part| !self.save(job, ObjectKind::Input, self.part_name(job, part)))
+            .unwrap_or(parts)
     }
 
     /// Notaries have saved these parts of an upload, and its client has the mappers begin on them, with the splits that its

@@ -1,0 +1,104 @@
+//! Random trials, with sizes at which a few jobs fill the disks.
+
+use assay_dataflow::{Edge, Extra, ProofMethod};
+use assay_ledger::AuditPolicy;
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use super::{Event, Trial};
+use crate::{Behaviour, JobModel, Spread, StageModel, profile::tidewater_job};
+
+const MB: u64 = 1_000_000;
+/// A fleet of three has too few accounts for these auditors, so its notaries run the tasks.
+const AUDITED: ProofMethod = ProofMethod::FullAudit(3);
+const LIARS: [Behaviour; 5] = [
+    Behaviour::Lies(0.5, Spread::Pieces(1)),
+    Behaviour::Pads,
+    Behaviour::Inflates,
+    Behaviour::GivesUp,
+    Behaviour::Withholds,
+];
+
+impl Trial {
+    /// The trial with this number.
+    pub fn of_seed(seed: u64) -> Self {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let count = *[1, 2, 3, 3, 5].choose(rng).expect("there is a choice");
+        let spread = if rng.random() { 0 } else { 300 };
+        let notaries = (0..count).map(|_| rng.random_range(150..=150 + spread) * MB).collect();
+        let disk_mb = *[60, 150, 20_000].choose(rng).expect("there is a choice");
+        let mut workers: Vec<_> = (0..rng.random_range(3..=6))
+            .map(|_| (rng.random_range(disk_mb / 2..disk_mb * 2) * MB, Behaviour::Honest))
+            .collect();
+        if rng.random_ratio(1, 3) {
+            workers.push((disk_mb * MB, *LIARS.choose(rng).expect("there is a choice")));
+        }
+
+        let mut events = Vec::new();
+        for _ in 0..rng.random_range(2..=5) {
+            events.push((rng.random_range(0..30), Event::Job(job(rng))));
+        }
+        if rng.random_ratio(1, 3) {
+            events.push((rng.random_range(0..10), Event::OpenUpload(kmer_job(rng))));
+        }
+        if rng.random_ratio(1, 3) {
+            let who = rng.random_range(0..=count);
+            let at = rng.random_range(0..60);
+            // The only copy of an input cannot be lost without losing its job.
+            let loses_disk = count > 1 && rng.random();
+            events.push((at, Event::Kill { who, loses_disk }));
+            events.push((at + rng.random_range(1..120), Event::Restart(who)));
+        }
+        if rng.random_ratio(1, 4) {
+            events.push((rng.random_range(0..90), Event::FailOver));
+        }
+        events.sort_by_key(|&(at, _)| at);
+        Self { seed, notaries, workers, events }
+    }
+}
+
+fn job(rng: &mut StdRng) -> JobModel {
+    let input_bytes = if rng.random() { 1000 } else { rng.random_range(1..50) * MB };
+    let result_bytes = rng.random_range(1..110) * MB;
+    match rng.random_range(0..3) {
+        0 => kmer_job(rng),
+        1 => writing_pipeline(input_bytes, result_bytes),
+        _ => logging_pipeline(input_bytes, result_bytes),
+    }
+}
+
+/// Its result is between a sixth of its input and twice as much, as the reads' coverage varies.
+fn kmer_job(rng: &mut StdRng) -> JobModel {
+    let mut model = tidewater_job(rng.random_range(1e7..3e8), 12, 12, 12);
+    let (_, shards) = model.stages[2].extra.as_mut().expect("graph tasks write shards");
+    *shards *= rng.random_range(1..=12);
+    model
+}
+
+/// A user's pipeline of one stage, whose eight tasks write the result.
+pub fn writing_pipeline(input_bytes: u64, result_bytes: u64) -> JobModel {
+    let stages = vec![stage("write", 8, Edge::FanIn, Some(("out/{}", result_bytes)))];
+    JobModel { input_bytes, parts: 8, stages, audits: AuditPolicy::Weighted, has_user_seals: false }
+}
+
+/// A user's pipeline that stores a small log, computes, and then writes the result.
+pub fn logging_pipeline(input_bytes: u64, result_bytes: u64) -> JobModel {
+    let stages = vec![
+        StageModel { forward_bytes: 8, run_cpu_s: 1.0, ..stage("prepare", 1, Edge::FanIn, Some(("log", 6))) },
+        StageModel { forward_bytes: 64, ..stage("compute", 1, Edge::FanIn, None) },
+        stage("write", 8, Edge::FanOut, Some(("out/{}", result_bytes))),
+    ];
+    JobModel { stages, ..writing_pipeline(input_bytes, result_bytes) }
+}
+
+fn stage(name: &'static str, tasks: u32, edge: Edge, files: Option<(&str, u64)>) -> StageModel {
+    StageModel {
+        name,
+        tasks,
+        edge,
+        proof_method: AUDITED,
+        forward_bytes: 0,
+        extra: files.map(|(path, bytes)| (Extra::File(path.into()), bytes)),
+        run_cpu_s: 8.0 * f64::from(tasks),
+        seal_cpu_s: 0.0,
+    }
+}
