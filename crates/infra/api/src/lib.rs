@@ -12,6 +12,7 @@ pub mod disk;
 mod edit;
 mod explain;
 mod grid;
+pub mod lookup;
 pub mod notary;
 mod problem;
 mod public;

@@ -13,6 +13,8 @@
 //! | `POST` [`import_path`], an [`Import`] | upload | one [`Imported`] a line |
 //! | `POST` [`IMPORT_SIZE_PATH`], the URLs | measure | [`Measured`] |
 //! | `GET` [`file_path`] | download | the bytes of the listing, or of a file that it names |
+//! | `GET` [`file_range_path`] | download | some of those bytes |
+//! | `POST` the paths in [`lookup`](crate::lookup) | download | a proof of what some buckets hold, or what a search found |
 //! | `POST` [`files_path`], `Vec<PieceRef>` | download | the bytes of those files, end to end |
 //! | `GET /v1/jobs/JOB/result/PATH` | download | one file of a finalized result, also to a browser |
 //! | `GET` [`TRAFFIC_PATH`], `GET /metrics` | none, but see [`Scrapers`](crate::Scrapers) | [`Traffic`], and the metrics |
@@ -61,6 +63,11 @@ pub fn import_path(job: JobId) -> String {
 /// Where one file of a job's result, or its listing, is downloaded.
 pub fn file_path(job: JobId, piece: PieceRef) -> String {
     format!("/v1/jobs/{job}/files/{}/{}", piece.hash, piece.bytes)
+}
+
+/// Where some bytes of one file are downloaded. The whole file is checked before any is sent.
+pub fn file_range_path(job: JobId, piece: PieceRef, bytes: std::ops::Range<u64>) -> String {
+    format!("{}/range?start={}&end={}", file_path(job, piece), bytes.start, bytes.end)
 }
 
 /// Where up to [`BATCH_FILES_MAX`] files of a job's result are downloaded in one request.

@@ -29,7 +29,7 @@ use connect::GridCommand;
 pub enum Command {
     /// Submit jobs, watch them, and fetch their results
     Job(GridCommand<job::Command>),
-    /// Verify, query or export a fetched result, offline
+    /// Verify, query or export a result
     #[command(subcommand)]
     Result(result::Command),
     /// Compute a job's result on this machine, with no grid

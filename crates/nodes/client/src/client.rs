@@ -648,13 +648,29 @@ fn parse_url(text: &str) -> Result<String, Error> {
     }
 }
 
-fn http_client(ca: Option<PathBuf>, uses_tls: bool) -> Result<reqwest::Client, Error> {
+fn http_builder() -> reqwest::ClientBuilder {
     #[expect(
         deprecated,
         reason = "ring lacks post-quantum key exchange, but builds everywhere without cmake"
     )]
     let _already_chosen = rustls::crypto::ring::default_provider().install_default();
-    let builder = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
+    reqwest::Client::builder().redirect(reqwest::redirect::Policy::none())
+}
+
+/// For a public page, which may be another grid's or have a public certificate. So `ca` is trusted beside the system's authorities.
+pub(crate) fn public_http_client(
+    ca: Option<&std::path::Path>,
+    uses_tls: bool,
+    silence_max: Duration,
+) -> Result<reqwest::Client, Error> {
+    let builder = http_builder().read_timeout(silence_max);
+    let own = ca.map(read_certificates).transpose()?.unwrap_or_default();
+    let builder = if uses_tls { builder.tls_certs_merge(own) } else { builder.tls_certs_only([]) };
+    builder.build().map_err(|error| Error::Settings(format!("cannot set up TLS ({error}); try --ca FILE")))
+}
+
+fn http_client(ca: Option<PathBuf>, uses_tls: bool) -> Result<reqwest::Client, Error> {
+    let builder = http_builder();
     let builder = match ca {
         Some(path) => builder.tls_certs_only(read_certificates(&path)?),
         None if uses_tls => builder,

@@ -93,7 +93,11 @@ impl Client {
     }
 
     /// A host that missed a rotation signs with the old key, so a receipt that fails is asked for from the others.
-    async fn genuine_receipt(&self, job: JobId, pinned: Option<NodeId>) -> anyhow::Result<SignedReceipt> {
+    pub(crate) async fn genuine_receipt(
+        &self,
+        job: JobId,
+        pinned: Option<NodeId>,
+    ) -> anyhow::Result<SignedReceipt> {
         let mut signed = self.receipt(job).await?;
         for _ in 1..self.coordinators.known.urls().len() {
             if signed.verify(pinned).is_ok() {

@@ -24,6 +24,7 @@ mod input;
 mod known;
 mod notaries;
 mod plan;
+mod remote_graph;
 mod repeats;
 mod selection;
 mod sources;

@@ -36,7 +36,10 @@ use axum::{
     Extension, Json, Router,
     body::to_bytes,
     extract::{DefaultBodyLimit, State},
-    http::{HeaderMap, header::CONTENT_TYPE},
+    http::{
+        HeaderMap,
+        header::{CONTENT_RANGE, CONTENT_TYPE},
+    },
     middleware::{from_fn_with_state, map_response, map_response_with_state},
     response::{IntoResponse, Response},
     routing::get,
@@ -157,15 +160,21 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
 }
 
 fn public_routes() -> OpenApiRouter<Arc<Shared>> {
+    let lookups = OpenApiRouter::new()
+        .routes(routes!(publication::proof))
+        .routes(routes!(publication::search))
+        .layer(DefaultBodyLimit::max(assay_api::lookup::REQUEST_BYTES_MAX));
     OpenApiRouter::new()
         .routes(routes!(public::summary))
         .routes(routes!(publication::page))
         .routes(routes!(publication::receipt))
+        .routes(routes!(publication::short_receipt))
         .routes(routes!(publication::archive))
         .routes(routes!(publication::file))
         .routes(routes!(public::request_account))
         .routes(routes!(public::request_status))
         .layer(DefaultBodyLimit::max(public::BODY_BYTES_MAX))
+        .merge(lookups)
 }
 
 fn document_what_all_share(document: &mut openapi::OpenApi) {
@@ -205,7 +214,8 @@ async fn add_headers(State(headers): State<HeaderMap>, mut response: Response) -
 async fn as_problem(response: Response) -> Response {
     let status = response.status();
     let is_json = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
-    if !status.is_client_error() || is_json {
+    // By the header of a refused range, a downloader learns that it has the whole file already.
+    if !status.is_client_error() || is_json || response.headers().contains_key(CONTENT_RANGE) {
         return response;
     }
     let text = to_bytes(response.into_body(), 4096).await.unwrap_or_default();

@@ -10,6 +10,7 @@ use assay_program::{Program, Tally};
 use crate::{
     cache::{Evict, JobCache},
     job::RunningJob,
+    result_index::ResultIndex,
 };
 
 /// A job of 36,000 parts takes 3 MB.
@@ -17,6 +18,8 @@ const JOBS_BYTES_MAX: u64 = 256 << 20;
 const PROGRAMS_MAX: u64 = 32;
 /// A listing of 400,000 files takes 40 MB.
 const LISTINGS_BYTES_MAX: u64 = 128 << 20;
+/// The index of a result takes about 0.5% of its size, and 100 MB at full size.
+const INDEXES_BYTES_MAX: u64 = 512 << 20;
 /// An input costs 0.6% of its size in memory, for its hash tree, and its whole size in scratch space if another
 /// notary holds it. This is 64 of the largest parts.
 const INPUTS_BYTES_MAX: u64 = 8 << 30;
@@ -39,6 +42,8 @@ pub(crate) struct Caches {
     /// By the digest of the pipeline, since a program is bound to its widths and a draft's may change.
     pub programs: JobCache<Hash, Arc<dyn Program>>,
     pub listings: JobCache<(), Arc<Listing>>,
+    /// Never evicted by job, since they are all of jobs that have ended, and one may have taken minutes to make.
+    pub indexes: JobCache<(), Arc<ResultIndex>>,
     pub inputs: JobCache<PieceRef, Piece>,
     pub tables: JobCache<Root, Arc<PieceTable>>,
     /// By plan, tally round and source: a tally for each task that reads the source.
@@ -58,6 +63,7 @@ impl Caches {
             jobs: JobCache::new(JOBS_BYTES_MAX, HOUR, |job| job.bytes()),
             programs: JobCache::new(PROGRAMS_MAX, HOUR, |_| 1),
             listings: JobCache::new(LISTINGS_BYTES_MAX, HOUR, |listing| 4096 + 100 * listing.files().len()),
+            indexes: JobCache::new(INDEXES_BYTES_MAX, 30 * 24 * HOUR, |index| index.memory_bytes()),
             inputs: JobCache::new(INPUTS_BYTES_MAX, INPUT_LIFETIME, |piece| {
                 (piece.name().bytes as usize).max(32 * SMALL_INPUT_BYTES_MAX)
             }),

@@ -3,6 +3,7 @@
 mod download;
 mod download_slots;
 mod import;
+mod lookup;
 mod revocation;
 mod spare_buffers;
 mod upload;
@@ -72,7 +73,10 @@ pub(crate) fn router(notary: Arc<Notary>, scrapers: Scrapers, origins: ImportOri
         .route_layer(from_fn_with_state(notary.store.clone(), withdrawal::refuse_saves));
     let reading = Router::new()
         .route("/v1/jobs/{job}/files/{hash}/{bytes}", get(download::one))
+        .route("/v1/jobs/{job}/files/{hash}/{bytes}/range", get(download::range))
         .route("/v1/jobs/{job}/files", post(download::many))
+        .route("/v1/jobs/{job}/proof", post(lookup::prove))
+        .route("/v1/jobs/{job}/search", post(lookup::search))
         .route("/v1/jobs/{job}/result/{*path}", get(download::by_path).layer(from_any_page))
         .route_layer(from_fn_with_state(notary.store.clone(), withdrawal::refuse_reads));
     saving

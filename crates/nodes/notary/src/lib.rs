@@ -28,6 +28,7 @@ mod migration;
 mod node;
 mod notary;
 mod owner;
+mod result_index;
 mod role;
 mod service;
 mod signing_keys;

@@ -7,6 +7,7 @@ const FILES: &[(&str, &str)] = &[
     ("/", include_str!("../web/index.html")),
     ("/results/{id}", include_str!("../web/result.html")),
     ("/website/result.js", include_str!("../web/result.js")),
+    ("/website/search.js", include_str!("../web/search.js")),
     ("/website/spectrum.js", include_str!("../web/spectrum.js")),
     ("/website/logo.svg", web_page::LOGO),
     ("/website/style.css", include_str!("../web/style.css")),

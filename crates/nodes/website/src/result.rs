@@ -39,6 +39,11 @@ impl ResultContents {
             points: 0,
         })
     }
+
+    /// Whether it is a result of the k-mer job, and so can be searched.
+    pub fn is_of_kmers(&self) -> bool {
+        self.0.program == "tidewater"
+    }
 }
 
 /// Names are looked up afresh, so that a volunteer who asks to be anonymous is so on every page.

@@ -1,6 +1,7 @@
 // Draws the published result whose id is in the page's address.
 
 import { byId, call, count, date, element, figure, isolated, note, paragraph, plural, show } from "./common.js";
+import { offerSearch } from "./search.js";
 import { plot } from "./spectrum.js";
 
 const RETRY_MS = 5_000;
@@ -72,6 +73,10 @@ function drawLists({ files, files_total, inputs, inputs_total, contributors, con
   showList("contributors", contributors.map(contributor), contributors_total, "");
 }
 
+function drawSearch(result) {
+  if (result.program === "tidewater") offerSearch(api, result);
+}
+
 async function drawSpectrum({ program, params }) {
   if (program !== "tidewater") return;
   byId("spectrum").hidden = false;
@@ -93,7 +98,7 @@ async function load() {
   });
   if (!result) return;
   byId("result").hidden = false;
-  for (const draw of [drawHeading, drawFigures, drawReceipt, drawLists, drawSpectrum]) draw(result);
+  for (const draw of [drawHeading, drawFigures, drawReceipt, drawLists, drawSearch, drawSpectrum]) draw(result);
 }
 
 load();

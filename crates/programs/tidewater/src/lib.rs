@@ -44,7 +44,8 @@ use assay_dataflow::Pipeline;
 use assay_program::{CutError, Fault, Program};
 pub use params::{BadParams, Params};
 pub use reference::{Resources, reference};
-pub use result::{Export, export, query, query_checking, root_of};
+pub use result::query::{Coverage, GraphIndex, LocalGraph, Lookup, ProofPlan, Search, ShardIndex, query};
+pub use result::{Export, export, root_of};
 
 /// The name by which pipelines, runners and receipts refer to this program.
 pub const NAME: &str = "tidewater";
@@ -102,7 +103,7 @@ pub enum Error {
     #[error(transparent)]
     Output(io::Error),
     /// A query named something other than a k-mer of the result.
-    #[error("\"{text}\" is not a k-mer of this result: give {k} letters, each A, C, G or T")]
+    #[error("\"{text}\" is not a k-mer of this result: give {k} letters or more, each A, C, G, T or N")]
     NotAKmer {
         /// What was asked for.
         text: String,

@@ -39,6 +39,7 @@ mod kinship;
 mod lab;
 mod liars;
 mod lineage;
+mod lookups;
 mod lost_outputs;
 mod machines;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]

@@ -60,6 +60,11 @@ struct ClientConfigFile {
 }
 
 impl GridArgs {
+    /// The certificate authority that is named, if any.
+    pub fn ca(&self) -> Result<Option<PathBuf>, UsageError> {
+        Ok(self.ca.clone().or(self.pin.read_config()?.ca))
+    }
+
     pub fn connect(&self) -> Result<Client, UsageError> {
         let file = self.pin.read_config()?;
         let missing = |what: &str, name: &str| {

@@ -2,47 +2,125 @@
 
 use std::{
     io::{self, BufWriter, Write},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
-use serde_json::json;
+use anyhow::ensure;
+use assay_tidewater::{Coverage, LocalGraph, Lookup, Params, Search};
+use indicatif::ProgressBar;
+use serde::Serialize;
+use tokio::{runtime::Handle, task::block_in_place};
 
 use super::{
-    connect::GridKeyArgs,
+    connect::GridArgs,
     output::{Printer, unless_reader_left},
     result::open_graph,
 };
+use crate::{LocalFile, remote_graph::RemoteGraph};
 
 #[derive(clap::Args)]
 pub struct Query {
-    /// The folder that `assay job fetch` wrote
-    dir: PathBuf,
-    /// K-mers from either strand, or - to read them from the standard input, one a line
-    #[arg(required = true, value_name = "KMER")]
+    /// A result's folder, job:ID, or a published result's URL. From a grid, only what is needed is fetched, and every
+    /// count is proven against the receipt
+    #[arg(value_name = "DIR|job:ID|URL")]
+    result: PathBuf,
+    /// K-mers from either strand, or - to read them from the standard input, one a line. A longer sequence stands for each
+    /// of its k-mers
+    #[arg(required_unless_present = "fasta", value_name = "KMER")]
     kmers: Vec<String>,
+    /// For each sequence in this file, print its name, how many k-mers it has, how many of them are solid, and the median
+    /// of their counts. K-mers with an N are left out
+    #[arg(long, value_name = "FILE", conflicts_with = "kmers")]
+    fasta: Option<PathBuf>,
     #[command(flatten)]
     output: Printer,
     #[command(flatten)]
-    pin: GridKeyArgs,
+    grid: GridArgs,
+}
+
+#[derive(Serialize)]
+struct KmerCount<'a> {
+    kmer: &'a str,
+    count: u64,
 }
 
 impl Query {
     pub(super) fn run(self) -> anyhow::Result<()> {
-        let Self { dir, mut kmers, output, pin } = self;
-        let checker = open_graph(&dir, &pin)?;
-        if kmers == ["-"] {
-            kmers = io::read_to_string(io::stdin())?.split_whitespace().map(String::from).collect();
+        let runtime = Handle::current();
+        block_in_place(|| match runtime.block_on(self.remote())? {
+            Some(graph) => self.search(graph.params, |lookup| runtime.block_on(graph.answer(lookup))),
+            None => {
+                let checker = open_graph(&self.result, &self.grid.pin)?;
+                let graph = LocalGraph::open(&self.result)?;
+                self.search(graph.params(), |lookup| Ok(graph.answer(lookup, |shard| checker.check(shard))?))
+            }
+        })
+    }
+
+    /// `None` if the result is a folder.
+    async fn remote(&self) -> anyhow::Result<Option<RemoteGraph>> {
+        let name = self.result.to_str().unwrap_or_default();
+        let pinned = self.grid.pin.grid_key()?;
+        if let Some(job) = name.strip_prefix("job:") {
+            return RemoteGraph::of_job(&self.grid.connect()?, job, pinned).await.map(Some);
         }
-        let counts = assay_tidewater::query_checking(&dir, &kmers, |shard| checker.check(shard))?;
-        let mut answers = kmers.iter().zip(counts);
-        if output.json {
-            let answers: Vec<_> =
-                answers.map(|(kmer, count)| json!({ "kmer": kmer, "count": count })).collect();
-            return output.print(&answers, "");
+        if !name.starts_with("https://") && !name.starts_with("http://") {
+            return Ok(None);
         }
-        // Programs read these lines, so their tabs are not turned into aligned columns.
+        let graph = RemoteGraph::published_at(name, self.grid.ca()?.as_deref(), pinned).await?;
+        if pinned.is_none() {
+            eprintln!(
+                "warning: no grid key is pinned, so this server could have signed any result. Pass --grid-key."
+            );
+        }
+        Ok(Some(graph))
+    }
+
+    fn search(
+        &self,
+        params: Params,
+        answer: impl FnMut(&mut Lookup) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut search = Search::new(params, answer);
+        if let Some(fasta) = &self.fasta {
+            let file = LocalFile::inspect(fasta)?.counted(&ProgressBar::hidden());
+            return self.print(
+                &search.coverage(&file)?,
+                |out, Coverage { name, kmers, solid, median_count }| {
+                    writeln!(out, "{name}\t{kmers}\t{solid}\t{median_count}")
+                },
+            );
+        }
+        let stdin;
+        let sequences: Vec<&str> = if self.kmers == ["-"] {
+            stdin = io::read_to_string(io::stdin())?;
+            ensure!(!stdin.starts_with('>'), "the standard input is FASTA: give it as --fasta -");
+            stdin.split_whitespace().collect()
+        } else {
+            self.kmers.iter().map(String::as_str).collect()
+        };
+        let counts = search.counts(&sequences).inspect_err(|_| {
+            if let Some(file) = self.kmers.iter().find(|name| Path::new(name).is_file()) {
+                eprintln!("To look up the sequences in a file, give it as --fasta {file}");
+            }
+        })?;
+        let k = params.k as usize;
+        let kmers = sequences.iter().flat_map(|text| (k..=text.len()).map(|end| &text[end - k..end]));
+        let rows: Vec<_> = kmers.zip(counts).map(|(kmer, count)| KmerCount { kmer, count }).collect();
+        self.print(&rows, |out, KmerCount { kmer, count }| writeln!(out, "{kmer}\t{count}"))
+    }
+
+    /// Programs read these lines, so their tabs are not turned into aligned columns.
+    fn print<T: Serialize>(
+        &self,
+        rows: &[T],
+        line: impl Fn(&mut dyn Write, &T) -> io::Result<()>,
+    ) -> anyhow::Result<()> {
+        if self.output.json {
+            return self.output.print(&rows, "");
+        }
         let mut stdout = BufWriter::new(io::stdout().lock());
-        let written = answers.try_for_each(|(kmer, count)| writeln!(stdout, "{kmer}\t{count}"));
+        let written = rows.iter().try_for_each(|row| line(&mut stdout, row));
         unless_reader_left(written.and_then(|()| stdout.flush()))
     }
 }

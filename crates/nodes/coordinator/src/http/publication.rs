@@ -4,15 +4,17 @@
 
 use std::{net::SocketAddr, sync::Arc};
 
-use assay_api::{NewPublication, Problem, PublicResult, PublishedAt, RECEIPT_FILE};
+use assay_api::{
+    NewPublication, Problem, PublicResult, PublishedAt, RECEIPT_FILE,
+    lookup::{SequenceFound, SequenceSearch, proof_path, search_path},
+};
 use assay_dataflow::JobId;
 use assay_ledger::{Action, Ledger, Publication};
 use assay_website::text::check_publication;
 use axum::{
     Extension, Json,
-    body::Body,
     extract::{ConnectInfo, Path, Query, State},
-    http::header,
+    http::{HeaderMap, header},
     response::{IntoResponse, Response},
 };
 use serde::Deserialize;
@@ -89,9 +91,10 @@ pub async fn receipt(
     Extension(results): Results,
     ConnectInfo(from): ConnectInfo<SocketAddr>,
     Path(id): Path<String>,
+    request: HeaderMap,
 ) -> Result<Response, Problem> {
     let (ledger, id) = published(&shared, &id).await?;
-    Ok(attachment(RECEIPT_FILE, results.download(&ledger, id, Wanted::Receipt, from.ip()).await?))
+    Ok(attachment(RECEIPT_FILE, results.download(&ledger, id, Wanted::Receipt, from.ip(), &request).await?))
 }
 
 /// Download a whole published result with its receipt, as a tar archive of the folder that `assay result verify` checks.
@@ -102,9 +105,13 @@ pub async fn archive(
     Extension(results): Results,
     ConnectInfo(from): ConnectInfo<SocketAddr>,
     Path(id): Path<String>,
+    request: HeaderMap,
 ) -> Result<Response, Problem> {
     let (ledger, id) = published(&shared, &id).await?;
-    Ok(attachment(&format!("{id}.tar"), results.download(&ledger, id, Wanted::Archive, from.ip()).await?))
+    Ok(attachment(
+        &format!("{id}.tar"),
+        results.download(&ledger, id, Wanted::Archive, from.ip(), &request).await?,
+    ))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -124,10 +131,54 @@ pub async fn file(
     ConnectInfo(from): ConnectInfo<SocketAddr>,
     Path(id): Path<String>,
     Query(FileQuery { path }): Query<FileQuery>,
+    request: HeaderMap,
 ) -> Result<Response, Problem> {
     let (ledger, id) = published(&shared, &id).await?;
-    let body = results.download(&ledger, id, Wanted::File(&path), from.ip()).await?;
+    let body = results.download(&ledger, id, Wanted::File(&path), from.ip(), &request).await?;
     Ok(attachment(path.rsplit('/').next().unwrap_or_default(), body))
+}
+
+/// Get a published result's signed receipt without its list of files. A proof is checked against the root in it.
+#[utoipa::path(get, path = "/v1/public/results/{id}/receipt", tag = "public", security(()),
+    params(("id" = String, Path)), responses((status = OK)))]
+pub async fn short_receipt(
+    State(shared): Api,
+    Extension(results): Results,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    Path(id): Path<String>,
+    request: HeaderMap,
+) -> Result<Response, Problem> {
+    let (ledger, id) = published(&shared, &id).await?;
+    Ok(attachment("receipt", results.download(&ledger, id, Wanted::ShortReceipt, from.ip(), &request).await?))
+}
+
+/// Get some buckets of a published k-mer result, with the hashes that prove them. `assay result query URL` uses it.
+#[utoipa::path(post, path = "/v1/public/results/{id}/proof", tag = "public", security(()),
+    params(("id" = String, Path)), request_body = Vec<u32>, responses((status = OK)))]
+pub async fn proof(
+    State(shared): Api,
+    Extension(results): Results,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    Path(id): Path<String>,
+    Json(buckets): Json<Vec<u32>>,
+) -> Result<Response, Problem> {
+    let (ledger, id) = published(&shared, &id).await?;
+    Ok(attachment("proof", results.look_up(&ledger, id, proof_path(id), &buckets, from.ip()).await?))
+}
+
+/// Find how much of some sequences a published k-mer result has. The answer comes with no proof.
+#[utoipa::path(post, path = "/v1/public/results/{id}/search", tag = "public", security(()),
+    params(("id" = String, Path)), responses((status = OK, body = Vec<SequenceFound>)))]
+pub async fn search(
+    State(shared): Api,
+    Extension(results): Results,
+    ConnectInfo(from): ConnectInfo<SocketAddr>,
+    Path(id): Path<String>,
+    Json(search): Json<SequenceSearch>,
+) -> Result<impl IntoResponse, Problem> {
+    let (ledger, id) = published(&shared, &id).await?;
+    let found = results.look_up(&ledger, id, search_path(id), &search, from.ip()).await?;
+    Ok(([(header::CONTENT_TYPE, "application/json"), (header::X_CONTENT_TYPE_OPTIONS, "nosniff")], found))
 }
 
 /// Takes only a whole id, since a name or a prefix would let a stranger probe for other jobs. The read is linearizable, so
@@ -140,7 +191,7 @@ async fn published(shared: &Shared, id: &str) -> Result<(Ledger, JobId), Problem
 
 /// A submitter's kernel chose these bytes, and this origin also has the dashboard's tokens. So a browser must save them,
 /// and never run them.
-fn attachment(name: &str, body: Body) -> Response {
+fn attachment(name: &str, body: impl IntoResponse) -> Response {
     let name = name.replace(|c: char| !c.is_ascii_alphanumeric() && !".-_".contains(c), "_");
     let headers = [
         (header::CONTENT_TYPE, "application/octet-stream"),

@@ -3,40 +3,47 @@
 //! A stranger never gets a capability, or a notary's address. The bytes pass through the coordinator, because only it has
 //! a certificate that browsers trust, and so that one place can limit their rate and cut them off.
 
+mod archive;
+mod download;
+mod lookups;
 mod queue;
+mod range;
 mod slots;
 
 use std::{
     collections::HashMap,
-    io,
     net::IpAddr,
-    path::Path,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use assay_api::{
-    Cause, Problem, RECEIPT_FILE,
+    Cause, Problem,
+    lookup::INDEXING,
     notary::{FOR_COORDINATORS_PATH, file_path},
 };
-use assay_commitment::PieceRef;
+use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{JobId, Listing};
 use assay_https::{Client, ClientOptions};
 use assay_ledger::Ledger;
 use assay_limits::RateLimiter;
 use assay_liveness::LEASE;
-use assay_protocol::Access;
+use assay_protocol::{Access, Peer};
 use assay_website::ResultContents;
 use axum::{
     body::{Body, to_bytes},
-    http::{Request, header::AUTHORIZATION},
+    http::{
+        Method, Request,
+        header::{AUTHORIZATION, CONTENT_TYPE},
+    },
 };
 use bytes::Bytes;
-use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
-use tokio::{sync::mpsc, task::spawn_blocking, time::timeout};
+use tokio::{task::spawn_blocking, time::timeout};
 
+pub(crate) use self::download::Wanted;
 use self::{
+    archive::Archive,
     queue::{OpeningQueue, Turn},
     slots::{Slot, Slots},
 };
@@ -45,11 +52,6 @@ use crate::shared::Shared;
 
 /// For all strangers at one coordinator together: 50 Mbit/s. Five coordinators take 2.5% of a 10 Gbit/s link.
 const BYTES_PER_SECOND: u64 = 6_250_000;
-/// Downloads take turns at the rate limiter in pieces of at most this size.
-const TURN_BYTES_MAX: usize = 64 << 10;
-/// A socket may take nothing until its reader has read a megabyte, so this allows for readers down to about 100 kbit/s.
-const STALL_MAX: Duration = Duration::from_secs(120);
-const TAR_BLOCK_BYTES: u64 = 512;
 /// Notaries share their downloads between tokens, and count all strangers as one of this name.
 const STRANGERS: &str = "(the public)";
 
@@ -69,22 +71,16 @@ pub(crate) struct PublishedResults {
     /// What its page shows of each published result that has ever been opened. That is a few hundred rows.
     contents: Mutex<HashMap<JobId, Arc<ResultContents>>>,
     queue: OpeningQueue,
+    lookups: OpeningQueue,
 }
 
 /// What is worked out once for a result. At full size it takes about 100 MB.
 struct OpenResult {
     contents: Arc<ResultContents>,
-    listing: Listing,
-    /// The contents of `receipt.json`.
-    receipt: Bytes,
-}
-
-/// What a stranger may download of a result.
-pub(crate) enum Wanted<'a> {
-    Receipt,
-    Archive,
-    /// By its path in the result.
-    File(&'a str),
+    archive: Archive,
+    short_receipt: Bytes,
+    /// The hash of the receipt, which changes when the grid's key does.
+    version: Hash,
 }
 
 impl PublishedResults {
@@ -96,6 +92,7 @@ impl PublishedResults {
             opened: Mutex::default(),
             contents: Mutex::default(),
             queue: OpeningQueue::default(),
+            lookups: OpeningQueue::default(),
             shared,
         }
     }
@@ -140,7 +137,7 @@ impl PublishedResults {
         };
         // Paid for like a download, or asking for two results in turn would drain the notaries at full speed.
         self.limiter.take(name.bytes as usize).await;
-        let reading = to_bytes(self.read(id, name).await?, name.bytes as usize);
+        let reading = to_bytes(self.read(id, &file_path(id, name), LEASE).await?, name.bytes as usize);
         let bytes = timeout(LEASE, reading).await.map_err(unreadable)?.map_err(unreadable)?;
         let (results, ledger) = (self.clone(), ledger.clone());
         // The turn goes with the work, so a caller that hangs up cannot make it start again.
@@ -150,11 +147,14 @@ impl PublishedResults {
             let listing = listing.ok_or_else(|| unreadable("the listing does not match its hash"))?;
             let mut signed =
                 signed_receipt(&results.shared, &ledger, ledger.job(id).ok_or_else(not_published)?)?;
+            let short_receipt = serde_json::to_vec(&signed).expect("a receipt always serializes").into();
             signed.files = listing.files().to_vec();
+            let receipt = Bytes::from(signed.encode());
             let result = Arc::new(OpenResult {
                 contents: ResultContents::of(&signed).into(),
-                listing,
-                receipt: signed.encode().into(),
+                short_receipt,
+                version: Hash::of(&receipt),
+                archive: Archive::new(id, listing, receipt).map_err(unreadable)?,
             });
             results.opened.lock().unwrap().insert(id, result.clone());
             let mut contents = results.contents.lock().unwrap();
@@ -165,58 +165,49 @@ impl PublishedResults {
         opening.await.map_err(unreadable)?
     }
 
-    /// A failure after the first byte cuts the connection, so nobody takes a short download for a whole one.
-    pub async fn download(
-        self: Arc<Self>,
-        ledger: &Ledger,
-        job: JobId,
-        wanted: Wanted<'_>,
-        from: IpAddr,
-    ) -> Result<Body, Problem> {
+    fn slot(&self, from: IpAddr) -> Result<Slot, Problem> {
         let busy = || Cause::Unavailable.because("too many downloads are under way; try again in a moment");
-        let slot = self.slots.take(from).ok_or_else(busy)?;
-        let result = self.result(ledger, job, from).await?;
-        let source = match wanted {
-            Wanted::Receipt => Some(result.receipt.clone().into()),
-            Wanted::Archive => None,
-            Wanted::File(path) => {
-                let files = result.listing.files();
-                let at = files.binary_search_by(|file| file.path.as_str().cmp(path));
-                let at = at.map_err(|_| Cause::NotFound.because("the result has no such file"))?;
-                Some(self.read(job, files[at].piece).await?)
-            }
-        };
-        let (out, mut chunks) = mpsc::channel(1);
-        let download = Download { results: self, job, result, out, _slot: slot };
-        let sending = tokio::spawn(async move {
-            match source {
-                Some(body) => download.copy(body).await,
-                None => download.send_archive().await,
-            }
-        });
-        let failure = stream::once(sending).filter_map(async |ended| match ended {
-            Ok(sent) => sent.err().map(Err),
-            Err(panic) => Some(Err(io::Error::other(panic))),
-        });
-        Ok(Body::from_stream(stream::poll_fn(move |waker| chunks.poll_recv(waker)).map(Ok).chain(failure)))
+        self.slots.take(from).ok_or_else(busy)
     }
 
-    /// Asks the notaries in a random order, those that have a session first.
-    async fn read(&self, job: JobId, piece: PieceRef) -> Result<Body, Problem> {
-        let capability = admission(&self.shared, job, Access::Download, STRANGERS.into())?.capability;
-        let mut notaries: Vec<_> = self.shared.config.roster.notaries.iter().collect();
+    fn peers(&self) -> Vec<&Peer> {
+        self.shared.config.roster.notaries.iter().map(|notary| &notary.peer).collect()
+    }
+
+    /// Asks the notaries in a random order.
+    async fn read(&self, job: JobId, path: &str, patience: Duration) -> Result<Body, Problem> {
+        let mut notaries = self.peers();
         notaries.shuffle(&mut rand::rng());
+        self.ask(notaries, job, path, None, patience).await
+    }
+
+    /// Asks one notary after another, those that have a session first. With `json`, the request is a `POST`.
+    async fn ask(
+        &self,
+        mut notaries: Vec<&Peer>,
+        job: JobId,
+        path: &str,
+        json: Option<Bytes>,
+        patience: Duration,
+    ) -> Result<Body, Problem> {
+        let capability = admission(&self.shared, job, Access::Download, STRANGERS.into())?.capability;
         let view = self.shared.view();
-        notaries.sort_by_key(|notary| !view.notaries.contains(&notary.peer.id));
+        notaries.sort_by_key(|notary| !view.notaries.contains(&notary.id));
         let mut last_failure = String::new();
         for notary in notaries {
-            let request = Request::get(format!("{FOR_COORDINATORS_PATH}{}", file_path(job, piece)))
+            let request = Request::builder()
+                .method(if json.is_some() { Method::POST } else { Method::GET })
+                .uri(format!("{FOR_COORDINATORS_PATH}{path}"))
                 .header(AUTHORIZATION, format!("Bearer {capability}"))
-                .body(Body::empty())
+                .header(CONTENT_TYPE, "application/json")
+                .body(json.clone().unwrap_or_default().into())
                 .expect("our paths and capabilities are valid");
-            last_failure = match timeout(LEASE, self.notaries.send(&notary.peer, request)).await {
+            last_failure = match timeout(patience, self.notaries.send(notary, request)).await {
                 Ok(Ok(response)) => return Ok(response.into_body()),
-                Ok(Err(why)) => why.to_string(),
+                Ok(Err(why)) => match for_the_stranger(&why) {
+                    Some(problem) => return Err(problem),
+                    None => why.to_string(),
+                },
                 Err(silence) => silence.to_string(),
             };
         }
@@ -224,61 +215,15 @@ impl PublishedResults {
     }
 }
 
+/// A notary's refusal, if asking another would not help.
+fn for_the_stranger(failure: &assay_https::Error) -> Option<Problem> {
+    let assay_https::Error::Refused { why, .. } = failure else { return None };
+    let problem: Problem = serde_json::from_str(why).ok()?;
+    (problem.cause == Cause::Invalid || problem.message.starts_with(INDEXING)).then_some(problem)
+}
+
 /// The reason may name the grid's hosts, so it goes only to the log.
 fn unreadable(why: impl std::fmt::Display) -> Problem {
     tracing::debug!("cannot read a published result: {why}");
     Cause::Unavailable.because("the grid's storage is not answering; try again in a moment")
-}
-
-/// One download. It runs as a task of its own, so that it ends, and frees its slot, even if the stranger stops reading.
-struct Download {
-    results: Arc<PublishedResults>,
-    job: JobId,
-    result: Arc<OpenResult>,
-    out: mpsc::Sender<Bytes>,
-    _slot: Slot,
-}
-
-impl Download {
-    async fn send_archive(&self) -> io::Result<()> {
-        let receipt = &self.result.receipt;
-        self.send_entry(RECEIPT_FILE, receipt.len() as u64, receipt.clone().into()).await?;
-        for file in self.result.listing.files() {
-            let body = self.results.read(self.job, file.piece).await.map_err(io::Error::other)?;
-            self.send_entry(&file.path, file.piece.bytes, body).await?;
-        }
-        self.send(vec![0; 2 * TAR_BLOCK_BYTES as usize].into()).await
-    }
-
-    async fn send_entry(&self, path: &str, bytes: u64, body: Body) -> io::Result<()> {
-        let (mut header, mut headers) = (tar::Header::new_gnu(), tar::Builder::new(Vec::new()));
-        header.set_size(bytes);
-        header.set_mode(0o644);
-        headers.append_data(&mut header, Path::new(&self.job.to_string()).join(path), io::empty())?;
-        self.send(std::mem::take(headers.get_mut()).into()).await?;
-        self.copy(body).await?;
-        self.send(vec![0; (bytes.next_multiple_of(TAR_BLOCK_BYTES) - bytes) as usize].into()).await
-    }
-
-    async fn copy(&self, body: Body) -> io::Result<()> {
-        let mut chunks = body.into_data_stream();
-        while let Some(chunk) = timeout(LEASE, chunks.next()).await? {
-            self.send(chunk.map_err(io::Error::other)?).await?;
-        }
-        Ok(())
-    }
-
-    async fn send(&self, bytes: Bytes) -> io::Result<()> {
-        for turn in bytes.chunks(TURN_BYTES_MAX) {
-            self.results.limiter.take(turn.len()).await;
-            if self.results.shared.replica.peek(|ledger| ledger.published(self.job).is_none()) {
-                return Err(io::Error::other(not_published()));
-            }
-            // A copy, so that a connection that has stalled does not keep a whole receipt in memory.
-            timeout(STALL_MAX, self.out.send(Bytes::copy_from_slice(turn)))
-                .await?
-                .map_err(io::Error::other)?;
-        }
-        Ok(())
-    }
 }

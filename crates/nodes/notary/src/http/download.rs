@@ -1,7 +1,7 @@
 //! Sending result files to a client. If a file cannot be read partway through a response, the connection is cut, so the
 //! client never takes a short or padded file for a whole one.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use assay_api::{Cause, Problem, notary::BATCH_FILES_MAX};
 use assay_commitment::PieceRef;
@@ -9,17 +9,18 @@ use assay_dataflow::JobId;
 use assay_store::{Kind, Object};
 use axum::{
     Json,
-    extract::{Path, State, rejection::JsonRejection},
+    extract::{Path, Query, State, rejection::JsonRejection},
     http::header,
     response::{IntoResponse, Response},
 };
+use bytes::Bytes;
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
+    FutureExt, Stream, StreamExt, TryStreamExt,
     future::{self, BoxFuture},
     stream,
 };
 
-use super::{Downloading, NotaryApi, PieceInPath, invalid};
+use super::{Downloading, NotaryApi, PieceInPath, download_slots::DownloadSlot, invalid};
 use crate::{error::Error, notary::Notary};
 
 /// Small files are read ahead, since their cost is all waiting. That holds 1 MiB for each download.
@@ -32,6 +33,37 @@ pub async fn one(
     PieceInPath(name): PieceInPath,
 ) -> Result<Response, Problem> {
     send(&api, downloading, vec![name]).await
+}
+
+/// A damaged copy shows only at its end. Whoever resumes a download keeps what came before, and has no hash to check it with,
+/// so the file is read through first.
+pub async fn range(
+    State(api): State<Arc<NotaryApi>>,
+    Downloading { job, reader }: Downloading,
+    PieceInPath(name): PieceInPath,
+    Query(wanted): Query<Range<u64>>,
+) -> Result<Response, Problem> {
+    if wanted.is_empty() || wanted.end > name.bytes {
+        return Err(invalid("the file has no such range"));
+    }
+    let slot = api.downloads.queue(reader).await?;
+    let read = async || Ok::<_, Error>(open(&api.notary, job, name).await?.chunks.err_into::<Error>());
+    if name.bytes > SMALL_BYTES_MAX {
+        read().await?.try_for_each(|_| future::ok(())).await?;
+    }
+    let mut offset = 0;
+    let within_range = move |chunk: Bytes| {
+        let start = wanted.start.saturating_sub(offset).min(chunk.len() as u64);
+        let end = wanted.end.checked_sub(offset)?.min(chunk.len() as u64);
+        offset += chunk.len() as u64;
+        Some(chunk.slice(start as usize..end as usize))
+    };
+    let mut chunks = (read().await?.map_ok(within_range))
+        .try_take_while(|chunk| future::ok(chunk.is_some()))
+        .try_filter_map(|chunk| future::ok(chunk.filter(|chunk| !chunk.is_empty())));
+    // The reply begins once its first byte has been reached, so that it does not seem to stall.
+    let first = chunks.try_next().await?;
+    Ok(respond(&api, slot, stream::iter(first.map(Ok)).chain(chunks)))
 }
 
 pub async fn many(
@@ -74,10 +106,18 @@ async fn send(
     let first = files.try_next().await?;
     let chunks =
         stream::iter(first.map(Ok)).chain(files).map_ok(|file| file.chunks.err_into::<Error>()).try_flatten();
+    Ok(respond(api, slot, chunks))
+}
+
+pub(super) fn respond(
+    api: &NotaryApi,
+    slot: DownloadSlot,
+    chunks: impl Stream<Item = Result<Bytes, Error>> + Send + 'static,
+) -> Response {
     let sent = api.notary.metrics.download_bytes.clone();
     let chunks =
         api.notary.store.link.up.pace(chunks).inspect_ok(move |chunk| _ = sent.inc_by(chunk.len() as u64));
-    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], slot.send(chunks.boxed())).into_response())
+    ([(header::CONTENT_TYPE, "application/octet-stream")], slot.send(chunks.boxed())).into_response()
 }
 
 /// Reads a small file now, and leaves a large one to be opened when its turn comes.

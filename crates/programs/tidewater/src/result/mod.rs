@@ -3,7 +3,7 @@
 mod export;
 mod gfa;
 pub mod junctions;
-mod query;
+pub mod query;
 pub mod tree;
 
 use std::{
@@ -17,7 +17,6 @@ use assay_program::{Fault, Scratch, Workspace};
 #[cfg(feature = "lab")]
 pub use export::export_shard;
 pub use export::{Export, export};
-pub use query::{query, query_checking};
 
 use self::tree::MerkleForest;
 use crate::{

@@ -1,101 +1,93 @@
-//! Looking up the counts of single k-mers, without reading the whole graph.
+//! Looking up k-mers and sequences, without reading the whole graph.
 //!
-//! A k-mer is stored in the bucket of each of its two junctions, and every shard's header names its range of buckets.
-//! So a lookup is a binary search over the headers, and then a scan of one shard.
+//! A k-mer is stored in the bucket of each of its two junctions, which follow from its bases. A [`Search`] turns text into
+//! a [`Lookup`] of some buckets. That is answered by a [`LocalGraph`], or by proofs that a server writes with a
+//! [`GraphIndex`].
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs::File,
-    io::{self, BufReader},
-    path::{Path, PathBuf},
+mod folder;
+mod index;
+mod lookup;
+pub(crate) mod proof;
+mod sequences;
+
+use std::path::Path;
+
+pub use self::{
+    folder::LocalGraph,
+    index::{GraphIndex, ShardIndex},
+    lookup::Lookup,
+    proof::ProofPlan,
+    sequences::Coverage,
 };
+use crate::{Error, Params};
 
-use assay_program::Fault;
+/// The bases, and IUPAC's letters for one that is uncertain.
+const LETTERS: &[u8] = b"ACGTNRYSWKMBDHV";
 
-use super::{ResultFolder, at};
-use crate::{
-    Error,
-    format::{
-        block::{BlockReader, KmerClass},
-        require,
-        shard::ShardHeader,
-    },
-    kmer::{Geometry, dna},
-};
-
-/// The count of each of `kmers` in the result in a folder, or 0 for one that is not solid. Either strand may be given.
-///
-/// The folder may hold only some of the shards. A k-mer whose shard is absent is an error, and never a count of 0.
-pub fn query(result: &Path, kmers: &[impl AsRef<str>]) -> Result<Vec<u64>, Error> {
-    query_checking(result, kmers, |_| Ok(()))
+/// [`Search::counts`] in the result in a folder, whose shards are not checked.
+pub fn query(result: &Path, sequences: &[impl AsRef<str>]) -> Result<Vec<u64>, Error> {
+    let graph = LocalGraph::open(result)?;
+    Search::new(graph.params(), |lookup| graph.answer(lookup, |_| Ok(()))).counts(sequences)
 }
 
-/// As [`query`], but shows `check` each shard before a count is taken from it. A shard has no checksum of its own.
-pub fn query_checking(
-    result: &Path,
-    kmers: &[impl AsRef<str>],
-    check: impl Fn(&Path) -> io::Result<()>,
-) -> Result<Vec<u64>, Error> {
-    let folder = ResultFolder::open(result)?;
-    let (geometry, shards) = (Geometry::new(folder.params.k), folder.shards()?);
-    let canonical =
-        kmers.iter().map(|text| parse(text.as_ref(), geometry.k)).collect::<Result<Vec<_>, _>>()?;
-    let mut counts: BTreeMap<u64, u64> = canonical.iter().map(|&kmer| (kmer, 0)).collect();
-    let mut buckets: BTreeSet<u32> = canonical.iter().map(|&kmer| geometry.bucket_of_kmer(kmer)).collect();
-    while let Some(&bucket) = buckets.first() {
-        let shard = find_shard(&shards, bucket)?.ok_or_else(|| Error::ShardAbsent(folder.graph.clone()))?;
-        at(shard, |path| Ok(check(path)?))?;
-        at(shard, |path| folder.scan(path, &mut buckets, &mut counts))?;
+/// Queries of one result, wherever it is.
+pub struct Search<F> {
+    params: Params,
+    answer: F,
+}
+
+impl<E: From<Error>, F: FnMut(&mut Lookup) -> Result<(), E>> Search<F> {
+    /// `answer` must leave no bucket of a look-up unanswered.
+    pub fn new(params: Params, answer: F) -> Self {
+        Self { params, answer }
     }
-    Ok(canonical.iter().map(|kmer| counts[kmer]).collect())
-}
 
-/// Returns the canonical strand.
-fn parse(text: &str, k: u32) -> Result<u64, Error> {
-    let code = |letter: u8| b"ACGT".iter().position(|&base| base == letter.to_ascii_uppercase());
-    let bases = text.bytes().rev().try_fold(0, |bases, letter| Some(bases << 2 | code(letter)? as u64));
-    let bases = bases.filter(|_| text.len() == k as usize);
-    bases.map(|bases| dna::canonical(bases, k)).ok_or_else(|| Error::NotAKmer { text: text.into(), k })
-}
-
-/// The one of the sorted `shards` that holds `bucket`.
-fn find_shard(mut shards: &[PathBuf], bucket: u32) -> Result<Option<&PathBuf>, Error> {
-    while let (before, [middle, after @ ..]) = shards.split_at(shards.len() / 2) {
-        let held = at(middle, |path| ShardHeader::read(&mut BufReader::new(File::open(path)?)))?.buckets;
-        if held.contains(&bucket) {
-            return Ok(Some(middle));
+    /// The count of each k-mer of each sequence, from either strand. It is 0 for one that is not solid, and so for one with
+    /// an `N`, since counting skips those.
+    pub fn counts(&mut self, sequences: &[impl AsRef<str>]) -> Result<Vec<u64>, E> {
+        let k = self.params.k;
+        let mut kmers = Vec::new();
+        for text in sequences.iter().map(AsRef::as_ref) {
+            if text.len() < k as usize
+                || !text.bytes().all(|letter| LETTERS.contains(&letter.to_ascii_uppercase()))
+            {
+                return Err(Error::NotAKmer { text: text.into(), k }.into());
+            }
+            let mut window = KmerWindow::new(k);
+            kmers.extend(text.bytes().map(|letter| window.push(letter)).skip(k as usize - 1));
         }
-        shards = if bucket < held.start { before } else { after };
+        let mut counts = self.look_up(&Vec::from_iter(kmers.iter().flatten().copied()))?.into_iter();
+        Ok(kmers.iter().map(|kmer| kmer.and_then(|_| counts.next()).unwrap_or(0)).collect())
     }
-    Ok(None)
+
+    fn look_up(&mut self, kmers: &[u64]) -> Result<Vec<u64>, E> {
+        let mut lookup = Lookup::new(self.params, kmers);
+        (self.answer)(&mut lookup)?;
+        Ok(lookup.counts())
+    }
 }
 
-impl ResultFolder {
-    /// Removes this shard's buckets from `buckets`, and fills in those of `counts` that it finds in them.
-    fn scan(
-        &self,
-        shard: &Path,
-        buckets: &mut BTreeSet<u32>,
-        counts: &mut BTreeMap<u64, u64>,
-    ) -> Result<(), Fault> {
-        let mut file = BufReader::new(File::open(shard)?);
-        let (header, geometry) = (ShardHeader::read(&mut file)?, Geometry::new(self.params.k));
-        require(header.params == self.params, "its parameters are not the summary's")?;
-        let wanted: BTreeSet<u32> = buckets.extract_if(header.buckets.clone(), |_| true).collect();
-        let mut blocks = BlockReader::new(file, header.buckets, header.params, KmerClass::Solid)?;
-        while let Some(block) = blocks.next(&[])? {
-            if Some(&block.bucket) > wanted.last() {
-                return Ok(());
-            }
-            if !wanted.contains(&block.bucket) {
-                continue;
-            }
-            let kmers = block.paths.paths.iter().flat_map(|path| path.kmers(geometry));
-            for (kmer, &count) in kmers.zip(&block.paths.counts) {
-                let kmer = dna::canonical(kmer.bases(block.bucket, geometry), geometry.k);
-                counts.entry(kmer).and_modify(|found| *found = count);
-            }
-        }
-        blocks.finish()
+/// The last k letters of a sequence.
+struct KmerWindow {
+    k: u32,
+    bases: u64,
+    /// How many of the last letters are bases, up to k.
+    filled: u32,
+}
+
+impl KmerWindow {
+    fn new(k: u32) -> Self {
+        Self { k, bases: 0, filled: 0 }
+    }
+
+    /// The k-mer that ends with this letter, if there is one.
+    fn push(&mut self, letter: u8) -> Option<u64> {
+        let Some(base) = b"ACGT".iter().position(|&base| base == letter.to_ascii_uppercase()) else {
+            self.filled = 0;
+            return None;
+        };
+        self.bases = self.bases >> 2 | (base as u64) << (2 * self.k - 2);
+        self.filled = self.k.min(self.filled + 1);
+        (self.filled == self.k).then_some(self.bases)
     }
 }

@@ -53,8 +53,14 @@ impl MerkleForest {
     }
 
     /// For the range of all buckets, this is one tree, or none if the graph is empty.
-    pub fn finish(mut self) -> Vec<(u32, Hash)> {
-        self.join_before(self.buckets.end);
+    pub fn finish(self) -> Vec<(u32, Hash)> {
+        let end = self.buckets.end;
+        self.finish_before(end)
+    }
+
+    /// As [`finish`](Self::finish), had the range ended at `bucket`.
+    pub fn finish_before(mut self, bucket: u32) -> Vec<(u32, Hash)> {
+        self.join_before(bucket);
         self.subtrees
     }
 

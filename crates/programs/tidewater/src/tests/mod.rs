@@ -6,6 +6,7 @@ mod hostile;
 mod hostile_numbers;
 mod input;
 mod limits;
+mod lookups;
 mod naive;
 mod other_tools;
 mod plans;

@@ -5,6 +5,7 @@
 
 use std::{
     collections::HashMap,
+    convert::Infallible,
     net::IpAddr,
     sync::{Arc, Mutex, Weak},
 };
@@ -36,6 +37,12 @@ impl OpeningQueue {
         }
         let _head = self.head.clone().lock_owned().await;
         cached().ok_or(Turn { _head, _place })
+    }
+
+    /// Waits for a turn at work whose outcome is never cached.
+    pub async fn turn(&self, from: IpAddr) -> Turn {
+        let Err(turn) = self.wait(from, || None::<Infallible>).await;
+        turn
     }
 
     fn place_of(&self, network: IpAddr) -> Arc<sync::Mutex<()>> {

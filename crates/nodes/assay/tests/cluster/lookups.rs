@@ -1,0 +1,176 @@
+//! Looking up sequences in a result that stays on the grid, and resuming its downloads.
+
+use std::{collections::HashMap, process::Command};
+
+use assay_lab::{Role, waiting::block_on};
+use reqwest::header::HeaderMap;
+use serde_json::json;
+
+use super::*;
+use crate::{
+    pipelines::Words,
+    public::{browser, run, stranger},
+};
+
+/// A published result, and a gene of which it has about half.
+struct Study {
+    cluster: Cluster,
+    folder: PathBuf,
+    page: String,
+    api: String,
+    gene: String,
+}
+
+impl Study {
+    fn new(flags: &str) -> Self {
+        let cluster = cluster(flags);
+        let reads = Reads::new("1M", 1);
+        let job = reads.submit(&cluster, "--wait --name estuary --reducers 2 --graph-tasks 6");
+        let page = run(&cluster, "job publish estuary").trim().to_string();
+        Self {
+            folder: fetch(&cluster, job),
+            api: page.replace("/results/", "/v1/public/results/"),
+            page,
+            gene: fs::read_to_string(&reads.file)
+                .unwrap()
+                .lines()
+                .skip(1)
+                .step_by(4)
+                .take(7)
+                .chain(["NACGT"])
+                .collect(),
+            cluster,
+        }
+    }
+
+    /// The gene's k-mers and their counts, from an export.
+    fn truth(&self) -> Vec<(&str, u64)> {
+        let exported = assay().command(["result", "export", "kmers"]).arg(&self.folder).succeed().unwrap();
+        let counts: HashMap<_, _> = exported.lines().flat_map(|line| line.split_once('\t')).collect();
+        let count = |kmer: &str| {
+            let complement = |base| "TGCAN".chars().nth("ACGTN".find(base).unwrap()).unwrap();
+            let mirror: String = kmer.chars().rev().map(complement).collect();
+            counts.get(kmer.min(&mirror)).map_or(0, |count| count.parse().unwrap())
+        };
+        (31..=self.gene.len()).map(|end| &self.gene[end - 31..end]).map(|kmer| (kmer, count(kmer))).collect()
+    }
+
+    fn get(&self, route: &str, headers: &[(&str, &str)]) -> (u16, HeaderMap, Vec<u8>) {
+        block_on(async {
+            let request = stranger(1).get(format!("{}{route}", self.api));
+            let request = headers.iter().fold(request, |request, &(name, value)| request.header(name, value));
+            let response = request.send().await.unwrap();
+            (response.status().as_u16(), response.headers().clone(), response.bytes().await.unwrap().into())
+        })
+    }
+}
+
+fn post(url: String, body: serde_json::Value) -> u16 {
+    block_on(async { stranger(1).post(url).json(&body).send().await.unwrap().status().as_u16() })
+}
+
+#[test]
+fn a_gene_has_the_same_counts_in_a_folder_in_a_job_at_a_url_and_on_the_page() {
+    let mut study = Study::new("--coordinators 1 --notaries 3 --workers 2");
+    let truth = study.truth();
+    let lines: Vec<_> = truth.iter().map(|(kmer, count)| format!("{kmer}\t{count}")).collect();
+    let mut counts: Vec<_> =
+        truth.iter().filter(|(kmer, _)| !kmer.contains('N')).map(|&(_, count)| count).collect();
+    counts.sort();
+    let solid = counts.iter().filter(|&&count| count > 0).count();
+    assert!(solid > 100 && solid < counts.len() - 100);
+    let median = counts[counts.len() / 2];
+    let fasta = study.cluster.dir().join("gene.fa");
+    fs::write(&fasta, format!(">amoA ammonia monooxygenase\n{}\n", study.gene)).unwrap();
+
+    let script = format!(
+        "const form = await until(() => document.querySelector('#search:not([hidden]) form'));
+        form.elements.text.value = '><b>amoA</b>\\n{}';
+        form.querySelector('button').click();
+        await until(() => document.querySelector('#found td'));
+        return [...document.querySelectorAll('#found td')].map((cell) => cell.textContent.split(' ')[0].replace(',', ''))
+            .concat(document.documentElement.scrollWidth);",
+        study.gene
+    );
+    let shown = json!(["<b>amoA</b>", counts.len().to_string(), solid.to_string(), median.to_string(), 390]);
+    assert_eq!(browser(&study.page, &script), shown);
+
+    // One of them is the notary that has the index.
+    for notary in study.cluster.names(Role::Notary) {
+        study.cluster.kill(&notary);
+        for result in [study.folder.to_str().unwrap(), "job:estuary", &study.page] {
+            let query = || study.cluster.command(["result", "query", result]);
+            assert!(query().arg(&study.gene).succeed().unwrap().lines().eq(&lines), "{result}");
+            let row = query().arg("--fasta").arg(&fasta).succeed().unwrap();
+            assert_eq!(row.trim(), format!("amoA\t{}\t{solid}\t{median}", counts.len()));
+        }
+        study.cluster.restart(&notary).unwrap();
+        study.cluster.await_trusted().unwrap();
+    }
+}
+
+#[test]
+fn look_ups_that_cannot_be_answered_or_trusted_are_refused() {
+    let study = Study::new("--coordinators 1 --notaries 1 --workers 2");
+    let refusal = |result: &str, flags: &[&str]| {
+        let query = study.cluster.command(["result", "query", result, &study.gene]).args(flags).succeed();
+        query.unwrap_err().to_string()
+    };
+    let other_key = &study.cluster.manifest().nodes[0].id.to_string();
+    for result in ["job:estuary", &study.page] {
+        assert!(refusal(result, &["--grid-key", other_key]).contains("not by the pinned key"));
+    }
+    assert!(refusal(&study.cluster.manifest().api[0], &[]).contains("not the page of a published result"));
+
+    for buckets in [json!([]), json!([5, 4]), json!([1 << 21]), json!(Vec::from_iter(0..5000))] {
+        assert_eq!(post(format!("{}/proof", study.api), buckets), 400);
+    }
+    assert_eq!(post(format!("{}/search", study.api), json!({ "text": "A".repeat(20_001) })), 400);
+
+    let words = study.cluster.submit(Words::new().args("--wait")).unwrap();
+    let page = run(&study.cluster, &format!("job publish {words}")).trim().to_string();
+    for result in [&format!("job:{words}"), &page] {
+        assert!(refusal(result, &[]).contains("a user's pipeline"));
+    }
+    assert_eq!(
+        post(page.replace("/results/", "/v1/public/results/") + "/search", json!({ "text": "A" })),
+        409
+    );
+
+    run(&study.cluster, "job unpublish estuary");
+    assert!(refusal(&study.page, &[]).contains("no such published result"));
+    assert_eq!(post(format!("{}/proof", study.api), json!([4])), 404);
+    assert_eq!(post(format!("{}/search", study.api), json!({ "text": study.gene })), 404);
+}
+
+#[test]
+fn every_public_download_resumes_at_any_offset() {
+    let study = Study::new("--coordinators 1 --notaries 1 --workers 2");
+    for route in ["/result.tar", "/receipt.json", "/file?path=graph/0000001.shard"] {
+        let (_, headers, whole) = study.get(route, &[]);
+        let version = headers["etag"].to_str().unwrap();
+        let total = whole.len();
+        for (start, end) in
+            [(0, 1), (511, 513), (total / 3, total - 1025), (total / 2, total), (total - 1, total)]
+        {
+            let range = format!("{start}-{}", end - 1);
+            let (status, headers, part) =
+                study.get(route, &[("range", &format!("bytes={range}")), ("if-range", version)]);
+            assert!(status == 206 && part == whole[start..end], "{route} {range}");
+            assert_eq!(headers["content-range"], format!("bytes {range}/{total}"));
+        }
+        let (status, _, body) = study.get(route, &[("range", "bytes=7-"), ("if-range", "\"older\"")]);
+        assert!(status == 200 && body == whole);
+        let (status, headers, _) = study.get(route, &[("range", &format!("bytes={total}-"))]);
+        assert!(status == 416 && headers["content-range"] == format!("bytes */{total}"));
+
+        let file = study.cluster.dir().join("download");
+        fs::write(&file, &whole[..total / 2]).unwrap();
+        let mut curl = Command::new("curl");
+        curl.args(["--noproxy", "*", "-fsC", "-", &format!("{}{route}", study.api), "-o"])
+            .arg(&file)
+            .succeed()
+            .unwrap();
+        assert!(fs::read(file).unwrap() == whole);
+    }
+}

@@ -1,0 +1,180 @@
+//! Looking up k-mers in a result that stays on the grid. Nothing is believed but the signed receipt, and proofs that lead
+//! to its root.
+
+use std::{path::Path, sync::Mutex, time::Duration};
+
+use anyhow::{Context, ensure};
+use assay_api::{
+    Cause, SignedReceipt,
+    lookup::{INDEXING, PROOF_BUCKETS_MAX, proof_path},
+};
+use assay_commitment::{Hash, NodeId};
+use assay_dataflow::JobId;
+use assay_liveness::{LEASE, backoff};
+use assay_tidewater::{Lookup, Params};
+use reqwest::{Method, RequestBuilder, Url};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Client,
+    client::public_http_client,
+    error::{RequestFailure, send},
+    notaries::{FirstChoice, NotaryPool, Purpose},
+};
+
+/// A proof ends with the bucket that takes it past 16 MB, so only a server that never stops sends this much.
+const REPLY_BYTES_MAX: usize = 1 << 30;
+/// A coordinator may wait this long for notaries that have frozen, before it asks one that works.
+const PUBLIC_SILENCE_MAX: Duration = LEASE.saturating_mul(3);
+
+/// A k-mer result on a grid, whose receipt has been checked.
+pub(crate) struct RemoteGraph {
+    pub params: Params,
+    root: Hash,
+    server: Server,
+}
+
+enum Server {
+    Notaries(NotaryPool, JobId),
+    /// With the URL of the result in the public API.
+    Public(reqwest::Client, Url),
+}
+
+impl RemoteGraph {
+    pub async fn of_job(client: &Client, job: &str, pinned: Option<NodeId>) -> anyhow::Result<Self> {
+        let job = client.resolve(job).await?;
+        let capability = async { Ok(client.download_capability(job).await?) };
+        let (signed, admission) = tokio::try_join!(client.genuine_receipt(job, pinned), capability)?;
+        Self::new(
+            &signed,
+            job,
+            Server::Notaries(NotaryPool::new(client, Purpose::Download(job), admission), job),
+        )
+    }
+
+    /// `page` is the URL that `assay job publish` printed. No token is sent there.
+    pub async fn published_at(page: &str, ca: Option<&Path>, pinned: Option<NodeId>) -> anyhow::Result<Self> {
+        let (api, job) = public_api(page).with_context(|| {
+            format!("{page} is not the page of a published result, like https://grid.example.org/results/ID")
+        })?;
+        let http = public_http_client(ca, api.scheme() == "https", PUBLIC_SILENCE_MAX)?;
+        let receipt = persist(|| gather(http.get(format!("{api}/receipt")))).await;
+        let receipt = receipt.with_context(|| format!("cannot get the receipt of {page}"))?;
+        let signed: SignedReceipt =
+            serde_json::from_slice(&receipt).with_context(|| format!("{page} has no receipt"))?;
+        signed.verify(pinned).context("the receipt cannot be trusted")?;
+        Self::new(&signed, job, Server::Public(http, api))
+    }
+
+    fn new(
+        SignedReceipt { receipt, .. }: &SignedReceipt,
+        job: JobId,
+        server: Server,
+    ) -> anyhow::Result<Self> {
+        ensure!(receipt.job == job, "the server sent the receipt of job {}", receipt.job);
+        ensure!(
+            receipt.program.name == assay_tidewater::NAME,
+            "job {job} is a user's pipeline, and not the k-mer job"
+        );
+        Ok(Self { params: Params::from_json(&receipt.program.params)?, root: receipt.root, server })
+    }
+
+    /// Answers all of `lookup`.
+    pub async fn answer(&self, lookup: &mut Lookup) -> anyhow::Result<()> {
+        let mut has_waited = false;
+        while !lookup.unanswered().is_empty() {
+            let lookup = &Mutex::new(&mut *lookup);
+            let step = match &self.server {
+                Server::Notaries(notaries, job) => {
+                    // The same notary each time, so that only one has to index the result.
+                    let first = FirstChoice::Numbered(job.0 as usize);
+                    notaries
+                        .run_for(first, |notary| {
+                            self.prove(notary.request(Method::POST, &proof_path(*job)), lookup)
+                        })
+                        .await?
+                }
+                Server::Public(http, api) => {
+                    persist(|| self.prove(http.post(format!("{api}/proof")), lookup)).await?
+                }
+            };
+            if let Step::Indexing = step {
+                if !has_waited {
+                    eprintln!("Waiting for the grid to index this result. Later look-ups will be quicker.");
+                }
+                has_waited = true;
+                sleep(backoff(0)).await;
+            }
+        }
+        Ok(())
+    }
+
+    async fn prove(
+        &self,
+        request: RequestBuilder,
+        lookup: &Mutex<&mut Lookup>,
+    ) -> Result<Step, RequestFailure> {
+        let buckets: Vec<u32> =
+            lookup.lock().unwrap().unanswered().iter().copied().take(PROOF_BUCKETS_MAX).collect();
+        let proof = match gather(request.json(&buckets)).await {
+            Err(RequestFailure::Problem(problem)) if problem.message.starts_with(INDEXING) => {
+                return Ok(Step::Indexing);
+            }
+            proof => proof?,
+        };
+        let Err(fault) = lookup.lock().unwrap().check_proof(&proof[..], self.root) else {
+            return Ok(Step::Proven);
+        };
+        let why = format!("the server's proof is false: {fault}");
+        match self.server {
+            Server::Notaries(..) => Err(RequestFailure::NoAnswer(why)),
+            // There is no other server to turn to.
+            Server::Public(..) => Err(RequestFailure::Problem(Cause::Conflict.because(why))),
+        }
+    }
+}
+
+enum Step {
+    Proven,
+    Indexing,
+}
+
+fn public_api(page: &str) -> Option<(Url, JobId)> {
+    let page = Url::parse(page).ok()?;
+    let (_, id) = page.path().trim_end_matches('/').rsplit_once("/results/")?;
+    let job = JobId::parse_whole(id)?;
+    Some((page.join(&format!("/v1/public/results/{job}")).ok()?, job))
+}
+
+/// Asks again while a server that answers is busy, as one is during an election, or breaks off.
+async fn persist<T, F: Future<Output = Result<T, RequestFailure>>>(
+    ask: impl Fn() -> F,
+) -> Result<T, RequestFailure> {
+    let began = Instant::now();
+    let mut round = 0;
+    loop {
+        let outcome = ask().await;
+        let patience = match &outcome {
+            Err(RequestFailure::Problem(problem)) if problem.cause == Cause::Unavailable => LEASE,
+            Err(RequestFailure::NoAnswer(_)) => crate::client::REQUEST_TIMEOUT,
+            _ => return outcome,
+        };
+        if began.elapsed() > patience {
+            return outcome;
+        }
+        sleep(backoff(round)).await;
+        round += 1;
+    }
+}
+
+async fn gather(request: RequestBuilder) -> Result<Vec<u8>, RequestFailure> {
+    let mut response = send(request).await?;
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        if body.len() + chunk.len() > REPLY_BYTES_MAX {
+            return Err(RequestFailure::Problem(Cause::Conflict.because("the server's reply is too long")));
+        }
+        body.extend_from_slice(&chunk);
+    }
+    Ok(body)
+}

@@ -1,0 +1,108 @@
+//! The index with which a k-mer result's look-ups are proven. It is made at the first look-up, by reading the whole
+//! result, and is only ever cached. So every stored result has one, and there is nothing to repair, back up or collect.
+
+use std::{
+    io::{self, Write},
+    sync::Arc,
+    time::Duration,
+};
+
+use assay_api::lookup::INDEXING;
+use assay_commitment::PieceRef;
+use assay_dataflow::JobId;
+use assay_store::Kind;
+use assay_tidewater::{GraphIndex, ProofPlan, ShardIndex};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::{runtime::Handle, time::timeout};
+use tokio_util::io::{StreamReader, SyncIoBridge};
+
+use crate::{
+    error::Error,
+    notary::{Notary, blocking},
+};
+
+/// How long a request waits for an index, before it is told to ask again.
+const WAIT_MAX: Duration = Duration::from_secs(2);
+
+pub(crate) struct ResultIndex {
+    pub graph: GraphIndex,
+    job: JobId,
+    shards: Vec<PieceRef>,
+}
+
+impl ResultIndex {
+    pub fn memory_bytes(&self) -> usize {
+        4096 + self.graph.memory_bytes() + size_of_val(&self.shards[..])
+    }
+
+    /// It blocks.
+    pub fn write_proof(
+        &self,
+        notary: &Arc<Notary>,
+        plan: &ProofPlan,
+        out: &mut impl Write,
+    ) -> Result<(), Error> {
+        let open = |shard: usize| {
+            let notary = notary.clone();
+            let job = self.job;
+            let name = self.shards[shard];
+            tokio::spawn(async move {
+                let opened = notary.open_stored(job, Kind::Result, name).await;
+                if opened.is_err() {
+                    notary.check_not_deleted(job).await?;
+                }
+                opened
+            })
+        };
+        let mut shards = stream::iter(plan.shards()).map(open).buffered(notary.core_count);
+        let next_shard = || {
+            let opened = Handle::current().block_on(shards.next()).expect("the plan lists each shard");
+            Ok(opened??)
+        };
+        Ok(plan.write(next_shard, out)?)
+    }
+}
+
+impl Notary {
+    /// The work goes on after a caller has given up, so asking again never starts it over.
+    pub async fn result_index(self: &Arc<Self>, job: JobId) -> Result<Arc<ResultIndex>, Error> {
+        let notary = self.clone();
+        let indexing =
+            tokio::spawn(async move { notary.caches.indexes.get(job, (), notary.index_result(job)).await });
+        match timeout(WAIT_MAX, indexing).await {
+            Ok(ended) => ended.map_err(io::Error::other)?,
+            Err(_) => Err(Error::Local(format!("{INDEXING} for its first look-up; try again in a moment"))),
+        }
+    }
+
+    async fn index_result(&self, job: JobId) -> Result<Arc<ResultIndex>, Error> {
+        let listing = self.listing(job).await?;
+        let (text_hashes, shards) = GraphIndex::files_in(&listing)?;
+        let reading = stream::iter(shards.clone()).map(|name| self.index_any_copy(job, name));
+        let indexes = reading.buffered(self.core_count).try_collect().await?;
+        let graph = self.compute(job, move || Ok(GraphIndex::new(text_hashes, indexes)?)).await?;
+        Ok(Arc::new(ResultIndex { graph, job, shards }))
+    }
+
+    /// The store finds a large copy damaged only at its end, and then passes it over.
+    async fn index_any_copy(&self, job: JobId, name: PieceRef) -> Result<ShardIndex, Error> {
+        if let Ok(index) = self.index_shard(job, name).await {
+            return Ok(index);
+        }
+        self.check_not_deleted(job).await?;
+        self.index_shard(job, name).await
+    }
+
+    async fn index_shard(&self, job: JobId, name: PieceRef) -> Result<ShardIndex, Error> {
+        let reading = self.store.read(Kind::Result.key(job, name.hash), name.bytes);
+        let chunks = reading.await.map_err(|error| self.lost_or(error))?.chunks;
+        let mut shard = SyncIoBridge::new(StreamReader::new(chunks.map_err(io::Error::other)));
+        blocking(move || {
+            let index = ShardIndex::read(io::BufReader::with_capacity(1 << 16, &mut shard));
+            // A damaged copy is this notary's failure, and no verdict on the result.
+            io::copy(&mut shard, &mut io::sink())?;
+            Ok(index?)
+        })
+        .await
+    }
+}

@@ -1,0 +1,53 @@
+// The search box of a k-mer result. The grid does the looking up, so the page also names the command that proves it.
+
+import { byId, call, count, element, isolated, note, show } from "./common.js";
+
+const LETTERS_MAX = 20_000;
+const RETRY_MS = 2_000;
+
+const alert = (text) => element("p", { className: "alert" }, text);
+const row = (tag, name, ...numbers) =>
+  element("tr", {}, element(tag, { className: "text" }, name), numbers.map((number) => element(tag, {}, number)));
+
+function draw(found, { params, grid_key }) {
+  const share = ({ kmers, solid }) => (kmers ? ` (${Math.floor((100 * solid) / kmers)}%)` : "");
+  const rows = found.map((it) => row("td", isolated(it.name), count(it.kmers), count(it.solid) + share(it), count(it.median_count)));
+  const head = row("th", "Sequence", "K\u2011mers", "Solid", "Median count");
+  show(
+    "found",
+    element("table", {}, element("thead", {}, head), element("tbody", {}, rows)),
+    found.some(({ kmers }) => kmers === 0) && alert(`A sequence has no k-mer unless ${params.k} letters in a row are all A, C, G or T.`),
+    note(`A k-mer is solid if its count is at least ${params.min_count}. Any other counts as 0. To prove these figures against the receipt:`),
+    element("code", {}, `assay result query ${location.origin}${location.pathname} --fasta FILE --grid-key ${grid_key}`),
+  );
+}
+
+async function search(api, text) {
+  if (text.length > LETTERS_MAX) throw new Error("that is too much to search for here; `assay result query` takes any amount");
+  show("found", note("Searching…"));
+  for (;;) {
+    try {
+      return await call(`${api}/search`, { text });
+    } catch (error) {
+      if (!error.message.startsWith("the result is being indexed")) throw error.kind ? error : new Error("the grid is not answering just now");
+    }
+    show("found", note("The grid is indexing this result. Later searches will be quicker."));
+    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+  }
+}
+
+export function offerSearch(api, result) {
+  const form = byId("search").querySelector("form");
+  const button = form.querySelector("button");
+  byId("search").hidden = false;
+  form.addEventListener("submit", async (event) => {
+    event.preventDefault();
+    button.disabled = true;
+    try {
+      draw(await search(api, form.elements.text.value), result);
+    } catch (error) {
+      show("found", alert(`Sorry, ${error.message}.`));
+    }
+    button.disabled = false;
+  });
+}
