@@ -16,8 +16,8 @@ async fn every_route_asks_for_the_scope_that_it_should() {
     }
     let (document, http) = (openapi(&grid).await, reqwest::Client::new());
     let open = ["/healthz", "/v1/public", "/v1/public/requests", "/v1/public/requests/status"];
-    let of_results =
-        ["", "/receipt.json", "/result.tar", "/file"].map(|end| format!("/v1/public/results/{{id}}{end}"));
+    let of_results = ["", "/receipt.json", "/result.tar", "/file", "/receipt", "/proof", "/search"]
+        .map(|end| format!("/v1/public/results/{{id}}{end}"));
     let paths = document["paths"]
         .as_object()
         .unwrap()
