@@ -92,6 +92,77 @@ fn malformed_reads_are_named_and_leave_no_result() {
 }
 
 #[test]
+fn a_merged_result_names_its_parents_and_serves_as_any_other_but_unsigned() {
+    let shell = Shell::new();
+    shell.write("june.fa", ">three\nCGTACGTTGCATT\n");
+    shell.write("july.fa", ">four\nGTACGTTGCATTG\n");
+    let json = |line: &str| {
+        serde_json::from_str::<serde_json::Value>(&shell.run(&format!("{line} --json")).1).unwrap()
+    };
+    let [may, june, _] = ["reads", "june", "july"]
+        .map(|it| json(&format!("reference --k 11 --min-count 1 --out {it} {it}.fa")));
+    let sum = json("result merge --out sum reads june");
+    let verdict = json("result verify sum");
+    assert_eq!(
+        [&verdict["root"], &verdict["parents"][0]["root"], &verdict["parents"][1]["root"]],
+        [&sum, &may, &june].map(|it| &it["root"])
+    );
+    assert_eq!(verdict["signed"], false);
+    assert_eq!(
+        json("result merge --min-count 2 --out all sum july"),
+        json("reference --k 11 --out recount reads.fa june.fa july.fa")
+    );
+    assert_eq!(shell.run("result export unitigs all").1, ">0 LN:i:14 KC:i:9 km:f:2.2\nAATGCAACGTACGT\n");
+    assert_eq!(shell.run("result query sum CGTACGTTGCA").1, "CGTACGTTGCA\t3\n");
+    assert!(shell.run("result export matrix july sum reads").1.contains("CGTACGTTGCA\t0\t3\t2\n"));
+
+    let pinned =
+        format!("result verify sum --grid-key {}", assay_commitment::SecretKey::from_bytes([1; 32]).id());
+    assert!(shell.complaints(&[&pinned]).contains("was not made by a grid"));
+    assert_eq!(shell.run(&format!("{pinned} --unsigned")).0, 0);
+
+    fs::copy(shell.path().join("june/graph/0000000.shard"), shell.path().join("sum/graph/0000000.shard"))
+        .unwrap();
+    for line in ["verify sum", "export kmers sum", "query sum CGTACGTTGCA", "merge --out next sum july"] {
+        assert!(
+            shell.complaints(&[&format!("result {line}")]).contains("does not match origin.json"),
+            "{line}"
+        );
+    }
+}
+
+#[test]
+fn a_merge_that_would_mislead_is_refused_and_leaves_nothing() {
+    let shell = Shell::new();
+    shell.write("june.fq", "@three\nCGTACGTTGCATT\n+\nIIIIIIIIIIII#\n");
+    for line in [
+        "reference --k 11 --min-count 1 --out may reads.fa",
+        "reference --k 11 --min-count 1 --out copy reads.fa",
+        "reference --k 11 --min-count 1 --out june june.fq",
+        "reference --k 11 --out solid june.fq",
+        "reference --k 13 --min-count 1 --out longer june.fq",
+        "result merge --out sum may june",
+    ] {
+        assert_eq!(shell.run(line).0, 0, "{line}");
+    }
+    for (results, cause) in [
+        ("may ./may/", "given twice"),
+        ("may june copy", "given twice"),
+        ("--rule subtract may copy", "given twice"),
+        ("sum june", "would count those twice"),
+        ("june sum", "would count those twice"),
+        ("may solid", "solid was made with --min-count 2"),
+        ("--rule intersect may longer", "may has k = 11, but longer has k = 13"),
+    ] {
+        let (code, _, said) = shell.run(&format!("result merge --out refused {results}"));
+        assert!(
+            code == 1 && said.contains(cause) && !shell.path().join("refused").exists(),
+            "{results}: {said}"
+        );
+    }
+}
+
+#[test]
 fn a_reference_result_can_be_exported() {
     let shell = Shell::new();
     let (code, stdout, stderr) = shell.run("reference --k 11 --json --out result reads.fa");

@@ -23,6 +23,7 @@ mod fetch;
 mod input;
 mod known;
 mod notaries;
+mod origin;
 mod plan;
 mod remote_graph;
 mod repeats;

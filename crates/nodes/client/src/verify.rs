@@ -17,7 +17,7 @@ use assay_commitment::{Hash, NodeId, PieceRef};
 use assay_dataflow::ResultFile;
 use walkdir::WalkDir;
 
-use crate::{BadSelection, Selection};
+use crate::{BadSelection, Selection, origin::Origin};
 
 /// What a check of a folder found.
 #[derive(Debug)]
@@ -102,16 +102,15 @@ pub(crate) fn verify_files(
         return Err(Rejection::Missing(file.path.clone().into()));
     }
     let present: Vec<_> = receipt.files.iter().filter(|file| !is_absent(file)).collect();
-    for file in &present {
+    on_every_core(&present, |file| {
         let path = dir.join(&file.path);
-        if name_of(&path).map_err(|error| Rejection::Unreadable(path, error))? != file.piece {
-            return Err(Rejection::Changed(file.path.clone().into()));
-        }
-    }
+        let name = name_of(&path).map_err(|error| Rejection::Unreadable(path, error))?;
+        if name == file.piece { Ok(()) } else { Err(Rejection::Changed(file.path.clone().into())) }
+    })?;
     Ok(Verified { files: present.len(), unrelated, receipt })
 }
 
-fn read_receipt(dir: &Path, pinned: Option<NodeId>) -> Result<SignedReceipt, Rejection> {
+pub(crate) fn read_receipt(dir: &Path, pinned: Option<NodeId>) -> Result<SignedReceipt, Rejection> {
     let bytes = fs::read(dir.join(RECEIPT_FILE)).map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => Rejection::NoReceipt(dir.into()),
         _ => Rejection::Unreadable(dir.join(RECEIPT_FILE), error),
@@ -122,12 +121,15 @@ fn read_receipt(dir: &Path, pinned: Option<NodeId>) -> Result<SignedReceipt, Rej
 /// Checks single files of a k-mer result as they are read, which for a query is far quicker than checking them all.
 pub(crate) struct KmerResultChecker {
     dir: PathBuf,
-    /// `None` for a folder with no receipt, as `assay reference` writes.
+    /// `None` for a folder with neither a receipt nor an [`Origin`].
     listed: Option<BTreeMap<PathBuf, PieceRef>>,
+    mismatch: &'static str,
 }
 
 impl KmerResultChecker {
     pub fn open(dir: &Path, pinned: Option<NodeId>) -> anyhow::Result<Self> {
+        let list =
+            |files: &[ResultFile]| files.iter().map(|file| (dir.join(&file.path), file.piece)).collect();
         let signed = match read_receipt(dir, pinned) {
             Err(Rejection::NoReceipt(_)) => {
                 if pinned.is_some() {
@@ -136,7 +138,9 @@ impl KmerResultChecker {
                         dir.display()
                     );
                 }
-                return Ok(Self { dir: dir.into(), listed: None });
+                let listed = Origin::read(dir)?.map(|origin| list(&origin.files));
+                let mismatch = "it does not match origin.json; make the result again";
+                return Ok(Self { dir: dir.into(), listed, mismatch });
             }
             signed => signed?,
         };
@@ -146,29 +150,24 @@ impl KmerResultChecker {
             "{} is the result of a user's pipeline, and not of the k-mer job",
             dir.display()
         );
-        let listed = signed.files.iter().map(|file| (dir.join(&file.path), file.piece)).collect();
-        Ok(Self { dir: dir.into(), listed: Some(listed) })
+        let mismatch = "it does not match the receipt; fetch the result again";
+        Ok(Self { dir: dir.into(), listed: Some(list(&signed.files)), mismatch })
     }
 
     /// `path` begins with the result's folder.
     pub fn check(&self, path: &Path) -> io::Result<()> {
         match &self.listed {
-            Some(listed) if listed.get(path) != Some(&name_of(path)?) => {
-                Err(io::Error::other("it does not match the receipt; fetch the result again"))
-            }
+            Some(listed) if listed.get(path) != Some(&name_of(path)?) => Err(io::Error::other(self.mismatch)),
             _ => Ok(()),
         }
     }
 
     /// Checks a file, or each file in a folder, by its path within the result.
     pub fn check_all_of(&self, name: &str) -> anyhow::Result<()> {
-        for entry in WalkDir::new(self.dir.join(name)).follow_links(true) {
-            let entry = entry?;
-            if !entry.path().is_dir() {
-                self.check(entry.path()).with_context(|| entry.path().display().to_string())?;
-            }
-        }
-        Ok(())
+        let entries = WalkDir::new(self.dir.join(name)).follow_links(true).into_iter();
+        let mut paths = entries.map(|entry| Ok(entry?.into_path())).collect::<anyhow::Result<Vec<_>>>()?;
+        paths.retain(|path| !path.is_dir());
+        on_every_core(&paths, |path| self.check(path).with_context(|| path.display().to_string())).map(drop)
     }
 }
 
@@ -211,7 +210,16 @@ impl FolderDifference {
     }
 }
 
-fn name_of(path: &Path) -> io::Result<PieceRef> {
+/// Hashing is slower than a disk, so files are read side by side.
+pub(crate) fn on_every_core<T: Sync, R: Send, E: Send>(
+    files: &[T],
+    each: impl Fn(&T) -> Result<R, E> + Sync,
+) -> Result<Vec<R>, E> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    assay_program::in_parallel(files.len() as u32, cores.min(files.len()), |at| each(&files[at as usize]))
+}
+
+pub(crate) fn name_of(path: &Path) -> io::Result<PieceRef> {
     let mut hasher = blake3::Hasher::new();
     hasher.update_reader(File::open(path)?)?;
     Ok(PieceRef { hash: hasher.finalize().into(), bytes: hasher.count() })

@@ -45,7 +45,7 @@ use assay_program::{CutError, Fault, Program};
 pub use params::{BadParams, Params};
 pub use reference::{Resources, reference};
 pub use result::query::{Coverage, GraphIndex, LocalGraph, Lookup, ProofPlan, Search, ShardIndex, query};
-pub use result::{Export, export, root_of};
+pub use result::{Export, Machine, Merge, MergeRule, export, export_matrix, root_of, unchecked_root_of};
 
 /// The name by which pipelines, runners and receipts refer to this program.
 pub const NAME: &str = "tidewater";
@@ -93,12 +93,18 @@ pub enum Error {
     /// A kernel failed, usually for lack of scratch space.
     #[error(transparent)]
     Kernel(#[from] Fault),
-    /// An export as GFA needs more memory than it was allowed.
-    #[error("the graph needs {bytes} bytes of memory")]
-    TooLarge {
-        /// The memory that would be enough.
-        bytes: u64,
-    },
+    /// Scratch files could not be written in this folder, or read back.
+    #[error("cannot keep scratch files in {}: {}", .0.display(), .1)]
+    Scratch(PathBuf, io::Error),
+    /// These two results cannot be merged or compared. Each comes with its k.
+    #[error("{} has k = {}, but {} has k = {}; count both with the same k", .0[0].0.display(), .0[0].1, .0[1].0.display(), .0[1].1)]
+    DifferentK([(PathBuf, u32); 2]),
+    /// This result cannot be part of a sum, because of its least count.
+    #[error(
+        "{} was made with --min-count {}, so it has dropped its rarer k-mers, and a sum would lose or miscount those that \
+         are solid only together. Make it again with --min-count 1", .0.display(), .1
+    )]
+    Incomplete(PathBuf, u64),
     /// The writer that an export was given failed, as when a pipe is closed.
     #[error(transparent)]
     Output(io::Error),

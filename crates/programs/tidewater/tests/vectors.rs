@@ -6,7 +6,7 @@ use std::{
 };
 
 use assay_program::InputFile;
-use assay_tidewater::{Export, Params, Resources, export, reference, root_of};
+use assay_tidewater::{Export, Machine, Params, Resources, export, reference, root_of};
 
 fn check(name: &str) {
     let vector = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/vectors").join(name);
@@ -33,7 +33,7 @@ fn check(name: &str) {
     }
     for (what, file) in [(Export::Graph, "graph.tsv"), (Export::Kmers, "kmers.tsv")] {
         let mut text = Vec::new();
-        export(what, out.path(), &mut text).unwrap();
+        export(what, out.path(), &Machine::default(), &mut text).unwrap();
         let mut lines: Vec<_> = str::from_utf8(&text).unwrap().split_inclusive('\n').collect();
         lines.sort();
         assert_eq!(lines.concat(), expected(file));

@@ -11,7 +11,7 @@ use assay_commitment::{Hash, Piece};
 use assay_dataflow::{Pipeline, TaskId};
 use assay_program::{CutOptions, InputFile, Program, Seal, Tallied, Tally, TallyKey, collect_parts};
 use assay_tidewater::{
-    Export, Params, export,
+    Export, Machine, Merge, MergeRule, Params, export, export_matrix,
     lab::{self, Shape},
     plan::{self, FleetSize, Overrides},
     query, root_of,
@@ -104,9 +104,12 @@ pub const RESULT: FuzzTarget = FuzzTarget {
         folder.write("spectrum.histo", &job.honest[3][0]);
         folder.write("summary.json", &files[0]);
         folder.write("graph/0000000.shard", &files[1]);
-        for what in [Export::Kmers, Export::Graph, Export::Gfa { memory_bytes_max: 1 << 20 }] {
-            let _ = export(what, folder.path(), &mut io::sink());
+        for what in [Export::Kmers, Export::Graph, Export::Gfa, Export::Unitigs] {
+            let _ = export(what, folder.path(), &Machine::default(), &mut io::sink());
         }
+        let _ = export_matrix(&[folder.path(); 2], &Machine::default(), &mut io::sink());
+        let _ = Merge::new(MergeRule::Intersect, &[folder.path(); 2], 1)
+            .and_then(|merge| merge.write(&Machine::default(), TempFolder::new().path()));
         let _ = query(folder.path(), &[&"GATTACAGGCCATGACGTTCATTGACCGTAA"[..job.k]]);
         let root = root_of(folder.path()).ok();
         let honest_root = Hash(job.honest[3][2][..].try_into().unwrap());

@@ -44,6 +44,23 @@ fn a_pipelines_result_does_not_pass_for_the_kmer_jobs() {
     }
 }
 
+#[test]
+fn a_merge_names_its_parents_job_and_cannot_borrow_that_receipt() {
+    let (cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("20K", 1));
+    let job = reads.submit(&cluster, "--wait --min-count 1");
+    let signed = fetch(&cluster, job);
+    let merged = cluster.dir().join("merged");
+    assay()
+        .command(["result", "merge", "--min-count", "2", "--out"])
+        .args([&merged, &signed])
+        .succeed()
+        .unwrap();
+    let verdict = read("result verify", &merged, &["--unsigned"]).unwrap();
+    assert!(verdict.starts_with("Undamaged, but unsigned") && verdict.contains(&format!("from job {job}")));
+    fs::copy(signed.join("receipt.json"), merged.join("receipt.json")).unwrap();
+    assert!(read("result verify", &merged, &["--unsigned"]).is_err());
+}
+
 /// A power cut keeps what was synced, and may keep any renaming.
 #[test]
 fn every_file_of_a_result_is_synced_before_it_is_moved_into_place() {

@@ -1,7 +1,6 @@
 //! `assay result` and `assay reference`. Neither needs a grid.
 
 use std::{
-    io::{self, BufWriter, Write},
     num::NonZero,
     path::{Path, PathBuf},
     thread,
@@ -10,33 +9,38 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use assay_api::numeric_params;
 use assay_dataflow::Risk;
-use assay_tidewater::{Export, Resources};
+use assay_tidewater::Resources;
 use bytesize::ByteSize;
 use serde_json::json;
 
 use super::{
     connect::GridKeyArgs,
+    export::Export,
     job::selection,
-    output::{Printer, bytes_bar, unless_reader_left},
+    merge::{Merge, verify_unsigned},
+    output::{Printer, bytes_bar},
     pipeline::{PipelineFile, SheetArgs, verbose_sandbox},
     query::Query,
     show,
     submit::KmerArgs,
 };
 use crate::{
-    InputSource, Rejection, Selection, input::set_length, staging::Staging, verify::KmerResultChecker,
-    verify_selection,
+    InputSource, Rejection, Selection, input::set_length, origin::Origin, staging::Staging,
+    verify::KmerResultChecker, verify_selection,
 };
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Check every byte of a fetched result against its root, and the signature on its receipt
     Verify {
-        /// The folder that `assay job fetch` wrote
+        /// The folder that `assay job fetch` or `assay result merge` wrote
         dir: PathBuf,
         /// Require only these files: the patterns that `job fetch --only` was given
         #[arg(long, value_name = "PATTERN")]
         only: Vec<String>,
+        /// Accept a merged result, which no grid has signed, although a grid key is pinned
+        #[arg(long)]
+        unsigned: bool,
         #[command(flatten)]
         output: Printer,
         #[command(flatten)]
@@ -45,17 +49,9 @@ pub enum Command {
     /// Print the count of each k-mer, or 0 for one that is not solid (seen at least --min-count times)
     Query(Query),
     /// Print a result as text that other tools read
-    Export {
-        /// What to print
-        format: ExportFormat,
-        /// The folder that `assay job fetch` wrote
-        dir: PathBuf,
-        /// The most memory that gfa may use, since it holds the whole graph. The other formats stream
-        #[arg(long, value_name = "SIZE", default_value = "4GB")]
-        memory: ByteSize,
-        #[command(flatten)]
-        pin: GridKeyArgs,
-    },
+    Export(Export),
+    /// Make one result of several: add next month's reads, or keep what samples share or do not share
+    Merge(Merge),
     /// Print one text file of a k-mer result, once it is checked against the receipt. The Python package uses it
     #[command(hide = true)]
     Read {
@@ -70,22 +66,16 @@ pub enum Command {
     },
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
-pub enum ExportFormat {
-    /// Each (k-1)-mer node of the de Bruijn graph, with the counts of the k-mers on its left and right
-    Graph,
-    /// Each solid k-mer and its count, as kmc_dump prints them
-    Kmers,
-    /// Compacted unitigs in GFA 1, for Bandage
-    Gfa,
-}
-
 impl Command {
     pub(super) fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Verify { dir, only, output, pin } => check(dir, &selection(&only)?, &pin, output),
+            Self::Verify { dir, only, unsigned, output, pin } => match Origin::read(&dir)? {
+                Some(origin) => verify_unsigned(&dir, &origin, unsigned || pin.grid_key()?.is_none(), output),
+                None => check(dir, &selection(&only)?, &pin, output),
+            },
             Self::Query(query) => query.run(),
-            Self::Export { format, dir, memory, pin } => export(format, dir, memory, &pin),
+            Self::Export(export) => export.run(),
+            Self::Merge(merge) => merge.run(),
             Self::Read { dir, name, output, pin } => {
                 KmerResultChecker::open(&dir, pin.grid_key()?)?.check_all_of(&name)?;
                 let text = std::fs::read_to_string(dir.join(name))?;
@@ -136,30 +126,10 @@ pub(super) fn open_graph(dir: &Path, pin: &GridKeyArgs) -> anyhow::Result<KmerRe
     Ok(checker)
 }
 
-fn export(format: ExportFormat, dir: PathBuf, memory: ByteSize, pin: &GridKeyArgs) -> anyhow::Result<()> {
-    open_graph(&dir, pin)?.check_all_of("graph")?;
-    let what = match format {
-        ExportFormat::Graph => Export::Graph,
-        ExportFormat::Kmers => Export::Kmers,
-        ExportFormat::Gfa => Export::Gfa { memory_bytes_max: memory.0 },
-    };
-    let mut stdout = BufWriter::with_capacity(1 << 16, io::stdout().lock());
-    match assay_tidewater::export(what, &dir, &mut stdout) {
-        Err(assay_tidewater::Error::Output(error)) => return unless_reader_left(Err(error)),
-        Err(assay_tidewater::Error::TooLarge { bytes }) => bail!(
-            "this graph needs about {0}MB of memory as GFA. Give --memory {0}MB if you have that much, or export it \
-             as `graph` or `kmers`, which stream",
-            bytes.div_ceil(bytesize::MB)
-        ),
-        exported => exported?,
-    }
-    unless_reader_left(stdout.flush())
-}
-
 #[derive(clap::Args)]
 pub struct Reference {
     /// FASTA or FASTQ, compressed or not, or a pipeline's input: files, pipes, - or @LIST
-    #[arg(required_unless_present = "pipeline")]
+    #[arg(required_unless_present_any = ["pipeline", "samples"])]
     files: Vec<PathBuf>,
     /// A new or empty folder for the result
     #[arg(long, value_name = "DIR")]

@@ -1,5 +1,6 @@
 //! Short sequences in a word: two bits a base, `ACGT` as 0 to 3, the first base lowest.
 
+#[cfg(feature = "lab")]
 use std::io::{self, Write};
 
 /// The bits of the first `bases` bases, up to 31.
@@ -23,10 +24,11 @@ pub fn canonical(sequence: u64, bases: u32) -> u64 {
     sequence.min(reverse_complement(sequence, bases))
 }
 
-pub fn letter(base: u64) -> u8 {
+pub const fn letter(base: u64) -> u8 {
     b"ACGT"[(base & 3) as usize]
 }
 
+#[cfg(feature = "lab")]
 pub fn write(sequence: u64, bases: u32, to: &mut impl Write) -> io::Result<()> {
     let letters: [u8; 32] = std::array::from_fn(|at| letter(sequence >> (2 * at)));
     to.write_all(&letters[..bases as usize])

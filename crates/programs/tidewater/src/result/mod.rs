@@ -1,34 +1,47 @@
 //! A finished result: its root, and reading it back from a folder.
 
 mod export;
-mod gfa;
+mod join;
 pub mod junctions;
+mod machine;
+mod matrix;
+mod merge;
 pub mod query;
+mod sections;
+mod text;
 pub mod tree;
+mod unitigs;
 
 use std::{
     fs::{self, File},
-    io::{BufReader, Read},
+    io::Read,
     path::{Path, PathBuf},
 };
 
 use assay_commitment::Hash;
-use assay_program::{Fault, Scratch, Workspace};
+use assay_program::{Fault, Workspace};
 #[cfg(feature = "lab")]
 pub use export::export_shard;
 pub use export::{Export, export};
+pub use machine::Machine;
+pub use matrix::export_matrix;
+pub use merge::{Merge, MergeRule};
 
-use self::tree::MerkleForest;
+use self::{
+    machine::OrderedSender,
+    sections::{Extent, Section},
+    tree::{Leaf, MerkleForest},
+};
 use crate::{
     Error, Params, RESULT_FORMAT,
-    format::{digest::Digest, malformed, require, shard::ShardHeader},
+    format::{frame::FrameReader, malformed},
     kmer::BUCKETS,
     plan::{SHARD_FOLDER, SPECTRUM_FILE, SUMMARY_FILE},
     seal::check_shard,
 };
 
-/// For one thread of work outside the grid.
-const MEMORY_BYTES: usize = 192 << 20;
+/// For one thread that checks a result.
+const THREAD_BYTES: usize = 32 << 20;
 /// A summary is some thirty numbers.
 const SUMMARY_BYTES_MAX: u64 = 4096;
 
@@ -41,17 +54,54 @@ pub fn root(spectrum: Hash, summary: Hash, graph: MerkleForest) -> Hash {
 /// Computes the root of the result in a folder, and checks that every shard is in canonical form. A changed,
 /// missing or added byte in the spectrum, the summary or `graph/` gives an error or another root.
 pub fn root_of(result: &Path) -> Result<Hash, Error> {
-    let folder = ResultFolder::open(result)?;
-    let mut whole = Digest::new(0..BUCKETS);
-    let workspace = local_workspace(&std::env::temp_dir());
-    folder.each_shard(|header, blocks| {
-        let digest = check_shard(blocks, header.params, header.buckets, u64::MAX, &workspace, |_| ())?;
-        whole.absorb(&digest.encode()[..])
-    })?;
+    root_from(result, &Machine::default(), |extent, room| {
+        let Extent { params, buckets, .. } = extent.clone();
+        Ok(check_shard(extent.frames()?, params, buckets, u64::MAX, room, |_| ())?.forest)
+    })
+}
+
+/// The same root as [`root_of`], as a name for the result. It decodes nothing, so it is many times quicker.
+pub fn unchecked_root_of(result: &Path, machine: &Machine) -> Result<Hash, Error> {
+    root_from(result, machine, |extent, _| {
+        let mut forest = MerkleForest::new(extent.buckets.clone());
+        let mut frames = FrameReader::new(extent.frames()?, extent.buckets.clone());
+        let mut next = frames.advance()?;
+        while let Some(bucket) = next {
+            let mut leaf = Leaf::new(bucket);
+            while next == Some(bucket) {
+                leaf.add_block(frames.payload());
+                next = frames.advance()?;
+            }
+            forest.push(bucket, leaf.hash);
+        }
+        frames.finish().map(|()| forest)
+    })
+}
+
+fn root_from(
+    result: &Path,
+    machine: &Machine,
+    forest_of: impl Fn(&Extent, &Workspace) -> Result<MerkleForest, Fault> + Sync,
+) -> Result<Hash, Error> {
+    let sections = ResultFolder::open(result)?.whole_graph()?.sections();
+    let mut pool = machine.pool(THREAD_BYTES);
+    pool.thread_bytes = THREAD_BYTES;
+    let hash_section = |section: Section, forests: &OrderedSender<MerkleForest>| {
+        for extent in section {
+            forests.send(at(&extent.path, |_| forest_of(&extent, &pool.workspace()))?);
+        }
+        Ok(())
+    };
+    let mut whole = MerkleForest::new(0..BUCKETS);
+    let append = |forest: MerkleForest| {
+        forest.finish().into_iter().for_each(|(bucket, hash)| whole.push(bucket, hash));
+        Ok(())
+    };
+    pool.run_in_order("hashing", sections, || hash_section, append)?;
     let hash = |name| {
         at(&result.join(name), |path| Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize()))
     };
-    Ok(root(hash(SPECTRUM_FILE)?.into(), hash(SUMMARY_FILE)?.into(), whole.forest))
+    Ok(root(hash(SPECTRUM_FILE)?.into(), hash(SUMMARY_FILE)?.into(), whole))
 }
 
 /// A result on disk whose summary has been read.
@@ -77,29 +127,12 @@ impl ResultFolder {
         shards.sort();
         Ok(shards)
     }
-
-    /// Visits the shards in order, each opened past its header. Together they must hold every bucket once.
-    fn each_shard(
-        &self,
-        mut each: impl FnMut(ShardHeader, BufReader<File>) -> Result<(), Fault>,
-    ) -> Result<(), Error> {
-        let mut covered = 0;
-        for shard in self.shards()? {
-            at(&shard, |path| {
-                let mut blocks = BufReader::new(File::open(path)?);
-                let header = ShardHeader::read(&mut blocks)?;
-                require(header.params == self.params, "its parameters are not the summary's")?;
-                require(header.buckets.start == covered, "it does not start where the previous shard ends")?;
-                covered = header.buckets.end;
-                each(header, blocks)
-            })?;
-        }
-        at(&self.graph, |_| require(covered == BUCKETS, "the last shards are missing"))
-    }
 }
 
+/// Room for one thread of work outside the grid.
+#[cfg(feature = "lab")]
 pub fn local_workspace(scratch: &Path) -> Workspace {
-    Workspace { memory_bytes: MEMORY_BYTES, scratch: Scratch::unlimited(scratch) }
+    Workspace { memory_bytes: 192 << 20, scratch: assay_program::Scratch::unlimited(scratch) }
 }
 
 /// Does something with a file, and names the file if that fails.

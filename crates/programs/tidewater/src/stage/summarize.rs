@@ -37,7 +37,7 @@ fn lines(digest: &Digest) -> impl Iterator<Item = (u64, u64)> {
     digest.spectrum.lines().map(|(count, halves)| (count, halves.div_ceil(2)))
 }
 
-fn spectrum_file(digest: &Digest) -> String {
+pub fn spectrum_file(digest: &Digest) -> String {
     lines(digest).fold(String::new(), |mut text, (count, kmers)| {
         writeln!(text, "{count} {kmers}").expect("a string takes any text");
         text
@@ -58,7 +58,7 @@ struct SummaryFile {
     degrees: Degrees,
 }
 
-fn summary_file(Params { k, min_count }: Params, digest: &Digest) -> String {
+pub fn summary_file(Params { k, min_count }: Params, digest: &Digest) -> String {
     let total = |weight: &dyn Fn(u64) -> u64| {
         let terms = lines(digest).map(|(count, kmers)| u128::from(weight(count)) * u128::from(kmers));
         terms.fold(0, u128::saturating_add)

@@ -7,10 +7,12 @@ mod hostile_numbers;
 mod input;
 mod limits;
 mod lookups;
+mod merging;
 mod naive;
 mod other_tools;
 mod plans;
 mod result;
+mod unitigs;
 
 use std::{collections::BTreeMap, fs, path::Path, sync::Arc};
 
@@ -22,14 +24,12 @@ use assay_program::{
 use tempfile::TempDir;
 
 use crate::{
-    Export, Params, export,
+    Export, Machine, Params, export,
     job::{self, KmerJob},
     lab::{Shape, forge::DecodedOutput, write_reads},
     plan::{self, FleetSize, Overrides, SHUFFLE},
     stage::summarize::{ROOT_PIECE, SPECTRUM_PIECE, SUMMARY_PIECE},
 };
-
-const GFA: Export = Export::Gfa { memory_bytes_max: u64::MAX };
 
 const SECRET: [u8; 16] = [42; 16];
 
@@ -220,7 +220,7 @@ fn fasta(sequences: &[String]) -> Vec<u8> {
 
 fn exported(what: Export, result: &Path) -> Vec<String> {
     let mut text = Vec::new();
-    export(what, result, &mut text).unwrap();
+    export(what, result, &Machine::default(), &mut text).unwrap();
     sorted_lines(&text)
 }
 

@@ -22,7 +22,7 @@ fn counted(k: u32) -> TempDir {
     folder
 }
 
-fn run(folder: &TempDir, command: &str) -> Vec<u8> {
+pub fn run(folder: &TempDir, command: &str) -> Vec<u8> {
     let (tool, arguments) = command.split_once(' ').unwrap();
     let output = Command::new(tool).args(arguments.split(' ')).current_dir(folder).output();
     let output =
@@ -58,7 +58,7 @@ fn the_unitigs_and_their_links_are_bcalms() {
     let theirs = fs::read_to_string(folder.path().join("theirs.unitigs.fa")).unwrap();
     let theirs: Vec<Vec<&str>> =
         theirs.split('>').skip(1).map(|record| record.split_whitespace().collect()).collect();
-    let ours = exported(GFA, &folder.path().join("ours"));
+    let ours = exported(Export::Gfa, &folder.path().join("ours"));
     let ours: Vec<Vec<&str>> = ours.iter().map(|line| line.split('\t').collect()).collect();
     let our_unitigs: BTreeMap<_, _> =
         ours.iter().filter(|line| line[0] == "S").map(|line| (line[1], (line[2], line[4]))).collect();

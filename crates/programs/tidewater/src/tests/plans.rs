@@ -31,7 +31,7 @@ fn assert_matches_the_definition(grid: &TestJob, sequences: &[String]) {
     for (kmer, count) in kmers.iter().zip(counts).step_by(kmers.len() / 16 + 1) {
         assert_eq!(query(result.path(), &[kmer]).unwrap(), [count], "{kmer}");
     }
-    let gfa = exported(GFA, result.path());
+    let gfa = exported(Export::Gfa, result.path());
     let super_kmers =
         gfa.iter().filter(|line| line.starts_with('S')).map(|line| line.split('\t').nth(2).unwrap());
     assert!(as_unitigs(super_kmers, k) == naive.unitigs());
@@ -40,7 +40,7 @@ fn assert_matches_the_definition(grid: &TestJob, sequences: &[String]) {
 }
 
 /// Overlapping reads, with errors, of a genome that is full of tandem repeats and hairpins.
-fn awkward_reads() -> impl Strategy<Value = Vec<String>> {
+pub fn awkward_reads() -> impl Strategy<Value = Vec<String>> {
     let stretch = prop_oneof![
         "[ACGT]{1,60}",
         "[AT]{10,40}",
@@ -130,7 +130,7 @@ fn a_task_that_cannot_spill_fails_without_rejecting_its_input() {
 }
 
 /// Sequences around an 11-mer that is the minimizer of all their junctions.
-fn reads_of_one_bucket(sequences: usize) -> Vec<String> {
+pub fn reads_of_one_bucket(sequences: usize) -> Vec<String> {
     let (geometry, mut random) = (Geometry::new(31), Random(1));
     let mut bases = |bases| (0..bases).map(|_| char::from(dna::letter(random.below(4)))).collect::<String>();
     let busiest = (0..BUCKETS)

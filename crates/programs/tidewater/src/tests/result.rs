@@ -49,18 +49,10 @@ fn the_reference_leaves_an_earlier_result_alone() {
 #[test]
 fn a_closed_pipe_is_not_blamed_on_a_shard() {
     let result = TestJob::run(&reads(Shape::Genome, 300_000), Params::default(), [1, 1, 1]).fetch();
-    for what in [Export::Graph, Export::Kmers, GFA] {
-        assert!(matches!(export(what, result.path(), &mut &mut [0; 10][..]), Err(Error::Output(_))));
+    for what in [Export::Graph, Export::Kmers, Export::Gfa, Export::Unitigs] {
+        assert!(matches!(
+            export(what, result.path(), &Machine::default(), &mut &mut [0; 10][..]),
+            Err(Error::Output(_))
+        ));
     }
-}
-
-#[test]
-fn a_graph_too_large_for_memory_is_refused_with_the_size_that_would_do() {
-    let result = TestJob::run(&reads(Shape::Genome, 30_000), Params::default(), [1, 1, 3]).fetch();
-    let mut written = Vec::new();
-    let mut within = |memory_bytes_max| export(Export::Gfa { memory_bytes_max }, result.path(), &mut written);
-    let Err(Error::TooLarge { bytes }) = within(0) else { panic!("it fitted in nothing") };
-    assert!(within(bytes - 1).is_err());
-    within(bytes).unwrap();
-    assert_eq!(written.iter().filter(|&&byte| byte == b'\n').count(), exported(GFA, result.path()).len());
 }

@@ -1,0 +1,171 @@
+//! `origin.json`: what a result that was made on this machine says of itself, in place of a receipt.
+//!
+//! Nobody signs it. It shows damage, and stops mistakes such as adding the same reads twice, but proves nothing to a
+//! stranger, who can check the parents' receipts and merge them again.
+
+use std::{collections::BTreeSet, fs, path::Path};
+
+use anyhow::{Context, bail, ensure};
+use assay_api::{RECEIPT_FILE, RemainingRisk, numeric_params};
+use assay_commitment::{Hash, NodeId};
+use assay_dataflow::{JobId, ResultFile};
+use assay_tidewater::{Machine, MergeRule};
+use serde::{Deserialize, Serialize};
+use walkdir::WalkDir;
+
+use crate::{
+    Rejection,
+    verify::{name_of, on_every_core, read_receipt},
+};
+
+const ORIGIN_FILE: &str = "origin.json";
+
+/// The contents of the file.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub root: Hash,
+    #[serde(flatten)]
+    pub ancestry: Ancestry,
+    pub files: Vec<ResultFile>,
+}
+
+/// What a result was made from. Its own files record none of this.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ancestry {
+    /// `None` if it was counted from reads.
+    pub rule: Option<MergeRule>,
+    pub parents: Vec<Parent>,
+    /// Each `--min-quality` with which some of its counts were made.
+    pub min_qualities: BTreeSet<u64>,
+    /// The root of every result that was added into it, directly or through earlier sums.
+    summed: BTreeSet<Hash>,
+}
+
+/// A result that went into a merge.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Parent {
+    /// Its folder, as the merge was given it.
+    pub name: String,
+    pub root: Hash,
+    #[serde(flatten)]
+    pub receipt: Option<ParentReceipt>,
+}
+
+/// What the receipt of a parent said.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ParentReceipt {
+    pub job: JobId,
+    grid_key: NodeId,
+    risk: RemainingRisk,
+}
+
+/// A result that is about to be merged.
+pub(crate) struct MergeInput {
+    parent: Parent,
+    ancestry: Ancestry,
+    /// All results without k-mers have one root, so that is no sign of the same reads.
+    is_empty: bool,
+}
+
+impl Origin {
+    /// `None` if the folder has no such file, or has a receipt, which is then all that counts.
+    pub fn read(dir: &Path) -> anyhow::Result<Option<Self>> {
+        let path = dir.join(ORIGIN_FILE);
+        if !path.exists() || dir.join(RECEIPT_FILE).exists() {
+            return Ok(None);
+        }
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+        read().map(Some).with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    /// `dir` holds the result's files, and nothing else.
+    pub fn write(dir: &Path, root: Hash, ancestry: Ancestry) -> anyhow::Result<()> {
+        let mut entries = WalkDir::new(dir).sort_by_file_name().into_iter().collect::<Result<Vec<_>, _>>()?;
+        entries.retain(|entry| entry.file_type().is_file());
+        let files = on_every_core(&entries, |entry| {
+            let path = entry.path().strip_prefix(dir)?.to_string_lossy().replace('\\', "/");
+            anyhow::Ok(ResultFile { path, piece: name_of(entry.path())? })
+        })?;
+        let text = serde_json::to_string_pretty(&Self { root, ancestry, files })? + "\n";
+        Ok(fs::write(dir.join(ORIGIN_FILE), text)?)
+    }
+}
+
+impl Ancestry {
+    pub fn counted(min_quality: u64) -> Self {
+        Self { rule: None, parents: Vec::new(), min_qualities: [min_quality].into(), summed: BTreeSet::new() }
+    }
+
+    /// Refuses inputs that must not be merged by this rule, for reasons that their own files do not show.
+    pub fn merged(rule: MergeRule, inputs: Vec<MergeInput>) -> anyhow::Result<Self> {
+        for (at, input) in inputs.iter().enumerate() {
+            inputs[..at].iter().try_for_each(|earlier| earlier.check_beside(input, rule))?;
+        }
+        let counted = if rule == MergeRule::Subtract { &inputs[..1] } else { &inputs };
+        let summed = inputs.iter().filter(|_| rule == MergeRule::Sum).flat_map(MergeInput::roots).collect();
+        Ok(Self {
+            rule: Some(rule),
+            min_qualities: counted.iter().flat_map(|input| &input.ancestry.min_qualities).copied().collect(),
+            summed,
+            parents: inputs.into_iter().map(|input| input.parent).collect(),
+        })
+    }
+}
+
+impl MergeInput {
+    /// For a folder whose files have been checked against its receipt or its origin, if it has either.
+    pub fn read(dir: &Path, pinned: Option<NodeId>, machine: &Machine) -> anyhow::Result<Self> {
+        let is_empty = fs::metadata(dir.join("spectrum.histo"))?.len() == 0;
+        let name = dir.display().to_string();
+        let input =
+            |root, receipt, ancestry| Self { parent: Parent { name, root, receipt }, ancestry, is_empty };
+        if let Some(origin) = Origin::read(dir)? {
+            return Ok(input(origin.root, None, origin.ancestry));
+        }
+        let signed = match read_receipt(dir, pinned) {
+            Err(Rejection::NoReceipt(_)) => {
+                return Ok(input(
+                    assay_tidewater::unchecked_root_of(dir, machine)?,
+                    None,
+                    Ancestry::counted(0),
+                ));
+            }
+            signed => signed?,
+        };
+        let receipt = signed.receipt;
+        let min_quality = numeric_params(&receipt.program).get("min_quality").copied().unwrap_or(0);
+        let said = ParentReceipt { job: receipt.job, grid_key: signed.grid_key, risk: receipt.risk };
+        Ok(input(receipt.root, Some(said), Ancestry::counted(min_quality)))
+    }
+
+    /// Its own root, and those that were added into it.
+    fn roots(&self) -> impl Iterator<Item = Hash> {
+        self.ancestry.summed.iter().copied().chain((!self.is_empty).then_some(self.parent.root))
+    }
+
+    fn check_beside(&self, other: &Self, rule: MergeRule) -> anyhow::Result<()> {
+        let [name, other_name] = [self, other].map(|input| &input.parent.name);
+        ensure!(
+            self.is_empty || self.parent.root != other.parent.root,
+            "{name} and {other_name} are the same result, given twice"
+        );
+        if rule != MergeRule::Sum {
+            return Ok(());
+        }
+        let is_in_other = |root: &Hash| *root == other.parent.root || other.ancestry.summed.contains(root);
+        if let Some(root) = self.roots().find(is_in_other) {
+            bail!(
+                "{name} and {other_name} both hold the reads of the result with root {root}, so a sum would count those twice"
+            );
+        }
+        let [quality, other_quality] = [self, other].map(|input| {
+            Vec::from_iter(input.ancestry.min_qualities.iter().map(u64::to_string)).join(" and ")
+        });
+        ensure!(
+            quality == other_quality,
+            "{name} was counted with --min-quality {quality}, but {other_name} with {other_quality}, so no count of their reads \
+             gives their sum. Count them with the same --min-quality"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,84 @@
+//! The text that one task of an export prints.
+
+use std::io::Write;
+
+use super::machine::{MESSAGE_BYTES, OrderedSender, Pool};
+use crate::{Error, kmer::dna};
+
+/// No single call adds more than this to the buffer.
+const ADDED_BYTES_MAX: usize = 64;
+
+/// The letters of four packed bases.
+const LETTERS: [[u8; 4]; 256] = {
+    let mut letters = [[0; 4]; 256];
+    let mut at = 0;
+    while at < 4 * 256 {
+        letters[at / 4][at % 4] = dna::letter((at as u64 / 4) >> (2 * (at % 4)));
+        at += 1;
+    }
+    letters
+};
+
+/// Collects a task's text, and passes it on whenever there is a message's worth.
+pub struct Text<'a> {
+    buffer: Vec<u8>,
+    sender: &'a OrderedSender<Vec<u8>>,
+}
+
+impl Pool<'_> {
+    /// As [`run`](Self::run), and writes the tasks' texts in the order of the tasks.
+    pub fn print<T, W: FnMut(T, &mut Text) -> Result<(), Error>>(
+        self,
+        step: &'static str,
+        tasks: impl ExactSizeIterator<Item = Result<T, Error>> + Send,
+        to: &mut dyn Write,
+        worker: impl Fn() -> W + Sync,
+    ) -> Result<(), Error> {
+        let worker = || {
+            let mut work = worker();
+            move |task, sender: &OrderedSender<Vec<u8>>| {
+                let mut text = Text { buffer: Vec::with_capacity(MESSAGE_BYTES), sender };
+                work(task, &mut text)?;
+                sender.send(text.buffer);
+                Ok(())
+            }
+        };
+        self.run_in_order(step, tasks, worker, |text| to.write_all(&text).map_err(Error::Output))
+    }
+}
+
+impl Text<'_> {
+    #[inline(always)]
+    pub fn push(&mut self, text: &str) -> &mut Self {
+        self.room().extend_from_slice(text.as_bytes());
+        self
+    }
+
+    #[inline(always)]
+    pub fn number(&mut self, number: impl itoa::Integer) -> &mut Self {
+        self.push(itoa::Buffer::new().format(number))
+    }
+
+    /// Prints the first `count` bases of a word.
+    #[inline(always)]
+    pub fn bases(&mut self, word: u64, count: u32) -> &mut Self {
+        let buffer = self.room();
+        let end = buffer.len() + count as usize;
+        buffer.extend_from_slice(word.to_le_bytes().map(|four| LETTERS[usize::from(four)]).as_flattened());
+        buffer.truncate(end);
+        self
+    }
+
+    #[inline(always)]
+    fn room(&mut self) -> &mut Vec<u8> {
+        if self.buffer.len() > MESSAGE_BYTES - ADDED_BYTES_MAX {
+            self.pass_on();
+        }
+        &mut self.buffer
+    }
+
+    #[cold]
+    fn pass_on(&mut self) {
+        self.sender.send(std::mem::replace(&mut self.buffer, Vec::with_capacity(MESSAGE_BYTES)));
+    }
+}

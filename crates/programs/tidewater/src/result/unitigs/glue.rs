@@ -1,0 +1,157 @@
+//! Joins the chains of one batch, in memory.
+//!
+//! Two ends are joined if they are the only ones that meet, and leave on opposite strands. That one rule serves for the
+//! copies of a k-mer and for junctions. It stops at branches, and at palindromes, where every k-mer also meets itself.
+
+use std::{io, ops::Range};
+
+use super::{
+    bins::records,
+    chain::{Beyond, Chain, End, Seam, ends},
+    cycle,
+    disk::Disk,
+    rope::RopeBuf,
+};
+use crate::stage::index::KeyIndex;
+
+/// An end of a chain of the batch: twice the chain's number, plus one on the right.
+type EndNumber = u32;
+const NO_END: EndNumber = EndNumber::MAX;
+const SEVERAL_ENDS: EndNumber = NO_END - 1;
+
+/// The buffers for joining chains.
+pub struct Gluer<'a> {
+    seam: Seam,
+    disk: &'a Disk,
+    index: KeyIndex<u32>,
+    /// Where each chain's record starts.
+    starts: Vec<u32>,
+    /// The ends that meet in this batch, each with its key.
+    arrivals: Vec<(EndNumber, u64)>,
+    /// For each key, the end that leaves on each strand.
+    meetings: Vec<[EndNumber; 2]>,
+    partners: Vec<EndNumber>,
+    is_used: Vec<bool>,
+    middles: RopeBuf,
+    record: Vec<u64>,
+}
+
+impl<'a> Gluer<'a> {
+    pub fn new(seam: Seam, disk: &'a Disk) -> Self {
+        Self {
+            seam,
+            disk,
+            index: KeyIndex::new(),
+            starts: Vec::new(),
+            arrivals: Vec::new(),
+            meetings: Vec::new(),
+            partners: Vec::new(),
+            is_used: Vec::new(),
+            middles: RopeBuf::default(),
+            record: Vec::new(),
+        }
+    }
+
+    /// Joins the ends that have these keys, and hands over the record of each chain that results. At junctions, the batch
+    /// must have every end that has such a key.
+    pub fn glue(
+        &mut self,
+        batch: &mut [u64],
+        keys: Range<u64>,
+        mut each: impl FnMut(&[u64]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        self.find_arrivals(batch, keys);
+        self.find_partners(batch);
+        self.is_used.clear();
+        self.is_used.resize(self.starts.len(), false);
+        for (chain, record) in records(batch).enumerate() {
+            let left = 2 * chain as EndNumber;
+            match [self.partners[2 * chain], self.partners[2 * chain + 1]] {
+                [NO_END, NO_END] => each(record)?,
+                _ if self.is_used[chain] => (),
+                [NO_END, _] => each(self.follow(batch, left)?)?,
+                [_, NO_END] => each(self.follow(batch, left + 1)?)?,
+                _ => (),
+            }
+        }
+        // Whatever has no loose end is in a cycle.
+        for chain in 0..self.starts.len() {
+            if !self.is_used[chain] && self.partners[2 * chain] != NO_END {
+                each(self.follow(batch, 2 * chain as EndNumber)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn find_arrivals(&mut self, batch: &[u64], keys: Range<u64>) {
+        self.starts.clear();
+        self.arrivals.clear();
+        let mut start = 0;
+        for record in records(batch) {
+            for (number, end) in (2 * self.starts.len() as EndNumber..).zip(ends(record)) {
+                let key = self.seam.key(end);
+                if keys.contains(&key) {
+                    self.arrivals.push((number, key));
+                }
+            }
+            self.starts.push(start);
+            start += record.len() as u32;
+        }
+    }
+
+    /// Also marks, in the batch, the ends at junctions where a unitig ends.
+    fn find_partners(&mut self, batch: &mut [u64]) {
+        let place = |number: EndNumber| (self.starts[number as usize / 2] + 1 + number % 2) as usize;
+        let mut numbering = self.index.start(self.arrivals.len());
+        self.meetings.clear();
+        self.meetings.resize(self.arrivals.len() + 1, [NO_END; 2]);
+        for &(number, key) in &self.arrivals {
+            let [leaving, mirror] = self.seam.strands(End(batch[place(number)]));
+            let meeting = &mut self.meetings[numbering.number(key)];
+            let seat = &mut meeting[usize::from(leaving > mirror)];
+            *seat = if *seat == NO_END { number } else { SEVERAL_ENDS };
+            if leaving == mirror {
+                *meeting = [SEVERAL_ENDS; 2];
+            }
+        }
+        self.partners.clear();
+        self.partners.resize(2 * self.starts.len(), NO_END);
+        for &(number, key) in &self.arrivals {
+            let end = End(batch[place(number)]);
+            let [leaving, mirror] = self.seam.strands(end);
+            let meeting = self.meetings[numbering.number(key)];
+            let opposite = meeting[usize::from(leaving <= mirror)];
+            if meeting[0].max(meeting[1]) < SEVERAL_ENDS {
+                self.partners[number as usize] = opposite;
+            } else if self.seam.beyond == Beyond::Junction {
+                let beyond = if opposite == NO_END { Beyond::Nothing } else { Beyond::Links };
+                batch[place(number)] = End::new(end.kmer(), beyond).0;
+            }
+        }
+    }
+
+    /// Joins the chain that is entered at `first` with all that follow it, and returns the record of the whole.
+    fn follow(&mut self, batch: &[u64], first: EndNumber) -> io::Result<&[u64]> {
+        let chain_at = |end: EndNumber| Chain::read(&batch[self.starts[end as usize / 2] as usize..]);
+        let mut ends = [chain_at(first).ends[first as usize % 2]; 2];
+        let mut counts = 0;
+        let mut entry = first;
+        self.middles.clear();
+        self.record.clear();
+        loop {
+            let chain = chain_at(entry);
+            self.is_used[entry as usize / 2] = true;
+            self.middles.append(chain.middles, entry % 2 == 1, self.disk)?;
+            counts += chain.counts;
+            ends[1] = chain.ends[1 - entry as usize % 2];
+            entry = self.partners[entry as usize ^ 1];
+            if entry == first {
+                ends = cycle::cut_open(&mut self.middles, self.seam.k, self.disk)?;
+            }
+            if entry == first || entry == NO_END {
+                Chain { ends, counts, middles: self.middles.as_rope() }.write(&mut self.record);
+                return Ok(&self.record);
+            }
+        }
+    }
+}
