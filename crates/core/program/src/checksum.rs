@@ -10,7 +10,7 @@ use std::{
 
 use assay_commitment::Hash;
 use serde::{Deserialize, Serialize};
-use sha2::Digest;
+use sha2::{Digest, digest::common::hazmat::SerializableState};
 
 use crate::{CutError, InputFile};
 
@@ -54,5 +54,31 @@ impl Sha256 {
 impl fmt::Display for Sha256 {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         self.0.fmt(f)
+    }
+}
+
+/// The checksum of a file's first bytes. It can be stored, and taken up again by another process.
+#[derive(Clone, Default)]
+pub struct PartialSha256(sha2::Sha256);
+
+impl PartialSha256 {
+    /// Adds the file's next bytes.
+    pub fn update(&mut self, bytes: &[u8]) {
+        self.0.update(bytes);
+    }
+
+    /// The checksum of all that was added.
+    pub fn finish(self) -> Sha256 {
+        Sha256::finish(self.0)
+    }
+
+    /// The form in which it is stored.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.0.serialize().to_vec()
+    }
+
+    /// The inverse of [`to_bytes`](Self::to_bytes).
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        sha2::Sha256::deserialize(bytes.try_into().ok()?).ok().map(Self)
     }
 }

@@ -11,6 +11,7 @@
 
 mod checksum;
 mod cut;
+mod division;
 mod input;
 mod parallel;
 mod preemption;
@@ -20,7 +21,7 @@ mod seal;
 mod tally;
 pub mod text;
 
-pub use checksum::Sha256;
+pub use checksum::{PartialSha256, Sha256};
 pub use cut::{
     CutOptions, Emit, Growth, InputShare, PartPlace, PartWriter, collect_parts, cut_in_parallel, in_order,
 };

@@ -2,7 +2,7 @@
 //!
 //! Every route under `/v1/jobs` takes a [`ClientCapability`] for that job, as `Authorization: Bearer` [`bearer`]. Any notary
 //! can answer any request, so after a 5xx or a broken connection a client just tries the next one. A 4xx is
-//! final, except that 401 asks for a fresh capability. Failures carry a [`Problem`].
+//! final, except that 401 asks for a fresh capability. Failures carry a [`Problem`](crate::Problem).
 //!
 //! | Request | Capability | Answer |
 //! |---|---|---|
@@ -10,8 +10,8 @@
 //! | `PUT` [`part_path`], the bytes | upload | `Signed<StorageAck>` |
 //! | `POST` [`part_path`] | upload | a fresh `Signed<StorageAck>` for a part or attachment that was saved, or 410 if no copy is left |
 //! | `PUT` [`attachment_path`], the bytes | upload | `Signed<StorageAck>`. Send these before any part |
-//! | `POST` [`import_path`], an [`Import`] | upload | one [`Imported`] a line |
-//! | `POST` [`IMPORT_SIZE_PATH`], the URLs | measure | [`Measured`] |
+//! | `POST` [`import_path`], an [`ImportTask`] | upload | one [`Imported`] a line |
+//! | `POST` [`IMPORT_SIZE_PATH`], the URLs | measure | one [`Imported`] a line |
 //! | `GET` [`file_path`] | download | the bytes of the listing, or of a file that it names |
 //! | `GET` [`file_range_path`] | download | some of those bytes |
 //! | `POST` the paths in [`lookup`](crate::lookup) | download | a proof of what some buckets hold, or what a search found |
@@ -21,14 +21,16 @@
 //! | `GET` [`HEALTH_PATH`] | none | [`Health`] |
 //! | `GET /healthz` | none | |
 
-use assay_commitment::{Hash, PieceRef, Signed};
+mod import;
+
+use assay_commitment::{PieceRef, Signed};
 use assay_dataflow::JobId;
-use assay_program::{InputShare, InputSummary, PartPlace};
-use assay_protocol::{ClientCapability, StorageAck};
+use assay_protocol::ClientCapability;
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
-use crate::{Problem, StoreHealth};
+pub use self::import::{FileVersion, ImportTask, ImportWork, Imported, Measured, RemoteFile};
+use crate::StoreHealth;
 
 /// The largest part or attachment. 2.4 TB of packed reads in parts of half this are 36,000 parts.
 pub const PART_BYTES_MAX: u64 = 128 << 20;
@@ -36,9 +38,9 @@ pub const PART_BYTES_MAX: u64 = 128 << 20;
 pub const BATCH_FILES_MAX: usize = 4096;
 /// Where a notary reports its [`Health`]. The status is 200 even if it is unhealthy.
 pub const HEALTH_PATH: &str = "/v1/health";
-/// Where the size of objects in a bucket is asked for, which a client needs before it can open their upload.
+/// Where the files that URLs stand for are asked for, which a client needs before it can open their upload.
 pub const IMPORT_SIZE_PATH: &str = "/v1/imports/size";
-/// How the message of a 503 begins if an import or a download has to wait for its turn. Asking again keeps an import's place.
+/// How the message of a 503 begins if a download has to wait for its turn.
 pub const BUSY: &str = "this notary is busy with";
 /// Where a notary reports its [`Traffic`].
 pub const TRAFFIC_PATH: &str = "/v1/traffic";
@@ -55,7 +57,7 @@ pub fn attachment_path(job: JobId, piece: PieceRef) -> String {
     format!("/v1/jobs/{job}/attachments/{}/{}", piece.hash, piece.bytes)
 }
 
-/// Where an [`Import`] is posted.
+/// Where an [`ImportTask`] is posted.
 pub fn import_path(job: JobId) -> String {
     format!("/v1/jobs/{job}/import")
 }
@@ -83,69 +85,6 @@ pub fn bearer(capability: &Signed<ClientCapability>) -> String {
 /// The inverse of [`bearer`]. The signature is still to be checked.
 pub fn parse_bearer(word: &str) -> Option<Signed<ClientCapability>> {
     postcard::from_bytes(&BASE64URL_NOPAD.decode(word.as_bytes()).ok()?).ok()
-}
-
-/// Asks a notary to split files that lie in a bucket or an archive into parts, so that they need not pass through the client.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Import {
-    /// `s3://BUCKET/KEY`, in order. One that ends in `/` stands for every object under it, sorted by key, and so
-    /// does one with `*` or `?` for every object that it matches. An `https://` URL is one file.
-    pub urls: Vec<String>,
-    /// The [`Measured::version`] that the files must still have.
-    pub version: Hash,
-    /// [`Measured::newest_ms`]. An object that has been added to a folder since is no part of the import.
-    #[serde(default)]
-    pub newest_ms: Option<i64>,
-    /// The size to aim for in each part.
-    pub part_bytes: u64,
-    /// This notary's share of the work.
-    pub share: InputShare,
-    /// Whether to work out each object's SHA-256.
-    pub checksums: bool,
-    /// Whether some of the upload is saved already, so that a full store is waited for.
-    #[serde(default)]
-    pub has_begun: bool,
-}
-
-/// What some URLs stand for just now.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Measured {
-    /// The files' total size.
-    pub bytes: u64,
-    /// A hash of their names, sizes and versions, which changes if any of them does.
-    pub version: Hash,
-    /// When the newest object in a bucket was written, in milliseconds of Unix time.
-    #[serde(default)]
-    pub newest_ms: Option<i64>,
-    /// The name of a file that is not empty, and that the URLs stand for more than once.
-    #[serde(default)]
-    pub repeated: Option<String>,
-    /// How many files there are, and how long their names are.
-    #[serde(default)]
-    pub list: crate::FileList,
-}
-
-/// One line of the reply to an [`Import`]. The import stops if the client disconnects or does not read, and a repeat
-/// skips the parts that are already saved. A repeat with signed URLs, at the same notary, goes on where that stopped.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Imported {
-    /// Sent first, and then about once a second.
-    Progress {
-        /// How much of the input has been read so far.
-        read_bytes: u64,
-        /// How much there is to read.
-        total_bytes: u64,
-    },
-    /// A part that is saved, and its place among those of the share. They come in any order.
-    Part(PartPlace, Signed<StorageAck>),
-    /// Something in a file is legal, but probably not what the user meant.
-    Warning(String),
-    /// The last line of a success: every file, and how much of it the share held.
-    Done(Vec<InputSummary>),
-    /// The last line of a failure. Its cause is `invalid` only if a file is malformed, and `not-found` if a file's server
-    /// kept failing.
-    Failed(Problem),
 }
 
 /// What `/healthz` says, with the figures behind it.

@@ -79,7 +79,7 @@ fn an_import_that_waits_for_a_full_store_downloads_nothing_again() {
 
 #[test]
 fn an_import_of_pairs_does_not_wait_for_its_own_connection() {
-    expect_failure("pairs-wait-for-own-connection", "the import still waits");
+    play("pairs-wait-for-own-connection", None);
 }
 
 #[test]

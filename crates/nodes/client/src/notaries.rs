@@ -125,10 +125,6 @@ pub(crate) struct NotaryEndpoint {
 }
 
 impl NotaryEndpoint {
-    pub fn url(&self) -> &str {
-        &self.url
-    }
-
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         self.http.request(method, format!("{}{path}", self.url)).bearer_auth(&self.capability)
     }

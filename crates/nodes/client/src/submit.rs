@@ -71,7 +71,10 @@ impl MeasuredInput<'_> {
         match self {
             Self::Files(files) => files.iter().map(|file| (file.bytes, file.head.clone())).collect(),
             Self::Urls(urls, measured) => {
-                vec![(Some(measured.bytes), guess_head(&without_signature(&urls[0])))]
+                let unsized_files = measured.files.iter().filter(|file| file.bytes.is_none());
+                let mut samples = vec![(Some(measured.bytes), guess_head(&without_signature(&urls[0])))];
+                samples.extend(unsized_files.map(|_| (None, Vec::new())));
+                samples
             }
         }
     }

@@ -115,7 +115,8 @@ impl Cutter {
 /// Sends one upload's attachments and parts to the notaries, and collects their storage acknowledgements.
 pub(crate) struct Uploader {
     job: JobId,
-    import_shares: u16,
+    /// Whether the program takes its records in any order, so that an import can be divided.
+    is_divisible: bool,
     notaries: NotaryPool,
     progress: ProgressBar,
     pub saved: SavedParts,
@@ -130,10 +131,9 @@ impl Uploader {
     pub fn new(client: &Client, upload: &Upload, progress: &ProgressBar) -> Self {
         let notaries = NotaryPool::new(client, Purpose::Upload(upload.id), upload.admission.clone());
         let (saved, has_begun, is_waiting) = Default::default();
-        let import_shares = upload.import_shares.unwrap_or(upload.admission.notaries.len() as u16).max(1);
         Self {
             job: upload.id,
-            import_shares,
+            is_divisible: upload.draft.program.name == assay_tidewater::NAME,
             notaries,
             progress: progress.clone(),
             saved,
@@ -165,9 +165,7 @@ impl Uploader {
             MeasuredInput::Files(files) => {
                 self.send(Cutter::start(program, files, cutting, options, &self.progress)).await?
             }
-            MeasuredInput::Urls(urls, measured) => {
-                self.import(urls, cutting.part_bytes, options.checksums, measured).await?
-            }
+            MeasuredInput::Urls(_, measured) => self.import(measured, cutting, options.checksums).await?,
         };
         if !options.allow_repeats {
             repeats::check_contents(input, &summaries, &self.progress)?;

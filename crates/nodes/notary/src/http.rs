@@ -36,11 +36,7 @@ use axum::{
 use serde::{Deserialize, de::DeserializeOwned};
 use tower_http::cors::{Any, CorsLayer};
 
-use self::{
-    download_slots::DownloadSlots,
-    import::{ImportSlots, PausedImports},
-    upload_buffer::UploadBuffer,
-};
+use self::{download_slots::DownloadSlots, import::Imports, upload_buffer::UploadBuffer};
 pub(crate) use self::{import::ImportOrigins, revocation::RevokedTokens};
 use crate::notary::Notary;
 
@@ -48,16 +44,14 @@ use crate::notary::Notary;
 struct NotaryApi {
     notary: Arc<Notary>,
     scrapers: Scrapers,
-    origins: ImportOrigins,
     upload_buffer: UploadBuffer,
-    imports: ImportSlots,
-    paused_imports: Arc<PausedImports>,
+    imports: Imports,
     downloads: Arc<DownloadSlots>,
 }
 
 pub(crate) fn router(notary: Arc<Notary>, scrapers: Scrapers, origins: ImportOrigins) -> Router {
-    let (upload_buffer, imports) =
-        (UploadBuffer::new(notary.scratch.clone(), notary.disk.clone()), ImportSlots::default());
+    let upload_buffer = UploadBuffer::new(notary.scratch.clone(), notary.disk.clone());
+    let imports = Imports::new(&notary, origins);
     // The dashboard is served by a coordinator, and so has another origin. Allowing every origin is safe, because a browser
     // never attaches a capability by itself, as it would a cookie.
     let from_any_page = CorsLayer::new().allow_origin(Any).allow_headers([header::AUTHORIZATION]);
@@ -90,10 +84,8 @@ pub(crate) fn router(notary: Arc<Notary>, scrapers: Scrapers, origins: ImportOri
         .with_state(Arc::new(NotaryApi {
             notary,
             scrapers,
-            origins,
             upload_buffer,
             imports,
-            paused_imports: Arc::default(),
             downloads: Arc::default(),
         }))
 }

@@ -1,5 +1,8 @@
 //! Imports from a bucket or an archive that misbehaves.
 
+mod replies;
+mod resuming;
+
 use std::{
     collections::BTreeMap,
     io::{self, BufRead, BufReader, Write},
@@ -40,6 +43,7 @@ struct Request {
     key: String,
     query: String,
     range: Option<(usize, usize)>,
+    user_agent: String,
 }
 
 #[derive(Default)]
@@ -51,6 +55,16 @@ struct Reply {
     cut_after: Option<usize>,
     /// The body never comes.
     stalls: bool,
+    end: BodyEnd,
+}
+
+/// How the end of a body is told.
+#[derive(Clone, Copy, Default)]
+enum BodyEnd {
+    #[default]
+    Length,
+    LastChunk,
+    Close,
 }
 
 impl Site {
@@ -107,13 +121,23 @@ fn answer(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
         is_head: lines[0].starts_with("HEAD"),
         key: path.strip_prefix("/lab/").unwrap_or_default().into(),
         query: query.into(),
+        user_agent: lines.iter().filter_map(|line| line.strip_prefix("user-agent: ")).collect(),
         range: range.map(|(first, last)| (first.parse().unwrap(), last.parse().unwrap())),
     };
     let mut reply = state.lock().unwrap().honest_reply(&request);
     (state.lock().unwrap().mischief)(&request, &mut reply);
     let headers: String = reply.headers.iter().map(|(name, value)| format!("{name}: {value}\r\n")).collect();
+    let framing = match reply.end {
+        BodyEnd::Length => format!("content-length: {}\r\n", reply.body.len()),
+        BodyEnd::Close => String::new(),
+        BodyEnd::LastChunk => {
+            reply.body =
+                [format!("{:x}\r\n", reply.body.len()).as_bytes(), &reply.body, b"\r\n0\r\n\r\n"].concat();
+            "transfer-encoding: chunked\r\n".into()
+        }
+    };
     let (status, length) = (reply.status, reply.body.len());
-    write!(stream, "HTTP/1.1 {status} -\r\nconnection: close\r\ncontent-length: {length}\r\n{headers}\r\n")?;
+    write!(stream, "HTTP/1.1 {status} -\r\nconnection: close\r\n{framing}{headers}\r\n")?;
     if reply.stalls {
         state.lock().unwrap().stalled += 1;
         _ = io::copy(&mut stream, &mut io::sink());
@@ -138,6 +162,10 @@ impl State {
         let mut reply = Reply { headers: [("etag", "\"1\"".into())].into(), ..Reply::empty(200) };
         match request.range {
             None => reply.body = bytes.clone(),
+            Some(_) if bytes.is_empty() => {
+                reply.status = 416;
+                reply.headers.insert("content-range", "bytes */0".into());
+            }
             Some((first, last)) => {
                 (reply.status, reply.body) = (206, bytes[first..=last].into());
                 reply.headers.insert("content-range", format!("bytes {first}-{last}/{}", bytes.len()));
@@ -528,10 +556,8 @@ fn a_paused_import_does_not_go_on_with_a_file_that_has_changed_and_keeps_no_othe
     }
 }
 
-/// Expected to fail: only a notary's memory keeps what a try has gained. See journal/bugs/signed-import-never-ends.md.
 #[test]
-#[should_panic(expected = "it began again")]
-fn known_bug_an_import_keeps_what_it_has_read_when_its_notary_restarts() {
+fn an_import_keeps_what_it_has_read_when_its_notary_restarts() {
     let (site, mut cluster) = Site::with_grid(&Reads::new("200K", 1));
     let files = ["reads.fq".to_owned()];
     let downloads = site.state.lock().unwrap().files["reads.fq"].len().div_ceil(100_000);
@@ -564,7 +590,7 @@ fn a_signature_that_expires_with_400_or_410_pauses_the_import_too() {
     for status in [400, 410] {
         site.set_for_downloads(move |_, reply| *reply = Reply::empty(status));
         let refused = refusal(&cluster, &["--key", "k", &url(status)]);
-        assert!(refused.contains("go on within a day"), "{refused}");
+        assert!(refused.contains("go on with a new one"), "{refused}");
     }
     site.set(|_, _| {});
     reads.expect_result(&cluster, cluster.submit(["--key", "k", &url(0)]).unwrap());
@@ -594,7 +620,10 @@ fn an_object_that_is_added_to_a_folder_during_its_import_is_no_part_of_it() {
     site.set(move |request, reply| {
         listings += usize::from(request.key.is_empty());
         if request.key.is_empty() && listings > 1 {
-            let added = "<Contents><Key>_SUCCESS</Key><Size>0</Size><ETag>\"2\"</ETag>\
+            // An object that was uploaded in parts has the time at which its upload began.
+            let added = "<Contents><Key>parts.fq</Key><Size>9</Size><ETag>\"3-2\"</ETag>\
+                         <LastModified>2019-01-01T00:00:00Z</LastModified></Contents>\
+                         <Contents><Key>_SUCCESS</Key><Size>0</Size><ETag>\"2\"</ETag>\
                          <LastModified>2021-01-01T00:00:00Z</LastModified></Contents></List";
             reply.body = String::from_utf8_lossy(&reply.body).replace("</List", added).into();
         }

@@ -1,28 +1,36 @@
-//! Having the notaries read a job's input from a bucket or an archive, a share each.
+//! Having the notaries read a job's input where it lies, in small tasks.
 //!
-//! Any notary cuts a share into the same parts. So if one dies, another takes its share when it has done its own, and
-//! skips the parts that were saved.
+//! Any notary cuts a task into the same parts, and records it when it is done. So after any failure the client just asks for
+//! its tasks again.
+
+mod plan;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Mutex, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
 };
 
 use assay_api::{
     Cause, Problem,
-    notary::{IMPORT_SIZE_PATH, Import, Imported, Measured, import_path},
-    signed_url::is_signed,
+    notary::{IMPORT_SIZE_PATH, ImportTask, ImportWork, Imported, Measured, RemoteFile, import_path},
 };
-use assay_program::{InputShare, InputSummary};
-use futures::{Stream, StreamExt, TryStreamExt, future::try_join_all};
-use reqwest::Method;
-use tokio::sync::Mutex;
+use assay_commitment::Hash;
+use assay_program::{CutOptions, InputShare, InputSummary};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use indicatif::ProgressBar;
+use reqwest::{Method, RequestBuilder};
+use tokio::sync::Semaphore;
 use tokio_util::{
     codec::{FramedRead, LinesCodec},
     io::StreamReader,
 };
 
+use self::plan::Plan;
 use super::{SignedAck, Uploader};
 use crate::{
     Client,
@@ -31,157 +39,254 @@ use crate::{
     notaries::{FirstChoice, NotaryEndpoint, NotaryPool, Purpose},
 };
 
-/// The last line of an import describes every file.
-const EVENT_BYTES_MAX: usize = 64 << 20;
-
-/// Each try at a share downloads it from its start, which may be paid for. So a file's server may fail only this many in
-/// a row that get no further than those before.
+/// The last line of a listing describes every file.
+const LINE_BYTES_MAX: usize = 256 << 20;
+/// As many as a large notary runs at once.
+const TASKS_PER_NOTARY: usize = 16;
+/// A download may be paid for. So a file's server may fail only this many tries in a row that get no further than those before,
 const FUTILE_TRIES_MAX: u32 = 3;
-
-type ImportedParts = (Vec<SignedAck>, Vec<InputSummary>);
+/// unless it has sent files before, and these took less than this. It may be under maintenance.
+const FUTILE_TIME_MIN: Duration = Duration::from_secs(30);
 
 /// A notary has read a file, and found that its contents cannot be used.
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
 pub(crate) struct MalformedImport(Problem);
 
-/// How far the tries at one share have come, of those that a file's server has failed.
+/// What some tasks have made of their files.
 #[derive(Default)]
-struct FailedTries {
-    parts_max: usize,
-    futile: u32,
+struct Outcome {
+    parts: Vec<SignedAck>,
+    files: Vec<InputSummary>,
 }
 
-impl FailedTries {
-    /// Notes one more, which saw this many parts saved, and returns whether to try again.
-    fn may_go_on_after(&mut self, parts: usize) -> bool {
-        self.futile = if parts > self.parts_max { 0 } else { self.futile + 1 };
-        self.parts_max = self.parts_max.max(parts);
-        self.futile < FUTILE_TRIES_MAX
-    }
+/// What the tasks of one import share.
+struct Import<'a> {
+    uploader: &'a Uploader,
+    cutting: CutOptions,
+    checksums: bool,
+    /// Bounds the tasks that have each notary as their first choice.
+    windows: Vec<Semaphore>,
+    warnings: Warnings<'a>,
+}
+
+/// Shows each warning once, though tasks and tries repeat it.
+struct Warnings<'a> {
+    progress: &'a ProgressBar,
+    shown: Mutex<BTreeSet<String>>,
+}
+
+/// What the tries at one task have brought so far.
+#[derive(Default)]
+struct Tries {
+    acks: BTreeMap<Hash, SignedAck>,
+    read_bytes: u64,
+    /// When each try ended that its server has failed since `read_bytes` last grew.
+    futile: Vec<Instant>,
 }
 
 impl Client {
-    /// The size and version of the files at these URLs, as the notaries see them.
+    /// The files at these URLs, as the notaries see them.
     pub(crate) async fn measure(&self, urls: &[String]) -> Result<Measured, Error> {
+        let warnings = &Warnings { progress: &ProgressBar::hidden(), shown: Mutex::default() };
         let ask = |notary: NotaryEndpoint| async move {
-            Ok(send(notary.request(Method::POST, IMPORT_SIZE_PATH).json(urls)).await?.json().await?)
+            let mut lines = Lines::of(notary.request(Method::POST, IMPORT_SIZE_PATH).json(urls)).await?;
+            loop {
+                if let Imported::Listed(measured) = lines.next(warnings).await? {
+                    return Ok(measured);
+                }
+            }
         };
         NotaryPool::new(self, Purpose::Measure, self.measure_capability().await?).run(ask).await
     }
 }
 
-/// A lock for each notary, by its URL, since a notary runs one import at a time for a submitter.
-type ImportLocks = std::sync::Mutex<BTreeMap<String, Arc<Mutex<()>>>>;
-
 impl Uploader {
-    /// Imports the very files that were `measured`. So the shares fit together, whichever notaries read them.
+    /// Imports the very files that were `measured`. So the tasks fit together, whichever notaries run them.
     pub async fn import(
         &self,
-        urls: &[String],
-        part_bytes: usize,
-        checksums: bool,
         measured: &Measured,
-    ) -> anyhow::Result<ImportedParts> {
-        let (locks, count) = (ImportLocks::default(), self.import_shares);
-        let import_share = |index| {
-            let share = InputShare { index, count };
-            self.import_share(
-                Import {
-                    urls: urls.into(),
-                    version: measured.version,
-                    newest_ms: measured.newest_ms,
-                    part_bytes: part_bytes as u64,
-                    share,
-                    checksums,
-                    has_begun: false,
-                },
-                &locks,
-            )
+        cutting: CutOptions,
+        checksums: bool,
+    ) -> anyhow::Result<(Vec<SignedAck>, Vec<InputSummary>)> {
+        let import = &Import {
+            uploader: self,
+            cutting,
+            checksums,
+            windows: (0..self.notaries.ids().len().max(1))
+                .map(|_| Semaphore::new(TASKS_PER_NOTARY))
+                .collect(),
+            warnings: Warnings { progress: &self.progress, shown: Mutex::default() },
         };
-        let mut shares = try_join_all((0..count).map(import_share)).await?.into_iter();
-
-        let (mut acks, mut files) = shares.next().expect("there is a share");
-        for (more_acks, more_of_files) in shares {
-            files.iter_mut().zip(&more_of_files).for_each(|(file, more)| file.add(more));
-            acks.extend(more_acks);
+        let plan = &Plan::new(&measured.files);
+        let groups =
+            if self.is_divisible { plan.groups() } else { Vec::from_iter(Some(0..measured.files.len())) };
+        let import_group = |(number, group): (usize, std::ops::Range<usize>)| async move {
+            let files = &measured.files[group.clone()];
+            let shares = if self.is_divisible { plan.shares(files) } else { 1 };
+            anyhow::Ok((group.start, import.group(number, files, shares).await?))
+        };
+        let numbered = (usize::from(measured.version.0[0])..).zip(groups);
+        let outcomes: BTreeMap<_, _> =
+            stream::iter(numbered).map(import_group).buffer_unordered(usize::MAX).try_collect().await?;
+        let mut all = Outcome::default();
+        for outcome in outcomes.into_values() {
+            all.parts.extend(outcome.parts);
+            all.files.extend(outcome.files);
         }
-        Ok((acks, files))
+        Ok((all.parts, all.files))
+    }
+}
+
+impl Import<'_> {
+    async fn group(&self, number: usize, files: &[RemoteFile], count: u16) -> anyhow::Result<Outcome> {
+        let whole = ImportWork::Whole { checksums: self.checksums, may_divide: count > 1 };
+        if let Some(outcome) = self.run(number, files, whole).await? {
+            return Ok(outcome);
+        }
+        let checksum = self.checksums.then_some(ImportWork::Checksum(count));
+        let shares = (0..count).map(|index| ImportWork::Share(InputShare { index, count }));
+        let run = |(at, work)| async move { anyhow::Ok((at, self.run(number + at, files, work).await?)) };
+        let tasks = stream::iter(checksum.into_iter().chain(shares).enumerate());
+        let outcomes: BTreeMap<_, _> = tasks.map(run).buffer_unordered(usize::MAX).try_collect().await?;
+        let mut outcomes = outcomes.into_values().flatten();
+        let mut all = outcomes.next().unwrap_or_default();
+        for outcome in outcomes {
+            all.parts.extend(outcome.parts);
+            all.files.iter_mut().zip(&outcome.files).for_each(|(file, more)| file.add(more));
+        }
+        Ok(all)
     }
 
-    async fn import_share(&self, import: Import, locks: &ImportLocks) -> anyhow::Result<ImportedParts> {
-        let tries = std::sync::Mutex::default();
-        let follow = |notary: NotaryEndpoint| async {
-            let lock = locks.lock().unwrap().entry(notary.url().into()).or_default().clone();
-            let _turn = lock.lock().await;
-            let mut shown_bytes = 0;
-            let outcome = self.follow(notary, &import, &mut shown_bytes, &tries).await;
-            outcome.inspect_err(|_| self.progress.dec(shown_bytes))
+    /// `None` if the file is to be divided instead. A notary keeps what an unfinished task has fetched, so the same `number`
+    /// goes to the same notary first.
+    async fn run(
+        &self,
+        number: usize,
+        files: &[RemoteFile],
+        work: ImportWork,
+    ) -> anyhow::Result<Option<Outcome>> {
+        let _turn = self.windows[number % self.windows.len()].acquire().await?;
+        let task = ImportTask {
+            files: files.into(),
+            work,
+            part_bytes: self.cutting.part_bytes as u64,
+            growth: self.cutting.pipe_growth.map(|rule| (rule.one_in, rule.bytes_max)),
         };
-        // A notary keeps what it has read from signed URLs, so each try at such a share goes to the same one.
-        let first = match import.urls.iter().any(|url| is_signed(url)) {
-            true => FirstChoice::Numbered(usize::from(import.version.0[0]) + usize::from(import.share.index)),
-            false => FirstChoice::LeastUsed,
+        let tries = Mutex::default();
+        let try_at = |notary| async {
+            match self.follow(notary, &task, &tries).await {
+                Err(RequestFailure::Problem(problem)) => self.judge(problem, &tries),
+                outcome => outcome.map(Ok),
+            }
         };
-        Ok(self.retry_through_outages(|| self.notaries.run_for(first, follow)).await??)
+        let try_everywhere = || async {
+            match self.uploader.notaries.run_for(FirstChoice::Numbered(number), try_at).await? {
+                Err(full) if full.cause == Cause::Full => Err(full.into()),
+                outcome => Ok(outcome.map_err(MalformedImport)),
+            }
+        };
+        Ok(Box::pin(self.uploader.retry_through_outages(try_everywhere)).await??)
     }
 
     async fn follow(
         &self,
         notary: NotaryEndpoint,
-        import: &Import,
-        shown_bytes: &mut u64,
-        tries: &std::sync::Mutex<FailedTries>,
-    ) -> Result<Result<ImportedParts, MalformedImport>, RequestFailure> {
-        let (mut event, mut acks) = (self.start_import(notary, import).await?, BTreeMap::new());
+        task: &ImportTask,
+        tries: &Mutex<Tries>,
+    ) -> Result<Option<Outcome>, RequestFailure> {
+        let mut lines =
+            Lines::of(notary.request(Method::POST, &import_path(self.uploader.job)).json(task)).await?;
         loop {
-            match next_event(&mut event).await? {
-                Imported::Warning(warning) => warn(&self.progress, &warning),
-                Imported::Progress { read_bytes, .. } => {
-                    self.progress.inc(read_bytes.saturating_sub(*shown_bytes));
-                    *shown_bytes = read_bytes;
+            let line = lines.next(&self.warnings).await?;
+            let tries = &mut *tries.lock().unwrap();
+            match (line, task.work) {
+                (Imported::Progress(read_bytes), work) => self.note_progress(tries, work, read_bytes),
+                (Imported::Part(ack), _) => {
+                    self.uploader.has_begun.store(true, Relaxed);
+                    if tries.acks.insert(ack.body.piece.hash, ack.clone()).is_none() {
+                        self.uploader.saved.add(&ack);
+                    }
                 }
-                Imported::Part(place, ack) => {
-                    self.has_begun.store(true, Relaxed);
-                    self.saved.add(&ack);
-                    acks.insert(place, ack);
+                (Imported::Done { parts, files }, work) if files.len() == task.files.len() => {
+                    self.note_progress(tries, work, files.iter().map(|file| file.bytes).sum());
+                    let parts: Option<_> = parts.iter().map(|part| tries.acks.get(part).cloned()).collect();
+                    return Ok(Some(Outcome { parts: parts.ok_or_else(cut_short)?, files }));
                 }
-                Imported::Done(inputs) => return Ok(Ok((acks.into_values().collect(), inputs))),
-                Imported::Failed(problem) if problem.cause == Cause::Invalid => {
-                    return Ok(Err(MalformedImport(problem)));
-                }
-                Imported::Failed(problem)
-                    if problem.cause == Cause::NotFound
-                        && !tries.lock().unwrap().may_go_on_after(acks.len()) =>
-                {
-                    let problem = Cause::Conflict.because(format!("{problem} (it was tried several times)"));
-                    return Err(RequestFailure::Problem(problem));
-                }
-                Imported::Failed(problem) => {
-                    // A server that has sent bytes is the right one, so its outage is waited out though no part is saved yet.
-                    self.has_begun.fetch_or(problem.cause == Cause::NotFound && *shown_bytes > 0, Relaxed);
-                    return Err(RequestFailure::Problem(problem));
-                }
+                (Imported::Divisible, ImportWork::Whole { may_divide: true, .. }) => return Ok(None),
+                _ => return Err(cut_short()),
             }
         }
     }
 
-    async fn start_import(
-        &self,
-        notary: NotaryEndpoint,
-        import: &Import,
-    ) -> Result<impl Lines + use<>, RequestFailure> {
-        let import = Import { has_begun: self.has_begun.load(Relaxed), ..import.clone() };
-        let response = send(notary.request(Method::POST, &import_path(self.job)).json(&import)).await?;
-        let bytes = StreamReader::new(response.bytes_stream().map_err(io::Error::other));
-        Ok(FramedRead::new(bytes, LinesCodec::new_with_max_length(EVENT_BYTES_MAX)).map(Result::ok))
+    fn note_progress(&self, tries: &mut Tries, work: ImportWork, read_bytes: u64) {
+        if read_bytes <= tries.read_bytes {
+            return;
+        }
+        if !matches!(work, ImportWork::Checksum(_)) {
+            self.uploader.progress.inc(read_bytes - tries.read_bytes);
+        }
+        tries.read_bytes = read_bytes;
+        tries.futile.clear();
+    }
+
+    /// Decides what comes of a try that a notary has ended with `problem`. The inner error is one that another notary would
+    /// only find again, after another download.
+    fn judge<T>(&self, problem: Problem, tries: &Mutex<Tries>) -> Result<Result<T, Problem>, RequestFailure> {
+        let tries = &mut *tries.lock().unwrap();
+        // A server that has sent bytes is the right one, so its outage is waited out though no part is saved yet.
+        self.uploader.has_begun.fetch_or(problem.cause != Cause::Full && tries.read_bytes > 0, Relaxed);
+        match problem.cause {
+            Cause::Invalid | Cause::Full => return Ok(Err(problem)),
+            Cause::NotFound => tries.futile.push(Instant::now()),
+            _ => return Err(RequestFailure::Problem(problem)),
+        }
+        let may_be_brief =
+            self.uploader.has_begun.load(Relaxed) && tries.futile[0].elapsed() < FUTILE_TIME_MIN;
+        if tries.futile.len() < FUTILE_TRIES_MAX as usize || may_be_brief {
+            return Err(RequestFailure::Problem(problem));
+        }
+        Err(RequestFailure::Problem(
+            Cause::Conflict.because(format!("{problem} (it was tried several times)")),
+        ))
     }
 }
 
-trait Lines: Stream<Item = Option<String>> + Unpin {}
-impl<S: Stream<Item = Option<String>> + Unpin> Lines for S {}
+/// The lines of a notary's reply.
+struct Lines(BoxStream<'static, Option<String>>);
 
-async fn next_event(lines: &mut impl Lines) -> Result<Imported, RequestFailure> {
-    let event = lines.next().await.flatten().and_then(|line| serde_json::from_str(&line).ok());
-    event.ok_or_else(|| RequestFailure::NoAnswer("the import was cut short".into()))
+impl Lines {
+    async fn of(request: RequestBuilder) -> Result<Self, RequestFailure> {
+        let response = match send(request).await {
+            // Only a line can say that a file is malformed.
+            Err(RequestFailure::Problem(problem)) if problem.cause == Cause::Invalid => {
+                return Err(RequestFailure::Problem(Cause::Conflict.because(problem)));
+            }
+            response => response?,
+        };
+        let bytes = StreamReader::new(response.bytes_stream().map_err(io::Error::other));
+        Ok(Self(
+            FramedRead::new(bytes, LinesCodec::new_with_max_length(LINE_BYTES_MAX)).map(Result::ok).boxed(),
+        ))
+    }
+
+    /// The next line that is neither a warning nor a failure.
+    async fn next(&mut self, warnings: &Warnings<'_>) -> Result<Imported, RequestFailure> {
+        loop {
+            let line = self.0.next().await.flatten().and_then(|line| serde_json::from_str(&line).ok());
+            match line.ok_or_else(cut_short)? {
+                Imported::Failed(problem) => return Err(RequestFailure::Problem(problem)),
+                Imported::Warning(warning) => {
+                    if warnings.shown.lock().unwrap().insert(warning.clone()) {
+                        warn(warnings.progress, &warning);
+                    }
+                }
+                line => return Ok(line),
+            }
+        }
+    }
+}
+
+fn cut_short() -> RequestFailure {
+    RequestFailure::NoAnswer("the import was cut short".into())
 }

@@ -13,10 +13,8 @@ use std::{
 
 use assay_api::{
     Cause, Problem,
-    notary::{IMPORT_SIZE_PATH, Import, Imported, Measured, bearer, import_path},
+    notary::{IMPORT_SIZE_PATH, ImportTask, ImportWork, Imported, RemoteFile, bearer, import_path},
 };
-use assay_commitment::Hash;
-use assay_program::InputShare;
 use assay_protocol::{Access, ClientCapability, StorageState, ToRunner};
 use assay_store::Bucket;
 use futures::TryStreamExt;
@@ -96,7 +94,7 @@ fn find_or_build() -> PathBuf {
 }
 
 /// All of what is at `url` now. If there is nothing, the request is for what was never there.
-async fn request_for(grid: &Grid, url: &str, part_bytes: u64) -> Import {
+async fn request_for(grid: &Grid, url: &str, part_bytes: u64) -> ImportTask {
     let capability =
         grid.key.sign(ClientCapability { job: assay_dataflow::JobId(0), ..grid.capability(Access::Measure) });
     let measuring = grid
@@ -104,17 +102,12 @@ async fn request_for(grid: &Grid, url: &str, part_bytes: u64) -> Import {
         .bearer_auth(bearer(&capability))
         .json(&[url])
         .send();
-    let version =
-        measuring.await.unwrap().json().await.map_or(Hash([0; 32]), |found: Measured| found.version);
-    Import {
-        urls: vec![url.into()],
-        version,
-        newest_ms: None,
-        part_bytes,
-        share: InputShare::ALL,
-        checksums: false,
-        has_begun: false,
-    }
+    let files = match updates(measuring.await.unwrap()).await.pop() {
+        Some(Imported::Listed(measured)) => measured.files,
+        _ => vec![RemoteFile { url: url.into(), bytes: Some(1), version: Default::default() }],
+    };
+    let work = ImportWork::Whole { checksums: false, may_divide: false };
+    ImportTask { files, work, part_bytes, growth: [(1, 0); 2] }
 }
 
 async fn import(grid: &Grid, url: &str) -> Response {
@@ -153,19 +146,23 @@ async fn a_job_is_imported_from_a_bucket_and_kept_in_it() {
         grid.start_notary(at).await.unwrap();
     }
 
-    for url in ["s3://other/reads/", "s3://commons/none", "s3://commons/none/", "http://commons/reads/a"] {
+    for url in ["s3://other/reads/a", "http://commons/reads/a"] {
         assert_eq!(import(&grid, url).await.json::<Problem>().await.unwrap().cause, Cause::Conflict, "{url}");
     }
+    let last = updates(import(&grid, "s3://commons/none").await).await.pop();
+    assert!(matches!(&last, Some(Imported::Failed(problem)) if problem.cause == Cause::NotFound), "{last:?}");
     let last = updates(import(&grid, "s3://commons/bad").await).await.pop();
     let Some(Imported::Failed(problem)) = last else { panic!("{last:?}") };
     assert!(problem.cause == Cause::Conflict && problem.message == "a zero", "{problem:?}");
 
     let mut lines = updates(import(&grid, "s3://commons/reads/").await).await;
-    assert_eq!(lines[0], Imported::Progress { read_bytes: 0, total_bytes: (10 << 20) + 6 });
-    let Some(Imported::Done(summaries)) = lines.pop() else { panic!("the import failed") };
+    assert!(lines.contains(&Imported::Progress((10 << 20) + 6)));
+    let Some(Imported::Done { parts, files: summaries }) = lines.pop() else { panic!("the import failed") };
     assert!(summaries.iter().map(|file| &file.name).eq(["s3://commons/reads/a", "s3://commons/reads/b"]));
-    let ack = |line| if let Imported::Part(_, ack) = line { Some(ack.body.piece) } else { None };
-    grid.begin(lines.into_iter().filter_map(ack).collect());
+    let ack = |line| if let Imported::Part(ack) = line { Some(ack.body.piece) } else { None };
+    let mut saved: Vec<_> = lines.into_iter().filter_map(ack).collect();
+    saved.sort_by_key(|part| parts.iter().position(|&hash| hash == part.hash));
+    grid.begin(saved);
 
     grid.destroy_notary(0);
     grid.start_notary(0).await.unwrap();
@@ -210,14 +207,14 @@ async fn one_submitter_cannot_take_every_import_slot() {
             .sign(ClientCapability { submitter: submitter.into(), ..grid.capability(Access::Upload) });
         let request =
             grid.bare_request(0, Method::POST, &import_path(grid.job)).bearer_auth(bearer(&capability));
-        request.json(&Import { part_bytes, ..whole.clone() }).send().await.unwrap()
+        request.json(&ImportTask { part_bytes, ..whole.clone() }).send().await.unwrap()
     };
 
     // Its updates, 200,000 lines, are more than the network holds.
     let _unread = (start("greedy", 1).await, start("greedy", 1).await);
     for _ in 0..2 {
         let honest = start("honest", 1 << 20).await.error_for_status().expect("the notary is monopolised");
-        assert!(matches!(updates(honest).await.pop(), Some(Imported::Done(_))));
+        assert!(matches!(updates(honest).await.pop(), Some(Imported::Done { .. })));
     }
 }
 

@@ -3,34 +3,43 @@
 //! A submitter chooses the URL, and a notary sits inside the operator's network. So every request, and every redirect,
 //! must stay under one of the operator's base URLs.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, Mutex},
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, ensure};
-use assay_api::{Cause, Problem, signed_url::is_signed};
-use assay_liveness::{LEASE, backoff};
-use assay_program::shown_name;
-use futures::stream;
-use reqwest::{Client, Response, StatusCode, Url, header, redirect};
+use assay_api::{
+    notary::{FileVersion, RemoteFile},
+    signed_url::is_signed,
+};
+use assay_liveness::LEASE;
+use futures::{StreamExt, TryStreamExt};
+use reqwest::{Client, Method, Response, StatusCode, Url, Version, header, redirect};
+use tokio::time::Instant;
 
-use super::remote::{Chunks, SourceFailure};
+use super::source::{Reply, SourceFailure};
 
-const REDIRECTS_MAX: usize = 5;
-/// One failed look-up among thousands must not make all begin again, yet a wrong address should be reported soon.
-const LOOKUP_RETRIES_MAX: u32 = 3;
+const USER_AGENT: &str = concat!("assay/", env!("CARGO_PKG_VERSION"));
+/// As many as browsers follow.
+const REDIRECTS_MAX: usize = 20;
+/// A server that asks for more is asked again after this, in case it has erred.
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(24 * 3600);
 
 /// The base URLs that may be read, and a client that goes nowhere else.
 pub struct Archives {
     bases: Arc<[Url]>,
     client: Client,
+    /// Until when each site has asked to be left alone. That holds for all imports, since it limits our address.
+    closed_until: Mutex<BTreeMap<String, Instant>>,
 }
 
-/// One version of one file on an archive.
+/// The address of a file on an archive that may be read.
 pub struct ArchivedFile {
-    client: Client,
+    archives: Arc<Archives>,
     url: Url,
-    pub bytes: u64,
-    /// Its `ETag` and `Last-Modified`, of which it has at least one.
-    pub version: String,
 }
 
 impl Archives {
@@ -52,119 +61,156 @@ impl Archives {
             }
         });
         // `Referer` would give a URL's secret to the server that it redirects to.
-        let mut client =
-            Client::builder().redirect(redirects).referer(false).connect_timeout(LEASE).read_timeout(LEASE);
+        let mut client = Client::builder()
+            .user_agent(USER_AGENT)
+            .redirect(redirects)
+            .referer(false)
+            .connect_timeout(LEASE)
+            .read_timeout(LEASE);
         if !bases.iter().any(|base| base.scheme() == "https") {
             // A host may have no certificate authorities installed, and then needs none.
             client = client.tls_certs_only([]);
         }
-        Ok(Self { client: client.build().context("cannot set up a client for the archives")?, bases })
+        Ok(Self {
+            client: client.build().context("cannot set up a client for the archives")?,
+            bases,
+            closed_until: Mutex::default(),
+        })
     }
 
-    /// The file that is at `url` now.
-    pub async fn find(&self, url: &str) -> Result<ArchivedFile, Problem> {
-        for retries in 0..LOOKUP_RETRIES_MAX {
-            match self.find_once(url).await {
-                Err(problem) if problem.cause == Cause::Unavailable => {
-                    tokio::time::sleep(backoff(retries)).await
-                }
-                found => return found,
-            }
+    /// Sends no request.
+    pub fn file(self: &Arc<Self>, url: &str) -> Result<ArchivedFile, String> {
+        let url = Url::parse(url).map_err(|why| why.to_string())?;
+        if !is_plain(&url) {
+            return Err("a path with `;`, or an escaped `/`, `\\` or `%`, needs a pipe from curl".into());
         }
-        self.find_once(url).await
-    }
-
-    async fn find_once(&self, url: &str) -> Result<ArchivedFile, Problem> {
-        let name = shown_name(url);
-        let refused = |why: &str| Cause::Invalid.because(format!("{name}: {why}"));
-        let unavailable = |why: &dyn std::fmt::Display| Cause::Unavailable.because(format!("{name}: {why}"));
-        let parsed = Url::parse(url).map_err(|why| refused(&why.to_string()))?;
-        if !is_plain(&parsed) {
-            return Err(refused("a path with `;`, or an escaped `/`, `\\` or `%`, needs a pipe from curl"));
+        if !is_under(&self.bases, &url) {
+            return Err(
+                "ask the operator to add its site to the notaries' archives, or use a pipe from curl".into(),
+            );
         }
-        if !is_under(&self.bases, &parsed) {
-            let advice =
-                "ask the operator to add its site to the notaries' archives, or use a pipe from curl";
-            return Err(refused(advice));
-        }
-        let no_answer = |why| unavailable(&root_cause(why));
-        let mut response = self.client.head(parsed.clone()).send().await.map_err(no_answer)?;
-        // A store's signature covers the method too, and some servers know no HEAD.
-        if response.status().is_client_error() || response.status() == StatusCode::NOT_IMPLEMENTED {
-            let first_byte = self.client.get(parsed.clone()).header(header::RANGE, "bytes=0-0");
-            response = first_byte.send().await.map_err(no_answer)?;
-        }
-        match response.status() {
-            StatusCode::OK | StatusCode::PARTIAL_CONTENT | StatusCode::RANGE_NOT_SATISFIABLE => {}
-            status if status.is_redirection() => {
-                return Err(refused("it redirects to a site that is not allowed"));
-            }
-            status @ (StatusCode::NOT_FOUND | StatusCode::GONE) => return Err(refused(&status.to_string())),
-            status if is_denial(status, url) => return Err(refused(&status.to_string())),
-            status => return Err(unavailable(&status)),
-        }
-        // Some servers give every HEAD a length of zero. Such a file would never be asked for, so nothing would show the loss.
-        let bytes = match response.status() {
-            StatusCode::OK => text_of(&response, header::CONTENT_LENGTH),
-            _ => text_of(&response, header::CONTENT_RANGE).strip_prefix("bytes 0-0/").unwrap_or_default(),
-        };
-        let bytes = bytes.parse().ok().filter(|&bytes| bytes > 0);
-        let bytes = bytes.ok_or_else(|| refused("it is empty, or the server does not say how long it is"))?;
-        let version =
-            version_of(&response).ok_or_else(|| refused("the server would not say if it changed"))?;
-        Ok(ArchivedFile { client: self.client.clone(), url: parsed, bytes, version })
+        Ok(ArchivedFile { archives: self.clone(), url })
     }
 }
 
 impl ArchivedFile {
-    pub fn url(&self) -> &str {
-        self.url.as_str().split('#').next().unwrap_or_default()
+    /// Its size and version just now, as far as its server tells them.
+    pub async fn look_up(&self) -> Result<(Option<u64>, FileVersion), SourceFailure> {
+        match self.send(Method::HEAD, None).await.map(|response| describe(&response)) {
+            Ok((Some(bytes @ 1..), version)) if version.is_known() => return Ok((Some(bytes), version)),
+            Err(busy @ SourceFailure::Busy { .. }) => return Err(busy),
+            // A store's signature covers the method too, some servers know no HEAD, and some give it a length of zero.
+            _ => {}
+        }
+        Ok(describe(&self.send(Method::GET, Some(0..1)).await?))
     }
 
-    /// Reads a range of the very version that was found, since its slices must fit together.
-    pub async fn open(&self, Range { start, end }: Range<u64>) -> Result<Chunks, SourceFailure> {
-        let request =
-            self.client.get(self.url.clone()).header(header::RANGE, format!("bytes={start}-{}", end - 1));
-        let no_answer = |why| SourceFailure::Passing(root_cause(why));
-        let response = request.send().await.map_err(no_answer)?;
-        let status = response.status();
-        let answered = || format!("the server answers {status}");
-        if is_denial(status, self.url()) {
-            return Err(SourceFailure::Denied(answered()));
-        }
-        if [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE].contains(&status) {
-            return Err(SourceFailure::Busy(answered()));
-        }
-        // That includes a redirect or a 404, as an archive answers while it is being maintained.
-        if !status.is_success() {
-            return Err(SourceFailure::Passing(answered()));
-        }
-        if version_of(&response).as_ref() != Some(&self.version) {
-            return Err(SourceFailure::Changed);
-        }
-        let (is_the_range, sent_bytes) = match status {
-            StatusCode::PARTIAL_CONTENT => {
-                let wanted = format!("bytes {start}-{}/{}", end - 1, self.bytes);
-                (text_of(&response, header::CONTENT_RANGE) == wanted, end - start)
-            }
-            // A server that knows no ranges will do for a file that is read from its start.
-            status => (status == StatusCode::OK && start == 0, self.bytes),
-        };
-        // With a length, a body that is cut short is an error, and not a shorter file.
-        if !is_the_range || response.content_length() != Some(sent_bytes) {
-            return Err(SourceFailure::WrongRange);
-        }
-        let first_bytes =
-            stream::try_unfold((response, end - start), move |(mut response, due)| async move {
-                let chunk = if due == 0 { None } else { response.chunk().await.map_err(no_answer)? };
-                Ok(chunk.map(|mut chunk| {
-                    chunk.truncate(due.try_into().unwrap_or(usize::MAX));
-                    let due = due - chunk.len() as u64;
-                    (chunk, (response, due))
-                }))
-            });
-        Ok(Box::pin(first_bytes))
+    /// Whether an answer to HEAD shows this very version.
+    pub async fn is_said_to_be(&self, listed: &RemoteFile) -> bool {
+        self.send(Method::HEAD, None).await.is_ok_and(|response| check_version(&response, listed).is_ok())
     }
+
+    /// Asks for a range of the version that was `listed`, or for all of it.
+    pub async fn open(&self, listed: &RemoteFile, range: Option<Range<u64>>) -> Result<Reply, SourceFailure> {
+        let response = self.send(Method::GET, range).await?;
+        check_version(&response, listed)?;
+        let range = match response.status() {
+            StatusCode::PARTIAL_CONTENT => Some(sent_range(&response).ok_or(SourceFailure::WrongRange)?),
+            StatusCode::RANGE_NOT_SATISFIABLE => return Err(SourceFailure::WrongRange),
+            _ => None,
+        };
+        let marks_its_end = response.content_length().is_some()
+            || response.version() >= Version::HTTP_2
+            || text_of(&response, header::TRANSFER_ENCODING).eq_ignore_ascii_case("chunked");
+        Ok(Reply { range, marks_its_end, chunks: response.bytes_stream().map_err(no_answer).boxed() })
+    }
+
+    async fn send(&self, method: Method, range: Option<Range<u64>>) -> Result<Response, SourceFailure> {
+        let site = self.url.origin().ascii_serialization();
+        let until = self.archives.closed_until.lock().unwrap().get(&site).copied();
+        if until.is_some_and(|until| until > Instant::now()) {
+            return Err(SourceFailure::Busy { why: "the server has asked us to wait".into(), until });
+        }
+        let mut request = self.archives.client.request(method, self.url.clone());
+        if let Some(Range { start, end }) = range {
+            request = request.header(header::RANGE, format!("bytes={start}-{}", end - 1));
+        }
+        let response = request.header(header::ACCEPT_ENCODING, "identity").send().await.map_err(no_answer)?;
+        let status = response.status();
+        if matches!(status.as_u16(), 200 | 203 | 206 | 416) {
+            return check_encoding(&response).map(|()| response);
+        }
+        let why = format!("the server answers {status}");
+        let until = retry_after(&response).map(|wait| Instant::now() + wait.min(RETRY_AFTER_MAX));
+        if let Some(until) = until {
+            let mut sites = self.archives.closed_until.lock().unwrap();
+            let closed_until = sites.entry(site).or_insert(until);
+            *closed_until = until.max(*closed_until);
+        }
+        Err(match status {
+            _ if until.is_some() => SourceFailure::Busy { why, until },
+            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                SourceFailure::Busy { why, until }
+            }
+            _ if is_denial(status, self.url.as_str()) => SourceFailure::Denied(why),
+            StatusCode::NOT_FOUND | StatusCode::GONE => SourceFailure::Absent(why),
+            _ if status.is_redirection() => {
+                SourceFailure::Absent("it redirects to a site that is not allowed".into())
+            }
+            _ => SourceFailure::Passing(why),
+        })
+    }
+}
+
+/// The size and version of the whole file.
+fn describe(response: &Response) -> (Option<u64>, FileVersion) {
+    let bytes = match response.status() {
+        StatusCode::PARTIAL_CONTENT | StatusCode::RANGE_NOT_SATISFIABLE => {
+            text_of(response, header::CONTENT_RANGE).rsplit('/').next().unwrap_or_default()
+        }
+        _ => text_of(response, header::CONTENT_LENGTH),
+    };
+    let field = |name| Some(text_of(response, name)).filter(|text| !text.is_empty()).map(String::from);
+    (bytes.parse().ok(), FileVersion { tag: field(header::ETAG), modified: field(header::LAST_MODIFIED) })
+}
+
+fn check_version(response: &Response, listed: &RemoteFile) -> Result<(), SourceFailure> {
+    let (bytes, version) = describe(response);
+    let is_resized = bytes.zip(listed.bytes).is_some_and(|(now, then)| now != then);
+    if is_resized || listed.version.is_known() && !listed.version.is_same(&version) {
+        return Err(SourceFailure::Changed);
+    }
+    Ok(())
+}
+
+/// Servers often call a `.gz` file encoded. So the bytes are taken as they come, as `curl` does, and unpacked as any file's are.
+fn check_encoding(response: &Response) -> Result<(), SourceFailure> {
+    match text_of(response, header::CONTENT_ENCODING).to_ascii_lowercase().as_str() {
+        encoding @ ("br" | "deflate" | "compress") => Err(SourceFailure::Unusable(format!(
+            "the server sends it only in the encoding {encoding}. Use a pipe from `curl --compressed`"
+        ))),
+        _ => Ok(()),
+    }
+}
+
+fn sent_range(response: &Response) -> Option<Range<u64>> {
+    let (_unit, range) = text_of(response, header::CONTENT_RANGE).split_once(' ')?;
+    let (first, last) = range.split_once('/')?.0.split_once('-')?;
+    Some(first.parse().ok()?..last.parse::<u64>().ok()?.checked_add(1)?)
+}
+
+/// A date is counted from the server's own, since its clock may differ from ours.
+fn retry_after(response: &Response) -> Option<Duration> {
+    if let Ok(seconds) = text_of(response, header::RETRY_AFTER).parse() {
+        return Some(Duration::from_secs(seconds));
+    }
+    let date = |name| httpdate::parse_http_date(text_of(response, name)).ok();
+    let now = date(header::DATE).unwrap_or_else(SystemTime::now);
+    Some(date(header::RETRY_AFTER)?.duration_since(now).unwrap_or_default())
+}
+
+fn no_answer(error: reqwest::Error) -> SourceFailure {
+    SourceFailure::Passing(root_cause(error))
 }
 
 /// Some servers answer an expired signature with 400 or 410.
@@ -190,11 +236,6 @@ fn is_plain(url: &Url) -> bool {
     !["%2f", "%5c", "%25", ";"].iter().any(|trick| path.contains(trick))
 }
 
-fn version_of(response: &Response) -> Option<String> {
-    let version = [text_of(response, header::ETAG), text_of(response, header::LAST_MODIFIED)].concat();
-    (!version.is_empty()).then_some(version)
-}
-
 fn text_of(response: &Response, name: header::HeaderName) -> &str {
     response.headers().get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
 }
@@ -208,14 +249,20 @@ mod tests {
     use super::*;
 
     /// Serves `routes`, and allows what is under `/reads/`, whose URL it returns.
-    async fn archive(routes: Router) -> (String, Archives) {
+    async fn archive(routes: Router) -> (String, Arc<Archives>) {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let base = format!("http://{}/reads/", listener.local_addr().unwrap());
         tokio::spawn(axum::serve(listener, routes).into_future());
         #[expect(deprecated, reason = "it is the provider that the program uses")]
         rustls::crypto::ring::default_provider().install_default().ok();
         let archives = Archives::new(std::slice::from_ref(&base)).unwrap();
-        (base, archives)
+        (base, Arc::new(archives))
+    }
+
+    async fn find(archives: &Arc<Archives>, url: &str) -> Result<(ArchivedFile, RemoteFile), String> {
+        let file = archives.file(url)?;
+        let (bytes, version) = file.look_up().await.map_err(|why| why.to_string())?;
+        Ok((file, RemoteFile { url: url.into(), bytes, version }))
     }
 
     #[tokio::test]
@@ -232,15 +279,14 @@ mod tests {
         let (base, archives) = archive(routes).await;
 
         for url in ["to/secret", "to/reads/to/secret", "../secret"] {
-            assert!(archives.find(&format!("{base}{url}")).await.is_err(), "{url}");
+            assert!(find(&archives, &format!("{base}{url}")).await.is_err(), "{url}");
         }
         assert_eq!(secrets_read.load(Relaxed), 0);
 
-        let file = archives.find(&format!("{base}to/reads/file")).await.unwrap();
-        assert!(file.open(0..4).await.is_ok());
-        assert!(file.open(1..4).await.is_err(), "this server sends the whole file for any range");
+        let (file, listed) = find(&archives, &format!("{base}to/reads/file")).await.unwrap();
+        assert!(file.open(&listed, Some(0..4)).await.is_ok());
         version.store(1, Relaxed);
-        assert!(file.open(0..4).await.is_err_and(|why| why.to_string().contains("changed")));
+        assert!(file.open(&listed, Some(0..4)).await.is_err_and(|why| why.to_string().contains("changed")));
     }
 
     #[tokio::test]
@@ -249,7 +295,7 @@ mod tests {
         let with_no_length = [(header::ETAG, "1"), (header::CONTENT_LENGTH, "0")];
         let routes = Router::new().route("/reads/file", get((tag, "ACGT")).head(with_no_length));
         let (base, archives) = archive(routes).await;
-        assert!(archives.find(&format!("{base}file")).await.is_err());
+        assert_eq!(find(&archives, &format!("{base}file")).await.unwrap().1.bytes, Some(4));
     }
 
     #[tokio::test]
@@ -259,7 +305,10 @@ mod tests {
         };
         let routes = Router::new().route("/reads/mirror", get(mirror));
         let (base, archives) = archive(routes.route("/reads/file", get(Redirect::to("/reads/mirror")))).await;
-        assert_eq!(archives.find(&format!("{base}file?token=secret")).await.unwrap().version, "false");
+        assert_eq!(
+            find(&archives, &format!("{base}file?token=secret")).await.unwrap().1.version.tag.unwrap(),
+            "false"
+        );
     }
 
     #[test]

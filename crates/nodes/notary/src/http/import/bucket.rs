@@ -2,93 +2,109 @@
 
 use std::{ops::Range, sync::Arc};
 
-use assay_api::{Cause, Problem};
+use assay_api::{
+    Cause, Problem,
+    notary::{FileVersion, RemoteFile},
+};
 use assay_store::ODD_KEY_MARK;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, path::Path};
 
 use super::{
-    FILES_MAX, LOOKUPS_AT_ONCE,
+    listing::{FILES_MAX, LOOKUPS_AT_ONCE},
     pattern::KeyPattern,
-    remote::{Chunks, SourceFailure},
+    source::{Reply, SourceFailure},
 };
 use crate::http::invalid;
 
 /// A pattern may be matched against this many keys.
 const KEYS_LISTED_MAX: usize = 10 * FILES_MAX;
 
-/// One version of one object.
+/// The address of an object in a bucket that may be read.
 pub struct BucketObject {
-    bucket: Arc<dyn ObjectStore>,
-    listed: ObjectMeta,
+    pub bucket: Arc<dyn ObjectStore>,
+    pub key: Path,
+}
+
+/// The objects that `key` stands for now in the bucket called `name`, in the order of their keys.
+pub async fn find(bucket: &dyn ObjectStore, name: &str, key: &str) -> Result<Vec<RemoteFile>, Problem> {
+    let url = &format!("s3://{name}/{key}");
+    // Some servers leave tags out of their listings, and times out of their ranges.
+    let with_tag = async |listed: ObjectMeta| match listed.e_tag {
+        Some(_) => Ok(listed),
+        None => bucket.head(&listed.location).await,
+    };
+    let lookups: Vec<_> = list(bucket, url, key).await?.into_iter().map(with_tag).collect();
+    let objects = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE).try_collect::<Vec<_>>().await;
+    let objects = objects.map_err(|why| Cause::Unavailable.because(format!("{url}: {why}")))?;
+    let describe = |object: &ObjectMeta| RemoteFile {
+        url: format!("s3://{name}/{}", object.location),
+        bytes: Some(object.size),
+        version: version_of(object),
+    };
+    Ok(objects.iter().map(describe).collect())
 }
 
 impl BucketObject {
-    /// The objects that `key` stands for now, in the order of their keys. `url` is for messages.
-    pub async fn find(bucket: &Arc<dyn ObjectStore>, url: &str, key: &str) -> Result<Vec<Self>, Problem> {
-        // Some servers leave tags out of their listings, and times out of their ranges.
-        let with_tag = async |listed: ObjectMeta| match listed.e_tag {
-            Some(_) => Ok(listed),
-            None => bucket.head(&listed.location).await,
+    /// Whether an answer to HEAD shows this very version.
+    pub async fn is_said_to_be(&self, listed: &RemoteFile) -> bool {
+        self.bucket.head(&self.key).await.is_ok_and(|object| is_version(&object, listed))
+    }
+
+    /// Asks for a range of the version that was `listed`, or for all of it.
+    pub async fn open(
+        &self,
+        listed: &RemoteFile,
+        mut range: Option<Range<u64>>,
+    ) -> Result<Reply, SourceFailure> {
+        let get = |range: Option<Range<u64>>| {
+            // A weak tag never meets this condition.
+            let if_match = listed.version.tag.clone().filter(|tag| !tag.starts_with("W/"));
+            self.bucket.get_opts(
+                &self.key,
+                GetOptions { range: range.map(Into::into), if_match, ..GetOptions::default() },
+            )
         };
-        let lookups: Vec<_> = list(&**bucket, url, key).await?.into_iter().map(with_tag).collect();
-        let objects = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE).try_collect::<Vec<_>>().await;
-        let objects = objects.map_err(|why| Cause::Unavailable.because(format!("{url}: {why}")))?;
-        if let Some(object) = objects.iter().find(|it| it.e_tag.is_none() && modified(it).is_none()) {
-            return Err(invalid(format!("{url}: the server would not say if {} changed", object.location)));
+        let mut reply = get(range.clone()).await;
+        if reply.as_ref().is_err_and(is_other_range) {
+            range = None;
+            reply = get(None).await;
         }
-        Ok(objects.into_iter().map(|listed| Self { bucket: bucket.clone(), listed }).collect())
-    }
-
-    pub fn key(&self) -> &Path {
-        &self.listed.location
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.listed.size
-    }
-
-    pub fn written_ms(&self) -> i64 {
-        self.listed.last_modified.timestamp_millis()
-    }
-
-    pub fn version(&self) -> String {
-        self.listed.e_tag.clone().unwrap_or_else(|| self.listed.last_modified.to_string())
-    }
-
-    /// Reads a range of the very version that was listed, since its slices must fit together.
-    pub async fn open(&self, range: Range<u64>) -> Result<Chunks, SourceFailure> {
-        let if_match = self.listed.e_tag.clone();
-        let options = GetOptions { range: Some(range.into()), if_match, ..GetOptions::default() };
-        let reply = self.bucket.get_opts(self.key(), options).await.map_err(failure)?;
+        let reply = reply.map_err(failure)?;
         // Some servers and proxies ignore the condition.
-        if !is_same_version(&self.listed, &reply.meta) {
+        if !is_version(&reply.meta, listed) {
             return Err(SourceFailure::Changed);
         }
-        Ok(reply.into_stream().map_err(failure).boxed())
+        Ok(Reply { range, marks_its_end: true, chunks: reply.into_stream().map_err(failure).boxed() })
     }
 }
 
-fn is_same_version(listed: &ObjectMeta, sent: &ObjectMeta) -> bool {
-    // Servers differ in whether a listing's tags have their quotes.
-    let tag = |object: &ObjectMeta| Some(object.e_tag.as_ref()?.trim_start_matches("W/").replace('"', ""));
-    let is_same = match (tag(listed), tag(sent)) {
-        (Some(listed), Some(sent)) => listed == sent,
-        _ => modified(sent).is_some() && modified(sent) == modified(listed),
-    };
-    is_same && listed.size == sent.size
+fn is_version(object: &ObjectMeta, listed: &RemoteFile) -> bool {
+    let mut sent = version_of(object);
+    // Some servers give a listing and a reply different times, so tags alone decide where there are two.
+    sent.modified.take_if(|_| object.e_tag.is_some() && listed.version.tag.is_some());
+    Some(object.size) == listed.bytes && (!listed.version.is_known() || listed.version.is_same(&sent))
 }
 
-/// In whole seconds, since a header has no more. The library gives 1970 for a time that was not sent.
-fn modified(object: &ObjectMeta) -> Option<i64> {
-    Some(object.last_modified.timestamp()).filter(|&seconds| seconds != 0)
+/// The library refuses any range but the one that was asked for, and says so only in words.
+fn is_other_range(error: &object_store::Error) -> bool {
+    let words = error.to_string();
+    words.contains("non-partial response") || words.contains("Requested ") && words.contains(", got ")
+}
+
+/// The time is in whole seconds, since a header has no more. The library gives 1970 for one that was not sent.
+fn version_of(object: &ObjectMeta) -> FileVersion {
+    let seconds = Some(object.last_modified.timestamp()).filter(|&seconds| seconds != 0);
+    let modified = seconds.map(|seconds| seconds.to_string());
+    FileVersion { tag: object.e_tag.clone(), modified }
 }
 
 fn failure(error: object_store::Error) -> SourceFailure {
-    use object_store::Error::{PermissionDenied, Precondition, Unauthenticated};
+    use object_store::Error::{NotFound, PermissionDenied, Precondition, Unauthenticated};
     match error {
         Precondition { .. } => SourceFailure::Changed,
         PermissionDenied { .. } | Unauthenticated { .. } => SourceFailure::Denied(error.to_string()),
+        NotFound { .. } => SourceFailure::Absent("no such object".into()),
         _ => SourceFailure::Passing(error.to_string()),
     }
 }

@@ -1,0 +1,118 @@
+//! An import: input that the notaries read where it lies.
+//!
+//! The client has the files listed once, divides that list into [tasks](ImportTask), and gives each to any notary. A finished
+//! task is recorded with the upload, so asking for it again costs no download.
+
+use assay_commitment::{Hash, Signed};
+use assay_program::{InputShare, InputSummary};
+use assay_protocol::StorageAck;
+use serde::{Deserialize, Serialize};
+
+use crate::{FileList, Problem};
+
+/// One version of one file that a notary can read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RemoteFile {
+    /// `s3://BUCKET/KEY`, or an archive's URL as the user gave it.
+    pub url: String,
+    /// Its size, if its server tells that.
+    pub bytes: Option<u64>,
+    /// Any other version is refused.
+    pub version: FileVersion,
+}
+
+/// What a server says to tell one version of a file from another.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileVersion {
+    /// Its `ETag`.
+    pub tag: Option<String>,
+    /// When it was written.
+    pub modified: Option<String>,
+}
+
+impl FileVersion {
+    /// Whether the server says anything.
+    pub fn is_known(&self) -> bool {
+        self.tag.is_some() || self.modified.is_some()
+    }
+
+    /// Whether the two have a field in common, and agree in every such field.
+    pub fn is_same(&self, other: &Self) -> bool {
+        // Servers differ in whether a listing's tags have their quotes, and a proxy may weaken a tag.
+        let tag = |version: &Self| Some(version.tag.as_ref()?.trim_start_matches("W/").replace('"', ""));
+        let fields = [tag(self).zip(tag(other)), self.modified.clone().zip(other.modified.clone())];
+        fields.iter().any(Option::is_some) && fields.iter().flatten().all(|(ours, theirs)| ours == theirs)
+    }
+}
+
+/// What some URLs stand for just now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measured {
+    /// The files, in order. An `s3://` URL that ends in `/` stands for every object under it, sorted by key, and so does one
+    /// with `*` or `?` for every object that it matches. An `https://` URL is one file.
+    pub files: Vec<RemoteFile>,
+    /// The sum of the sizes that are known.
+    pub bytes: u64,
+    /// A hash of their names, sizes and versions, which changes if any of them does.
+    pub version: Hash,
+    /// The name of a file that is not empty, and that the URLs stand for more than once.
+    pub repeated: Option<String>,
+    /// How many files there are, and how long their names are.
+    pub list: FileList,
+}
+
+/// One task of an import. Its outcome depends on nothing else, and not on the URLs' signatures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportTask {
+    /// What it reads.
+    pub files: Vec<RemoteFile>,
+    /// What it does with them.
+    pub work: ImportWork,
+    /// The size to aim for in each part.
+    pub part_bytes: u64,
+    /// How the parts of a file of unknown size grow: `one_in` and `bytes_max` of each [`Growth`](assay_program::Growth).
+    pub growth: [(u64, u64); 2],
+}
+
+/// What an [`ImportTask`] does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ImportWork {
+    /// Cuts each file from its start to its end.
+    Whole {
+        /// Whether to work out each file's SHA-256.
+        checksums: bool,
+        /// Whether to answer [`Imported::Divisible`] instead, if that is true of the first file.
+        may_divide: bool,
+    },
+    /// Cuts one share of a divisible file.
+    Share(InputShare),
+    /// Works out the SHA-256 of a divisible file, and records how far it has come after each of this many steps.
+    Checksum(u16),
+}
+
+/// One line of the reply to an [`ImportTask`], or to a list of URLs. The work stops if the client disconnects.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Imported {
+    /// How many bytes of its files the task has so far. It is sent about once a second, and before the last line.
+    Progress(u64),
+    /// A part that is saved. They come in any order.
+    Part(Signed<StorageAck>),
+    /// Something that the user should know, such as why nothing happens.
+    Warning(String),
+    /// The last line of a task that has succeeded.
+    Done {
+        /// The hashes of its parts, in order.
+        parts: Vec<Hash>,
+        /// How much of each file it has read.
+        files: Vec<InputSummary>,
+    },
+    /// The last line of a task whose file can be read in shares. Nothing of it has been cut.
+    Divisible,
+    /// The last line of a listing that has succeeded.
+    Listed(Measured),
+    /// The last line of a failure. A task's cause is `invalid` only if a file is malformed, and `not-found` if a file's server
+    /// answers, but keeps failing to send it.
+    Failed(Problem),
+}

@@ -1,0 +1,335 @@
+//! Running one task of an import, or finding that it has been done.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, BufRead, BufReader, Read},
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use assay_api::{
+    Cause, Problem,
+    notary::{ImportTask, ImportWork, Imported, PART_BYTES_MAX},
+    signed_url::{is_signed, without_signature},
+};
+use assay_commitment::{Hash, Piece, PieceRef, Signed};
+use assay_dataflow::{JobId, PARTS_MAX};
+use assay_program::{CutError, CutOptions, Growth, InputSummary, PartialSha256, shown_name};
+use assay_protocol::StorageAck;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::{sync::mpsc, time::sleep};
+
+use super::{
+    Updates,
+    download::Downloads,
+    lanes::Lane,
+    records::{self, TaskOutput, TaskRecord},
+    source::{Source, SourceFailure},
+};
+use crate::{
+    error::Error,
+    http::{NotaryApi, invalid},
+    jobs::OpenUpload,
+    notary::blocking,
+};
+
+/// A part that is being saved waits for disks and peers, so small ones are saved side by side.
+const SAVES_AT_ONCE_MAX: usize = 32;
+const SAVING_BYTES_MAX: usize = PART_BYTES_MAX as usize;
+const CONFIRMATIONS_AT_ONCE: usize = 4;
+const PROGRESS_EVERY: Duration = Duration::from_secs(1);
+/// It fits in a core's cache.
+const HASHED_AT_ONCE_BYTES: usize = 256 << 10;
+const REFUSED_BYTES_MAX: u64 = 4 * PART_BYTES_MAX;
+/// A client that waits for room asks again every few seconds.
+const REFUSED_KEPT_FOR: Duration = Duration::from_secs(60);
+
+/// The last part of each upload that could not be saved. Its tasks try that first, so that a wait for room costs no downloads.
+pub struct RefusedParts(moka::future::Cache<JobId, Piece>);
+
+impl RefusedParts {
+    pub fn new() -> Self {
+        let parts = moka::future::Cache::builder().weigher(|_, part: &Piece| part.name().bytes as u32);
+        Self(parts.max_capacity(REFUSED_BYTES_MAX).time_to_idle(REFUSED_KEPT_FOR).build())
+    }
+}
+
+pub struct Task {
+    api: Arc<NotaryApi>,
+    upload: OpenUpload,
+    /// The hash of all that decides the outcome.
+    name: Hash,
+    work: ImportWork,
+    cutting: CutOptions,
+    sources: Vec<Source>,
+}
+
+impl Task {
+    pub async fn new(api: Arc<NotaryApi>, job: JobId, task: ImportTask) -> Result<Self, Problem> {
+        let cutting = cutting(&task)?;
+        let upload = api.notary.open_upload(job).await?;
+        let ImportTask { files, work, part_bytes, growth } = task;
+        let unsigned: Vec<_> =
+            files.iter().map(|it| (without_signature(&it.url), it.bytes, &it.version)).collect();
+        // Another release may cut the same files otherwise, and its shares would not fit together with ours.
+        let identity = (env!("CARGO_PKG_VERSION"), job, &upload.draft, unsigned, work, part_bytes, growth);
+        let name = Hash::of_value("assay import task", &identity);
+        let mut sources = Vec::new();
+        for file in files {
+            let name = shown_name(&file.url);
+            sources.push(
+                api.imports
+                    .origins
+                    .source(file)
+                    .map_err(|why| Cause::Conflict.because(format!("{name}: {why}")))?,
+            );
+        }
+        Ok(Self { api, upload, name, work, cutting, sources })
+    }
+
+    /// Returns the reply's last line.
+    pub async fn run(mut self, lane: Lane, updates: Updates) -> Result<Imported, Problem> {
+        if let Some(record) = self.recorded(&updates).await.map_err(keeping_parts)? {
+            return Ok(done(record));
+        }
+        if let Some(part) = self.api.imports.refused.0.get(&self.upload.job).await {
+            self.save(part).await.map_err(keeping_parts)?;
+            self.api.imports.refused.0.invalidate(&self.upload.job).await;
+        }
+        let spool = self.api.imports.spool.of_task(self.upload.job, self.name);
+        let kept = matches!(self.work, ImportWork::Whole { .. }).then(|| spool.clone());
+        let sources = std::mem::take(&mut self.sources);
+        let downloads = Downloads::new(self.api.notary.clone(), sources, kept, lane, updates.clone());
+        let _stop = downloads.stop.clone().drop_guard();
+        let send_progress = || updates.send(Imported::Progress(downloads.read_bytes.load(Relaxed)));
+        let reporting = async {
+            loop {
+                sleep(PROGRESS_EVERY).await;
+                _ = send_progress().await;
+            }
+        };
+        let outcome = tokio::select! {
+            outcome = self.work(&downloads, &updates) => outcome,
+            never = reporting => never,
+        };
+        _ = send_progress().await;
+        if let Some((file, failure)) = downloads.failure.get() {
+            return Err(source_problem(&downloads.sources()[*file], failure).await);
+        }
+        let record = outcome?;
+        records::save(&self.api.notary.store, self.upload.job, self.name, &record).await?;
+        spool.clear();
+        Ok(done(record))
+    }
+
+    /// The task's record, if it has one and all its parts are still stored.
+    async fn recorded(&self, updates: &Updates) -> Result<Option<TaskRecord>, Error> {
+        let notary = &self.api.notary;
+        let found = records::find::<TaskRecord>(&notary.store, self.upload.job, self.name).await;
+        let Some(TaskRecord::Done(record)) = &found else { return Ok(found) };
+        let confirm = |part| notary.confirm_input(self.upload.job, part);
+        let confirmations = stream::iter(record.parts.clone()).map(confirm).buffered(CONFIRMATIONS_AT_ONCE);
+        let acks: Vec<_> = match confirmations.try_collect().await {
+            Err(error) if error.is_loss() => return Ok(None),
+            acks => acks?,
+        };
+        let warnings = record.warnings.clone().into_iter().map(Imported::Warning);
+        for update in acks.into_iter().map(Imported::Part).chain(warnings) {
+            _ = updates.send(update).await;
+        }
+        Ok(found)
+    }
+
+    async fn work(&self, downloads: &Arc<Downloads>, updates: &Updates) -> Result<TaskRecord, Problem> {
+        match self.work {
+            ImportWork::Whole { may_divide: true, .. } if is_divisible(downloads).await? => {
+                Ok(TaskRecord::Divisible)
+            }
+            ImportWork::Whole { checksums, .. } => {
+                self.cut(downloads, checksums, updates).await.map(TaskRecord::Done)
+            }
+            ImportWork::Share(_) => self.cut(downloads, false, updates).await.map(TaskRecord::Done),
+            ImportWork::Checksum(steps) => self.hash(downloads, steps).await.map(TaskRecord::Done),
+        }
+    }
+
+    async fn cut(
+        &self,
+        downloads: &Arc<Downloads>,
+        checksums: bool,
+        updates: &Updates,
+    ) -> Result<TaskOutput, Problem> {
+        let program =
+            self.api.notary.program(self.upload.job, &self.upload.draft).await.map_err(keeping_parts)?;
+        let warnings = Arc::new(Mutex::new(Vec::new()));
+        let input_file = |file| {
+            let updates = updates.clone();
+            let warnings = warnings.clone();
+            downloads.input_file(file).with_checksum(checksums).on_warning(move |warning| {
+                warnings.lock().unwrap().push(warning.clone());
+                _ = updates.blocking_send(Imported::Warning(warning));
+            })
+        };
+        let files: Vec<_> = (0..downloads.sources().len()).map(input_file).collect();
+        let (cut, mut parts) = mpsc::channel(1);
+        let options = self.cutting;
+        let cutting = blocking(move || {
+            let stopped = |_| io::Error::other("the import has stopped");
+            let emit = |place, part| cut.blocking_send((place, Piece::from_bytes(part))).map_err(stopped);
+            Ok(program.cut(&files, &options, &emit))
+        });
+        let save = |(number, (place, part)): (usize, (_, Piece))| async move {
+            let name = part.name();
+            if number >= PARTS_MAX as usize || name.bytes > PART_BYTES_MAX {
+                return Err(Error::Invalid(format!("the input does not fit {PARTS_MAX} parts of this size")));
+            }
+            _ = updates.send(Imported::Part(self.save(part).await?)).await;
+            Ok((place, name))
+        };
+        let saving = async {
+            let at_once = (SAVING_BYTES_MAX / options.part_bytes).min(SAVES_AT_ONCE_MAX);
+            let parts = stream::poll_fn(move |context| parts.poll_recv(context));
+            parts.enumerate().map(save).buffer_unordered(at_once).try_collect::<BTreeMap<_, PieceRef>>().await
+        };
+        // If saving fails, cutting fails too, for want of a receiver. The first is the cause.
+        let (parts, files) = tokio::try_join!(saving, cutting).map_err(keeping_parts)?;
+        if matches!(files, Ok(_) | Err(CutError::Malformed { .. })) {
+            downloads.check_streams().await;
+        }
+        let warnings = std::mem::take(&mut *warnings.lock().unwrap());
+        Ok(TaskOutput { parts: parts.into_values().collect(), files: files.map_err(cut_problem)?, warnings })
+    }
+
+    async fn save(&self, part: Piece) -> Result<Signed<StorageAck>, Error> {
+        let notary = &self.api.notary;
+        if let Some(ack) = notary.already_saved(self.upload.job, part.name()).await {
+            return Ok(ack);
+        }
+        let saving = async {
+            notary.charge(&self.upload, part.name()).await?;
+            notary.take_part(self.upload.job, &self.upload.draft, part.clone()).await
+        };
+        let saved = saving.await;
+        if saved.as_ref().is_err_and(|error| Problem::from(error.clone()).cause == Cause::Full) {
+            self.api.imports.refused.0.insert(self.upload.job, part).await;
+        }
+        saved
+    }
+
+    /// SHA-256 cannot be divided, so its state is recorded after each step, and the next try goes on from the last.
+    async fn hash(&self, downloads: &Arc<Downloads>, steps: u16) -> Result<TaskOutput, Problem> {
+        let store = &self.api.notary.store;
+        let file = downloads.input_file(0);
+        let bytes = file.bytes().unwrap_or(0);
+        let end_of_step = |start: u64| bytes.min(start.saturating_add(bytes.div_ceil(steps.into())));
+        let name_at = |offset: u64| Hash::of_value("assay import checksum", &(self.name, offset));
+        let mut sha256 = PartialSha256::default();
+        let mut offset = 0;
+        while offset < bytes
+            && let Some(state) =
+                records::find::<Vec<u8>>(store, self.upload.job, name_at(end_of_step(offset))).await
+            && let Some(recorded) = PartialSha256::from_bytes(&state)
+        {
+            sha256 = recorded;
+            offset = end_of_step(offset);
+        }
+        let mut reader =
+            BufReader::with_capacity(HASHED_AT_ONCE_BYTES, downloads.read(0, offset..bytes)).take(0);
+        while offset < bytes {
+            reader.set_limit(end_of_step(offset) - offset);
+            let state = sha256.to_bytes();
+            let recording = records::save(store, self.upload.job, name_at(offset), &state);
+            let hashing = blocking(move || {
+                while let read @ [_, ..] = reader.fill_buf()? {
+                    sha256.update(read);
+                    let length = read.len();
+                    reader.consume(length);
+                }
+                Ok((sha256, reader))
+            });
+            let (hashed, ()) = tokio::try_join!(hashing, recording)?;
+            sha256 = hashed.0;
+            reader = hashed.1;
+            offset = end_of_step(offset);
+        }
+        let summary = InputSummary { sha256: Some(sha256.finish()), ..InputSummary::unread(&file) };
+        Ok(TaskOutput { files: vec![summary], ..TaskOutput::default() })
+    }
+}
+
+/// A task reads one slice at a time, and so needs one connection.
+fn cutting(task: &ImportTask) -> Result<CutOptions, Problem> {
+    if !(1..=PART_BYTES_MAX).contains(&task.part_bytes) {
+        return Err(invalid(format!("part_bytes must be between 1 and {PART_BYTES_MAX}")));
+    }
+    let pipe_growth = task.growth.map(|(one_in, bytes_max)| Growth {
+        one_in: one_in.max(1),
+        bytes_max: bytes_max.min(PART_BYTES_MAX),
+    });
+    // The spare thread of a lone file unpacks it.
+    let threads = if task.files.len() == 1 { 2 } else { 1 };
+    let whole = CutOptions {
+        pipe_growth,
+        threads,
+        slice_bytes_min: u64::MAX / 4,
+        ..CutOptions::new(task.part_bytes as usize)
+    };
+    let lone_bytes = task.files.first().and_then(|file| file.bytes).filter(|_| task.files.len() == 1);
+    match (task.work, lone_bytes) {
+        _ if task.files.iter().any(|file| file.bytes > Some(whole.slice_bytes_min)) => {
+            Err(invalid("no file is that large"))
+        }
+        (ImportWork::Whole { may_divide: false, .. }, _) => Ok(whole),
+        (ImportWork::Whole { .. } | ImportWork::Checksum(1..), Some(_)) => Ok(whole),
+        (ImportWork::Share(share), Some(bytes)) if share.index < share.count => {
+            Ok(CutOptions { share, slice_bytes_min: bytes.div_ceil(share.count.into()).max(1), ..whole })
+        }
+        _ => Err(invalid("this task needs one file of a known size, and a share or a step of it")),
+    }
+}
+
+async fn is_divisible(downloads: &Arc<Downloads>) -> Result<bool, Problem> {
+    let file = downloads.input_file(0);
+    let can_be_split = blocking(move || Ok(file.can_be_split())).await?.map_err(cut_problem)?;
+    Ok(can_be_split && !downloads.lacks_ranges.load(Relaxed))
+}
+
+fn done(record: TaskRecord) -> Imported {
+    match record {
+        TaskRecord::Done(TaskOutput { parts, files, .. }) => {
+            Imported::Done { parts: parts.iter().map(|part| part.hash).collect(), files }
+        }
+        TaskRecord::Divisible => Imported::Divisible,
+    }
+}
+
+/// Tells the client what to do about a download that failed. See [`Imported::Failed`].
+async fn source_problem(source: &Source, failure: &SourceFailure) -> Problem {
+    let url = &source.listed.url;
+    let cause = match failure {
+        SourceFailure::Denied(_) | SourceFailure::Changed | SourceFailure::Unusable(_) => Cause::Conflict,
+        SourceFailure::Absent(_) | SourceFailure::WrongRange => Cause::NotFound,
+        SourceFailure::Passing(_) if source.is_still_listed().await => Cause::NotFound,
+        SourceFailure::Passing(_) | SourceFailure::Busy { .. } | SourceFailure::Local(_) => {
+            Cause::Unavailable
+        }
+    };
+    let advice = match failure {
+        SourceFailure::Denied(_) if is_signed(url) => {
+            ". If its signature has expired, go on with a new one, or a URL that lasts longer"
+        }
+        _ => "",
+    };
+    cause.because(format!("{}: {failure}{advice}", shown_name(url)))
+}
+
+fn cut_problem(error: CutError) -> Problem {
+    let cause = if matches!(error, CutError::Malformed { .. }) { Cause::Invalid } else { Cause::Unavailable };
+    cause.because(error)
+}
+
+/// For a refusal in the middle of an upload that does not prove a file malformed.
+fn keeping_parts(problem: impl Into<Problem>) -> Problem {
+    let problem = problem.into();
+    if problem.cause == Cause::Invalid { Problem { cause: Cause::Conflict, ..problem } } else { problem }
+}
