@@ -57,6 +57,11 @@ impl JobId {
     pub fn parse_whole(text: &str) -> Option<Self> {
         text.parse().ok().filter(|id: &Self| id.to_string().eq_ignore_ascii_case(text))
     }
+
+    /// The job whose result has the input or side input with this name, if that is of the form `job:ID/PATH`.
+    pub fn of_result_file(name: &str) -> Option<Self> {
+        name.strip_prefix("job:")?.split('/').next().and_then(Self::parse_whole)
+    }
 }
 
 impl fmt::Display for JobId {

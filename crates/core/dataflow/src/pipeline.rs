@@ -151,11 +151,7 @@ impl Pipeline {
     /// A bound on the chance that colluding auditors get a wrong result finalized. It leaves out the chance of forging a
     /// seal, which is 2^-64 for each try.
     pub fn collusion_risk(&self) -> f64 {
-        let of_stage = |stage: &Stage| match stage.proof_method {
-            ProofMethod::FullAudit(auditors) => self.risk.with(stage.tasks.into(), auditors),
-            _ => 0.0,
-        };
-        self.stages.iter().map(of_stage).sum::<f64>().min(1.0)
+        self.proof_terms().collusion()
     }
 
     /// Every task, producers before their consumers.

@@ -42,6 +42,12 @@ impl Risk {
         (0..auditors).fold(tries * (f64::from(auditors) + 1.0), |chance, _| chance * self.hostile_share)
     }
 
+    /// A bound on the chance that any of several things happens, however they depend on each other.
+    pub fn of_any(chances: impl IntoIterator<Item = f64>) -> f64 {
+        // `sum` gives -0 for none, which a receipt would show.
+        chances.into_iter().fold(0.0, |sum, chance| sum + chance).min(1.0)
+    }
+
     /// The fewest auditors for each task that bring `tasks` tasks under the accepted risk. `None` if no sensible number
     /// does.
     pub fn auditors(&self, tasks: u64) -> Option<u8> {

@@ -201,6 +201,7 @@ impl Ledger {
                 self.keys.remove(&(oldest.owner.clone(), oldest.key.clone()));
             }
             self.keep_only_id(oldest.id, oldest.is_deleted);
+            self.forget_parents(oldest.id);
         }
     }
 

@@ -55,6 +55,8 @@ pub struct Tables {
 
     /// The accounts that were made on request, each with its applicant's invitation.
     pub(crate) applicants: imbl::OrdMap<crate::AccountId, assay_commitment::Hash>,
+
+    pub(crate) ancestry: crate::ancestry::Ancestry,
 }
 
 impl Default for Format {
@@ -131,6 +133,7 @@ impl Ledger {
                 tables.statuses = self.migrate_statuses();
                 tables.loads = self.migrate_loads();
                 tables.applicants = self.migrate_applicants();
+                tables.ancestry = self.migrate_ancestry();
                 Format::V3(tables)
             }
         }

@@ -215,6 +215,7 @@ impl Ledger {
         self.tables_mut().import_shares.remove(&id);
         self.tables_mut().announced.remove(&id);
         self.jobs.insert(id, Arc::new(job));
+        self.note_parents(id);
         self.running.insert(id);
         changes.push(Change::Job(id));
         Outcome::Done

@@ -10,6 +10,7 @@
 #![warn(missing_docs)]
 
 mod acme;
+mod ancestry;
 mod backup;
 mod clock;
 mod command;
@@ -41,6 +42,7 @@ use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 pub use acme::{Acme, AcmeAccount, AcmeUpdate, PublicCertificate};
+pub use ancestry::Ancestor;
 pub use backup::Backup;
 pub use clock::{UPLOAD_LIFETIME, UPLOAD_NOTE_PERIOD};
 pub use command::{Change, Command, Outcome, Refusal, Silence, UnixTime};

@@ -1,11 +1,14 @@
 //! A job's state in plain sentences, with the figures behind them.
 
 use assay_commitment::NodeId;
+use assay_dataflow::ProofTerms;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::{Ancestor, RemainingRisk};
+
 /// Why a job is not final yet, and what lies have cost it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Explanation {
     /// The job's state in one sentence.
     pub headline: String,
@@ -13,6 +16,13 @@ pub struct Explanation {
     pub waiting_for: Vec<String>,
     /// One entry for each conviction that affected this job.
     pub convictions: Vec<Taint>,
+    /// The audits and seals of its own stages.
+    #[schema(value_type = Object)]
+    pub proof: ProofTerms,
+    /// The jobs whose results it depends on, its parents first.
+    pub ancestors: Vec<Ancestor>,
+    /// The chance that its result is wrong once it is finalized, by a fault in it or in them.
+    pub risk: RemainingRisk,
 }
 
 /// What one conviction cost this job.

@@ -43,7 +43,7 @@ pub use public::{
 };
 pub use publication::{Contributor, NewPublication, PublicFile, PublicResult, PublishedAt, ResultLink};
 pub use receipt::{
-    BadReceipt, Evidence, RECEIPT_FILE, Receipt, Receipt1, RemainingRisk, SignedReceipt, StageProof,
+    Ancestor, BadReceipt, Evidence, RECEIPT_FILE, Receipt, Receipt1, RemainingRisk, SignedReceipt, StageProof,
 };
 pub use scrapers::{Scrapers, metrics_token};
 pub use status::{

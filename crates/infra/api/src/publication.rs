@@ -8,7 +8,7 @@ use assay_program::InputSummary;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{RemainingRisk, StageProof};
+use crate::{Ancestor, RemainingRisk, StageProof};
 
 /// Publishes a result, or edits its page. What is left out stays as it was.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -67,6 +67,10 @@ pub struct PublicResult {
     pub stages: Vec<StageProof>,
     /// The chance that the result is wrong all the same.
     pub risk: RemainingRisk,
+    /// The nearest of the jobs whose results it depends on. `risk` includes that of all.
+    pub ancestors: Vec<Ancestor>,
+    /// How many of those there are.
+    pub ancestors_total: u64,
     /// The first input files, with their checksums, as the submitter described them. The grid has not checked that.
     #[schema(value_type = Vec<Object>)]
     pub inputs: Vec<InputSummary>,

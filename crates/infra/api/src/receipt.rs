@@ -7,6 +7,7 @@
 //! The sentences in this file are part of what is signed. They must never change: see `docs/compatibility.md`.
 
 mod format_1;
+mod risk;
 
 use assay_commitment::{Hash, NodeId, PieceRef, SecretKey, Signed, Statement};
 use assay_dataflow::{JobId, Listing, Pipeline, ProgramRef, ProofMethod, ResultFile};
@@ -15,7 +16,10 @@ use assay_protocol::{Commitment, KeyChain};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use utoipa::ToSchema;
 
-pub use self::format_1::Receipt1;
+pub use self::{
+    format_1::Receipt1,
+    risk::{Ancestor, RemainingRisk},
+};
 
 /// The name of the receipt in a folder of fetched results.
 pub const RECEIPT_FILE: &str = "receipt.json";
@@ -23,7 +27,7 @@ pub const RECEIPT_FILE: &str = "receipt.json";
 /// What the grid signs about a finalized job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
-    /// [`Receipt::FORMAT`], unless this was read from the file of an earlier release.
+    /// As [`Receipt::format_for`] says, unless this was read from the file of an earlier release.
     pub format: u64,
     /// The job's id.
     #[schema(value_type = String)]
@@ -52,11 +56,42 @@ pub struct Receipt {
     pub risk: RemainingRisk,
     /// The evidence for each conviction that affected this job.
     pub convictions: Vec<Evidence>,
+    /// The jobs whose results this one depends on, its parents first. `risk` includes theirs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ancestors: Vec<Ancestor>,
 }
 
 impl Receipt {
-    /// The format of the receipts that this release signs.
+    /// The format of a receipt that has no `ancestors`, in its file or in what is signed.
     pub const FORMAT: u64 = 2;
+    /// The format of one that has.
+    pub const FORMAT_WITH_ANCESTORS: u64 = 3;
+
+    /// The format of a receipt with these ancestors.
+    pub fn format_for(ancestors: &[Ancestor]) -> u64 {
+        if ancestors.is_empty() { Self::FORMAT } else { Self::FORMAT_WITH_ANCESTORS }
+    }
+
+    /// Whether its job read a result whose risk it leaves out, as the receipts of releases up to 0.4.0 do.
+    pub fn omits_ancestors(&self) -> bool {
+        self.ancestors.is_empty()
+            && self.inputs.iter().any(|file| JobId::of_result_file(&file.name).is_some())
+    }
+
+    /// The risk to show to people. It is `risk`, unless the receipt [omits ancestors](Self::omits_ancestors).
+    pub fn shown_risk(&self) -> RemainingRisk {
+        let mut risk = self.risk.clone();
+        if self.omits_ancestors() {
+            risk.collusion = 1.0;
+            risk.forgery_per_try = None;
+            risk.assumptions.push(
+                "The earlier results among its inputs are right. This receipt is from a release that left out their \
+                 risk; `assay job explain` has it."
+                    .into(),
+            );
+        }
+        risk
+    }
 }
 
 impl Statement for Receipt {
@@ -151,52 +186,6 @@ impl StageProof {
     }
 }
 
-/// The chance that a finalized result is wrong, and the assumptions behind that figure.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct RemainingRisk {
-    /// A bound on the chance that some task's producer and auditors all colluded. 0 if no proof rests on a worker.
-    pub collusion: f64,
-    /// The chance that one forged output passes a seal. 0 if nothing is sealed, and null if the seals are the
-    /// submitter's own, since the grid cannot know how strong those are.
-    pub forgery_per_try: Option<f64>,
-    /// What must be true for these figures to hold, in sentences.
-    pub assumptions: Vec<String>,
-}
-
-impl RemainingRisk {
-    /// The risk that is left once every stage of `pipeline` has been proven by its method.
-    pub fn of(pipeline: &Pipeline) -> Self {
-        const TWO_TO_THE_MINUS_64: f64 = 1.0 / u64::MAX as f64;
-        let proof_methods = || pipeline.stages.iter().map(|stage| stage.proof_method);
-        let sealed = proof_methods().any(|proof_method| proof_method == ProofMethod::Seal);
-        let unproven = proof_methods().any(|proof_method| proof_method == ProofMethod::FullAudit(0));
-        let collusion = if unproven { 1.0 } else { pipeline.collusion_risk() };
-        let mut assumptions = vec![
-            "The grid's coordinators and notaries are honest, and their keys are secret.".into(),
-            "BLAKE3 and Ed25519 are sound.".into(),
-        ];
-        if sealed && pipeline.has_user_seals() {
-            assumptions.push("No worker learned the job's secret keys or tallies.".into());
-            assumptions.extend(pipeline.program.seals.iter().map(|module| {
-                format!(
-                    "The submitter's own seal, in module {module}, admits exactly one output of each task."
-                )
-            }));
-        } else if sealed {
-            assumptions.push("AES is sound, and no worker learned the job's tally key or tallies.".into());
-        }
-        if unproven {
-            assumptions.push("No worker lied. Some stages were not proven at all.".into());
-        } else if collusion > 0.0 {
-            let percent = pipeline.risk.hostile_share * 100.0;
-            assumptions.push(format!("At most {percent:.1}% of the accounts that answer audits collude."));
-        }
-        let forgery_per_try =
-            if sealed { (!pipeline.has_user_seals()).then_some(TWO_TO_THE_MINUS_64) } else { Some(0.0) };
-        Self { collusion, forgery_per_try, assumptions }
-    }
-}
-
 /// A receipt with the grid's signature: the contents of `receipt.json`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SignedReceipt {
@@ -281,7 +270,7 @@ impl SignedReceipt {
         }
         let signed = match serde_json::from_slice::<Versioned>(bytes)?.format {
             None => format_1::decode(bytes, pinned)?,
-            Some(Receipt::FORMAT) => {
+            Some(Receipt::FORMAT | Receipt::FORMAT_WITH_ANCESTORS) => {
                 let signed: Self = decode_canonical(bytes)?;
                 signed.verify(pinned).map(|()| signed)?
             }

@@ -39,6 +39,13 @@ pub struct JobStatus {
     /// A summary of its input files.
     #[serde(default)]
     pub input: JobInput,
+    /// The jobs whose results it reads, each with its root.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, Option<String>>)]
+    pub parents: BTreeMap<JobId, Option<Hash>>,
+    /// A bound on the chance that colluders have a wrong result finalized, in this job or in one that it depends on.
+    #[serde(default)]
+    pub collusion_risk: f64,
     /// When it was accepted, in Unix time.
     pub submitted_at: u64,
     /// Counts for the whole job.

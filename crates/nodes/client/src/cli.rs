@@ -15,6 +15,7 @@ mod pipeline;
 mod publish;
 mod query;
 mod result;
+mod risk;
 mod show;
 mod sign_up;
 mod sources;

@@ -26,7 +26,9 @@ impl ResultContents {
             program: receipt.program.name.clone(),
             params: numeric_params(&receipt.program),
             stages: receipt.stages.clone(),
-            risk: receipt.risk.clone(),
+            risk: receipt.shown_risk(),
+            ancestors: receipt.ancestors.iter().take(ROWS_MAX).cloned().collect(),
+            ancestors_total: receipt.ancestors.len() as u64,
             inputs: receipt.inputs.iter().take(ROWS_MAX).map(|file| file.shown()).collect(),
             inputs_total: receipt.inputs.len() as u64,
             files: shown

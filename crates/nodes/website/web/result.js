@@ -47,14 +47,17 @@ function drawFigures({ contributors_total, stages, inputs_total, files_total }) 
   );
 }
 
-function drawReceipt({ title, published_at, root, grid_key, program, params, stages, risk }) {
+function drawReceipt({ title, published_at, root, grid_key, program, params, stages, risk, ancestors, ancestors_total }) {
   const fact = (term, ...value) => [element("dt", {}, term), element("dd", {}, ...value)];
   const settings = Object.entries(params).map(([name, value]) => `, ${name} = ${value}`).join("");
   const chance = risk.collusion >= 1 ? "Unbounded" : `At most ${risk.collusion.toExponential(1)}`;
+  const earlier = ancestors.map(({ job, root }) => paragraph(`Job ${job}, with root `, code(root ?? "unknown")));
+  if (ancestors_total > ancestors.length) earlier.push(paragraph(`And ${count(ancestors_total - ancestors.length)} more, which the receipt lists.`));
   const facts = [
     fact("Root", code(root)),
     fact("Program", (program === "wasm" ? "The submitter's own pipeline" : program) + settings),
     fact("Checks", stages.map(({ name, proven_by }) => paragraph(element("b", {}, isolated(name)), `: proven by ${proven_by}.`))),
+    earlier.length ? fact("Computed from", earlier, paragraph("Their risk and assumptions are included below.")) : [],
     fact("Risk of collusion", risk.collusion ? chance : "None: no check depends on trusting a volunteer"),
     fact("Assumes", risk.assumptions.map((text) => paragraph(text))),
     fact("Check it", code(`tar xf ${id}.tar\nassay result verify ${id} --grid-key ${grid_key}`)),

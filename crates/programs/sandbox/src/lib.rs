@@ -23,6 +23,7 @@ mod abi;
 mod accounts;
 mod admit;
 mod allowance;
+mod auditors;
 mod check;
 mod compiler;
 mod cut;

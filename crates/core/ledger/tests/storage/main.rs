@@ -1,6 +1,7 @@
 //! Deletion, retention and quotas, and the bounds on what the ledger remembers.
 
 mod ages;
+mod ancestry;
 mod loads;
 mod orders;
 mod statuses;

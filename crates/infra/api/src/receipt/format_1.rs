@@ -93,6 +93,7 @@ impl From<Receipt1> for Receipt {
             stages: old.stages,
             risk: old.risk,
             convictions: old.convictions.into_iter().map(evidence).collect(),
+            ancestors: Vec::new(),
         }
     }
 }

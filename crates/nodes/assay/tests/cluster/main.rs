@@ -7,6 +7,7 @@
 #[cfg(target_os = "linux")]
 mod acme;
 mod alerts;
+mod ancestry;
 mod applicants;
 #[cfg(target_os = "linux")]
 mod archives;

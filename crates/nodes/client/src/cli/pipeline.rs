@@ -204,25 +204,6 @@ fn read(path: &Path, risk: Risk, given: &GivenInput, input: &InputSource) -> any
     }
 }
 
-#[derive(clap::Args)]
-pub(super) struct RiskArgs {
-    /// For a pipeline: the chance of a wrong result that you accept
-    #[arg(long, requires = "pipeline", value_name = "CHANCE", default_value_t = Risk::default().accepted)]
-    risk: f64,
-    /// For a pipeline: the share of volunteers' accounts to assume are colluding
-    #[arg(long, requires = "pipeline", value_name = "SHARE", default_value_t = Risk::default().hostile_share)]
-    hostile_share: f64,
-}
-
-impl RiskArgs {
-    pub fn risk(&self) -> Result<Risk, UsageError> {
-        if ![self.risk, self.hostile_share].iter().all(|&value| value > 0.0 && value < 1.0) {
-            return Err(UsageError("--risk and --hostile-share must lie between 0 and 1, as in 0.02".into()));
-        }
-        Ok(Risk { accepted: self.risk, hostile_share: self.hostile_share })
-    }
-}
-
 /// What this pipeline will cost, to be shown before anything is uploaded. `accounts` is how many are online.
 pub(super) fn price(user: &UserPipeline, accounts: u64) -> String {
     let lines = [
@@ -296,7 +277,7 @@ fn price_of_audits(user: &UserPipeline, task: &str, tasks: u64, accounts: u64) -
     }
     format!(
         "Each {task} will cost {runs} runs, by {runs} different accounts: {} runs for {tasks} tasks.\n\
-         If {:.1}% of accounts collude, the chance of a wrong result is at most {:.1e}, under your risk of {:e}.",
+         If {:.1}% of accounts collude, the chance that these stages go wrong is at most {:.1e}, under the {:.1e} allowed for them.",
         tasks * runs,
         user.draft.risk.hostile_share * 100.0,
         user.draft.collusion_risk(),

@@ -14,6 +14,7 @@ use assay_program::{InputSummary, shown_name};
 use assay_protocol::Project;
 use indicatif::{HumanBytes, HumanCount};
 
+use super::risk;
 use crate::Verified;
 
 /// `result verify` names this many of a job's input files. The receipt has them all.
@@ -131,13 +132,19 @@ pub fn status(status: &JobStatus) -> String {
     let progress = status.progress;
     let (runs, notary_runs) = (count(progress.runs, "run"), count(progress.notary_runs, "notary run"));
     let (checks, regenerated) = (checks(status), HumanCount(progress.regenerated));
-    let about = format!(
+    let mut about = format!(
         "name\t{}\nowner\t{}\nprogram\t{}\ninput\t{}",
         status.name.as_deref().unwrap_or("-"),
         status.owner,
         program(&status.program, &status.params),
         input(&status.input)
     );
+    if !status.parents.is_empty() {
+        about += &format!("\nreads\t{}", count(status.parents.len() as u64, "earlier result"));
+    }
+    if status.collusion_risk > 0.0 {
+        about += &format!("\nrisk of collusion\t{}", risk::chance(status.collusion_risk));
+    }
     format!(
         "{}\n\n{about}\n\n{stages}\n\n{runs}, {notary_runs}, {checks}, {regenerated} regenerated",
         headline(status)
@@ -170,7 +177,9 @@ fn phase(job: &JobStatus) -> String {
 pub fn explanation(explanation: &Explanation) -> String {
     let waiting = explanation.waiting_for.iter().map(|reason| format!("\n  - {reason}"));
     let stories = explanation.convictions.iter().map(|taint| format!("\n\n{}", taint.story));
-    [explanation.headline.clone()].into_iter().chain(waiting).chain(stories).collect()
+    let inherited = (!explanation.ancestors.is_empty())
+        .then(|| format!("\n\n{}", risk::rows(&explanation.risk, &explanation.ancestors).trim_end()));
+    [explanation.headline.clone()].into_iter().chain(waiting).chain(stories).chain(inherited).collect()
 }
 
 /// Only the parts reach the grid, and an import's summaries pass through the client too.
@@ -185,12 +194,9 @@ pub fn receipt(verified: &Verified) -> String {
         .program_files
         .iter()
         .map(|file| format!("  \t{}: SHA-256 {}\n", shown_name(&file.name), file.sha256));
-    let risk = &receipt.risk;
-    let assumptions = risk.assumptions.iter().map(|assumption| format!("  {assumption}\n"));
     format!(
         "Verified: {}, exactly as job {} was finalized.\n\
-         root (result checksum)\t{}\nprogram\t{} version {}: {}\n{}input\t{}  \t{UNCHECKED_INPUTS}\ngrid key\t{grid_key}\nconvictions\t{}\nchecked by\t\n{}\
-         risk of collusion\t{}\nassuming that\n{}",
+         root (result checksum)\t{}\nprogram\t{} version {}: {}\n{}input\t{}  \t{UNCHECKED_INPUTS}\ngrid key\t{grid_key}\nconvictions\t{}\nchecked by\t\n{}{}",
         share_of_files(verified.files, &verified.receipt),
         receipt.job,
         receipt.root,
@@ -201,8 +207,7 @@ pub fn receipt(verified: &Verified) -> String {
         input_files(&receipt.inputs),
         receipt.convictions.len(),
         stages.collect::<String>(),
-        if risk.collusion > 0.0 { format!("{:.1e}", risk.collusion) } else { "none".into() },
-        assumptions.collect::<String>(),
+        risk::rows(&receipt.shown_risk(), &receipt.ancestors),
     )
 }
 

@@ -18,7 +18,8 @@ use super::{
     connect::GridArgs,
     job,
     output::{Printer, bytes_bar, interruptible},
-    pipeline::{self, PipelineFile, RiskArgs, SheetArgs},
+    pipeline::{self, PipelineFile, SheetArgs},
+    risk::{Inherited, RiskArgs},
     show,
 };
 use crate::{
@@ -139,6 +140,9 @@ impl Submit {
         };
         let user = self.pipeline.read(risk, &given, &input)?;
         let client = grid.connect()?;
+        let inherited = Inherited::ask(&client, &input, user.as_ref()).await?;
+        let user = user.map(|user| self.risk_args.allow_for(&inherited, user)).transpose()?;
+        let inherited = inherited.quote(user.as_ref().map(|user| user.draft.proof_terms()));
         let plan: Box<dyn JobPlanner> = match user {
             Some(user) => {
                 eprintln!("{}", pipeline::price(&user, client.fleet().await?.accounts));
@@ -146,6 +150,9 @@ impl Submit {
             }
             None => Box::new(kmer_args),
         };
+        if let Some(quote) = inherited {
+            eprintln!("{quote}");
+        }
         let key = self.key.unwrap_or_else(JobRequest::fresh_key);
         let resume =
             format!("To resume, with no risk of a second job, run the same command with --key {key}");

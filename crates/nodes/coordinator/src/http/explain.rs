@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use assay_api::{Explanation, StageActivity, StageTaint, Taint};
+use assay_api::{Explanation, RemainingRisk, StageActivity, StageTaint, Taint};
 use assay_commitment::NodeId;
 use assay_dataflow::{ProofMethod, Stage};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
@@ -34,7 +34,9 @@ pub fn explain(ledger: &Ledger, job: &Job, shared: &Shared) -> Explanation {
         None => (format!("Job {id} is not final yet."), obstacles(ledger, job, shared)),
     };
     let convictions = job.taints.iter().map(|taint| tell(ledger, job, taint)).collect();
-    Explanation { headline, waiting_for, convictions }
+    let ancestors = report::ancestors(ledger, job);
+    let risk = RemainingRisk::of(&job.pipeline).inheriting(&ancestors);
+    Explanation { headline, waiting_for, convictions, proof: job.pipeline.proof_terms(), ancestors, risk }
 }
 
 fn obstacles(ledger: &Ledger, job: &Job, shared: &Shared) -> Vec<String> {

@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 
 use assay_api::{
-    Activity, Conviction, Evidence, JobInput, JobProgress, JobStatus, MissingProgram, Phase, Receipt,
-    RemainingRisk, StageActivity, StageProof, StageStatus, numeric_params,
+    Activity, Ancestor, Conviction, Evidence, JobInput, JobProgress, JobStatus, MissingProgram, Phase,
+    Receipt, RemainingRisk, StageActivity, StageProof, StageStatus, numeric_params,
 };
 use assay_commitment::{Hash, PieceRef};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
@@ -42,6 +42,8 @@ pub fn status(job: &Job, shared: &Shared) -> JobStatus {
             files: job.input_files,
             first_file: job.inputs.first().map(|file| file.shown().name),
         },
+        parents: shared.replica.peek(|ledger| ledger.parents(job.id)),
+        collusion_risk: shared.replica.peek(|ledger| ledger.collusion_risk(job)),
         submitted_at: job.submitted,
         progress: progress(job.progress),
         stages: stages.collect(),
@@ -142,8 +144,10 @@ fn stage_activity(job: &Job, stage: u8, running: u32) -> StageActivity {
 /// Made only of facts that no later command can change: not, for one, of whether an account is still suspended.
 pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> Receipt {
     let convictions = job.taints.iter().map(|taint| evidence(&ledger.convictions()[taint.conviction]));
+    let ancestors =
+        if ledger.has_receipt_without_ancestors(job.id) { Vec::new() } else { ancestors(ledger, job) };
     Receipt {
-        format: Receipt::FORMAT,
+        format: Receipt::format_for(&ancestors),
         job: job.id,
         root,
         listing,
@@ -152,9 +156,22 @@ pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> Rec
         inputs: job.inputs.to_vec(),
         input_root: job.input.hash,
         stages: StageProof::of(&job.pipeline),
-        risk: RemainingRisk::of(&job.pipeline),
+        risk: RemainingRisk::of(&job.pipeline).inheriting(&ancestors),
         convictions: convictions.collect(),
+        ancestors,
     }
+}
+
+pub fn ancestors(ledger: &Ledger, job: &Job) -> Vec<Ancestor> {
+    let report = |ancestor: ledger::Ancestor| Ancestor {
+        job: ancestor.job,
+        generation: ancestor.generation,
+        root: ancestor.result.map(|(root, _)| root),
+        collusion: ancestor.collusion(),
+        proof: ancestor.result.map(|(_, terms)| terms.clone()),
+        has_lost_inputs: ancestor.has_lost_inputs,
+    };
+    ledger.ancestors(job.id).into_iter().map(report).collect()
 }
 
 pub fn conviction(ledger: &Ledger, conviction: &ledger::Conviction) -> Conviction {

@@ -1,0 +1,181 @@
+//! Which results each job has read, and how well those were proven.
+//!
+//! A result is no surer than what it was computed from. So the ledger keeps a small record of each job that has read a
+//! result or has been read. A record stays while its job has a status, or a child has a record, so deleting a parent changes
+//! no descendant's receipt.
+//!
+//! A job's parents are told by the names of its inputs and program files. Their roots and risks come from the ledger alone.
+//! No command's outcome depends on these records.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use assay_commitment::Hash;
+use assay_dataflow::{JobId, ProofTerms, Risk};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Ending, Job, Ledger};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ancestry(OrdMap<JobId, Record>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Record {
+    terms: ProofTerms,
+    /// Each with its root. One that has none was not known to be finalized when it was read, and has no record for this job.
+    parents: OrdMap<JobId, Option<Hash>>,
+    /// Its own risk and its ancestors', so that a status need not visit them.
+    collusion: f64,
+    /// How many records have it as a parent, with a root.
+    children: u64,
+    made: Made,
+}
+
+/// When a record was made. Only a migration makes one for a job with parents that has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Made {
+    InTime,
+    /// The job has a receipt that names no ancestor, and that must stay as it is.
+    AfterReceipt,
+    /// The job was deleted, and with it the names of all its inputs but the first.
+    AfterInputsWereLost,
+}
+
+/// A job whose result another has read, directly or through further jobs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Ancestor<'a> {
+    /// Its id.
+    pub job: JobId,
+    /// 1 for a parent, 2 for a parent's parent, and so on, by the shortest way.
+    pub generation: u32,
+    /// Its root, and how it was proven. `None` if the ledger knew of no such result when it was read.
+    pub result: Option<(Hash, &'a ProofTerms)>,
+    /// Whether it may have had parents that are not known.
+    pub has_lost_inputs: bool,
+}
+
+impl Ancestor<'_> {
+    /// The risk of collusion in its own stages.
+    pub fn collusion(&self) -> f64 {
+        self.result.map_or(1.0, |(_, terms)| terms.collusion())
+    }
+}
+
+impl Record {
+    fn without_parents(job: &Job) -> Self {
+        let terms = job.pipeline.proof_terms();
+        Self { collusion: terms.collusion(), terms, parents: OrdMap::new(), children: 0, made: Made::InTime }
+    }
+}
+
+impl Ancestry {
+    fn add(&mut self, job: &Job, ledger: &Ledger) {
+        let inputs = job.inputs.iter().map(|file| &file.name);
+        let names = inputs.chain(job.program_files.iter().map(|file| &file.name));
+        let named: BTreeSet<JobId> = names.filter_map(|name| JobId::of_result_file(name)).collect();
+        if named.is_empty() {
+            return;
+        }
+        let mut record = Record::without_parents(job);
+        for id in named {
+            // Parents are older than their children, so no record is its own ancestor.
+            let parent = ledger.job(id).filter(|parent| parent.number < job.number);
+            record.parents.insert(id, parent.and_then(|parent| self.hold(parent)));
+        }
+        let inherited = self.above(&record).into_iter().map(|ancestor| ancestor.collusion());
+        record.collusion = Risk::of_any([record.collusion].into_iter().chain(inherited));
+        self.0.insert(job.id, record);
+    }
+
+    /// Keeps a record of `parent` for one more child, if it has a root, and returns that.
+    fn hold(&mut self, parent: &Job) -> Option<Hash> {
+        let Some(Ending::Finalized { root, .. }) = parent.ending else { return None };
+        self.0.entry(parent.id).or_insert_with(|| Record::without_parents(parent)).children += 1;
+        Some(root)
+    }
+
+    /// Each ancestor once, however many ways lead to it, the nearest first.
+    fn above<'a>(&'a self, record: &Record) -> Vec<Ancestor<'a>> {
+        let mut ancestors = Vec::new();
+        let mut seen = BTreeSet::new();
+        let mut links: BTreeSet<_> = record.parents.clone().into_iter().collect();
+        let mut generation = 0;
+        while !links.is_empty() {
+            generation += 1;
+            for (job, root) in std::mem::take(&mut links).into_iter().filter(|&link| seen.insert(link)) {
+                let known = root.map(|_| &self.0[&job]);
+                links.extend(known.into_iter().flat_map(|record| record.parents.clone()));
+                ancestors.push(Ancestor {
+                    job,
+                    generation,
+                    result: root.zip(known.map(|record| &record.terms)),
+                    has_lost_inputs: known.is_some_and(|record| record.made == Made::AfterInputsWereLost),
+                });
+            }
+        }
+        ancestors
+    }
+}
+
+impl Ledger {
+    /// The jobs whose results `job` depends on, the nearest first. They never change once it is acknowledged.
+    pub fn ancestors(&self, job: JobId) -> Vec<Ancestor<'_>> {
+        let ancestry = &self.tables().ancestry;
+        ancestry.0.get(&job).map_or(Vec::new(), |record| ancestry.above(record))
+    }
+
+    /// The jobs whose results `job` itself reads, with their roots.
+    pub fn parents(&self, job: JobId) -> BTreeMap<JobId, Option<Hash>> {
+        self.tables().ancestry.0.get(&job).into_iter().flat_map(|record| record.parents.clone()).collect()
+    }
+
+    /// A bound on the chance that colluders have a wrong result finalized, in `job` or in any of its ancestors.
+    pub fn collusion_risk(&self, job: &Job) -> f64 {
+        let record = self.tables().ancestry.0.get(&job.id);
+        record.map_or_else(|| job.pipeline.collusion_risk(), |record| record.collusion)
+    }
+
+    /// Whether `job` was finalized by a release whose receipts name no ancestors.
+    pub fn has_receipt_without_ancestors(&self, job: JobId) -> bool {
+        self.tables().ancestry.0.get(&job).is_some_and(|record| record.made != Made::InTime)
+    }
+
+    /// For a job that has just been acknowledged.
+    pub(crate) fn note_parents(&mut self, id: JobId) {
+        let mut ancestry = std::mem::take(&mut self.tables_mut().ancestry);
+        ancestry.add(&self.jobs[&id], self);
+        self.tables_mut().ancestry = ancestry;
+    }
+
+    /// For a job whose status has just been forgotten: drops the records that only it had a use for.
+    pub(crate) fn forget_parents(&mut self, id: JobId) {
+        let mut candidates = vec![id];
+        while let Some(id) = candidates.pop() {
+            let has_status = self.jobs.contains_key(&id);
+            let records = &mut self.tables_mut().ancestry.0;
+            if has_status || records.get(&id).is_some_and(|record| record.children > 0) {
+                continue;
+            }
+            let parents = records.remove(&id).into_iter().flat_map(|record| record.parents);
+            for (parent, _) in parents.filter(|(_, root)| root.is_some()) {
+                records[&parent].children -= 1;
+                candidates.push(parent);
+            }
+        }
+    }
+
+    /// Works out the records from the jobs of an earlier format, so that their descendants carry all that can be known.
+    pub(crate) fn migrate_ancestry(&self) -> Ancestry {
+        let mut jobs: Vec<&Job> = self.jobs().collect();
+        jobs.sort_by_key(|job| job.number);
+        let mut ancestry = Ancestry::default();
+        jobs.iter().for_each(|job| ancestry.add(job, self));
+        for job in jobs.into_iter().filter(|job| job.ending.is_some()) {
+            if let Some(record) = ancestry.0.get_mut(&job.id) {
+                let has_all_names = job.inputs.len() as u64 == job.input_files;
+                record.made = if has_all_names { Made::AfterReceipt } else { Made::AfterInputsWereLost };
+            }
+        }
+        ancestry
+    }
+}
