@@ -1,7 +1,6 @@
 // Where programs rely on what glibc does, and WASI's library does otherwise.
 #pragma once
 #include_next <stdio.h>
-#include "assay_getopt.h" // Old programs declare `getopt` themselves.
 
 #ifdef __cplusplus
 extern "C" {

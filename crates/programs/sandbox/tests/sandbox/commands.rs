@@ -6,7 +6,7 @@ use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::*;
 
-const CC: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../sdk/wasi/cc");
+pub const CC: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../sdk/wasi/cc");
 
 /// Runs task 1 of 2 of a command whose `main` does `body`. It has the side input `data/side`, and two outputs.
 fn run_c(body: &str, inputs: &[&[u8]]) -> Result<Vec<String>, Fault> {

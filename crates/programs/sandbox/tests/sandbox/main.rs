@@ -2,6 +2,8 @@
 
 mod commands;
 mod cutting;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod getopt;
 mod hostile;
 mod live_values;
 mod meaning;

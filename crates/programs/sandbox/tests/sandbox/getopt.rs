@@ -1,0 +1,35 @@
+//! The SDK's `getopt` and its kin, against this machine's glibc.
+
+use std::process::Command;
+
+use super::{commands::CC, *};
+
+const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sandbox/getopt");
+const SEEDS: u32 = 20;
+
+#[test]
+fn a_ported_program_reads_any_command_line_in_any_way_as_it_does_with_glibc() {
+    let dir = tempfile::tempdir().unwrap();
+    for (compiler, program) in [("cc", "native"), (CC, "m.wasm")] {
+        let mut compile = Command::new(compiler);
+        compile.args(["-fsigned-char", "trace.c", "strict.c", "undeclared.c", "-o"]).arg(dir.path().join(program));
+        assert!(compile.current_dir(SOURCES).status().unwrap().success());
+    }
+    let stage = format!("[[stage]]\nname = 'c'\ncommand = ['m.wasm', '{{task}}']\ntasks = {SEEDS}\nfiles = ['{{}}']");
+    fs::write(dir.path().join("p.toml"), stage).unwrap();
+    let ported = load(&UserPipeline::read(&dir.path().join("p.toml"), Risk::default()).unwrap());
+    let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited("") };
+
+    for seed in 0..SEEDS {
+        let native = Command::new(dir.path().join("native")).arg(seed.to_string()).output().unwrap();
+        assert!(native.status.success() && native.stdout.len() > 1_000_000);
+        let mut outputs = vec![Vec::new()];
+        ported.run(TaskId::new(0, seed), &[], &mut outputs, &workspace).unwrap();
+        let theirs = String::from_utf8_lossy(&native.stdout);
+        let ours = String::from_utf8_lossy(&outputs[0]);
+        for (ours, theirs) in ours.split("\n\"").zip(theirs.split("\n\"")) {
+            assert!(ours == theirs, "seed {seed}: the SDK reads\n\"{ours}\nand glibc\n\"{theirs}");
+        }
+        assert!(outputs[0] == native.stdout, "seed {seed}");
+    }
+}

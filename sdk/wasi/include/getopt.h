@@ -1,3 +1,0 @@
-#pragma once
-#include_next <getopt.h>
-#include "assay_getopt.h"
