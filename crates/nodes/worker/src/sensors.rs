@@ -4,6 +4,8 @@
 
 #[cfg_attr(windows, path = "sensors/cpu_windows.rs")]
 mod cpu;
+#[cfg_attr(target_os = "linux", path = "sensors/power_linux.rs")]
+mod power;
 
 use std::time::{Duration, Instant};
 
@@ -37,7 +39,7 @@ impl Sensors {
             return;
         }
         self.sampled = Some(now);
-        self.is_on_battery = settings.pause_on_battery && is_discharging().unwrap_or(false);
+        self.is_on_battery = settings.pause_on_battery && power::is_on_battery();
         match settings.pause_when_busy.0 {
             Some(threshold) => {
                 self.cpu = self.cpu.take().or_else(CpuMeter::new);
@@ -47,12 +49,6 @@ impl Sensors {
             None => (self.busy, self.cpu) = Default::default(),
         }
     }
-}
-
-/// The library leaves out the batteries of mice and keyboards.
-fn is_discharging() -> Option<bool> {
-    let mut batteries = starship_battery::Manager::new().ok()?.batteries().ok()?.flatten();
-    Some(batteries.any(|battery| battery.state() == starship_battery::State::Discharging))
 }
 
 /// Changes only once the samples have disagreed with it for a while.
