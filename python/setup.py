@@ -8,6 +8,7 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 from setuptools import Distribution, setup
@@ -18,7 +19,9 @@ MANIFEST = Path(__file__).resolve().parent.parent / "Cargo.toml"
 
 
 def compile_program():
-    build = ["cargo", "build", "--release", "--locked", "--manifest-path", MANIFEST, "--no-default-features"]
+    build = ["cargo", "build", "--release", "--locked", "--manifest-path", MANIFEST]
+    if sys.platform != "linux":  # The lab, which is the practice grid, runs only there.
+        build += ["--no-default-features"]
     build += ["--package", "assay", "--bin", "assay", "--message-format", "json-render-diagnostics"]
     messages = subprocess.run(build, check=True, stdout=subprocess.PIPE).stdout.splitlines()
     return next(path for path in (json.loads(line).get("executable") for line in messages) if path)

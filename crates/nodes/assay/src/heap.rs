@@ -21,6 +21,7 @@ unsafe extern "C" {
 ///
 /// glibc would make eight for each core, and what is freed in one arena cannot be used by another. A notary's
 /// short-lived threads use all of them in turn, so its memory grew for thousands of jobs as each arena reached a new peak.
+/// Each arena also reserves 64 MiB of addresses, which count under `ulimit -v`.
 pub fn limit_arenas() {
     let cores = available_parallelism().map_or(1, usize::from);
     mallopt(M_ARENA_MAX, (cores / 2).max(2).try_into().unwrap_or(c_int::MAX));

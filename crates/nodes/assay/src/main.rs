@@ -41,6 +41,12 @@ enum Command {
     #[cfg(feature = "lab")]
     #[command(flatten)]
     Lab(Box<assay_lab::cli::Command>),
+    #[cfg(not(feature = "lab"))]
+    #[command(hide = true, alias = "demo", disable_help_flag = true)]
+    Lab {
+        #[arg(allow_hyphen_values = true)]
+        _ignored: Vec<std::ffi::OsString>,
+    },
     /// Print a completion script for a shell
     Completions { shell: clap_complete::Shell },
 }
@@ -65,6 +71,11 @@ async fn run(command: Command) -> anyhow::Result<()> {
         Command::Notary(command) => assay_notary::cli::run(command, catalog).await,
         #[cfg(feature = "lab")]
         Command::Lab(command) => assay_lab::cli::run(*command, catalog).await,
+        #[cfg(not(feature = "lab"))]
+        Command::Lab { .. } => anyhow::bail!(UsageError(
+            "this build has no practice grid. On Linux, use the release's assay-with-lab, or build assay from its source"
+                .into()
+        )),
         Command::Completions { shell } => print_completions(shell),
     }
 }
@@ -101,7 +112,7 @@ fn main() -> ExitCode {
     }
     logging::start(cli.log_format);
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    if matches!(cli.command, Command::Notary(_)) {
+    if matches!(cli.command, Command::Notary(_)) || assay_sandbox::has_address_limit() {
         assay_startup::heap::limit_arenas();
     }
     let runtime = cli.command.worker().map_or_else(tokio::runtime::Runtime::new, |worker| worker.runtime());

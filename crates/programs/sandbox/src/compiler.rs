@@ -149,6 +149,7 @@ pub fn engine() -> Result<Engine, Fault> {
         .max_wasm_stack(rewrite::NATIVE_STACK_BYTES)
         .async_stack_size(rewrite::NATIVE_STACK_BYTES + HOST_STACK_BYTES)
         .wasm_backtrace_max_frames(None);
+    crate::address_space::fit(&mut config);
     Engine::new(&config).map_err(local)
 }
 

@@ -21,6 +21,7 @@
 
 mod abi;
 mod accounts;
+mod address_space;
 mod admit;
 mod allowance;
 mod auditors;
@@ -45,6 +46,7 @@ mod side;
 mod streams;
 mod wasi;
 
+pub use address_space::has_address_limit;
 pub use check::{SealFlaw, Share, StageReport, check};
 pub use compiler::CountingAllocator;
 pub use file::{PipelineFileError, UserPipeline};

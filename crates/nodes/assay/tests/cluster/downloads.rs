@@ -64,3 +64,29 @@ fn the_python_package_installs_as_a_wheel_with_the_program_and_every_call_works(
     writeln!(script.0.stdin.as_ref().unwrap()).unwrap();
     assert!(script.0.wait().unwrap().success());
 }
+
+/// A real build takes many minutes, so cargo is played by a script that has the program only if the lab is asked for.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_python_package_that_is_built_from_source_has_the_practice_grid() {
+    if !Path::new(PYTHON).exists() {
+        return skip("the Python environment that ./test makes");
+    }
+    let dir = tempfile::tempdir().unwrap();
+    Command::new("cp")
+        .args(["-r", "python", "Cargo.toml"])
+        .arg(dir.path())
+        .current_dir(REPO)
+        .succeed()
+        .unwrap();
+    let built = serde_json::json!({ "executable": "/bin/true" });
+    let cargo = format!("#!/bin/sh\ncase $* in *--no-default-features*) exit 1;; esac\necho '{built}'");
+    fs::write(dir.path().join("cargo"), cargo).unwrap();
+    let build = "chmod +x cargo; PATH=$PWD:$PATH \"$0\" -m pip wheel --no-index --no-deps --no-build-isolation ./python";
+    Command::new("sh")
+        .args(["-c", build, PYTHON])
+        .env_remove("ASSAY_PROGRAM")
+        .current_dir(&dir)
+        .succeed()
+        .unwrap();
+}

@@ -12,10 +12,13 @@ fn a_ported_program_reads_any_command_line_in_any_way_as_it_does_with_glibc() {
     let dir = tempfile::tempdir().unwrap();
     for (compiler, program) in [("cc", "native"), (CC, "m.wasm")] {
         let mut compile = Command::new(compiler);
-        compile.args(["-fsigned-char", "trace.c", "strict.c", "undeclared.c", "-o"]).arg(dir.path().join(program));
+        compile
+            .args(["-fsigned-char", "trace.c", "strict.c", "undeclared.c", "-o"])
+            .arg(dir.path().join(program));
         assert!(compile.current_dir(SOURCES).status().unwrap().success());
     }
-    let stage = format!("[[stage]]\nname = 'c'\ncommand = ['m.wasm', '{{task}}']\ntasks = {SEEDS}\nfiles = ['{{}}']");
+    let stage =
+        format!("[[stage]]\nname = 'c'\ncommand = ['m.wasm', '{{task}}']\ntasks = {SEEDS}\nfiles = ['{{}}']");
     fs::write(dir.path().join("p.toml"), stage).unwrap();
     let ported = load(&UserPipeline::read(&dir.path().join("p.toml"), Risk::default()).unwrap());
     let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited("") };
