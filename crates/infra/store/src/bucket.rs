@@ -1,11 +1,12 @@
 //! S3 buckets: as the store of a large grid, and as a place to import input from.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{env, fmt, sync::Arc, time::Duration};
 
+use assay_web_client::Traffic;
 use futures::StreamExt;
 use object_store::{
-    ClientOptions, ObjectStore, RetryConfig,
-    aws::{AmazonS3, AmazonS3Builder},
+    ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,8 +18,8 @@ pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Few enough that a wrong address is reported within seconds.
 const RETRIES_MAX: usize = 4;
 
-/// How to reach an S3 bucket. What is left out is taken from the usual `AWS_*` variables, or from the instance's
-/// role.
+/// How to reach an S3 bucket. An endpoint, a region or a pair of keys that is left out is taken from the usual `AWS_*`
+/// variables, or from the instance's role. Those have no say in one that is given.
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Bucket {
@@ -32,6 +33,9 @@ pub struct Bucket {
     pub access_key_id: Option<String>,
     /// The secret half. It is never logged.
     pub secret_access_key: Option<String>,
+    /// For a public bucket: requests are not signed, and no keys are looked for.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub anonymous: bool,
 }
 
 impl Bucket {
@@ -48,15 +52,28 @@ impl Bucket {
         Ok(objects)
     }
 
+    /// As [`connect`](Self::connect), for a store's own bucket. Some servers can delete only one object a request.
+    pub(crate) async fn connect_as_owner(&self) -> Result<Arc<dyn ObjectStore>, Error> {
+        let objects = self.connect().await?;
+        match objects.delete(&"probe/absent".into()).await {
+            Ok(()) => Ok(objects),
+            Err(_) => Ok(self.build(self.builder()?.with_disable_bulk_delete(true))?),
+        }
+    }
+
     /// Sends no request. A listed key that has [`ODD_KEY_MARK`](crate::ODD_KEY_MARK) in it cannot be read.
     pub fn client(&self) -> Result<Arc<dyn ObjectStore>, Error> {
-        let built = self.builder().with_http_connector(WholeListings).build();
-        Ok(Arc::new(built.map_err(|cause| self.unusable(&cause))?))
+        Ok(self.uploader()?)
     }
 
     /// A client that can also name a multipart upload by its id.
     pub(crate) fn uploader(&self) -> Result<Arc<AmazonS3>, Error> {
-        let built = self.builder().with_http_connector(WholeListings).build();
+        self.build(self.builder()?)
+    }
+
+    fn build(&self, builder: AmazonS3Builder) -> Result<Arc<AmazonS3>, Error> {
+        let traffic = if self.anonymous { Traffic::Public } else { Traffic::Private };
+        let built = builder.with_http_connector(WholeListings(traffic)).build();
         Ok(Arc::new(built.map_err(|cause| self.unusable(&cause))?))
     }
 
@@ -66,7 +83,7 @@ impl Bucket {
         ))
     }
 
-    fn builder(&self) -> AmazonS3Builder {
+    fn builder(&self) -> Result<AmazonS3Builder, Error> {
         // An error only says that the process has chosen a provider already.
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds everywhere")]
         rustls::crypto::ring::default_provider().install_default().ok();
@@ -76,7 +93,8 @@ impl Bucket {
             .with_connect_timeout(CONNECT_TIMEOUT)
             .with_timeout_disabled()
             .with_read_timeout(SILENCE_MAX);
-        let mut builder = AmazonS3Builder::from_env()
+        let mut builder = self
+            .left_to_environment()
             .with_bucket_name(&self.name)
             .with_client_options(options)
             .with_retry(RetryConfig { max_retries: RETRIES_MAX, ..RetryConfig::default() });
@@ -86,13 +104,39 @@ impl Bucket {
         if let Some(region) = &self.region {
             builder = builder.with_region(region);
         }
-        if let Some(id) = &self.access_key_id {
-            builder = builder.with_access_key_id(id);
+        match (&self.access_key_id, &self.secret_access_key, self.anonymous) {
+            (Some(id), Some(secret), false) => {
+                Ok(builder.with_access_key_id(id).with_secret_access_key(secret))
+            }
+            (None, None, false) => Ok(builder),
+            (None, None, true) => Ok(builder.with_skip_signature(true)),
+            (_, _, true) => Err(self.unusable(&"an anonymous bucket takes no keys")),
+            (_, _, false) => Err(self.unusable(&"give both access_key_id and secret_access_key, or neither")),
         }
-        if let Some(secret) = &self.secret_access_key {
-            builder = builder.with_secret_access_key(secret);
+    }
+
+    fn left_to_environment(&self) -> AmazonS3Builder {
+        let variables = env::vars_os().filter_map(|(name, value)| {
+            let key =
+                name.to_str().filter(|name| name.starts_with("AWS_"))?.to_ascii_lowercase().parse().ok()?;
+            Some((key, value.into_string().ok()?))
+        });
+        let left = variables.filter(|&(key, _)| !self.settles(key));
+        left.fold(AmazonS3Builder::new(), |builder, (key, value)| builder.with_config(key, value))
+    }
+
+    /// Whether these settings decide what the variable is about.
+    fn settles(&self, variable: AmazonS3ConfigKey) -> bool {
+        use AmazonS3ConfigKey::*;
+        match variable {
+            Endpoint | S3Endpoint | VirtualHostedStyleRequest => self.endpoint.is_some(),
+            // It asks another server for a session's keys.
+            S3Express => self.endpoint.is_some() || self.anonymous,
+            AccessKeyId | SecretAccessKey | Token | SkipSignature => {
+                self.access_key_id.is_some() || self.anonymous
+            }
+            _ => false,
         }
-        builder
     }
 }
 

@@ -18,14 +18,12 @@ use std::{
     time::Duration,
 };
 
+use assay_web_client::Traffic;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{
     ClientConfigKey, ClientOptions,
-    client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-        ReqwestConnector,
-    },
+    client::{HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
 use tokio::{
     sync::watch,
@@ -126,17 +124,20 @@ impl Drop for Counted<'_> {
 }
 
 impl LongWrites {
-    pub fn connect(options: &ClientOptions) -> object_store::Result<HttpClient> {
+    pub fn connect(options: &ClientOptions, traffic: Traffic) -> object_store::Result<HttpClient> {
         let allows_http =
             options.get_config_value(&ClientConfigKey::AllowHttp).is_some_and(|it| it == "true");
-        let client = reqwest::Client::builder()
-            .user_agent("assay")
-            .http1_only()
-            .https_only(!allows_http)
-            .connect_timeout(CONNECT_TIMEOUT)
-            .build()
-            .map_err(|cause| object_store::Error::Generic { store: "S3", source: cause.into() })?;
-        let for_other_requests = ReqwestConnector::default().connect(options)?;
+        let builder = || {
+            assay_web_client::builder(traffic)
+                .http1_only()
+                .https_only(!allows_http)
+                .connect_timeout(CONNECT_TIMEOUT)
+        };
+        let unusable =
+            |cause: reqwest::Error| object_store::Error::Generic { store: "S3", source: cause.into() };
+        let client = builder().build().map_err(unusable)?;
+        let for_other_requests =
+            HttpClient::new(builder().read_timeout(SILENCE_MAX).build().map_err(unusable)?);
         Ok(HttpClient::new(Self {
             client,
             for_other_requests,

@@ -117,7 +117,7 @@ impl Store {
 
     /// A store in an S3 bucket, which all notaries share. Fails unless the bucket can be read and, if it is new, written.
     pub async fn in_bucket(bucket: &Bucket, me: NodeId) -> Result<Self, Error> {
-        let objects = bucket.connect().await?;
+        let objects = bucket.connect_as_owner().await?;
         let probe = format!("probe-{me}").into();
         let written = async { objects.put(&probe, "".into()).await.and(objects.delete(&probe).await) };
         let (written, mut volume) = (written.await, Volume::in_bucket(objects));

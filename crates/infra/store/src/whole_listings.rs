@@ -6,13 +6,14 @@
 //! It also strips a key's last slash, after which the empty object that stands for a folder looks like a file. And it
 //! fails a whole page for one key that is no path, such as `a//b`, whether or not anybody wants that object.
 
+use assay_web_client::Traffic;
 use futures::future::BoxFuture;
 use object_store::{
     ClientOptions,
     client::{HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService},
 };
 
-use crate::long_writes::LongWrites;
+use crate::{bucket_replies::TolerantClient, long_writes::LongWrites};
 
 const CUT_SHORT: &str =
     "the server cut its listing short, and gave no way to go on: it must support ListObjectsV2";
@@ -21,14 +22,14 @@ const CUT_SHORT: &str =
 pub const ODD_KEY_MARK: char = '\u{e000}';
 
 #[derive(Debug)]
-pub struct WholeListings;
+pub struct WholeListings(pub Traffic);
 
 #[derive(Debug)]
 struct CheckingClient(HttpClient);
 
 impl HttpConnector for WholeListings {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(CheckingClient(LongWrites::connect(options)?)))
+        Ok(HttpClient::new(CheckingClient(TolerantClient::around(LongWrites::connect(options, self.0)?))))
     }
 }
 

@@ -13,6 +13,7 @@ use assay_api::{
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
 use assay_protocol::{Project, ProjectField, QuotaField};
+use assay_web_client::Traffic;
 use bytes::Bytes;
 use futures::future::join_all;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -342,6 +343,7 @@ impl Client {
             Ok(Health { not_ready: None, store, .. }) => (NodeState::Ready, None, Some(store)),
             Ok(Health { not_ready, store, .. }) => (NodeState::NotReady, not_ready, Some(store)),
             Err(RequestFailure::Problem(problem)) => (NodeState::NotReady, Some(problem.message), None),
+            Err(RequestFailure::Later { why, .. }) => (NodeState::NotReady, Some(why), None),
             Err(RequestFailure::NoAnswer(why)) => (NodeState::Unreachable, Some(why), None),
         };
     }
@@ -366,6 +368,7 @@ impl Client {
                 (if is_leader { NodeState::Leader } else { NodeState::VotesOnly }, Some(problem.message))
             }
             Err(RequestFailure::Problem(problem)) => (NodeState::NotReady, Some(problem.message)),
+            Err(RequestFailure::Later { why, .. }) => (NodeState::NotReady, Some(why)),
             Err(RequestFailure::NoAnswer(why)) => (NodeState::Unreachable, Some(why)),
         };
     }
@@ -648,13 +651,13 @@ fn parse_url(text: &str) -> Result<String, Error> {
     }
 }
 
-fn http_builder() -> reqwest::ClientBuilder {
+fn http_builder(traffic: Traffic) -> reqwest::ClientBuilder {
     #[expect(
         deprecated,
         reason = "ring lacks post-quantum key exchange, but builds everywhere without cmake"
     )]
     let _already_chosen = rustls::crypto::ring::default_provider().install_default();
-    reqwest::Client::builder().redirect(reqwest::redirect::Policy::none())
+    assay_web_client::builder(traffic).redirect(reqwest::redirect::Policy::none())
 }
 
 /// For a public page, which may be another grid's or have a public certificate. So `ca` is trusted beside the system's authorities.
@@ -663,14 +666,14 @@ pub(crate) fn public_http_client(
     uses_tls: bool,
     silence_max: Duration,
 ) -> Result<reqwest::Client, Error> {
-    let builder = http_builder().read_timeout(silence_max);
+    let builder = http_builder(Traffic::Public).read_timeout(silence_max);
     let own = ca.map(read_certificates).transpose()?.unwrap_or_default();
     let builder = if uses_tls { builder.tls_certs_merge(own) } else { builder.tls_certs_only([]) };
     builder.build().map_err(|error| Error::Settings(format!("cannot set up TLS ({error}); try --ca FILE")))
 }
 
 fn http_client(ca: Option<PathBuf>, uses_tls: bool) -> Result<reqwest::Client, Error> {
-    let builder = http_builder();
+    let builder = http_builder(Traffic::Private);
     let builder = match ca {
         Some(path) => builder.tls_certs_only(read_certificates(&path)?),
         None if uses_tls => builder,

@@ -1,6 +1,9 @@
 //! What can go wrong, sorted by what the caller should do next.
 
+use std::time::Duration;
+
 use assay_api::{Cause, NodeHealth, Problem};
+use assay_web_client::Pause;
 
 /// Why a request to the grid failed.
 #[derive(Debug, thiserror::Error)]
@@ -49,9 +52,21 @@ pub(crate) enum RequestFailure {
     /// The node answered with an error.
     #[error(transparent)]
     Problem(Problem),
+    /// The node, or a proxy in front of it, is to be asked again after `pause`, and no sooner.
+    #[error("{why}; it asks for a pause of {} s", .pause.as_secs())]
+    Later { why: String, pause: Duration },
     /// The node did not answer, or its answer was cut short or corrupt.
     #[error("{0}")]
     NoAnswer(String),
+}
+
+impl RequestFailure {
+    /// Begins the pause that the node has asked for, if any.
+    pub fn begin_pause(&self, node: &Pause) {
+        if let Self::Later { pause, .. } = self {
+            node.extend(*pause);
+        }
+    }
 }
 
 impl From<reqwest::Error> for RequestFailure {
@@ -75,7 +90,11 @@ pub(crate) async fn successful(response: reqwest::Response) -> Result<reqwest::R
     if status.is_success() {
         return Ok(response);
     }
+    let asked = Pause::asked_by(status, response.headers());
     let body: serde_json::Value = serde_json::from_slice(&response.bytes().await?).unwrap_or_default();
     let message = body["error"].as_str().map_or_else(|| format!("HTTP {status}"), str::to_owned);
-    Err(RequestFailure::Problem(Cause::of_http_status(status.as_u16()).because(message)))
+    match (Cause::of_http_status(status.as_u16()), asked) {
+        (Cause::Unavailable, Some(pause)) => Err(RequestFailure::Later { why: message, pause }),
+        (cause, _) => Err(RequestFailure::Problem(cause.because(message))),
+    }
 }

@@ -15,6 +15,7 @@ use std::{
 
 use assay_api::Cause;
 use assay_limits::failover::Hedged;
+use assay_web_client::Pause;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
@@ -54,7 +55,7 @@ impl Failover {
         request: impl Fn(&str) -> F,
     ) -> Result<T, Error> {
         let urls = self.known.urls();
-        let deadline = Instant::now() + expected + timeout;
+        let mut wait = Wait::new(urls.len(), expected + timeout);
         let attempt = |node: usize, pause: Duration| {
             let reply = request(&urls[node]);
             async move {
@@ -68,15 +69,15 @@ impl Failover {
         let requests = (first..first + urls.len()).map(|node| attempt(node % urls.len(), Duration::ZERO));
         let mut hedged = Hedged::start(requests, 1, expected + HEDGE_AFTER);
         let mut outage = NodeFailures::of(UNAVAILABLE, &urls);
-        while let Ok(Some((node, reply))) = timeout_at(deadline, hedged.next()).await {
+        while let Ok(Some((node, reply))) = timeout_at(wait.deadline, hedged.next()).await {
             outage.nodes[node].1 = match reply {
-                Err(failure) => unless_final(failure)?,
+                Err(failure) => wait.note(node, failure)?,
                 Ok(answer) => {
                     self.preferred.store(node, Relaxed);
                     return Ok(answer);
                 }
             };
-            hedged.add(attempt(node, RETRY_AFTER));
+            hedged.add(attempt(node, wait.pauses[node].left().max(RETRY_AFTER)));
             hedged.start_next();
         }
         Err(outage.into())
@@ -90,18 +91,22 @@ impl Failover {
         request: impl Fn(&str, u32) -> F,
     ) -> Result<T, Error> {
         let (urls, first) = (self.known.urls(), self.preferred.load(Relaxed));
-        let (mut outage, deadline) = (NodeFailures::of(UNAVAILABLE, &urls), Instant::now() + timeout);
+        let mut outage = NodeFailures::of(UNAVAILABLE, &urls);
+        let mut wait = Wait::new(urls.len(), timeout);
         for round in 0.. {
             for node in (first..first + urls.len()).map(|node| node % urls.len()) {
+                if !wait.pauses[node].left().is_zero() {
+                    continue;
+                }
                 match request(&urls[node], round).await {
                     Ok(answer) => {
                         self.preferred.store(node, Relaxed);
                         return Ok(answer);
                     }
-                    Err(failure) => outage.nodes[node].1 = unless_final(failure)?,
+                    Err(failure) => outage.nodes[node].1 = wait.note(node, failure)?,
                 }
             }
-            if round > 0 && Instant::now() > deadline {
+            if round > 0 && Instant::now() > wait.deadline {
                 break;
             }
             sleep(RETRY_AFTER).await;
@@ -110,12 +115,39 @@ impl Failover {
     }
 }
 
-/// Why one coordinator did not answer, if another may.
-fn unless_final(failure: RequestFailure) -> Result<String, Error> {
-    match failure {
-        RequestFailure::NoAnswer(why) => Ok(why),
-        RequestFailure::Problem(problem) if problem.cause == Cause::Unavailable => Ok(problem.message),
-        RequestFailure::Problem(problem) => Err(problem.into()),
+/// How long one request is kept up. The pauses that coordinators ask for do not count against its timeout.
+struct Wait {
+    began: Instant,
+    timeout: Duration,
+    deadline: Instant,
+    pauses: Vec<Pause>,
+}
+
+impl Wait {
+    fn new(nodes: usize, timeout: Duration) -> Self {
+        let began = Instant::now();
+        Self {
+            began,
+            timeout,
+            deadline: began + timeout,
+            pauses: (0..nodes).map(|_| Pause::default()).collect(),
+        }
+    }
+
+    /// Why one coordinator did not answer, if another may.
+    fn note(&mut self, node: usize, failure: RequestFailure) -> Result<String, Error> {
+        failure.begin_pause(&self.pauses[node]);
+        let pause = self.pauses[node].left();
+        if !pause.is_zero() && self.began.elapsed() < Pause::PATIENCE {
+            self.deadline = self.deadline.max(Instant::now() + pause + self.timeout);
+            if pause > self.timeout {
+                eprintln!("A coordinator says: {failure}.");
+            }
+        }
+        match failure {
+            RequestFailure::Problem(problem) if problem.cause != Cause::Unavailable => Err(problem.into()),
+            passing => Ok(passing.to_string()),
+        }
     }
 }
 
@@ -173,6 +205,29 @@ mod tests {
         let message = answer.unwrap_err().to_string();
         assert!(message.ends_with("dead: connection refused\n  frozen: no answer\n  behind: catching up"));
         assert_eq!(took, TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_is_left_alone_for_as_long_as_it_asks_even_beyond_the_timeout() {
+        let pause = 10 * TIMEOUT;
+        let asked = &std::sync::Mutex::new(Vec::new());
+        let busy_every_other_time = || async move {
+            let mut asked = asked.lock().unwrap();
+            asked.push(Instant::now());
+            if asked.len() % 2 == 0 {
+                Ok(())
+            } else {
+                Err(RequestFailure::Later { why: "busy".into(), pause })
+            }
+        };
+        let nodes = nodes(&["busy"]);
+        nodes.ask(Duration::ZERO, TIMEOUT, |_| busy_every_other_time()).await.unwrap();
+        nodes.ask_in_turn(TIMEOUT, |_, _| busy_every_other_time()).await.unwrap();
+        assert!(asked.lock().unwrap().chunks(2).all(|tries| tries[1] - tries[0] >= pause));
+
+        let always_busy =
+            |_: &str| async { Err::<(), _>(RequestFailure::Later { why: "busy".into(), pause }) };
+        assert!(nodes.ask(Duration::ZERO, TIMEOUT, always_busy).await.is_err());
     }
 
     #[tokio::test(start_paused = true)]

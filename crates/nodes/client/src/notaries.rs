@@ -23,6 +23,7 @@ use assay_commitment::{Hash, NodeId};
 use assay_dataflow::JobId;
 use assay_liveness::{FailureDetector, LEASE, Liveness, backoff};
 use assay_protocol::placement::{INPUT_COPIES_MIN, score};
+use assay_web_client::Pause;
 use futures::{StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 use reqwest::{Method, RequestBuilder};
@@ -85,6 +86,7 @@ struct Notary {
     /// How often it has been the first choice for a transfer, since the list last changed.
     transfers: AtomicUsize,
     avoided_until: Mutex<Instant>,
+    pause: Pause,
 }
 
 impl NotaryList {
@@ -110,8 +112,13 @@ impl NotaryList {
         *self.capability.lock().unwrap() = capability;
         let mut notaries = self.notaries.lock().unwrap();
         if !notaries.iter().map(|notary| (&notary.url, &notary.id)).eq(urls.iter().zip(&notary_ids)) {
-            let new =
-                |(url, id)| Notary { url, id, transfers: 0.into(), avoided_until: Instant::now().into() };
+            let new = |(url, id)| Notary {
+                url,
+                id,
+                transfers: 0.into(),
+                avoided_until: Instant::now().into(),
+                pause: Pause::default(),
+            };
             *notaries = urls.into_iter().zip(notary_ids).map(new).map(Arc::new).collect();
         }
     }
@@ -171,15 +178,21 @@ impl NotaryPool {
         transfer: impl Fn(NotaryEndpoint) -> F,
     ) -> Result<T, Error> {
         let (mut failing_since, mut round) = (None, 0);
+        let mut put_off_since = None;
         loop {
             let (mut full, mut failures) = (None, Vec::new());
             for notary in self.order(first) {
-                let failure = match self.attempt(&notary.url, round, &transfer).await {
+                let failure = match self.attempt(&notary, round, &transfer).await {
                     Ok(done) => return Ok(done),
                     Err(failure) => failure,
                 };
                 failures.push((notary.url.clone(), failure.to_string()));
                 match failure {
+                    RequestFailure::Later { .. }
+                        if put_off_since.get_or_insert_with(Instant::now).elapsed() < Pause::PATIENCE =>
+                    {
+                        failing_since = None
+                    }
                     RequestFailure::Problem(problem) if problem.cause == Cause::Unauthorized => {
                         self.list.client.coordinators.prefer_another();
                         self.renew().await?
@@ -241,14 +254,19 @@ impl NotaryPool {
 
     async fn attempt<T, F: Future<Output = Result<T, RequestFailure>>>(
         &self,
-        url: &str,
+        Notary { url, pause, .. }: &Notary,
         round: u32,
         transfer: &impl Fn(NotaryEndpoint) -> F,
     ) -> Result<T, RequestFailure> {
+        if !pause.left().is_zero() {
+            return Err(RequestFailure::Later { why: "it is busy".into(), pause: pause.left() });
+        }
         let (http, capability) =
             (self.list.client.http.clone(), self.list.capability.lock().unwrap().clone());
         tokio::select! {
-            outcome = transfer(NotaryEndpoint { http, url: url.into(), capability }) => outcome,
+            outcome = transfer(NotaryEndpoint { http, url: url.into(), capability }) => {
+                outcome.inspect_err(|failure| failure.begin_pause(pause))
+            }
             () = until_lost(&self.list.client.http, url, round, || self.list.all_servers()) => {
                 Err(RequestFailure::NoAnswer("it stopped answering".into()))
             }

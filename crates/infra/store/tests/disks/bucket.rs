@@ -40,7 +40,7 @@ async fn store_in_bucket() -> (Store, Log) {
     (Store::in_bucket(&bucket, key(0).id()).await.unwrap(), log)
 }
 
-async fn serve(routes: Router) -> Bucket {
+pub async fn serve(routes: Router) -> Bucket {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let bucket = Bucket {
         name: "b".into(),
@@ -48,6 +48,7 @@ async fn serve(routes: Router) -> Bucket {
         region: Some("r".into()),
         access_key_id: Some("id".into()),
         secret_access_key: Some("secret".into()),
+        anonymous: false,
     };
     tokio::spawn(axum::serve(listener, routes).into_future());
     bucket

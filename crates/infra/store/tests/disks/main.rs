@@ -3,6 +3,7 @@
 mod account;
 mod arriving;
 mod bucket;
+mod bucket_replies;
 mod cluster;
 mod full;
 mod health;

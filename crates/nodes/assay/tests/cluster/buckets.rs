@@ -173,7 +173,7 @@ impl Contents {
 fn bucket(endpoint: &str) -> Bucket {
     let [endpoint, region, access_key_id, secret_access_key] =
         [endpoint, "r", "id", "secret"].map(|it| Some(it.into()));
-    Bucket { name: "grid".into(), endpoint, region, access_key_id, secret_access_key }
+    Bucket { name: "grid".into(), endpoint, region, access_key_id, secret_access_key, anonymous: false }
 }
 
 /// The end of a notary's settings.

@@ -6,6 +6,8 @@
 
 #[cfg(target_os = "linux")]
 mod acme;
+#[cfg(target_os = "linux")]
+mod address_limit;
 mod alerts;
 mod ancestry;
 mod applicants;
@@ -74,6 +76,7 @@ mod upgrade;
 mod uploads;
 mod user_seals;
 mod volunteer;
+mod web_clients;
 #[cfg(target_os = "linux")]
 mod worker_install;
 mod worker_page;

@@ -6,10 +6,11 @@
 //! Each order has a new account, whose key is never stored. With a stored one, the thief of any coordinator's disk could
 //! order and revoke certificates for the name, or deactivate the account.
 
-use std::{future::pending, pin::Pin, time::Duration};
+use std::{future::pending, pin::Pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
 use assay_ledger::{AcmeAccount, AcmeUpdate, Command, PublicCertificate};
+use assay_web_client::{Pause, Traffic};
 use axum::http::{Request, Response};
 use bytes::Bytes;
 use instant_acme::{
@@ -29,6 +30,8 @@ const POLLING: RetryPolicy = RetryPolicy::new().timeout(Duration::from_secs(120)
 const BACKOFF_FIRST: Duration = Duration::from_secs(15);
 const BACKOFF_FACTOR: u32 = 4;
 const BACKOFF_MAX: Duration = Duration::from_secs(3600);
+/// Let's Encrypt's longest limits are by the week.
+const PAUSE_MAX: Duration = Duration::from_secs(7 * 86_400);
 /// Bounds what an authority can put in the ledger. A chain of three is about 5 kB.
 const CHAIN_BYTES_MAX: usize = 64 << 10;
 
@@ -40,6 +43,7 @@ pub(crate) async fn keep_renewed(shared: &Shared) {
 
 async fn keep_ordering(shared: &Shared, config: &WebsiteConfig) {
     let mut backoff = BACKOFF_FIRST;
+    let pause = Arc::new(Pause::of_at_most(PAUSE_MAX));
     loop {
         sleep(CHECK_PERIOD).await;
         if shared
@@ -48,14 +52,18 @@ async fn keep_ordering(shared: &Shared, config: &WebsiteConfig) {
         {
             continue;
         }
-        match timeout(ORDER_TIMEOUT, renew(shared, config)).await.unwrap_or_else(|late| Err(late.into())) {
+        match timeout(ORDER_TIMEOUT, renew(shared, config, &pause))
+            .await
+            .unwrap_or_else(|late| Err(late.into()))
+        {
             Ok(()) => {
                 tracing::info!(domain = config.domain, "the public page has a new certificate");
                 backoff = BACKOFF_FIRST;
             }
             Err(why) => {
-                tracing::error!(domain = config.domain, retry_in = ?backoff, "cannot get a certificate: {why:#}");
-                sleep(backoff).await;
+                let retry_in = backoff.max(pause.left());
+                tracing::error!(domain = config.domain, ?retry_in, "cannot get a certificate: {why:#}");
+                sleep(retry_in).await;
                 backoff = BACKOFF_MAX.min(backoff * BACKOFF_FACTOR);
             }
         }
@@ -69,9 +77,9 @@ fn is_current(certificate: &PublicCertificate, config: &WebsiteConfig) -> bool {
     *domain == config.domain && directory == config.directory() && unix_time() < renew_at
 }
 
-async fn renew(shared: &Shared, config: &WebsiteConfig) -> anyhow::Result<()> {
+async fn renew(shared: &Shared, config: &WebsiteConfig, pause: &Arc<Pause>) -> anyhow::Result<()> {
     let names = [Identifier::Dns(config.domain.clone())];
-    let mut order = register(config).await?.new_order(&NewOrder::new(&names)).await?;
+    let mut order = register(config, pause).await?.new_order(&NewOrder::new(&names)).await?;
     prove_control_of_domain(shared, &mut order).await?;
     let key_pem = order.finalize().await?;
     let chain_pem = order.poll_certificate(&POLLING).await?;
@@ -108,7 +116,8 @@ async fn deactivate_stored_account(shared: &Shared, config: &WebsiteConfig) {
 }
 
 async fn deactivate(shared: &Shared, config: &WebsiteConfig, stored: AcmeAccount) -> anyhow::Result<()> {
-    let account = connect(config)?.from_credentials(serde_json::from_str(&stored.credentials)?).await?;
+    let account =
+        connect(config, Arc::default())?.from_credentials(serde_json::from_str(&stored.credentials)?).await?;
     let means_gone = |kind: &str| kind.ends_with(":accountDoesNotExist") || kind.ends_with(":unauthorized");
     match account.deactivate().await {
         Err(Error::Api(problem)) if problem.r#type.as_deref().is_some_and(means_gone) => {}
@@ -117,7 +126,7 @@ async fn deactivate(shared: &Shared, config: &WebsiteConfig, stored: AcmeAccount
     store(shared, AcmeUpdate::AccountDeactivated).await
 }
 
-async fn register(config: &WebsiteConfig) -> anyhow::Result<Account> {
+async fn register(config: &WebsiteConfig, pause: &Arc<Pause>) -> anyhow::Result<Account> {
     let contact = config.contact.as_ref().map(|address| format!("mailto:{address}"));
     let contact = contact.as_deref();
     let new = NewAccount {
@@ -125,7 +134,8 @@ async fn register(config: &WebsiteConfig) -> anyhow::Result<Account> {
         terms_of_service_agreed: config.agree_to_terms,
         only_return_existing: false,
     };
-    let (account, _key) = connect(config)?.create(&new, config.directory().to_owned(), None).await?;
+    let (account, _key) =
+        connect(config, pause.clone())?.create(&new, config.directory().to_owned(), None).await?;
     Ok(account)
 }
 
@@ -150,27 +160,33 @@ async fn store(shared: &Shared, update: AcmeUpdate) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn connect(config: &WebsiteConfig) -> anyhow::Result<AccountBuilder> {
-    let mut client = reqwest::Client::builder().user_agent(concat!("assay/", env!("CARGO_PKG_VERSION")));
+fn connect(config: &WebsiteConfig, pause: Arc<Pause>) -> anyhow::Result<AccountBuilder> {
+    let mut client = assay_web_client::builder(Traffic::Private);
     if let Some(path) = &config.acme_ca {
         let roots = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         client = client.tls_certs_only(reqwest::Certificate::from_pem_bundle(&roots)?);
     }
-    Ok(Account::builder_with_http(Box::new(Reqwest(client.build()?))))
+    Ok(Account::builder_with_http(Box::new(Reqwest { client: client.build()?, pause })))
 }
 
 /// Lets the ACME library use the HTTP client that the program already has.
-struct Reqwest(reqwest::Client);
+#[derive(Clone)]
+struct Reqwest {
+    client: reqwest::Client,
+    /// A signed request cannot be sent twice, so it is the next order that waits.
+    pause: Arc<Pause>,
+}
 
 impl HttpClient for Reqwest {
     fn request(
         &self,
         request: Request<BodyWrapper<Bytes>>,
     ) -> Pin<Box<dyn Future<Output = Result<BytesResponse, Error>> + Send>> {
-        let client = self.0.clone();
+        let Self { client, pause } = self.clone();
         Box::pin(async move {
             let sent = async { client.execute(request.map(reqwest::Body::wrap).try_into()?).await };
             let response = sent.await.map_err(|why| Error::Other(Box::new(why)))?;
+            pause.heed(response.status(), response.headers());
             Ok(Response::<reqwest::Body>::from(response).into())
         })
     }

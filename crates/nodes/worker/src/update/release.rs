@@ -7,10 +7,11 @@ use std::{
     fs::File,
     io::{Read, Write},
     path::Path,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use assay_limits::RateLimiter;
+use assay_web_client::{Pause, Traffic};
 use bytes::Bytes;
 use data_encoding::{BASE64, HEXLOWER};
 use minisign_verify::{PublicKey, Signature};
@@ -78,7 +79,10 @@ impl ReleaseKeys {
 impl Publisher {
     /// All downloads pass through `limiter`.
     pub fn new(url: &str, keys: ReleaseKeys, limiter: RateLimiter) -> Result<Self, Error> {
-        let builder = || Client::builder().redirect(redirect::Policy::custom(follow_to_https_only));
+        let builder = || {
+            assay_web_client::builder(Traffic::Public)
+                .redirect(redirect::Policy::custom(follow_to_https_only))
+        };
         // The first fails on a machine that has no certificate authorities, where plain HTTP still works.
         let client = builder().build().or_else(|_| builder().tls_certs_only([]).build())?;
         Ok(Self { url: url.trim_end_matches('/').to_owned(), keys, client, limiter })
@@ -130,9 +134,19 @@ impl Publisher {
 
     async fn get(&self, name: &str, bytes_max: u64, timeout: Duration) -> Result<BoundedBody, Error> {
         let url = format!("{}/{name}", self.url);
-        let response = self.client.get(&url).timeout(timeout).send().await?;
+        let began = Instant::now();
+        let pause = Pause::default();
+        let response = loop {
+            let response = self.client.get(&url).timeout(timeout).send().await?;
+            let is_put_off = pause.heed(response.status(), response.headers());
+            pause.over().await;
+            if !is_put_off || began.elapsed() > Pause::PATIENCE {
+                break response;
+            }
+        };
         match response.status() {
-            StatusCode::OK => {
+            // A proxy may answer 203.
+            StatusCode::OK | StatusCode::NON_AUTHORITATIVE_INFORMATION => {
                 Ok(BoundedBody { response, url, bytes_left: bytes_max, limiter: self.limiter.clone() })
             }
             status => Err(Error::Status { url, status }),
