@@ -77,7 +77,10 @@ function plot(spectrum, distinct, minCount, width) {
 
 export function receipt({ receipt }) {
   if (!receipt) return null;
-  const { collusion, forgery_per_try, assumptions } = receipt.risk;
+  const { forgery_per_try, assumptions } = receipt.risk;
+  // Up to release 0.4.0, a receipt left out the risk of the results that its job read.
+  const omitsAncestors = !receipt.ancestors && receipt.inputs.some(({ name }) => /^job:[0-9a-f]{16}\//.test(name));
+  const collusion = omitsAncestors ? 1 : receipt.risk.collusion;
   const entry = (term, ...value) => [html("dt", term), html("dd", ...value)];
   const chance = (value) => (value >= 1 ? "unbounded" : `1 in ${(1 / value).toPrecision(2).replace("e+", " × 10^")}`);
   return [

@@ -34,8 +34,18 @@ async fn serve(overview: serde_json::Value, job: serde_json::Value) -> String {
             forgotten_jobs: Vec::new(),
         }))
     };
-    let explanation =
-        Explanation { headline: String::new(), waiting_for: vec![LIAR.into()], convictions: vec![] };
+    let explanation = Explanation {
+        headline: String::new(),
+        waiting_for: vec![LIAR.into()],
+        convictions: vec![],
+        proof: assay_dataflow::ProofTerms {
+            hostile_share: 0.02,
+            audits: vec![],
+            seals: assay_dataflow::Seals::None,
+        },
+        ancestors: Vec::new(),
+        risk: assay_api::RemainingRisk { collusion: 0.0, forgery_per_try: Some(0.0), assumptions: vec![] },
+    };
     let router = assay_dashboard::page()
         .route("/v1/cluster", get(cluster))
         .route("/v1/overview", get(Json(overview)))

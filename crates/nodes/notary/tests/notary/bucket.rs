@@ -54,6 +54,7 @@ impl Garage {
             .spawn()
             .unwrap();
         let bucket = Bucket {
+            anonymous: false,
             name: "commons".into(),
             endpoint: Some(format!("http://{api}")),
             region: Some("garage".into()),
@@ -222,6 +223,7 @@ async fn one_submitter_cannot_take_every_import_slot() {
 async fn an_unreachable_bucket_stops_the_start_with_advice_and_no_secret() {
     let mut grid = Grid::plan(1).await;
     grid.configs[0].store = Some(Bucket {
+        anonymous: false,
         name: "commons".into(),
         endpoint: Some(format!("http://{}", free_address())),
         region: None,

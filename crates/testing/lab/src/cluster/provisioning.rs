@@ -63,6 +63,7 @@ pub(super) fn provision(
         config.link_mbit = spec.notary_link.map(|all| all / grid.notaries.len() as f64);
         config.cores = spec.notary_cores;
         config.imports.extend(spec.bucket.iter().map(|endpoint| assay_store::Bucket {
+            anonymous: false,
             name: BucketServer::NAME.into(),
             endpoint: Some(endpoint.clone()),
             region: None,

@@ -236,6 +236,15 @@ fn a_download_site_cannot_flood_a_worker_or_aim_it_at_its_home_network() {
 }
 
 #[test]
+fn an_update_goes_on_after_the_pause_that_a_download_site_asks_for() {
+    let world = World::new();
+    world.publish_genuine(NEEDED);
+    world.site.set(&file_name(), Answer::Later(world.program(NEEDED, &["first"]).into()));
+    assert_eq!(world.pc("--allow-updates yes").outcome(), Ok(()));
+    assert_eq!(world.site.requests(&file_name()), 2);
+}
+
+#[test]
 fn a_download_counts_against_the_monthly_data_cap_and_stops_at_it() {
     let world = World::new();
     world.publish_genuine(NEEDED);

@@ -22,6 +22,8 @@ pub enum Answer {
     /// A few bytes, and then nothing until the worker hangs up.
     Stall,
     Redirect(String),
+    /// A request to come back in a second, and these bytes the next time.
+    Later(Vec<u8>),
 }
 
 #[derive(Default)]
@@ -103,8 +105,13 @@ fn answer(mut stream: TcpStream, files: &Mutex<Files>) -> io::Result<()> {
     files.lock().unwrap().requests.push(name.to_owned());
     let answer = files.lock().unwrap().answers.get(name).cloned();
     let status = match &answer {
+        _ if !head.iter().any(|line| line.starts_with("user-agent: assay/")) => "403 Forbidden".into(),
         None => "404 Not Found".into(),
         Some(Answer::Redirect(url)) => format!("302 Found\r\nLocation: {url}"),
+        Some(Answer::Later(bytes)) => {
+            files.lock().unwrap().answers.insert(name.into(), Answer::Bytes(bytes.clone()));
+            "429 Too Many Requests\r\nRetry-After: 1".into()
+        }
         Some(_) => "200 OK".into(),
     };
     write!(stream, "HTTP/1.1 {status}\r\nConnection: close\r\n\r\n")?;
@@ -114,6 +121,6 @@ fn answer(mut stream: TcpStream, files: &Mutex<Files>) -> io::Result<()> {
             (0..megabytes).try_for_each(|_| stream.write_all(&[b'#'; 1_000_000]))
         }
         Some(Answer::Stall) => stream.write_all(b"#!/bin/sh\n").map(|()| lines.for_each(drop)),
-        Some(Answer::Redirect(_)) | None => Ok(()),
+        Some(Answer::Redirect(_) | Answer::Later(_)) | None => Ok(()),
     }
 }
