@@ -158,6 +158,13 @@ A limit was also often written into the documents where a few lines would have m
 | [late-delete-discards-source](late-delete-discards-source.md) | An interrupted `job delete` discarded a source that was saved after it |
 | [late-delete-during-add](late-delete-during-add.md) | A held-up `job delete` discarded an upload to which a `job add` had since begun |
 | [late-mount](late-mount.md) | After a disk was mounted late, the status counted the copies that it hid |
+| [chained-risk](chained-risk.md) | A job that read a weakly proven result reported no risk |
+| [getopt-unlike-glibc](getopt-unlike-glibc.md) | The SDK's `getopt` scrambled a ported tool's arguments |
+| [proxy-sees-token](proxy-sees-token.md) | With `http_proxy` set, the demo hung and sent its token to the proxy |
+| [environment-overrides-bucket](environment-overrides-bucket.md) | The environment replaced a bucket's endpoint, and added to its keys |
+| [bucket-replies](bucket-replies.md) | A notary did not start on a server without `DeleteObjects` |
+| [address-limit](address-limit.md) | Under `ulimit -v`, no pipeline ran |
+| [plugged-in-laptop](plugged-in-laptop.md) | A laptop on the mains paused for its battery |
 | [late-options-ignored](late-options-ignored.md) | A ported command ignored the options that followed a file's name |
 | [late-refusal-discards-import](late-refusal-discards-import.md) | An import of too many files was read to its end, refused, and discarded |
 | [late-request-across-restore](late-request-across-restore.md) | A command that was held up across a whole restore undid later ones |

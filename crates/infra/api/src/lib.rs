@@ -43,7 +43,8 @@ pub use public::{
 };
 pub use publication::{Contributor, NewPublication, PublicFile, PublicResult, PublishedAt, ResultLink};
 pub use receipt::{
-    Ancestor, BadReceipt, Evidence, RECEIPT_FILE, Receipt, Receipt1, RemainingRisk, SignedReceipt, StageProof,
+    Ancestor, BadReceipt, Evidence, RECEIPT_FILE, Receipt, Receipt1, ReceiptWithAncestors, RemainingRisk,
+    SignedReceipt, StageProof,
 };
 pub use scrapers::{Scrapers, metrics_token};
 pub use status::{

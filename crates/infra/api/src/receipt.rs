@@ -56,13 +56,10 @@ pub struct Receipt {
     pub risk: RemainingRisk,
     /// The evidence for each conviction that affected this job.
     pub convictions: Vec<Evidence>,
-    /// The jobs whose results this one depends on, its parents first. `risk` includes theirs.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub ancestors: Vec<Ancestor>,
 }
 
 impl Receipt {
-    /// The format of a receipt that has no `ancestors`, in its file or in what is signed.
+    /// The format of a receipt that has no [ancestors](SignedReceipt::ancestors).
     pub const FORMAT: u64 = 2;
     /// The format of one that has.
     pub const FORMAT_WITH_ANCESTORS: u64 = 3;
@@ -74,7 +71,7 @@ impl Receipt {
 
     /// Whether its job read a result whose risk it leaves out, as the receipts of releases up to 0.4.0 do.
     pub fn omits_ancestors(&self) -> bool {
-        self.ancestors.is_empty()
+        self.format < Self::FORMAT_WITH_ANCESTORS
             && self.inputs.iter().any(|file| JobId::of_result_file(&file.name).is_some())
     }
 
@@ -96,6 +93,17 @@ impl Receipt {
 
 impl Statement for Receipt {
     const DOMAIN: &'static str = "assay receipt 2";
+}
+
+/// What the grid signs about a job that has read other jobs' results.
+#[derive(Serialize, Deserialize)]
+pub struct ReceiptWithAncestors {
+    receipt: Receipt,
+    ancestors: Vec<Ancestor>,
+}
+
+impl Statement for ReceiptWithAncestors {
+    const DOMAIN: &'static str = "assay receipt 3";
 }
 
 /// Two signed answers for the same program and inputs: a worker's, and a notary's that differs.
@@ -192,6 +200,9 @@ pub struct SignedReceipt {
     /// What is signed.
     #[serde(flatten)]
     pub receipt: Receipt,
+    /// The jobs whose results this one depends on, its parents first. They are signed too, and `risk` includes theirs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ancestors: Vec<Ancestor>,
     /// The public key that signed it.
     #[schema(value_type = String)]
     pub grid_key: NodeId,
@@ -236,10 +247,21 @@ pub enum BadReceipt {
 impl SignedReceipt {
     /// Signs with the grid's key. The caller fills in `key_changes` and `files`.
     pub fn sign(receipt: Receipt, grid: &SecretKey) -> Self {
-        let Signed { body, signer, signature } = grid.sign(receipt);
+        Self::sign_with_ancestors(receipt, Vec::new(), grid)
+    }
+
+    /// As [`sign`](Self::sign), for a job that may have read other jobs' results.
+    pub fn sign_with_ancestors(receipt: Receipt, ancestors: Vec<Ancestor>, grid: &SecretKey) -> Self {
+        let signature = if ancestors.is_empty() {
+            grid.sign(receipt.clone()).signature
+        } else {
+            grid.sign(ReceiptWithAncestors { receipt: receipt.clone(), ancestors: ancestors.clone() })
+                .signature
+        };
         Self {
-            receipt: body,
-            grid_key: signer,
+            receipt,
+            ancestors,
+            grid_key: grid.id(),
             signature,
             key_changes: KeyChain::default(),
             files: Vec::new(),
@@ -251,8 +273,13 @@ impl SignedReceipt {
     /// Without a `pinned` key, this shows only that the key named in the receipt signed it. A pinned key accepts its
     /// own receipts and those of its successors, but not those of the keys before it.
     pub fn verify(&self, pinned: Option<NodeId>) -> Result<(), BadReceipt> {
-        let signed = Signed { body: self.receipt.clone(), signer: self.grid_key, signature: self.signature };
-        check_signature(&signed, &self.key_changes, pinned)
+        let (signer, signature) = (self.grid_key, self.signature);
+        let receipt = self.receipt.clone();
+        if self.ancestors.is_empty() {
+            return check_signature(&Signed { body: receipt, signer, signature }, &self.key_changes, pinned);
+        }
+        let body = ReceiptWithAncestors { receipt, ancestors: self.ancestors.clone() };
+        check_signature(&Signed { body, signer, signature }, &self.key_changes, pinned)
     }
 
     /// The contents of `receipt.json`.

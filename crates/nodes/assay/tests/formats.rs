@@ -15,7 +15,7 @@ use std::{
 };
 
 use anyhow::Result;
-use assay_api::{JobStatus, Receipt, Receipt1};
+use assay_api::{JobStatus, Receipt, Receipt1, ReceiptWithAncestors};
 use assay_commitment::Signed;
 use assay_dataflow::Listing;
 use assay_deploy::Node;
@@ -62,6 +62,7 @@ fn what_users_hold_keeps_its_released_format() {
     published.check("results", VersionedBy::Format);
     Schema::default()
         .with::<Receipt>("receipt-2")
+        .with::<ReceiptWithAncestors>("receipt-3")
         .with::<Invitation>("invitation")
         .with::<Signed<ClientCapability>>("client-capability")
         .with::<Signed<StorageAck>>("storage-ack")

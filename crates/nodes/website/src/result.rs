@@ -12,7 +12,7 @@ pub struct ResultContents(PublicResult);
 
 impl ResultContents {
     /// `signed` must have its `files`.
-    pub fn of(SignedReceipt { receipt, grid_key, files, .. }: &SignedReceipt) -> Self {
+    pub fn of(SignedReceipt { receipt, ancestors, grid_key, files, .. }: &SignedReceipt) -> Self {
         // Summaries are at the top of a result's folder, and must not be crowded out by thousands of shards.
         let shown =
             files.iter().k_smallest_relaxed_by_key(ROWS_MAX, |file| (file.path.contains('/'), &file.path));
@@ -27,8 +27,8 @@ impl ResultContents {
             params: numeric_params(&receipt.program),
             stages: receipt.stages.clone(),
             risk: receipt.shown_risk(),
-            ancestors: receipt.ancestors.iter().take(ROWS_MAX).cloned().collect(),
-            ancestors_total: receipt.ancestors.len() as u64,
+            ancestors: ancestors.iter().take(ROWS_MAX).cloned().collect(),
+            ancestors_total: ancestors.len() as u64,
             inputs: receipt.inputs.iter().take(ROWS_MAX).map(|file| file.shown()).collect(),
             inputs_total: receipt.inputs.len() as u64,
             files: shown

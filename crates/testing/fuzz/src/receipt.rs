@@ -40,7 +40,6 @@ static GENUINE: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
             input_root: Hash([2; 32]),
             stages: StageProof::of(&pipeline),
             risk: RemainingRisk::of(&pipeline),
-            ancestors: Vec::new(),
             convictions: Vec::new(),
             program: pipeline.program,
         };

@@ -65,7 +65,14 @@ pub(super) fn decode(bytes: &[u8], pinned: Option<NodeId>) -> Result<SignedRecei
     let ReceiptFile { receipt, grid_key, signature, key_changes, files } = decode_canonical(bytes)?;
     let signed = Signed { body: receipt, signer: grid_key, signature };
     check_signature(&signed, &key_changes, pinned)?;
-    Ok(SignedReceipt { receipt: signed.body.into(), grid_key, signature, key_changes, files })
+    Ok(SignedReceipt {
+        receipt: signed.body.into(),
+        ancestors: Vec::new(),
+        grid_key,
+        signature,
+        key_changes,
+        files,
+    })
 }
 
 impl From<Receipt1> for Receipt {
@@ -93,7 +100,6 @@ impl From<Receipt1> for Receipt {
             stages: old.stages,
             risk: old.risk,
             convictions: old.convictions.into_iter().map(evidence).collect(),
-            ancestors: Vec::new(),
         }
     }
 }

@@ -50,6 +50,9 @@ impl RemainingRisk {
 
     /// Adds the risk that the input is wrong already.
     pub fn inheriting(self, ancestors: &[Ancestor]) -> Self {
+        if ancestors.is_empty() {
+            return self;
+        }
         let risks: Vec<Self> = [self].into_iter().chain(ancestors.iter().map(Self::of_ancestor)).collect();
         Self {
             collusion: Risk::of_any(risks.iter().map(|risk| risk.collusion)),
@@ -101,4 +104,33 @@ impl RemainingRisk {
         }
         Self { collusion, forgery_per_try, assumptions }
     }
+}
+
+#[test]
+fn a_receipt_carries_its_ancestors_seals_and_unproven_stages() {
+    let terms = |audits, seals| ProofTerms { hostile_share: 0.02, audits, seals };
+    let own = RemainingRisk::on(&terms(vec![], Seals::BuiltIn));
+    let with = |proof| {
+        let job = JobId(1);
+        own.clone().inheriting(&[Ancestor {
+            job,
+            generation: 3,
+            root: None,
+            collusion: 0.0,
+            proof,
+            has_lost_inputs: false,
+        }])
+    };
+    assert_eq!(with(Some(terms(vec![], Seals::BuiltIn))), own);
+
+    let module = Hash::of(b"module");
+    let sealed = with(Some(terms(vec![], Seals::Submitters(vec![module]))));
+    assert_eq!((sealed.collusion, sealed.forgery_per_try), (0.0, None));
+    assert!(sealed.assumptions.concat().contains(&format!("{module}, admits exactly one output")));
+
+    let unproven =
+        with(Some(terms(vec![assay_dataflow::AuditedStage { tasks: 1, auditors: 0 }], Seals::None)));
+    assert_eq!((unproven.collusion, unproven.forgery_per_try), (1.0, own.forgery_per_try));
+    assert!(unproven.assumptions.concat().contains("not proven at all"));
+    assert_eq!(with(None).collusion, 1.0);
 }

@@ -1,7 +1,9 @@
 //! A job that reads another's result is no surer than that was.
 
-use assay_api::{Receipt, SignedReceipt};
-use assay_lab::waiting::block_on;
+use std::time::Duration;
+
+use assay_api::{Receipt, RemainingRisk, SignedReceipt};
+use assay_lab::waiting::{block_on, until};
 
 use super::{pipelines::BUILD, *};
 
@@ -61,7 +63,7 @@ fn a_weak_jobs_risk_shows_wherever_its_descendants_do_even_once_it_is_deleted() 
     assert_eq!(family.receipt(count.job), signed);
 
     assert_eq!((weak.format, count.format), (2, 3));
-    let named: Vec<_> = count.ancestors.iter().map(|it| (it.job, it.generation, it.root)).collect();
+    let named: Vec<_> = signed.ancestors.iter().map(|it| (it.job, it.generation, it.root)).collect();
     assert_eq!(named, [(child.job, 1, Some(child.root)), (weak.job, 2, Some(weak.root))]);
     assert!(weak.risk.collusion > 0.08 && child.risk.collusion > weak.risk.collusion);
     assert_eq!(count.risk.collusion, child.risk.collusion);
@@ -77,9 +79,20 @@ fn a_weak_jobs_risk_shows_wherever_its_descendants_do_even_once_it_is_deleted() 
         family.run("result verify count").contains(&format!("parent job {}, root {}", child.job, child.root))
     );
 
+    family.run("job publish count --title Counts");
+    let url = format!("{}/v1/public/results/{}", family.cluster.manifest().api[0], count.job);
+    let http = reqwest::Client::builder().tls_certs_only([]).no_proxy().build().unwrap();
+    let page = || block_on(async { http.get(&url).send().await?.json::<assay_api::PublicResult>().await });
+    let page = until("the public page", Duration::from_secs(60), || Ok(page().ok())).unwrap();
+    assert_eq!((&page.risk, &page.ancestors), (&count.risk, &signed.ancestors));
+
     let mut disowned = signed;
-    disowned.receipt.ancestors.clear();
+    disowned.ancestors.clear();
     assert!(disowned.verify(None).is_err());
+
+    let risk = RemainingRisk { collusion: 0.0, ..count.risk.clone() };
+    let of_earlier_release = Receipt { format: 2, risk, ..count };
+    assert_eq!(of_earlier_release.shown_risk().collusion, 1.0);
 }
 
 #[test]

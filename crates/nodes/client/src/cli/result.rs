@@ -106,7 +106,7 @@ fn check(dir: PathBuf, only: &Selection, pin: &GridKeyArgs, output: Printer) -> 
     let (id, root, grid_key) = (signed.receipt.job, signed.receipt.root, signed.grid_key);
     let verdict = json!({
         "id": id, "root": root, "program": signed.receipt.program.name, "risk": signed.receipt.shown_risk(),
-        "ancestors": signed.receipt.ancestors,
+        "ancestors": signed.ancestors,
         "grid_key": grid_key, "pinned": pinned.is_some(),
         "params": numeric_params(&signed.receipt.program), "inputs": signed.receipt.inputs,
         "inputs_checked": false,

@@ -188,7 +188,7 @@ const UNCHECKED_INPUTS: &str = "The files' names, sizes and checksums are the su
 /// What `result verify` prints. It names the program and the risk, since a user's pipeline can write files that look
 /// like any other program's.
 pub fn receipt(verified: &Verified) -> String {
-    let SignedReceipt { receipt, grid_key, .. } = &verified.receipt;
+    let SignedReceipt { receipt, ancestors, grid_key, .. } = &verified.receipt;
     let stages = receipt.stages.iter().map(|stage| format!("  {}\t{}\n", stage.name, stage.proven_by));
     let program_files = receipt
         .program_files
@@ -207,7 +207,7 @@ pub fn receipt(verified: &Verified) -> String {
         input_files(&receipt.inputs),
         receipt.convictions.len(),
         stages.collect::<String>(),
-        risk::rows(&receipt.shown_risk(), &receipt.ancestors),
+        risk::rows(&receipt.shown_risk(), ancestors),
     )
 }
 

@@ -216,7 +216,6 @@ pub fn receipt(key: &SecretKey) -> SignedReceipt {
         input_root: Hash::of(b"input"),
         stages: StageProof::of(&pipeline),
         risk: RemainingRisk::of(&pipeline),
-        ancestors: Vec::new(),
         program: pipeline.program,
         convictions: Vec::new(),
     };

@@ -130,10 +130,9 @@ pub async fn receipt(
 /// The receipt, without its list of files.
 pub fn signed_receipt(shared: &Shared, ledger: &Ledger, job: &Job) -> Result<SignedReceipt, Problem> {
     let (root, listing) = result(job)?;
-    let signed = SignedReceipt::sign(
-        report::receipt(ledger, job, root, listing),
-        crate::rotation::signing_key(shared)?,
-    );
+    let (receipt, ancestors) = report::receipt(ledger, job, root, listing);
+    let signed =
+        SignedReceipt::sign_with_ancestors(receipt, ancestors, crate::rotation::signing_key(shared)?);
     let key_changes = shared.config.roster.changes.key_changes.up_to(signed.grid_key);
     Ok(SignedReceipt { key_changes, ..signed })
 }

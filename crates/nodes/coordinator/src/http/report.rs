@@ -142,11 +142,11 @@ fn stage_activity(job: &Job, stage: u8, running: u32) -> StageActivity {
 }
 
 /// Made only of facts that no later command can change: not, for one, of whether an account is still suspended.
-pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> Receipt {
+pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> (Receipt, Vec<Ancestor>) {
     let convictions = job.taints.iter().map(|taint| evidence(&ledger.convictions()[taint.conviction]));
     let ancestors =
         if ledger.has_receipt_without_ancestors(job.id) { Vec::new() } else { ancestors(ledger, job) };
-    Receipt {
+    let receipt = Receipt {
         format: Receipt::format_for(&ancestors),
         job: job.id,
         root,
@@ -158,8 +158,8 @@ pub fn receipt(ledger: &Ledger, job: &Job, root: Hash, listing: PieceRef) -> Rec
         stages: StageProof::of(&job.pipeline),
         risk: RemainingRisk::of(&job.pipeline).inheriting(&ancestors),
         convictions: convictions.collect(),
-        ancestors,
-    }
+    };
+    (receipt, ancestors)
 }
 
 pub fn ancestors(ledger: &Ledger, job: &Job) -> Vec<Ancestor> {
