@@ -48,6 +48,7 @@ A limit was also often written into the documents where a few lines would have m
 | [bam-loses-mates](bam-loses-mates.md) | A pipeline that read pairs from BAM could not tell a read from its mate |
 | [bam-refused-by-quota](bam-refused-by-quota.md) | A BAM file with large tags was refused for a quota that it fitted |
 | [bam-repeated-names](bam-repeated-names.md) | A read with several primary alignments in a BAM file was counted for each |
+| [blanks-at-line-ends-lose-kmers](blanks-at-line-ends-lose-kmers.md) | Blanks at the ends of lines lost k-mers |
 | [break-in-outlasts-rotation](break-in-outlasts-rotation.md) | A thief kept workers and users after the host was replaced |
 | [broken-fasta-pipe](broken-fasta-pipe.md) | A FASTA pipe that broke off in mid-line gave a short result |
 | [bucket-404-is-a-loss](bucket-404-is-a-loss.md) | A bucket that answered 404 for a while was taken to have lost everything |

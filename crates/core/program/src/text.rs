@@ -7,6 +7,7 @@
 //! another format or filled with junk is refused here. `docs/input.md` lists the damage that nobody can see.
 
 mod bam;
+mod blanks;
 mod contents;
 pub(crate) mod decode;
 pub(crate) mod decoder_slots;
@@ -16,10 +17,14 @@ pub(crate) mod split;
 
 use std::io::{self, BufRead};
 
-use memchr::{memchr, memchr2};
+use memchr::{memchr, memchr3};
 
+use self::blanks::{HeldBlanks, is_blank};
 pub use self::contents::InputContents;
 use crate::{CutError, InputSummary};
+
+/// Editors on Windows begin a file with it, and `cat` then leaves it between records.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// A text format for sequences.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +50,8 @@ pub enum Line {
 
 /// Receives the records of a file from [`read_records`].
 pub trait Records {
-    /// Takes the next stretch of a line, without the line's end. Where a line is split between calls is arbitrary.
+    /// Takes the next stretch of a line, without the line's end and any blanks before that. Where a line is split between
+    /// calls is arbitrary.
     fn text(&mut self, line: Line, text: &[u8]) -> Result<(), StopReading>;
 
     /// The record is whole and well formed.
@@ -66,7 +72,7 @@ pub fn read_records(
     only: Option<SequenceFormat>,
     records: &mut impl Records,
 ) -> Result<InputSummary, CutError> {
-    let mut parser = Parser { contents, line: 1, is_line_ended: true, records };
+    let mut parser = Parser { contents, line: 1, is_line_ended: true, blanks: HeldBlanks::default(), records };
     let count = parser.all(only)?;
     parser.contents.note_lines(parser.line - 1);
     Ok(parser.contents.summary(count))
@@ -78,6 +84,7 @@ struct Parser<'a, R> {
     line: u64,
     /// Whether the last line that `read_line` took had its line end.
     is_line_ended: bool,
+    blanks: HeldBlanks,
     records: &'a mut R,
 }
 
@@ -99,7 +106,10 @@ impl<R: Records> Parser<'_, R> {
 
     /// Names the files that would otherwise be taken for malformed FASTQ.
     fn refuse_lookalikes(&mut self) -> Result<(), CutError> {
-        const LOOKALIKES: [(&[u8], &str); 3] = [
+        const UTF_16: &str = "is text in UTF-16; read it as <(iconv -f UTF-16 -t UTF-8 FILE)";
+        const LOOKALIKES: [(&[u8], &str); 5] = [
+            (b"\xff\xfe", UTF_16),
+            (b"\xfe\xff", UTF_16),
             (b"@HD\tVN:", "is SAM; read it as <(samtools fastq FILE)"),
             (b"@SQ\tSN:", "is SAM; read it as <(samtools fastq FILE)"),
             (b"\x1f\x8b\x08", "is compressed twice, as a .bam.gz is; read it as <(gzip -dc FILE)"),
@@ -120,7 +130,7 @@ impl<R: Records> Parser<'_, R> {
             // This always leaves a record: the last, or one that is unusual.
             records += self.ordinary_fasta_records()?;
             self.read_line(Some(Line::Header))?;
-            while let Some(first) = self.peek()?.filter(|&first| first != b'>') {
+            while let Some(first) = self.peek_line()?.filter(|&first| first != b'>') {
                 if first == b'+' {
                     return Err(self.malformed(self.line, junk::FASTQ_IN_FASTA));
                 }
@@ -216,7 +226,7 @@ impl<R: Records> Parser<'_, R> {
 
     /// Returns the first byte of the next line that has any.
     fn skip_blank_lines(&mut self, otherwise: &str) -> Result<Option<u8>, CutError> {
-        while let Some(b'\n' | b'\r') = self.peek()? {
+        while self.peek_line()?.is_some_and(|first| first == b'\n' || is_blank(first)) {
             if self.read_line(None)? > 0 {
                 return Err(self.malformed(self.line - 1, otherwise));
             }
@@ -224,26 +234,39 @@ impl<R: Records> Parser<'_, R> {
         self.peek()
     }
 
-    /// Passes a line on if it has a `kind`, and returns its length without its end.
+    /// Returns the first byte of the line that is about to be read, past a byte order mark.
+    #[inline]
+    fn peek_line(&mut self) -> Result<Option<u8>, CutError> {
+        let first = self.peek()?;
+        if first != Some(BYTE_ORDER_MARK[0]) {
+            return Ok(first);
+        }
+        for &byte in BYTE_ORDER_MARK {
+            if self.peek()? != Some(byte) {
+                return Err(self.malformed(self.line, &junk::binary(BYTE_ORDER_MARK[0])));
+            }
+            self.contents.text.consume(1);
+        }
+        self.peek()
+    }
+
+    /// Passes a line on if it has a `kind`, and returns its length. Both leave out its end, and any blanks before that.
     #[inline(always)]
     fn read_line(&mut self, kind: Option<Line>) -> Result<u64, CutError> {
-        // A CR at the end of the buffer may be half of a line end, so it waits for the next byte.
-        let (mut length, mut held_cr) = (0, false);
+        let mut length = 0;
         self.is_line_ended = false;
         while self.peek()?.is_some() {
             let buffer = self.contents.text.fill_buf().expect("peeking filled the buffer");
             let end = memchr(b'\n', buffer);
             let fragment = &buffer[..end.unwrap_or(buffer.len())];
-            if let Some(cause) = kind.and_then(|kind| junk::find(kind, fragment)) {
-                return Err(self.malformed(self.line, &cause));
-            }
-            let mut pass_on = |text: &[u8]| {
+            let passed = self.blanks.trim(fragment, |text| {
                 length += text.len() as u64;
-                kind.map_or(Ok(()), |kind| self.records.text(kind, text))
-            };
-            let released = if held_cr && !fragment.is_empty() { pass_on(b"\r") } else { Ok(()) };
-            held_cr = fragment.ends_with(b"\r");
-            let passed = released.and_then(|()| pass_on(&fragment[..fragment.len() - usize::from(held_cr)]));
+                let Some(kind) = kind else { return Ok(()) };
+                match junk::find(kind, text) {
+                    Some(cause) => Err(StopReading::Refused(cause)),
+                    None => self.records.text(kind, text),
+                }
+            });
             let used = fragment.len() + usize::from(end.is_some());
             passed.map_err(|stop| self.stopped(stop))?;
             self.contents.text.consume(used);
@@ -252,6 +275,7 @@ impl<R: Records> Parser<'_, R> {
                 break;
             }
         }
+        self.blanks.end_line();
         self.line += 1;
         Ok(length)
     }
@@ -306,11 +330,11 @@ fn split_off_fasta_record<'a>(text: &mut &'a [u8]) -> Option<[&'a [u8]; 2]> {
     (junk::are_letters(bases) && rest.starts_with(b">")).then(|| *text = rest).map(|()| lines)
 }
 
-/// The first line of `text`, unless it ends in CRLF or has a zero byte.
+/// The first line of `text`, unless it ends in a blank, or has a CR or a zero byte.
 #[inline(always)]
 fn split_off_line<'a>(text: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let end = if text.starts_with(b"+\n") { 1 } else { memchr2(b'\n', 0, text)? };
+    let end = if text.starts_with(b"+\n") { 1 } else { memchr3(b'\n', b'\r', 0, text)? };
     let (line, is_ended) = (&text[..end], text[end] == b'\n');
     *text = &text[end + 1..];
-    Some(line).filter(|line| is_ended && !line.ends_with(b"\r"))
+    Some(line).filter(|line| is_ended && !line.last().copied().is_some_and(is_blank))
 }

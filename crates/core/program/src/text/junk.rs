@@ -9,6 +9,8 @@ pub const FASTQ_IN_FASTA: &str =
     "a FASTQ record stands where a sequence should; give FASTA and FASTQ as separate files or pipes";
 const JOINED: &str = "a sequence runs into a '>': was a file with no last line end joined to another?";
 const ZEROS: &str = "it has zero bytes: the file is unfinished or damaged, or a binary file was joined to it";
+const STRAY_CR: &str =
+    "it has a carriage return (CR) within a line. If CRs end its lines, read it as <(tr '\\r' '\\n' < FILE)";
 
 /// Whether every byte is a letter or near one in ASCII, as in almost every sequence. It compiles to vector code.
 #[inline(always)]
@@ -21,13 +23,13 @@ pub fn are_letters(text: &[u8]) -> bool {
     }
 }
 
-/// Why `text` cannot be part of such a line, if it cannot. A name may have any byte but zero: NCBI's have Ctrl-A.
+/// Why `text` cannot be part of such a line, if it cannot. A name may have any byte but zero and CR: NCBI's have Ctrl-A.
 #[inline(always)]
 pub fn find(line: Line, text: &[u8]) -> Option<String> {
     match line {
         Line::Sequence if are_letters(text) => None,
         Line::Sequence => text.iter().find_map(|&byte| in_sequence(byte)),
-        _ => memchr::memchr(0, text).map(|_| ZEROS.into()),
+        _ => memchr::memchr2(0, b'\r', text).and_then(|at| in_sequence(text[at])),
     }
 }
 
@@ -36,9 +38,12 @@ fn in_sequence(byte: u8) -> Option<String> {
         0 => Some(ZEROS.into()),
         b'@' => Some(FASTQ_IN_FASTA.into()),
         b'>' => Some(JOINED.into()),
-        b'\t' | b'\r' | b' '..=b'~' => None,
-        _ => Some(format!(
-            "a sequence has the byte {byte:#04x}: the file is damaged, or a binary file was joined to it"
-        )),
+        b'\r' => Some(STRAY_CR.into()),
+        b'\t' | b' '..=b'~' => None,
+        _ => Some(binary(byte)),
     }
+}
+
+pub fn binary(byte: u8) -> String {
+    format!("a sequence has the byte {byte:#04x}: the file is damaged, or a binary file was joined to it")
 }

@@ -68,7 +68,11 @@ fn harmless_variations_give_the_same_parts() {
         format!("\n{good}\r\n\n{}", good.trim_end()).into_bytes(),
         format!("{good}@empty\n\n+\n\n{good}").replace('\n', "\r\n").into_bytes(),
         format!("{wrapped}>empty\n{}", wrapped.trim_end()).into_bytes(),
-        format!(">a\n{READ}\r{READ}").into_bytes(),
+        format!(">a\n{READ} \t{READ}").into_bytes(),
+        wrapped.repeat(2).replace('\r', "\r\r").into_bytes(),
+        wrapped.repeat(2).replace('\r', " ").into_bytes(),
+        format!("\u{feff}{wrapped}").repeat(2).replace('\r', "\t \r ").into_bytes(),
+        format!("\u{feff}{good}  \n").repeat(2).replace('\n', " \r\r\n").into_bytes(),
         [gzip(&good.as_bytes()[..20]), gzip(b""), gzip((good[20..].to_string() + &good).as_bytes())].concat(),
     ];
     let expected = cut(good.repeat(2).as_bytes(), Params::default(), 1000);
@@ -137,7 +141,7 @@ proptest::proptest! {
     /// The parser's fast paths take only records that are whole in its buffer.
     #[test]
     fn text_is_read_in_the_same_way_whole_and_a_byte_at_a_time(
-        edits in proptest::collection::vec((0..300usize, 0..40usize, "[>@+AN\r\n]{0,3}"), 0..4),
+        edits in proptest::collection::vec((0..300usize, 0..40usize, "[>@+AN\r\n \t\u{feff}]{0,3}"), 0..4),
         is_fasta: bool,
     ) {
         let mut text = if is_fasta { format!(">{READ}\n{READ}\n") } else { fastq() }.repeat(5).into_bytes();
