@@ -31,6 +31,7 @@ pub struct InputFile {
     on_warning: Arc<dyn Fn(String) + Send + Sync>,
     pub(crate) on_progress: Arc<dyn Fn(u64) + Send + Sync>,
     pub(crate) wants_checksum: bool,
+    pub(crate) default_quality: u8,
     /// Whether it is a real pipe, which ends in the same way whether its writer has finished or died.
     pub(crate) has_writer: bool,
 }
@@ -59,6 +60,7 @@ impl InputFile {
             on_warning,
             on_progress,
             wants_checksum: false,
+            default_quality: 1,
             has_writer: false,
         }
     }
@@ -118,6 +120,11 @@ impl InputFile {
     /// Sets whether the file's [summary](InputSummary) is to have its SHA-256.
     pub fn with_checksum(self, wants_checksum: bool) -> Self {
         Self { wants_checksum, ..self }
+    }
+
+    /// Sets the quality of the bases of a read in BAM that has none. It is otherwise 1, as for `samtools fastq`.
+    pub fn with_default_quality(self, default_quality: u8) -> Self {
+        Self { default_quality, ..self }
     }
 
     /// Its size, unless it is a pipe.

@@ -72,7 +72,8 @@ pub fn read_records(
     only: Option<SequenceFormat>,
     records: &mut impl Records,
 ) -> Result<InputSummary, CutError> {
-    let mut parser = Parser { contents, line: 1, is_line_ended: true, blanks: HeldBlanks::default(), records };
+    let mut parser =
+        Parser { contents, line: 1, is_line_ended: true, blanks: HeldBlanks::default(), records };
     let count = parser.all(only)?;
     parser.contents.note_lines(parser.line - 1);
     Ok(parser.contents.summary(count))

@@ -14,7 +14,8 @@ pub struct BuiltInCatalog {
 
 impl Catalog for BuiltInCatalog {
     fn programs(&self) -> Vec<(&'static str, u32)> {
-        [vec![(assay_tidewater::NAME, assay_tidewater::VERSION)], self.sandbox.programs()].concat()
+        let versions = [assay_tidewater::ONE_K_VERSION, assay_tidewater::VERSION];
+        [versions.map(|version| (assay_tidewater::NAME, version)).into(), self.sandbox.programs()].concat()
     }
 
     fn purpose(&self, program: &str) -> Option<&'static str> {

@@ -12,7 +12,7 @@ use assay_tidewater::{
 };
 use assay_worker::KnownAnswer;
 
-const TIDEWATER_V5: &str = "219c6ca4104c8edc38564ec77d39a85b96a22591c8218388c517cf114f498c2f";
+const TIDEWATER_V6: &str = "8f09b64bc5b5efb880b6868ee58d4bb5ba7021db6f76ed896ca57926dc24774b";
 const SANDBOX_V7: &str = "5829462d5e8de110d7d63da1e878dd0dfe2fece15aef42326b05f9bf6f1c15d9";
 
 macro_rules! vector {
@@ -25,11 +25,12 @@ const READS: [(&str, &[u8]); 2] = [vector!("reads-1.fq"), vector!("reads-2.fq.gz
 const WIDTHS: Overrides = Overrides { mappers: Some(1), reducers: Some(2), graph_tasks: Some(2) };
 
 pub fn known_answers() -> anyhow::Result<Vec<KnownAnswer>> {
-    Ok(vec![tidewater()?, sandbox()?])
+    Ok(vec![tidewater(assay_tidewater::VERSION, TIDEWATER_V6)?, sandbox()?])
 }
 
-fn tidewater() -> anyhow::Result<KnownAnswer> {
-    let draft = plan::draft(Params::new(31, 3)?, 0, FleetSize::default(), WIDTHS);
+fn tidewater(version: u32, fingerprint: &str) -> anyhow::Result<KnownAnswer> {
+    let mut draft = plan::draft(Params::new(31, 3)?, 0, FleetSize::default(), WIDTHS);
+    draft.pipeline.program.version = version;
     let reads = READS.map(|(name, bytes)| InputFile::in_memory(name, bytes));
     let program = assay_tidewater::load(&draft.pipeline)?;
     let parts = collect_parts(|emit| program.cut(&reads, &CutOptions::new(draft.part_bytes), emit))?;
@@ -40,7 +41,7 @@ fn tidewater() -> anyhow::Result<KnownAnswer> {
         pipeline,
         attachments: Vec::new(),
         parts,
-        fingerprint: TIDEWATER_V5.parse()?,
+        fingerprint: fingerprint.parse()?,
         is_optional: false,
     })
 }
@@ -72,7 +73,15 @@ mod tests {
 
     #[tokio::test]
     async fn tidewater_writes_the_bytes_that_its_version_always_has() {
-        check(tidewater().unwrap()).await.expect("raise the version before pinning other bytes");
+        check(tidewater(6, TIDEWATER_V6).unwrap())
+            .await
+            .expect("raise the version before pinning other bytes");
+    }
+
+    #[tokio::test]
+    async fn the_tidewater_that_packs_for_one_k_still_writes_its_bytes() {
+        let known = tidewater(5, "219c6ca4104c8edc38564ec77d39a85b96a22591c8218388c517cf114f498c2f");
+        check(known.unwrap()).await.unwrap();
     }
 
     #[tokio::test]
@@ -91,7 +100,7 @@ mod tests {
 
     #[tokio::test]
     async fn other_intermediate_bytes_fail_though_the_result_is_the_same() {
-        let mut known = tidewater().unwrap();
+        let mut known = tidewater(6, TIDEWATER_V6).unwrap();
         known.pipeline.stages[0].tasks += 1;
         assert!(check(known).await.unwrap_err().to_string().contains("its outputs hash to"));
     }

@@ -132,6 +132,10 @@ impl Client {
             }
             upload => upload?,
         };
+        // The key may have found an upload of an earlier version of the program, whose parts only that version cuts.
+        let is_as_drafted = upload.draft.program == opening.draft.program;
+        let program =
+            if is_as_drafted { program } else { catalog.load(&upload.draft, plan.attachments())? };
         let mut outcome = self.complete(request, &upload, &measured, fleet, program.clone(), progress).await;
         // Another client with the same key may have submitted the job first, after which notaries refuse our parts.
         // Opening the upload again then finds that job.

@@ -6,11 +6,11 @@
 use std::{io, ops::Range};
 
 use assay_dataflow::{Extra, Pipeline, TaskId, share};
-use assay_program::{CutError, CutOptions, Emit, Fault, InputFile, InputSummary, cut_in_parallel};
+use assay_program::Fault;
 
 use crate::{
-    NAME, Params, VERSION,
-    format::{malformed, part::Packer, require, text},
+    NAME, ONE_K_VERSION, Packing, Params, VERSION,
+    format::{malformed, require},
     kmer::{BUCKETS, Geometry},
     plan::{self, GRAPH, SHUFFLE},
 };
@@ -18,6 +18,7 @@ use crate::{
 /// One job's parameters and validated pipeline. It is the [`Program`](assay_program::Program) that runners call.
 pub struct KmerJob {
     pub params: Params,
+    pub packing: Packing,
     pub geometry: Geometry,
     pub pipeline: Pipeline,
 }
@@ -25,14 +26,15 @@ pub struct KmerJob {
 impl KmerJob {
     pub fn new(pipeline: &Pipeline) -> Result<Self, Fault> {
         let program = &pipeline.program;
-        if (program.name.as_str(), program.version) != (NAME, VERSION) {
+        if program.name != NAME || ![ONE_K_VERSION, VERSION].contains(&program.version) {
             let cause = format!("this build runs {NAME} {VERSION}, not {} {}", program.name, program.version);
             return Err(io::Error::other(cause).into());
         }
         let params = Params::from_json(&program.params).map_err(|cause| malformed(&cause.to_string()))?;
         pipeline.validate().map_err(|cause| malformed(&cause.to_string()))?;
         require(plan::has_our_shape(pipeline), "the stages are not those of the Tidewater job")?;
-        Ok(Self { params, geometry: Geometry::new(params.k), pipeline: pipeline.clone() })
+        let packing = Packing::of(program).expect("the program and its parameters were checked");
+        Ok(Self { params, packing, geometry: Geometry::new(params.k), pipeline: pipeline.clone() })
     }
 
     pub fn reducers(&self) -> u32 {
@@ -97,16 +99,4 @@ impl KmerJob {
 #[inline(always)]
 pub fn reducer_of(bucket: u32, reducers: u32) -> u32 {
     (((u64::from(bucket) + 1) * u64::from(reducers) - 1) / u64::from(BUCKETS)) as u32
-}
-
-/// Packs the files' reads into parts.
-pub fn cut(
-    params: Params,
-    files: &[InputFile],
-    cutting: &CutOptions,
-    emit: &Emit,
-) -> Result<Vec<InputSummary>, CutError> {
-    cut_in_parallel(files, cutting, emit, |contents, parts| {
-        text::read(contents, Packer::new(params.k, cutting.part_bytes, parts))
-    })
 }

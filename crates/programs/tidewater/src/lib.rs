@@ -27,6 +27,7 @@ mod job;
 mod kmer;
 #[cfg(feature = "lab")]
 pub mod lab;
+mod packing;
 mod params;
 pub mod plan;
 mod program;
@@ -42,6 +43,7 @@ use std::{io, path::PathBuf, sync::Arc};
 
 use assay_dataflow::Pipeline;
 use assay_program::{CutError, Fault, Program};
+pub use packing::{PackedFor, Packing, WrongPacking};
 pub use params::{BadParams, Params};
 pub use reference::{Resources, reference};
 pub use result::query::{Coverage, GraphIndex, LocalGraph, Lookup, ProofPlan, Search, ShardIndex, query};
@@ -50,7 +52,10 @@ pub use result::{Export, Machine, Merge, MergeRule, export, export_matrix, root_
 /// The name by which pipelines, runners and receipts refer to this program.
 pub const NAME: &str = "tidewater";
 /// The version of the kernels. It changes whenever any byte of any task's output could.
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
+/// The version whose parts are [packed for one k](PackedFor::OneK). It differs in nothing else. Stored parts of that kind do
+/// not say which k that was, so only a job of this version reads them.
+pub const ONE_K_VERSION: u32 = 5;
 /// The version of a result's files, and of how its root is computed. It is apart from [`VERSION`] so that a kernel can
 /// change, and its results still have the same root. Published results must verify for ever, so code for an earlier
 /// value is never removed.

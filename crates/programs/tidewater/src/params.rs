@@ -1,9 +1,14 @@
-//! The two numbers that, with the reads, decide a result.
+//! The numbers that, with the reads, decide a result.
 
 use assay_dataflow::ProgramRef;
 use serde::{Deserialize, Serialize};
 
 use crate::{NAME, VERSION};
+
+pub(crate) const K_MIN: u32 = 11;
+pub(crate) const K_MAX: u32 = 31;
+/// The highest quality that FASTQ can write.
+pub(crate) const QUALITY_MAX: u8 = b'~' - b'!';
 
 /// What a user chooses for a k-mer job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +18,14 @@ pub struct Params {
     pub k: u32,
     /// A k-mer is solid, and part of the graph, if it was seen at least this often.
     pub min_count: u64,
+    /// A base of a lower quality counts as `N`, so 0 keeps them all. It acts when reads are packed. A result's files do not
+    /// record it, and so give 0.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub min_quality: u8,
+}
+
+fn is_zero(number: &u8) -> bool {
+    *number == 0
 }
 
 /// Why some parameters cannot be used.
@@ -24,6 +37,9 @@ pub enum BadParams {
     /// The least count of a solid k-mer is zero.
     #[error("min-count must be at least 1")]
     MinCount,
+    /// No base can have this quality.
+    #[error("min-quality must be from 0 to {QUALITY_MAX}, not {0}")]
+    MinQuality(u8),
     /// The JSON is malformed, or lacks a field.
     #[error("unreadable parameters: {0}")]
     Unreadable(String),
@@ -31,31 +47,44 @@ pub enum BadParams {
 
 impl Default for Params {
     fn default() -> Self {
-        Self { k: 31, min_count: 2 }
+        Self { k: 31, min_count: 2, min_quality: 0 }
     }
 }
 
 impl Params {
     /// Checks the two numbers.
     pub fn new(k: u32, min_count: u64) -> Result<Self, BadParams> {
-        if !(11..=31).contains(&k) || k.is_multiple_of(2) {
+        if !(K_MIN..=K_MAX).contains(&k) || k.is_multiple_of(2) {
             return Err(BadParams::K(k));
         }
         if min_count == 0 {
             return Err(BadParams::MinCount);
         }
-        Ok(Self { k, min_count })
+        Ok(Self { k, min_count, min_quality: 0 })
+    }
+
+    /// The same, with bases below this Phred quality masked.
+    pub fn with_min_quality(self, min_quality: u8) -> Result<Self, BadParams> {
+        if min_quality > QUALITY_MAX {
+            return Err(BadParams::MinQuality(min_quality));
+        }
+        Ok(Self { min_quality, ..self })
+    }
+
+    /// What a result's files record of them.
+    pub fn in_result(self) -> Self {
+        Self { min_quality: 0, ..self }
     }
 
     /// Reads them from a JSON object: a pipeline's `params`, or a result's summary.
     pub fn from_json(text: &str) -> Result<Self, BadParams> {
         let read: Self =
             serde_json::from_str(text).map_err(|cause| BadParams::Unreadable(cause.to_string()))?;
-        Self::new(read.k, read.min_count)
+        Self::new(read.k, read.min_count)?.with_min_quality(read.min_quality)
     }
 
     pub(crate) fn program(self) -> ProgramRef {
-        let params = serde_json::to_string(&self).expect("two numbers always serialize");
+        let params = serde_json::to_string(&self).expect("numbers always serialize");
         ProgramRef { name: NAME.into(), version: VERSION, params, attachments: Vec::new(), seals: Vec::new() }
     }
 }

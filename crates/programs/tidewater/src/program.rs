@@ -7,7 +7,8 @@ use assay_program::{
 };
 
 use crate::{
-    job::{KmerJob, cut},
+    format::text,
+    job::KmerJob,
     plan::{COUNT, GRAPH, SHUFFLE},
     stage::{count, graph, shuffle, summarize},
 };
@@ -19,7 +20,7 @@ impl Program for KmerJob {
         cutting: &CutOptions,
         emit: &Emit,
     ) -> Result<Vec<InputSummary>, CutError> {
-        cut(self.params, files, cutting, emit)
+        text::cut(self.params.k, self.packing, files, cutting, emit)
     }
 
     fn run(

@@ -28,7 +28,7 @@ use tempfile::{NamedTempFile, TempPath};
 
 use crate::{
     Error, Params,
-    job::{self, KmerJob},
+    job::KmerJob,
     plan::{self, COUNT, FleetSize, Overrides, SHARD_FOLDER, SHUFFLE},
     result::at,
     stage::summarize::ROOT_PIECE,
@@ -153,7 +153,7 @@ impl<'a> LocalExecutor<'a> {
                     })
                 }));
             let cutting = CutOptions { threads: self.threads, decoders, ..CutOptions::new(PART_BYTES) };
-            let cut = job::cut(params, files, &cutting, &|_, part| {
+            let cut = job.cut(files, &cutting, &|_, part| {
                 let is_sent = !has_failed.load(Relaxed) && sender.send(part).is_ok();
                 if is_sent { Ok(()) } else { Err(io::Error::other("a mapper failed")) }
             });

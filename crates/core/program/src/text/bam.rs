@@ -28,6 +28,7 @@ const NO_NAME: &[u8] = b"*";
 
 pub struct Fastq {
     bam: Text,
+    default_quality: u8,
     record: Vec<u8>,
     /// The name of the latest records, and the best of them of each kind, in the order in which they are given.
     name: Vec<u8>,
@@ -52,9 +53,9 @@ struct Record<'a> {
 
 impl Fastq {
     /// `bam` is inflated, and its magic number has been read.
-    pub fn new(bam: Text) -> io::Result<Self> {
+    pub fn new(bam: Text, default_quality: u8) -> io::Result<Self> {
         let (record, name, kept, text) = Default::default();
-        let mut this = Self { bam, record, name, kept, text };
+        let mut this = Self { bam, default_quality, record, name, kept, text };
         let header_bytes = this.number()?;
         this.skip(header_bytes)?;
         for _reference in 0..this.number()? {
@@ -96,7 +97,7 @@ impl Fastq {
         if kept.fastq.is_empty() || has_qualities && !kept.has_qualities {
             kept.fastq.clear();
             kept.has_qualities = has_qualities;
-            record.write_fastq(&mut kept.fastq);
+            record.write_fastq(self.default_quality, &mut kept.fastq);
         }
         Ok(())
     }
@@ -140,7 +141,7 @@ impl<'a> Record<'a> {
         }
     }
 
-    fn write_fastq(&self, text: &mut Vec<u8>) {
+    fn write_fastq(&self, default_quality: u8, text: &mut Vec<u8>) {
         let (is_reversed, length) = (self.flags & IS_REVERSED != 0, self.qualities.len());
         let letters = if is_reversed { COMPLEMENTS } else { BASES };
         let mate = if self.flags & IS_PAIRED == 0 { "" } else { ["/1", "/2", ""][self.kind()] };
@@ -150,7 +151,8 @@ impl<'a> Record<'a> {
         text.extend(self.packed_bases.iter().flat_map(unpack));
         text.truncate(start + length);
         text.extend(b"\n+\n");
-        let printable = |&quality: &u8| b'!' + if quality == NO_QUALITY { 1 } else { quality.min(93) };
+        let printable =
+            |&quality: &u8| b'!' + if quality == NO_QUALITY { default_quality } else { quality.min(93) };
         text.extend(self.qualities.iter().map(printable));
         if is_reversed {
             text[start..start + length].reverse();

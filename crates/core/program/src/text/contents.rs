@@ -43,7 +43,7 @@ impl<'a> InputContents<'a> {
 
     /// Opens a file whose bytes are wanted as they are, even if they look compressed.
     pub fn open_verbatim(file: &'a InputFile) -> Result<Self, CutError> {
-        Self::whole(file, |raw| Ok(verbatim(raw)), false, None)
+        Self::whole(file, |raw, _| Ok(verbatim(raw)), false, None)
     }
 
     pub(crate) fn open_with(
@@ -56,7 +56,7 @@ impl<'a> InputContents<'a> {
 
     fn whole(
         file: &'a InputFile,
-        decode: fn(CountingReader) -> io::Result<Text>,
+        decode: fn(CountingReader, &InputFile) -> io::Result<Text>,
         reads_ahead: bool,
         slots: Option<Arc<DecoderSlots>>,
     ) -> Result<Self, CutError> {
@@ -64,7 +64,7 @@ impl<'a> InputContents<'a> {
         let (source, total) = (file.clone(), contents.raw.clone());
         let open = move || {
             let hasher = source.wants_checksum.then(sha2::Sha256::new);
-            decode(CountingReader { hasher, slots, ..CountingReader::new(&source, 0, None, total)? })
+            decode(CountingReader { hasher, slots, ..CountingReader::new(&source, 0, None, total)? }, &source)
         };
         let text =
             if reads_ahead { ReadAhead::start(open).map(|text| Box::new(text) as Text) } else { open() };

@@ -11,6 +11,7 @@ use super::{
     bam,
     split::{BLOCK_HEADER_BYTES, is_block_header},
 };
+use crate::InputFile;
 
 /// Text is parsed while it is still in the processor's second cache.
 pub const BUFFER_BYTES: usize = 256 << 10;
@@ -72,11 +73,11 @@ pub fn has_large_window(head: &[u8]) -> bool {
 }
 
 /// The contents of a whole file. A BAM file is converted to FASTQ.
-pub fn decode_file(raw: impl Read + Send + 'static) -> io::Result<Text> {
+pub fn decode_file(raw: impl Read + Send + 'static, file: &InputFile) -> io::Result<Text> {
     let (mut text, mut head) = (decode(raw, End::OfFile)?, Vec::new());
     text.by_ref().take(bam::MAGIC.len() as u64).read_to_end(&mut head)?;
     if head == bam::MAGIC {
-        return Ok(verbatim(bam::Fastq::new(text)?));
+        return Ok(verbatim(bam::Fastq::new(text, file.default_quality)?));
     }
     text.by_ref().take((TAR_MAGIC_AT.end - head.len()) as u64).read_to_end(&mut head)?;
     if head.get(TAR_MAGIC_AT).is_some_and(|magic| TAR_MAGIC.contains(&magic)) {
@@ -261,7 +262,8 @@ mod tests {
     #[test]
     fn a_zstd_window_that_is_too_large_is_not_called_corrupt() {
         let empty_frame_with_a_gibibyte = [0x28, 0xb5, 0x2f, 0xfd, 0, 20 << 3, 1, 0, 0];
-        let error = decode_file(Cursor::new(empty_frame_with_a_gibibyte)).err().unwrap();
+        let error =
+            decode(Cursor::new(empty_frame_with_a_gibibyte), End::OfFile).unwrap().fill_buf().err().unwrap();
         assert!(error.to_string().contains("zstd -dc --long=31"), "{error}");
     }
 }

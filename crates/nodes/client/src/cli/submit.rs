@@ -116,11 +116,16 @@ pub struct KmerArgs {
     /// Leave k-mers seen less often than this out of the graph
     #[arg(long, value_name = "M", default_value_t = Params::default().min_count)]
     min_count: u64,
+    /// Count a base of a lower quality as N (Phred+33). Bases without qualities, as in FASTA, are all kept
+    #[arg(long, value_name = "Q", default_value_t = Params::default().min_quality)]
+    min_quality: u8,
 }
 
 impl KmerArgs {
     pub fn params(&self) -> Result<Params, UsageError> {
-        Params::new(self.k, self.min_count).map_err(|bad| UsageError(bad.to_string()))
+        Params::new(self.k, self.min_count)
+            .and_then(|params| params.with_min_quality(self.min_quality))
+            .map_err(|bad| UsageError(bad.to_string()))
     }
 }
 

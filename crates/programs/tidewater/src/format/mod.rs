@@ -16,6 +16,7 @@ pub mod block;
 pub mod digest;
 pub mod frame;
 pub mod part;
+mod quality;
 pub mod shape;
 pub mod shard;
 pub mod spectrum;

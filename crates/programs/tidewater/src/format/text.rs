@@ -1,16 +1,38 @@
 //! From FASTA and FASTQ to packed reads, with a warning for a file that can hardly be what was meant.
 
 use assay_program::{
-    CutError, InputFile, InputSummary,
+    CutError, CutOptions, Emit, InputFile, InputSummary, cut_in_parallel,
     text::{InputContents, Line, Records, StopReading, read_records},
 };
 
-use super::part::{LetterCounts, Packer};
+use super::{
+    part::{LetterCounts, Packer},
+    quality,
+};
+use crate::{Packing, params::QUALITY_MAX};
+
+/// Packs the files' reads into parts. `k` is for the warnings alone.
+pub fn cut(
+    k: u32,
+    packing: Packing,
+    files: &[InputFile],
+    cutting: &CutOptions,
+    emit: &Emit,
+) -> Result<Vec<InputSummary>, CutError> {
+    // A base that has no quality is never masked, in BAM as in FASTA.
+    let files = Vec::from_iter(files.iter().map(|file| file.clone().with_default_quality(QUALITY_MAX)));
+    cut_in_parallel(&files, cutting, emit, |contents, parts| {
+        read(contents, packing.min_quality, Packer::new(k, packing, cutting.part_bytes, parts))
+    })
+}
 
 /// Feeds every sequence of a file, or of a slice of one, to `packer`.
-pub fn read(contents: InputContents, mut packer: Packer) -> Result<InputSummary, CutError> {
+fn read(contents: InputContents, min_quality: u8, mut packer: Packer) -> Result<InputSummary, CutError> {
     let (file, is_first, is_whole) = (contents.file(), contents.is_first(), contents.is_whole());
-    let summary = read_records(contents, None, &mut packer)?;
+    let summary = match min_quality {
+        0 => read_records(contents, None, &mut packer)?,
+        _ => quality::read_masked(contents, min_quality, &mut packer)?,
+    };
     // A large file is judged by its first slice, so that the warning comes once, and early.
     if is_first {
         warn_if_not_dna(file, packer.seen, is_whole);
@@ -20,13 +42,25 @@ pub fn read(contents: InputContents, mut packer: Packer) -> Result<InputSummary,
 }
 
 fn warn_if_not_dna(file: &InputFile, seen: LetterCounts, is_whole: bool) {
-    let LetterCounts { letters, bases, kmers, kmers_max } = seen;
+    let LetterCounts { letters, bases, masked, blanks, kmers, kmers_max } = seen;
     let scope = if is_whole { "" } else { "to judge by its start, " };
-    if bases < letters / 2 {
+    if masked > (letters - bases) / 2 {
+        if kmers < kmers_max / 2 {
+            let percent = 100 * (kmers_max - kmers) / kmers_max;
+            file.warn(&format!(
+                "{scope}{percent}% of its k-mers are skipped, for a base below --min-quality"
+            ));
+        }
+    } else if bases < letters / 2 {
         let percent = 100 * bases / letters;
         file.warn(&format!(
             "{scope}only {percent}% of its letters are A, C, G or T; the rest are skipped. Is it DNA?"
         ));
+    } else if blanks > 0 {
+        file.warn(
+            "it has spaces or tabs within its sequences, and no k-mer spans one. If they are only layout, remove them \
+             first, as `seqkit seq --remove-gaps` does",
+        );
     } else if kmers < kmers_max / 2 {
         // A few foreign letters are enough: one in ten spoils 96% of the 31-mers.
         let percent = 100 * (kmers_max - kmers) / kmers_max;

@@ -41,7 +41,8 @@ pub fn first_reducers_pieces(pipeline: &Pipeline, bases: u64, threads: usize) ->
 /// Runs a mapper on so many reads for each bucket, drawn from its loci.
 fn map(job: &KmerJob, buckets: &[u32], loci: u64, reads: u64, seed: u64) -> Result<Vec<u8>, Fault> {
     let pack = |parts: &mut PartWriter| {
-        let (mut packer, random) = (Packer::new(job.params.k, usize::MAX, parts), &mut Random(seed));
+        let (mut packer, random) =
+            (Packer::new(job.params.k, job.packing, usize::MAX, parts), &mut Random(seed));
         for &bucket in buckets {
             for _ in 0..reads {
                 packer.extend(&read(job, bucket, loci, random))?;

@@ -56,8 +56,8 @@ impl Seal for KmerJob {
         let (reducers, geometry) = (self.reducers(), self.geometry);
         let mut tallier = SuperKmerTallier::new(key, reducers, geometry);
         count::scan(
+            self,
             part,
-            geometry,
             #[inline(always)]
             |super_kmer, weight| {
                 tallier.add(super_kmer, weight);
@@ -151,7 +151,10 @@ impl KmerJob {
     ) -> Result<Tallied, Fault> {
         let (mut shard, digest) = (output[SHARD_PIECE as usize].reader(), &output[DIGEST_PIECE as usize]);
         let ShardHeader { params, buckets } = ShardHeader::read(&mut shard)?;
-        require(params == self.params && buckets == self.graph_buckets(index), "it is another task's shard")?;
+        require(
+            params == self.params.in_result() && buckets == self.graph_buckets(index),
+            "it is another task's shard",
+        )?;
         let mut tallier = Tallier::new(key, 1);
         let each = |block: &DecodedBlock| tally_block(&mut tallier, 0, block);
         let mut derived = check_shard(shard, params, buckets, self.kmers_max(), workspace, each)?;

@@ -12,7 +12,7 @@ use crate::{
     cpu,
     format::{part::ReadChunk, super_kmers::SuperKmerWriter},
     job::{KmerJob, reducer_of},
-    kmer::{BUCKETS, Geometry, Scanner, SuperKmer},
+    kmer::{BUCKETS, Scanner, SuperKmer},
     sorter::{RECORD_BYTES, Sorter},
 };
 
@@ -39,8 +39,8 @@ pub fn run(
         sorter.expect(super_kmers / passes, SuperKmer::keys(buckets.clone()));
         for part in parts {
             scan(
+                job,
                 part,
-                job.geometry,
                 #[inline(always)]
                 |super_kmer, weight| {
                     if buckets.contains(&super_kmer.bucket) {
@@ -81,12 +81,13 @@ fn passes(super_kmers: u64, memory_bytes: usize) -> u64 {
 /// Hands each super-k-mer of a part to `each`, with its weight.
 #[inline(always)]
 pub fn scan(
+    job: &KmerJob,
     part: &Piece,
-    geometry: Geometry,
     mut each: impl FnMut(SuperKmer, u64) -> Result<(), Fault>,
 ) -> Result<(), Fault> {
-    let (mut reader, mut chunk, mut scanner) = (part.reader(), ReadChunk::default(), Scanner::new(geometry));
-    while chunk.read(&mut reader, geometry.k)? {
+    let (mut reader, mut chunk, mut scanner) =
+        (part.reader(), ReadChunk::default(), Scanner::new(job.geometry));
+    while chunk.read(&mut reader, job.params.k, job.packing)? {
         let super_kmers = scanner.scan(&chunk);
         cpu::fastest(
             #[inline(always)]

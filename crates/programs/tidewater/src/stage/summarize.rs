@@ -58,7 +58,7 @@ struct SummaryFile {
     degrees: Degrees,
 }
 
-pub fn summary_file(Params { k, min_count }: Params, digest: &Digest) -> String {
+pub fn summary_file(Params { k, min_count, .. }: Params, digest: &Digest) -> String {
     let total = |weight: &dyn Fn(u64) -> u64| {
         let terms = lines(digest).map(|(count, kmers)| u128::from(weight(count)) * u128::from(kmers));
         terms.fold(0, u128::saturating_add)

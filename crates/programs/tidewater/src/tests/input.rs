@@ -21,8 +21,9 @@ fn fastq() -> String {
 }
 
 fn refusal(text: &[u8]) -> String {
-    let error =
-        job::cut(Params::default(), &[file(text)], &CutOptions::new(1000), &|_, _| Ok(())).unwrap_err();
+    let error = cutter(VERSION, Params::default())
+        .cut(&[file(text)], &CutOptions::new(1000), &|_, _| Ok(()))
+        .unwrap_err();
     assert!(matches!(error, CutError::Malformed { .. }));
     error.to_string()
 }
@@ -83,10 +84,9 @@ fn harmless_variations_give_the_same_parts() {
         let bytes = text.len() as u64;
         let open = move || Ok(Box::new(Trickle(Cursor::new(text.clone()))) as Box<dyn Read + Send>);
         let files = [InputFile::seekable("slow", bytes, move |_| open())];
-        let summaries = job::cut(Params::default(), &files, &CutOptions::new(1000), &|_, part| {
-            parts.lock().unwrap().write_all(&part)
-        })
-        .unwrap();
+        let summaries = cutter(VERSION, Params::default())
+            .cut(&files, &CutOptions::new(1000), &|_, part| parts.lock().unwrap().write_all(&part))
+            .unwrap();
         assert_eq!((parts.into_inner().unwrap(), summaries[0].bytes), (expected.concat(), bytes));
     }
 }
@@ -156,7 +156,7 @@ proptest::proptest! {
         let [whole, slow] = [file(&text), slow].map(|file| {
             let parts = std::sync::Mutex::new(Vec::new());
             let emit = |_, part: Vec<u8>| parts.lock().unwrap().write_all(&part);
-            let summaries = job::cut(Params::default(), &[file], &CutOptions::new(1000), &emit);
+            let summaries = cutter(VERSION, Params::default()).cut(&[file], &CutOptions::new(1000), &emit);
             (summaries.map_err(|error| error.to_string()), parts.into_inner().unwrap())
         });
         assert_eq!(whole, slow);
@@ -174,7 +174,7 @@ proptest::proptest! {
             text.splice(at..text.len().min(at + length), other.bytes());
         }
         let text = if is_gzipped { gzip(&text) } else { text };
-        let outcome = job::cut(Params::default(), &[file(&text)], &CutOptions::new(1000), &|_, _| Ok(()));
+        let outcome = cutter(VERSION, Params::default()).cut(&[file(&text)], &CutOptions::new(1000), &|_, _| Ok(()));
         assert!(matches!(outcome, Ok(_) | Err(CutError::Malformed { .. })));
     }
 }

@@ -10,7 +10,9 @@ mod lookups;
 mod merging;
 mod naive;
 mod other_tools;
+mod packing;
 mod plans;
+mod quality;
 mod result;
 mod unitigs;
 
@@ -24,8 +26,8 @@ use assay_program::{
 use tempfile::TempDir;
 
 use crate::{
-    Export, Machine, Params, export,
-    job::{self, KmerJob},
+    Export, Machine, Params, VERSION, export,
+    job::KmerJob,
     lab::{Shape, forge::DecodedOutput, write_reads},
     plan::{self, FleetSize, Overrides, SHUFFLE},
     stage::summarize::{ROOT_PIECE, SPECTRUM_PIECE, SUMMARY_PIECE},
@@ -59,11 +61,15 @@ impl TestJob {
     }
 
     fn plan(text: &[u8], params: Params, widths: [u32; 3], part_bytes: usize) -> Self {
+        Self::of_parts(cut(text, params, part_bytes), VERSION, params, widths)
+    }
+
+    fn of_parts(parts: Vec<Vec<u8>>, version: u32, params: Params, widths: [u32; 3]) -> Self {
         let [mappers, reducers, graph_tasks] = widths.map(Some);
         let overrides = Overrides { mappers, reducers, graph_tasks };
-        let parts = cut(text, params, part_bytes);
         let sizes: Vec<_> = parts.iter().map(|part| part.len() as u64).collect();
-        let draft = plan::draft(params, text.len() as u64, FleetSize::default(), overrides);
+        let mut draft = plan::draft(params, 0, FleetSize::default(), overrides);
+        draft.pipeline.program.version = version;
         let job = KmerJob::new(&plan::finish(&draft.pipeline, overrides, &sizes)).unwrap().into();
         let scratch = Arc::new(tempfile::tempdir().unwrap());
         let workspace = Workspace { memory_bytes: 1 << 30, scratch: Scratch::unlimited(scratch.path()) };
@@ -204,8 +210,16 @@ fn file(text: &[u8]) -> InputFile {
     InputFile::in_memory("reads", text)
 }
 
+/// A job that has no parts yet.
+fn cutter(version: u32, params: Params) -> KmerJob {
+    let mut draft = plan::draft(params, 0, FleetSize::default(), Overrides::default()).pipeline;
+    draft.program.version = version;
+    KmerJob::new(&draft).unwrap()
+}
+
 fn cut(text: &[u8], params: Params, part_bytes: usize) -> Vec<Vec<u8>> {
-    collect_parts(|emit| job::cut(params, &[file(text)], &CutOptions::new(part_bytes), emit)).unwrap()
+    collect_parts(|emit| cutter(VERSION, params).cut(&[file(text)], &CutOptions::new(part_bytes), emit))
+        .unwrap()
 }
 
 fn reads(shape: Shape, bases: u64) -> Vec<u8> {

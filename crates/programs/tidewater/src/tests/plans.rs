@@ -19,7 +19,7 @@ use crate::{
 };
 
 fn assert_matches_the_definition(grid: &TestJob, sequences: &[String]) {
-    let Params { k, min_count } = grid.job.params;
+    let Params { k, min_count, .. } = grid.job.params;
     let (naive, result) = (Naive::count(sequences, k, min_count), grid.fetch());
     assert_eq!(grid.spectrum(), naive.spectrum());
     assert_eq!(grid.summary(), naive.summary());

@@ -1,0 +1,84 @@
+//! How a job's reads were packed into parts, and so which other jobs may read those parts.
+
+use assay_dataflow::ProgramRef;
+
+use crate::{NAME, ONE_K_VERSION, Params, VERSION};
+
+/// Everything but the files and the sizes of parts that decides what a job's parts hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Packing {
+    /// The lengths of k-mer that can be counted from them.
+    pub packed_for: PackedFor,
+    /// Bases of a lower quality were left out.
+    pub min_quality: u8,
+}
+
+/// The lengths of k-mer that can be counted from some parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PackedFor {
+    /// Any that [`Params`] allows.
+    EveryK,
+    /// Only this one. Shorter stretches are gone, and long reads repeat `k - 1` bases at places that are not marked.
+    OneK(u32),
+}
+
+/// Why a job cannot count some stored reads.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum WrongPacking {
+    /// They were packed for another k.
+    #[error(
+        "an earlier release stored these reads for k = {stored} alone; give --k {stored}, or upload the files again to count \
+         them at k = {wanted}"
+    )]
+    K {
+        /// The k that they serve.
+        stored: u32,
+        /// The job's.
+        wanted: u32,
+    },
+    /// They were masked at another quality.
+    #[error(
+        "these reads were stored with --min-quality {stored}, and their qualities were not kept; give --min-quality {stored}, \
+         or upload the files again to count them with --min-quality {wanted}"
+    )]
+    MinQuality {
+        /// The quality that they were masked at.
+        stored: u8,
+        /// The job's.
+        wanted: u8,
+    },
+}
+
+impl Packing {
+    /// How a job of this program packs its files. `None` unless it is a k-mer job that this build runs.
+    pub fn of(program: &ProgramRef) -> Option<Self> {
+        let params = Params::from_json(&program.params).ok()?;
+        let packed_for = match (program.name.as_str(), program.version) {
+            (NAME, VERSION) => PackedFor::EveryK,
+            (NAME, ONE_K_VERSION) => PackedFor::OneK(params.k),
+            _ => return None,
+        };
+        Some(Self { packed_for, min_quality: params.min_quality })
+    }
+
+    /// Checks that counting such parts with `params` gives the result of the original files.
+    pub fn serves(&self, params: &Params) -> Result<(), WrongPacking> {
+        if let PackedFor::OneK(stored) = self.packed_for
+            && stored != params.k
+        {
+            return Err(WrongPacking::K { stored, wanted: params.k });
+        }
+        if self.min_quality != params.min_quality {
+            return Err(WrongPacking::MinQuality { stored: self.min_quality, wanted: params.min_quality });
+        }
+        Ok(())
+    }
+
+    /// The latest version of the program that reads such parts. A job takes the least of those of its inputs.
+    pub fn version_max(&self) -> u32 {
+        match self.packed_for {
+            PackedFor::EveryK => VERSION,
+            PackedFor::OneK(_) => ONE_K_VERSION,
+        }
+    }
+}

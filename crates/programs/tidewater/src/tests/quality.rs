@@ -1,0 +1,94 @@
+//! `--min-quality`.
+
+use std::sync::Mutex;
+
+use super::{other_tools::run, packing::rejection, *};
+use crate::{Packing, WrongPacking};
+
+const READ: &str = "GATTACAGGCCATGACGTTCATTGACCGTAAGCTTGGATC";
+
+fn params(min_quality: u8) -> Params {
+    Params::new(15, 1).unwrap().with_min_quality(min_quality).unwrap()
+}
+
+/// Reads of which about one base in ten has any quality from 0 to 40. The last is longer than the parser's buffer.
+fn uneven_reads() -> Vec<u8> {
+    let text = String::from_utf8(reads(Shape::Genome, 30_000)).unwrap();
+    let mut reads = Vec::from_iter(text.lines().skip(1).step_by(4).map(String::from));
+    reads.push(reads.concat().repeat(10));
+    let mut qualities = (0u64..).map(|at| char::from(b'!' + (at * at % 100_003 % 400).min(40) as u8));
+    let record = |read: &String| {
+        format!("@r\n{read}\n+\n{}\n", String::from_iter(qualities.by_ref().take(read.len()))).into_bytes()
+    };
+    reads.iter().flat_map(record).collect()
+}
+
+/// The refusal of a file at quality 20, or else its warnings.
+fn said_of(text: &str) -> Result<String, String> {
+    let said = Arc::new(Mutex::new(String::new()));
+    let heard = said.clone();
+    let files = [file(text.as_bytes()).on_warning(move |warning| heard.lock().unwrap().push_str(&warning))];
+    let outcome = cutter(VERSION, params(20)).cut(&files, &CutOptions::new(1000), &|_, _| Ok(()));
+    outcome.map(|_| said.lock().unwrap().clone()).map_err(|error| error.to_string())
+}
+
+#[test]
+fn poor_bases_are_masked_as_jellyfish_masks_them_and_the_job_is_sealed() {
+    let folder = tempfile::tempdir().unwrap();
+    let text = uneven_reads();
+    fs::write(folder.path().join("reads.fq"), &text).unwrap();
+    for quality in [1, 20, 40] {
+        let grid = TestJob::run(&text, params(quality), [2, 2, 2]);
+        assert_eq!(grid.unproven(), []);
+        let flags = format!("-C -m 15 -s 1M --quality-start 33 --min-quality {quality}");
+        run(&folder, &format!("jellyfish count {flags} -o theirs.jf reads.fq"));
+        let theirs = sorted_lines(&run(&folder, "jellyfish dump -c -t theirs.jf"));
+        assert!(exported(Export::Kmers, grid.fetch().path()) == theirs, "quality {quality}");
+    }
+}
+
+#[test]
+fn bam_is_masked_on_either_strand_and_a_read_without_qualities_is_kept() {
+    let folder = tempfile::tempdir().unwrap();
+    let qualities = format!("{}4{}", "5".repeat(16), "I".repeat(23));
+    let record =
+        |name, flags, qualities| format!("{name}\t{flags}\t*\t0\t0\t*\t*\t0\t0\t{READ}\t{qualities}\n");
+    let sam = [record("a", 4, &*qualities), record("b", 20, &qualities), record("c", 4, "*")].concat();
+    fs::write(folder.path().join("sam"), sam).unwrap();
+    let bam = run(&folder, "samtools view -b sam");
+    let forward = [&READ[..16], &READ[17..]];
+    let masked = [forward.join("N"), [forward[1], forward[0]].map(naive::mirror).join("N"), READ.into()];
+    assert_eq!(cut(&bam, params(20), 1000), cut(&fasta(&masked), params(20), 1000));
+}
+
+#[test]
+fn parts_serve_only_the_quality_that_they_were_masked_at() {
+    assert_eq!(params(0).program().params, r#"{"k":15,"min_count":1}"#);
+    assert_eq!(params(20).program().params, r#"{"k":15,"min_count":1,"min_quality":20}"#);
+    for (stored, wanted) in [(0, 20), (20, 0), (93, 30)] {
+        let packing = Packing::of(&params(stored).program()).unwrap();
+        assert_eq!(packing.serves(&params(stored)), Ok(()));
+        assert_eq!(packing.serves(&params(wanted)), Err(WrongPacking::MinQuality { stored, wanted }));
+        let parts = cut(&fasta(&[READ.into()]), params(stored), 1000);
+        let grid = TestJob::of_parts(parts, VERSION, params(wanted), [1, 1, 1]);
+        assert_eq!(rejection(&grid), "the reads were packed with another min-quality");
+    }
+}
+
+#[test]
+fn phred_64_is_refused_and_a_mask_that_takes_nothing_or_most_draws_a_warning() {
+    let fastq = |two: &str, reads| format!("@r\n{READ}\n+\n{}\n", two.repeat(20)).repeat(reads);
+    assert!(
+        said_of(&fastq("Bh", 1)).unwrap_err().starts_with("reads: line 4: its qualities look like Phred+64")
+    );
+    assert!(said_of(&(fastq("Bh", 5000) + "torn")).unwrap_err().contains("Phred+64"), "it is refused early");
+    for good in ["II", "@K", "F~", "hh"] {
+        assert_eq!(said_of(&fastq(good, 5000)).unwrap(), "");
+    }
+    assert!(said_of(&fastq("I#", 9)).unwrap().contains("100% of its k-mers are skipped, for a base below"));
+    assert!(said_of(&fastq("III", 1)).unwrap_err().contains("60 qualities for 40 bases"));
+    assert!(said_of(&format!(">a\n{READ}\n")).unwrap().contains("FASTA has no qualities"));
+    assert!(
+        said_of(&format!(">a\n {READ}\n {READ}\n")).unwrap().contains("spaces or tabs within its sequences")
+    );
+}
