@@ -312,6 +312,7 @@ A limit was also often written into the documents where a few lines would have m
 | [runbook-copies-overwrite-packs](runbook-copies-overwrite-packs.md) | The runbook's steps for lost data and for a retired host did not fit every backup |
 | [rust-seal-unread-bytes](rust-seal-unread-bytes.md) | A Rust seal accepted up to 64 KiB that it never read |
 | [saved-copy-refused-as-full](saved-copy-refused-as-full.md) | A job waited for room for a result that was saved already |
+| [saved-lists-and-sheets-refused](saved-lists-and-sheets-refused.md) | Lists, sheets and mates in their ordinary forms were refused |
 | [sealed-module-refused](sealed-module-refused.md) | A sealed module of 2 MiB was refused as heavy, though anybody may send 7 |
 | [second-file-mixes-samples](second-file-mixes-samples.md) | A command with a second file could still give all records to the first sample |
 | [second-new-grid](second-new-grid.md) | `install.sh --new-grid` on a replaced disk made it pass for a whole one |

@@ -2,6 +2,7 @@
 
 mod local;
 mod name;
+mod saved_text;
 
 use std::{
     fs::{self, File},
@@ -14,7 +15,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use self::local::FileVersion;
-pub use self::{local::FileIdentity, name::shown_name};
+pub use self::{local::FileIdentity, name::shown_name, saved_text::read_saved_text};
 use crate::{Sha256, text::decode::has_large_window};
 
 type Open = dyn Fn(Range<u64>) -> io::Result<Box<dyn Read + Send>> + Send + Sync;

@@ -1,13 +1,12 @@
 //! Checking a job's input files before anything is asked of the grid.
 
 use std::{
-    fs,
     io::Read,
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, bail, ensure};
-use assay_program::{InputFile, shown_name};
+use assay_program::{InputFile, read_saved_text, shown_name};
 use indicatif::ProgressBar;
 
 /// Notaries read these themselves.
@@ -72,9 +71,11 @@ fn expand_lists(names: &[PathBuf]) -> anyhow::Result<Vec<PathBuf>> {
             expanded.push(name.clone());
             continue;
         };
-        let text = fs::read_to_string(list).with_context(|| format!("cannot read the list {list}"))?;
+        let text = read_saved_text(list.as_ref()).with_context(|| format!("cannot read the list {list}"))?;
         ensure!(!text.trim().is_empty(), "the list {list} names no file");
-        expanded.extend(text.lines().filter(|line| !line.trim().is_empty()).map(PathBuf::from));
+        expanded.extend(
+            text.split(['\n', '\r']).map(str::trim).filter(|line| !line.is_empty()).map(PathBuf::from),
+        );
     }
     Ok(expanded)
 }
@@ -150,4 +151,23 @@ pub(crate) fn set_length(progress: &ProgressBar, sizes: impl Iterator<Item = Opt
 /// Shows a warning about the input, without tearing the progress bar.
 pub(crate) fn warn(progress: &ProgressBar, warning: &str) {
     progress.suspend(|| eprintln!("warning: {warning}"));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_names_the_same_files_however_an_editor_saved_it() {
+        let list = tempfile::NamedTempFile::new().unwrap();
+        let expand = |bytes: &[u8]| {
+            std::fs::write(&list, bytes).unwrap();
+            expand_lists(&[format!("@{}", list.path().display()).into()])
+                .map_err(|error| format!("{error:#}"))
+        };
+        for saved in ["\u{feff}a b\r\nc\r\n", " a b \n \n\tc\t", "a b\r\r\nc\r\r\n", "a b\rc\r"] {
+            assert_eq!(expand(saved.as_bytes()).unwrap(), ["a b", "c"].map(PathBuf::from));
+        }
+        assert!(expand(b"\xff\xfea\0").unwrap_err().ends_with("it is not text in UTF-8; save it as that"));
+    }
 }

@@ -8,6 +8,7 @@
 //! where each sample ends.
 
 pub mod sheet;
+mod table;
 
 use std::io::Read;
 

@@ -55,7 +55,7 @@ impl PartCutter<'_> {
         for number in 1u64.. {
             let (file, cause) = match (reads.next(), mates.next()) {
                 (None, None) => break,
-                (Some(read), Some(mate)) if name(read) == name(mate) => {
+                (Some(read), Some(mate)) if are_mates(name(read), name(mate)) => {
                     self.part.extend_from_slice(read);
                     self.part.extend_from_slice(mate);
                     self.end_record().map_err(CutError::Emit)?;
@@ -108,4 +108,15 @@ fn name(record: &[u8]) -> &[u8] {
     match record.split(u8::is_ascii_whitespace).next().unwrap_or_default() {
         [name @ .., b'/', b'1' | b'2'] | name => name,
     }
+}
+
+/// `fastq-dump --readids` names a pair `RUN.SPOT.1` and `RUN.SPOT.2`, or with higher numbers if the spot has barcodes. But
+/// `RUN.1` and `RUN.2` are two spots.
+fn are_mates(read: &[u8], mate: &[u8]) -> bool {
+    read == mate || spot(read).is_some_and(|own| spot(mate) == Some(own))
+}
+
+fn spot(name: &[u8]) -> Option<&[u8]> {
+    let [spot @ .., b'.', b'1'..=b'9'] = name else { return None };
+    spot.contains(&b'.').then_some(spot)
 }

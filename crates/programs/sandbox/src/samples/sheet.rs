@@ -6,9 +6,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use assay_program::shown_name;
+use assay_program::{read_saved_text, shown_name};
 
-use super::{NAME, Sample, SampleTable};
+use super::{NAME, Sample, SampleTable, table};
 use crate::PipelineFileError;
 
 /// The second name of each is the one in nf-core's sheets.
@@ -43,17 +43,13 @@ pub enum Samples<'a> {
 }
 
 impl SampleSheet {
-    /// Reads a table with a header, whose fields are separated by tabs or else by commas. Rows with one name are one
+    /// Reads a table with a header, whose fields are separated by tabs, commas or semicolons. Rows with one name are one
     /// sample, such as one that was sequenced in several lanes.
     pub fn read(path: &Path) -> Result<Self, PipelineFileError> {
         let refuse = |cause: String| PipelineFileError { place: path.display().to_string(), cause };
-        let text = fs::read_to_string(path).map_err(|error| refuse(error.to_string()))?;
-        let has_tabs = text.lines().next().is_some_and(|header| header.contains('\t'));
-        let mut reader = csv::ReaderBuilder::new()
-            .delimiter(if has_tabs { b'\t' } else { b',' })
-            .trim(csv::Trim::All)
-            .from_reader(text.as_bytes());
-        let header = reader.headers().map_err(|error| refuse(error.to_string()))?.clone();
+        let text = read_saved_text(path).map_err(|error| refuse(error.to_string()))?;
+        let mut rows = table::rows(&text).map_err(refuse)?.into_iter();
+        let header = csv::StringRecord::from_iter(rows.next().unwrap_or_default().iter().map(column_name));
         if let Some((first, second)) = repeated_column(&header) {
             return Err(refuse(format!(
                 "its columns \"{first}\" and \"{second}\" say the same; give a sample's further files rows of their own"
@@ -70,8 +66,7 @@ impl SampleSheet {
         let columns = fields_of(&header);
         let mut sheet = Self { columns, entries: Vec::new(), unpaired_line: None, like_input: Vec::new() };
         let mut places = BTreeMap::new();
-        for row in reader.records() {
-            let row = row.map_err(|error| refuse(error.to_string()))?;
+        for row in rows {
             let (line, fields) = (row.position().map_or(0, csv::Position::line), fields_of(&row));
             let refuse = |cause: &str| PipelineFileError {
                 place: format!("{}:{line}", path.display()),
@@ -136,8 +131,13 @@ impl SampleSheet {
         self.entries.iter().flat_map(|entry| entry.files.clone()).collect()
     }
 
+    /// Each sample's name and files.
+    pub fn samples(&self) -> impl Iterator<Item = (&str, &[PathBuf])> {
+        self.entries.iter().map(|entry| (entry.fields[0].as_str(), &entry.files[..]))
+    }
+
     /// The fields that name a file like the input, which is not among it. Each comes with its column.
-    pub(crate) fn unread_files(&self) -> impl Iterator<Item = &(String, PathBuf)> {
+    pub fn unread_files(&self) -> impl Iterator<Item = &(String, PathBuf)> {
         let read: BTreeSet<_> = self.entries.iter().flat_map(|entry| &entry.files).collect();
         self.like_input.iter().filter(move |(_, file)| !read.contains(file))
     }
@@ -146,6 +146,12 @@ impl SampleSheet {
         let sample = |entry: &Entry| Sample { fields: entry.fields.clone(), files: entry.files.len() as u32 };
         SampleTable { columns: self.columns.clone(), samples: self.entries.iter().map(sample).collect() }
     }
+}
+
+/// The columns that have a meaning may be named in any case.
+fn column_name(given: &str) -> &str {
+    let mut known = [NAME].into_iter().chain(FILE).chain(MATE);
+    known.find(|name| name.eq_ignore_ascii_case(given)).unwrap_or(given)
 }
 
 /// A sheet's paths start from its own folder.

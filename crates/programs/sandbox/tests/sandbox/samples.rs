@@ -62,6 +62,24 @@ fn samples_share_tasks_but_no_parts_and_rows_of_one_name_are_one_sample() {
     assert_eq!(outputs("split = 'lines', samples = true", "1", &files).unwrap(), ["ann:1\n3\n;bo, jr:2\n;"]);
 }
 
+#[test]
+fn a_sheet_means_the_same_however_a_spreadsheet_saved_it() {
+    let read = |sheet| {
+        outputs("split = 'lines', samples = true", "1", &[("sheet", sheet), ("a", "1\n"), ("b", "2\n")])
+    };
+    for sheet in [
+        "sample,file\nann,a\n,\nbo,b\n,\n  \n",
+        "\n \nSample\tFILE\t\t\nann\ta\t\t\nbo\tb\t\t\t\n",
+        "sample;\"mass, kg\";Fastq_1\r\nann;1,5;a\r\nbo;2;b\r\n;;\r\n",
+        ",sample,file,a;b\r,ann,a,\r,bo,b,\r",
+    ] {
+        assert_eq!(read(sheet).unwrap(), ["ann:1\n;bo:2\n;"], "{sheet:?}");
+    }
+    assert!(
+        read("sample,file\n,\nann,a,b\n").unwrap_err().contains("line 3 has 3 fields, but the first has 2")
+    );
+}
+
 fn fastq(names: &[&str]) -> String {
     names.iter().map(|name| format!("@{name}\nA\n+\nI\n")).collect()
 }
@@ -74,6 +92,20 @@ fn a_read_and_its_mate_are_one_record() {
         outputs("split = 'fastq-pairs', part_bytes = 1", "'samples'", &files).unwrap(),
         [format!("ann:{};ann:{};ann:;", fastq(&["a/1", "a/2"]), fastq(&["b 1:N", "b 2:N"]))]
     );
+}
+
+#[test]
+fn mates_may_be_numbered_as_fastq_dump_numbers_them() {
+    let pair = |read, mate| {
+        outputs(
+            "split = 'fastq-pairs'",
+            "'samples'",
+            &[("a_1.fq", &fastq(&[read])), ("a_2.fq", &fastq(&[mate]))],
+        )
+    };
+    assert_eq!(pair("R.7.1 7", "R.7.2 7").unwrap(), [format!("a:{};", fastq(&["R.7.1 7", "R.7.2 7"]))]);
+    assert!(pair("R.7.1", "R.8.2").unwrap_err().contains("is not the mate"));
+    assert!(pair("R.1", "R.2").unwrap_err().contains("is not the mate"));
 }
 
 #[test]
