@@ -72,6 +72,7 @@ mod skip;
 mod snakemake;
 mod stalls;
 mod storage;
+mod study;
 mod upgrade;
 mod uploads;
 mod user_seals;

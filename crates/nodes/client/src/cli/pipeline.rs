@@ -150,7 +150,7 @@ pub(super) fn verbose_sandbox() -> Sandbox {
 pub(super) struct PipelineFile {
     /// Run the stages that this file describes, in place of k-mer counting. See docs/pipelines.md
     #[arg(long, value_name = "FILE.toml", conflicts_with_all = ["k", "min_count", "min_quality"])]
-    pipeline: Option<PathBuf>,
+    pub pipeline: Option<PathBuf>,
 }
 
 impl PipelineFile {
@@ -178,7 +178,7 @@ pub(super) struct GivenInput {
 pub(super) struct SheetArgs {
     /// For a pipeline, in place of FILES: a table of samples, with the columns sample, file and perhaps mate. See docs/pipelines.md
     #[arg(long, value_name = "SHEET", requires = "pipeline", conflicts_with = "files")]
-    samples: Option<PathBuf>,
+    pub samples: Option<PathBuf>,
 }
 
 impl SheetArgs {

@@ -1,5 +1,7 @@
 //! `assay job submit`.
 
+mod samples;
+
 use std::{
     num::NonZero,
     path::{Path, PathBuf},
@@ -11,7 +13,7 @@ use assay_api::{Acknowledged, Submission};
 use assay_dataflow::JobId;
 use assay_program::Catalog;
 use assay_tidewater::{Params, plan::Overrides};
-use clap::value_parser;
+use clap::{builder::Resettable, value_parser};
 
 use super::{
     UsageError,
@@ -36,13 +38,16 @@ FASTA, FASTQ or BAM (plain, gzip, zstd, xz or bzip2), or a pipeline's input. Eac
   job:ID/PATH        a file or folder of an earlier job's result
   s3://BUCKET/KEY    objects in a bucket; KEY may have * or ?, or end in / for a whole folder
   https://HOST/PATH  a file on an archive that the operator allows";
+const SAMPLES_HELP: &str = "In place of FILES: a table with the columns sample, file and perhaps mate. Each sample's k-mers are \
+counted in a job of its own, and running the command again makes no second one. A pipeline gets all samples in one job";
 const WIDTHS: &str =
     "Number of tasks (chosen for you from the input and the fleet; the result is the same for any)";
 
 #[derive(clap::Args)]
 #[command(mut_arg("pipeline", |arg| arg.conflicts_with_all(["mappers", "reducers", "graph_tasks"])))]
+#[command(mut_arg("samples", |arg| arg.requires(Resettable::Reset).help(SAMPLES_HELP)))]
 pub struct Submit {
-    #[arg(required_unless_present = "pipeline", help = FILES_HELP)]
+    #[arg(required_unless_present_any = ["pipeline", "samples"], help = FILES_HELP)]
     files: Vec<PathBuf>,
     /// What to call the job. Other users see it, and so do the volunteers who work on it
     #[arg(long, value_name = "TEXT", value_parser = parse_name)]
@@ -129,6 +134,14 @@ impl KmerArgs {
     }
 }
 
+/// What tells one job of a command from another.
+struct Identity {
+    key: String,
+    name: Option<String>,
+    /// What to advise if its upload is cut off.
+    resume: String,
+}
+
 impl Submit {
     pub(super) async fn run(
         self,
@@ -136,8 +149,38 @@ impl Submit {
         output: Printer,
         catalog: &dyn Catalog,
     ) -> anyhow::Result<()> {
+        if let Some(sheet) = self.sheet.samples.as_ref().filter(|_| self.pipeline.pipeline.is_none()) {
+            return self.count_each_sample(sheet, grid, output, catalog).await;
+        }
+        let key = self.key.clone().unwrap_or_else(JobRequest::fresh_key);
+        let resume =
+            format!("To resume, with no risk of a second job, run the same command with --key {key}");
+        let identity = Identity { key, name: self.name.clone(), resume };
+        let (client, id, is_earlier) = self.upload(grid, catalog, &self.sheet, &self.files, identity).await?;
+        if is_earlier {
+            eprintln!("{}", fate_of_earlier(&client, id).await);
+        } else if self.wait {
+            eprintln!("The grid has job {id} and its input. It will go on if you stop waiting.");
+        } else {
+            eprintln!("The grid has the job and its input. Follow it with: assay job wait {id}");
+        }
+        if self.wait {
+            return wait_for(&client, id, output).await;
+        }
+        output.print(&Acknowledged { id }, id.to_string())
+    }
+
+    /// Returns once the job is acknowledged, and says whether its key had made it earlier.
+    async fn upload(
+        &self,
+        grid: &GridArgs,
+        catalog: &dyn Catalog,
+        sheet: &SheetArgs,
+        files: &[PathBuf],
+        Identity { key, name, resume }: Identity,
+    ) -> anyhow::Result<(Client, JobId, bool)> {
         let (kmer_args, risk) = (self.kmer_planner()?, self.risk_args.risk()?);
-        let given = self.sheet.or_files(&self.files)?;
+        let given = sheet.or_files(files)?;
         let results = InputSource::names_a_result(&given.names).then(tempfile::tempdir).transpose()?;
         let input = match &results {
             Some(folder) => fetch_results(grid, &given.names, folder.path()).await?,
@@ -158,11 +201,8 @@ impl Submit {
         if let Some(quote) = inherited {
             eprintln!("{quote}");
         }
-        let key = self.key.unwrap_or_else(JobRequest::fresh_key);
-        let resume =
-            format!("To resume, with no risk of a second job, run the same command with --key {key}");
         let (request, bar) = (
-            JobRequest { plan, input, key, options: self.read_args.options(), name: self.name },
+            JobRequest { plan, input, key, options: self.read_args.options(), name },
             bytes_bar("uploading"),
         );
         let submitted = interruptible(client.submit(&request, catalog, &bar), &resume).await;
@@ -175,17 +215,7 @@ impl Submit {
             None if is_outage(&error) => anyhow!("{error:#}\n{resume}"),
             None => error,
         })?;
-        if is_earlier {
-            eprintln!("{}", fate_of_earlier(&client, id).await);
-        } else if self.wait {
-            eprintln!("The grid has job {id} and its input. It will go on if you stop waiting.");
-        } else {
-            eprintln!("The grid has the job and its input. Follow it with: assay job wait {id}");
-        }
-        if self.wait {
-            return wait_for(&client, id, output).await;
-        }
-        output.print(&Acknowledged { id }, id.to_string())
+        Ok((client, id, is_earlier))
     }
 
     fn kmer_planner(&self) -> Result<TidewaterPlanner, UsageError> {
