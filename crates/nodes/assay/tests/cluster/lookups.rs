@@ -174,3 +174,22 @@ fn every_public_download_resumes_at_any_offset() {
         assert!(fs::read(file).unwrap() == whole);
     }
 }
+
+#[test]
+fn no_byte_of_a_damaged_copy_reaches_a_resumed_download_or_a_count() {
+    let cluster = cluster("--coordinators 1 --notaries 1 --workers 2");
+    let reads = Reads::new("20M", 1);
+    let job = reads.submit(&cluster, "--wait --min-count 1 --reducers 1 --graph-tasks 1");
+    let page = run(&cluster, &format!("job publish {job}")).trim().to_string();
+    let mut shard = fs::read(fetch(&cluster, job).join("graph/0000000.shard")).unwrap();
+    assert!(shard.len() > 2 << 20, "the store checks a small file before it gives out any of it");
+    let name = Hash::of(&shard).to_string();
+    let stored = files_in(cluster.dir()).into_iter().find(|path| path.ends_with(format!("result/{name}")));
+    shard[500] ^= 1;
+    fs::write(stored.unwrap(), shard).unwrap();
+
+    let url = page.replace("/results/", "/v1/public/results/") + "/file?path=graph/0000000.shard";
+    let response = block_on(async { stranger(1).get(url).header("range", "bytes=0-999").send().await });
+    assert_eq!(response.unwrap().status(), 503);
+    assert!(cluster.command(["result", "query", &format!("job:{job}"), &"A".repeat(31)]).succeed().is_err());
+}
