@@ -34,6 +34,17 @@ with tempfile.TemporaryDirectory() as folder:
     assert found.shape == (51,) and found.max() >= 2 and found[-1] == 0
     assert "entry 1" in raises(assay.Error, lambda: result.query([firsts[0], "", firsts[1]]))
 
+    # A job and a published result answer as the folder does, and an N spoils only the k-mers that hold it.
+    read = Path(reads).read_text().splitlines()[1]
+    genes = Path(folder, "genes.fa")
+    genes.write_text(f">amoA\n{read}N\n")
+    along = result.query(read + "N")
+    assert along.shape == (121,) and along[0] == found[0] and along[-1] == 0
+    coverage = {"name": "amoA", "kmers": 120, "solid": (along > 0).sum(), "median_count": sorted(along[:-1])[60]}
+    for searched in result, job, assay.PublishedResult(grid._run("job", "publish", job.id)["url"]):
+        assert (searched.query(read + "N") == along).all() and searched.query_fasta(genes) == [coverage]
+    assert "longer than k" in raises(assay.Error, lambda: result.query([read, firsts[0]]))
+
     part = job.fetch(Path(folder, "part"), only="spectrum.histo")
     assert part.verify() == root and (part.spectrum() == result.spectrum()).all()
     Path(folder, "part", "spectrum.histo").write_text("1 1\n")
@@ -58,6 +69,31 @@ with tempfile.TemporaryDirectory() as folder:
     job.wait(timeout=60)
     assay._program.PROGRAM = program
 
+with tempfile.TemporaryDirectory() as name:
+    folder = Path(name)
+    lines = Path(reads).read_text().splitlines(keepends=True)
+    (folder / "harbour.fq").write_text("".join(lines[:8000]))
+    (folder / "marsh.fq").write_text("".join(lines[8000:]))
+    (folder / "sheet.csv").write_text("sample,file\nharbour,harbour.fq\nmarsh,marsh.fq\n")
+    samples = grid.submit_samples(folder / "sheet.csv", min_count=1)
+    harbour, marsh = (samples[sample].wait().fetch(folder / sample) for sample in ["harbour", "marsh"])
+    assert assay.reference(folder / "marsh.fq", folder / "local", min_count=1).summary() == marsh.summary()
+
+    both = assay.merge([harbour, marsh], folder / "both", min_count=2)
+    assert both.verify() == root == both.verify(key, unsigned=True)
+    raises(assay.Error, lambda: both.verify(key))
+    kmers, counts = assay.matrix([harbour, marsh.folder])
+    assert (marsh.query(kmers[:100]) == counts[:100, 1]).all()
+    own = assay.merge([harbour, marsh], folder / "own", rule="subtract")
+    assert own.summary()["kmers_solid"] == (counts[:, 1] == 0).sum() > 0
+
+    unitigs = both.export("unitigs", folder / "unitigs.fa", memory="100MB").read_text().splitlines()[1::2]
+    assert sum(len(unitig) - 30 for unitig in unitigs) == both.summary()["kmers_solid"]
+    assert both.export("gfa", folder / "graph.gfa").read_text().count("\nS\t") == len(unitigs)
+    max((folder / "marsh" / "graph").iterdir()).unlink()
+    raises(assay.Error, lambda: marsh.export("kmers", folder / "kmers.tsv"))
+    assert not (folder / "kmers.tsv").exists()
+
 assert "odd" in raises(assay.Error, lambda: grid.submit(reads, k=20))
 raises(assay.Error, assay.Grid(token="wrong").jobs)
 
@@ -68,4 +104,4 @@ stuck = grid.submit(reads, k=21)
 raises(TimeoutError, lambda: stuck.wait(timeout=1))
 stuck.cancel()
 assert raises(assay.JobFailed, stuck.wait) == "cancelled"
-assert [each.id for each in grid.jobs()] == [job.id, stuck.id]
+assert [each.id for each in grid.jobs()] == [job.id, samples["harbour"].id, samples["marsh"].id, stuck.id]

@@ -8,7 +8,23 @@ checked exactly as they are on the command line.
 """
 
 from ._program import Error
+from .dataset import Dataset
 from .grid import Grid, Job, JobFailed
+from .local import export_matrix, matrix, merge, reference
+from .lookup import Coverage, PublishedResult
 from .result import Result
 
-__all__ = ["Error", "Grid", "Job", "JobFailed", "Result"]
+__all__ = [
+    "Coverage",
+    "Dataset",
+    "Error",
+    "Grid",
+    "Job",
+    "JobFailed",
+    "PublishedResult",
+    "Result",
+    "export_matrix",
+    "matrix",
+    "merge",
+    "reference",
+]

@@ -1,10 +1,17 @@
 """Running the `assay` program that this package carries."""
 
+from __future__ import annotations
+
 import json
 import os
 import subprocess
 import sys
+import tempfile
+from collections.abc import Mapping, Sequence
 from pathlib import Path
+from typing import IO, Union
+
+StrPath = Union[str, "os.PathLike[str]"]
 
 PROGRAM = Path(__file__).parent / "bin" / ("assay.exe" if os.name == "nt" else "assay")
 
@@ -32,17 +39,40 @@ def flags(**options):
 
 def run(arguments, environment=None, stdin=None):
     """Runs a command and returns its JSON. Its warnings are passed on to our standard error."""
+    return json.loads(output([*arguments[:2], "--json", *arguments[2:]], environment, stdin))
+
+
+def run_into(file: StrPath, arguments: Sequence[StrPath], environment: Mapping[str, str] | None) -> Path:
+    """Runs a command whose output is to be `file`. That appears only once it is whole."""
+    path = Path(file).resolve()
+    if path.exists() and not path.is_file():
+        raise Error(f"{path} is not a regular file")
+    with tempfile.TemporaryDirectory(prefix=".assay-", dir=path.parent) as staging:
+        partial = Path(staging, path.name)
+        with partial.open("wb") as stdout:
+            output(arguments, environment, stdout=stdout)
+        return partial.replace(path)
+
+
+def output(
+    arguments: Sequence[StrPath],
+    environment: Mapping[str, str] | None = None,
+    stdin: str | None = None,
+    stdout: IO[bytes] | int = subprocess.PIPE,
+) -> str:
+    """Runs a command and returns what it printed, unless that goes to the file `stdout`."""
     ended = subprocess.run(
-        [PROGRAM, *arguments[:2], "--json", *arguments[2:]],
+        [PROGRAM, *arguments],
         env={**os.environ, **(environment or {})},
         input=stdin,
-        capture_output=True,
+        stdout=stdout,
+        stderr=subprocess.PIPE,
         encoding="utf-8",
     )
     if ended.returncode != 0:
         raise Error(ended.stderr.strip().removeprefix("error: "), ended.returncode)
     sys.stderr.writelines(line for line in ended.stderr.splitlines(keepends=True) if line.startswith("warning"))
-    return json.loads(ended.stdout)
+    return ended.stdout or ""
 
 
 def main():

@@ -1,12 +1,17 @@
 """A grid, and its jobs."""
 
+from __future__ import annotations
+
 import os
 import threading
+from typing import Any
 
 from tqdm.auto import tqdm
 
 from . import _program
-from ._program import Error, flags
+from ._program import Error, StrPath, flags
+from .dataset import Dataset
+from .lookup import Searchable
 from .result import Result
 
 _PROGRESS_SECONDS = 2
@@ -34,13 +39,26 @@ class Grid:
     def submit(self, files, **options):
         """Uploads one file or several, and returns the Job once the grid has acknowledged it.
 
-        The options are those of `assay job submit`, such as `k=31`, `min_count=2`, `name="harbour"` or
-        `pipeline="pipeline.toml"`. With a `key`, calling this again resumes the upload, and never makes a second job.
+        The options are those of `assay job submit`, such as `k=31`, `min_count=2`, `min_quality=20`, `name="harbour"`,
+        `keep_input=True`, `result_size="2GB"` or `pipeline="pipeline.toml"`. A Dataset may stand among the files.
+        With a `key`, calling this again resumes the upload, and never makes a second job.
         """
         if isinstance(files, (str, os.PathLike)):
             files = [files]
         acknowledged = self._run("job", "submit", *flags(**options), "--", *map(os.fspath, files))
         return Job(self, acknowledged["id"])
+
+    def submit_samples(self, sheet: StrPath, **options: object) -> dict[str, Job]:
+        """Counts each sample of a sheet in a job of its own, and returns the jobs by sample.
+
+        It takes the options of `submit`. Calling it again finds the jobs that were made, and makes only the others.
+        """
+        rows = self._run("job", "submit", *flags(samples=os.fspath(sheet), **options))
+        return {row["sample"]: Job(self, row["id"]) for row in rows}
+
+    def datasets(self) -> list[Dataset]:
+        """The inputs that the grid keeps."""
+        return [Dataset(self, row["id"], row["bytes"]) for row in self._run("dataset", "list")]
 
     def job(self, name):
         """The job that has this id, this start of an id, or this name."""
@@ -54,8 +72,8 @@ class Grid:
         return _program.run(arguments, self._environment)
 
 
-class Job:
-    """An acknowledged job. It carries on whether or not this program does."""
+class Job(Searchable):
+    """An acknowledged job. It carries on whether or not this program does. Once it is finalized, it can be queried."""
 
     def __init__(self, grid, id):
         self.grid = grid
@@ -72,6 +90,12 @@ class Job:
     def root(self):
         """The hash of the whole result, or None until the job is finalized. After that it never changes."""
         return self.status()["root"]
+
+    @property
+    def dataset(self) -> Dataset | None:
+        """The job's input, if the grid keeps it."""
+        id = self.status().get("dataset")
+        return None if id is None else Dataset(self.grid, id)
 
     def wait(self, timeout=None, progress=True):
         """Waits until the job is finalized, and returns it. An outage of the grid is waited out.
@@ -106,6 +130,9 @@ class Job:
     def cancel(self):
         """Stops the job, and deletes its input from the grid."""
         self.grid._run("job", "cancel", self.id)
+
+    def _query(self, what: str, stdin: str | None = None) -> Any:
+        return _program.run(["result", "query", f"job:{self.id}", what], self.grid._environment, stdin)
 
     def _explain(self, error, timeout):
         """Raises what a wait's error stands for, unless the job turns out to be finalized."""

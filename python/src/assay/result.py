@@ -1,15 +1,19 @@
 """A fetched result. Nothing here needs the grid."""
 
+from __future__ import annotations
+
 import json
 from pathlib import Path
+from typing import Any, Literal
 
 import numpy
 
 from . import _program
-from ._program import Error, flags
+from ._program import Error, StrPath, flags
+from .lookup import Searchable
 
 
-class Result:
+class Result(Searchable):
     """A folder that `Job.fetch` or `assay job fetch` wrote. `only` says which files were fetched, if not all."""
 
     def __init__(self, folder, only=None, *, _environment=None):
@@ -21,9 +25,12 @@ class Result:
     def __repr__(self):
         return f"<assay.Result {self.folder}>"
 
-    def verify(self, grid_key=None):
-        """Checks every byte against the root, and the receipt's signature. Returns the root, or raises assay.Error."""
-        return self._run("verify", *flags(only=self._only, grid_key=grid_key), self.folder)["root"]
+    def verify(self, grid_key: str | None = None, *, unsigned: bool = False) -> str:
+        """Checks every byte against the root, and the receipt's signature. Returns the root, or raises assay.Error.
+
+        A merged result has no signature. Where a grid's key is pinned, it passes only with `unsigned=True`.
+        """
+        return self._run("verify", *flags(only=self._only, grid_key=grid_key, unsigned=unsigned), self.folder)["root"]
 
     def summary(self):
         """A k-mer job's totals, as a dictionary."""
@@ -34,18 +41,23 @@ class Result:
         numbers = self._run("read", self.folder, "spectrum.histo").split()
         return numpy.array(numbers, dtype=numpy.uint64).reshape(-1, 2)
 
-    def query(self, kmers):
-        """The count of each k-mer, from either strand, as an array. It is 0 for one that is not solid."""
-        kmers = [kmers] if isinstance(kmers, str) else [str(kmer) for kmer in kmers]
-        for place, kmer in enumerate(kmers):
-            # The program splits its input at white space, so the later counts would belong to other k-mers.
-            if len(kmer.split()) != 1:
-                raise Error(f"entry {place}, {kmer!r}, is not one k-mer")
-        answers = self._run("query", self.folder, "-", stdin="".join(f"{kmer}\n" for kmer in kmers))
-        return numpy.array([answer["count"] for answer in answers], dtype=numpy.uint64)
+    def export(self, format: Literal["kmers", "graph", "unitigs", "gfa"], file: StrPath, **options: object) -> Path:
+        """Writes the result as text, with the options of `assay result export`, such as `memory="1GB"`.
+
+        "unitigs" is FASTA with abundances, as BCALM writes it.
+        """
+        arguments = ["result", "export", format, *flags(**options), self._checked_folder()]
+        return _program.run_into(file, arguments, self._environment)
+
+    def _query(self, what: str, stdin: str | None = None) -> Any:
+        return self._run("query", self.folder, what, stdin=stdin)
 
     def _run(self, *arguments, stdin=None):
+        self._checked_folder()
+        return _program.run(["result", *arguments], self._environment, stdin)
+
+    def _checked_folder(self) -> Path:
         # Without it, the program would take the folder for one that `assay reference` wrote, and check nothing.
         if self._environment is not None and not (self.folder / "receipt.json").exists():
             raise Error(f"{self.folder} has lost its receipt; fetch the result again")
-        return _program.run(["result", *arguments], self._environment, stdin)
+        return self.folder

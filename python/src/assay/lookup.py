@@ -1,0 +1,70 @@
+"""Looking up k-mers and genes, in a folder or in a result that stays on a grid."""
+
+from __future__ import annotations
+
+import os
+from abc import ABC, abstractmethod
+from collections.abc import Iterable
+from typing import TYPE_CHECKING, Any, TypedDict
+
+import numpy
+
+from . import _program
+from ._program import Error, StrPath, flags
+
+if TYPE_CHECKING:
+    from numpy.typing import NDArray
+
+
+class Coverage(TypedDict):
+    """What a result has of one sequence. The median counts each k-mer that is not solid as 0."""
+
+    name: str
+    kmers: int
+    solid: int
+    median_count: int
+
+
+class Searchable(ABC):
+    """A k-mer result. From a grid, only what is needed is fetched, and every count is proven against the receipt."""
+
+    def query(self, kmers: str | Iterable[str | bytes]) -> NDArray[numpy.uint64]:
+        """The count of each k-mer in a list, or along one sequence, from either strand.
+
+        It is 0 for a k-mer that is not solid, or has an N.
+        """
+        entries = [kmers] if isinstance(kmers, str) else [_as_text(kmer) for kmer in kmers]
+        for place, entry in enumerate(entries):
+            # The program splits its input at white space, so the later counts would belong to other k-mers.
+            if len(entry.split()) != 1:
+                raise Error(f"entry {place}, {entry!r}, is not one k-mer")
+        answers = self._query("-", "".join(f"{entry}\n" for entry in entries))
+        if not isinstance(kmers, str) and len(answers) != len(entries):
+            raise Error("an entry is longer than k; give a sequence alone, and not in a list")
+        return numpy.array([answer["count"] for answer in answers], dtype=numpy.uint64)
+
+    def query_fasta(self, file: StrPath) -> list[Coverage]:
+        """How much of each sequence in a FASTA file the result has. K-mers with an N are left out."""
+        return list(self._query(f"--fasta={os.fspath(file)}"))
+
+    @abstractmethod
+    def _query(self, what: str, stdin: str | None = None) -> Any:
+        """Runs `assay result query` on this result."""
+
+
+def _as_text(kmer: object) -> str:
+    return kmer.decode() if isinstance(kmer, bytes) else str(kmer)
+
+
+class PublishedResult(Searchable):
+    """A result that has a public page. It needs no token. Give `grid_key`, or the server could sign any result."""
+
+    def __init__(self, url: str, *, grid_key: str | None = None, ca: StrPath | None = None) -> None:
+        self.url = url
+        self._flags = flags(grid_key=grid_key, ca=ca)
+
+    def __repr__(self) -> str:
+        return f"<assay.PublishedResult {self.url}>"
+
+    def _query(self, what: str, stdin: str | None = None) -> Any:
+        return _program.run(["result", "query", *self._flags, self.url, what], stdin=stdin)
