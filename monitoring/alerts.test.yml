@@ -40,6 +40,17 @@ tests:
           - { labels: '{alertname="AssayNodeDown",instance="a"}', value: 1 }
           - { labels: '{alertname="AssayNoLeader"}', value: 1 }
 
+  - name: nobody confirms a cold start
+    interval: 1m
+    input_series:
+      - { series: 'assay_leader{instance="a"}', values: 1x10 }
+      - { series: 'assay_awaits_confirmation{instance="a"}', values: 1x10 }
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="AssayAwaitsConfirmation"}', value: 1 }
+
   - name: two coordinators lead
     interval: 1m
     input_series:

@@ -75,6 +75,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} serves no client: it has not caught up, or has an old root token."
 
+      - alert: AssayAwaitsConfirmation
+        expr: max(assay_awaits_confirmation and assay_leader == 1) == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The grid has started cold, so no result or upload expires until you run `assay cluster confirm`."
+
       # The term reads 0 while there is no leader, which is not an election.
       - alert: AssayFrequentElections
         expr: changes((max(assay_term) > 0)[15m:30s]) > 4

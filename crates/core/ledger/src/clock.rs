@@ -76,7 +76,8 @@ impl Ledger {
     }
 
     fn period_in_force(&self) -> Option<Duration> {
-        self.retention.filter(|_| !self.is_retention_paused()).map(|it| Duration::from_secs(it.seconds))
+        let is_paused = self.awaits_confirmation() || self.tables().cold_starts.format_3_pause.is_on;
+        self.retention.filter(|_| !is_paused).map(|it| Duration::from_secs(it.seconds))
     }
 
     pub(crate) fn tick(&mut self, from: Duration, elapsed: Duration, changes: &mut Vec<Change>) -> Outcome {
@@ -89,6 +90,9 @@ impl Ledger {
         for id in std::mem::take(&mut clock.fresh) {
             clock.since.insert(id, clock.now);
             clock.latest_start = clock.now;
+        }
+        if self.awaits_confirmation() {
+            return Outcome::Done;
         }
         let is_left = |id: &JobId| self.age(*id) >= UPLOAD_LIFETIME + UPLOAD_GRACE;
         for id in self.uploads.keys().copied().filter(is_left).collect::<Vec<_>>() {
@@ -104,17 +108,24 @@ impl Ledger {
         self.jobs().filter(|job| job.can_expire() && self.age(job.id) >= age).map(|job| job.id).collect()
     }
 
+    /// Fails if a retention period of this many seconds would delete results at once.
+    pub(crate) fn check_none_older(&self, seconds: u64) -> Result<(), Refusal> {
+        // The next tick may be about to come.
+        let period = Duration::from_secs(seconds).saturating_sub(self.tick_period().unwrap_or_default());
+        match self.results_older(period).len() as u64 {
+            0 => Ok(()),
+            results => Err(Refusal::ResultsOlder { results }),
+        }
+    }
+
     pub(crate) fn set_retention(&mut self, seconds: Option<u64>, delete_older: bool) -> Outcome {
-        if let Some(seconds) = seconds.filter(|_| !delete_older) {
-            // The next tick may be about to come.
-            let period = Duration::from_secs(seconds).saturating_sub(self.tick_period().unwrap_or_default());
-            let results = self.results_older(period).len() as u64;
-            if results > 0 {
-                return Outcome::Refused(Refusal::ResultsOlder { results });
-            }
+        if let Some(seconds) = seconds.filter(|_| !delete_older)
+            && let Err(refusal) = self.check_none_older(seconds)
+        {
+            return Outcome::Refused(refusal);
         }
         self.retention = seconds.map(|seconds| Retention { seconds, clock: 0 });
-        self.tables_mut().setbacks.is_retention_paused = false;
+        self.tables_mut().cold_starts.format_3_pause.is_on = false;
         Outcome::Done
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use assay_commitment::{Hash, NodeId, PieceRef, Root};
 use assay_dataflow::{Budget, JobId, TaskId};
-use assay_protocol::{Answer, AttemptKind, Finalization, Finding, Project, RetentionMark};
+use assay_protocol::{Answer, AttemptKind, Finalization, Finding, Project};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
@@ -168,10 +168,15 @@ pub enum Command {
         /// Recorded as the time of its end.
         at: UnixTime,
     },
-    /// Records that the log has begun this epoch, and so may have gone back in time. The second number is random.
+    /// Only in logs of format 3. Pauses retention, since the log has begun this epoch. The second number is random.
     WentBack(u64, u64),
-    /// Records that the ledger has gone back in time, if it has forgotten this mark of a notary's. The number is random.
-    Forgot(RetentionMark, u64),
+    /// Only in logs of format 3. Pauses retention, if the ledger lacks an edit that a notary had seen. The last number is random.
+    Forgot((u64, u64, u64), u64),
+    /// Voids the orders that are under way, and stops expiry until an operator [confirms](Action::Confirm) the ledger.
+    ColdStart {
+        /// The log's first term after it. It is random, so no two restores of one backup have the same.
+        term: u64,
+    },
 }
 
 impl Command {
@@ -313,7 +318,7 @@ pub enum Refusal {
     TokenRevoked,
     /// Another order about the same thing was decided after this one's sender had looked.
     #[error(
-        "another command about the same thing came in between, so nothing was changed; look, and try again"
+        "another command about the same thing, or a restart of the grid, came in between, so nothing was changed; look, and try again"
     )]
     Overtaken,
     /// A retention period would delete results at once, and the operator has not agreed to that.

@@ -38,7 +38,7 @@ pub struct Tables {
 
     pub(crate) clock: Clock,
 
-    pub(crate) setbacks: crate::restore::Setbacks,
+    pub(crate) cold_starts: crate::cold_start::ColdStarts,
 
     pub(crate) handover: crate::Handover,
 
@@ -129,7 +129,7 @@ impl Ledger {
             Format::V3(mut tables) => {
                 tables.clock = self.migrate_clock();
                 // Nothing tells a backup of format 2 from the ledger that was in use.
-                tables.setbacks.is_retention_paused = self.retention.is_some();
+                tables.cold_starts.format_3_pause.is_on = self.retention.is_some();
                 tables.statuses = self.migrate_statuses();
                 tables.loads = self.migrate_loads();
                 tables.applicants = self.migrate_applicants();

@@ -13,12 +13,14 @@ mod acme;
 mod ancestry;
 mod backup;
 mod clock;
+mod cold_start;
 mod command;
 mod conviction;
 mod credit;
 mod deletion;
 mod early;
 mod format;
+mod format_3_pause;
 mod handover;
 mod intake;
 mod job;
@@ -135,8 +137,9 @@ impl Ledger {
                 self.note_ledger_copied(coordinator, *in_its_view)
             }
             Command::EndBackup(backup) => self.end_backup(backup),
-            Command::WentBack(epoch, nonce) => self.went_back(epoch, nonce),
-            Command::Forgot(mark, nonce) => self.forgot(mark, nonce),
+            Command::WentBack(epoch, nonce) => self.replay_went_back(epoch, nonce),
+            Command::Forgot(mark, nonce) => self.replay_forgot(mark, nonce),
+            Command::ColdStart { term } => self.start_cold(term),
             Command::Timed(timing) => self.members.record_timing(timing),
             Command::HandOver(note) => self.hand_over(note),
             Command::SignUp(command) => self.sign_up(command),

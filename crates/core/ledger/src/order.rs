@@ -7,7 +7,7 @@
 //! 1. An order whose token has been revoked is refused.
 //! 2. A copy of an order that was decided already gets the same outcome, and has no effect. That holds for a refusal too.
 //! 3. An order is refused if another has been about the same [`Subject`] since its sender looked, or if what its sender saw
-//!    is not in this history, as after a restore. One that only carries an upload forward is never refused, but it counts
+//!    is not in this history, as after a cold start. One that only carries an upload forward is never refused, but it counts
 //!    against those that would discard the upload.
 //! 4. An order whose sender has not said how much it had seen may be of any age. It is refused unless nothing can have
 //!    overtaken it.
@@ -97,6 +97,10 @@ pub enum Action {
     },
     /// Has the notaries erase a job of which the ledger knows nothing.
     DeleteForgotten(JobId),
+    /// Lets results and uploads expire again after a cold start. Unless `delete_older` is set, it is refused if results are due.
+    Confirm {
+        delete_older: bool,
+    },
 }
 
 impl Action {
@@ -170,12 +174,19 @@ impl Edits {
     }
 
     fn mark_after(&self, event: impl Serialize) -> u64 {
-        let Hash(digest) = Hash::of_value("assay edit mark", &(self.mark(), event));
-        // JSON's readers can be relied on for 53 bits.
-        u64::from_le_bytes(*digest.first_chunk().expect("a hash is longer")) >> 11
+        next_mark(self.mark(), event)
     }
 
-    /// Makes every mark so far another history's. What overtook an order may be what a restore has lost.
+    /// Makes every mark so far another history's: what overtook an order may be what a restore has lost. The edits stay, so that
+    /// a copy of a request that has taken effect is not told that it has not.
+    pub fn void_marks(&mut self, nonce: u64) {
+        self.first_mark = next_mark(self.first_mark, nonce);
+        for edit in self.kept.iter_mut() {
+            edit.mark = next_mark(edit.mark, nonce);
+        }
+    }
+
+    /// Only for logs of format 3.
     pub fn forget_all(&mut self, nonce: u64) {
         self.first_mark = self.mark_after(nonce);
         self.forgotten = self.count();
@@ -190,6 +201,12 @@ impl Edits {
             self.forgotten += 1;
         }
     }
+}
+
+fn next_mark(mark: u64, event: impl Serialize) -> u64 {
+    let Hash(digest) = Hash::of_value("assay edit mark", &(mark, event));
+    // JSON's readers can be relied on for 53 bits.
+    u64::from_le_bytes(*digest.first_chunk().expect("a hash is longer")) >> 11
 }
 
 impl Ledger {
@@ -210,6 +227,9 @@ impl Ledger {
         if let Some(copy) = may_be_copies.iter().find(|edit| edit.request == request) {
             return copy.outcome.clone();
         }
+        if let Err(refusal) = self.check_is_fresh(&action, is_tagged, unseen.is_some()) {
+            return Outcome::Refused(refusal);
+        }
         let Some(subject) = self.subject(&action).map(|it| Hash::of_value("assay subject", &it)) else {
             return self.act(action, changes);
         };
@@ -225,13 +245,8 @@ impl Ledger {
         if let Some(id) = self.taken_up_by(&action) {
             self.tables_mut().edits.taken_up.insert(id);
         }
-        let may_keep_results =
-            matches!(action, Action::SetRetention { .. } | Action::SetPublication(_, Some(_)));
         let outcome = self.act(action, changes);
         self.tables_mut().edits.add(subject, fields, request, outcome.clone());
-        if may_keep_results && outcome == Outcome::Done {
-            self.move_retention_mark();
-        }
         outcome
     }
 
@@ -239,7 +254,7 @@ impl Ledger {
     fn is_safe_at_any_age(&self, action: &Action) -> bool {
         match action {
             Action::Abandon(id) | Action::Delete(id) | Action::Fail { job: id, .. } => {
-                !self.tables().edits.taken_up.contains(id)
+                !self.tables().edits.taken_up.contains(id) && !self.is_unconfirmed(*id)
             }
             Action::Open(..) => true,
             _ => self.undoes_nothing(action),
@@ -263,7 +278,7 @@ impl Ledger {
     fn subject<'a>(&'a self, action: &'a Action) -> Option<Subject<'a>> {
         match action {
             Action::DeleteForgotten(_) => None,
-            Action::SetRetention { .. } => Some(Subject::Retention),
+            Action::SetRetention { .. } | Action::Confirm { .. } => Some(Subject::Retention),
             Action::BeginBackup(_) | Action::EndBackup(_) => Some(Subject::Backup),
             Action::SetProject(..) => Some(Subject::Project),
             Action::SetQuota { owner, .. } => Some(Subject::Quota(owner)),
@@ -322,6 +337,7 @@ impl Ledger {
                 Err(refusal) => return Outcome::Refused(refusal),
             },
             Action::DeleteForgotten(id) => return self.delete_forgotten(id),
+            Action::Confirm { delete_older } => return self.confirm(delete_older),
             Action::BeginBackup(backup) => return self.begin_backup(backup),
             Action::EndBackup(id) => Command::EndBackup(id),
             Action::Admin(admin) => Command::Admin(admin),

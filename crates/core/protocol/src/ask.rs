@@ -78,8 +78,6 @@ pub enum Ask {
     Roster,
     /// Notaries only: the backup with this id began before this one had copied its stores into the bucket, so end it.
     SpoiledBackup(u64),
-    /// Notaries only, to every coordinator: the latest mark that this one's store has kept. The ledger may have forgotten it.
-    RetentionMark(Option<RetentionMark>),
 }
 
 /// Something that a notary wants operators and submitters to see. Nothing in the ledger rests on it.
@@ -169,20 +167,6 @@ pub enum Reply {
         /// How often the store has been moved to another place.
         store_moves: u32,
     },
-    /// The ledger's latest mark. If it had forgotten the notary's, it has recorded that by now.
-    RetentionMark(Option<RetentionMark>),
-}
-
-/// Names a change to the retention period, or a publication. Notaries store the latest, because a restore can make the ledger
-/// forget it. Later ones are greater.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RetentionMark {
-    /// How often the ledger had found that it had gone back in time.
-    pub setbacks: u64,
-    /// How many edits it had made, with this one.
-    pub edits: u64,
-    /// Their hash, which tells two histories of one length apart.
-    pub edit_mark: u64,
 }
 
 /// The ledger's record that a job is finalized. Notaries store it, because a restore can make the ledger forget.

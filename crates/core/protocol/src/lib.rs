@@ -25,7 +25,7 @@ mod version;
 pub use answer::{Answer, Commitment, Finding, INLINE_PIECES_MAX, TableAck, TableLocation, manifest};
 pub use ask::{
     Access, Ask, ClientCapability, Credit, EarlyMapper, Fate, Finalization, OpenBackup, PersistedOutput,
-    Reply, RetentionMark, Standing, StorageAck, StorageState, Trouble,
+    Reply, Standing, StorageAck, StorageState, Trouble,
 };
 pub use assignment::{
     Assignment, AttemptId, AttemptKind, FetchCapability, Grant, PlanId, Source, spot_check_pieces,

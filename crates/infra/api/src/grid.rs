@@ -69,7 +69,7 @@ pub struct ClusterStatus {
     /// The backup that is under way, as far as this coordinator has heard.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backup: Option<crate::Backup>,
-    /// Whether the retention period is [paused](crate::Retention::paused), as far as this coordinator has heard.
+    /// Whether the expiry of results and uploads is [paused](crate::Retention::paused), as far as this coordinator has heard.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub retention_paused: bool,
     /// Some of the jobs of which notaries have files, though the ledger has forgotten them in a restore. An operator frees one

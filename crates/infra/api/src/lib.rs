@@ -51,7 +51,9 @@ pub use status::{
     Activity, JobInput, JobProgress, JobStatus, MissingProgram, Phase, StageActivity, StageStatus,
     StatusQuery, numeric_params,
 };
-pub use storage::{Backup, BackupId, NewQuota, NewRetention, Quota, QuotaUsage, Retention};
+pub use storage::{
+    Backup, BackupId, LedgerConfirmation, NewQuota, NewRetention, Quota, QuotaUsage, Retention,
+};
 pub use upload::{
     Acknowledged, Admission, AnnouncedSource, Closing, EarlyWork, Extension, FileList, NewUpload,
     STILL_CONFIRMING, SourceParts, Submission, Upload, UploadSources, UploadedSource,

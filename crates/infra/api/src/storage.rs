@@ -51,9 +51,17 @@ pub struct QuotaUsage {
 pub struct Retention {
     /// Counted from a job's finalization. Null keeps results until somebody deletes them.
     pub seconds: Option<u64>,
-    /// After a restore nothing expires until the period is set again, since the grid may have forgotten a later one.
+    /// After a cold start nothing expires until an operator confirms the ledger, at `/v1/cluster/confirm`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub paused: bool,
+}
+
+/// An operator's word, after a cold start, that results and uploads may expire again.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LedgerConfirmation {
+    /// Go ahead even if some results are past the retention period, and delete them.
+    #[serde(default)]
+    pub delete_older: bool,
 }
 
 /// A new retention period.

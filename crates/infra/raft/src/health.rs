@@ -21,13 +21,6 @@ pub struct Leader {
     pub term: u64,
 }
 
-impl Leader {
-    /// Rises whenever the log may have gone back in time. See [`epoch`](crate::recovery::epoch).
-    pub fn epoch(self) -> u64 {
-        crate::recovery::epoch(self.term)
-    }
-}
-
 /// Whether a member can serve, and if not, why not. Its `Display` is written for operators.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -12,6 +12,10 @@ const TERMS_MAX: usize = 4096;
 /// The low bits of a term count elections, and the rest are its [`epoch`].
 const EPOCH_SHIFT: u32 = 48;
 
+/// A cold start skips at least this many terms, and nothing else does. So the log itself shows every member, for good, where
+/// the cluster [started cold](History::cold_start).
+pub(crate) const COLD_SKIP_MIN: u64 = 1 << 30;
+
 /// A term's epoch, which rises whenever the cluster goes on without knowing that it has every commit: after most disks
 /// were restored, or lost and given up.
 pub fn epoch(term: u64) -> u64 {
@@ -50,6 +54,14 @@ impl History {
     /// The terms that have written entries, oldest first.
     pub fn terms(&self) -> impl Iterator<Item = u64> {
         self.firsts.iter().map(|first| first.term)
+    }
+
+    /// The first term after the latest cold start, or 0 if there has been none but the one that founded the cluster.
+    pub fn cold_start(&self) -> u64 {
+        let is_cold = |pair: &&[LogPosition]| {
+            pair[0].term > 0 && pair[1].term.saturating_sub(pair[0].term) >= COLD_SKIP_MIN
+        };
+        self.firsts.windows(2).rfind(is_cold).map_or(0, |pair| pair[1].term)
     }
 
     /// Adds the next entry. If it is not the next, all that came before it is unknown.

@@ -77,9 +77,9 @@ pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + 
     /// since every member replays every command.
     fn apply(&mut self, command: Self::Command, changes: &mut Vec<Self::Change>) -> Self::Outcome;
 
-    /// A command that must be applied before any other that this member proposes. It is logged in front of each batch
-    /// for as long as this member's machine names it, so applying it again must be harmless.
-    fn preamble(&self) -> Option<Self::Command> {
-        None
+    /// The commands that must be applied before any other, given the log's latest [cold start](Replica::cold_start). The leader
+    /// logs them in front of each batch for as long as its machine names them, so applying them again must be harmless.
+    fn preamble(&self, _cold_start: u64) -> Vec<Self::Command> {
+        Vec::new()
     }
 }

@@ -75,6 +75,11 @@ pub fn may_have_forgotten(reports: &[MemberReport]) -> bool {
     Voters::newest(reports).sets().any(|set| (set - intact).len() >= majority(set.len()))
 }
 
+/// Whether none of these members has stayed up since it last took part. Every disk may then be a snapshot, and nothing shows it.
+pub fn is_cold_start(reports: &[MemberReport]) -> bool {
+    reports.iter().all(|report| report.trust != DiskTrust::Proven)
+}
+
 /// The members that recovery is waiting for: the absent voters, or if there are none, all who might have become voters.
 pub fn absent(reports: &[MemberReport]) -> Vec<MemberId> {
     let voters = Voters::newest(reports).any() & missing(reports);

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::{
     StateMachine,
     health::FORKED,
-    history::in_next_epoch,
+    history::{COLD_SKIP_MIN, in_next_epoch},
     link::CALL_TIMEOUT,
     node::{LEADER_SILENCE_MAX, NOBODY, RaftNode},
     recovery::{
@@ -31,6 +31,8 @@ const ADMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// an absent member may have seen the next term already, with other entries. A random term is almost surely a new one,
 /// so that member will notice the fork and stop. An epoch has room for over 100,000 such skips.
 const TERMS_SKIPPED_MAX: u64 = 1 << 32;
+/// The same if a member has stayed up. Many such campaigns must fail in a row before their skips look like a cold start.
+const WARM_SKIP_MAX: u64 = COLD_SKIP_MIN / 64;
 
 impl<M: StateMachine> RaftNode<M> {
     pub async fn rejoin(&self) {
@@ -164,7 +166,12 @@ impl<M: StateMachine> RaftNode<M> {
             tracing::warn!("most disks are restored, lost or absent, so the log may have gone back in time");
             quorum.term = in_next_epoch(quorum.term);
         }
-        quorum.term = quorum.term.saturating_add(rand::random_range(0..TERMS_SKIPPED_MAX));
+        let skips = if recovery::is_cold_start(&promises) {
+            COLD_SKIP_MIN..TERMS_SKIPPED_MAX
+        } else {
+            0..WARM_SKIP_MAX
+        };
+        quorum.term = quorum.term.saturating_add(rand::random_range(skips));
         let (term, present, new_voters) = (quorum.term, quorum.present.len(), quorum.new_voters);
         if self.with_recovery(|recovery| recovery.campaign(quorum)) {
             tracing::info!(

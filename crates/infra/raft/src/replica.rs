@@ -150,9 +150,7 @@ impl<M: StateMachine> Replica<M> {
         if commands.is_empty() {
             return Ok(Vec::new());
         }
-        let preamble = self.peek(M::preamble);
-        let skipped = usize::from(preamble.is_some());
-        let commands = EncodedBatch(preamble.into_iter().chain(commands).map(|it| encode(&it)).collect());
+        let commands = EncodedBatch(commands.into_iter().map(|it| encode(&it)).collect());
         if commands.bytes() > ENTRY_BYTES_MAX {
             return Err(ProposeError::TooLarge);
         }
@@ -167,7 +165,6 @@ impl<M: StateMachine> Replica<M> {
         outcomes
             .0
             .iter()
-            .skip(skipped)
             .map(|outcome| postcard::from_bytes(outcome).map_err(|_| ProposeError::Unknown))
             .collect()
     }
@@ -208,9 +205,10 @@ impl<M: StateMachine> Replica<M> {
         self.node.leader.subscribe()
     }
 
-    /// The epoch of the last entry that this member has applied.
-    pub fn applied_epoch(&self) -> u64 {
-        self.node.with_applied(|history| history.last().map_or(0, |last| epoch(last.term)))
+    /// The first term after the latest [cold start](crate::recovery::is_cold_start) or new [`epoch`] that this member has applied,
+    /// or 0 if there is none. The log may have gone back in time there.
+    pub fn cold_start(&self) -> u64 {
+        self.node.with_applied(|history| history.cold_start())
     }
 
     /// The terms before `term` whose work it goes on with: those in this member's log since that last went back in time.

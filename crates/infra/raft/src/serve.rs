@@ -21,7 +21,7 @@ use crate::{
     StateMachine,
     node::RaftNode,
     recovery::{History, RecoveryState, RecoveryToken, VoteHandling, Voters},
-    types::{EncodedBatch, Types, position},
+    types::{EncodedBatch, Types, encode, position},
     wire::{ENTRY_BYTES_MAX, MESSAGE_BYTES, Reply, Request, SnapshotChunk},
 };
 
@@ -144,8 +144,12 @@ impl<M: StateMachine> RaftNode<M> {
         if self.require_active().is_none() {
             return Reply::Refused;
         }
-        match self.raft.client_write(batch).await {
-            Ok(response) => Reply::Outcomes(response.data),
+        let cold_start = self.with_applied(History::cold_start);
+        let mut commands = Vec::from_iter(self.published.machine().preamble(cold_start).iter().map(encode));
+        let skipped = commands.len();
+        commands.extend(batch.0);
+        match self.raft.client_write(EncodedBatch(commands)).await {
+            Ok(mut response) => Reply::Outcomes(EncodedBatch(response.data.0.split_off(skipped))),
             Err(RaftError::APIError(ClientWriteError::ForwardToLeader(_))) => Reply::Refused,
             Err(_) => Reply::Failed,
         }

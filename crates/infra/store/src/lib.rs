@@ -46,7 +46,6 @@ mod presence;
 mod quorum;
 mod repair;
 mod result_room;
-mod retention_mark;
 mod routes;
 mod self_check;
 mod store;

@@ -218,6 +218,11 @@ impl Client {
         self.post_edit("/v1/retention", &retention).await
     }
 
+    /// Lets results and uploads expire again after a cold start.
+    pub async fn confirm_ledger(&self, delete_older: bool) -> Result<(), Error> {
+        self.post_edit("/v1/cluster/confirm", &assay_api::LedgerConfirmation { delete_older }).await
+    }
+
     /// The backup that is under way.
     pub async fn backup(&self) -> Result<Option<assay_api::Backup>, Error> {
         self.get("/v1/backup").await

@@ -177,7 +177,7 @@ async fn answer(
             health if health.is_ready() => Standing::Ready,
             _ => Standing::Unsure,
         }),
-        (Requester::Notary(_), Ask::Roster | Ask::RetentionMark(_)) if !replica.health().is_ready() => {
+        (Requester::Notary(_), Ask::Roster) if !replica.health().is_ready() => {
             return Err(Unavailable::CatchingUp);
         }
         (Requester::Notary(_), Ask::Roster) => match crate::rotation::current_roster(shared) {
@@ -187,20 +187,6 @@ async fn answer(
             },
             Err(problem) => Reply::Unavailable(problem.message),
         },
-        // A coordinator that only lags proposes in vain, since the ledger decides.
-        (Requester::Notary(notary), Ask::RetentionMark(theirs)) => {
-            if let Some(mark) = theirs.filter(|&mark| replica.peek(|ledger| ledger.has_forgotten(mark))) {
-                match replica.propose(Command::Forgot(mark, rand::random())).await {
-                    Ok(Outcome::Done) => {
-                        tracing::warn!(%notary, "the store shows that the ledger was restored")
-                    }
-                    Ok(_) => {}
-                    Err(why) => return Ok(Reply::Unavailable(why.to_string())),
-                }
-            }
-            shared.witnesses.note(notary);
-            Reply::RetentionMark(replica.peek(|ledger| ledger.retention_mark()))
-        }
         (Requester::Notary(_), Ask::Note(trouble)) => {
             shared.notary_alerts.note(trouble);
             Reply::Noted

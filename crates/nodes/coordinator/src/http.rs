@@ -8,6 +8,7 @@ mod admin;
 mod auth;
 mod backup;
 mod bodies;
+mod cold_start;
 mod dashboard;
 mod explain;
 mod grid;
@@ -145,6 +146,7 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(activation::activate))
         .routes(routes!(backup::backup, backup::begin_backup))
         .routes(routes!(backup::end_backup))
+        .routes(routes!(cold_start::confirm))
         .routes(routes!(volunteers::project, volunteers::set_project))
         .routes(routes!(volunteers::requests))
         .routes(routes!(volunteers::approve))

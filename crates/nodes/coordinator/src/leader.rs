@@ -69,7 +69,7 @@ async fn lead_when_elected(shared: &Arc<Shared>, inbox: &LeaderInbox) {
                     return tracing::error!(%lagged, "the scheduler cannot keep up, so another node should lead");
                 }
             }
-            () = keep_time(shared, elected.epoch()) => {}
+            () = keep_time(shared) => {}
             () = acme::keep_renewed(shared) => {}
         }
         tracing::info!(term = elected.term, "no longer leading");
@@ -77,14 +77,13 @@ async fn lead_when_elected(shared: &Arc<Shared>, inbox: &LeaderInbox) {
 }
 
 /// Moves the ledger's clock on, by which results and uploads expire. It never looks at the date.
-async fn keep_time(shared: &Shared, epoch: u64) {
-    while shared.replica.peek(|ledger| ledger.epoch()) < epoch {
-        if shared.replica.propose(Command::WentBack(epoch, rand::random())).await.is_err() {
+async fn keep_time(shared: &Shared) {
+    // Any command would have a cold start recorded. An idle grid should not have to wait for one.
+    while let Some(command) = shared.replica.peek(|it| it.unrecorded_cold_start(shared.replica.cold_start()))
+    {
+        if shared.replica.propose(command).await.is_err() {
             tokio::time::sleep(CLOCK_POLL).await;
         }
-    }
-    while !shared.witnesses.have_spoken(shared.config.roster.notaries.len(), Instant::now()) {
-        tokio::time::sleep(CLOCK_POLL).await;
     }
     let clock = || shared.replica.peek(|ledger| ledger.clock());
     let (mut from, mut read_at) = (clock(), Instant::now());

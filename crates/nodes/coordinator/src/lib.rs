@@ -41,7 +41,6 @@ mod threads;
 #[cfg(feature = "lab")]
 mod weakening;
 mod website;
-mod witnesses;
 
 use std::{sync::Arc, time::Duration};
 
@@ -112,7 +111,6 @@ impl Coordinator {
             view,
             metrics,
             notary_alerts: Default::default(),
-            witnesses: Default::default(),
             input_questions: Default::default(),
         });
 

@@ -107,7 +107,7 @@ fn node_figures(shared: &Shared) -> [Figure; 12] {
     ]
 }
 
-fn ledger_figures(shared: &Shared, bytes: u64) -> [Figure; 7] {
+fn ledger_figures(shared: &Shared, bytes: u64) -> [Figure; 8] {
     let ledger = shared.replica.peek(Clone::clone);
     let expiry = ledger.acme().certificate.as_ref().map_or(0, |certificate| certificate.not_after);
     let progress = || ledger.running_jobs().filter(|job| !job.is_open()).map(|job| job.progress);
@@ -125,6 +125,11 @@ fn ledger_figures(shared: &Shared, bytes: u64) -> [Figure; 7] {
             "website_certificate_expiry_timestamp_seconds",
             "When the public page's certificate expires, or 0 if it has none",
             expiry,
+        ),
+        (
+            "awaits_confirmation",
+            "Whether nothing expires, since the grid has started cold",
+            ledger.awaits_confirmation().into(),
         ),
         ("convictions", "Convictions ever made", ledger.convictions().len() as u64),
     ]

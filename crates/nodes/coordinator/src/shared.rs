@@ -23,7 +23,6 @@ use crate::{
     metrics::Metrics,
     newest_roster::{NewestRoster, Survey},
     notary_alerts::NotaryAlerts,
-    witnesses::Witnesses,
 };
 
 /// By this time after a change, nobody still looks at the ledger from before it.
@@ -43,7 +42,6 @@ pub(crate) struct Shared {
     pub view: watch::Sender<Arc<View>>,
     pub metrics: Metrics,
     pub notary_alerts: NotaryAlerts,
-    pub witnesses: Witnesses,
     pub input_questions: crate::input_questions::InputQuestions,
 }
 
@@ -104,8 +102,8 @@ impl StateMachine for Replicated {
         outcome
     }
 
-    fn preamble(&self) -> Option<Command> {
-        self.0.overdue_migration()
+    fn preamble(&self, cold_start: u64) -> Vec<Command> {
+        self.0.overdue_migration().into_iter().chain(self.0.unrecorded_cold_start(cold_start)).collect()
     }
 }
 

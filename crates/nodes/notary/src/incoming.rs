@@ -169,7 +169,8 @@ fn empty(own: &Path) -> anyhow::Result<()> {
         fs::remove_dir_all(job)?;
     }
     fs::remove_file(own.join(MOVES)).ok();
-    fs::remove_file(own.join(Store::RETENTION_FILE)).ok();
+    // Format 3 kept this file.
+    fs::remove_file(own.join("RETENTION")).ok();
     fs::remove_file(own.join(stamp::FILE_NAME))?;
     // Only a plain folder goes.
     fs::remove_dir(own).ok();

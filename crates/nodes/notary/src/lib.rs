@@ -37,7 +37,6 @@ mod tables;
 mod tallies;
 mod tally_groups;
 mod tally_keys;
-mod witness;
 
 pub use config::{Config, TallySecret};
 pub use node::NotaryNode;

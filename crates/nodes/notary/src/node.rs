@@ -104,7 +104,6 @@ impl NotaryNode {
                 kept.caches.keep_sweeping(),
                 kept.signing_keys.follow(&kept.asker, own_roster, note_moves),
                 kept.keep_store_migrated(),
-                kept.keep_witnessing(),
                 kept.keep_marking(refilling, catching_up),
                 kept.revoked_tokens.follow(&kept.asker),
                 kept.keep_looking_for_a_split(),

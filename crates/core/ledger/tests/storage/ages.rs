@@ -7,14 +7,14 @@ use assay_ledger::FinishedSource;
 use super::*;
 
 impl Grid {
-    fn let_pass(&mut self, seconds: u64) {
+    pub(super) fn let_pass(&mut self, seconds: u64) {
         // What has just happened begins to age at the first tick.
         for elapsed in [0, seconds].map(Duration::from_secs) {
             assert_eq!(self.apply(Command::Tick { from: self.ledger.clock(), elapsed }), Outcome::Done);
         }
     }
 
-    fn keep_results(&mut self, seconds: u64) -> Outcome {
+    pub(super) fn keep_results(&mut self, seconds: u64) -> Outcome {
         self.order(Action::SetRetention { seconds: Some(seconds), delete_older: false })
     }
 }
@@ -88,42 +88,5 @@ fn a_ledger_of_format_2_may_be_a_backup_so_nothing_expires_until_the_period_is_s
     grid.apply(Command::SetRetention(Some(Retention { seconds: 30 * DAY, clock: 1023 * DAY })));
     grid.apply(grid.ledger.overdue_migration().unwrap());
     grid.let_pass(8 * DAY);
-    assert!(grid.has_result(1) && grid.ledger.is_retention_paused());
-}
-
-#[test]
-fn a_forgotten_change_pauses_retention_once_however_many_edits_have_come_since() {
-    for edits_since in 0..3 {
-        let mut grid = Grid::new();
-        grid.run(1, 0);
-        grid.keep_results(DAY);
-        let snapshot = grid.ledger.clone();
-        grid.keep_results(90 * DAY);
-        let mark = grid.ledger.retention_mark().unwrap();
-        grid.ledger = snapshot.clone();
-        (0..edits_since).for_each(|_| _ = grid.keep_results(DAY));
-        assert_eq!(grid.apply(Command::Forgot(mark, 7)), Outcome::Done);
-        grid.let_pass(2 * DAY);
-        assert!(grid.has_result(1) && grid.ledger.is_retention_paused());
-
-        grid.keep_results(30 * DAY);
-        assert_eq!(grid.apply(Command::Forgot(mark, 8)), Outcome::Stale, "a late notary tells no news");
-        let later = grid.ledger.retention_mark().unwrap();
-        assert!(later > mark && snapshot.has_forgotten(later) && !grid.ledger.is_retention_paused());
-    }
-}
-
-#[test]
-fn a_mark_that_is_only_old_or_from_before_a_noticed_restore_pauses_nothing() {
-    let mut grid = Grid::new();
-    grid.keep_results(DAY);
-    let (old, backup) = (grid.ledger.retention_mark().unwrap(), grid.ledger.clone());
-    for _ in 0..assay_ledger::EDITS_KEPT_MAX + 2 {
-        assert!(!grid.ledger.has_forgotten(old));
-        grid.keep_results(DAY);
-    }
-    let lost = grid.ledger.retention_mark().unwrap();
-    grid.ledger = backup;
-    grid.apply(Command::WentBack(1, 7));
-    assert!(!grid.ledger.has_forgotten(lost));
+    assert!(grid.has_result(1));
 }

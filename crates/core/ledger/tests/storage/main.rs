@@ -2,6 +2,7 @@
 
 mod ages;
 mod ancestry;
+mod cold_starts;
 mod loads;
 mod orders;
 mod statuses;

@@ -4,7 +4,10 @@ use super::{
     harness::{Cluster, values, wait},
     history::assert_stays_out,
 };
-use crate::{ForceError, Leader, MemberHealth, recovery::MemberId};
+use crate::{
+    ForceError, Leader, MemberHealth,
+    recovery::{MemberId, epoch},
+};
 
 async fn leader(cluster: &Cluster) -> Leader {
     cluster.at(cluster.settle(0..3).await).leader().borrow().unwrap()
@@ -37,7 +40,7 @@ async fn a_new_cluster_says_whom_it_waits_for_and_begins_with_the_last() {
     assert_eq!(cluster.at(0).health(), MemberHealth::Founding { absent: vec![2] });
     assert_eq!(cluster.at(0).force_recovery(&[]).await, Err(ForceError::LostDisks { lost: vec![0, 1] }));
     cluster.start([2]).await;
-    assert_eq!(leader(&cluster).await.epoch(), 0);
+    assert_eq!(epoch(leader(&cluster).await.term), 0);
 }
 
 /// With 1,024 terms to choose from, 120 restores all differ one time in 1,400. Now two are alike one time in 600,000.
@@ -58,12 +61,12 @@ async fn no_two_restores_of_the_same_backups_look_alike() {
 #[tokio::test(start_paused = true)]
 async fn only_the_restore_of_a_majority_begins_an_epoch() {
     let cluster: Cluster = Cluster::ready(3).await;
-    for (restored, epoch) in [(0, 0), (1, 0), (2, 1), (0, 1), (3, 2)] {
+    for (restored, expected) in [(0, 0), (1, 0), (2, 1), (0, 1), (3, 2)] {
         wait(1).await;
         cluster.stop(0..3).await;
         (0..restored).for_each(|id| cluster.restore(id, &cluster.back_up(id)));
         cluster.start(0..3).await;
-        assert_eq!(leader(&cluster).await.epoch(), epoch, "{restored} were restored");
+        assert_eq!(epoch(leader(&cluster).await.term), expected, "{restored} were restored");
     }
 }
 
@@ -123,6 +126,31 @@ async fn a_force_among_intact_disks_drops_what_was_never_committed() {
     cluster.at(a).force_recovery(&[]).await.unwrap();
     cluster.settle([a, b]).await;
     cluster.start([old]).await;
-    assert_eq!(leader(&cluster).await.epoch(), 0);
+    assert_eq!(epoch(leader(&cluster).await.term), 0);
     assert_eq!(cluster.at(old).read(values).await, Ok(vec![]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_member_sees_a_cold_start_once_all_have_been_down_and_not_before() {
+    let cluster: Cluster = Cluster::ready(3).await;
+    let cold_starts = || [0, 1, 2].map(|id| cluster.at(id).cold_start());
+    for down in [0..1, 1..2, 2..3, 0..2] {
+        cluster.stop(down.clone()).await;
+        wait(5).await;
+        cluster.start(down).await;
+        cluster.settle(0..3).await;
+    }
+    assert_eq!(cold_starts(), [0; 3]);
+    for _ in 0..2 {
+        cluster.stop(0..3).await;
+        cluster.start(0..3).await;
+        let term = leader(&cluster).await.term;
+        assert_eq!(cold_starts(), [term; 3]);
+    }
+    let before = cold_starts();
+    cluster.stop([0]).await;
+    cluster.wipe(0);
+    cluster.start([0]).await;
+    cluster.settle(0..3).await;
+    assert_eq!(cold_starts(), before);
 }

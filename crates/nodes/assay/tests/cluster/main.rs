@@ -24,6 +24,7 @@ mod checksums;
 mod client;
 #[cfg(target_os = "linux")]
 mod clocks;
+mod cold_starts;
 mod commands;
 mod coordinators;
 mod dashboard;

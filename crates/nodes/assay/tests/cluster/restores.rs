@@ -1,24 +1,18 @@
 //! A ledger that has gone back in time, beside a store that has not, costs no result.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs,
-    process::Command,
-    time::Duration,
-};
+use std::{collections::BTreeSet, fs, process::Command, time::Duration};
 
 use assay_dataflow::JobId;
 use assay_lab::{
     Cluster, Role, RunToEnd,
     waiting::{block_on, until},
 };
-use assay_store::{Key, Kind, Store, inventory};
+use assay_store::{Key, Kind, inventory};
 
 use crate::{Reads, cluster, fetch};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 const COORDINATOR: &str = "coordinator-0";
-const NOTARY: &str = "notary-0";
 
 /// The job's objects, on each notary.
 fn stored(cluster: &Cluster, job: JobId) -> Vec<BTreeSet<Key>> {
@@ -26,7 +20,7 @@ fn stored(cluster: &Cluster, job: JobId) -> Vec<BTreeSet<Key>> {
     disks.map(|keys| keys.into_iter().filter(|key| key.job == job).collect()).collect()
 }
 
-fn await_erasure(cluster: &Cluster, job: JobId) {
+pub(crate) fn await_erasure(cluster: &Cluster, job: JobId) {
     let folders: Vec<_> =
         cluster.nodes(Role::Notary).map(|notary| notary.dir.join("store").join(job.to_string())).collect();
     until("the job to be erased", TIMEOUT, || Ok(folders.iter().all(|it| !it.exists()).then_some(())))
@@ -147,7 +141,7 @@ fn nothing_is_erased_while_a_coordinator_stays_out() {
 }
 
 #[test]
-fn after_a_restore_nothing_expires_until_the_period_is_set_again() {
+fn after_a_restore_nothing_expires_until_the_ledger_is_confirmed() {
     let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
     let run = |cluster: &Cluster, words: &str| cluster.command(words.split(' ')).succeed().unwrap();
     run(&cluster, "retention set 1s");
@@ -155,8 +149,8 @@ fn after_a_restore_nothing_expires_until_the_period_is_set_again() {
     cluster.kill(COORDINATOR);
     Command::new("cp").arg("-a").arg(&ledger).arg(&copy).succeed().unwrap();
     cluster.restart(COORDINATOR).and_then(|()| cluster.await_trusted()).unwrap();
-    assert!(!run(&cluster, "retention show").contains("No result expires"));
-    run(&cluster, "retention off");
+    run(&cluster, "cluster confirm");
+    assert!(!run(&cluster, "retention off").contains("No result expires"));
 
     cluster.destroy(COORDINATOR).unwrap();
     fs::rename(copy, ledger).unwrap();
@@ -166,7 +160,8 @@ fn after_a_restore_nothing_expires_until_the_period_is_set_again() {
     std::thread::sleep(Duration::from_secs(4));
     fetch(&cluster, job);
     assert!(run(&cluster, "cluster status").contains("No result expires"));
-    assert!(!run(&cluster, "retention set 1s --delete-older").contains("No result expires"));
+    run(&cluster, "cluster confirm --delete-older");
+    assert!(!run(&cluster, "cluster status").contains("No result expires"));
     await_erasure(&cluster, job);
 }
 
@@ -187,141 +182,4 @@ fn a_new_disk_waits_for_a_dead_notary_however_often_it_restarts() {
         until("the notary to say why it waits", TIMEOUT, waits).unwrap();
         cluster.kill("notary-0");
     }
-}
-
-/// Starts the notary, and stops the whole grid once the store has the ledger's latest change to what expires.
-fn stop_once_witnessed(cluster: &mut Cluster) {
-    let mark = cluster.node(NOTARY).unwrap().dir.join("store").join(Store::RETENTION_FILE);
-    cluster.restart(NOTARY).unwrap();
-    until("the store's mark", TIMEOUT, || Ok(mark.exists().then_some(()))).unwrap();
-    [NOTARY, COORDINATOR].into_iter().for_each(|node| cluster.kill(node));
-}
-
-fn start_coordinator(cluster: &mut Cluster, job: JobId) {
-    cluster.restart(COORDINATOR).unwrap();
-    until("the ledger to answer", TIMEOUT, || Ok(cluster.status(job).ok())).unwrap();
-}
-
-/// Returns a stopped grid whose `nodes` have gone back to when a result was about to expire, and before `reprieve` saved it.
-/// Files that are overwritten in place look like a snapshot's.
-fn snapshot_from_before(reprieve: &str, nodes: &[&str], reads: &Reads) -> (Cluster, JobId) {
-    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
-    let run = |cluster: &Cluster, words: &str| cluster.command(words.split(' ')).succeed().unwrap();
-    let job = reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 4")).id;
-    ["worker-0", NOTARY, COORDINATOR].into_iter().for_each(|node| cluster.kill(node));
-    start_coordinator(&mut cluster, job);
-    run(&cluster, "retention set 1s --delete-older");
-    cluster.kill(COORDINATOR);
-    let dirs: Vec<_> = nodes.iter().map(|node| cluster.node(node).unwrap().dir.clone()).collect();
-    let files = || dirs.iter().flat_map(|dir| crate::files_in(dir));
-    let snapshot: BTreeMap<_, _> = files().map(|file| (file.clone(), fs::read(file).unwrap())).collect();
-
-    start_coordinator(&mut cluster, job);
-    run(&cluster, &reprieve.replace("JOB", &job.to_string()));
-    stop_once_witnessed(&mut cluster);
-    files().filter(|file| !snapshot.contains_key(file)).for_each(|file| fs::remove_file(file).unwrap());
-    for (file, bytes) in snapshot {
-        fs::create_dir_all(file.parent().unwrap()).and_then(|()| fs::write(file, bytes)).unwrap();
-    }
-    (cluster, job)
-}
-
-/// Waits until the result has expired, or the grid says that none will.
-fn does_expire(cluster: &Cluster, job: JobId) -> bool {
-    let outcome = || {
-        let is_paused = block_on(cluster.client().retention())?.paused;
-        let is_deleted = cluster.status(job)?.deleted;
-        Ok((is_paused || is_deleted).then_some(is_deleted))
-    };
-    until("the deletion, or the pause", TIMEOUT, outcome).unwrap()
-}
-
-#[test]
-fn a_store_that_was_not_taken_back_stops_expiry_after_a_restore_of_the_ledgers_whole_disk() {
-    let reads = Reads::new("100K", 1);
-    for reprieve in ["retention off", "job publish JOB --title Kept"] {
-        let (mut cluster, job) = snapshot_from_before(reprieve, &[COORDINATOR], &reads);
-        start_coordinator(&mut cluster, job);
-        // The witness comes late.
-        std::thread::sleep(Duration::from_secs(3));
-        cluster.restart(NOTARY).and_then(|()| cluster.await_trusted()).unwrap();
-        assert!(!does_expire(&cluster, job), "the forgotten period was applied");
-        fetch(&cluster, job);
-        cluster.command(["retention", "set", "1s", "--delete-older"]).succeed().unwrap();
-        await_erasure(&cluster, job);
-    }
-}
-
-#[test]
-fn results_go_on_expiring_after_a_power_cut() {
-    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("100K", 1));
-    cluster.kill(NOTARY);
-    cluster.command(["retention", "set", "1s"]).succeed().unwrap();
-    stop_once_witnessed(&mut cluster);
-    [NOTARY, COORDINATOR].into_iter().for_each(|node| cluster.restart(node).unwrap());
-    cluster.await_trusted().unwrap();
-    assert!(does_expire(&cluster, reads.submit(&cluster, "--mappers 4")));
-}
-
-/// Expected to fail: see journal/bugs/restore-applies-old-retention.md. The test above demands the opposite of such disks.
-#[test]
-#[should_panic(expected = "the forgotten period was applied")]
-fn after_a_restore_of_every_whole_disk_nothing_expires_by_a_period_that_was_ended_since() {
-    let (mut cluster, job) =
-        snapshot_from_before("retention off", &[COORDINATOR, NOTARY], &Reads::new("100K", 1));
-    cluster.restart(NOTARY).unwrap();
-    start_coordinator(&mut cluster, job);
-    assert!(!does_expire(&cluster, job), "the forgotten period was applied");
-}
-
-/// Expected to fail: see journal/bugs/restore-applies-old-retention.md. The notary is paused so that it is sure to miss the change, as
-/// it would by chance if the coordinator died within a second.
-#[test]
-#[should_panic(expected = "the forgotten period was applied")]
-fn after_a_restore_of_a_whole_disk_nothing_expires_by_a_period_that_was_ended_since() {
-    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
-    let run = |cluster: &Cluster, words: &str| cluster.command(words.split(' ')).succeed().unwrap();
-    run(&cluster, "retention set 1s");
-    cluster.kill(COORDINATOR);
-    let files = crate::files_in(&cluster.node(COORDINATOR).unwrap().dir).into_iter();
-    let snapshot: Vec<_> = files.map(|file| (fs::read(&file).unwrap(), file)).collect();
-    cluster.restart(COORDINATOR).and_then(|()| cluster.await_trusted()).unwrap();
-    cluster.pause(NOTARY).unwrap();
-    run(&cluster, "retention off");
-
-    cluster.kill(COORDINATOR);
-    cluster.resume(NOTARY).unwrap();
-    snapshot.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
-    cluster.restart(COORDINATOR).and_then(|()| cluster.await_trusted()).unwrap();
-    let job = Reads::new("100K", 1).submit(&cluster, "--mappers 4");
-    assert!(!does_expire(&cluster, job), "the forgotten period was applied");
-}
-
-#[test]
-fn a_command_from_before_a_restore_is_refused_although_the_backup_has_all_that_it_had_seen() {
-    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
-    let run = |cluster: &Cluster, words: &str| cluster.command(words.split(' ')).succeed().unwrap();
-    run(&cluster, "retention set 30d");
-    let request = |cluster: &Cluster, method, path: &str| {
-        let url = format!("{}{path}", cluster.roster().coordinators[0].url);
-        reqwest::Client::new().request(method, url).bearer_auth(&cluster.manifest().token)
-    };
-    let edits = request(&cluster, reqwest::Method::GET, "/v1/edits");
-    let edits: assay_api::Edits = block_on(async { edits.send().await?.json().await }).unwrap();
-    let (ledger, copy) = (cluster.node(COORDINATOR).unwrap().dir.clone(), cluster.dir().join("backup"));
-    cluster.kill(COORDINATOR);
-    Command::new("cp").arg("-a").arg(&ledger).arg(&copy).succeed().unwrap();
-    cluster.destroy(COORDINATOR).unwrap();
-    fs::rename(copy, ledger).unwrap();
-    cluster.restart(COORDINATOR).unwrap();
-
-    // It comes as early as it can.
-    let answer = || {
-        let held = request(&cluster, reqwest::Method::POST, "/v1/retention");
-        let held = held.header(assay_api::EDIT_HEADER, format!("{} 7", edits.mark));
-        let sent = block_on(async { held.json(&serde_json::json!({"seconds": 1})).send().await });
-        Ok(sent.ok().map(|reply| reply.status().as_u16()).filter(|&status| status != 503))
-    };
-    assert_eq!(until("an answer", TIMEOUT, answer).unwrap(), 412);
-    assert!(!run(&cluster, "retention set 30d").contains("No result expires"));
 }

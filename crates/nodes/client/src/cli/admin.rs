@@ -34,6 +34,15 @@ pub enum ClusterCommand {
         #[arg(long)]
         abandon: bool,
     },
+    /// Let results and uploads expire again after a cold start
+    ///
+    /// The grid cannot tell a power cut from a restore of its disks. If it was restored, it may have forgotten a longer retention
+    /// period, or that a result was published. Put those right first.
+    Confirm {
+        /// Go ahead even if some results are past the retention period, and delete them
+        #[arg(long)]
+        delete_older: bool,
+    },
     /// List the workers that are online, with their accounts, releases and platforms
     Workers {
         /// Only this account's
@@ -63,6 +72,10 @@ impl ClusterCommand {
             Self::Activate => activate::run(client, output).await,
             Self::BeginBackup => backup::begin(client, output).await,
             Self::EndBackup { abandon } => backup::end(client, abandon, output).await,
+            Self::Confirm { delete_older } => {
+                client.confirm_ledger(delete_older).await?;
+                output.print(&json!({ "confirmed": true }), "The ledger is confirmed, and expiry goes on.")
+            }
             Self::Workers { account } => list_workers(client, account, output).await,
             Self::Recover { lost_disks, .. } => recover(client, &lost_disks, output).await,
         }

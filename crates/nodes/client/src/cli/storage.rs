@@ -156,8 +156,8 @@ fn parse_period(text: &str) -> anyhow::Result<Duration> {
     Ok(humantime::parse_duration(text)?)
 }
 
-pub(super) const RETENTION_PAUSED: &str = "No result expires until you run `assay retention set` again: a restore or a forced \
-    recovery may have forgotten a longer period, or that a result was published. An upgrade from 0.3.0 looks like a restore.";
+pub(super) const RETENTION_PAUSED: &str = "No result expires, and no upload, until you run `assay cluster confirm`: the grid has \
+    started cold. If it was restored, first set the retention period and publish results again, as they were since the backup.";
 
 const DAY_S: u64 = 24 * 3600;
 

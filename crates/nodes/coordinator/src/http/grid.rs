@@ -80,7 +80,7 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluste
         format,
         store: None,
         backup: shared.replica.peek(|ledger| super::backup::describe(ledger, roster)),
-        retention_paused: shared.replica.peek(|ledger| ledger.is_retention_paused()),
+        retention_paused: shared.replica.peek(|ledger| ledger.awaits_confirmation()),
         forgotten_jobs: shared.replica.peek(|ledger| shared.notary_alerts.forgotten_jobs(ledger)),
     }))
 }

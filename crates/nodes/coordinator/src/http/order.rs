@@ -3,7 +3,7 @@
 use assay_api::{Cause, EDIT_HEADER, EditTag, Edits, Problem};
 use assay_commitment::Hash;
 use assay_dataflow::JobId;
-use assay_ledger::{Action, Command, Ledger, Order, Outcome, Refusal};
+use assay_ledger::{Action, Command, Order, Outcome, Refusal};
 use axum::{Json, extract::State, http::HeaderMap};
 
 use super::{
@@ -18,16 +18,11 @@ use crate::{rotation, shared::Shared};
 /// Get the mark of the changes so far, for the header that keeps a change from taking effect late.
 #[utoipa::path(get, path = "/v1/edits", tag = "jobs", responses((status = OK, body = Edits)))]
 pub async fn edits(State(shared): Api, Reader(ledger): Reader) -> JsonReply<Edits> {
-    check_knows_epoch(&shared, &ledger)?;
-    Ok(Json(Edits { mark: ledger.edit_mark() }))
-}
-
-/// The leader records a restore just after its election. Until then the ledger would honour the marks from before it.
-fn check_knows_epoch(shared: &Shared, ledger: &Ledger) -> Result<(), Problem> {
-    if ledger.epoch() < shared.replica.applied_epoch() {
-        return Err(Cause::Unavailable.because("the grid has just been restored; try again in a moment"));
+    // The mark is about to be void.
+    if ledger.unrecorded_cold_start(shared.replica.cold_start()).is_some() {
+        return Err(Cause::Unavailable.because("the grid has just started; try again in a moment"));
     }
-    Ok(())
+    Ok(Json(Edits { mark: ledger.edit_mark() }))
 }
 
 pub(super) fn edit_tag(headers: &HeaderMap) -> Result<Option<EditTag>, Problem> {
@@ -45,14 +40,12 @@ impl Submitter {
     /// Has the ledger do this in the caller's name.
     pub async fn order(&self, shared: &Shared, action: Action) -> Result<Outcome, Problem> {
         check_still_current(shared)?;
-        check_knows_epoch(shared, &self.ledger)?;
         self.check(shared.replica.propose(self.command(action)).await.map_err(unproposed)?)
     }
 
     /// Like [`order`](Self::order), for many actions in one entry of the log.
     pub async fn order_all(&self, shared: &Shared, actions: Vec<Action>) -> Result<(), Problem> {
         check_still_current(shared)?;
-        check_knows_epoch(shared, &self.ledger)?;
         let commands = actions.into_iter().map(|action| self.command(action)).collect();
         let outcomes = shared.replica.propose_many(commands).await.map_err(unproposed)?;
         outcomes.into_iter().try_for_each(|outcome| self.check(outcome).map(drop))

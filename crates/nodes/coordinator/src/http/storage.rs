@@ -76,7 +76,7 @@ pub async fn set_quota(
 pub async fn retention(Reader(ledger): Reader) -> Json<Retention> {
     Json(Retention {
         seconds: ledger.retention().map(|retention| retention.seconds),
-        paused: ledger.is_retention_paused(),
+        paused: ledger.awaits_confirmation(),
     })
 }
 

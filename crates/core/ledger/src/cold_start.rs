@@ -1,0 +1,101 @@
+//! No order to destroy outlives a cold start.
+//!
+//! A snapshot of a disk looks like a power cut, so a ledger that starts cold may have gone back in time. It may have forgotten a
+//! longer retention period, a publication, that an upload is in use, or the correction of a command that is still on its way. So
+//! such commands are void, and nothing expires until an operator [confirms](crate::Action::Confirm) the ledger.
+
+use assay_dataflow::JobId;
+use imbl::OrdSet;
+use serde::{Deserialize, Serialize};
+
+use crate::{Action, Command, Ledger, Outcome, Refusal};
+
+/// What the ledger knows of cold starts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ColdStarts {
+    pub format_3_pause: crate::format_3_pause::Pause,
+    latest: Latest,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+enum Latest {
+    #[default]
+    None,
+    /// What a snapshot of format 3 may have in this place. It means the same as `None`.
+    Format3Mark(u64, u64, u64),
+    Unconfirmed {
+        /// The log's first term after it.
+        term: u64,
+        /// All that is older than it, and that a request can name.
+        older: OrdSet<JobId>,
+    },
+    Confirmed {
+        term: u64,
+    },
+}
+
+impl Ledger {
+    /// Whether the grid has started cold, and no operator has confirmed its ledger since. Nothing expires meanwhile, and nothing
+    /// may be deleted only because the ledger does not know it.
+    pub fn awaits_confirmation(&self) -> bool {
+        matches!(self.tables().cold_starts.latest, Latest::Unconfirmed { .. })
+    }
+
+    /// The command that must precede any other, if the cold start that began this term has not been recorded.
+    pub fn unrecorded_cold_start(&self, term: u64) -> Option<Command> {
+        (term > self.cold_start_term()).then_some(Command::ColdStart { term })
+    }
+
+    fn cold_start_term(&self) -> u64 {
+        match self.tables().cold_starts.latest {
+            Latest::None | Latest::Format3Mark(..) => 0,
+            Latest::Unconfirmed { term, .. } | Latest::Confirmed { term } => term,
+        }
+    }
+
+    pub(crate) fn start_cold(&mut self, term: u64) -> Outcome {
+        if self.unrecorded_cold_start(term).is_some() {
+            let older = self.jobs.keys().chain(self.uploads.keys()).copied().collect();
+            let tables = self.tables_mut();
+            tables.cold_starts.latest = Latest::Unconfirmed { term, older };
+            tables.edits.void_marks(term);
+            tables.cold_starts.format_3_pause.is_on = false;
+        }
+        Outcome::Done
+    }
+
+    pub(crate) fn confirm(&mut self, delete_older: bool) -> Outcome {
+        if !self.awaits_confirmation() {
+            return Outcome::Done;
+        }
+        if let Some(retention) = self.retention.filter(|_| !delete_older)
+            && let Err(refusal) = self.check_none_older(retention.seconds)
+        {
+            return Outcome::Refused(refusal);
+        }
+        self.tables_mut().cold_starts.latest = Latest::Confirmed { term: self.cold_start_term() };
+        Outcome::Done
+    }
+
+    /// Whether the ledger may have forgotten that somebody wanted to keep this job or upload.
+    pub(crate) fn is_unconfirmed(&self, id: JobId) -> bool {
+        matches!(&self.tables().cold_starts.latest, Latest::Unconfirmed { older, .. } if older.contains(&id))
+    }
+
+    /// Nothing can overtake an order about a job that the ledger does not know, so that must show that it is from this history.
+    pub(crate) fn check_is_fresh(
+        &self,
+        action: &Action,
+        is_tagged: bool,
+        has_our_mark: bool,
+    ) -> Result<(), Refusal> {
+        // Logs of format 3 record no cold start, and must replay as they were applied.
+        if !matches!(action, Action::DeleteForgotten(_)) || self.cold_start_term() == 0 {
+            return Ok(());
+        }
+        if !is_tagged && self.awaits_confirmation() {
+            return Err(Refusal::Untagged);
+        }
+        if has_our_mark { Ok(()) } else { Err(Refusal::Overtaken) }
+    }
+}

@@ -1,0 +1,48 @@
+//! Replays the two commands by which format 3 paused retention. This release logs neither: see [`crate::cold_start`].
+//!
+//! They cannot be skipped. The ticks that follow them would delete results, and the orders would have marks that are not found.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Ledger, Outcome};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Pause {
+    epoch: u64,
+    /// How many there have been.
+    count: u64,
+    pub is_on: bool,
+}
+
+impl Ledger {
+    pub(crate) fn replay_went_back(&mut self, epoch: u64, nonce: u64) -> Outcome {
+        let pause = &mut self.tables_mut().cold_starts.format_3_pause;
+        if epoch > pause.epoch {
+            pause.epoch = epoch;
+            let earlier_pauses = pause.count;
+            self.pause(earlier_pauses, nonce);
+        }
+        Outcome::Done
+    }
+
+    pub(crate) fn replay_forgot(
+        &mut self,
+        (pauses, edit_count, edit_mark): (u64, u64, u64),
+        nonce: u64,
+    ) -> Outcome {
+        let ours = &self.tables().cold_starts.format_3_pause;
+        if pauses < ours.count || pauses == ours.count && !self.tables().edits.lack(edit_count, edit_mark) {
+            return Outcome::Stale;
+        }
+        self.pause(pauses, nonce);
+        Outcome::Done
+    }
+
+    fn pause(&mut self, earlier_pauses: u64, nonce: u64) {
+        let has_period = self.retention.is_some();
+        let tables = self.tables_mut();
+        tables.cold_starts.format_3_pause.count = earlier_pauses.saturating_add(1);
+        tables.cold_starts.format_3_pause.is_on = has_period;
+        tables.edits.forget_all(nonce);
+    }
+}
