@@ -78,6 +78,8 @@ pub enum Ask {
     Roster,
     /// Notaries only: the backup with this id began before this one had copied its stores into the bucket, so end it.
     SpoiledBackup(u64),
+    /// Notaries only: this very coordinator's incarnation, if it is ready. It is answered whatever the notary's is.
+    Incarnation,
 }
 
 /// Something that a notary wants operators and submitters to see. Nothing in the ledger rests on it.
@@ -167,6 +169,8 @@ pub enum Reply {
         /// How often the store has been moved to another place.
         store_moves: u32,
     },
+    /// The incarnation of the grid that is at work.
+    Incarnation(crate::Incarnation),
 }
 
 /// The ledger's record that a job is finalized. Notaries store it, because a restore can make the ledger forget.
@@ -204,7 +208,7 @@ pub enum Standing {
     Ready,
     /// It is not ready, and may yet find that it does not.
     Unsure,
-    /// It has entries that the others lost, and the operator has yet to choose between the two ledgers.
+    /// It has entries that the others lost, or is of another incarnation. The operator has yet to choose between the two ledgers.
     StaysOut,
 }
 

@@ -13,6 +13,7 @@ mod changes;
 mod failure;
 mod fields;
 mod grid;
+mod incarnation;
 pub mod placement;
 mod prefetch;
 mod progress;
@@ -34,6 +35,7 @@ pub use changes::{KeyChain, KeyChange, OldRoster, RetiredKey, Revocation, Roster
 pub use failure::{AttemptError, FailureKind};
 pub use fields::{ProjectField, QuotaField};
 pub use grid::{ADDRESSES_MAX, BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};
+pub use incarnation::{BadIncarnation, Incarnation};
 pub use prefetch::{Prefetch, is_shared_attachment};
 pub use progress::{Missing, Progress};
 pub use project::Project;

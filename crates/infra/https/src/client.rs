@@ -29,8 +29,9 @@ use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::io::StreamReader;
 
 use crate::{
-    ALPN, Error, Stream,
+    ALPN, Error, OwnIncarnation, Stream,
     error::with_causes,
+    incarnation,
     server::HEADER_TIMEOUT,
     socket::{CountedSocket, tune},
     stream,
@@ -50,6 +51,7 @@ const LIMITED_BUFFER_BYTES: usize = 8 << 10;
 pub struct Client {
     http: legacy::Client<Dialler, Body>,
     dialler: Dialler,
+    incarnation: OwnIncarnation,
 }
 
 /// How a [`Client`]'s sockets are set up. The default suits a node with little to say.
@@ -74,7 +76,12 @@ impl Client {
 
     /// A client like this one, which shares none of its connections.
     pub fn apart(&self) -> Self {
-        Self::over(self.dialler.clone())
+        Self::over(self.dialler.clone()).in_incarnation(self.incarnation.clone())
+    }
+
+    /// Has each request say which incarnation it comes from.
+    pub fn in_incarnation(self, incarnation: OwnIncarnation) -> Self {
+        Self { incarnation, ..self }
     }
 
     fn over(dialler: Dialler) -> Self {
@@ -88,7 +95,7 @@ impl Client {
             // We close an idle connection well before the server would, so that no request meets a closing one.
             .pool_idle_timeout(HEADER_TIMEOUT / 2)
             .build(dialler.clone());
-        Self { http, dialler }
+        Self { http, dialler, incarnation: OwnIncarnation::default() }
     }
 
     /// Sends a request whose URI is a path, and returns once the answer's head has come. Any status of 400 or more is an
@@ -97,6 +104,11 @@ impl Client {
         self.dialler.addresses.lock().unwrap().insert(to.id, to.addresses.clone());
         let uri = format!("https://{}{}", to.id, request.uri());
         *request.uri_mut() = uri.parse().expect("a key is a valid host name");
+        if let Some(name) = self.incarnation.get() {
+            request
+                .headers_mut()
+                .insert(incarnation::HEADER, name.to_string().parse().map_err(io::Error::other)?);
+        }
         let response = match self.http.request(request).await {
             Ok(response) => response.map(Body::new),
             Err(why) if why.is_connect() => {

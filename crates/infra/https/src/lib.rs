@@ -13,6 +13,7 @@ mod ask;
 mod client;
 mod error;
 mod frame;
+mod incarnation;
 mod message;
 mod server;
 mod socket;
@@ -27,6 +28,7 @@ pub use error::Error;
 pub use frame::{
     decode, encode_frame, frames, read_content, read_frame, read_frame_bytes, read_length, write_frame,
 };
+pub use incarnation::{OwnIncarnation, incarnation_of};
 pub use message::{Later, Postcard};
 pub use server::{Caller, NodeRoutes, RequestLimiter, Server, StartError, Tls, only_for};
 pub use stream::{Stream, StreamListener};

@@ -21,7 +21,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 pub async fn has_begun(members: Vec<RaftMember>, key: &SecretKey) -> bool {
     let (own, others): (Vec<_>, Vec<_>) = members.into_iter().partition(|member| member.peer.id == key.id());
     let Some(own) = own.first() else { return false };
-    let https = Https::new(key, own.member_id, others.clone());
+    let https = Https::new(key, own.member_id, others.clone(), Default::default());
     let replies =
         join_all(others.iter().map(|other| https.call(other.member_id, Request::Report, ANSWER_TIMEOUT)));
     replies.await.into_iter().any(|reply| match reply {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use assay_protocol::Incarnation;
 use serde::{Deserialize, Serialize};
 
 use crate::recovery::MemberId;
@@ -80,6 +81,13 @@ pub enum MemberHealth {
     PartlyRestored {
         /// Those members.
         newer: Vec<MemberId>,
+    },
+    /// The whole cluster has been restored, and some members have been left out of that.
+    OtherIncarnation {
+        /// This member's incarnation.
+        ours: Incarnation,
+        /// The members that have another.
+        others: Vec<MemberId>,
     },
 }
 
@@ -164,6 +172,12 @@ impl fmt::Display for MemberHealth {
                  still have their newer ones. To go back to the backup, stop those hosts, move their folders away, and start \
                  them. To keep their ledger, though the restored stores may lack its files, start every host and run \
                  `assay cluster recover --accept-data-loss`"
+            ),
+            Self::OtherIncarnation { ours, others } => write!(
+                f,
+                "waiting: members {others:?} (counted from 0) are of another incarnation than this one's, {ours}, so a \
+                 restore of the whole grid has left some hosts out. Stop those, and run `assay restore --whole-grid \
+                 --incarnation NAME` on each, with the restored hosts' incarnation, and its file if it has one"
             ),
             Self::Forked => write!(f, "stays out: {FORKED}"),
             Self::Unformatted => write!(

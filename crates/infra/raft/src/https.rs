@@ -7,12 +7,12 @@ use std::{
 };
 
 use assay_commitment::{NodeId, SecretKey};
-use assay_https::{Caller, Client, ClientOptions, Error, Postcard, only_for};
+use assay_https::{Caller, Client, ClientOptions, Error, OwnIncarnation, Postcard, incarnation_of, only_for};
 use assay_protocol::Peer;
 use axum::{
     Router,
     extract::DefaultBodyLimit,
-    http::StatusCode,
+    http::{HeaderMap, StatusCode},
     routing::{MethodRouter, post},
 };
 use futures::future::BoxFuture;
@@ -49,10 +49,15 @@ struct Envelope {
 }
 
 impl Https {
-    pub fn new(key: &SecretKey, member_id: MemberId, listed: Vec<RaftMember>) -> Self {
+    pub fn new(
+        key: &SecretKey,
+        member_id: MemberId,
+        listed: Vec<RaftMember>,
+        incarnation: OwnIncarnation,
+    ) -> Self {
         let options = ClientOptions { read_buffer_bytes: READ_BUFFER_BYTES, ..ClientOptions::default() };
         let members = listed.into_iter().map(|member| (member.member_id, member.peer)).collect();
-        Self { client: Client::new(key, options), member_id, members }
+        Self { client: Client::new(key, options).in_incarnation(incarnation), member_id, members }
     }
 
     /// The route that answers the other members, and nobody else, until `stop`.
@@ -63,17 +68,19 @@ impl Https {
         stop: CancellationToken,
     ) -> Router {
         let members = self.clone();
-        let answer = async move |caller: Caller, Postcard(Envelope { route, request })| {
-            let from = self.member_with(caller.id).ok_or(StatusCode::FORBIDDEN)?;
-            if route != (from, self.member_id) {
-                tracing::warn!(from, "a member gives the members other ids; make the lists the same");
-                return Ok(Postcard(Reply::Refused));
-            }
-            // In a task of its own, so that a caller who hangs up cannot stop it halfway.
-            let serving =
-                tasks.spawn(stop.run_until_cancelled_owned(async move { node.serve(request).await }));
-            serving.await.ok().flatten().map(Postcard).ok_or(StatusCode::SERVICE_UNAVAILABLE)
-        };
+        let answer =
+            async move |caller: Caller, headers: HeaderMap, Postcard(Envelope { route, request })| {
+                let from = self.member_with(caller.id).ok_or(StatusCode::FORBIDDEN)?;
+                if route != (from, self.member_id) {
+                    tracing::warn!(from, "a member gives the members other ids; make the lists the same");
+                    return Ok(Postcard(Reply::Refused));
+                }
+                // In a task of its own, so that a caller who hangs up cannot stop it halfway.
+                let serving = tasks.spawn(stop.run_until_cancelled_owned(async move {
+                    node.serve_member(from, incarnation_of(&headers), request).await
+                }));
+                serving.await.ok().flatten().map(Postcard).ok_or(StatusCode::SERVICE_UNAVAILABLE)
+            };
         let route = post(answer).layer(DefaultBodyLimit::max(FRAME_BYTES_MAX));
         let routes = Router::new().route(PATH, route).route(PATH_OF_FORMAT_2, refuse_old_member());
         only_for(move |key| members.member_with(key).is_some(), routes)

@@ -7,7 +7,7 @@
 //! - both still hold when members come back with an empty or an old disk, as long as those members are a
 //!   minority, whoever else is down or unreachable. Where the rest cannot tell, they [wait](MemberHealth::Waiting);
 //! - whatever is restored or forced, no member replaces what it has applied with another history. It keeps its files,
-//!   and [stays out](MemberHealth::Forked).
+//!   and [stays out](MemberHealth::Forked). Nor does it follow a member of [another incarnation](MemberHealth::OtherIncarnation).
 //!
 //! Raft itself is openraft's. The last two are not Raft's: they come from the [recovery] protocol, which keeps a
 //! member out of Raft after every boot, until whatever its disk may have lost no longer matters.
@@ -30,6 +30,7 @@ mod founding;
 mod health;
 mod history;
 mod https;
+mod incarnation;
 mod incoming;
 mod link;
 mod maintenance;
@@ -61,7 +62,7 @@ pub use crate::{
     health::{Leader, MemberHealth},
     member_set::MEMBER_IDS_MAX,
     replica::{Config, RaftMember, Replica},
-    storage::{format, holds_data},
+    storage::{format, holds_data, is_copy, lock},
 };
 
 /// The state that is replicated. It is cloned after every batch of commands, so cloning must be cheap.

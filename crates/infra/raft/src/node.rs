@@ -15,6 +15,7 @@ use tokio::{sync::watch, time::Instant};
 use crate::{
     Leader, MemberHealth, StateMachine, Unavailable,
     feed::Published,
+    incarnation::Incarnations,
     incoming::Incoming,
     link::RaftLinks,
     probes::Probes,
@@ -53,6 +54,7 @@ pub struct RaftNode<M: StateMachine> {
     pub log: Log,
     pub snapshots: Arc<Snapshots>,
     pub incoming: Incoming,
+    pub incarnations: Incarnations,
     pub probes: Arc<Probes>,
     transport: Arc<dyn Transport>,
 }
@@ -90,7 +92,7 @@ impl<M: StateMachine> RaftNode<M> {
         recovery: RecoveryState,
         transport: Arc<dyn Transport>,
     ) -> std::io::Result<Self> {
-        let Storage { dir, log, applier, snapshots, published, .. } = storage;
+        let Storage { dir, log, applier, snapshots, published, incarnation, .. } = storage;
         let recovery = watch::Sender::new(recovery);
         let probes = Arc::<Probes>::default();
         let links = RaftLinks {
@@ -115,6 +117,7 @@ impl<M: StateMachine> RaftNode<M> {
             log,
             snapshots,
             incoming: Incoming::default(),
+            incarnations: Incarnations::new(incarnation),
             probes,
             transport,
         })
@@ -139,6 +142,9 @@ impl<M: StateMachine> RaftNode<M> {
         self.recovery.send_if_modified(|recovery| {
             let before = recovery.clone();
             result = Some(change(recovery));
+            if recovery.is_active() {
+                self.incarnations.own.found();
+            }
             // Only on a change: this wakes Raft, which wakes `maintenance`, which comes back here.
             if recovery.is_active() != before.is_active() {
                 self.allow_campaigns_if_due(recovery);
@@ -222,6 +228,9 @@ impl<M: StateMachine> RaftNode<M> {
             } else {
                 MemberHealth::Ready(leader)
             };
+        }
+        if let Some(conflict) = self.incarnations.conflict() {
+            return conflict;
         }
         let reports = self.reports.lock().unwrap();
         if recovery.is_active() {

@@ -101,7 +101,7 @@ impl<M: StateMachine> Replica<M> {
         let member_id = own.ok_or(StartError::NotAMember(key.id()))?.member_id;
         let storage = Storage::open(&dir, members.len()).await?;
         let recovery = RecoveryState::boot(rand::random(), storage.trust);
-        let https = Arc::new(Https::new(key, member_id, members));
+        let https = Arc::new(Https::new(key, member_id, members, storage.incarnation.clone()));
         let node =
             RaftNode::start(member_id, plan, storage, recovery, https.clone() as Arc<dyn Transport>).await;
         let replica = Self::run(node.map_err(|source| StartError::Storage { dir, source })?, LOG_BYTES_MIN);
@@ -225,6 +225,11 @@ impl<M: StateMachine> Replica<M> {
     /// Whether this member can serve, and if not, why not.
     pub fn health(&self) -> MemberHealth {
         self.node.health()
+    }
+
+    /// This member's incarnation.
+    pub fn incarnation(&self) -> &assay_https::OwnIncarnation {
+        &self.node.incarnations.own
     }
 
     /// The members that vote, or may yet, as far as this member's log says.

@@ -91,23 +91,23 @@ impl Store {
             .route(ROOM, post(room))
             .route(FINALIZED, post(finalized))
             .route(PING, post(ping))
-            .route_layer(from_fn_with_state(self.clone(), unless_disk_is_hung))
+            .route_layer(from_fn_with_state(self.clone(), unless_disk_is_unusable))
             .with_state(self.clone());
         let store = self.clone();
         only_for(move |caller| store.peers.iter().any(|peer| peer.id() == caller), routes)
             .merge(self.bucket_routes())
     }
 
-    async fn until_disk_is_hung(self: Arc<Self>) -> Withdrawal {
-        self.until_withdrawn(|why| matches!(why, Withdrawal::Disk(_))).await
+    async fn until_disk_is_unusable(self: Arc<Self>) -> Withdrawal {
+        self.until_withdrawn(|why| matches!(why, Withdrawal::Disk(_) | Withdrawal::OtherIncarnation(_))).await
     }
 }
 
-/// A notary whose disk hangs refuses everything, also requests that are under way, so that it looks dead.
-async fn unless_disk_is_hung(State(store): State<Arc<Store>>, request: Request, next: Next) -> Response {
+/// A notary whose disk hangs, or is of another incarnation, refuses everything, also requests that are under way, so that it looks dead.
+async fn unless_disk_is_unusable(State(store): State<Arc<Store>>, request: Request, next: Next) -> Response {
     tokio::select! {
         biased;
-        why = store.until_disk_is_hung() => Error::Unavailable(why.to_string()).into_response(),
+        why = store.until_disk_is_unusable() => Error::Unavailable(why.to_string()).into_response(),
         response = next.run(request) => response,
     }
 }
@@ -134,7 +134,7 @@ async fn read(
         }
         other => other,
     })?;
-    let chunks = store.link.up.pace(object.chunks).take_until(store.clone().until_disk_is_hung());
+    let chunks = store.link.up.pace(object.chunks).take_until(store.clone().until_disk_is_unusable());
     let counted =
         chunks.inspect_ok(move |chunk| _ = store.served_bytes.fetch_add(chunk.len() as u64, Relaxed));
     Ok(([(CONTENT_LENGTH, object.bytes)], Body::from_stream(counted)))
@@ -148,7 +148,8 @@ async fn holdings(
     State(store): State<Arc<Store>>,
     Postcard(query): Postcard<HoldingsQuery>,
 ) -> impl IntoResponse {
-    let frames = holdings::send(store.volume.clone(), query).take_until(store.clone().until_disk_is_hung());
+    let frames =
+        holdings::send(store.volume.clone(), query).take_until(store.clone().until_disk_is_unusable());
     let written_off = store.peers.iter().filter(|peer| peer.presence.is_written_off());
     let written_off: Vec<_> = written_off.map(|peer| peer.id().to_string()).collect();
     (

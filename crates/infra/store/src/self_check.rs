@@ -15,7 +15,7 @@ use std::{
 };
 
 use assay_commitment::NodeId;
-use assay_protocol::placement::INPUT_COPIES_MIN;
+use assay_protocol::{Incarnation, placement::INPUT_COPIES_MIN};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep},
@@ -60,6 +60,11 @@ pub enum Withdrawal {
         "withdrawn, because its settings name a store that the grid has left: install its host's newest folder"
     )]
     StoreLeft,
+    /// The grid has been restored without it, or it without the grid. It keeps its files as they are.
+    #[error(
+        "withdrawn, because the grid is of another incarnation: stop this host, and run `assay restore --whole-grid --incarnation {0}`"
+    )]
+    OtherIncarnation(Incarnation),
 }
 
 /// What the probes of our own disk have shown.
@@ -196,6 +201,11 @@ impl Store {
         self.withdrawal.send_replace(Some(Withdrawal::StoreLeft));
     }
 
+    /// Withdraws this notary while the grid that is at work has this incarnation, which is not its own.
+    pub fn note_other_incarnation(&self, grids: Option<Incarnation>) {
+        *self.other_incarnation.lock().unwrap() = grids.map(Withdrawal::OtherIncarnation);
+    }
+
     /// Whether those that do not answer, or cannot connect to us, are enough to go on as a second store. They may as well be dead.
     /// It does not depend on who is draining, of which the other side may have heard more.
     pub fn may_be_split(&self) -> bool {
@@ -245,7 +255,9 @@ impl Store {
             let cut_off = (in_reach < self.quorum()).then_some(Withdrawal::CutOff);
             let split = self.split.lock().unwrap().clone();
             let no_bucket = self.bucket.is_cut_off.load(Relaxed).then_some(Withdrawal::BucketCutOff);
-            let withdrawal = self.disk_fault().map(Withdrawal::Disk).or(cut_off).or(split).or(no_bucket);
+            let left_out = self.other_incarnation.lock().unwrap().clone();
+            let withdrawal =
+                self.disk_fault().map(Withdrawal::Disk).or(left_out).or(cut_off).or(split).or(no_bucket);
             self.withdrawal.send_if_modified(|present| {
                 if *present == withdrawal || *present == Some(Withdrawal::StoreLeft) {
                     return false;

@@ -69,6 +69,7 @@ pub struct Store {
     pub(crate) disk: DiskProbe,
     pub(crate) bucket: BucketProbe,
     pub(crate) split: Mutex<Option<Withdrawal>>,
+    pub(crate) other_incarnation: Mutex<Option<Withdrawal>>,
     pub(crate) withdrawal: watch::Sender<Option<Withdrawal>>,
     /// The bytes of objects that other notaries have read from this one.
     pub(crate) served_bytes: AtomicU64,
@@ -148,6 +149,7 @@ impl Store {
             disk: DiskProbe::default(),
             bucket: BucketProbe::default(),
             split: Mutex::default(),
+            other_incarnation: Mutex::default(),
             served_bytes: AtomicU64::new(0),
             format: AtomicU32::new(0),
             withdrawal: watch::Sender::new(None),

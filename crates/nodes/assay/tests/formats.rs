@@ -100,6 +100,30 @@ fn the_grid_that_each_release_left_behind_goes_on_under_this_one() -> Result<()>
     archives.filter(|archive| archive.exists()).try_for_each(|archive| resume(&archive))
 }
 
+/// Release 0.3 was backed up with `tar`. `tests/backups/record` says what the backup of 0.4.0 has been through.
+#[test]
+fn the_backups_of_earlier_releases_are_restored() -> Result<()> {
+    for (backup, retention_days) in [(None, None), (Some("../backups/0.4.0.tar.gz"), Some(93))] {
+        let mut grid = Grid::empty()?;
+        let dir = grid.dir.path().to_owned();
+        unpack(&Path::new(FIXTURES).join("0.3.0").join(GRID_ARCHIVE), &dir)?;
+        let save = "mkdir assay && mv coordinator notary assay && tar -cf backup.tar assay";
+        Command::new("sh").args(["-c", save]).current_dir(&dir).succeed()?;
+        backup.map(|backup| unpack(&Path::new(FIXTURES).join(backup), &dir)).transpose()?;
+
+        grid.run("restore --whole-grid --coordinator coordinator.toml --notary notary.toml backup.tar")?;
+        grid.start_trusted_nodes()?;
+        grid.run("job fetch first --out again")?;
+        assert_eq!(grid.read("again/spectrum.histo")?, grid.read("result/spectrum.histo")?);
+        let seconds = retention_days.map(|days| days * 86_400);
+        assert_eq!(
+            grid.json::<assay_api::Retention>("retention show")?,
+            assay_api::Retention { seconds, paused: true }
+        );
+    }
+    Ok(())
+}
+
 fn assay() -> Assay {
     Assay::at(env!("CARGO_BIN_EXE_assay"))
 }

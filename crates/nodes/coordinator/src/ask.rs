@@ -12,7 +12,7 @@ use assay_website::Ranking;
 use axum::{
     Router,
     extract::DefaultBodyLimit,
-    http::{HeaderValue, StatusCode, header::CONNECTION},
+    http::{HeaderMap, HeaderValue, StatusCode, header::CONNECTION},
     response::IntoResponse,
     routing::post,
 };
@@ -30,8 +30,11 @@ pub(crate) fn routes(shared: Arc<Shared>, public: PublicCache) -> Router {
     let (members, roster) = (shared.clone(), shared.config.grid_key.sign(shared.config.roster.clone()));
     let old_roster = shared.config.grid_key.sign(assay_protocol::OldRoster::from(roster.body.clone()));
     let input_questions = crate::input_questions::routes(shared.clone());
-    let respond = async move |caller: Caller, Postcard(ask)| {
+    let respond = async move |caller: Caller, headers: HeaderMap, Postcard(ask)| {
         let requester = requester(&shared, caller.id).ok_or(StatusCode::FORBIDDEN)?;
+        if let Some(refusal) = crate::incarnation::refusal(&shared, &headers, &ask) {
+            return Ok(Postcard(refusal).into_response());
+        }
         let reply = answer(&shared, &public, requester, ask).await;
         let mut response =
             Postcard(reply.unwrap_or_else(|why| Reply::Unavailable(why.to_string()))).into_response();
@@ -187,6 +190,7 @@ async fn answer(
             },
             Err(problem) => Reply::Unavailable(problem.message),
         },
+        (Requester::Notary(_), Ask::Incarnation) => crate::incarnation::at_work(shared)?,
         (Requester::Notary(_), Ask::Note(trouble)) => {
             shared.notary_alerts.note(trouble);
             Reply::Noted

@@ -1,7 +1,7 @@
 //! A coordinator's part in a [backup](assay_ledger::Backup): it keeps a copy of its folder from when that began.
 //!
 //! The copy lies in `backup/`, and is what `assay backup-host` saves as this coordinator's folder. It has one more file, which
-//! names the backup. A coordinator that finds that file in its own folder has been restored.
+//! names the backup. No coordinator starts on it until `assay restore` has renamed that file.
 
 use std::{
     collections::BTreeSet,
@@ -12,28 +12,51 @@ use std::{
     time::Duration,
 };
 
+use anyhow::ensure;
+use assay_https::OwnIncarnation;
 use assay_ledger::{Backup, Command, Ledger};
 use assay_protocol::{Member, Roster, stamp};
 use tokio::task::spawn_blocking;
 
-use crate::shared::Shared;
+use crate::{Config, folder_format, shared::Shared};
 
 const COPY_NAME: &str = "backup";
 const DRAFT_NAME: &str = "backup.draft";
 const ID_NAME: &str = "BACKUP";
+const RESTORED_NAME: &str = "RESTORED";
 /// What a coordinator keeps in its folder beside Raft's files.
-const LABELS: [&str; 2] = [stamp::FILE_NAME, "GRID"];
+const LABELS: [&str; 3] = [stamp::FILE_NAME, "GRID", OwnIncarnation::FILE_NAME];
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 const RETRY_AFTER: Duration = Duration::from_secs(3);
 
 /// The folder in which the coordinator of `dir` has set its ledger aside, and the id of the backup that this is for.
 pub fn ledger_for_backup(dir: &Path) -> Option<(PathBuf, u64)> {
     let copy = dir.join(COPY_NAME);
-    backup_id(&copy).map(|id| (copy, id))
+    backup_id(&copy.join(ID_NAME)).map(|id| (copy, id))
 }
 
-fn backup_id(dir: &Path) -> Option<u64> {
-    fs::read_to_string(dir.join(ID_NAME)).ok()?.trim().parse().ok()
+fn backup_id(file: &Path) -> Option<u64> {
+    fs::read_to_string(file).ok()?.trim().parse().ok()
+}
+
+/// Checks that the ledger which has been unpacked in `dir` is one for these settings, and lets a coordinator start on it.
+pub fn accept_restored(config: &Config, dir: &Path) -> anyhow::Result<()> {
+    folder_format::check(&Config { dir: dir.into(), ..config.clone() })?;
+    Ok(note_restored(dir)?)
+}
+
+/// Fails if a backup has been unpacked in `dir` by hand. A grid of format 3 may have been running on one.
+pub(crate) fn check_is_no_backup(dir: &Path) -> anyhow::Result<()> {
+    ensure!(
+        !dir.join(ID_NAME).exists() || !assay_raft::is_copy(dir),
+        "{} holds a backup that was unpacked by hand. Run `assay restore` on the backup's file",
+        dir.display()
+    );
+    Ok(note_restored(dir)?)
+}
+
+fn note_restored(dir: &Path) -> io::Result<()> {
+    if dir.join(ID_NAME).exists() { fs::rename(dir.join(ID_NAME), dir.join(RESTORED_NAME)) } else { Ok(()) }
 }
 
 /// A backup of the nodes that `roster` lists, with nothing done yet.
@@ -56,7 +79,8 @@ enum Step {
 /// It never returns.
 pub(crate) async fn take_part(shared: Arc<Shared>) {
     let (dir, me) = (&shared.config.dir, shared.config.key.id());
-    let (restored, mut copied) = (backup_id(dir), ledger_for_backup(dir).map(|(_, id)| id));
+    let (restored, mut copied) =
+        (backup_id(&dir.join(RESTORED_NAME)), ledger_for_backup(dir).map(|(_, id)| id));
     loop {
         tokio::time::sleep(CHECK_EVERY).await;
         let next_step = |ledger: &Ledger| match ledger.backup() {

@@ -24,6 +24,7 @@ pub mod fuzzing;
 mod gateway;
 mod heartbeat;
 mod http;
+mod incarnation;
 mod input_questions;
 mod leader;
 mod link;
@@ -48,15 +49,15 @@ use anyhow::{anyhow, bail, ensure};
 use assay_https::{StreamListener, only_for};
 use assay_program::Catalog;
 use assay_protocol::Build;
-pub use assay_raft::MEMBER_IDS_MAX;
 use assay_raft::Replica;
+pub use assay_raft::{MEMBER_IDS_MAX, lock};
 use axum::Router;
 use tokio::{sync::watch, task::JoinSet};
 
 #[cfg(feature = "lab")]
 pub use crate::weakening::{Assurance, BadAssurance, Weakening};
 pub use crate::{
-    backup::ledger_for_backup,
+    backup::{accept_restored, ledger_for_backup},
     config::{Config, WebsiteConfig},
     rotation::root_token_hash,
 };
@@ -92,6 +93,7 @@ impl Coordinator {
     pub async fn start(config: Config, catalog: Arc<dyn Catalog>) -> anyhow::Result<Self> {
         config.check()?;
         let stamped = folder_format::check(&config)?;
+        backup::check_is_no_backup(&config.dir)?;
         let ports = Ports::bind(&config).await?;
         let members = config.raft_members().collect();
         let (replica, raft_routes) = Replica::start(

@@ -13,11 +13,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use assay_https::{Asker, Client};
+use assay_https::{Asker, Client, OwnIncarnation};
 use assay_protocol::{Ask, OLDEST_WRITTEN_FORMAT, OpenBackup, Reply, stamp};
 use assay_store::{Bucket, Store};
 
-use crate::store_watch::StoreWatch;
+use crate::{
+    host_settings::{HostSettings, SettingsFiles},
+    restore::{NOT_RESTORED, is_restores_own},
+    store_watch::StoreWatch,
+};
 
 const BEGIN: &str = "run `assay cluster begin-backup` first";
 const AFTER_MIGRATION: &str = "Try again once the status says that the store has been migrated";
@@ -34,12 +38,8 @@ const BUFFER_BYTES: usize = 1 << 20;
 pub struct BackupHost {
     /// The tar file to write, which must not exist, or - for standard output
     file: PathBuf,
-    /// The coordinator's settings. Without either option, those in /etc/assay are used
-    #[arg(long, value_name = "FILE")]
-    coordinator: Option<PathBuf>,
-    /// The notary's settings
-    #[arg(long, value_name = "FILE")]
-    notary: Option<PathBuf>,
+    #[command(flatten)]
+    settings: SettingsFiles,
     /// For a store in a bucket: leave the bucket out, since another host's file has it, or you have copied it since
     /// `begin-backup` ended
     #[arg(long)]
@@ -53,18 +53,8 @@ type BucketOfNotary = (Bucket, PathBuf);
 
 impl BackupHost {
     pub(crate) async fn run(self) -> Result<()> {
-        let installed =
-            |role| Some(PathBuf::from(format!("/etc/assay/{role}.toml"))).filter(|it| it.exists());
-        let (coordinator, notary) = match (self.coordinator, self.notary) {
-            (None, None) => (installed("coordinator"), installed("notary")),
-            given => given,
-        };
-        let coordinator = coordinator.map(|path| assay_coordinator::Config::read(&path)).transpose()?;
-        let notary = notary.map(|path| assay_notary::Config::read(&path)).transpose()?;
-        let asker = notary.as_ref().map(|notary| {
-            let coordinators = notary.roster.coordinators.iter().map(|member| member.peer.clone());
-            Asker::new(Client::new(&notary.key, Default::default()), coordinators)
-        });
+        let HostSettings { coordinator, notary } = self.settings.read()?;
+        let asker = notary.as_ref().map(asker_for).transpose()?;
 
         let (mut contents, mut open, mut watch) = (Contents::new(), None, StoreWatch::default());
         if let Some((notary, asker)) = notary.as_ref().zip(asker.as_ref()) {
@@ -82,9 +72,10 @@ impl BackupHost {
                 check_is_migrated(notary, active).await?;
             }
             let kept = assay_notary::Config::KEPT_FILES;
+            // Only its name matters, so any small file will do. It comes first, so that half a backup has it too.
+            contents.push((notary.dir.join(kept[0]), Path::new("notary").join(NOT_RESTORED)));
             contents.extend(kept.map(|name| (notary.dir.join(name), Path::new("notary").join(name))));
             if notary.store.is_none() {
-                // Only its name matters, so any small file will do.
                 let mark = Path::new("notary").join(assay_notary::Config::CATCHING_UP);
                 contents.push((notary.dir.join(kept[0]), mark));
             }
@@ -102,7 +93,7 @@ impl BackupHost {
         );
         contents.extend(copy.clone().map(|(folder, _)| (folder, "coordinator".into())));
         let id = id.or(copy.as_ref().map(|&(_, id)| id));
-        let id = id.context("no settings were found in /etc/assay: run this on a host, as root")?;
+        let id = id.context("this coordinator is being retired, and has nothing to save")?;
 
         let bucket = notary.and_then(|it| Some((it.store?, it.dir))).filter(|_| !self.bucket_is_copied);
         let file = self.file.clone();
@@ -128,6 +119,12 @@ impl BackupHost {
         eprintln!("This host is saved for backup {id}. When all are, run `assay cluster end-backup`.");
         Ok(())
     }
+}
+
+fn asker_for(notary: &assay_notary::Config) -> Result<Asker> {
+    let client =
+        Client::new(&notary.key, Default::default()).in_incarnation(OwnIncarnation::of(&notary.dir, true)?);
+    Ok(Asker::new(client, notary.roster.coordinators.iter().map(|member| member.peer.clone())))
 }
 
 async fn check_store_is_the_grids(notary: &assay_notary::Config, asker: &Asker) -> Result<()> {
@@ -172,7 +169,7 @@ async fn await_running(dir: &Path) -> Result<()> {
         ensure!(
             Instant::now() < deadline,
             "this notary is not running, so it has not caught up as far as anybody knows. Start it, and try again. To back up a \
-             grid that is stopped, use `tar` as docs/operating.md says"
+             grid that is stopped, use `tar` as docs/backups.md says"
         );
         tokio::time::sleep(LOOK_EVERY).await;
     }
@@ -313,7 +310,10 @@ fn add(
             for entry in entries {
                 let entry = entry.with_context(unreadable)?.file_name();
                 // Writes that are under way have a `#`. A disk's `lost+found` is not ours.
-                if !entry.as_encoded_bytes().contains(&b'#') && entry != "lost+found" {
+                if !entry.as_encoded_bytes().contains(&b'#')
+                    && entry != "lost+found"
+                    && !is_restores_own(&entry)
+                {
                     add(archive, &path.join(&entry), &name.join(&entry), watch)?;
                     watch.look();
                 }

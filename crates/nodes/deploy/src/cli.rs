@@ -8,6 +8,7 @@ use crate::{
     folder::{OperatorFolder, folder_of},
     host::Host,
     install::CheckInstall,
+    restore::Restore,
 };
 
 /// Prints a line of advice. The change itself has been made by then, so a reader that has gone, as in
@@ -71,6 +72,8 @@ pub enum Command {
     ReplaceAuthority(Dir),
     /// Save this host's ledger and store while they run, after `assay cluster begin-backup`
     BackupHost(BackupHost),
+    /// Put a backup in place of this stopped host's ledger and store, which are kept
+    Restore(Restore),
     /// For install.sh: refuse a host's folder that would undo a change, or leave data behind
     #[command(hide = true)]
     CheckInstall(CheckInstall),
@@ -133,6 +136,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             advise!("Then run `assay remove-drained`. It refuses until the other hosts have every copy.");
         }
         Command::BackupHost(backup) => backup.run().await?,
+        Command::Restore(restore) => restore.run()?,
         Command::RemoveDrained(dir) => remove_drained(&dir).await?,
         Command::ReplaceAuthority(dir) => {
             dir.say_how_to_install(&dir.folder().replace_authority()?, &[]);
@@ -325,7 +329,7 @@ impl ReplaceHost {
         if is_only(&grid.coordinators) || is_only(&grid.notaries) {
             advise!(
                 "It has the only copy of the ledger, or of a store on disks, so do not wipe it yet. Install the new host, stop it \
-                 likewise, put the old /var/lib/assay, or a backup, in place of its own, and install it again."
+                 likewise, put the old /var/lib/assay in place of its own or run `assay restore`, and install it again."
             );
         }
         Dir { dir: self.dir }.say_how_to_install(&grid, &[self.new.name]);

@@ -81,8 +81,16 @@ impl CheckInstall {
     }
 }
 
-/// Makes the checks that the `install.sh` of release 0.3 does not, before a node starts with the settings in `config`.
+/// Fails if a node must not start with the settings in `config`. Settings that cannot be read are left to the node.
 pub fn check_start(config: &Path) -> Result<()> {
+    if let Ok(Some(settings)) = Settings::read_file(config) {
+        crate::restore::check_is_restored(&settings.dir)?;
+    }
+    check_undoes_nothing(config)
+}
+
+/// Makes the checks that the `install.sh` of release 0.3 does not.
+fn check_undoes_nothing(config: &Path) -> Result<()> {
     let is_installed = |role: &&str| config.file_name().is_some_and(|name| *name == *format!("{role}.toml"));
     let Some((folder, role)) = config.parent().zip(ROLES.into_iter().find(is_installed)) else {
         return Ok(());
@@ -104,8 +112,11 @@ fn has_data(dir: &Path) -> bool {
 
 impl Settings {
     fn read(folder: &Path, role: &str) -> Result<Option<Self>> {
-        let path = folder.join(format!("{role}.toml"));
-        let text = match fs::read_to_string(&path) {
+        Self::read_file(&folder.join(format!("{role}.toml")))
+    }
+
+    fn read_file(path: &Path) -> Result<Option<Self>> {
+        let text = match fs::read_to_string(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             text => text.with_context(|| format!("cannot read {}", path.display()))?,
         };

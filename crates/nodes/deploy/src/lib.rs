@@ -14,9 +14,11 @@ mod edits;
 mod folder;
 mod grid;
 mod host;
+mod host_settings;
 mod install;
 #[cfg(test)]
 mod mended_tests;
+mod restore;
 mod status;
 mod store_watch;
 

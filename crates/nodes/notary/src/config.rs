@@ -120,7 +120,8 @@ impl Config {
     }
 
     /// What of its folder a backup needs, by name. All else is made again.
-    pub const KEPT_FILES: [&str; 2] = [crate::owner::FILE_NAME, "store"];
+    pub const KEPT_FILES: [&str; 3] =
+        [crate::owner::FILE_NAME, assay_https::OwnIncarnation::FILE_NAME, "store"];
 
     /// The folder in its own in which other stores can be put, each in a folder. It takes their objects in when it starts.
     pub const INCOMING: &str = "incoming";

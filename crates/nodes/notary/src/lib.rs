@@ -18,6 +18,7 @@ mod error;
 mod forgotten;
 mod health;
 mod http;
+mod incarnation;
 mod incoming;
 mod inputs;
 mod intake;
@@ -39,5 +40,5 @@ mod tally_groups;
 mod tally_keys;
 
 pub use config::{Config, TallySecret};
-pub use node::NotaryNode;
+pub use node::{NotaryNode, lock};
 pub use role::{NotaryRole, NotaryService};

@@ -44,6 +44,7 @@ impl NotaryNode {
         let unusable = || format!("cannot use {} as the data directory", config.dir.display());
         let dir_lock = lock(&config.dir).with_context(unusable)?;
         let roster = &config.roster;
+        let incarnation = crate::incarnation::of_folder(&config.dir).with_context(unusable)?;
         owner::claim(&config.dir, roster.first_key(), config.first_format).with_context(unusable)?;
         let refilling = config.dir.join(Config::REFILLING);
         if config.store.is_none() && !config.dir.join("store").join(assay_protocol::stamp::FILE_NAME).exists()
@@ -68,7 +69,7 @@ impl NotaryNode {
         let introducer = Introducer::start(config.bind, &config.key)?;
 
         let asker = Asker::new(
-            Client::new(&config.key, Default::default()),
+            Client::new(&config.key, Default::default()).in_incarnation(incarnation.clone()),
             roster.coordinators.iter().map(|member| member.peer.clone()),
         );
         let notary = Arc::new(Notary::new(&config, store, asker, catalog));
@@ -104,6 +105,7 @@ impl NotaryNode {
                 kept.caches.keep_sweeping(),
                 kept.signing_keys.follow(&kept.asker, own_roster, note_moves),
                 kept.keep_store_migrated(),
+                kept.keep_comparing_incarnations(incarnation),
                 kept.keep_marking(refilling, catching_up),
                 kept.revoked_tokens.follow(&kept.asker),
                 kept.keep_looking_for_a_split(),
@@ -212,7 +214,8 @@ async fn announce_parts(notary: &Notary, runner: &Runner) -> Infallible {
     }
 }
 
-fn lock(dir: &Path) -> anyhow::Result<File> {
+/// Keeps any other notary from starting in `dir`, until the file is dropped. It fails if one is running there.
+pub fn lock(dir: &Path) -> anyhow::Result<File> {
     fs::create_dir_all(dir)?;
     // A notary empties these two, and makes its lock before them.
     for name in ["scratch", "shelf"] {

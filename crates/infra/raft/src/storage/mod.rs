@@ -14,6 +14,8 @@ use std::{
     sync::Arc,
 };
 
+use assay_https::OwnIncarnation;
+
 use self::disk::{Disk, Write};
 pub use self::{
     applier::Applier,
@@ -54,6 +56,21 @@ pub fn holds_data(dir: &Path) -> bool {
     dir.join(LOG_NAME).exists() || snapshots::exists(dir)
 }
 
+/// Whether this folder's log is a copy, on which no member has been active. One that cannot be read is left to the start.
+pub fn is_copy(dir: &Path) -> bool {
+    Disk::open(&dir.join(LOG_NAME)).and_then(|disk| disk.load()).is_ok_and(|contents| contents.is_copy)
+}
+
+/// Keeps a member from starting on this folder's log, if it has one, until the file is dropped. It fails if one is running.
+pub fn lock(dir: &Path) -> io::Result<Option<fs::File>> {
+    let log = match fs::File::open(dir.join(LOG_NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        log => log?,
+    };
+    log.try_lock()?;
+    Ok(Some(log))
+}
+
 /// Keeps the member of this folder out of Raft from its next boot on.
 pub fn mark_forked(dir: &Path) -> io::Result<()> {
     let mut file = fs::File::create(dir.join(FORKED_NAME))?;
@@ -82,6 +99,7 @@ pub struct Storage<M: StateMachine> {
     pub snapshots: Arc<Snapshots>,
     pub published: Arc<Published<M>>,
     pub trust: DiskTrust,
+    pub incarnation: OwnIncarnation,
 }
 
 impl<M: StateMachine> Storage<M> {
@@ -126,8 +144,9 @@ impl<M: StateMachine> Storage<M> {
         } else {
             DiskTrust::Unproven
         };
+        let incarnation = OwnIncarnation::of(dir, trust == DiskTrust::Wiped).map_err(failed)?;
         let log = Log::start(disk, contents, published.history());
-        Ok(Self { dir: dir.into(), log, applier, snapshots, published, trust })
+        Ok(Self { dir: dir.into(), log, applier, snapshots, published, trust, incarnation })
     }
 }
 

@@ -139,7 +139,7 @@ impl<M: StateMachine> Cluster<M> {
             let storage = Storage::open(&self.dir(id), self.plan.listed.len()).await.unwrap();
             let (recovery, wire) = (
                 RecoveryState::boot(rand::random(), storage.trust),
-                Wire(self.world.clone(), id, self.plan.listed),
+                Wire(self.world.clone(), id, self.plan.listed, storage.incarnation.clone()),
             );
             let node = RaftNode::start(id, self.plan, storage, recovery, Arc::new(wire)).await.unwrap();
             if !self.has_recovery {
@@ -236,9 +236,9 @@ fn copy(from: &Path, to: &Path) {
     }
 }
 
-/// The network, the member that uses it, and the members that this one lists.
+/// The network, the member that uses it, the members that this one lists, and its incarnation.
 #[derive(Clone)]
-struct Wire<M: StateMachine>(Arc<Mutex<World<M>>>, MemberId, MemberSet);
+struct Wire<M: StateMachine>(Arc<Mutex<World<M>>>, MemberId, MemberSet, assay_https::OwnIncarnation);
 
 impl<M: StateMachine> Wire<M> {
     /// `None` if the message is lost.
@@ -268,7 +268,7 @@ impl<M: StateMachine> Wire<M> {
         // As with the real transport, members talk only if each has the other's key.
         let is_known = self.2.contains(to) && node.plan.listed.contains(self.1);
         (is_known && !self.0.lock().unwrap().undialled.contains(&to)).then_some(())?;
-        let reply = node.serve(request).await;
+        let reply = node.serve_member(self.1, self.3.get().cloned(), request).await;
         self.0.lock().unwrap().snapshots_sent += usize::from(matches!(reply, Reply::Installed(_)));
         self.carry(to, self.1, reply).await
     }

@@ -138,9 +138,7 @@ async fn a_force_keeps_the_log_of_the_members_that_came_after_the_backup() {
     assert_all_have(&cluster, members([0, 1, 2, 3, 4]), &[1, 7]).await;
 }
 
-/// Expected to fail: see journal/bugs/restore-after-growing.md. An earlier test demands the opposite of these very disks.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the newer members' log has won")]
 async fn a_backup_from_before_it_grew_takes_the_cluster_back_beside_newer_disks() {
     let mut cluster: Cluster = Cluster::ready(1).await;
     cluster.stop([0]).await;
@@ -150,9 +148,38 @@ async fn a_backup_from_before_it_grew_takes_the_cluster_back_beside_newer_disks(
 
     cluster.stop(0..3).await;
     cluster.restore(0, &backup);
+    let restored = "restored".parse().unwrap();
+    assay_https::OwnIncarnation::write(&cluster.dir(0), &restored).unwrap();
     cluster.start(0..3).await;
+    for newer in [1, 2] {
+        wait(30).await;
+        for id in [0, newer] {
+            assert!(matches!(cluster.at(id).health(), MemberHealth::OtherIncarnation { .. }), "member {id}");
+        }
+        cluster.stop([newer]).await;
+        cluster.wipe(newer);
+        cluster.start([newer]).await;
+    }
     cluster.settle(0..3).await;
-    assert!(cluster.at(0).read(values).await.unwrap().is_empty(), "the newer members' log has won");
+    for id in 0..3 {
+        assert!(cluster.at(id).read(values).await.unwrap().is_empty(), "the newer members' log has won");
+        assert_eq!(assay_https::OwnIncarnation::read(&cluster.dir(id)).unwrap().as_ref(), Some(&restored));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn members_that_were_left_running_neither_fill_a_restored_one_nor_lose_anything() {
+    let cluster: Cluster = Cluster::ready(3).await;
+    cluster.stop([0]).await;
+    cluster.at(cluster.settle([1, 2]).await).propose(7).await.unwrap();
+    assay_https::OwnIncarnation::write(&cluster.dir(0), &"restored".parse().unwrap()).unwrap();
+    cluster.start([0]).await;
+    wait(30).await;
+    assert!(
+        matches!(cluster.at(0).health(), MemberHealth::OtherIncarnation { others, .. } if others == [1, 2])
+    );
+    assert!(cluster.at(0).peek(values).is_empty());
+    assert_eq!(cluster.at(1).read(values).await, Ok(vec![7]));
 }
 
 #[tokio::test(start_paused = true)]

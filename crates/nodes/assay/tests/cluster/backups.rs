@@ -21,27 +21,27 @@ pub fn run(cluster: &Cluster, words: &str) -> Result<String, String> {
     cluster.command(words.split(' ')).succeed().map_err(|why| why.to_string())
 }
 
-pub fn save_host(cluster: &Cluster, host: usize) -> Result<String, String> {
-    let mut save = assay().command(["backup-host"]);
-    save.arg(cluster.dir().join(format!("host-{host}.tar")));
+/// Runs a command as if on this host.
+pub fn on_host(cluster: &Cluster, host: usize, words: &str) -> Result<String, String> {
+    let mut command = assay().command(words.split_whitespace());
     for role in ["coordinator", "notary"] {
-        save.arg(format!("--{role}")).arg(cluster.dir().join(format!("config/{role}-{host}.toml")));
+        command.arg(format!("--{role}=config/{role}-{host}.toml"));
     }
-    save.succeed().map_err(|why| why.to_string())
+    command.current_dir(cluster.dir()).succeed().map_err(|why| why.to_string())
 }
 
-/// Restores the first `hosts` hosts.
+pub fn save_host(cluster: &Cluster, host: usize) -> Result<String, String> {
+    on_host(cluster, host, &format!("backup-host host-{host}.tar"))
+}
+
+/// Restores the first `hosts` hosts, whose disks are lost.
 pub fn restore(cluster: &mut Cluster, hosts: usize) {
     let nodes = [&cluster.names(Role::Coordinator)[..hosts], &cluster.names(Role::Notary)[..hosts]].concat();
     nodes.iter().for_each(|node| cluster.destroy(node).unwrap());
+    let is_whole = hosts == cluster.names(Role::Coordinator).len();
+    let extent = if is_whole { "--whole-grid --incarnation second" } else { "--this-host" };
     for host in 0..hosts {
-        let unpacked = tempfile::tempdir_in(cluster.dir()).unwrap();
-        let archive = cluster.dir().join(format!("host-{host}.tar"));
-        Command::new("tar").arg("-C").arg(unpacked.path()).arg("-xf").arg(archive).succeed().unwrap();
-        for role in ["coordinator", "notary"] {
-            fs::rename(unpacked.path().join(role), &cluster.node(&format!("{role}-{host}")).unwrap().dir)
-                .unwrap();
-        }
+        on_host(cluster, host, &format!("restore {extent} host-{host}.tar")).unwrap();
     }
     nodes.iter().for_each(|node| cluster.restart(node).unwrap());
     cluster.await_trusted().unwrap();
@@ -130,15 +130,21 @@ fn the_backup_of_a_notary_that_has_gone_is_taken_in_by_another() {
     let job = reads.expect_result(&cluster, reads.submit(&cluster, "--graph-tasks 40")).id;
     run(&cluster, "cluster begin-backup").unwrap();
     save_host(&cluster, 0).unwrap();
-    cluster.destroy("notary-0").unwrap();
-    let incoming = cluster.node("notary-0").unwrap().dir.join("incoming/retired");
-    fs::create_dir_all(&incoming).unwrap();
-    let mut unpack = Command::new("tar");
-    unpack.arg("-C").arg(&incoming).arg("-xf").arg(cluster.dir().join("host-0.tar"));
-    unpack.args(["--strip-components=2", "notary/store"]).succeed().unwrap();
-    cluster.restart("notary-0").and_then(|()| cluster.await_trusted()).unwrap();
+    let nodes = ["coordinator-0", "notary-0"];
+    run(
+        &cluster,
+        &format!(
+            "backup-host {0}/ledger.tar --coordinator {0}/config/coordinator-0.toml",
+            cluster.dir().display()
+        ),
+    )
+    .unwrap();
+    nodes.iter().for_each(|node| cluster.destroy(node).unwrap());
+    on_host(&cluster, 0, "restore --whole-grid ledger.tar --retired host-0.tar").unwrap();
+    nodes.iter().for_each(|node| cluster.restart(node).unwrap());
+    cluster.await_trusted().unwrap();
     fetch(&cluster, job);
-    assert!(!incoming.exists());
+    assert_eq!(fs::read_dir(cluster.node("notary-0").unwrap().dir.join("incoming")).unwrap().count(), 0);
 }
 
 #[test]
@@ -184,17 +190,9 @@ fn a_restored_store_is_not_saved_until_it_has_caught_up() {
     run(&cluster, "cluster begin-backup").and_then(|_| save_host(&cluster, 0)).unwrap();
     run(&cluster, "cluster begin-backup").unwrap();
     cluster.destroy("notary-0").unwrap();
-    let (dir, archive) = (cluster.node("notary-0").unwrap().dir.clone(), cluster.dir().join("host-0.tar"));
-    fs::create_dir_all(&dir).unwrap();
-    let mut unpack = Command::new("tar");
-    unpack
-        .arg("-C")
-        .arg(dir)
-        .arg("-xf")
-        .arg(&archive)
-        .args(["--strip-components=1", "notary"])
-        .succeed()
-        .unwrap();
+    let archive = cluster.dir().join("host-0.tar");
+    let mut restore = assay().command(["restore", "--this-host", "--notary", "config/notary-0.toml"]);
+    restore.arg(&archive).current_dir(cluster.dir()).succeed().unwrap();
     fs::remove_file(archive).unwrap();
     assert!(save_host(&cluster, 0).unwrap_err().contains("has not caught up"));
     cluster.restart("notary-0").unwrap();

@@ -78,6 +78,8 @@ fn no_wrong_date_makes_a_result_look_old() {
     cluster.command(["retention", "set", "90d"]).succeed().unwrap();
     clock.set(0);
     block_on(cluster.client().upload_sources(upload.trim().parse().unwrap())).unwrap();
+    // Installing the clock was a cold start.
+    cluster.command(["cluster", "confirm"]).succeed().unwrap();
     let expiry = cluster.status(job).unwrap().activity.expires_at.unwrap();
     assert!(expiry.abs_diff(now() + 90 * DAY as u64) < 600);
 }
@@ -86,6 +88,8 @@ fn no_wrong_date_makes_a_result_look_old() {
 fn an_upload_is_kept_while_it_gets_capabilities_and_for_a_week_more() {
     let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 0");
     let Some(clock) = Clock::install(&mut cluster, 0, true) else { return };
+    // Installing the clock was a cold start.
+    cluster.command(["cluster", "confirm"]).succeed().unwrap();
     let upload: JobId =
         cluster.command(["job", "open", "--sources", "1"]).succeed().unwrap().trim().parse().unwrap();
     for days in [6, 12] {

@@ -24,6 +24,7 @@ mod checksums;
 mod client;
 #[cfg(target_os = "linux")]
 mod clocks;
+#[cfg(unix)]
 mod cold_starts;
 mod commands;
 mod coordinators;
@@ -34,6 +35,8 @@ mod early;
 mod failed_writes;
 mod histories;
 mod imports;
+#[cfg(unix)]
+mod incarnations;
 mod input;
 mod intake;
 mod jobs;

@@ -46,14 +46,15 @@ for n in 1 2 3; do on "h$n" assay backup-host "backup$n.tar"; done
 assay cluster end-backup >/dev/null
 later=$(submit first.fa)
 expect_result "$later" first.fa
-restore() { on "h$1" sh -c "systemctl stop $UNITS && rm -rf /var/lib/assay/* && tar -C /var/lib/assay -xf backup$1.tar"; }
-restore 2
+restore() { on "h$1" sh -c "systemctl stop $UNITS && rm -rf /var/lib/assay/* && assay restore ${*:2} backup$1.tar"; }
+restore 2 --this-host
 on h2 systemctl start $UNITS
 eventually all_ready
 says finalized job status --api https://198.51.100.2:7400 "$later" >/dev/null || fail "the old disk forgot a job"
 
 say "restore the whole grid"
-for n in 1 2 3; do restore $n; done
+incarnation=$(restore 1 --whole-grid)
+for n in 2 3; do restore $n --whole-grid --incarnation "$incarnation"; done
 for n in 1 2 3; do on "h$n" systemctl start $UNITS; done
 eventually all_ready
 still_works

@@ -23,7 +23,15 @@ pub async fn refuse_saves(State(store): State<Arc<Store>>, request: Request, nex
 pub async fn refuse_reads(State(store): State<Arc<Store>>, request: Request, next: Next) -> Response {
     unless_withdrawn(
         store,
-        |why| matches!(why, Withdrawal::Disk(_) | Withdrawal::BucketCutOff | Withdrawal::StoreLeft),
+        |why| {
+            matches!(
+                why,
+                Withdrawal::Disk(_)
+                    | Withdrawal::BucketCutOff
+                    | Withdrawal::StoreLeft
+                    | Withdrawal::OtherIncarnation(_)
+            )
+        },
         next.run(request),
     )
     .await

@@ -275,11 +275,12 @@ impl Faults<'_> {
         notaries.pending_repair = None;
         let mut nodes: Vec<_> = coordinators.iter_mut().chain(&mut notaries.nodes).collect();
         try_join_all(nodes.iter_mut().map(|node| node.kill())).await?;
-        for node in &nodes {
+        let incarnation: u64 = rand::random();
+        for node in &mut nodes {
             node.wipe()?;
-            let mut unpack = Command::new("tar");
-            unpack.args(["--strip-components=1", "-C"]).arg(&node.dir);
-            output(unpack.arg("-xf").arg(lab.join("backup").join(&node.name))).await?;
+            let mut restore =
+                assay(&format!("restore --whole-grid --incarnation {incarnation} --{}", node.role));
+            output(restore.arg(&*node.option("--config")?).arg(lab.join("backup").join(&node.name))).await?;
             // A later fault must not bring back a disk of the history that has been given up.
             node.back_up()?;
         }

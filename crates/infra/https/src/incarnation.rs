@@ -1,0 +1,81 @@
+//! A server's own [`Incarnation`]. It is kept in the server's folder, and goes with the requests that it makes of the others.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
+};
+
+use assay_protocol::Incarnation;
+use hyper::HeaderMap;
+
+pub(crate) const HEADER: &str = "assay-incarnation";
+const DRAFT_NAME: &str = "INCARNATION.draft";
+
+/// The incarnation of one folder. An empty folder has none until it joins one, and it never changes after that. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct OwnIncarnation {
+    dir: PathBuf,
+    name: Arc<OnceLock<Incarnation>>,
+}
+
+impl OwnIncarnation {
+    /// The file that holds the name: twice, so that damage does not look like another name.
+    pub const FILE_NAME: &str = "INCARNATION";
+
+    /// A folder that names none is of the [first](Incarnation::first), unless it `is_empty`.
+    pub fn of(dir: &Path, is_empty: bool) -> io::Result<Self> {
+        let name = Self::read(dir)?.or((!is_empty).then(Incarnation::first));
+        Ok(Self { dir: dir.into(), name: Arc::new(name.map(OnceLock::from).unwrap_or_default()) })
+    }
+
+    /// Its name, if it has one yet.
+    pub fn get(&self) -> Option<&Incarnation> {
+        self.name.get()
+    }
+
+    /// Whether a server of the incarnation `theirs` must be refused.
+    pub fn excludes(&self, theirs: &Incarnation) -> bool {
+        self.get().is_some_and(|ours| ours != theirs)
+    }
+
+    /// Takes this name, unless it has one. It waits for the disk.
+    pub fn join(&self, name: &Incarnation) -> io::Result<()> {
+        if self.get().is_none() {
+            Self::write(&self.dir, name)?;
+            self.name.get_or_init(|| name.clone());
+        }
+        Ok(())
+    }
+
+    /// Takes the first incarnation, unless it has one. That needs no file, once the folder has data.
+    pub fn found(&self) {
+        self.name.get_or_init(Incarnation::first);
+    }
+
+    /// The name in this folder's file, unless that is missing, empty or damaged.
+    pub fn read(dir: &Path) -> io::Result<Option<Incarnation>> {
+        let bytes = match fs::read(dir.join(Self::FILE_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            bytes => bytes?,
+        };
+        let lines = str::from_utf8(&bytes).ok().and_then(|text| text.trim().split_once('\n'));
+        Ok(lines.filter(|(name, again)| name == again).and_then(|(name, _)| name.parse().ok()))
+    }
+
+    /// Replaces this folder's file.
+    pub fn write(dir: &Path, name: &Incarnation) -> io::Result<()> {
+        let mut draft = File::create(dir.join(DRAFT_NAME))?;
+        draft.write_all(format!("{name}\n{name}\n").as_bytes())?;
+        draft.sync_all()?;
+        fs::rename(dir.join(DRAFT_NAME), dir.join(Self::FILE_NAME))?;
+        // Windows cannot open a folder, and journals names by itself.
+        if cfg!(unix) { File::open(dir)?.sync_all() } else { Ok(()) }
+    }
+}
+
+/// The incarnation of the server that sent these headers, if it has one.
+pub fn incarnation_of(headers: &HeaderMap) -> Option<Incarnation> {
+    headers.get(HEADER)?.to_str().ok()?.parse().ok()
+}

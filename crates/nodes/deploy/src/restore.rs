@@ -1,0 +1,159 @@
+//! `assay restore`: puts one host's part of a backup in place of its folders.
+//!
+//! It is the only way in which a backup starts, because only the operator knows whether the host is to catch up or the grid is to
+//! go back. The file is unpacked and checked before anything is replaced, and what it replaces is kept.
+
+mod archive;
+mod place;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use assay_https::OwnIncarnation;
+use assay_protocol::Incarnation;
+
+use self::place::NodeFolder;
+pub(crate) use self::place::is_restores_own;
+use crate::host_settings::{HostSettings, SettingsFiles};
+
+/// No node starts in a folder that has this file. A notary's backup has it, and so has any folder while it is being replaced.
+pub(crate) const NOT_RESTORED: &str = "NOT-RESTORED";
+
+/// The arguments of `assay restore`.
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("extent").required(true)))]
+pub struct Restore {
+    /// This host's file of the backup, or - for standard input. Leave it out on a host that was added since
+    #[arg(required_unless_present = "incarnation")]
+    file: Option<PathBuf>,
+    /// Only this host is restored. It catches up from the others, and nothing is lost
+    #[arg(long, group = "extent", requires = "file")]
+    this_host: bool,
+    /// The grid goes back to the backup. Stop every host, and run this on each
+    #[arg(long, group = "extent")]
+    whole_grid: bool,
+    /// The name that was printed on the first host of a whole restore
+    #[arg(long, value_name = "NAME")]
+    incarnation: Option<Incarnation>,
+    /// The file of a host that has been retired since. This host's notary takes its store in
+    #[arg(long, value_name = "FILE")]
+    retired: Vec<PathBuf>,
+    #[command(flatten)]
+    settings: SettingsFiles,
+}
+
+impl Restore {
+    pub(crate) fn run(self) -> Result<()> {
+        let HostSettings { coordinator, notary } = self.settings.read()?;
+        let ledger =
+            coordinator.as_ref().map(|it| NodeFolder::lock(&it.dir, |dir| Ok(assay_coordinator::lock(dir)?)));
+        let ledger = ledger.transpose()?;
+        let store =
+            notary.as_ref().map(|it| NodeFolder::lock(&it.dir, |dir| assay_notary::lock(dir).map(Some)));
+        let store = store.transpose()?;
+
+        let prepare = || {
+            if let Some(file) = &self.file {
+                unpack_host(file, ledger.as_ref(), store.as_ref())?;
+            }
+            if let Some((config, folder)) = coordinator.as_ref().zip(ledger.as_ref()) {
+                assay_coordinator::accept_restored(config, folder.draft())?;
+            }
+            if let Some((config, folder)) = notary.as_ref().zip(store.as_ref()) {
+                config.accept_restored(folder.draft())?;
+            }
+            for (number, file) in self.retired.iter().enumerate() {
+                unpack_retired(
+                    file,
+                    number,
+                    store.as_ref().context("--retired takes a host with a notary")?,
+                )?;
+            }
+            self.choose_incarnation(&Vec::from_iter(ledger.iter().chain(&store)))
+        };
+        let incarnation = prepare().context("nothing was restored")?;
+
+        let folders = Vec::from_iter(ledger.iter().chain(&store));
+        for folder in &folders {
+            OwnIncarnation::write(folder.draft(), &incarnation)?;
+            folder.finish_draft()?;
+        }
+        folders.iter().try_for_each(|folder| folder.bar())?;
+        for folder in &folders {
+            for kept in folder.replace().context("the restore is unfinished: run it again")? {
+                eprintln!("The earlier files are in {}. Delete that once the grid is well.", kept.display());
+            }
+        }
+        folders.iter().try_for_each(|folder| folder.unbar())?;
+        self.say_what_is_next(&incarnation);
+        Ok(())
+    }
+
+    fn choose_incarnation(&self, folders: &[&NodeFolder]) -> Result<Incarnation> {
+        let saved =
+            first_named(folders.iter().map(|folder| folder.draft()))?.unwrap_or_else(Incarnation::first);
+        match self.incarnation.clone() {
+            Some(given) => {
+                ensure!(
+                    self.this_host || self.file.is_none() || given != saved,
+                    "{given} is the incarnation that was backed up, so the other hosts would not know of the restore. \
+                     Leave --incarnation out on the first host"
+                );
+                Ok(given)
+            }
+            None if self.whole_grid => Ok(format!("{:012x}", rand::random::<u64>() >> 16).parse()?),
+            // The grid may have been restored from this very backup.
+            None => Ok(first_named(folders.iter().map(|folder| folder.dir()))?.unwrap_or(saved)),
+        }
+    }
+
+    fn say_what_is_next(&self, incarnation: &Incarnation) {
+        if self.this_host {
+            return eprintln!("This host is restored. Start it, and it catches up.");
+        }
+        println!("{incarnation}");
+        eprintln!(
+            "This host is restored. Start the hosts once every other has had `assay restore --whole-grid --incarnation \
+             {incarnation} FILE`, without FILE if it has none."
+        );
+    }
+}
+
+/// Fails if a node must not start in `dir`.
+pub(crate) fn check_is_restored(dir: &Path) -> Result<()> {
+    ensure!(
+        !dir.join(NOT_RESTORED).exists(),
+        "{} holds a backup that was unpacked by hand, or whose restore broke off. Run `assay restore` on the backup's file",
+        dir.display()
+    );
+    Ok(())
+}
+
+fn first_named<'a>(dirs: impl Iterator<Item = &'a Path>) -> Result<Option<Incarnation>> {
+    Ok(dirs.map(OwnIncarnation::read).find_map(Result::transpose).transpose()?)
+}
+
+fn unpack_host(file: &Path, ledger: Option<&NodeFolder>, store: Option<&NodeFolder>) -> Result<()> {
+    let files = archive::unpack(file, |name| {
+        let within =
+            |(role, folder): (_, Option<&NodeFolder>)| folder?.draft_of(name.strip_prefix(role).ok()?);
+        [("coordinator", ledger), ("notary", store)].into_iter().find_map(within)
+    })?;
+    ensure!(files > 0, "{} has no folder of this host's nodes, so it is not its backup", file.display());
+    Ok(())
+}
+
+/// Its store, and any that it had yet to take in, as the one that holds a bucket has.
+fn unpack_retired(file: &Path, number: usize, store: &NodeFolder) -> Result<()> {
+    let incoming = Path::new(assay_notary::Config::INCOMING);
+    let files = archive::unpack(file, |name| {
+        let name = name.strip_prefix("notary").ok()?;
+        let mut parts =
+            name.strip_prefix(incoming).ok().or(name.starts_with("store").then_some(name))?.iter();
+        let folder = incoming.join(format!("retired-{number}-{}", parts.next()?.display()));
+        // An empty folder would be no store, and keep the notary from starting.
+        store.draft_of(&folder.join(parts.next()?).join(parts.as_path()).components().collect::<PathBuf>())
+    })?;
+    ensure!(files > 0, "{} has no store", file.display());
+    Ok(())
+}
