@@ -50,6 +50,8 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 |---|---|
 | [torture](torture.md) | Holding the grid to its promises from outside. |
 | [outages](outages.md) | Telling an outage, which is waited out, from a failure that ends a job. |
+| [cold-starts](cold-starts.md) | Why nothing expires after a power cut until an operator confirms. |
+| [incarnations](incarnations.md) | One command restores a host, and no overlooked host undoes a whole restore. |
 | [rejoin](rejoin.md) | A coordinator that comes back with an empty or an old disk, and when five can restart with one dead. |
 | [membership](membership.md) | Growing from one host to five and retiring hosts, when any disk may be a backup from a smaller grid. |
 | [versions](versions.md) | Upgrading host by host, and why auditors who lack a kernel are drawn all the same. |
