@@ -331,6 +331,7 @@ A limit was also often written into the documents where a few lines would have m
 | [signature-names](signature-names.md) | A parameter that is named like a signature's is taken for one |
 | [signed-import-never-ends](signed-import-never-ends.md) | An import that took longer than a signature lasts could not be finished by resuming it |
 | [signed-url-expires](signed-url-expires.md) | An import failed when its URL's signature expired, and could not be resumed with a new one |
+| [silent-half-outnumbers](silent-half-outnumbers.md) | When two of four notaries fell silent, the other two withdrew |
 | [site-firewall-wins](site-firewall-wins.md) | Healthy notaries withdrew in favour of a whole site whose ports were closed |
 | [slow-after-overload](slow-after-overload.md) | Jobs stay slow after a minute of overloaded notaries |
 | [slow-bucket](slow-bucket.md) | With a bucket behind a slow line, an upload never got anywhere |

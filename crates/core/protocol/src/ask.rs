@@ -80,6 +80,8 @@ pub enum Ask {
     SpoiledBackup(u64),
     /// Notaries only: this very coordinator's incarnation, if it is ready. It is answered whatever the notary's is.
     Incarnation,
+    /// Notaries only, to every coordinator: this other notary does not answer. Has it lately said the same of the one that asks?
+    Misses(NodeId),
 }
 
 /// Something that a notary wants operators and submitters to see. Nothing in the ledger rests on it.
@@ -171,6 +173,11 @@ pub enum Reply {
     },
     /// The incarnation of the grid that is at work.
     Incarnation(crate::Incarnation),
+    /// Whether each of the two notaries misses the other, so that both are alive.
+    Misses {
+        /// False also if the other has not told this coordinator.
+        is_mutual: bool,
+    },
 }
 
 /// The ledger's record that a job is finalized. Notaries store it, because a restore can make the ledger forget.

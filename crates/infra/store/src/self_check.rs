@@ -213,6 +213,11 @@ impl Store {
         apart.count() >= INPUT_COPIES_MIN
     }
 
+    /// The notaries that do not answer this one.
+    pub fn missed(&self) -> Vec<NodeId> {
+        self.peers.iter().filter(|peer| peer.presence.is_suspect()).map(|peer| peer.id()).collect()
+    }
+
     /// Whether too few others reach this notary, and are reached by it, for it to be on a side that can save.
     pub fn is_unreached(&self) -> bool {
         let linked =

@@ -191,6 +191,9 @@ async fn answer(
             Err(problem) => Reply::Unavailable(problem.message),
         },
         (Requester::Notary(_), Ask::Incarnation) => crate::incarnation::at_work(shared)?,
+        (Requester::Notary(notary), Ask::Misses(other)) => {
+            Reply::Misses { is_mutual: shared.notary_alerts.note_missed(notary, other) }
+        }
         (Requester::Notary(_), Ask::Note(trouble)) => {
             shared.notary_alerts.note(trouble);
             Reply::Noted

@@ -25,6 +25,8 @@ pub(crate) struct NotaryAlerts {
     not_ready: Mutex<BTreeMap<NodeId, (Option<String>, Instant)>>,
     forgotten: Mutex<BTreeMap<JobId, Instant>>,
     unreached: Mutex<BTreeMap<NodeId, Instant>>,
+    /// By the notary that has told, and the one that it misses.
+    missed: Mutex<BTreeMap<(NodeId, NodeId), Instant>>,
 }
 
 impl NotaryAlerts {
@@ -64,6 +66,14 @@ impl NotaryAlerts {
         let mut notaries = self.unreached.lock().unwrap();
         notaries.retain(|_, told| told.elapsed() < ALERT_LIFETIME);
         notaries.keys().copied().collect()
+    }
+
+    /// Records that `notary` misses `other`, and returns whether that has lately said the same of it.
+    pub fn note_missed(&self, notary: NodeId, other: NodeId) -> bool {
+        let mut missed = self.missed.lock().unwrap();
+        missed.retain(|_, told| told.elapsed() < ALERT_LIFETIME);
+        missed.insert((notary, other), Instant::now());
+        missed.contains_key(&(other, notary))
     }
 
     pub fn why_not_ready(&self, notary: NodeId) -> Option<String> {

@@ -120,11 +120,13 @@ impl Notary {
     }
 
     /// With four notaries, or six and more, each side of a split can have enough to save, and then neither can read all that a job needs.
-    /// So the smaller side withdraws. It never returns, and asks nothing while most notaries answer.
+    /// So the smaller side withdraws. It never returns, and asks nothing while every notary answers.
     pub async fn keep_looking_for_a_split(&self) {
         let mut lately = LatelyOnline::default();
+        let mut lately_across = LatelyOnline::default();
         loop {
             sleep(LOOK_FOR_SPLIT_EVERY).await;
+            let across = lately_across.with(self.notaries_that_miss_us_too().await);
             if !self.store.may_be_split() {
                 lately = LatelyOnline::default();
                 self.store.note_online(&[], &[]);
@@ -134,9 +136,21 @@ impl Notary {
                 let mut online = lately.with(online);
                 // Notaries whose ports are closed, or that are each alone, have sessions too, but make no other side.
                 online.retain(|notary| !unreached.contains(notary));
+                // So have frozen ones, until their leases end.
+                let missed = self.store.missed();
+                online.retain(|notary| !missed.contains(notary) || across.contains(notary));
                 self.store.note_online(&online, &draining);
             }
         }
+    }
+
+    /// Tells the coordinators whom this notary misses, and returns those that have said the same of it.
+    async fn notaries_that_miss_us_too(&self) -> Vec<NodeId> {
+        let if_mutual = async |other| {
+            let replies = self.asker.ask_each(&Ask::Misses(other)).await;
+            replies.contains(&Some(Reply::Misses { is_mutual: true })).then_some(other)
+        };
+        join_all(self.store.missed().into_iter().map(if_mutual)).await.into_iter().flatten().collect()
     }
 
     /// Waits until this notary's work would be better left to the others, and returns why.

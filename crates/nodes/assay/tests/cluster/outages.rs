@@ -171,3 +171,22 @@ fn hosts_stop_at_the_signal_that_their_container_sends() {
         until("it to stop", TIMEOUT, || Ok((!cluster.is_running(name)).then_some(()))).unwrap();
     }
 }
+
+/// Their sessions outlast them by half a minute, and they are the half that would win a split.
+#[cfg(unix)]
+#[test]
+fn two_of_four_notaries_go_on_when_the_others_fall_silent() {
+    let (mut cluster, reads) = (cluster("--coordinators 1 --notaries 4 --workers 1"), Reads::new("100K", 1));
+    let mut notaries = cluster.roster().notaries.clone();
+    notaries.sort_by_key(|notary| notary.peer.id);
+    let (silent, survivors) = notaries.split_at(2);
+    let log = |cluster: &Cluster, name: &str| fs::read_to_string(cluster.log(name)).unwrap();
+    silent.iter().for_each(|notary| cluster.pause(&notary.name).unwrap());
+    // Time for the survivors to miss them, and to ask the coordinators several times.
+    std::thread::sleep(Duration::from_secs(8));
+    reads.expect_result(&cluster, reads.submit(&cluster, "--mappers 1 --reducers 1 --graph-tasks 1"));
+    for notary in survivors {
+        assert!(!log(&cluster, &notary.name).contains("withdrawn"), "{}", log(&cluster, &notary.name));
+    }
+    silent.iter().for_each(|notary| cluster.kill(&notary.name));
+}
