@@ -163,6 +163,25 @@ fn a_merge_that_would_mislead_is_refused_and_leaves_nothing() {
 }
 
 #[test]
+fn a_graph_that_would_take_twice_the_memory_is_exported_within_it() {
+    let shell = Shell::new();
+    shell.run("lab reads --bases 90M --seed 1 --fasta --out many.fa");
+    shell.run("reference --min-count 1 --out result many.fa");
+    let mut export = Command::new(env!("CARGO_BIN_EXE_assay"));
+    export.args("result export gfa --memory 64MB --threads 32 result".split(' ')).current_dir(shell.path());
+    let mut export = export.stdout(std::process::Stdio::piped()).spawn().unwrap();
+    let mut text = export.stdout.take().unwrap();
+    let mut peak_kib: Option<u64> = None;
+    while std::io::Read::read_exact(&mut text, &mut vec![0; 1 << 20]).is_ok() {
+        let status = fs::read_to_string(format!("/proc/{}/status", export.id())).unwrap();
+        let number = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1);
+        peak_kib = peak_kib.max(number.map(|number| number.parse().unwrap()));
+    }
+    assert!(export.wait().unwrap().success());
+    assert!(peak_kib.unwrap() * 1024 <= 64_000_000, "{peak_kib:?} KiB");
+}
+
+#[test]
 fn a_reference_result_can_be_exported() {
     let shell = Shell::new();
     let (code, stdout, stderr) = shell.run("reference --k 11 --json --out result reads.fa");

@@ -101,6 +101,9 @@ pub enum Error {
     /// Scratch files could not be written in this folder, or read back.
     #[error("cannot keep scratch files in {}: {}", .0.display(), .1)]
     Scratch(PathBuf, io::Error),
+    /// Reading so many results side by side takes at least these bytes of memory.
+    #[error("reading these results side by side needs --memory {}MB", .0.div_ceil(1_000_000))]
+    TooLittleMemory(u64),
     /// These two results cannot be merged or compared. Each comes with its k.
     #[error("{} has k = {}, but {} has k = {}; count both with the same k", .0[0].0.display(), .0[0].1, .0[1].0.display(), .0[1].1)]
     DifferentK([(PathBuf, u32); 2]),

@@ -3,7 +3,7 @@
 //! A k-mer's bucket, and its form within it, depend on its bases alone. So the results are read side by side, one block
 //! of each at a time, and nothing is sorted or shuffled.
 
-use std::path::Path;
+use std::{ops::RangeInclusive, path::Path};
 
 use super::{
     ResultFolder,
@@ -12,16 +12,17 @@ use super::{
 };
 use crate::{
     Error, Params,
+    format::block::{DecodedBlock, SLICE_KMERS},
     kmer::{Geometry, Kmer},
     stage::{index::KeyIndex, slicer::slice_order},
 };
 
-/// What a thread needs to write a full block, or text.
-const THREAD_BYTES_MIN: usize = 16 << 20;
-/// And for each result: a full block, decoded, with its rows. Three eighths of a thread's memory are for text.
-const INPUT_BYTES_MAX: u64 = 12 << 20;
-/// A small result has no full block, unless it takes under this share of [`INPUT_BYTES_MAX`] on disk.
-const INPUT_BYTES_PER_SHARD_BYTE: u64 = 256;
+/// What a thread needs to join a slice's worth of rows, and to write them as a block.
+const ROWS_BYTES_MAX: u64 = 24 << 20;
+/// And for each result: a full block, decoded.
+const INPUT_BYTES_MAX: u64 = 4 << 20;
+/// Results that are too small to fill those take at most this many times their size on disk.
+const BYTES_PER_SHARD_BYTE: u64 = 256;
 
 /// Results with the same k.
 pub struct Inputs {
@@ -47,9 +48,11 @@ impl Inputs {
         self.graphs.iter().map(Graph::bytes).sum()
     }
 
-    pub fn pool<'a>(&self, machine: &'a Machine) -> Pool<'a> {
-        let needed = |graph: &Graph| INPUT_BYTES_MAX.min(INPUT_BYTES_PER_SHARD_BYTE * graph.bytes()) as usize;
-        machine.pool(THREAD_BYTES_MIN + self.graphs.iter().map(needed).sum::<usize>())
+    /// Threads, each with the memory that it has left besides the blocks and rows.
+    pub fn pool<'a>(&self, machine: &'a Machine) -> Result<Pool<'a>, Error> {
+        let blocks =
+            self.graphs.iter().map(|graph| INPUT_BYTES_MAX.min(BYTES_PER_SHARD_BYTE * graph.bytes()));
+        machine.pool_besides(ROWS_BYTES_MAX.min(BYTES_PER_SHARD_BYTE * self.bytes()) + blocks.sum::<u64>())
     }
 }
 
@@ -62,7 +65,7 @@ pub struct Cell {
     pub count: u64,
 }
 
-/// Some k-mers of one bucket, with every count that any result has for them. Further rows of the same bucket are later
+/// Up to a slice of one bucket's k-mers, with every count that any result has for them. Further rows of the same bucket are later
 /// in [`slice_order`].
 pub struct Rows<'a> {
     pub bucket: u32,
@@ -75,13 +78,14 @@ pub struct Rows<'a> {
 pub struct Joiner {
     geometry: Geometry,
     index: KeyIndex<u32>,
+    keys: Vec<u128>,
     kmers: Vec<Kmer>,
     cells: Vec<Cell>,
 }
 
 impl Joiner {
     pub fn new(geometry: Geometry) -> Self {
-        Self { geometry, index: KeyIndex::new(), kmers: Vec::new(), cells: Vec::new() }
+        Self { geometry, index: KeyIndex::new(), keys: Vec::new(), kmers: Vec::new(), cells: Vec::new() }
     }
 
     /// Hands over every k-mer of the sections once.
@@ -90,48 +94,90 @@ impl Joiner {
         sections: Vec<Section>,
         mut each: impl FnMut(Rows) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let mut inputs = Vec::from_iter(sections.into_iter().map(Blocks::new));
-        inputs.iter_mut().try_for_each(|input| input.next().map(drop))?;
-        // How far into a cut bucket the rows have come.
-        let mut reached = None;
-        while let Some(bucket) = inputs.iter().flat_map(Blocks::last).map(|(block, _)| block.bucket).min() {
+        let mut inputs =
+            Vec::from_iter(sections.into_iter().map(|it| Input { blocks: Blocks::new(it), cut: LAST }));
+        inputs.iter_mut().try_for_each(|input| input.advance(self.geometry))?;
+        let mut first = 0;
+        while let Some(bucket) = inputs.iter().filter_map(|input| Some(input.blocks.last()?.0.bucket)).min() {
             // Results cut a bucket in different places. All counts are at hand up to the first of those cuts.
-            let geometry = self.geometry;
-            let cut_of = |input: &Blocks| match input.last()? {
-                (block, true) if block.bucket == bucket => {
-                    Some(block.kmers.iter().map(|&kmer| slice_order(kmer, geometry)).max().unwrap_or(0))
-                }
-                _ => None,
-            };
-            let cut = inputs.iter().filter_map(cut_of).min();
-            each(self.rows(&inputs, bucket, reached, cut))?;
-            reached = cut;
+            let cuts = inputs.iter().filter(|input| input.block_of(bucket).is_some()).map(|input| input.cut);
+            let last = self.last_that_fits(&inputs, bucket, first..=cuts.min().unwrap_or(LAST));
+            each(self.rows(&inputs, bucket, first..=last))?;
+            first = if last == LAST { 0 } else { last + 1 };
             for input in &mut inputs {
-                if input.last().is_some_and(|(block, _)| block.bucket == bucket) && cut_of(input) == cut {
-                    input.next()?;
+                if input.block_of(bucket).is_some() && input.cut == last {
+                    input.advance(self.geometry)?;
                 }
             }
         }
         Ok(())
     }
 
-    /// The k-mers of the bucket that come after `reached`, and not after `cut`.
-    fn rows(&mut self, inputs: &[Blocks], bucket: u32, reached: Option<u128>, cut: Option<u128>) -> Rows<'_> {
-        let blocks = (0..).zip(inputs).filter_map(|(result, input)| Some((result, input.last()?.0)));
-        let blocks = blocks.filter(|(_, block)| block.bucket == bucket);
-        let mut numbering = self.index.start(blocks.clone().map(|(_, block)| block.kmers.len()).sum());
-        let is_whole = reached.is_none() && cut.is_none();
-        let wanted = reached.map_or(0, |reached| reached + 1)..=cut.unwrap_or(u128::MAX);
+    /// How far into a range of [`slice_order`] the rows can go, if they are to be at most a slice.
+    fn last_that_fits(&mut self, inputs: &[Input], bucket: u32, mut wanted: RangeInclusive<u128>) -> u128 {
+        let blocks = inputs.iter().filter_map(|input| input.block_of(bucket));
+        if blocks.clone().map(|block| block.kmers.len()).sum::<usize>() <= SLICE_KMERS {
+            return *wanted.end();
+        }
+        let last_of_slice = |keys: &mut Vec<u128>| *keys.select_nth_unstable(SLICE_KMERS - 1).1;
+        self.keys.clear();
+        for key in blocks.flat_map(|block| &block.kmers).map(|&kmer| slice_order(kmer, self.geometry)) {
+            if self.keys.len() == 2 * SLICE_KMERS {
+                wanted = *wanted.start()..=last_of_slice(&mut self.keys);
+                self.keys.truncate(SLICE_KMERS);
+            }
+            if wanted.contains(&key) {
+                self.keys.push(key);
+            }
+        }
+        if self.keys.len() > SLICE_KMERS { last_of_slice(&mut self.keys) } else { *wanted.end() }
+    }
+
+    fn rows(&mut self, inputs: &[Input], bucket: u32, wanted: RangeInclusive<u128>) -> Rows<'_> {
+        let is_whole = wanted == (0..=LAST);
+        self.kmers.clear();
         self.cells.clear();
-        for (result, block) in blocks {
+        for (result, input) in (0..).zip(inputs) {
+            let Some(block) = input.block_of(bucket) else { continue };
             for (&kmer, &count) in block.kmers.iter().zip(&block.paths.counts) {
                 if is_whole || wanted.contains(&slice_order(kmer, self.geometry)) {
-                    self.cells.push(Cell { row: numbering.number(kmer.0) as u32 - 1, result, count });
+                    self.kmers.push(kmer);
+                    self.cells.push(Cell { row: 0, result, count });
                 }
             }
         }
-        self.kmers.clear();
+        let mut numbering = self.index.start(self.kmers.len());
+        for (cell, kmer) in self.cells.iter_mut().zip(self.kmers.drain(..)) {
+            cell.row = numbering.number(kmer.0) as u32 - 1;
+        }
         self.kmers.extend(numbering.keys().iter().copied().map(Kmer));
         Rows { bucket, kmers: &self.kmers, cells: &mut self.cells }
+    }
+}
+
+/// Beyond every k-mer, in [`slice_order`].
+const LAST: u128 = u128::MAX;
+
+/// One result's section, of which one block is decoded.
+struct Input {
+    blocks: Blocks,
+    /// Where in [`slice_order`] that block ends, or [`LAST`] if it is its bucket's last.
+    cut: u128,
+}
+
+impl Input {
+    fn advance(&mut self, geometry: Geometry) -> Result<(), Error> {
+        self.blocks.next()?;
+        self.cut = match self.blocks.last() {
+            Some((block, true)) => {
+                block.kmers.iter().map(|&kmer| slice_order(kmer, geometry)).max().unwrap_or(0)
+            }
+            _ => LAST,
+        };
+        Ok(())
+    }
+
+    fn block_of(&self, bucket: u32) -> Option<&DecodedBlock> {
+        self.blocks.last().map(|(block, _)| block).filter(|block| block.bucket == bucket)
     }
 }

@@ -18,6 +18,8 @@ use crate::{Error, Resources};
 
 /// The program itself takes this much memory before it reads anything.
 const PROGRAM_BYTES: u64 = 24_000_000;
+/// The least that a thread gets for sorting, or for text that waits to be written.
+const SPARE_BYTES_MIN: u64 = 4 << 20;
 
 /// The threads, memory and disk with which a result is exported or merged. None of them shows in the output.
 #[derive(Clone)]
@@ -50,6 +52,16 @@ impl Machine<'_> {
         let bytes = usize::try_from(bytes).unwrap_or(usize::MAX);
         let threads = self.resources.threads.min(bytes / thread_bytes_min).max(1);
         Pool { machine: self, threads, thread_bytes: bytes / threads }
+    }
+
+    /// Threads that cannot do without `held_bytes` each, and the memory that they have besides.
+    pub(super) fn pool_besides(&self, held_bytes: u64) -> Result<Pool<'_>, Error> {
+        let thread_bytes = held_bytes + SPARE_BYTES_MIN;
+        if self.resources.memory_bytes < PROGRAM_BYTES + thread_bytes {
+            return Err(Error::TooLittleMemory(PROGRAM_BYTES + thread_bytes));
+        }
+        let pool = self.pool(thread_bytes as usize);
+        Ok(Pool { thread_bytes: pool.thread_bytes - held_bytes as usize, ..pool })
     }
 }
 

@@ -22,7 +22,7 @@ pub fn export_matrix(
     to: &mut dyn Write,
 ) -> Result<(), Error> {
     let inputs = Inputs::open(results)?;
-    let pool = inputs.pool(machine);
+    let pool = inputs.pool(machine)?;
     let count = inputs.bytes() / SECTION_BYTES;
     let columns = results.len() as u32;
     pool.print("printing", aligned_sections(inputs.graphs, count), to, || {

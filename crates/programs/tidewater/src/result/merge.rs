@@ -24,12 +24,11 @@ use super::{
 };
 use crate::{
     Error, Params,
-    format::{add, block::SLICE_KMERS, digest::Digest, spectrum::Spectrum},
-    kmer::{BUCKETS, Geometry, Kmer},
+    format::{add, digest::Digest, spectrum::Spectrum},
+    kmer::{BUCKETS, Kmer},
     plan::{SHARD_FILES, SHARD_FOLDER, SPECTRUM_FILE, SUMMARY_FILE},
     stage::{
         graph::{SHARD_PIECE, ShardWriter},
-        slicer::slice_order,
         summarize::{spectrum_file, summary_file},
     },
 };
@@ -85,7 +84,7 @@ impl Merge {
     /// Writes the merged result's files to the empty folder `out`, and returns its root.
     pub fn write(self, machine: &Machine, out: &Path) -> Result<Hash, Error> {
         let Self { rule, params, inputs } = self;
-        let pool = inputs.pool(machine);
+        let pool = inputs.pool(machine)?;
         let shards = (inputs.bytes() / SECTION_BYTES).min(SHARDS_USUAL).max(inputs.bytes() / SHARD_BYTES_MAX);
         let tasks =
             aligned_sections(inputs.graphs, shards).enumerate().map(|(index, task)| Ok((index, task?)));
@@ -122,7 +121,6 @@ impl MergedShard<'_> {
     /// Returns its digest.
     fn write(self, sections: Vec<Section>, joiner: &mut Joiner, room: &Workspace) -> Result<Vec<u8>, Error> {
         let Self { rule, params, buckets, path } = self;
-        let geometry = Geometry::new(params.k);
         let file = at(path, |path| Ok(File::create(path)?))?;
         let mut output = ShardOutput { shard: BufWriter::with_capacity(64 << 10, file), digest: Vec::new() };
         let mut shard = at(path, |_| ShardWriter::start(params, buckets, &mut output, room))?;
@@ -137,15 +135,8 @@ impl MergedShard<'_> {
                     solid.push((kmer, count));
                 }
             }
-            if solid.len() > SLICE_KMERS {
-                solid.sort_unstable_by_key(|&(kmer, _)| slice_order(kmer, geometry));
-            }
-            solid.chunks(SLICE_KMERS).try_for_each(|batch| {
-                at(path, |_| {
-                    shard.add(rows.bucket, |[solid, _]| {
-                        batch.iter().for_each(|&(kmer, count)| solid.push(kmer, count))
-                    })
-                })
+            at(path, |_| {
+                shard.add(rows.bucket, |[to, _]| solid.iter().for_each(|&(kmer, count)| to.push(kmer, count)))
             })
         })?;
         at(path, |_| shard.finish()?.finish(spectrum))?;

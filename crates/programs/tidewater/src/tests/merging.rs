@@ -142,3 +142,16 @@ fn counts_are_exact_up_to_64_bits_and_a_unitigs_sum_beyond_them() {
     let error = merged(MergeRule::Sum, &[&result, &result], 1).unwrap_err();
     assert_eq!(error.to_string(), "a count passes 64 bits");
 }
+
+#[test]
+fn results_too_many_for_the_memory_are_refused_with_the_size_that_would_do() {
+    let result = counted(&reads_of_one_bucket(100), 31, 1, 1);
+    let within = |memory_bytes| {
+        let machine =
+            Machine { resources: crate::Resources { threads: 2, memory_bytes }, ..Machine::default() };
+        export_matrix(&[&result; 1100], &machine, &mut std::io::sink())
+    };
+    let Err(Error::TooLittleMemory(bytes)) = within(Machine::MEMORY_BYTES_MIN) else { panic!("they fitted") };
+    assert!(within(bytes - 1).is_err());
+    within(bytes).unwrap();
+}
