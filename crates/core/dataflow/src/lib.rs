@@ -10,22 +10,26 @@
 #![warn(missing_docs)]
 
 mod budget;
+mod dataset_name;
 mod edges;
 mod ids;
 mod listing;
 mod paths;
 mod pipeline;
 mod proof_terms;
+mod result_size;
 mod risk;
 mod splits;
 mod validate;
 
 pub use budget::{Budget, Capacity};
+pub use dataset_name::DatasetName;
 pub use edges::{ReadSet, share};
 pub use ids::{JobId, TaskId};
 pub use listing::{Listing, ResultFile};
 pub use pipeline::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Stage};
 pub use proof_terms::{AuditedStage, ProofTerms, Seals};
+pub use result_size::ResultSize;
 pub use risk::Risk;
 pub use splits::Splits;
 pub use validate::{InvalidPipeline, PARTS_MAX, PIECES_PER_TASK_MAX, STAGES_MAX};

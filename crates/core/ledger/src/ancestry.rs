@@ -120,31 +120,31 @@ impl Ancestry {
 impl Ledger {
     /// The jobs whose results `job` depends on, the nearest first. They never change once it is acknowledged.
     pub fn ancestors(&self, job: JobId) -> Vec<Ancestor<'_>> {
-        let ancestry = &self.tables().ancestry;
+        let ancestry = &self.ancestry;
         ancestry.0.get(&job).map_or(Vec::new(), |record| ancestry.above(record))
     }
 
     /// The jobs whose results `job` itself reads, with their roots.
     pub fn parents(&self, job: JobId) -> BTreeMap<JobId, Option<Hash>> {
-        self.tables().ancestry.0.get(&job).into_iter().flat_map(|record| record.parents.clone()).collect()
+        self.ancestry.0.get(&job).into_iter().flat_map(|record| record.parents.clone()).collect()
     }
 
     /// A bound on the chance that colluders have a wrong result finalized, in `job` or in any of its ancestors.
     pub fn collusion_risk(&self, job: &Job) -> f64 {
-        let record = self.tables().ancestry.0.get(&job.id);
+        let record = self.ancestry.0.get(&job.id);
         record.map_or_else(|| job.pipeline.collusion_risk(), |record| record.collusion)
     }
 
     /// Whether `job` was finalized by a release whose receipts name no ancestors.
     pub fn has_receipt_without_ancestors(&self, job: JobId) -> bool {
-        self.tables().ancestry.0.get(&job).is_some_and(|record| record.made != Made::InTime)
+        self.ancestry.0.get(&job).is_some_and(|record| record.made != Made::InTime)
     }
 
     /// For a job that has just been acknowledged.
     pub(crate) fn note_parents(&mut self, id: JobId) {
-        let mut ancestry = std::mem::take(&mut self.tables_mut().ancestry);
+        let mut ancestry = std::mem::take(&mut self.ancestry);
         ancestry.add(&self.jobs[&id], self);
-        self.tables_mut().ancestry = ancestry;
+        self.ancestry = ancestry;
     }
 
     /// For a job whose status has just been forgotten: drops the records that only it had a use for.
@@ -152,7 +152,7 @@ impl Ledger {
         let mut candidates = vec![id];
         while let Some(id) = candidates.pop() {
             let has_status = self.jobs.contains_key(&id);
-            let records = &mut self.tables_mut().ancestry.0;
+            let records = &mut self.ancestry.0;
             if has_status || records.get(&id).is_some_and(|record| record.children > 0) {
                 continue;
             }

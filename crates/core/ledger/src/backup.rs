@@ -29,21 +29,20 @@ pub struct Backup {
 impl Ledger {
     /// The backup that is under way.
     pub fn backup(&self) -> Option<&Backup> {
-        self.tables().backup.as_ref()
+        self.backup.as_ref()
     }
 
     /// It replaces any other, whose ledgers would lack the jobs that were acknowledged since.
     pub(crate) fn begin_backup(&mut self, backup: Backup) -> Outcome {
         if self.backup().is_none_or(|open| open.id != backup.id) {
-            self.tables_mut().backup = Some(backup);
+            self.backup = Some(backup);
         }
         Outcome::Done
     }
 
     /// The coordinator that began the backup may have had old settings. So the newest that any of them has say who must be saved.
     pub(crate) fn note_ledger_copied(&mut self, coordinator: NodeId, in_its_view: Backup) -> Outcome {
-        let Some(backup) = self.tables_mut().backup.as_mut().filter(|backup| backup.id == in_its_view.id)
-        else {
+        let Some(backup) = self.backup.as_mut().filter(|backup| backup.id == in_its_view.id) else {
             return Outcome::Stale;
         };
         if backup.ledgers_due.contains(&coordinator) {
@@ -59,7 +58,7 @@ impl Ledger {
     }
 
     pub(crate) fn note_backed_up(&mut self, id: u64, node: NodeId) -> Outcome {
-        let Some(backup) = self.tables_mut().backup.as_mut().filter(|backup| backup.id == id) else {
+        let Some(backup) = self.backup.as_mut().filter(|backup| backup.id == id) else {
             return Outcome::Stale;
         };
         backup.stores_due.remove(&node);
@@ -67,7 +66,7 @@ impl Ledger {
     }
 
     pub(crate) fn end_backup(&mut self, id: u64) -> Outcome {
-        self.tables_mut().backup.take_if(|backup| backup.id == id);
+        self.backup.take_if(|backup| backup.id == id);
         Outcome::Done
     }
 }

@@ -1,4 +1,4 @@
-//! The clock by which results and uploads grow old.
+//! The clock by which datasets grow old.
 //!
 //! Expiry cannot be undone, so no date has a part in it. The leader measures time with its monotonic clock, and logs it as
 //! [ticks](crate::Command::Tick). Whatever happens between two ticks counts from the later one. So an age is never more
@@ -8,10 +8,9 @@
 use std::time::Duration;
 
 use assay_dataflow::JobId;
-use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Ending, Job, Ledger, Outcome, Refusal, Retention};
+use crate::{Change, Ending, Job, Ledger, Outcome, Refusal, Retention, dataset::DatasetId};
 
 /// How long an upload is kept after its last activity.
 pub const UPLOAD_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -19,100 +18,110 @@ pub const UPLOAD_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 pub const UPLOAD_NOTE_PERIOD: Duration = Duration::from_secs(600);
 /// Covers the activity that the ledger does not hear of: [`UPLOAD_NOTE_PERIOD`], and then a capability's 15 minutes.
 const UPLOAD_GRACE: Duration = Duration::from_secs(1800);
+/// An upload that has been idle for this long loses the room that it has not used, so that nobody waits for one that was left.
+const CLAIM_IDLE_MAX: Duration = Duration::from_secs(60);
 const TICK_PERIOD_MIN: Duration = Duration::from_secs(1);
 const TICK_PERIOD_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Clock {
-    now: Duration,
-    /// When each result was finalized, and each upload last active.
-    since: OrdMap<JobId, Duration>,
-    /// Those whose age begins at the next tick.
-    fresh: OrdSet<JobId>,
+    pub now: Duration,
     /// When an age last began.
-    latest_start: Duration,
-}
-
-impl Clock {
-    pub fn restart(&mut self, id: JobId) {
-        self.since.remove(&id);
-        self.fresh.insert(id);
-    }
-
-    pub fn forget(&mut self, id: JobId) {
-        self.since.remove(&id);
-        self.fresh.remove(&id);
-    }
+    pub latest_start: Duration,
 }
 
 impl Ledger {
     /// The sum of all ticks. It has nothing to do with the date.
     pub fn clock(&self) -> Duration {
-        self.tables().clock.now
+        self.clock.now
     }
 
-    /// The time since a result was finalized, or since an upload was last active.
-    pub fn age(&self, id: JobId) -> Duration {
-        let clock = &self.tables().clock;
-        clock.since.get(&id).map_or(Duration::ZERO, |&since| clock.now.saturating_sub(since))
+    /// The time since an upload was last active.
+    pub fn upload_age(&self, id: JobId) -> Duration {
+        self.age_of(DatasetId::Input(id))
+    }
+
+    /// The time since a result was finalized, or since an input was last written or read.
+    pub(crate) fn age_of(&self, id: DatasetId) -> Duration {
+        let since = self.datasets.get(id).and_then(|dataset| dataset.since);
+        since.map_or(Duration::ZERO, |since| self.clock.now.saturating_sub(since))
     }
 
     /// How long the leader should wait between ticks, so that every age, and the retention period, is known to a tenth.
     /// It is `None` while nothing has an age.
     pub fn tick_period(&self) -> Option<Duration> {
-        let clock = &self.tables().clock;
-        if !clock.fresh.is_empty() {
+        let clock = &self.clock;
+        if !self.datasets.fresh().is_empty() {
             return Some(TICK_PERIOD_MIN);
         }
         let retention = self.retention.map_or(Duration::MAX, |it| Duration::from_secs(it.seconds));
         let shortest = clock.now.saturating_sub(clock.latest_start).min(retention);
-        (!clock.since.is_empty()).then(|| (shortest / 10).clamp(TICK_PERIOD_MIN, TICK_PERIOD_MAX))
+        self.datasets
+            .iter()
+            .any(|(_, dataset)| dataset.has_age())
+            .then(|| (shortest / 10).clamp(TICK_PERIOD_MIN, TICK_PERIOD_MAX))
     }
 
     /// How much longer a job's result is kept, if there is a retention period and the result is not published.
     pub fn time_left(&self, job: &Job) -> Option<Duration> {
         let period = self.period_in_force()?;
-        job.can_expire().then(|| period.saturating_sub(self.age(job.id)))
+        job.can_expire().then(|| period.saturating_sub(self.age_of(DatasetId::Result(job.id))))
     }
 
-    fn period_in_force(&self) -> Option<Duration> {
-        let is_paused = self.awaits_confirmation() || self.tables().cold_starts.format_3_pause.is_on;
+    pub(crate) fn period_in_force(&self) -> Option<Duration> {
+        let is_paused = self.awaits_confirmation() || self.cold_starts.format_3_pause.is_on;
         self.retention.filter(|_| !is_paused).map(|it| Duration::from_secs(it.seconds))
     }
 
     pub(crate) fn tick(&mut self, from: Duration, elapsed: Duration, changes: &mut Vec<Change>) -> Outcome {
-        let clock = &mut self.tables_mut().clock;
         // Otherwise two leaders, or two copies of one tick, could count the same time.
-        if from != clock.now {
+        if from != self.clock.now {
             return Outcome::Stale;
         }
-        clock.now = from.saturating_add(elapsed);
-        for id in std::mem::take(&mut clock.fresh) {
-            clock.since.insert(id, clock.now);
-            clock.latest_start = clock.now;
+        let now = from.saturating_add(elapsed);
+        self.clock.now = now;
+        for id in self.datasets.fresh().clone() {
+            self.datasets.update(id, |dataset| dataset.since = Some(now));
+            self.clock.latest_start = now;
+        }
+        for id in self.uploads_older(CLAIM_IDLE_MAX) {
+            self.take_back_claim(id);
         }
         if self.awaits_confirmation() {
             return Outcome::Done;
         }
-        let is_left = |id: &JobId| self.age(*id) >= UPLOAD_LIFETIME + UPLOAD_GRACE;
-        for id in self.uploads.keys().copied().filter(is_left).collect::<Vec<_>>() {
+        for id in self.uploads_older(UPLOAD_LIFETIME + UPLOAD_GRACE) {
             self.abandon(id, false, changes);
         }
-        for id in self.period_in_force().map_or(Vec::new(), |period| self.results_older(period)) {
-            self.delete(id);
+        if let Some(period) = self.period_in_force() {
+            self.results_older(period).into_iter().for_each(|id| _ = self.delete(id));
+            self.inputs_older(period).into_iter().for_each(|id| self.drop_kept_input(id));
         }
         Outcome::Done
     }
 
+    fn uploads_older(&self, age: Duration) -> Vec<JobId> {
+        self.datasets.uploads().iter().copied().filter(|&id| self.upload_age(id) >= age).collect()
+    }
+
+    fn inputs_older(&self, age: Duration) -> Vec<JobId> {
+        let pinned = self.pinned_inputs();
+        let free = self.kept_inputs().map(|kept| kept.job).filter(|id| !pinned.contains(id));
+        free.filter(|&id| self.age_of(DatasetId::Input(id)) >= age).collect()
+    }
+
     fn results_older(&self, age: Duration) -> Vec<JobId> {
-        self.jobs().filter(|job| job.can_expire() && self.age(job.id) >= age).map(|job| job.id).collect()
+        self.jobs()
+            .filter(|job| job.can_expire() && self.age_of(DatasetId::Result(job.id)) >= age)
+            .map(|job| job.id)
+            .collect()
     }
 
     /// Fails if a retention period of this many seconds would delete results at once.
     pub(crate) fn check_none_older(&self, seconds: u64) -> Result<(), Refusal> {
         // The next tick may be about to come.
         let period = Duration::from_secs(seconds).saturating_sub(self.tick_period().unwrap_or_default());
-        match self.results_older(period).len() as u64 {
+        match (self.results_older(period).len() + self.inputs_older(period).len()) as u64 {
             0 => Ok(()),
             results => Err(Refusal::ResultsOlder { results }),
         }
@@ -125,22 +134,22 @@ impl Ledger {
             return Outcome::Refused(refusal);
         }
         self.retention = seconds.map(|seconds| Retention { seconds, clock: 0 });
-        self.tables_mut().cold_starts.format_3_pause.is_on = false;
+        self.cold_starts.format_3_pause.is_on = false;
         Outcome::Done
     }
 
     /// Begins an open upload's week afresh.
     pub(crate) fn keep_upload(&mut self, id: JobId) -> Outcome {
-        if !self.uploads.contains_key(&id) {
+        if self.upload(id).is_none() {
             return Outcome::Refused(Refusal::UnknownJob);
         }
-        self.tables_mut().clock.restart(id);
+        self.datasets.touch(DatasetId::Input(id));
         Outcome::Done
     }
 
-    /// The clock for a ledger that leaves format 2. Under a retention period, results keep the ages that it gave them.
+    /// Sets the clock of a ledger that leaves format 2. Under a retention period, results keep the ages that it gave them.
     /// All else has only a date, which may have been wrong, and so ages from now.
-    pub(crate) fn migrate_clock(&mut self) -> Clock {
+    pub(crate) fn migrate_clock(&mut self) {
         let date = self.retention.as_mut().map_or(0, |retention| std::mem::take(&mut retention.clock));
         let now = Duration::from_secs(date);
         let finalized = |job: &Job| match job.ending {
@@ -149,9 +158,10 @@ impl Ledger {
             }
             _ => None,
         };
-        let (since, fresh) =
-            (self.jobs().filter_map(finalized).collect(), self.uploads.keys().copied().collect());
-        Clock { now, since, fresh, latest_start: now }
+        for (id, since) in Vec::from_iter(self.jobs().filter_map(finalized)) {
+            self.datasets.update(DatasetId::Result(id), |dataset| dataset.since = Some(since));
+        }
+        self.clock = Clock { now, latest_start: now };
     }
 }
 

@@ -38,7 +38,7 @@ impl Ledger {
     /// Whether the grid has started cold, and no operator has confirmed its ledger since. Nothing expires meanwhile, and nothing
     /// may be deleted only because the ledger does not know it.
     pub fn awaits_confirmation(&self) -> bool {
-        matches!(self.tables().cold_starts.latest, Latest::Unconfirmed { .. })
+        matches!(self.cold_starts.latest, Latest::Unconfirmed { .. })
     }
 
     /// The command that must precede any other, if the cold start that began this term has not been recorded.
@@ -47,7 +47,7 @@ impl Ledger {
     }
 
     fn cold_start_term(&self) -> u64 {
-        match self.tables().cold_starts.latest {
+        match self.cold_starts.latest {
             Latest::None | Latest::Format3Mark(..) => 0,
             Latest::Unconfirmed { term, .. } | Latest::Confirmed { term } => term,
         }
@@ -56,10 +56,9 @@ impl Ledger {
     pub(crate) fn start_cold(&mut self, term: u64) -> Outcome {
         if self.unrecorded_cold_start(term).is_some() {
             let older = self.jobs.keys().chain(self.uploads.keys()).copied().collect();
-            let tables = self.tables_mut();
-            tables.cold_starts.latest = Latest::Unconfirmed { term, older };
-            tables.edits.void_marks(term);
-            tables.cold_starts.format_3_pause.is_on = false;
+            self.cold_starts.latest = Latest::Unconfirmed { term, older };
+            self.edits.void_marks(term);
+            self.cold_starts.format_3_pause.is_on = false;
         }
         Outcome::Done
     }
@@ -73,13 +72,13 @@ impl Ledger {
         {
             return Outcome::Refused(refusal);
         }
-        self.tables_mut().cold_starts.latest = Latest::Confirmed { term: self.cold_start_term() };
+        self.cold_starts.latest = Latest::Confirmed { term: self.cold_start_term() };
         Outcome::Done
     }
 
     /// Whether the ledger may have forgotten that somebody wanted to keep this job or upload.
     pub(crate) fn is_unconfirmed(&self, id: JobId) -> bool {
-        matches!(&self.tables().cold_starts.latest, Latest::Unconfirmed { older, .. } if older.contains(&id))
+        matches!(&self.cold_starts.latest, Latest::Unconfirmed { older, .. } if older.contains(&id))
     }
 
     /// Nothing can overtake an order about a job that the ledger does not know, so that must show that it is from this history.

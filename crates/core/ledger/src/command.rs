@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use assay_commitment::{Hash, NodeId, PieceRef, Root};
-use assay_dataflow::{Budget, JobId, TaskId};
+use assay_dataflow::{Budget, DatasetName, JobId, TaskId};
 use assay_protocol::{Answer, AttemptKind, Finalization, Finding, Project};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountId, AcmeUpdate, Action, Admin, Extension, FinishedSource, Format, Order, Publication, Quota,
-    Resource, Retention, SignUp, Submission, UplinkTiming, Upload,
+    Resource, Retention, SignUp, StoreMeasure, Submission, Terms, UplinkTiming, Upload,
 };
 
 /// Seconds since 1970, by the proposer's clock. For people and for invitations; no result depends on it.
@@ -31,7 +31,7 @@ pub enum Command {
         /// Compared with the invitation's expiry.
         at: UnixTime,
     },
-    /// Starts an upload, or finds the upload or job that has the same key.
+    /// As [`Begin`](Self::Begin), on the default terms.
     Open(Box<Upload>),
     /// Records all that one source of an upload has saved.
     FinishSource {
@@ -103,7 +103,7 @@ pub enum Command {
     SignUp(SignUp),
     /// Records a step in ordering the public page's certificate.
     Acme(Box<AcmeUpdate>),
-    /// Migrates the ledger to the format after the active one. The proposer has checked that every node supports it.
+    /// Migrates the ledger to this format. The proposer has checked that every node supports it.
     Activate(Format),
     /// Frees all that the store holds for a job that has ended.
     Delete(JobId),
@@ -123,7 +123,7 @@ pub enum Command {
         /// The new limits.
         quota: Quota,
     },
-    /// Counts a part or an attachment against its submitter's quota, before a notary stores it.
+    /// Grants the room for a part or an attachment, and counts it against its submitter's quota, before a notary stores it.
     Charge {
         /// The upload that the piece belongs to.
         upload: JobId,
@@ -177,6 +177,23 @@ pub enum Command {
         /// The log's first term after it. It is random, so no two restores of one backup have the same.
         term: u64,
     },
+    /// Starts an upload, or finds the upload or job that has the same key.
+    Begin(Box<Upload>, Terms),
+    /// Records the size of a notary's disk.
+    Measured(StoreMeasure),
+    /// Grants the room to store a task's output. If there is none, the job waits for it, or fails.
+    Grow {
+        /// The job that the task belongs to.
+        job: JobId,
+        /// The task.
+        task: TaskId,
+        /// The size of what is to be stored. It must be that of a proven output.
+        bytes: u64,
+        /// Recorded as the time of the job's end, if it fails for this.
+        at: UnixTime,
+    },
+    /// Says that nobody can run these jobs, so that no job waits for their room.
+    Unrunnable(Vec<JobId>),
 }
 
 impl Command {
@@ -323,7 +340,7 @@ pub enum Refusal {
     Overtaken,
     /// A retention period would delete results at once, and the operator has not agreed to that.
     #[error(
-        "this would delete {results} of the grid's results, which are older already; to go ahead, add --delete-older"
+        "this would delete {results} of the grid's results and datasets, which are older already; to go ahead, add --delete-older"
     )]
     ResultsOlder {
         /// How many.
@@ -380,12 +397,44 @@ pub enum Refusal {
         "this job's receipt has a URL's query or password, which may be a secret: submit it again, and publish that job"
     )]
     SecretInReceipt,
+    /// The store would lack room even if every job ended.
+    #[error(
+        "the store is too full: it lacks {} for this job's input and result. Free some with `assay job delete` or `assay dataset \
+         delete`, or ask the grid's operator{}", ByteSize(*.lacking).display().si(),
+        if *.is_expiry_paused { ". Nothing has expired since the grid's restart, which `assay cluster confirm` ends" } else { "" }
+    )]
+    NoRoom {
+        /// How many bytes.
+        lacking: u64,
+        /// Whether the ledger [awaits confirmation](crate::Ledger::awaits_confirmation).
+        is_expiry_paused: bool,
+    },
+    /// The room is granted to jobs that will end.
+    #[error("the store is full for now: the job needs {}, which running jobs will free", ByteSize(*.wanted).display().si())]
+    RoomTaken {
+        /// How many bytes.
+        wanted: u64,
+    },
+    /// No kept input has this name.
+    #[error("there is no dataset {0}; see `assay dataset list`")]
+    UnknownDataset(DatasetName),
+    /// A job would read this input twice.
+    #[error("dataset {0} is given more than once, perhaps as a part of another")]
+    DatasetRepeated(DatasetName),
+    /// This job or upload reads the dataset.
+    #[error(
+        "job {0} reads the dataset; wait for it to end, or cancel it. If it is an unfinished upload, delete that"
+    )]
+    DatasetInUse(JobId),
+    /// The dataset is part of this one.
+    #[error("the dataset is part of dataset {0}; delete that one first")]
+    DatasetIncluded(DatasetName),
 }
 
 /// Something for the scheduler to look at again. It says where, not what: the ledger has the facts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
-    /// A job began, ended or was deleted, its input was closed, or an upload was abandoned.
+    /// A job began, ended or was deleted, its input was closed, it began or ceased to wait for room, or an upload was abandoned.
     Job(JobId),
     /// Something about this task has changed.
     Task(JobId, TaskId),

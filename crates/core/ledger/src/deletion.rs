@@ -2,7 +2,7 @@
 //!
 //! Deletion is a fact in the ledger, and never a message to the notaries. Each of them keeps comparing its disk with
 //! the ledger, so one that was down, or that comes back with an old disk, frees its copies too. Repair copies only what
-//! the ledger lists, so it cannot bring them back. No object is shared between jobs, so no other job is affected.
+//! the ledger lists, so it cannot bring them back. A kept input is deleted by itself: see `kept_input`.
 
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use assay_dataflow::{Extra, JobId, Pipeline, Stage};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ending, FILE_NAME_BYTES_MAX, Job, Ledger, Outcome, Refusal, UnixTime};
+use crate::{Ending, FILE_NAME_BYTES_MAX, Job, Ledger, Outcome, Refusal, UnixTime, dataset::DatasetId};
 
 /// How many jobs without data (failed, cancelled or deleted) keep their status. Each takes a few kilobytes.
 /// Beyond that, each such job takes the place of its own owner's oldest, so nobody can push out another's.
@@ -100,9 +100,9 @@ impl Tombstones {
     }
 }
 
-/// How long results are kept.
+/// How long results and kept inputs stay.
 ///
-/// They expire by their [age](Ledger::age). The methods here only replay logs of format 2, in which they expired by a
+/// They expire by their age. The methods here only replay logs of format 2, in which they expired by a
 /// date that followed the leader's at a bounded pace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
@@ -163,7 +163,7 @@ impl Ledger {
 
     /// The job keeps what its status shows. Its key is freed, so that the same request can be run again.
     pub(crate) fn delete(&mut self, id: JobId) -> Outcome {
-        let job = match self.jobs.get_mut(&id) {
+        let job = match self.jobs.get_mut(&id).filter(|job| !job.is_open()) {
             None => return Outcome::Refused(Refusal::UnknownJob),
             Some(job) if job.ending.is_none() => return Outcome::Refused(Refusal::JobRunning),
             Some(job) if job.publication.is_some() => return Outcome::Refused(Refusal::Published),
@@ -173,9 +173,8 @@ impl Ledger {
         job.is_deleted = true;
         self.keys.remove(&(job.owner.clone(), job.key.clone()));
         if matches!(job.ending, Some(Ending::Finalized { .. })) {
-            let bytes = job.drop_data();
-            self.quotas.free_result(&job.owner, bytes);
-            self.tables_mut().clock.forget(id);
+            job.drop_data();
+            self.datasets.remove(DatasetId::Result(id));
             self.add_tombstone(id);
         }
         Outcome::Done
@@ -183,10 +182,9 @@ impl Ledger {
 
     /// Notes that a job has no data any more, and forgets an older such job if there are too many.
     pub(crate) fn add_tombstone(&mut self, id: JobId) {
-        self.lighten(id);
         let surplus: Vec<_> = if self.format() >= 3 {
             self.shorten_status(id);
-            let (job, statuses) = (self.jobs[&id].clone(), &mut self.tables_mut().statuses);
+            let (job, statuses) = (self.jobs[&id].clone(), &mut self.statuses);
             statuses.add(&job);
             std::iter::from_fn(|| statuses.take_surplus(&job.owner)).collect()
         } else {
@@ -206,12 +204,12 @@ impl Ledger {
     }
 
     pub(crate) fn keep_only_id(&mut self, id: JobId, is_deleted: bool) {
-        self.tables_mut().edits.taken_up.remove(&id);
+        self.edits.taken_up.remove(&id);
         if !is_deleted {
-            self.tables_mut().undeleted.insert(id);
+            self.undeleted.insert(id);
         }
         if let Some(forgotten) = self.tombstones.add_id(id) {
-            self.tables_mut().undeleted.remove(&forgotten);
+            self.undeleted.remove(&forgotten);
         }
     }
 

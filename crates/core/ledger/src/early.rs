@@ -20,7 +20,10 @@ use assay_dataflow::{JobId, PARTS_MAX, PIECES_PER_TASK_MAX, Pipeline, Splits, St
 use imbl::{OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::{AuditPolicy, Change, Job, Ledger, Outcome, Phase, Refusal, Submission, UnixTime, load::Load};
+use crate::{
+    AuditPolicy, Change, Job, Ledger, Outcome, Refusal, StageCounts, Submission, UnixTime, Upload,
+    job::blank_tasks, load::Load,
+};
 
 /// The last mappers of an early pipeline get no split before the close. One never does. The others have room for all the parts
 /// that a job may have.
@@ -64,57 +67,68 @@ pub struct OpenInput {
 impl Ledger {
     /// An open upload's early job, also if that has failed.
     pub fn early_job(&self, upload: JobId) -> Option<&Job> {
-        self.early_jobs.get(&upload).map(Arc::as_ref)
+        self.jobs.get(&upload).map(Arc::as_ref).filter(|job| job.is_open())
     }
 
     /// Every early job that has not failed.
     pub fn early_jobs(&self) -> impl Iterator<Item = &Job> {
-        self.early_jobs.values().map(Arc::as_ref).filter(|job| job.ending.is_none())
+        self.datasets.uploads().iter().filter_map(|&id| self.running_job(id))
     }
 
-    pub(crate) fn extend(&mut self, extension: Extension, changes: &mut Vec<Change>) -> Outcome {
+    pub(crate) fn extend(
+        &mut self,
+        extension: Extension,
+        changes: &mut Vec<Change>,
+    ) -> Result<Outcome, Refusal> {
         let Extension { upload: id, pipeline, audits, parts, split_bytes, expected_bytes, at } = extension;
         self.keep_upload(id);
-        let Some(upload) = self.uploads.get(&id).cloned() else {
-            return Outcome::Refused(Refusal::UnknownJob);
-        };
-        if !self.early_jobs.contains_key(&id) {
-            let (inputs, program_files) = Default::default();
-            let empty = Submission {
-                job: id,
-                pipeline,
-                parts: Vec::new(),
-                inputs,
-                program_files,
-                audits,
-                at,
-                name: None,
-            };
-            if let Err(cause) = empty.check_against(&upload.draft).and_then(|()| check_early(&empty.pipeline))
-            {
-                return Outcome::Refused(Refusal::InvalidJob(cause));
-            }
-            let load = Load::of_upload(&upload, Some((&empty.pipeline, parts.len())));
-            if let Err(refusal) = self.reserve(id, &upload.owner, load) {
-                return Outcome::Refused(refusal);
-            }
-            let job = Job::new(self.job_count, &upload, empty, 0);
-            let job = Job { splits: Arc::default(), open: Some(OpenInput::default()), ..job };
+        let upload = self.open_upload(id)?.1.upload.clone();
+        if self.included_in_upload(id).next().is_some() {
+            return Err(Refusal::InvalidJob("one that reads datasets begins when it is acknowledged".into()));
+        }
+        if self.early_job(id).is_none() {
+            let empty = Submission::bare(id, pipeline, Vec::new(), audits);
+            empty.check_against(&upload.draft).map_err(Refusal::InvalidJob)?;
+            check_early(&empty.pipeline).map_err(Refusal::InvalidJob)?;
+            self.set_upload_load(id, Load::of_upload(&upload, Some((&empty.pipeline, parts.len()))))?;
+            let job = Job::new(self.job_count, &upload, empty.pipeline.into(), audits, at);
             self.job_count += 1;
-            self.early_jobs.insert(id, Arc::new(job));
+            self.jobs.insert(id, Arc::new(Job { open: Some(OpenInput::default()), ..job }));
             self.running.insert(id);
             changes.push(Change::Job(id));
         }
         let grown = self.early_load(id).map(|(pipeline, known)| (pipeline, known + parts.len()));
-        if let Err(refusal) = self.reserve(id, &upload.owner, Load::of_upload(&upload, grown)) {
-            return Outcome::Refused(refusal);
-        }
-        if let Some(job) = self.early_jobs.get_mut(&id).filter(|job| job.ending.is_none()) {
-            let (before, job) = (job.splits.count(), Arc::make_mut(job));
+        self.set_upload_load(id, Load::of_upload(&upload, grown))?;
+        if self.running.contains(&id) {
+            let job = self.job_mut(id);
+            let before = job.splits.count();
             job.append(parts, split_bytes, expected_bytes, at);
             changes.extend((before..job.splits.count()).map(|index| Change::Task(id, TaskId::new(0, index))));
         }
-        Outcome::Done
+        Ok(Outcome::Done)
+    }
+
+    /// The job that has `begun` on an upload, with its input closed.
+    pub(crate) fn closed(
+        &self,
+        begun: &Job,
+        upload: &Upload,
+        submission: &Submission,
+    ) -> Result<Job, String> {
+        begun.check_same_mappers(&submission.pipeline)?;
+        let unread = without(&submission.parts, begun.splits.parts()).filter(|_| begun.ending.is_none());
+        let mut job = match unread {
+            Some(_) => begun.clone(),
+            None => {
+                let afresh =
+                    Job::new(self.job_count, upload, begun.pipeline.clone(), begun.audits, submission.at);
+                Job { open: begun.open.clone(), ..afresh }
+            }
+        };
+        job.close(&submission.pipeline, unread.as_deref().unwrap_or(&submission.parts));
+        // It may have gained mappers. Every runner rejects an invalid pipeline's tasks, also those that were run before.
+        job.pipeline.validate().map_err(|invalid| invalid.to_string())?;
+        Ok(job)
     }
 }
 
@@ -172,7 +186,7 @@ impl Job {
     }
 
     /// Checks that an early job's mappers would write the same under the `submitted` pipeline.
-    pub(crate) fn check_closing(&self, submitted: &Pipeline) -> Result<(), String> {
+    fn check_same_mappers(&self, submitted: &Pipeline) -> Result<(), String> {
         let mappers = |of: &Pipeline| Stage { tasks: 0, output_bytes_max: 0, ..of.stage(0).clone() };
         let reducers = |of: &Pipeline| of.stages.get(1).map(|it| (it.tasks, it.edge, it.proof_method));
         if (mappers(&self.pipeline), reducers(&self.pipeline)) == (mappers(submitted), reducers(submitted)) {
@@ -181,31 +195,22 @@ impl Job {
         Err("its mappers have begun under another plan; run the same command again".into())
     }
 
-    /// Has a job that is being acknowledged take over from its upload's `early` job.
-    pub(crate) fn take_over(&mut self, early: &Job) {
-        let submitted = self.splits.parts();
-        let rest = early.ending.is_none().then(|| without(submitted, early.splits.parts())).flatten();
-        let (mut splits, is_inherited) = match rest {
-            Some(_) => (Splits::clone(&early.splits), true),
-            None => (Splits::default(), false),
-        };
-        early.deal(rest.as_deref().unwrap_or(submitted), &mut splits);
-
-        let mappers = &mut Arc::make_mut(&mut self.pipeline).stages[0];
-        (mappers.tasks, mappers.output_bytes_max) =
-            (splits.count(), early.pipeline.stage(0).output_bytes_max);
-        Arc::make_mut(&mut self.pipeline).input_ends.clear();
-        self.tasks[0] = std::iter::repeat_n(Arc::default(), splits.count() as usize).collect();
-        if is_inherited {
-            self.tasks[0] = early.tasks[0].take(splits.count() as usize);
-            (self.number, self.stages[0], self.progress) = (early.number, early.stages[0], early.progress);
-            (self.involvements, self.earnings) = (early.involvements.clone(), early.earnings.clone());
-            (self.vouching_runs, self.taints) = (early.vouching_runs.clone(), early.taints.clone());
-            self.taints.iter_mut().for_each(|taint| taint.tainted.resize(self.stages.len(), 0));
-            self.phase = if self.progress.committed > 0 { Phase::Running } else { Phase::Accepted };
-        }
-        (self.progress.tasks, self.splits) = (self.pipeline.task_count(), splits.into());
+    /// Gives the `unread` parts to its last mappers, and the later stages their `submitted` plan. None of those has an output yet.
+    fn close(&mut self, submitted: &Pipeline, unread: &[PieceRef]) {
+        let mut splits = Splits::clone(&self.splits);
+        self.deal(unread, &mut splits);
+        let mut pipeline = Pipeline { input_ends: Vec::new(), ..submitted.clone() };
+        pipeline.stages[0] = Stage { tasks: splits.count(), ..self.pipeline.stage(0).clone() };
+        self.tasks[0].truncate(splits.count() as usize);
+        self.tasks.splice(1.., pipeline.stages[1..].iter().map(|stage| blank_tasks(stage.tasks)));
+        self.stages.truncate(1);
+        self.stages.resize(pipeline.stages.len(), StageCounts::default());
+        self.taints.iter_mut().for_each(|taint| taint.tainted.resize(pipeline.stages.len(), 0));
+        self.progress.tasks = pipeline.task_count();
         self.mapped_early = Some(self.stages[0].committed);
+        self.splits = splits.into();
+        self.pipeline = pipeline.into();
+        self.open = None;
     }
 
     /// Deals the parts that no mapper has among as many more as they fill. The early pipeline's last is left out, so that a
@@ -223,7 +228,7 @@ impl Job {
 }
 
 /// `all` without `some`, counting repeats. `None` unless it has them all.
-fn without(all: &[PieceRef], some: &[PieceRef]) -> Option<Vec<PieceRef>> {
+pub(crate) fn without(all: &[PieceRef], some: &[PieceRef]) -> Option<Vec<PieceRef>> {
     let mut owed = BTreeMap::<_, u32>::new();
     some.iter().for_each(|part| *owed.entry(part).or_default() += 1);
     let mut rest = Vec::new();

@@ -1,76 +1,55 @@
 //! The grid's active format, and the migrations from each format to the next.
 //!
-//! Coordinators of two releases must apply the same log to the same effect, and read each other's snapshots. So a new
-//! release behaves exactly as the one before it until [`Command::Activate`](crate::Command::Activate) is applied. That
-//! is logged only once every trusted node supports the new format, and every replica migrates at that same entry.
+//! Every replica must apply a log to the same effect, whichever release wrote it. So a ledger behaves as its format did until
+//! [`Command::Activate`] is applied, and every replica migrates at that same entry.
 //!
-//! Format 2 is the exception. This release only replays it, and migrates before it logs anything of its own.
+//! This release only replays formats 2 and 3, and migrates before it logs anything of its own. `snapshot` reads their snapshots.
 
+mod snapshot;
+
+use std::sync::Arc;
+
+use assay_dataflow::JobId;
 use assay_protocol::OLDEST_WRITTEN_FORMAT;
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Ledger, Outcome, clock::Clock, deletion::Statuses, order::Edits};
+pub use self::snapshot::{EarlierSnapshot, Snapshot, Tables};
+use crate::{
+    Command, Ledger, Outcome,
+    dataset::{Contents, Dataset, DatasetId},
+    load::Load,
+    room::Footprint,
+};
 
-/// A version of the grid's format.
-///
-/// Each variant holds the tables that its version has added to the ledger. A snapshot is therefore byte for byte that
-/// of the earlier release until the variant changes, and a release that lacks a variant fails to decode it, rather
-/// than going on with a ledger that differs from the others'.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// A version of the grid's format, as commands name it. A release that lacks a variant fails to decode it, rather than going on
+/// with a ledger that differs from the others'.
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Format {
-    /// That of release 0.3.0, in which every log begins. Its tables are in no snapshot, and the migration discards
-    /// them, so no command's effect may depend on them.
-    V2(#[serde(skip)] Box<Tables>),
-    /// That of release 0.4.0.
+    /// That of release 0.3.0, in which every log begins.
+    V2,
+    /// That of release 0.4.0. In a command its tables are empty.
     V3(Box<Tables>),
+    /// That of release 0.5.0.
+    V4,
 }
 
-/// What format 3 has added to the ledger.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Tables {
-    // One field for each cause, with a blank line between them.
-    pub(crate) edits: Edits,
+/// The number of a ledger's format. A new ledger that replays no log is in the one that this release writes.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ActiveFormat(u32);
 
-    pub(crate) backup: Option<crate::Backup>,
-
-    /// Of the jobs and uploads of which only the id is left, those that nobody has deleted.
-    pub(crate) undeleted: imbl::OrdSet<assay_dataflow::JobId>,
-
-    pub(crate) clock: Clock,
-
-    pub(crate) cold_starts: crate::cold_start::ColdStarts,
-
-    pub(crate) handover: crate::Handover,
-
-    pub(crate) import_shares: imbl::OrdMap<assay_dataflow::JobId, u16>,
-
-    /// For each source of an open upload that has said so, how many files it has, and how long their names are.
-    pub(crate) announced: imbl::OrdMap<assay_dataflow::JobId, imbl::OrdMap<u32, (u64, u64)>>,
-
-    pub(crate) retired: crate::Retired,
-
-    pub(crate) statuses: Statuses,
-
-    pub(crate) loads: crate::load::Loads,
-
-    /// The accounts that were made on request, each with its applicant's invitation.
-    pub(crate) applicants: imbl::OrdMap<crate::AccountId, assay_commitment::Hash>,
-
-    pub(crate) ancestry: crate::ancestry::Ancestry,
-}
-
-impl Default for Format {
+impl Default for ActiveFormat {
     fn default() -> Self {
-        Self::V3(Box::default())
+        Self(OLDEST_WRITTEN_FORMAT)
     }
 }
 
 impl Format {
-    /// The format with this number, with its tables empty, if this release has it.
+    /// The format with this number, if this release has it.
     pub fn numbered(number: u32) -> Option<Self> {
         match number {
-            2 => Some(Self::V2(Box::default())),
+            2 => Some(Self::V2),
             3 => Some(Self::V3(Box::default())),
+            4 => Some(Self::V4),
             _ => None,
         }
     }
@@ -78,65 +57,100 @@ impl Format {
     /// Its place among [`FORMATS`](assay_protocol::FORMATS).
     pub fn number(&self) -> u32 {
         match self {
-            Self::V2(_) => 2,
+            Self::V2 => 2,
             Self::V3(_) => 3,
+            Self::V4 => 4,
         }
+    }
+}
+
+impl std::fmt::Debug for Format {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "format {}", self.number())
     }
 }
 
 impl Ledger {
     /// The ledger to which a log's first command is applied. That log may have been written in format 2.
     pub fn at_start_of_log() -> Self {
-        Self { format: Format::V2(Box::default()), ..Self::default() }
+        Self { format: ActiveFormat(2), ..Self::default() }
     }
 
-    /// The command that must precede any other of this release, if the ledger is still in format 2.
+    /// The command that must precede any other of this release, if the ledger is still in a format that it only replays.
     pub fn overdue_migration(&self) -> Option<Command> {
-        (self.format() < OLDEST_WRITTEN_FORMAT).then(|| Command::Activate(Format::V3(Box::default())))
-    }
-
-    pub(crate) fn tables(&self) -> &Tables {
-        match &self.format {
-            Format::V2(tables) | Format::V3(tables) => tables,
-        }
-    }
-
-    pub(crate) fn tables_mut(&mut self) -> &mut Tables {
-        match &mut self.format {
-            Format::V2(tables) | Format::V3(tables) => tables,
-        }
+        let format = Format::numbered(OLDEST_WRITTEN_FORMAT).expect("this release has what it writes");
+        (self.format() < OLDEST_WRITTEN_FORMAT).then_some(Command::Activate(format))
     }
 
     /// The number of the active format. It never falls.
     pub fn format(&self) -> u32 {
-        self.format.number()
+        self.format.0
     }
 
-    /// Formats are activated one at a time, so that each migration has only one starting point.
-    pub(crate) fn activate(&mut self, next: Format) -> Outcome {
-        if next.number() != self.format() + 1 {
-            return if next.number() <= self.format() { Outcome::Done } else { Outcome::Stale };
+    /// It goes through every format in between, so that each migration has only one starting point.
+    pub(crate) fn activate(&mut self, format: Format) -> Outcome {
+        for next in self.format() + 1..=format.number() {
+            match next {
+                3 => self.migrate_to_3(),
+                4 => self.migrate_to_4(),
+                _ => unreachable!("every format has a migration"),
+            }
+            self.format = ActiveFormat(next);
         }
-        self.format = self.migrate(next);
         Outcome::Done
     }
 
-    /// Moves the ledger's contents into the format that follows the active one. Like any command, it must do the same
-    /// on every replica.
-    fn migrate(&mut self, next: Format) -> Format {
-        match next {
-            Format::V2(_) => next,
-            Format::V3(mut tables) => {
-                tables.clock = self.migrate_clock();
-                // Nothing tells a backup of format 2 from the ledger that was in use.
-                tables.cold_starts.format_3_pause.is_on = self.retention.is_some();
-                tables.statuses = self.migrate_statuses();
-                tables.loads = self.migrate_loads();
-                tables.applicants = self.migrate_applicants();
-                tables.ancestry = self.migrate_ancestry();
-                Format::V3(tables)
-            }
+    fn migrate_to_3(&mut self) {
+        // No snapshot of format 2 has these, so replicas may differ in them.
+        self.edits = Default::default();
+        self.undeleted = Default::default();
+        self.migrate_clock();
+        // Nothing tells a backup of format 2 from the ledger that was in use.
+        self.cold_starts.format_3_pause.is_on = self.retention.is_some();
+        self.statuses = self.migrate_statuses();
+        self.applicants = self.migrate_applicants();
+        self.derive_datasets();
+    }
+
+    fn migrate_to_4(&mut self) {
+        self.ancestry = self.migrate_ancestry();
+        self.derive_datasets();
+    }
+
+    /// Works out all that earlier formats did not record of each dataset. A replica that has replayed a job's beginning, and one that
+    /// has read it from a snapshot, are the same after this.
+    ///
+    /// Nothing was granted then. So each gets the room that it has used, and asks for the rest.
+    fn derive_datasets(&mut self) {
+        for id in Vec::from_iter(self.datasets.iter().map(|(id, _)| id)) {
+            let Dataset { bytes, contents, .. } = self.datasets.get(id).expect("it was listed").clone();
+            let (DatasetId::Input(job) | DatasetId::Result(job)) = id;
+            let (grant, load) = match contents {
+                Contents::Uploading(open) => {
+                    self.take_back_claim(job);
+                    (Footprint::new(bytes, 0), Load::of_upload(&open.upload, self.early_load(job)))
+                }
+                Contents::Input(_) => (Footprint::new(bytes, 0), Load::default()),
+                Contents::Result { .. } => (Footprint::new(0, bytes), Load::of_job(&self.jobs[&job])),
+                Contents::Outputs => {
+                    self.derive_running_job(job, self.input_bytes(job));
+                    continue;
+                }
+            };
+            self.datasets.update(id, |dataset| {
+                dataset.grant = grant;
+                dataset.load = load;
+            });
         }
+    }
+
+    /// Gives a running job of an earlier format its two datasets.
+    fn derive_running_job(&mut self, id: JobId, input_bytes: u64) {
+        let mut job = Arc::unwrap_or_clone(self.jobs[&id].clone());
+        let input = job.own_input(job.splits.parts().to_vec(), job.inputs.clone());
+        self.close_input(&job, input, input_bytes);
+        self.open_outputs(&mut job, Footprint::default());
+        self.jobs.insert(id, job.into());
     }
 }
 

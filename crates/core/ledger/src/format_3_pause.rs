@@ -16,7 +16,7 @@ pub(crate) struct Pause {
 
 impl Ledger {
     pub(crate) fn replay_went_back(&mut self, epoch: u64, nonce: u64) -> Outcome {
-        let pause = &mut self.tables_mut().cold_starts.format_3_pause;
+        let pause = &mut self.cold_starts.format_3_pause;
         if epoch > pause.epoch {
             pause.epoch = epoch;
             let earlier_pauses = pause.count;
@@ -30,8 +30,8 @@ impl Ledger {
         (pauses, edit_count, edit_mark): (u64, u64, u64),
         nonce: u64,
     ) -> Outcome {
-        let ours = &self.tables().cold_starts.format_3_pause;
-        if pauses < ours.count || pauses == ours.count && !self.tables().edits.lack(edit_count, edit_mark) {
+        let ours = &self.cold_starts.format_3_pause;
+        if pauses < ours.count || pauses == ours.count && !self.edits.lack(edit_count, edit_mark) {
             return Outcome::Stale;
         }
         self.pause(pauses, nonce);
@@ -40,9 +40,8 @@ impl Ledger {
 
     fn pause(&mut self, earlier_pauses: u64, nonce: u64) {
         let has_period = self.retention.is_some();
-        let tables = self.tables_mut();
-        tables.cold_starts.format_3_pause.count = earlier_pauses.saturating_add(1);
-        tables.cold_starts.format_3_pause.is_on = has_period;
-        tables.edits.forget_all(nonce);
+        self.cold_starts.format_3_pause.count = earlier_pauses.saturating_add(1);
+        self.cold_starts.format_3_pause.is_on = has_period;
+        self.edits.forget_all(nonce);
     }
 }

@@ -66,11 +66,11 @@ pub enum RescueStep {
 impl Ledger {
     /// What leaders have noted for their successors.
     pub fn handover(&self) -> &Handover {
-        &self.tables().handover
+        &self.handover
     }
 
     pub(crate) fn hand_over(&mut self, note: HandoverNote) -> Outcome {
-        let handover = &mut self.tables_mut().handover;
+        let handover = &mut self.handover;
         match note {
             HandoverNote::Waits(waits) => handover.waits = waits.into(),
             HandoverNote::Accounts(accounts, awaited) => {

@@ -1,18 +1,23 @@
 //! From an upload to an acknowledged job.
 //!
-//! An upload has an id, so that notaries can store and tally its parts, but it is not a job: nobody lists it,
-//! and abandoning it leaves only a note that its bytes may be deleted. Work on it may begin all the same: see `early`.
+//! An upload is an open dataset, under the id that its job will have. Nobody lists it, and abandoning it leaves only a note that its
+//! bytes may be deleted. Work on it may begin all the same: see `early`.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use assay_commitment::{Hash, PieceRef};
-use assay_dataflow::{JobId, Pipeline, ProofMethod};
+use assay_dataflow::{DatasetName, JobId, Pipeline, ProofMethod, ResultSize, Splits};
 use assay_program::{InputSummary, ProgramFile};
-use assay_protocol::StorageState;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuditPolicy, Change, Ending, FinishedSource, Job, Ledger, Outcome, Refusal, UnixTime, load::Load,
+    AuditPolicy, Change, ClosedInput, FinishedSource, Job, Ledger, Outcome, Refusal, UnixTime,
+    dataset::{Contents, Dataset, DatasetId},
+    early::without,
+    kept_input::distinct_bytes,
+    load::Load,
+    room::Footprint,
 };
 
 /// A job whose input is still being sent to the notaries.
@@ -28,13 +33,62 @@ pub struct Upload {
     pub fingerprint: Hash,
     /// The pipeline as planned before the input was read. Notaries tally the parts for it.
     pub draft: Arc<Pipeline>,
-    /// When it began, for people to read. It expires by its [age](Ledger::age).
+    /// When it began, for people to read. It expires by its [age](Ledger::upload_age).
     pub opened: UnixTime,
     /// The client's estimate of the least that it will store. It only serves to refuse an upload that cannot fit at
     /// once.
     pub expected_bytes: u64,
     /// If it comes from several machines, what each has saved once it has finished. Otherwise it is empty.
     pub sources: Vec<Option<Arc<FinishedSource>>>,
+}
+
+/// What an upload asks of the store.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Terms {
+    /// The kept inputs that the job reads, besides what is uploaded.
+    pub datasets: Vec<DatasetName>,
+    /// Whether the input is to stay when the job ends.
+    pub keeps_input: bool,
+    /// About how much will be uploaded. That much is granted at once, and any more piece by piece.
+    pub input_bytes: u64,
+    /// The room to claim for the result.
+    pub result: ResultSize,
+}
+
+impl Default for Terms {
+    /// Those of an upload that an earlier format opened. Few results are larger than their input.
+    fn default() -> Self {
+        let result = ResultSize::Estimated { bytes: 0, percent_of_input: 100 };
+        Self { datasets: Vec::new(), keeps_input: false, input_bytes: 0, result }
+    }
+}
+
+/// The contents of an open dataset.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct OpenUpload {
+    pub upload: Upload,
+    pub terms: Terms,
+    /// As in [`ClosedInput::includes`].
+    pub includes: Vec<JobId>,
+    /// What notaries have been allowed to store.
+    pub pieces: OrdSet<PieceRef>,
+    /// For each source that has said so, how many files it has, and how long their names are.
+    pub announced: OrdMap<u32, (u64, u64)>,
+    /// Whether its grant covers what is still to come. It loses that when it is left, or an acknowledged job needs the room.
+    pub has_claim: bool,
+}
+
+impl OpenUpload {
+    pub fn new(upload: Upload, terms: Terms) -> Self {
+        Self {
+            upload,
+            terms,
+            includes: Vec::new(),
+            pieces: OrdSet::new(),
+            announced: OrdMap::new(),
+            has_claim: true,
+        }
+    }
 }
 
 /// What turns an [`Upload`] into a [`Job`]. The proposer has checked that every part and attachment is saved.
@@ -44,9 +98,9 @@ pub struct Submission {
     pub job: JobId,
     /// The final pipeline. It must have the draft's program, and be able to use the draft's tallies.
     pub pipeline: Pipeline,
-    /// The parts of the input. The first stage reads them in this order, unless it began during the upload.
+    /// The parts of the input, with those of its datasets. The first stage reads them in this order, unless it began during the upload.
     pub parts: Vec<PieceRef>,
-    /// The names and sizes of the input files, as the client reports them.
+    /// The names and sizes of the uploaded files, as the client reports them.
     pub inputs: Vec<InputSummary>,
     /// Likewise, the files that the attachments were read from.
     pub program_files: Vec<ProgramFile>,
@@ -61,12 +115,24 @@ pub struct Submission {
 impl Ledger {
     /// An upload that is still open: neither submitted nor abandoned.
     pub fn upload(&self, id: JobId) -> Option<&Upload> {
-        self.uploads.get(&id)
+        self.open_upload(id).ok().map(|(_, open)| &open.upload)
     }
 
     /// Every open upload.
     pub fn uploads(&self) -> impl Iterator<Item = &Upload> {
-        self.uploads.values()
+        self.datasets.uploads().iter().filter_map(|&id| self.upload(id))
+    }
+
+    /// The kept inputs that an open upload's job will read.
+    pub fn included_in_upload(&self, id: JobId) -> impl Iterator<Item = &ClosedInput> {
+        self.included(self.open_upload(id).map_or(&[], |(_, open)| &open.includes))
+    }
+
+    pub(crate) fn open_upload(&self, id: JobId) -> Result<(&Dataset, &OpenUpload), Refusal> {
+        match self.datasets.get(DatasetId::Input(id)) {
+            Some(dataset @ Dataset { contents: Contents::Uploading(open), .. }) => Ok((dataset, open)),
+            _ => Err(Refusal::UnknownJob),
+        }
     }
 
     /// Whose upload or job this is.
@@ -74,151 +140,137 @@ impl Ledger {
         self.job(id).map(|job| &*job.owner).or_else(|| self.upload(id).map(|upload| &*upload.owner))
     }
 
-    /// What the store should hold for `id`.
-    pub fn storage_state(&self, id: JobId) -> StorageState {
-        match (self.job(id), self.upload(id)) {
-            (Some(job), _) if job.is_deleted => StorageState::Discarded,
-            (Some(job), _) => match &job.ending {
-                None => StorageState::Running {
-                    pipeline: job.pipeline.clone(),
-                    draft: job.draft.clone(),
-                    splits: job.splits.clone(),
-                },
-                Some(Ending::Finalized { listing, .. }) => StorageState::Finalized { listing: *listing },
-                Some(Ending::Failed { .. }) => StorageState::Discarded,
-            },
-            (None, Some(upload)) => StorageState::Uploading {
-                draft: upload.draft.clone(),
-                is_metered: self.quota(&upload.owner).bytes.is_some(),
-                results_due_bytes: self.results_due_bytes(),
-            },
-            (None, None) if self.tombstones.has_id(id) => StorageState::Discarded,
-            (None, None) => StorageState::Unknown,
-        }
-    }
-
-    /// A built-in program is left out. Its bounds are for the worst case, in which any one task gets the whole input.
-    fn results_due_bytes(&self) -> u64 {
-        let acknowledged = self.running_jobs().filter(|job| !job.is_open());
-        acknowledged
-            .flat_map(|job| job.pipeline.stages.iter().zip(&job.stages))
-            .filter(|(stage, _)| stage.budget.is_some() && stage.writes_result())
-            .map(|(stage, now)| {
-                stage.output_bytes_max.saturating_mul(stage.tasks.saturating_sub(now.stored).into())
-            })
-            .fold(0, u64::saturating_add)
-    }
-
-    /// Every upload and job that the store must hold something for, with its listing if it is finalized.
-    pub fn stored_jobs(&self) -> impl Iterator<Item = (JobId, Option<PieceRef>)> {
-        let state = |id| match self.job(id) {
-            // Its state would take a look at every running job.
-            None => Some((id, None)),
-            Some(_) => match self.storage_state(id) {
-                StorageState::Uploading { .. } | StorageState::Running { .. } => Some((id, None)),
-                StorageState::Finalized { listing } => Some((id, Some(listing))),
-                StorageState::Unknown | StorageState::Discarded => None,
-            },
-        };
-        self.uploads.keys().chain(self.jobs.keys()).copied().filter_map(state)
-    }
-
     /// The acknowledged job that this owner's key has made.
     pub fn job_of_key(&self, owner: &str, key: &str) -> Option<&Job> {
         self.job(*self.keys.get(&(owner.to_owned(), key.to_owned()))?)
     }
 
-    pub(crate) fn open(&mut self, upload: Upload) -> Outcome {
+    pub(crate) fn open(&mut self, upload: Upload, terms: Terms) -> Result<Outcome, Refusal> {
         let key = (upload.owner.clone(), upload.key.clone());
         if let Some(&id) = self.keys.get(&key) {
-            let earlier = self.job(id).map_or_else(|| self.uploads[&id].fingerprint, |job| job.fingerprint);
-            let same = earlier == upload.fingerprint;
-            if !same {
-                return Outcome::Refused(Refusal::KeyReused);
-            }
-            self.keep_upload(id);
-            return Outcome::Opened(id);
+            return self.open_again(id, upload.fingerprint, terms);
         }
-        if let Err(invalid) = upload.draft.validate() {
-            return Outcome::Refused(Refusal::InvalidJob(invalid.to_string()));
-        }
+        upload.draft.validate().map_err(|invalid| Refusal::InvalidJob(invalid.to_string()))?;
         let id = upload.job;
-        if self.storage_state(id) != StorageState::Unknown {
-            return Outcome::Stale;
+        if !self.is_unknown(id) {
+            return Ok(Outcome::Stale);
         }
-        let allowed = self.check_weight(&upload.owner, &upload.draft);
-        if let Err(refusal) = allowed.and(self.check_room_for_job(&upload.owner, upload.expected_bytes)) {
-            return Outcome::Refused(refusal);
+        self.check_weight(&upload.owner, &upload.draft)?;
+        self.check_quota_for_job(&upload.owner, upload.expected_bytes)?;
+        if let ResultSize::Given(bytes) = terms.result {
+            self.check_quota(&upload.owner, bytes)?;
         }
-        if let Err(refusal) = self.reserve(id, &upload.owner, Load::of_upload(&upload, None)) {
-            return Outcome::Refused(refusal);
-        }
+        let load = Load::of_upload(&upload, None);
+        self.check_load(&upload.owner, Load::default(), load)?;
+        // Nobody holds room for more input than their quota would let them store.
+        let input_bytes = terms.input_bytes.min(self.quota(&upload.owner).bytes.unwrap_or(u64::MAX));
+        let includes = self.resolve(&terms.datasets)?;
+        let open = OpenUpload { includes, ..OpenUpload::new(upload, Terms { input_bytes, ..terms }) };
+        let grant = self.admit(None, self.demand_so_far(&open, 0))?;
+        let dataset = Dataset { grant, load, ..Dataset::new(&key.0, Contents::Uploading(open.into())) };
+        self.datasets.insert(DatasetId::Input(id), dataset);
         self.keys.insert(key, id);
-        self.uploads.insert(id, upload);
-        self.keep_upload(id);
-        Outcome::Opened(id)
+        Ok(Outcome::Opened(id))
+    }
+
+    /// Finds what a key has made. An upload that is resumed may ask for other room.
+    fn open_again(&mut self, id: JobId, fingerprint: Hash, terms: Terms) -> Result<Outcome, Refusal> {
+        let Ok((dataset, open)) = self.open_upload(id) else {
+            let is_same = self.jobs[&id].fingerprint == fingerprint;
+            return if is_same { Ok(Outcome::Opened(id)) } else { Err(Refusal::KeyReused) };
+        };
+        if open.upload.fingerprint != fingerprint {
+            return Err(Refusal::KeyReused);
+        }
+        if let ResultSize::Given(bytes) = terms.result
+            && terms.result != open.terms.result
+        {
+            self.check_quota(&dataset.owner, bytes)?;
+        }
+        let mut open = OpenUpload { has_claim: true, ..open.clone() };
+        open.terms.input_bytes = open.terms.input_bytes.min(terms.input_bytes);
+        open.terms.result = terms.result;
+        let grant = self.admit(Some(dataset), self.demand_so_far(&open, dataset.bytes))?;
+        let dataset =
+            Dataset { grant, since: None, contents: Contents::Uploading(open.into()), ..dataset.clone() };
+        self.datasets.insert(DatasetId::Input(id), dataset);
+        Ok(Outcome::Opened(id))
     }
 
     /// An upload that a restore has opened again may have had a result. That is erased only if its user `is_deleting` it.
     pub(crate) fn abandon(&mut self, id: JobId, is_deleting: bool, changes: &mut Vec<Change>) -> Outcome {
-        let Some(upload) = self.uploads.remove(&id) else { return Outcome::Stale };
-        self.tables_mut().loads.release(id, &upload.owner);
-        self.keys.remove(&(upload.owner, upload.key));
-        self.quotas.close_upload(id);
-        self.keep_only_id(id, is_deleting);
-        self.tables_mut().clock.forget(id);
-        self.tables_mut().import_shares.remove(&id);
-        self.tables_mut().announced.remove(&id);
-        self.early_jobs.remove(&id);
+        let Some(upload) = self.upload(id) else { return Outcome::Stale };
+        self.keys.remove(&(upload.owner.clone(), upload.key.clone()));
+        self.datasets.remove(DatasetId::Input(id));
+        self.jobs.remove(&id);
         self.running.remove(&id);
+        self.keep_only_id(id, is_deleting);
         changes.push(Change::Job(id));
         Outcome::Done
     }
 
-    pub(crate) fn submit(&mut self, submission: Submission, changes: &mut Vec<Change>) -> Outcome {
+    /// Closes an upload's dataset, and acknowledges its job.
+    pub(crate) fn submit(
+        &mut self,
+        submission: Submission,
+        changes: &mut Vec<Change>,
+    ) -> Result<Outcome, Refusal> {
         let id = submission.job;
-        if self.jobs.contains_key(&id) {
-            return Outcome::Done;
+        if self.job(id).is_some() {
+            return Ok(Outcome::Done);
         }
-        let Some(upload) = self.uploads.get(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
-        if let Err(refusal) = upload.check_sources(&submission.parts) {
-            return Outcome::Refused(refusal);
+        let (dataset, open) = self.open_upload(id)?;
+        let included = self.included(&open.includes);
+        let included_parts: Vec<_> = included.clone().flat_map(|it| it.parts.iter().copied()).collect();
+        let own_parts = without(&submission.parts, &included_parts)
+            .ok_or_else(|| Refusal::InvalidJob("it lacks some parts of its datasets".into()))?;
+        open.upload.check_sources(&own_parts)?;
+        submission.check_against(&open.upload.draft).map_err(Refusal::InvalidJob)?;
+        let mut job = self.job_for(&open.upload, &submission).map_err(Refusal::InvalidJob)?;
+
+        // In earlier formats, pieces were counted only for a submitter who had a quota.
+        let pieces = own_parts.iter().chain(&submission.pipeline.program.attachments);
+        let bytes = distinct_bytes(pieces).max(dataset.bytes);
+        self.check_weight(&dataset.owner, &submission.pipeline)?;
+        self.check_quota(&dataset.owner, bytes - dataset.bytes)?;
+        let own_files =
+            job.acknowledge(submission, included.flat_map(|it| it.files.iter().cloned()).collect());
+        self.check_load(&dataset.owner, dataset.load, Load::of_job(&job))?;
+        let grant = self.admit(Some(dataset), self.final_demand(open, bytes, &job))?;
+
+        let mut input =
+            ClosedInput { includes: open.includes.clone(), ..job.own_input(own_parts, own_files) };
+        job.dataset = self.same_as(&input);
+        if job.dataset.is_none() && open.terms.keeps_input {
+            input.is_kept = true;
+            job.dataset = Some(input.name);
         }
-        let fits_early =
-            || self.early_job(id).map_or(Ok(()), |early| early.check_closing(&submission.pipeline));
-        if let Err(cause) = submission.check_against(&upload.draft).and_then(|()| fits_early()) {
-            return Outcome::Refused(Refusal::InvalidJob(cause));
-        }
-        // Parts that were saved before the submitter had a quota have not been charged for.
-        let (bytes, charged) = (submission.distinct_bytes(), self.upload_bytes(id));
-        let allowed = self.check_weight(&upload.owner, &submission.pipeline);
-        if let Err(refusal) = allowed.and(self.check_room(&upload.owner, bytes.saturating_sub(charged))) {
-            return Outcome::Refused(refusal);
-        }
-        let mut job = Job::new(self.job_count, upload, submission, bytes.max(charged));
-        if let Some(early) = self.early_job(id) {
-            job.take_over(early);
-            // It may have gained mappers. Every runner rejects an invalid pipeline's tasks, also those that were run before.
-            if let Err(invalid) = job.pipeline.validate() {
-                return Outcome::Refused(Refusal::InvalidJob(invalid.to_string()));
-            }
-        }
-        if let Err(refusal) = self.reserve(id, &job.owner, Load::of_job(&job)) {
-            return Outcome::Refused(refusal);
-        }
-        self.early_jobs.remove(&id);
+        self.close_input(&job, input, bytes);
+        self.open_outputs(&mut job, grant);
         self.job_count += 1;
-        self.tables_mut().edits.taken_up.remove(&id);
-        self.quotas.close_upload(id);
-        self.uploads.remove(&id);
-        self.tables_mut().clock.forget(id);
-        self.tables_mut().import_shares.remove(&id);
-        self.tables_mut().announced.remove(&id);
+        self.edits.taken_up.remove(&id);
         self.jobs.insert(id, Arc::new(job));
         self.note_parents(id);
         self.running.insert(id);
         changes.push(Change::Job(id));
-        Outcome::Done
+        Ok(Outcome::Done)
+    }
+
+    /// The job that reads exactly the submitted parts: the one that has begun on the upload, or a new one.
+    fn job_for(&self, upload: &Upload, submission: &Submission) -> Result<Job, String> {
+        let Submission { pipeline, parts, audits, at, .. } = submission;
+        if let Some(begun) = self.early_job(upload.job) {
+            return self.closed(begun, upload, submission);
+        }
+        let splits = Splits::planned(pipeline, parts.clone()).into();
+        Ok(Job { splits, ..Job::new(self.job_count, upload, pipeline.clone().into(), *audits, *at) })
+    }
+
+    pub(crate) fn close_input(&mut self, job: &Job, input: ClosedInput, bytes: u64) {
+        let contents = Contents::Input(input.into());
+        let dataset =
+            Dataset { bytes, grant: Footprint::new(bytes, 0), ..Dataset::new(&job.owner, contents) };
+        self.datasets.insert(DatasetId::Input(job.id), dataset.without_age());
     }
 }
 
@@ -235,12 +287,6 @@ impl Submission {
             at: 0,
             name: None,
         }
-    }
-
-    /// What the store holds for it: equal parts are one object.
-    fn distinct_bytes(&self) -> u64 {
-        let pieces: BTreeSet<_> = self.parts.iter().chain(&self.pipeline.program.attachments).collect();
-        pieces.into_iter().fold(0, |sum, piece| sum.saturating_add(piece.bytes))
     }
 
     pub(crate) fn check_against(&self, draft: &Pipeline) -> Result<(), String> {

@@ -1,23 +1,23 @@
-//! An acknowledged job, as readers see it. Only `work` changes one.
+//! A job, as readers see it. Only `work` changes one.
 
 use std::sync::Arc;
 
 use assay_commitment::{Hash, PieceRef, PieceTable, Root};
-use assay_dataflow::{JobId, Pipeline, ProofMethod, Splits, TaskId};
+use assay_dataflow::{DatasetName, JobId, Pipeline, ProofMethod, Splits, TaskId};
 use assay_program::{InputSummary, ProgramFile};
 use assay_protocol::{PersistedOutput, manifest};
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Contribution, OpenInput, OutputStatus, Publication, SealState, Submission, Taint, Task,
-    UnixTime, Upload, task::SignedRuns,
+    AccountId, ClosedInput, Contribution, OpenInput, OutputStatus, Publication, SealState, Submission, Taint,
+    Task, UnixTime, Upload, room::Claim, task::SignedRuns,
 };
 
 /// The longest name of an input file. No path is longer.
 pub const FILE_NAME_BYTES_MAX: usize = 4096;
 
-/// An acknowledged job: its pipeline, the state of each task, and how it ended.
+/// A job: its pipeline, the state of each task, and how it ended.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Job {
     /// The id that its upload was given.
@@ -83,10 +83,13 @@ pub struct Job {
     pub input_files: u64,
     /// The total size of those files.
     pub input_file_bytes: u64,
-    /// One copy of its input while it runs, and then of its result.
-    pub(crate) stored_bytes: u64,
+    /// The size of one copy of its result, once it is finalized.
+    pub(crate) result_bytes: u64,
     /// Its owner, an operator or the retention period has deleted it. Nothing else in its status changes.
     pub is_deleted: bool,
+    pub(crate) claim: Claim,
+    /// The name under which its whole input was kept, if it was.
+    pub dataset: Option<DatasetName>,
 }
 
 /// The runs for which one account will be credited, and the size of their outputs.
@@ -218,27 +221,33 @@ impl StageCounts {
 }
 
 impl Job {
-    pub(crate) fn new(number: u64, upload: &Upload, submission: Submission, stored_bytes: u64) -> Self {
-        let Submission { job: id, pipeline, parts, inputs, program_files, audits, at, name } = submission;
-        let blank = Arc::new(Task::default());
-        let parts = PieceTable(parts);
+    /// A job that has no input yet.
+    pub(crate) fn new(
+        number: u64,
+        upload: &Upload,
+        pipeline: Arc<Pipeline>,
+        audits: AuditPolicy,
+        at: UnixTime,
+    ) -> Self {
         Self {
-            id,
+            id: upload.job,
             number,
-            name,
+            name: None,
             owner: upload.owner.clone(),
             fingerprint: upload.fingerprint,
             draft: upload.draft.clone(),
             submitted: at,
             key: upload.key.clone(),
-            input_files: inputs.len() as u64,
-            input_file_bytes: inputs.iter().fold(0, |sum, file| sum.saturating_add(file.bytes)),
-            stored_bytes,
+            input_files: 0,
+            input_file_bytes: 0,
+            result_bytes: 0,
             is_deleted: false,
-            inputs: Arc::new(inputs),
-            program_files: Arc::new(program_files),
-            input: PieceRef { hash: parts.root().0, bytes: parts.bytes() },
-            splits: Arc::new(Splits::planned(&pipeline, parts.0)),
+            claim: Claim::default(),
+            dataset: None,
+            inputs: Arc::default(),
+            program_files: Arc::default(),
+            input: PieceRef { hash: PieceTable(Vec::new()).root().0, bytes: 0 },
+            splits: Arc::default(),
             open: None,
             mapped_early: None,
             audits,
@@ -250,17 +259,50 @@ impl Job {
             revision: 0,
             tally_round: 0,
             program: pipeline.program.digest(),
-            tasks: pipeline
-                .stages
-                .iter()
-                .map(|stage| (0..stage.tasks).map(|_| blank.clone()).collect())
-                .collect(),
+            tasks: pipeline.stages.iter().map(|stage| blank_tasks(stage.tasks)).collect(),
             involvements: OrdSet::new(),
             earnings: OrdMap::new(),
             vouching_runs: OrdMap::new(),
             contributions: Arc::default(),
             publication: None,
-            pipeline: Arc::new(pipeline),
+            pipeline,
+        }
+    }
+
+    /// Records what the submission says of the job. Its input's `files` so far are those of its datasets. Returns the others.
+    pub(crate) fn acknowledge(
+        &mut self,
+        submission: Submission,
+        mut files: Vec<InputSummary>,
+    ) -> Arc<Vec<InputSummary>> {
+        let Submission { parts, inputs, program_files, audits, at, name, .. } = submission;
+        let uploaded = Arc::new(inputs);
+        self.inputs = if files.is_empty() {
+            uploaded.clone()
+        } else {
+            files.extend(uploaded.iter().cloned());
+            files.into()
+        };
+        self.input_files = self.inputs.len() as u64;
+        self.input_file_bytes = self.inputs.iter().fold(0, |sum, file| sum.saturating_add(file.bytes));
+        let parts = PieceTable(parts);
+        self.input = PieceRef { hash: parts.root().0, bytes: parts.bytes() };
+        self.program_files = program_files.into();
+        self.audits = audits;
+        self.submitted = at;
+        self.name = name;
+        uploaded
+    }
+
+    /// The input that was uploaded for it, which goes when it ends.
+    pub(crate) fn own_input(&self, parts: Vec<PieceRef>, files: Arc<Vec<InputSummary>>) -> ClosedInput {
+        ClosedInput {
+            name: DatasetName::of(self.id, self.input.hash),
+            packed_by: self.pipeline.program.clone(),
+            parts: parts.into(),
+            files,
+            includes: Vec::new(),
+            is_kept: false,
         }
     }
 
@@ -366,16 +408,20 @@ impl Job {
     /// Frees the tasks of a job that has ended. It keeps its counts and its taints, which take a few kilobytes.
     pub(crate) fn drop_tasks(&mut self) {
         (self.tasks, self.involvements, self.earnings, self.vouching_runs, self.splits) = Default::default();
+        self.claim = Claim::default();
         if self.phase == Phase::Failed {
             self.drop_data();
         }
     }
 
-    /// The list of input files can take 12 MB, and only a receipt needs more than the first. Returns what the job
-    /// stored.
-    pub(crate) fn drop_data(&mut self) -> u64 {
+    /// The list of input files can take 12 MB, and only a receipt needs more than the first.
+    pub(crate) fn drop_data(&mut self) {
         self.inputs = Arc::new(self.inputs.iter().take(1).cloned().collect());
         (self.program_files, self.contributions) = Default::default();
-        std::mem::take(&mut self.stored_bytes)
     }
+}
+
+/// Tasks that nothing has happened to. They share one allocation.
+pub(crate) fn blank_tasks(count: u32) -> Vector<Arc<Task>> {
+    std::iter::repeat_n(Arc::default(), count as usize).collect()
 }

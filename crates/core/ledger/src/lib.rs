@@ -17,6 +17,7 @@ mod cold_start;
 mod command;
 mod conviction;
 mod credit;
+mod dataset;
 mod deletion;
 mod early;
 mod format;
@@ -24,12 +25,14 @@ mod format_3_pause;
 mod handover;
 mod intake;
 mod job;
+mod kept_input;
 mod load;
 mod members;
 mod order;
 mod publication;
 mod quota;
 mod restore;
+mod room;
 mod rotation;
 mod sign_up;
 mod sources;
@@ -38,6 +41,7 @@ mod work;
 
 use std::sync::Arc;
 
+use assay_commitment::Hash;
 use assay_dataflow::{JobId, TaskId};
 use assay_protocol::{Answer, AttemptKind, Finding, Project};
 use imbl::{OrdMap, OrdSet, Vector};
@@ -52,57 +56,97 @@ pub use conviction::{CaughtBy, Conviction, Taint};
 pub use credit::Contribution;
 pub use deletion::{IDS_KEPT_MAX, Retention, STATUSES_KEPT_MAX, STATUSES_KEPT_MIN};
 pub use early::{Extension, OpenInput};
-pub use format::{Format, Tables};
+pub use format::{EarlierSnapshot, Format, Snapshot, Tables};
 pub use handover::{Handover, HandoverNote, NotedWait, RescueStep};
-pub use intake::{Submission, Upload};
+pub use intake::{Submission, Terms, Upload};
 pub use job::{AuditPolicy, Ending, FILE_NAME_BYTES_MAX, Job, JobProgress, Phase, StageCounts};
+pub use kept_input::{ClosedInput, KeptInput};
 pub use load::{Bounds, Resource};
 pub use members::{Account, AccountId, Admin, InvitationRecord, Members, Scope, Token, UplinkTiming};
 pub use order::{Action, EDITS_KEPT_MAX, Order};
 pub use publication::Publication;
 pub use quota::{Quota, Usage};
+pub use room::{Room, RoomWait, StoreMeasure, scratch_bytes};
 pub use rotation::Retired;
 pub use sign_up::{AccountRequest, AccountRequests, SignUp};
 pub use sources::{FILES_MAX, FinishedSource};
 pub use task::{Output, OutputStatus, SealState, Signer, SpotCheck, Task};
 use work::Work;
 
-/// The state that coordinators replicate: jobs, commitments, convictions, accounts and tokens.
+use crate::{
+    dataset::{Contents, Dataset, DatasetId},
+    load::Load,
+    room::Footprint,
+};
+
+/// The state that coordinators replicate: datasets, jobs, commitments, convictions, accounts and tokens.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
-    /// First, so that a snapshot of a later format is rejected before any of it is misread.
-    format: Format,
-    members: Members,
-    uploads: OrdMap<JobId, Upload>,
-    tombstones: deletion::Tombstones,
-    /// By owner and idempotency key. One submitter's keys mean nothing to another.
-    keys: OrdMap<(String, String), JobId>,
+    format: format::ActiveFormat,
+
+    datasets: dataset::Datasets,
+    stores: room::Stores,
+    /// By the name of the submitter's tokens.
+    quotas: OrdMap<String, Quota>,
+    retention: Option<Retention>,
+    clock: clock::Clock,
+
+    /// With those that have begun on an open upload. No client can look one of those up.
     jobs: OrdMap<JobId, Arc<Job>>,
-    /// Those of open uploads. They are kept apart, so that nothing which looks up a job can find one.
-    early_jobs: OrdMap<JobId, Arc<Job>>,
     running: OrdSet<JobId>,
-    convictions: Vector<Conviction>,
-    project: Arc<Project>,
-    account_requests: AccountRequests,
-    acme: Arc<Acme>,
+    /// The running jobs that have outgrown their claims, by number.
+    waiting_for_room: OrdSet<(u64, JobId)>,
     /// The number of the next job to begin or be acknowledged.
     job_count: u64,
-    retention: Option<Retention>,
-    quotas: quota::Quotas,
+    /// Uploads and jobs by owner and idempotency key. One submitter's keys mean nothing to another.
+    keys: OrdMap<(String, String), JobId>,
+    ancestry: ancestry::Ancestry,
+    handover: Handover,
+
+    statuses: deletion::Statuses,
+    tombstones: deletion::Tombstones,
+    /// Of the jobs and uploads of which only the id is left, those that nobody has deleted.
+    undeleted: OrdSet<JobId>,
+
+    members: Members,
+    convictions: Vector<Conviction>,
+    account_requests: AccountRequests,
+    /// The accounts that were made on request, each with its applicant's invitation.
+    applicants: OrdMap<AccountId, Hash>,
+
+    edits: order::Edits,
+    cold_starts: cold_start::ColdStarts,
+    backup: Option<Backup>,
+    retired: Retired,
+    project: Arc<Project>,
+    acme: Arc<Acme>,
 }
 
 impl Ledger {
     /// Applies one log entry, and appends to `changes` what the scheduler should look at again.
     pub fn apply(&mut self, command: Command, changes: &mut Vec<Change>) -> Outcome {
+        let outcome = self.carry_out(command, changes);
+        self.settle_room(&[], changes);
+        outcome
+    }
+
+    fn carry_out(&mut self, command: Command, changes: &mut Vec<Change>) -> Outcome {
         match command {
             Command::Admin(admin) => self.members.apply(admin, changes),
             Command::Enroll { worker, invitation, at } => self.members.enroll(worker, invitation, at),
-            Command::Open(upload) => self.open(*upload),
+            Command::Open(upload) => self.carry_out(Command::Begin(upload, Terms::default()), changes),
+            Command::Begin(upload, terms) => self.open(*upload, terms).unwrap_or_else(Outcome::Refused),
+            Command::Measured(measure) => self.record_measure(measure),
+            Command::Grow { job, task, bytes, at } => self.grow(job, (task, bytes), at, changes),
+            Command::Unrunnable(jobs) => {
+                self.settle_room(&jobs, changes);
+                Outcome::Done
+            }
             Command::Activate(format) => self.activate(format),
             Command::FinishSource { upload, index, source } => self.finish_source(upload, index, *source),
-            Command::Extend(extension) => self.extend(*extension, changes),
+            Command::Extend(extension) => self.extend(*extension, changes).unwrap_or_else(Outcome::Refused),
             Command::Abandon(job) => self.abandon(job, true, changes),
-            Command::Submit(submission) => self.submit(*submission, changes),
+            Command::Submit(submission) => self.submit(*submission, changes).unwrap_or_else(Outcome::Refused),
             Command::Fail { job, reason, at } => self.on_job(job, changes, |work| work.fail(reason, at)),
             Command::Answer { answer, kind } => self.answer(*answer, kind, changes),
             Command::Finding { job, task, finding, at } => self.finding(job, task, finding, at, changes),
@@ -129,7 +173,7 @@ impl Ledger {
             }
             Command::Expire { now } => self.expire(now),
             Command::SetQuota { owner, quota } => self.set_quota(owner, quota),
-            Command::Charge { upload, piece } => self.charge(upload, piece),
+            Command::Charge { upload, piece } => self.charge(upload, piece).unwrap_or_else(Outcome::Refused),
             Command::Order(order) => self.order(*order, changes),
             Command::Tick { from, elapsed } => self.tick(from, elapsed, changes),
             Command::BackedUp { backup, node } => self.note_backed_up(backup, node),
@@ -169,18 +213,18 @@ impl Ledger {
 
     /// An acknowledged job, whether or not it has ended.
     pub fn job(&self, id: JobId) -> Option<&Job> {
-        self.jobs.get(&id).map(Arc::as_ref)
+        self.jobs.get(&id).map(Arc::as_ref).filter(|job| !job.is_open())
     }
 
     /// Every acknowledged job, but for the oldest of those that have no data ([`STATUSES_KEPT_MAX`]). [`Job::number`]
     /// gives the order of submission.
     pub fn jobs(&self) -> impl Iterator<Item = &Job> {
-        self.jobs.values().map(Arc::as_ref)
+        self.jobs.values().map(Arc::as_ref).filter(|job| !job.is_open())
     }
 
     /// The job, unless it has ended. It may be an [early](Job::is_open) one.
     pub fn running_job(&self, id: JobId) -> Option<&Job> {
-        self.job(id).or_else(|| self.early_job(id)).filter(|job| job.ending.is_none())
+        self.jobs.get(&id).map(Arc::as_ref).filter(|job| job.ending.is_none())
     }
 
     /// Every job that has not ended, early ones too, in the order of their ids.
@@ -259,7 +303,7 @@ impl Ledger {
         changes: &mut Vec<Change>,
         act: impl FnOnce(&mut Work) -> Outcome,
     ) -> Outcome {
-        let Some(job) = self.jobs.get_mut(&id).or_else(|| self.early_jobs.get_mut(&id)) else {
+        let Some(job) = self.jobs.get_mut(&id) else {
             return Outcome::Refused(Refusal::UnknownJob);
         };
         if job.ending.is_some() {
@@ -268,24 +312,44 @@ impl Ledger {
         let job = Arc::make_mut(job);
         let outcome = act(&mut Work { job, changes });
         if job.ending.is_some() {
-            let has_result = job.phase == Phase::Finalized;
-            if has_result {
-                job.contributions = Arc::new(job.count_points());
-                self.members.credit(&job.earnings, &job.contributions);
-                self.quotas.add_result(&job.owner, job.stored_bytes);
-            }
-            job.drop_tasks();
-            // An early job that fails leaves its upload open. The job that is submitted begins afresh.
-            if !has_result && !job.is_open() {
-                self.add_tombstone(id);
-            }
-            if has_result {
-                self.tables_mut().clock.restart(id);
-                self.lighten(id);
-            }
-            self.running.remove(&id);
+            self.wind_up(id);
             changes.push(Change::Job(id));
         }
         outcome
+    }
+
+    /// Frees all that a job which has just ended no longer needs.
+    fn wind_up(&mut self, id: JobId) {
+        let job = Arc::make_mut(self.jobs.get_mut(&id).expect("it has just ended"));
+        self.running.remove(&id);
+        let has_lacked_room = self.waiting_for_room.remove(&(job.number, id)).is_some();
+        if job.phase == Phase::Finalized {
+            job.contributions = Arc::new(job.count_points());
+            self.members.credit(&job.earnings, &job.contributions);
+        }
+        job.drop_tasks();
+        // Its upload stays open. The job that is submitted begins afresh.
+        if job.is_open() {
+            return;
+        }
+        let has_failed = job.phase == Phase::Failed;
+        self.datasets.remove(DatasetId::Result(id));
+        if let Some(Ending::Finalized { listing, .. }) = job.ending {
+            let result = Dataset {
+                bytes: job.result_bytes,
+                grant: Footprint::new(0, job.result_bytes),
+                load: Load::of_job(job),
+                ..Dataset::new(&job.owner, Contents::Result { listing })
+            };
+            self.datasets.insert(DatasetId::Result(id), result);
+        }
+        self.job_mut(id).dataset = self.release_input(id, has_failed && has_lacked_room);
+        if has_failed {
+            self.add_tombstone(id);
+        }
+    }
+
+    fn job_mut(&mut self, id: JobId) -> &mut Job {
+        Arc::make_mut(self.jobs.get_mut(&id).expect("the caller has found the job"))
     }
 }

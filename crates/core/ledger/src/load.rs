@@ -8,10 +8,9 @@
 use assay_commitment::PieceRef;
 use assay_dataflow::{JobId, Pipeline, ProofMethod};
 use assay_program::InputSummary;
-use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Ledger, Refusal, Upload};
+use crate::{Job, Ledger, Refusal, Upload, dataset::DatasetId};
 
 /// Something of which the grid can hold only so much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,11 +105,15 @@ impl Load {
         if job.ending.is_none() { Self::new(&job.pipeline, lists) } else { Self([0, 0, lists]) }
     }
 
+    pub fn of_lists(files: &[InputSummary], parts: usize) -> Self {
+        Self([0, 0, list_bytes(files, parts)])
+    }
+
     fn fits_one_job(self) -> bool {
         Resource::ALL.into_iter().zip(self.0).all(|(resource, amount)| amount <= resource.bounds().job)
     }
 
-    fn with(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
+    pub fn with(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
         Self(std::array::from_fn(|at| combine(self.0[at], other.0[at])))
     }
 }
@@ -120,36 +123,16 @@ fn list_bytes(files: &[InputSummary], parts: usize) -> u64 {
         as u64
 }
 
-/// The load of every upload, running job and result, and the sums.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Loads {
-    each: OrdMap<JobId, Load>,
-    by_owner: OrdMap<String, Load>,
-    all: Load,
-}
-
-impl Loads {
-    pub fn set(&mut self, id: JobId, owner: &str, load: Load) {
-        self.release(id, owner);
-        self.each.insert(id, load);
-        for sum in [self.by_owner.entry(owner.into()).or_default(), &mut self.all] {
-            *sum = sum.with(load, u64::strict_add);
+impl Ledger {
+    /// Whether a dataset's load may go from `before` to `load`. Only what grows is checked, so an upload that was accepted can always
+    /// become the job that it drafted.
+    pub(crate) fn check_load(&self, owner: &str, before: Load, load: Load) -> Result<(), Refusal> {
+        if self.format() < 3 {
+            return Ok(());
         }
-    }
-
-    pub fn release(&mut self, id: JobId, owner: &str) {
-        let Some(load) = self.each.remove(&id) else { return };
-        for sum in [self.by_owner.entry(owner.into()).or_default(), &mut self.all] {
-            *sum = sum.with(load, u64::strict_sub);
-        }
-    }
-
-    /// Only what grows is checked, so an upload that was accepted can always become the job that it drafted.
-    fn check(&self, id: JobId, owner: &str, load: Load) -> Result<(), Refusal> {
-        let (before, own) = (self.each.get(&id), self.by_owner.get(owner));
+        let sums = [before, self.datasets.of_owner(owner).load, self.datasets.total().load];
         for (at, resource) in Resource::ALL.into_iter().enumerate() {
-            let [before, own, all] =
-                [before, own, Some(&self.all)].map(|load| load.map_or(0, |load| load.0[at]));
+            let [before, own, all] = sums.map(|load| load.0[at]);
             let (wanted, bounds) = (load.0[at], resource.bounds());
             let Some(more @ 1..) = wanted.checked_sub(before) else { continue };
             let allowance = if resource == Resource::Tasks { TASKS_FOR_A_JOB } else { 0 };
@@ -165,43 +148,18 @@ impl Loads {
         }
         Ok(())
     }
-}
 
-impl Ledger {
-    /// Makes this the load of an upload or a job, if there is room for it.
-    pub(crate) fn reserve(&mut self, id: JobId, owner: &str, load: Load) -> Result<(), Refusal> {
-        if self.format() >= 3 {
-            self.tables().loads.check(id, owner, load)?;
-            self.tables_mut().loads.set(id, owner, load);
-        }
+    /// Makes this the load of an open upload, if the servers can bear it.
+    pub(crate) fn set_upload_load(&mut self, id: JobId, load: Load) -> Result<(), Refusal> {
+        let (dataset, _) = self.open_upload(id)?;
+        self.check_load(&dataset.owner, dataset.load, load)?;
+        self.datasets.update(DatasetId::Input(id), |dataset| dataset.load = load);
         Ok(())
-    }
-
-    /// Counts a job that has ended for what is left of it.
-    pub(crate) fn lighten(&mut self, id: JobId) {
-        let (job, loads) = (self.jobs[&id].clone(), &mut self.tables_mut().loads);
-        if job.has_data() {
-            loads.set(id, &job.owner, Load::of_job(&job))
-        } else {
-            loads.release(id, &job.owner)
-        }
     }
 
     /// An upload's early job, as [`Load::of_upload`] takes it.
     pub(crate) fn early_load(&self, id: JobId) -> Option<(&Pipeline, usize)> {
         self.early_job(id).map(|job| (&*job.pipeline, job.splits.parts().len()))
-    }
-
-    /// Counts all that a ledger of format 2 holds, also beyond the bounds.
-    pub(crate) fn migrate_loads(&self) -> Loads {
-        let mut loads = Loads::default();
-        for upload in self.uploads() {
-            loads.set(upload.job, &upload.owner, Load::of_upload(upload, self.early_load(upload.job)));
-        }
-        self.jobs()
-            .filter(|job| job.has_data())
-            .for_each(|job| loads.set(job.id, &job.owner, Load::of_job(job)));
-        loads
     }
 }
 
@@ -210,11 +168,5 @@ impl Upload {
     fn has_unknown_size(&self) -> bool {
         let is_tallied = self.draft.stages.iter().any(|stage| stage.proof_method == ProofMethod::Seal);
         !self.sources.is_empty() || self.expected_bytes == 0 && is_tallied
-    }
-}
-
-impl Job {
-    fn has_data(&self) -> bool {
-        !self.is_deleted && self.phase != crate::Phase::Failed
     }
 }

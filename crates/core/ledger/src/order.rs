@@ -13,14 +13,14 @@
 //!    overtaken it.
 
 use assay_commitment::Hash;
-use assay_dataflow::JobId;
+use assay_dataflow::{DatasetName, JobId};
 use assay_protocol::{Project, ProjectField, QuotaField};
 use imbl::{OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Admin, Backup, Change, Command, Extension, FinishedSource, Format, Ledger, Outcome, Publication, Quota,
-    Refusal, SignUp, Submission, UnixTime, Upload,
+    Refusal, SignUp, Submission, Terms, UnixTime, Upload,
 };
 
 /// How many edits are remembered, at about 100 bytes each. An order that is older than all of them is refused.
@@ -46,7 +46,7 @@ pub struct Order {
 #[allow(missing_docs)]
 pub enum Action {
     Admin(Admin),
-    /// With the number of [shares](Ledger::import_shares) that a new upload is to have.
+    /// Only in logs of format 3. The number is not used.
     Open(Box<Upload>, u16),
     FinishSource {
         upload: JobId,
@@ -101,6 +101,9 @@ pub enum Action {
     Confirm {
         delete_older: bool,
     },
+    Begin(Box<Upload>, Terms),
+    /// Frees a kept input.
+    DeleteDataset(DatasetName),
 }
 
 impl Action {
@@ -127,6 +130,7 @@ enum Subject<'a> {
     Profile(&'a str),
     /// An owner's idempotency key, and with it the upload or job that has the key.
     Key(&'a str, &'a str),
+    Dataset(DatasetName),
 }
 
 /// The latest orders that had a [`Subject`], oldest first.
@@ -213,7 +217,20 @@ impl Ledger {
     /// A hash of all the orders so far that could overtake another, or 0 before the first. A count would come again after a
     /// restore, and the ledger cannot notice every restore.
     pub fn edit_mark(&self) -> u64 {
-        self.tables().edits.mark()
+        self.edits.mark()
+    }
+
+    /// The refusal for want of room that this action would get now. Clients that wait ask again and again, and that need not be logged.
+    pub fn check_door(&self, action: &Action) -> Result<(), Refusal> {
+        let may_wait = match action {
+            Action::Begin(..) => true,
+            Action::Submit(submission) => self.open_upload(submission.job).is_ok_and(|(_, it)| !it.has_claim),
+            _ => false,
+        };
+        match may_wait.then(|| self.clone().act(action.clone(), &mut Vec::new())) {
+            Some(Outcome::Refused(taken @ Refusal::RoomTaken { .. })) => Err(taken),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn order(&mut self, order: Order, changes: &mut Vec<Change>) -> Outcome {
@@ -222,8 +239,8 @@ impl Ledger {
         if is_revoked {
             return Outcome::Refused(Refusal::TokenRevoked);
         }
-        let unseen = self.tables().edits.since(edits_seen);
-        let may_be_copies = unseen.as_ref().unwrap_or(&self.tables().edits.kept);
+        let unseen = self.edits.since(edits_seen);
+        let may_be_copies = unseen.as_ref().unwrap_or(&self.edits.kept);
         if let Some(copy) = may_be_copies.iter().find(|edit| edit.request == request) {
             return copy.outcome.clone();
         }
@@ -243,10 +260,16 @@ impl Ledger {
             return Outcome::Refused(Refusal::Overtaken);
         }
         if let Some(id) = self.taken_up_by(&action) {
-            self.tables_mut().edits.taken_up.insert(id);
+            self.edits.taken_up.insert(id);
         }
+        // Whoever names a dataset wants it kept, which overtakes a deletion that is still on its way.
+        let read = if let Action::Begin(_, terms) = &action { terms.datasets.clone() } else { Vec::new() };
         let outcome = self.act(action, changes);
-        self.tables_mut().edits.add(subject, fields, request, outcome.clone());
+        for name in read.into_iter().filter(|_| matches!(outcome, Outcome::Opened(_))) {
+            let subject = Hash::of_value("assay subject", &Subject::Dataset(name));
+            self.edits.add(subject, fields, request, outcome.clone());
+        }
+        self.edits.add(subject, fields, request, outcome.clone());
         outcome
     }
 
@@ -254,9 +277,10 @@ impl Ledger {
     fn is_safe_at_any_age(&self, action: &Action) -> bool {
         match action {
             Action::Abandon(id) | Action::Delete(id) | Action::Fail { job: id, .. } => {
-                !self.tables().edits.taken_up.contains(id) && !self.is_unconfirmed(*id)
+                !self.edits.taken_up.contains(id) && !self.is_unconfirmed(*id)
             }
-            Action::Open(..) => true,
+            Action::Open(..) | Action::Begin(..) => true,
+            Action::DeleteDataset(_) => !self.awaits_confirmation(),
             _ => self.undoes_nothing(action),
         }
     }
@@ -264,7 +288,9 @@ impl Ledger {
     /// The existing upload or job that the action's sender wants to keep.
     fn taken_up_by(&self, action: &Action) -> Option<JobId> {
         let id = match action {
-            Action::Open(upload, _) => *self.keys.get(&(upload.owner.clone(), upload.key.clone()))?,
+            Action::Open(upload, _) | Action::Begin(upload, _) => {
+                *self.keys.get(&(upload.owner.clone(), upload.key.clone()))?
+            }
             Action::Submit(submission) => submission.job,
             Action::FinishSource { upload: id, .. }
             | Action::KeepUpload(id)
@@ -278,13 +304,14 @@ impl Ledger {
     fn subject<'a>(&'a self, action: &'a Action) -> Option<Subject<'a>> {
         match action {
             Action::DeleteForgotten(_) => None,
+            Action::DeleteDataset(name) => Some(Subject::Dataset(*name)),
             Action::SetRetention { .. } | Action::Confirm { .. } => Some(Subject::Retention),
             Action::BeginBackup(_) | Action::EndBackup(_) => Some(Subject::Backup),
             Action::SetProject(..) => Some(Subject::Project),
             Action::SetQuota { owner, .. } => Some(Subject::Quota(owner)),
             Action::Admin(Admin::Suspend { account } | Admin::Pardon { account, .. }) => Some(Subject::Standing(account)),
             Action::Admin(Admin::EditAccount { account, .. }) => Some(Subject::Profile(account)),
-            Action::Open(upload, _) => Some(Subject::Key(&upload.owner, &upload.key)),
+            Action::Open(upload, _) | Action::Begin(upload, _) => Some(Subject::Key(&upload.owner, &upload.key)),
             Action::Fail { job, .. } if self.job(*job).is_some_and(|job| job.ending.is_some()) => None,
             Action::Delete(id) if self.job(*id).is_some_and(|job| job.is_deleted) => None,
             Action::Abandon(id)
@@ -317,7 +344,9 @@ impl Ledger {
     /// Clients that race under one key all find the first one's upload and carry it forward, and need not take turns.
     fn undoes_nothing(&self, action: &Action) -> bool {
         match action {
-            Action::Open(upload, _) => self.keys.contains_key(&(upload.owner.clone(), upload.key.clone())),
+            Action::Open(upload, _) | Action::Begin(upload, _) => {
+                self.keys.contains_key(&(upload.owner.clone(), upload.key.clone()))
+            }
             Action::FinishSource { .. } | Action::Submit(_) | Action::KeepUpload(_) => true,
             _ => false,
         }
@@ -341,7 +370,9 @@ impl Ledger {
             Action::BeginBackup(backup) => return self.begin_backup(backup),
             Action::EndBackup(id) => Command::EndBackup(id),
             Action::Admin(admin) => Command::Admin(admin),
-            Action::Open(upload, shares) => return self.open_with_shares(upload, shares, changes),
+            Action::Open(upload, _) => Command::Open(upload),
+            Action::Begin(upload, terms) => Command::Begin(upload, terms),
+            Action::DeleteDataset(name) => return self.delete_dataset(name, changes),
             Action::FinishSource { upload, index, source } => Command::FinishSource { upload, index, source },
             Action::Extend(extension) => Command::Extend(extension),
             Action::Abandon(id) => Command::Abandon(id),
@@ -356,6 +387,6 @@ impl Ledger {
                 Command::SetQuota { quota: self.quota(&owner).with(quota, &fields), owner }
             }
         };
-        self.apply(command, changes)
+        self.carry_out(command, changes)
     }
 }

@@ -30,7 +30,9 @@ impl Ledger {
 
     pub(crate) fn set_publication(&mut self, id: JobId, new: Option<Publication>) -> Outcome {
         let guards_secrets = self.format() >= 3;
-        let Some(job) = self.jobs.get_mut(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        let Some(job) = self.jobs.get_mut(&id).filter(|job| !job.is_open()) else {
+            return Outcome::Refused(Refusal::UnknownJob);
+        };
         if new.is_some() && (job.phase != Phase::Finalized || job.is_deleted) {
             return Outcome::Refused(Refusal::NoResult);
         }

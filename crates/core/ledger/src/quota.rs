@@ -1,24 +1,16 @@
 //! Limits on what one submitter may have on the grid. A submitter is a token's name, so a token that replaces another
 //! inherits its quota along with its jobs.
-//!
-//! A client is not believed about sizes. Before a notary stores a part for a submitter with a limit on bytes, it has
-//! the ledger charge for it. So the limit holds for uploads that are never acknowledged, and however many run at once.
 
-use assay_commitment::PieceRef;
-use assay_dataflow::{JobId, PARTS_MAX, Pipeline};
+use assay_dataflow::{JobId, Pipeline};
 use assay_protocol::QuotaField;
-use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Ending, Job, Ledger, Outcome, Refusal, UnixTime};
-
-/// The most parts and attachments that one upload is charged for. It leaves room for all that a job may have.
-const CHARGES_MAX: usize = 2 * PARTS_MAX as usize;
+use crate::{Change, Ending, Job, Ledger, Outcome, Refusal, UnixTime, dataset::DatasetId};
 
 /// One submitter's limits. The default has none, but allows no heavy tasks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quota {
-    /// One copy of all their uploads, running jobs and results.
+    /// One copy of all their datasets: uploads, inputs and results.
     pub bytes: Option<u64>,
     /// Running jobs and open uploads together. An upload takes its place at once, so that it is not refused at its end.
     pub jobs: Option<u32>,
@@ -47,44 +39,11 @@ pub struct Usage {
     pub jobs: u32,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Quotas {
-    limits: OrdMap<String, Quota>,
-    /// The size of each submitter's results, so that a charge need not visit every job that they have kept.
-    result_bytes: OrdMap<String, u64>,
-    charges: OrdMap<JobId, Charges>,
-}
-
-/// What notaries have been allowed to store for one upload. A part that is sent again is charged once.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Charges {
-    pieces: OrdSet<PieceRef>,
-    bytes: u64,
-}
-
-impl Quotas {
-    pub fn add_result(&mut self, owner: &str, bytes: u64) {
-        let total = self.result_bytes.entry(owner.into()).or_default();
-        *total = total.saturating_add(bytes);
-    }
-
-    pub fn free_result(&mut self, owner: &str, bytes: u64) {
-        let total = self.result_bytes.entry(owner.into()).or_default();
-        *total = total.saturating_sub(bytes);
-    }
-
-    /// Ends an upload's charges, and returns their sum.
-    pub fn close_upload(&mut self, id: JobId) -> u64 {
-        self.charges.remove(&id).map_or(0, |charges| charges.bytes)
-    }
-}
-
 impl Job {
-    /// What the job counts for: its input while it runs, and then its result until that is deleted.
-    pub fn charged_bytes(&self) -> u64 {
+    /// What the notaries hold of a running job's outputs, as far as that counts against a quota.
+    fn charged_output_bytes(&self) -> u64 {
         let is_counted = self.ending.is_none() && self.can_write_without_bound();
-        let held = self.stages.iter().filter(|_| is_counted).map(|stage| stage.held_bytes);
-        held.fold(self.stored_bytes, u64::saturating_add)
+        self.stages.iter().filter(|_| is_counted).map(|stage| stage.held_bytes).fold(0, u64::saturating_add)
     }
 
     /// A built-in program's output is bounded by its input. A submitter's own code can make terabytes of one byte, so
@@ -98,42 +57,40 @@ impl Ledger {
     /// The limits of the submitter with this name.
     pub fn quota(&self, owner: &str) -> Quota {
         // The root token, whose name is empty, is the operator's own.
-        self.quotas
-            .limits
-            .get(owner)
-            .copied()
-            .unwrap_or(Quota { heavy_tasks: owner.is_empty(), ..Quota::default() })
+        self.quotas.get(owner).copied().unwrap_or(Quota { heavy_tasks: owner.is_empty(), ..Quota::default() })
     }
 
     /// What the submitter with this name has on the grid.
     pub fn usage(&self, owner: &str) -> Usage {
-        let uploads =
-            self.uploads().filter(|upload| upload.owner == owner).map(|it| self.upload_bytes(it.job));
-        let running =
-            self.running_jobs().filter(|job| job.owner == owner && !job.is_open()).map(Job::charged_bytes);
-        let results = Usage { bytes: self.quotas.result_bytes.get(owner).copied().unwrap_or(0), jobs: 0 };
-        let add = |sum: Usage, bytes| Usage { bytes: sum.bytes.saturating_add(bytes), jobs: sum.jobs + 1 };
-        uploads.chain(running).fold(results, add)
+        let sums = self.datasets.of_owner(owner);
+        let outputs = self.running_jobs().filter(|job| job.owner == owner).map(Job::charged_output_bytes);
+        Usage { bytes: outputs.fold(sums.bytes(), u64::saturating_add), jobs: sums.jobs }
     }
 
-    /// What an open upload has been charged. It is 0 if its submitter has no limit on bytes.
-    pub fn upload_bytes(&self, id: JobId) -> u64 {
-        self.quotas.charges.get(&id).map_or(0, |charges| charges.bytes)
+    /// What the job counts for: its input for as long as that is kept, and its result until that is deleted.
+    pub fn charged_bytes(&self, job: &Job) -> u64 {
+        let result = self.datasets.get(DatasetId::Result(job.id)).map_or(0, |dataset| dataset.bytes);
+        self.input_bytes(job.id).saturating_add(result).saturating_add(job.charged_output_bytes())
+    }
+
+    /// What the store holds of the input that was uploaded under this id.
+    pub fn input_bytes(&self, id: JobId) -> u64 {
+        self.datasets.get(DatasetId::Input(id)).map_or(0, |dataset| dataset.bytes)
     }
 
     pub(crate) fn set_quota(&mut self, owner: String, quota: Quota) -> Outcome {
         if !self.members.tokens().values().any(|token| token.name == owner) {
             return Outcome::Refused(Refusal::UnknownToken);
         }
-        self.quotas.limits.insert(owner, quota);
+        self.quotas.insert(owner, quota);
         Outcome::Done
     }
 
     /// Whether `owner` may open another upload, which is expected to take at least `bytes`.
-    pub(crate) fn check_room_for_job(&self, owner: &str, bytes: u64) -> Result<(), Refusal> {
+    pub(crate) fn check_quota_for_job(&self, owner: &str, bytes: u64) -> Result<(), Refusal> {
         match self.quota(owner).jobs {
             Some(limit) if self.usage(owner).jobs >= limit => Err(Refusal::OverJobQuota { limit }),
-            _ => self.check_room(owner, bytes.max(1)),
+            _ => self.check_quota(owner, bytes.max(1)),
         }
     }
 
@@ -143,7 +100,7 @@ impl Ledger {
     }
 
     /// Whether `owner` may store `wanted` more bytes.
-    pub(crate) fn check_room(&self, owner: &str, wanted: u64) -> Result<(), Refusal> {
+    pub(crate) fn check_quota(&self, owner: &str, wanted: u64) -> Result<(), Refusal> {
         let Some(limit) = self.quota(owner).bytes.filter(|_| wanted > 0) else { return Ok(()) };
         match self.usage(owner).bytes {
             used if used.saturating_add(wanted) > limit => {
@@ -151,23 +108,6 @@ impl Ledger {
             }
             _ => Ok(()),
         }
-    }
-
-    pub(crate) fn charge(&mut self, id: JobId, piece: PieceRef) -> Outcome {
-        let Some(upload) = self.upload(id) else { return Outcome::Refused(Refusal::UnknownJob) };
-        let mut charges = self.quotas.charges.get(&id).cloned().unwrap_or_default();
-        if charges.pieces.insert(piece).is_some() {
-            return Outcome::Done;
-        }
-        if charges.pieces.len() > CHARGES_MAX {
-            return Outcome::Refused(Refusal::InvalidJob(format!("it has over {PARTS_MAX} parts")));
-        }
-        if let Err(refusal) = self.check_room(&upload.owner, piece.bytes) {
-            return Outcome::Refused(refusal);
-        }
-        charges.bytes = charges.bytes.saturating_add(piece.bytes);
-        self.quotas.charges.insert(id, charges);
-        Outcome::Done
     }
 
     /// Fails a job whose own code has just had the notaries store more than its submitter has room for. Only proven
@@ -191,6 +131,7 @@ impl Ledger {
                 && matches!(other.ending, Some(Ending::Finalized { at, .. }) if at >= job.submitted)
         };
         excess > 0
-            && excess > self.jobs().filter(is_excused).map(Job::charged_bytes).fold(0, u64::saturating_add)
+            && excess
+                > self.jobs().filter(is_excused).map(|job| job.result_bytes).fold(0, u64::saturating_add)
     }
 }

@@ -7,7 +7,7 @@ use assay_commitment::Hash;
 use assay_dataflow::JobId;
 use assay_protocol::{Fate, Finalization, PlanId};
 
-use crate::{Change, Ending, Job, Ledger, Outcome, UnixTime};
+use crate::{Change, Ending, Job, Ledger, Outcome, UnixTime, dataset::DatasetId};
 
 impl Job {
     /// The hash of all that decides the job's result.
@@ -39,7 +39,9 @@ fn shorten(hash: Hash) -> PlanId {
 impl Ledger {
     /// Whether it has never heard of this job or upload, or has forgotten it.
     pub fn is_unknown(&self, id: JobId) -> bool {
-        self.job(id).is_none() && self.upload(id).is_none() && !self.tombstones.has_id(id)
+        self.job(id).is_none()
+            && self.datasets.get(DatasetId::Input(id)).is_none()
+            && !self.tombstones.has_id(id)
     }
 
     pub(crate) fn delete_forgotten(&mut self, id: JobId) -> Outcome {
@@ -53,7 +55,7 @@ impl Ledger {
     /// What has become of the job's result.
     pub fn fate(&self, id: JobId) -> Fate {
         let Some(job) = self.job(id) else {
-            let is_deleted = self.tombstones.has_id(id) && !self.tables().undeleted.contains(&id);
+            let is_deleted = self.tombstones.has_id(id) && !self.undeleted.contains(&id);
             return if is_deleted { Fate::Deleted } else { Fate::NoResult };
         };
         match job.ending {
@@ -65,7 +67,7 @@ impl Ledger {
                 plan: job.plan(),
                 root,
                 listing,
-                bytes: job.stored_bytes,
+                bytes: job.result_bytes,
             }),
         }
     }

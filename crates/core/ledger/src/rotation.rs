@@ -33,11 +33,11 @@ impl Retired {
 impl Ledger {
     /// All that any coordinator's settings have retired.
     pub fn retired(&self) -> &Retired {
-        &self.tables().retired
+        &self.retired
     }
 
     pub(crate) fn retire(&mut self, more: Retired) -> Outcome {
-        let retired = &mut self.tables_mut().retired;
+        let retired = &mut self.retired;
         retired.secrets.extend(more.secrets);
         retired.tally_generation = retired.tally_generation.max(more.tally_generation);
         retired.store_moves = retired.store_moves.max(more.store_moves);

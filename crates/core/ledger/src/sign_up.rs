@@ -140,13 +140,13 @@ impl Ledger {
         let Some(request) = self.account_requests.remove(id) else { return };
         *self.account_requests.approved.entry(request.address).or_default() += 1;
         let account = self.members.invite_newcomer(id, request.name, request.team);
-        self.tables_mut().applicants.insert(account, id);
+        self.applicants.insert(account, id);
     }
 
     /// Refuses the name of an account that an applicant can still use. Anybody can ask for any name, and whoever is then
     /// invited to it would share that stranger's convictions.
     pub fn check_invitee(&self, name: &str) -> Result<(), Refusal> {
-        let invitation = self.members.find(name).and_then(|account| self.tables().applicants.get(&account));
+        let invitation = self.members.find(name).and_then(|account| self.applicants.get(&account));
         match invitation {
             Some(id) if !self.members.invitations()[id].revoked => {
                 Err(Refusal::ApplicantsAccount(name.into()))

@@ -10,7 +10,7 @@ use assay_dataflow::{JobId, PARTS_MAX};
 use assay_program::InputSummary;
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Command, Ledger, Outcome, Refusal, Upload, load::Load};
+use crate::{Ledger, Outcome, Refusal, Upload, dataset::DatasetId, load::Load};
 
 /// As many files as one submission may name.
 pub const FILES_MAX: usize = 100_000;
@@ -25,12 +25,6 @@ pub struct FinishedSource {
 }
 
 impl Ledger {
-    /// Into how many shares the notaries divide an open upload's imports. The parts depend on that, so it stays as it was at
-    /// the opening, whatever notaries come and go. An upload from release 0.3.0 has none.
-    pub fn import_shares(&self, id: JobId) -> Option<u16> {
-        self.tables().import_shares.get(&id).copied()
-    }
-
     /// How many files each source of an open upload has, and how long their names are, as far as it has said.
     pub fn source_lists(&self, id: JobId) -> impl Iterator<Item = (u32, (u64, u64))> {
         let sources = self.upload(id).into_iter().flat_map(|upload| (0..).zip(&upload.sources));
@@ -39,36 +33,22 @@ impl Ledger {
                 index,
                 (it.inputs.len() as u64, it.inputs.iter().map(|file| file.name.len() as u64).sum()),
             )),
-            None => Some((index, *self.tables().announced.get(&id)?.get(&index)?)),
+            None => Some((index, *self.open_upload(id).ok()?.1.announced.get(&index)?)),
         })
     }
 
     pub(crate) fn announce_source(&mut self, id: JobId, index: u32, list: (u64, u64)) -> Outcome {
-        let Some(upload) = self.uploads.get(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        let Some(upload) = self.upload(id) else { return Outcome::Refused(Refusal::UnknownJob) };
         if index as usize >= upload.sources.len() {
             return Outcome::Refused(Refusal::InvalidJob(format!("it has no source {index}")));
         }
-        self.tables_mut().announced.entry(id).or_default().insert(index, list);
+        self.datasets.update(DatasetId::Input(id), |it| _ = it.upload_mut().announced.insert(index, list));
         Outcome::Done
-    }
-
-    pub(crate) fn open_with_shares(
-        &mut self,
-        upload: Box<Upload>,
-        shares: u16,
-        changes: &mut Vec<Change>,
-    ) -> Outcome {
-        let fresh = upload.job;
-        let outcome = self.apply(Command::Open(upload), changes);
-        if outcome == Outcome::Opened(fresh) && self.uploads.contains_key(&fresh) {
-            self.tables_mut().import_shares.entry(fresh).or_insert(shares);
-        }
-        outcome
     }
 
     pub(crate) fn finish_source(&mut self, id: JobId, index: u32, source: FinishedSource) -> Outcome {
         self.keep_upload(id);
-        let Some(upload) = self.uploads.get(&id) else { return Outcome::Refused(Refusal::UnknownJob) };
+        let Some(upload) = self.upload(id) else { return Outcome::Refused(Refusal::UnknownJob) };
         let invalid = |why: String| Outcome::Refused(Refusal::InvalidJob(why));
         match upload.sources.get(index as usize) {
             None => return invalid(format!("it has no source {index}")),
@@ -84,10 +64,10 @@ impl Ledger {
         }
         let mut upload = upload.clone();
         upload.sources[index as usize] = Some(Arc::new(source));
-        if let Err(refusal) = self.reserve(id, &upload.owner, Load::of_upload(&upload, self.early_load(id))) {
+        if let Err(refusal) = self.set_upload_load(id, Load::of_upload(&upload, self.early_load(id))) {
             return Outcome::Refused(refusal);
         }
-        self.uploads.insert(id, upload);
+        self.datasets.update(DatasetId::Input(id), |it| it.upload_mut().upload = upload);
         Outcome::Done
     }
 }

@@ -28,7 +28,7 @@ pub use cut::{
 pub use input::{CutError, FileIdentity, InputFile, InputSummary, ProgramFile, read_saved_text, shown_name};
 pub use parallel::in_parallel;
 pub use preemption::Preemptor;
-pub use program::{Catalog, Fault, Program, Sink, TooLargeToCompile, Workspace};
+pub use program::{Catalog, Fault, InputUse, Program, Sink, TooLargeToCompile, Workspace};
 pub use scratch::{Scratch, ScratchFile};
 pub use seal::{Seal, Tallied};
 pub use tally::{LANES, Lanes, Tallier, Tally, TallyKey};

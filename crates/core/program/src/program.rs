@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use assay_commitment::Piece;
-use assay_dataflow::{Pipeline, TaskId};
+use assay_dataflow::{Pipeline, ProgramRef, ResultSize, TaskId};
 
 use crate::{CutError, CutOptions, Emit, InputFile, InputSummary, Preemptor, Scratch, Seal};
 
@@ -26,6 +26,25 @@ pub trait Catalog: Send + Sync {
     fn validate(&self, pipeline: &Pipeline, _at_hand: &[Piece]) -> Result<(), Fault> {
         if pipeline.program.attachments.is_empty() { self.load(pipeline, &[]).map(drop) } else { Ok(()) }
     }
+
+    /// How much a job of this pipeline is likely to store of its outputs, at most.
+    fn result_size(&self, _draft: &Pipeline) -> ResultSize {
+        ResultSize::Estimated { bytes: 0, percent_of_input: 100 }
+    }
+
+    /// Whether `reader` gets from parts that were `packed_by` another job what it would from their files, and if not, why not.
+    fn can_read(&self, reader: &ProgramRef, packed_by: &ProgramRef, _used: InputUse) -> Result<(), String> {
+        if reader == packed_by { Ok(()) } else { Err("it was uploaded for another program".into()) }
+    }
+}
+
+/// How a job reads a kept input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum InputUse {
+    /// It is the job's whole input.
+    Alone,
+    /// The job reads other datasets or files too.
+    WithOthers,
 }
 
 /// The code of one job, loaded for that job's pipeline.

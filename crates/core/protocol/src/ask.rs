@@ -3,10 +3,10 @@
 use std::{sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Root, Statement};
-use assay_dataflow::{JobId, Pipeline, Splits, TaskId};
+use assay_dataflow::{JobId, Pipeline, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::Project;
+use crate::{Copies, Needed, Project, StorageState};
 
 /// A query from a notary or a worker. Each gets one [`Reply`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -41,7 +41,7 @@ pub enum Ask {
     Format,
     /// Workers only: what a running job is called, to show to the volunteer.
     JobName(JobId),
-    /// Notaries only: count this piece against the quota of the upload's submitter, if there is room.
+    /// Notaries only: grant the room for this piece of an upload, within its submitter's quota.
     Charge {
         /// The upload that the piece belongs to.
         upload: JobId,
@@ -76,6 +76,24 @@ pub enum Ask {
     RevokedTokens,
     /// Notaries only: the newest roster that any coordinator has.
     Roster,
+    /// Notaries only: the size of this one's disk.
+    Measured {
+        /// What its own files take, and what it could still write. `None` if the store is in a bucket.
+        disk_bytes: Option<u64>,
+        /// How many copies the store makes.
+        copies: Copies,
+        /// One of the notaries that it has written off, if there are any.
+        written_off: Option<NodeId>,
+    },
+    /// Notaries only: grant the room to store a proven output that is larger than its assignment allows.
+    Grow {
+        /// The job that the task belongs to.
+        job: JobId,
+        /// The task.
+        task: TaskId,
+        /// The size of what is to be stored.
+        bytes: u64,
+    },
     /// Notaries only: the backup with this id began before this one had copied its stores into the bucket, so end it.
     SpoiledBackup(u64),
     /// Notaries only: this very coordinator's incarnation, if it is ready. It is answered whatever the notary's is.
@@ -129,8 +147,8 @@ pub enum Reply {
     },
     /// The account's credit. It is all zeros for a worker that has no account.
     Credit(Credit),
-    /// Every stored job, with its listing if it is finalized. At 45 bytes a job, a reply has room for 1.4 million.
-    StoredJobs(Vec<(JobId, Option<PieceRef>)>),
+    /// Every stored job. At 45 bytes a job, a reply has room for 1.4 million.
+    StoredJobs(Vec<(JobId, Needed)>),
     /// The notaries, as the leader knows them.
     NotariesOnline {
         /// Those that have a session.
@@ -142,14 +160,14 @@ pub enum Reply {
     },
     /// One page of the outputs that the task reads, or `None` unless all of them are proven.
     Producers(Option<Vec<PersistedOutput>>),
-    /// The alert has been recorded, or the spoiled backup has ended.
+    /// The alert or the measure has been recorded, or the spoiled backup has ended.
     Noted,
     /// The number of the active format.
     Format(u32),
     /// The job's name, or `None` if it has none or is not running.
     JobName(Option<String>),
-    /// Whether the piece may be stored, and if not, why not.
-    Charged(Result<(), String>),
+    /// Whether the piece or the output may be stored, and if not, why not.
+    Granted(Result<(), Denial>),
     /// `None` if the upload is not open, or has no such mapper running.
     EarlyMapper(Option<EarlyMapper>),
     /// Whether the table is that of an output, which is then being made again.
@@ -241,37 +259,13 @@ pub struct EarlyMapper {
     pub split: Vec<PieceRef>,
 }
 
-/// What the store should hold for a job.
+/// Why something may not be stored, in words for its submitter.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum StorageState {
-    /// The ledger has never heard of the job. That is no reason to delete anything.
-    Unknown,
-    /// The job's input is being uploaded.
-    Uploading {
-        /// The pipeline as it is planned so far. Its program is final, and its first sealed stage can only be narrowed
-        /// to a divisor of its width.
-        draft: Arc<Pipeline>,
-        /// Whether each piece takes an [`Ask::Charge`] before it is stored.
-        is_metered: bool,
-        /// The most that acknowledged jobs may still add to their results, as far as their submitters have declared it.
-        results_due_bytes: u64,
-    },
-    /// The job has been acknowledged, and has not ended.
-    Running {
-        /// The pipeline that runs.
-        pipeline: Arc<Pipeline>,
-        /// The draft for which the parts were tallied.
-        draft: Arc<Pipeline>,
-        /// The parts of its input, and which task reads each.
-        splits: Arc<Splits>,
-    },
-    /// Only the listing, and the files that it names, are still needed.
-    Finalized {
-        /// The name of the result's listing.
-        listing: PieceRef,
-    },
-    /// Failed, cancelled, abandoned or deleted. Nothing is needed.
-    Discarded,
+pub enum Denial {
+    /// Running jobs have the room, and will free it.
+    ForNow(String),
+    /// Waiting will not help.
+    Final(String),
 }
 
 /// A task's output, as a notary needs it to find the pieces in the store.

@@ -88,9 +88,8 @@ pub struct Assignment {
     pub diagnose: bool,
     /// For `Seal`: a notary's own run gave this output, so it is fetched however long it is.
     pub is_adjudicated: bool,
-    /// For `Seal` and `Persist`: the size of the job's outputs that have yet to be stored. Save nothing unless their files
-    /// would all fit. Zero if the job may try in any case.
-    pub bytes_to_fit: u64,
+    /// For `Seal` and `Persist`: how much of the output may be stored. More takes an [`Ask::Grow`](crate::Ask::Grow).
+    pub granted_bytes: u64,
     /// Workers that probably have the program's large attachments. The notaries are the last resort.
     pub attachment_holders: Vec<Peer>,
     /// For its [capability](FetchCapability::plan).

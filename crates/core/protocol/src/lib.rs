@@ -21,12 +21,13 @@ mod project;
 mod reach;
 mod session;
 pub mod stamp;
+mod storage;
 mod version;
 
 pub use answer::{Answer, Commitment, Finding, INLINE_PIECES_MAX, TableAck, TableLocation, manifest};
 pub use ask::{
-    Access, Ask, ClientCapability, Credit, EarlyMapper, Fate, Finalization, OpenBackup, PersistedOutput,
-    Reply, Standing, StorageAck, StorageState, Trouble,
+    Access, Ask, ClientCapability, Credit, Denial, EarlyMapper, Fate, Finalization, OpenBackup,
+    PersistedOutput, Reply, Standing, StorageAck, Trouble,
 };
 pub use assignment::{
     Assignment, AttemptId, AttemptKind, FetchCapability, Grant, PlanId, Source, spot_check_pieces,
@@ -44,6 +45,7 @@ pub use session::{
     Holding, Inventory, Join, KEY_OF_ANOTHER_ACCOUNT, Report, ToCoordinator, ToRunner, UPLINK_TIMING,
     UPLINK_TIMING_BYTES_MAX, Welcome,
 };
+pub use storage::{Copies, Needed, StorageState};
 pub use version::{
     Build, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, OLDEST_WRITTEN_FORMAT, PROTOCOLS, ProgramVersion,
     RELEASE, Versions,

@@ -42,6 +42,11 @@ pub fn is_of_release_0_3(stamp: Option<&[u8]>) -> bool {
     stamp == Some(encode(2).as_bytes())
 }
 
+/// Whether this is the stamp of a format that this release migrates as it opens it.
+pub fn is_of_earlier_release(stamp: Option<&[u8]>) -> bool {
+    (FORMATS.oldest..OLDEST_WRITTEN_FORMAT).any(|format| stamp == Some(encode(format).as_bytes()))
+}
+
 /// The format of some stored data, given its stamp if it has one.
 ///
 /// `None` means that the caller should stamp it with [`OLDEST_WRITTEN_FORMAT`]: it is empty, or older than that, or its

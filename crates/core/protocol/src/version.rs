@@ -21,17 +21,17 @@ use serde::{Deserialize, Serialize};
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// The versions of the session protocol that this release speaks.
-pub const PROTOCOLS: Versions = Versions { newest: 7, oldest: 7 };
+pub const PROTOCOLS: Versions = Versions { newest: 8, oldest: 8 };
 
 /// The first release that spoke the oldest of [`PROTOCOLS`].
-pub const OLDEST_SUPPORTED_RELEASE: &str = "0.4.0";
+pub const OLDEST_SUPPORTED_RELEASE: &str = "0.5.0";
 
 /// The versions of the grid's format that this release can read and write.
-pub const FORMATS: Versions = Versions { newest: 3, oldest: 2 };
+pub const FORMATS: Versions = Versions { newest: 4, oldest: 2 };
 
-/// The oldest format in which this release runs a grid. A disk of format 2 is read, and is migrated before anything is
-/// added to it, since that format lacks what guards against the losses in `journal/bugs/`.
-pub const OLDEST_WRITTEN_FORMAT: u32 = 3;
+/// The oldest format in which this release runs a grid. A disk of an earlier one is read, and is migrated before anything is
+/// added to it.
+pub const OLDEST_WRITTEN_FORMAT: u32 = 4;
 
 /// A range of version numbers, including both ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -206,9 +206,6 @@ pub const DOWNLINK_WIDTH: u64 = 4;
 
 /// A job for which no worker has room takes it from others once it has finished nothing for this long.
 pub const STARVED_FOR: Duration = seconds(5);
-/// A job stores beside a close rival only if this many more outputs would fit too: an unchecked one, and the copy that a notary
-/// works on. One is added for each notary, since all may be saving at once.
-pub const SPARE_OUTPUTS_IN_STORE: u64 = 2;
 /// No job waits for the room of one that has neither finished anything nor asked for room for this long.
 pub const DORMANT_AFTER: Duration = seconds(60);
 /// A job that was set aside goes on once this many times the size of its outputs is left. Its attempts need the rest.

@@ -18,7 +18,6 @@ pub(crate) mod shuffle;
 pub(crate) mod silence;
 pub(crate) mod sources;
 pub(crate) mod speculation;
-pub(crate) mod store_room;
 pub(crate) mod sybils;
 #[cfg(test)]
 mod tests;

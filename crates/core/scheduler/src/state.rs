@@ -82,8 +82,6 @@ pub(crate) struct State {
     pub forwarded_bytes: u64,
     /// Whether a notary has given up an attempt for want of room since the last tick.
     pub are_notaries_full: bool,
-    /// The latest attempt that may save files although the rest of their result may not fit (`policy::store_room`).
-    pub unchecked_save: Option<AttemptId>,
     /// How many attempts the backstop has added since that was last asked.
     pub rescues: u32,
     /// When the waits and the accounts are next noted for this leader's successor.
@@ -118,7 +116,6 @@ impl State {
             lacking_sources: BTreeSet::new(),
             forwarded_bytes: 0,
             are_notaries_full: false,
-            unchecked_save: None,
             rescues: 0,
             note_waits_at: Duration::ZERO,
             note_accounts_at: Duration::ZERO,
@@ -197,12 +194,7 @@ impl State {
         let attempts: Vec<_> = self.attempts.values().filter(|it| it.job == id).map(|it| it.id).collect();
         attempts.into_iter().for_each(|attempt| self.end_attempt(attempt));
         self.jobs.remove(&id);
-        // Its room on the notaries goes to the next in line.
-        let next = self.jobs.values_mut().filter(|job| job.place_in_store_line.is_some());
-        let next = next.min_by_key(|job| job.place_in_store_line);
-        if let Some(next) = next.filter(|job| job.has_lacked_notary_room) {
-            next.forget_back_offs();
-        }
+        self.jobs.values_mut().filter(|job| job.has_lacked_notary_room).for_each(JobState::forget_back_offs);
         self.early_jobs.remove(&id);
         self.throughput.close_job(id);
         self.prefetches.forget_job(id);

@@ -66,6 +66,9 @@ pub struct ClusterStatus {
     /// The notaries' shares, added up. A coordinator leaves it out, and the client asks each notary.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store: Option<StoreHealth>,
+    /// What is kept in the store, granted and free, as far as this coordinator has heard.
+    #[serde(default)]
+    pub room: crate::Room,
     /// The backup that is under way, as far as this coordinator has heard.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backup: Option<crate::Backup>,

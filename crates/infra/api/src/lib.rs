@@ -7,6 +7,7 @@
 #![warn(missing_docs)]
 
 mod admin;
+mod dataset;
 #[cfg(feature = "axum")]
 pub mod disk;
 mod edit;
@@ -30,6 +31,7 @@ pub use admin::{
     AccountEdit, InvitationInfo, IssuedInvitation, IssuedToken, NewInvitation, NewToken, Pardon, Scope,
     Suspension, TokenInfo,
 };
+pub use dataset::{Dataset, DatasetContents, NO_ROOM, ROOM_TAKEN, Room, RoomWait};
 pub use edit::{EDIT_HEADER, EditTag, Edits, NewProject};
 pub use explain::{Explanation, StageTaint, Taint};
 pub use grid::{
@@ -56,5 +58,5 @@ pub use storage::{
 };
 pub use upload::{
     Acknowledged, Admission, AnnouncedSource, Closing, EarlyWork, Extension, FileList, NewUpload,
-    STILL_CONFIRMING, SourceParts, Submission, Upload, UploadSources, UploadedSource,
+    STILL_CONFIRMING, SourceParts, Submission, Upload, UploadRoom, UploadSources, UploadedSource,
 };

@@ -31,6 +31,10 @@ pub struct JobStatus {
     /// Whether the job's data and receipt have been deleted, by request or by age. The rest of its status stays.
     #[serde(default)]
     pub deleted: bool,
+    /// The dataset that has its whole input, if that was kept: on request, or because the job failed for want of room.
+    #[serde(default)]
+    #[schema(value_type = Option<String>)]
+    pub dataset: Option<assay_dataflow::DatasetName>,
     /// The name of the program that it runs.
     pub program: String,
     /// The program's numeric parameters, such as `k` and `min_count`. The receipt has all of them.
@@ -189,6 +193,9 @@ pub struct Activity {
     /// The notary that last tried one of the job's tasks had too little memory for it.
     #[serde(default)]
     pub waits_for_memory: bool,
+    /// What it waits for, if it has outgrown the room that it claimed.
+    #[serde(default)]
+    pub waits_for_room: Option<crate::RoomWait>,
 }
 
 /// The version of a program that a job was submitted with, and who would have to have it for the job to go on.
@@ -237,6 +244,7 @@ impl Activity {
         if self.waits_for_turn {
             warnings.push("The job waits for its turn behind its submitter's earlier jobs. If those cannot finish, cancel them.".into());
         }
+        warnings.extend(self.waits_for_room.map(|wait| wait.sentence().into()));
         if self.waits_for_memory {
             warnings.push(
                 "A notary had too little memory to spare for one of the job's tasks. The job waits, and will not fail. \

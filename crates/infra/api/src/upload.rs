@@ -1,7 +1,7 @@
 //! From files to a job: open an upload, send its parts to notaries, submit their storage acknowledgements.
 
 use assay_commitment::{Hash, NodeId, PieceRef, Signed};
-use assay_dataflow::{JobId, Pipeline};
+use assay_dataflow::{DatasetName, JobId, Pipeline};
 use assay_program::{InputSummary, ProgramFile};
 use assay_protocol::StorageAck;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,25 @@ pub struct NewUpload {
     /// How many machines will each send an [`UploadedSource`]. With 0, one [`Submission`] names all the parts.
     #[serde(default)]
     pub sources: u32,
+    /// What it asks of the store.
+    #[serde(flatten)]
+    pub room: UploadRoom,
+}
+
+/// What an upload asks of the store. If running jobs have the room, the reply is 507, and the client should ask again. If there
+/// would be none even after them, it is 409.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct UploadRoom {
+    /// The datasets that the job reads, besides what is uploaded.
+    #[schema(value_type = Vec<String>)]
+    pub datasets: Vec<DatasetName>,
+    /// Whether the input is to stay as a dataset when the job ends.
+    pub keep_input: bool,
+    /// About how much will be uploaded. That much is granted at once, and any more part by part.
+    pub input_bytes: u64,
+    /// The room to claim for the result. By default, the grid estimates it.
+    pub result_bytes: Option<u64>,
 }
 
 impl NewUpload {
@@ -112,6 +131,11 @@ pub struct Submission {
     /// A notary's storage acknowledgement for each input part, in order.
     #[schema(value_type = Vec<Object>)]
     pub parts: Vec<Signed<StorageAck>>,
+    /// For a job that reads datasets: their parts and the uploaded ones, in the order in which it reads them. If this is empty,
+    /// theirs come first.
+    #[serde(default)]
+    #[schema(value_type = Vec<Object>)]
+    pub order: Vec<PieceRef>,
     /// A notary's storage acknowledgement for each of the program's attachments, in order.
     #[schema(value_type = Vec<Object>)]
     pub attachments: Vec<Signed<StorageAck>>,

@@ -27,9 +27,9 @@ use crate::{
     wire::{FRAME_BYTES_MAX, Reply, Request},
 };
 
-const PATH: &str = "/raft/3";
+const PATH: &str = "/raft/4";
 /// Where release 0.3.0 calls. It cannot follow this release, and neither may misread the other.
-const PATH_OF_FORMAT_2: &str = "/raft";
+const EARLIER_PATHS: [&str; 2] = ["/raft", "/raft/3"];
 const OLD_MEMBER_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
@@ -82,7 +82,8 @@ impl Https {
                 serving.await.ok().flatten().map(Postcard).ok_or(StatusCode::SERVICE_UNAVAILABLE)
             };
         let route = post(answer).layer(DefaultBodyLimit::max(FRAME_BYTES_MAX));
-        let routes = Router::new().route(PATH, route).route(PATH_OF_FORMAT_2, refuse_old_member());
+        let refuse = |routes: Router, path| routes.route(path, refuse_old_member());
+        let routes = EARLIER_PATHS.into_iter().fold(Router::new().route(PATH, route), refuse);
         only_for(move |key| members.member_with(key).is_some(), routes)
     }
 
@@ -104,8 +105,7 @@ impl Https {
 }
 
 fn refuse_old_member() -> MethodRouter {
-    const WHY: &str =
-        "a coordinator still runs assay 0.3.0, which does not mix with this release: upgrade every host";
+    const WHY: &str = "a coordinator still runs an earlier release of assay, which does not mix with this one: upgrade every host";
     let warned = Arc::new(Mutex::new(None::<Instant>));
     post(async move |caller: Caller| {
         let mut warned = warned.lock().unwrap();

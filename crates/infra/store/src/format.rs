@@ -30,7 +30,7 @@ impl Store {
         match stamp::check(found.as_deref(), holds_data)? {
             Some(format) => self.format.store(format, Relaxed),
             // No copy of a host undoes a write to the bucket. So the way back stays open until the ledger is migrated too.
-            None if stamp::is_of_release_0_3(found.as_deref()) && !self.volume.is_on_disk() => {
+            None if stamp::is_of_earlier_release(found.as_deref()) && !self.volume.is_on_disk() => {
                 self.format.store(OLDEST_WRITTEN_FORMAT, Relaxed)
             }
             None => self.write_stamp(OLDEST_WRITTEN_FORMAT).await?,
@@ -56,7 +56,9 @@ impl Store {
             tracing::warn!("the store's stamp has gone, and its objects may have too");
             self.volume.was_replaced();
         }
-        if found.is_none() || stamp::is_of_release_0_3(found.as_deref()) && active >= OLDEST_WRITTEN_FORMAT {
+        if found.is_none()
+            || stamp::is_of_earlier_release(found.as_deref()) && active >= OLDEST_WRITTEN_FORMAT
+        {
             self.write_stamp(self.format()).await?;
         }
         Ok(())

@@ -4,11 +4,14 @@
 //! reached, or a backup is under way, nothing is deleted. A ledger can go back in time, so a result that was once finalized
 //! goes only when its job is deleted: see [`crate::finalizations`].
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use assay_commitment::PieceRef;
 use assay_dataflow::{JobId, Listing};
-use assay_protocol::{Fate, Finalization};
+use assay_protocol::{Fate, Finalization, Needed};
 use futures::future::BoxFuture;
 use tokio::sync::OnceCell;
 
@@ -18,20 +21,6 @@ use crate::{Error, Key, Kind, Store, volume::Objects};
 /// end.
 const COLLECT_EVERY: Duration = Duration::from_secs(15);
 
-/// What the store must hold for a job. It only shrinks, unless the ledger is restored, so acting on an old answer is safe.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Needed {
-    /// Every object: the job is being uploaded or is running.
-    Everything,
-    /// Only the result: the job is finalized.
-    Result {
-        /// The listing, which is kept with the files that it names.
-        listing: PieceRef,
-    },
-    /// No object: the job failed, or was deleted.
-    Nothing,
-}
-
 /// The questions that the store puts to the ledger.
 pub trait LedgerQueries: Send + Sync {
     /// What one job needs.
@@ -40,7 +29,7 @@ pub trait LedgerQueries: Send + Sync {
     /// Every job and upload that needs anything.
     fn jobs(&self) -> BoxFuture<'_, Result<Vec<(JobId, Needed)>, Error>>;
 
-    /// The parts and attachments of a running job, and nothing for any other.
+    /// The parts and attachments of a running job, the parts of a kept input, and nothing for any other.
     fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, Error>>;
 
     /// Whether a backup is under way. Its ledgers may rely on what the present one no longer needs.
@@ -85,8 +74,9 @@ impl Store {
         // makes us ask about that job.
         let mut listed: BTreeMap<_, _> = ledger.jobs().await?.into_iter().collect();
         listed.retain(|_, needed| *needed != Needed::Nothing);
-        let has_result = |job: &JobId| matches!(listed.get(job), Some(Needed::Result { .. }));
-        let has_one_ended = self.health().lost_while_running.iter().any(has_result);
+        self.volume.collected_for.lock().unwrap().retain(|job, needed| listed.get(job) == Some(needed));
+        let has_ended = |job: &JobId| listed.get(job).is_some_and(|needed| needed.is_kept());
+        let has_one_ended = self.health().lost_while_running.iter().any(has_ended);
         let wanted: Vec<_> = lost.iter().filter_map(|job| Some((*job, *listed.get(job)?))).collect();
         if has_one_ended || wanted.len() < lost.len() || self.has_any_come_back(wanted, ledger).await {
             self.volume.repair_trigger.look_again();
@@ -94,7 +84,8 @@ impl Store {
         // A dead coordinator makes this question slow, so it is put once a round at most.
         let is_contested = OnceCell::new();
         for job in here {
-            if !self.volume.is_collected(job) || !has_result(&job) || given_up.contains(&job) {
+            let is_unchanged = self.volume.collected_for.lock().unwrap().contains_key(&job);
+            if !self.volume.is_collected(job) || !is_unchanged || given_up.contains(&job) {
                 outcome = outcome.and(self.collect_job(job, ledger, &is_contested).await);
             }
         }
@@ -108,35 +99,63 @@ impl Store {
         is_contested: &OnceCell<bool>,
     ) -> Result<(), Error> {
         let needed = ledger.of(job).await?;
-        // In this order: a backup that begins after these two answers has a ledger that needs no more than the first says.
+        let input = self.kept_input(job, needed, ledger).await?;
+        // In this order: a backup that begins after these answers has a ledger that needs no more than the first two say.
         if needed != Needed::Everything && ledger.is_backing_up().await? {
             return Ok(());
         }
-        match needed {
-            Needed::Everything => {
-                self.volume.forget_collection(job);
-                self.remind_ledger(job, ledger).await
-            }
-            Needed::Result { listing } => self.keep_only_result(job, listing, ledger).await,
-            Needed::Nothing if *is_contested.get_or_init(|| ledger.is_contested()).await => Ok(()),
-            Needed::Nothing if self.may_hold_forgotten_result(job, ledger).await? => {
-                self.volume.prune(job, |key| key.kind == Kind::Result).await
-            }
-            Needed::Nothing => self.volume.erase(job).await,
+        if needed == Needed::Everything {
+            self.volume.forget_collection(job);
+            return self.remind_ledger(job, ledger).await;
         }
+        // The other ledger may keep what this one has deleted. That cannot be an input which was never to be kept.
+        let is_first_collection =
+            !self.volume.is_collected(job) && self.volume.finalization_names(job).await?.is_empty();
+        let may_be_deletion = needed.listing().is_none() || !is_first_collection;
+        if may_be_deletion && *is_contested.get_or_init(|| ledger.is_contested()).await {
+            return Ok(());
+        }
+        match needed.listing() {
+            Some(listing) => self.keep_only_result(job, listing, &input, ledger).await?,
+            None if self.may_hold_forgotten_result(job, ledger).await? => {
+                return self.volume.prune(job, |key| key.kind == Kind::Result || input.contains(&key)).await;
+            }
+            None if needed == Needed::Nothing => return self.volume.erase(job).await,
+            None => {
+                self.volume.prune(job, |key| input.contains(&key)).await?;
+                self.volume.delete_finalizations(job).await?;
+            }
+        }
+        self.volume.collected_for.lock().unwrap().insert(job, needed);
+        Ok(())
+    }
+
+    /// The parts that an ended job's kept input has, if it is kept.
+    async fn kept_input(
+        &self,
+        job: JobId,
+        needed: Needed,
+        ledger: &dyn LedgerQueries,
+    ) -> Result<BTreeSet<Key>, Error> {
+        let parts =
+            if matches!(needed, Needed::Input { .. }) { ledger.input(job).await? } else { Vec::new() };
+        Ok(parts.into_iter().map(|part| Kind::Input.key(job, part.hash)).collect())
     }
 
     async fn keep_only_result(
         &self,
         job: JobId,
         listing: PieceRef,
+        input: &BTreeSet<Key>,
         ledger: &dyn LedgerQueries,
     ) -> Result<(), Error> {
         let kept = self.result_files(job, listing).await?;
         let Fate::Finalized(record) = ledger.fate(job).await? else { return Ok(()) };
         // An upload that a restore opened again may have had another result.
         let has_older = self.volume.finalizations(job).await?.iter().any(|older| older.listing != listing);
-        let keep = |key: Key| kept.contains_key(&key) || has_older && key.kind == Kind::Result;
+        let keep = |key: Key| {
+            kept.contains_key(&key) || input.contains(&key) || has_older && key.kind == Kind::Result
+        };
         match self.volume.put_finalization(record).await {
             // Only pruning makes room.
             Err(Error::Full) => {
@@ -156,12 +175,12 @@ impl Store {
 
     /// Whether the ledger, asked now, still has a use for this object.
     pub(crate) async fn is_needed(&self, key: Key, ledger: &dyn LedgerQueries) -> Result<bool, Error> {
-        Ok(match ledger.of(key.job).await? {
-            Needed::Everything => true,
-            Needed::Result { listing } if key.kind == Kind::Result => {
-                self.result_files(key.job, listing).await?.contains_key(&key)
-            }
-            Needed::Result { .. } | Needed::Nothing => false,
+        let needed = ledger.of(key.job).await?;
+        Ok(match (key.kind, needed.listing()) {
+            _ if needed == Needed::Everything => true,
+            (Kind::Input, _) => matches!(needed, Needed::Input { .. }),
+            (Kind::Result, Some(listing)) => self.result_files(key.job, listing).await?.contains_key(&key),
+            _ => false,
         })
     }
 

@@ -37,7 +37,7 @@ use crate::{
     holdings::{self, Holdings, HoldingsQuery},
     presence::{Presence, SUSPECT_AFTER},
     routes::{
-        FINALIZED, HOLDINGS, JOBS, OBJECTS, PING, Ping, Pong, REVISION, ROOM, SENDING, WRITTEN_OFF, revision,
+        FINALIZED, HOLDINGS, JOBS, OBJECTS, PING, Ping, Pong, REVISION, SENDING, WRITTEN_OFF, revision,
     },
 };
 
@@ -172,11 +172,6 @@ impl PeerStore {
     /// What it is writing to this notary. Like a ping, this waits for no turn.
     pub async fn on_their_way_here(&self) -> Result<Vec<Key>, Error> {
         Ok(self.client().call(&self.peer, SENDING, &(), arriving::ANSWER_BYTES_MAX).await?)
-    }
-
-    /// What it could still write to its share. Like a ping, this waits for no turn.
-    pub async fn room_bytes(&self) -> Result<u64, Error> {
-        Ok(self.client().call(&self.peer, ROOM, &(), PONG_BYTES_MAX).await?)
     }
 
     /// The jobs of which it has anything.

@@ -6,7 +6,10 @@
 use std::sync::Arc;
 
 use assay_commitment::{Hash, NodeId};
-use assay_protocol::placement::{INPUT_COPIES_MIN, score};
+use assay_protocol::{
+    Copies,
+    placement::{INPUT_COPIES_MIN, score},
+};
 
 use crate::{Error, Key, Kind, Object, Store, peer::PeerStore, volume::Volume};
 
@@ -46,7 +49,7 @@ impl Location {
 
     pub async fn put(&self, key: Key, object: Object) -> Result<(), Error> {
         match self {
-            Self::Local(volume) => volume.save(key, object).await,
+            Self::Local(volume) => volume.put(key, object).await,
             Self::Remote(peer) => peer.put(key, object).await,
         }
     }
@@ -120,6 +123,17 @@ impl Store {
             Kind::Input => self.input_copies_among(self.staying(&self.draining)),
             _ => COPIES,
         }
+    }
+
+    /// How many copies the store makes, as the ledger needs to know in order to grant room.
+    pub fn all_copies(&self) -> Copies {
+        let [input, other] = [Kind::Input, Kind::Result].map(|kind| self.copies(kind) as u8);
+        Copies { quorum: self.quorum() as u8, input, other }
+    }
+
+    /// The notaries that have been silent for so long that the others hold their shares.
+    pub fn written_off(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|peer| peer.presence.is_written_off()).map(|peer| peer.id())
     }
 
     fn input_copies_among(&self, notaries: usize) -> usize {

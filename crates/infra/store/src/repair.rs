@@ -98,7 +98,9 @@ impl Store {
             // An earlier loss stays on record until a survey hears from every notary, or the job has no more use for what it lost.
             let is_needed = |job: &JobId| match survey.listed.as_ref().map(|listed| listed.get(job)) {
                 None | Some(Some(Needed::Everything)) => true,
-                Some(Some(Needed::Result { .. })) => !earlier.lost_while_running.contains(job),
+                Some(Some(Needed::Input { .. } | Needed::Result { .. })) => {
+                    !earlier.lost_while_running.contains(job)
+                }
                 Some(Some(Needed::Nothing) | None) => false,
             };
             lost_while_running.extend(earlier.lost_while_running.iter().copied().filter(is_needed));

@@ -47,7 +47,6 @@ pub(crate) const OBJECTS: &str = "/store/objects";
 pub(crate) const HOLDINGS: &str = "/store/copies";
 pub(crate) const JOBS: &str = "/store/jobs";
 pub(crate) const SENDING: &str = "/store/sending";
-pub(crate) const ROOM: &str = "/store/room";
 pub(crate) const FINALIZED: &str = "/store/finalized";
 pub(crate) const PING: &str = "/store/ping";
 /// The header with the revision of its sender's settings.
@@ -88,7 +87,6 @@ impl Store {
             .route(HOLDINGS, post(holdings))
             .route(JOBS, post(jobs))
             .route(SENDING, post(sending))
-            .route(ROOM, post(room))
             .route(FINALIZED, post(finalized))
             .route(PING, post(ping))
             .route_layer(from_fn_with_state(self.clone(), unless_disk_is_unusable))
@@ -116,7 +114,7 @@ async fn write(State(store): State<Arc<Store>>, key: Key, request: Request) -> R
     let bytes = length(request.headers())?;
     let body = Body::from_stream(store.link.down.pace(request.into_body().into_data_stream()));
     let incoming = IncomingObject::new(bytes, body);
-    let outcome = store.volume.save(key, incoming.object(key)).await;
+    let outcome = store.volume.put(key, incoming.object(key)).await;
     // Answering in mid-body would reset the connection, and the writer would never learn that our disk is full.
     incoming.skip_the_rest().await;
     outcome
@@ -172,10 +170,6 @@ async fn finalized(
     Postcard(job): Postcard<JobId>,
 ) -> Result<Postcard<bool>, Error> {
     Ok(Postcard(!store.volume.finalization_names(job).await?.is_empty()))
-}
-
-async fn room(State(store): State<Arc<Store>>) -> Postcard<u64> {
-    Postcard(store.room_bytes())
 }
 
 async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Pong> {

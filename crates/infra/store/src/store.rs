@@ -180,21 +180,6 @@ impl Store {
         self.volume.reserve()
     }
 
-    /// Records that this upload is open, and how much room uploads must now leave for running jobs' results.
-    pub fn note_open_upload(&self, job: JobId, results_due_bytes: u64) {
-        self.volume.input.note_open(job, results_due_bytes);
-    }
-
-    /// What open uploads hold of this notary's share.
-    pub fn open_upload_bytes(&self) -> u64 {
-        self.volume.input.open_bytes()
-    }
-
-    /// Records that this job's input is no longer that of an open upload.
-    pub fn note_acknowledged(&self, job: JobId) {
-        self.volume.input.note_acknowledged(job);
-    }
-
     /// How many notaries answer, this one included, and how many must for a save to succeed.
     pub fn reach(&self) -> (usize, usize) {
         (1 + self.peers.iter().filter(|peer| !peer.is_silent()).count(), self.quorum())

@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::time::sleep;
 
 use crate::{
-    Error, Key, Kind, LedgerQueries, Needed, Store,
+    Error, Key, Kind, LedgerQueries, Store,
     holdings::{HoldingsQuery, ListScope},
 };
 
@@ -37,7 +37,7 @@ impl Store {
         let mut is_done = Ok(true);
         if self.peers.len() >= self.copies(Kind::Result) && !self.draining.contains(&self.me) {
             for (job, needed) in ledger.jobs().await? {
-                if matches!(needed, Needed::Result { .. }) {
+                if needed.listing().is_some() {
                     let shed = self.shed_job(job, ledger).await;
                     is_done = is_done.and_then(|so_far| Ok(so_far & shed?));
                 }

@@ -1,6 +1,6 @@
 //! The survey: finding out what this notary's volume lacks.
 //!
-//! The ledger names every job that has something to keep, the input of each running job, and the listing of each
+//! The ledger names every job that has something to keep, the parts of each closed input, and the listing of each
 //! result. So the survey notices an object's absence even if no notary has a trace of it, which is how a loss is
 //! detected. Objects that the ledger does not name (piece tables, tallies, an unfinished upload) are found by
 //! listing the other notaries' volumes.
@@ -263,9 +263,19 @@ impl Store {
     ) -> Result<Option<Objects>, Error> {
         match needed {
             Needed::Nothing => Ok(None),
-            Needed::Everything => {
+            Needed::Everything | Needed::Input { .. } => {
                 let object = |name: PieceRef| (Kind::Input.key(job, name.hash), name.bytes);
-                Ok(Some(ledger.input(job).await?.into_iter().map(object).collect()))
+                let mut objects: Objects = ledger.input(job).await?.into_iter().map(object).collect();
+                if let Some(listing) = needed.listing() {
+                    match self.result_files(job, listing).await {
+                        // The listing is then found to be lost, and the input is repaired all the same.
+                        Err(Error::Missing(key) | Error::Corrupt(key)) => {
+                            objects.extend([(key, listing.bytes)])
+                        }
+                        files => objects.extend(files?),
+                    }
+                }
+                Ok(Some(objects))
             }
             Needed::Result { listing } => {
                 let files = self.result_files(job, listing).await?;

@@ -19,12 +19,11 @@ use object_store::{
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 use crate::{
-    Error, Key, Kind, Object,
+    Error, Key, Kind, Needed, Object,
     error::is_shortage,
     folders::{remove_unfinished, sync_folders},
     given_up::GivenUp,
     health::RepairTrigger,
-    input_room::InputRoom,
     multipart::UploadNotes,
     object::CHUNK_BYTES,
     pack::{PACKED_BYTES_MAX, Pack},
@@ -54,7 +53,6 @@ pub(crate) struct Volume {
     packs: Option<Packs>,
     /// What no write may take of the disk.
     reserve: DiskReserve,
-    pub input: InputRoom,
     writes: Semaphore,
     /// Copies that failed a read. They are overwritten, never deleted: a deletion could race a fresh save.
     corrupt: Mutex<BTreeSet<Key>>,
@@ -62,6 +60,8 @@ pub(crate) struct Volume {
     pub awaited: Mutex<BTreeSet<Key>>,
     /// Ended jobs whose garbage has been collected here. A late write removes its job from the set.
     collected: Mutex<BTreeSet<JobId>>,
+    /// What each of them needed then. That shrinks when its result or its kept input is deleted.
+    pub collected_for: Mutex<BTreeMap<JobId, Needed>>,
     pub given_up: GivenUp,
     /// Prefixes whose own directory entries are known to be on disk.
     synced: Mutex<BTreeSet<(JobId, Kind)>>,
@@ -107,11 +107,11 @@ impl Volume {
             dir: None,
             packs: None,
             reserve: DiskReserve::default(),
-            input: InputRoom::default(),
             writes: Semaphore::new(BUCKET_WRITES_AT_ONCE),
             corrupt,
             awaited: Mutex::default(),
             collected,
+            collected_for: Mutex::default(),
             given_up: GivenUp::default(),
             synced,
             repair_trigger,
@@ -120,17 +120,8 @@ impl Volume {
         }
     }
 
-    /// Like [`put`](Self::put), for an object that is new to the store. Repair may take the room that new input must leave.
-    pub async fn save(self: &Arc<Self>, key: Key, object: Object) -> Result<(), Error> {
-        if key.kind == Kind::Input && !self.reserve.has_room(self.input.needed_for(object.bytes)) {
-            return if self.confirm(key).await == Ok(object.bytes) { Ok(()) } else { Err(Error::Full) };
-        }
-        self.put(key, object).await
-    }
-
     /// Stores an object durably. If its stream fails, nothing is left.
     pub async fn put(self: &Arc<Self>, key: Key, object: Object) -> Result<(), Error> {
-        let name = PieceRef { hash: key.name, bytes: object.bytes };
         let write = self.given_up.begin(key.job);
         match (self.reserve.claim(object.bytes), self.packs_for(object.bytes)) {
             (Ok(_claim), Some(packs)) => packs.add(key, object.gather().await?).await?,
@@ -140,17 +131,10 @@ impl Volume {
             (Err(full), _) => return Err(full.into()),
         }
         write.finish();
-        self.note_held(key.job, key.kind, &[name]);
         self.corrupt.lock().unwrap().remove(&key);
         self.awaited.lock().unwrap().remove(&key);
         self.collected.lock().unwrap().remove(&key.job);
         Ok(())
-    }
-
-    fn note_held(&self, job: JobId, kind: Kind, names: &[PieceRef]) {
-        if kind == Kind::Input && self.is_on_disk() && !self.is_collected(job) {
-            self.input.note(job, names);
-        }
     }
 
     pub fn reserve(&self) -> Option<DiskReserve> {
@@ -361,7 +345,6 @@ impl Volume {
         if let Some(packs) = &self.packs {
             names.extend(packs.names(job, kind).await?);
         }
-        self.note_held(job, kind, &names);
         Ok(names)
     }
 
@@ -440,7 +423,6 @@ impl Volume {
             outcome = outcome.and(self.prune_kind(job, kind, &keep).await);
             self.synced.lock().unwrap().remove(&(job, kind));
         }
-        self.input.forget(job);
         outcome.inspect_err(|_| _ = self.collected.lock().unwrap().remove(&job))?;
         self.corrupt.lock().unwrap().retain(|&key| key.job != job || keep(key));
         Ok(())
@@ -491,31 +473,6 @@ mod tests {
     use assay_commitment::Piece;
 
     use super::*;
-
-    #[tokio::test]
-    async fn input_leaves_room_for_results_also_after_a_restart() {
-        let (dir, job) = (tempfile::tempdir().unwrap(), JobId(1));
-        let save = async |volume: &Arc<Volume>, job, kind: Kind, byte: u8| {
-            let piece = Piece::from_bytes(vec![byte; 2 * PACKED_BYTES_MAX]);
-            volume.save(kind.key(job, piece.name().hash), Object::from_piece(&piece)).await
-        };
-        let volume = Arc::new(Volume::on_disk(dir.path()).unwrap());
-        save(&volume, job, Kind::Input, 1).await.unwrap();
-        assert_eq!(volume.input.needed_for(0), PACKED_BYTES_MAX as u64 / 2);
-        // A part of 8 TiB, with no blocks behind it.
-        let huge = volume.file(Kind::Input.key(job, assay_commitment::Hash([7; 32]))).unwrap();
-        fs::File::create(huge).unwrap().set_len(8 << 40).unwrap();
-
-        let volume = Arc::new(Volume::on_disk(dir.path()).unwrap());
-        volume.good_copies(job, Kind::Input).await.unwrap();
-        assert_eq!(save(&volume, JobId(2), Kind::Input, 2).await, Err(Error::Full));
-        assert_eq!(
-            [save(&volume, job, Kind::Input, 1).await, save(&volume, job, Kind::Result, 2).await],
-            [Ok(()), Ok(())]
-        );
-        volume.erase(job).await.unwrap();
-        assert_eq!(save(&volume, JobId(2), Kind::Input, 2).await, Ok(()));
-    }
 
     #[tokio::test]
     async fn a_full_disk_acknowledges_what_it_holds_already_and_nothing_else() {

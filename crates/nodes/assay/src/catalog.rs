@@ -3,8 +3,8 @@
 use std::{io, sync::Arc};
 
 use assay_commitment::Piece;
-use assay_dataflow::Pipeline;
-use assay_program::{Catalog, Fault, Program};
+use assay_dataflow::{Pipeline, ProgramRef, ResultSize};
+use assay_program::{Catalog, Fault, InputUse, Program};
 use assay_sandbox::Sandbox;
 
 #[derive(Default)]
@@ -46,6 +46,20 @@ impl Catalog for BuiltInCatalog {
             assay_tidewater::NAME => assay_tidewater::validate(pipeline),
             assay_sandbox::NAME => self.sandbox.validate(pipeline, at_hand),
             _ => self.load(pipeline, &[]).map(drop),
+        }
+    }
+
+    fn result_size(&self, draft: &Pipeline) -> ResultSize {
+        match draft.program.name.as_str() {
+            assay_tidewater::NAME => assay_tidewater::storage::result_size(draft),
+            _ => assay_sandbox::storage::result_size(draft),
+        }
+    }
+
+    fn can_read(&self, reader: &ProgramRef, packed_by: &ProgramRef, used: InputUse) -> Result<(), String> {
+        match reader.name.as_str() {
+            assay_tidewater::NAME => assay_tidewater::storage::can_read(reader, packed_by),
+            _ => assay_sandbox::storage::can_read(reader, packed_by, used),
         }
     }
 }

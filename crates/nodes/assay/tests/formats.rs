@@ -3,6 +3,7 @@
 //! Each release's folder has `result.tar.gz`: a k-mer result, its receipt and its k-mers as text. That of a release which
 //! can still be upgraded also has `grid.tar.gz`: the configuration and disks of the small grid that made the result,
 //! killed in the middle of its second job, with an invitation, a token, and what its API answered. Its keys guard nothing.
+//! From release 0.4.0 on, it also has an open upload whose mappers have begun, and a job that began so and is finalized.
 
 #![cfg(feature = "lab")]
 
@@ -143,6 +144,9 @@ fn resume(archive: &Path) -> Result<()> {
     for (query, then) in QUERIES.iter().zip(grid.read("replies.jsonl")?.lines()) {
         assert_has_every_field(&grid.json(query)?, &serde_json::from_str(then)?, query);
     }
+    if let Ok(root) = grid.read("early-root") {
+        assert_eq!(grid.status("early")?.root.map(|root| root.to_string()), Some(root));
+    }
     let first = grid.status("first")?;
     let reused = grid.run(&format!("{SUBMIT} --k 21 --key first reads.fq")).unwrap_err();
     assert!(reused.to_string().contains("this key was used"), "{reused}");
@@ -154,6 +158,9 @@ fn resume(archive: &Path) -> Result<()> {
     grid.run("job wait second --timeout 5m")?;
     let second = grid.status("second")?;
     assert_eq!((second.root, second.convicted), (first.root, vec![]));
+    if let Ok(upload) = grid.read("upload") {
+        assert_eq!(grid.finish_upload(&upload, "resumed")?, grid.read("early-root")?);
+    }
     until("both workers to join", TIMEOUT, || {
         Ok((grid.json::<assay_api::ClusterStatus>("cluster status")?.fleet.workers == 2).then_some(()))
     })
@@ -185,9 +192,14 @@ fn record(release: &Path) -> Result<()> {
     let replies = QUERIES.iter().map(|query| Ok(format!("{}\n", grid.json::<Value>(query)?)));
     grid.write("replies.jsonl", replies.collect::<Result<_>>()?)?;
 
-    // The first job goes into the snapshot, and the second stays in the log.
+    grid.write("upload", grid.begin_upload()?)?;
+
+    // The first job and that upload go into the snapshot, and the other jobs stay in the log.
     let snapshot = grid.dir.path().join("coordinator/snapshot");
-    until("a snapshot", TIMEOUT, || Ok(snapshot.exists().then_some(())))?;
+    let began = std::time::SystemTime::now();
+    let is_newer = || snapshot.metadata().and_then(|it| it.modified()).is_ok_and(|written| written > began);
+    until("a snapshot", TIMEOUT, || Ok(is_newer().then_some(())))?;
+    grid.write("early-root", grid.finish_upload(&grid.begin_upload()?, "early")?)?;
     grid.run(&format!("{SUBMIT} --name second reads.fq"))?;
     until("a commitment", TIMEOUT, || Ok((grid.status("second")?.progress.committed > 4).then_some(())))?;
     grid.nodes.clear();
@@ -249,6 +261,30 @@ impl Grid {
                 .filter(|it| it.fleet.notaries == 1 && it.store.is_some_and(|store| store.all_copies))
                 .map(drop))
         })
+    }
+
+    /// Opens an upload of two sources, and adds the first. That is large enough for its mappers to begin.
+    fn begin_upload(&self) -> Result<String> {
+        let upload = self.run("job open --sources 2")?;
+        self.add_source(&upload, 0)?;
+        Ok(upload)
+    }
+
+    /// Returns the job's root.
+    fn finish_upload(&self, upload: &str, name: &str) -> Result<String> {
+        self.add_source(upload, 1)?;
+        self.run(&format!("job close {upload} --name {name}"))?;
+        self.run(&format!("job wait {upload} --timeout 5m"))?;
+        Ok(self.status(upload)?.root.expect("it is finalized").to_string())
+    }
+
+    /// A source is one read many times over, so that the archive stays small.
+    fn add_source(&self, upload: &str, source: usize) -> Result<()> {
+        let reads = self.read("reads.fq")?;
+        let read = reads.lines().nth(4 * source + 1).expect("a FASTQ record has four lines");
+        self.write("source.fa", format!(">read\n{read}\n").repeat(30_000))?;
+        self.run(&format!("job add {upload} --source {source} source.fa"))?;
+        Ok(fs::remove_file(self.dir.path().join("source.fa"))?)
     }
 
     fn command(&self, line: &str) -> Command {

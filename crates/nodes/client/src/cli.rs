@@ -6,6 +6,7 @@ mod activate;
 mod admin;
 mod backup;
 mod connect;
+mod dataset;
 mod export;
 mod job;
 mod machine;
@@ -33,6 +34,8 @@ use connect::GridCommand;
 pub enum Command {
     /// Submit jobs, watch them, and fetch their results
     Job(GridCommand<job::Command>),
+    /// List and delete the inputs that jobs have kept
+    Dataset(GridCommand<dataset::Command>),
     /// Verify, query or export a result
     #[command(subcommand)]
     Result(result::Command),
@@ -78,6 +81,7 @@ pub struct TimedOut {
 pub async fn run(command: Command, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     match command {
         Command::Job(job) => job.command.run(&job.grid, job.output, catalog.as_ref()).await,
+        Command::Dataset(dataset) => dataset.command.run(&dataset.grid, dataset.output).await,
         Command::Result(command) => command.run(),
         Command::Reference(reference) => reference.run(),
         Command::Pipeline(command) => command.run(),

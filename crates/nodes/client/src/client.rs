@@ -1,5 +1,7 @@
 //! The coordinators' API, a method for each route.
 
+mod datasets;
+
 use std::{cmp::Reverse, path::PathBuf, sync::Arc, time::Duration};
 
 use assay_api::{

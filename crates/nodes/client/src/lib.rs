@@ -15,6 +15,7 @@ macro_rules! eprintln {
 
 pub mod cli;
 mod client;
+mod door;
 mod earlier;
 mod error;
 mod exchange;
@@ -35,6 +36,7 @@ mod upload;
 mod verify;
 
 pub use client::{Client, ClientSettings};
+pub use door::RoomOptions;
 pub use error::{Error, NodeFailures};
 pub use indicatif::ProgressBar;
 pub use input::{InputSource, LocalFile};

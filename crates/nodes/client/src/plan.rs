@@ -46,6 +46,12 @@ pub trait JobPlanner: Send + Sync {
         files / 10 * 9 + self.attachments().iter().map(|piece| piece.name().bytes).sum::<u64>()
     }
 
+    /// The likeliest size of what the upload will store. The grid grants that much before the first byte is sent.
+    fn likely_stored_bytes(&self, input: &[InputSample]) -> u64 {
+        let files: u64 = input.iter().filter_map(|(bytes, _)| *bytes).sum();
+        files + self.attachments().iter().map(|piece| piece.name().bytes).sum::<u64>()
+    }
+
     /// The bytes of the program's attachments, in order.
     fn attachments(&self) -> &[Piece] {
         &[]
@@ -114,6 +120,11 @@ impl JobPlanner for TidewaterPlanner {
         bases(input) / 4 / 3
     }
 
+    /// The reads' lengths add about a tenth.
+    fn likely_stored_bytes(&self, input: &[InputSample]) -> u64 {
+        bases(input) / 40 * 11
+    }
+
     fn choices(&self) -> String {
         format!("{:?}", [self.widths.mappers, self.widths.reducers, self.widths.graph_tasks])
     }
@@ -128,6 +139,11 @@ pub(crate) fn narrow(fleet: Fleet) -> plan::FleetSize {
 /// An estimate of the bases in the files. Pipes count as empty.
 pub(crate) fn bases(input: &[InputSample]) -> u64 {
     input.iter().map(|(bytes, head)| plan::estimate_bases(bytes.unwrap_or(0), head)).sum()
+}
+
+/// A dataset as the planner sees it: like FASTA with as many bases.
+pub(crate) fn sample_of(dataset: &assay_api::Dataset) -> InputSample {
+    (Some(dataset.bytes.saturating_mul(4)), vec![b'>'])
 }
 
 pub(crate) fn pipes(input: &[InputSample]) -> usize {

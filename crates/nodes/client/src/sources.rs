@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, bail, ensure};
-use assay_api::{AnnouncedSource, Cause, Closing, NewUpload, UploadSources, UploadedSource};
+use assay_api::{AnnouncedSource, Cause, Closing, NewUpload, UploadRoom, UploadSources, UploadedSource};
 use assay_commitment::Hash;
 use assay_dataflow::{JobId, Pipeline};
 use assay_program::{Catalog, InputSummary};
@@ -14,7 +14,8 @@ use assay_tidewater::Params;
 use indicatif::ProgressBar;
 
 use crate::{
-    Client, Error, InputSource, JobPlanner, TidewaterPlanner,
+    Client, Error, InputSource, JobPlanner, RoomOptions, TidewaterPlanner,
+    door::when_admitted,
     plan::InputSample,
     submit::ReadOptions,
     upload::{EarlyWork, Uploader},
@@ -27,11 +28,20 @@ const PARTS_PER_MAPPER: usize = 4;
 
 impl Client {
     /// Opens an upload that has this many sources. The same key finds the same upload.
-    pub async fn open_sources(&self, params: Params, sources: u32, key: String) -> anyhow::Result<JobId> {
+    pub async fn open_sources(
+        &self,
+        params: Params,
+        sources: u32,
+        key: String,
+        room: RoomOptions,
+    ) -> anyhow::Result<JobId> {
         let draft =
             TidewaterPlanner { params, ..Default::default() }.draft(UNKNOWN_SIZE, self.fleet().await?);
         let fingerprint = Hash::of_value("assay sources", &sources);
-        Ok(self.open_upload(&NewUpload { key, fingerprint, draft, expected_bytes: 0, sources }).await?.id)
+        let room =
+            UploadRoom { keep_input: room.keep_input, result_bytes: room.result_bytes, ..Default::default() };
+        let opening = NewUpload { key, fingerprint, draft, expected_bytes: 0, sources, room };
+        Ok(when_admitted(&ProgressBar::hidden(), || self.open_upload(&opening)).await?.id)
     }
 
     /// Uploads one source's files, and returns once the grid has recorded that it is finished.
@@ -126,7 +136,8 @@ impl Client {
         let sizes: Vec<_> = names.iter().map(|name| name.bytes).collect();
         let parts = names.iter().map(|name| acks[name].clone()).collect();
         let pipeline = plan.finish(&upload.draft, UNKNOWN_SIZE, self.fleet().await?, &sizes);
-        Ok(self.close_upload(id, &Closing { pipeline, parts, name, allow_repeats }).await.map(drop)?)
+        let closing = Closing { pipeline, parts, name, allow_repeats };
+        Ok(when_admitted(&ProgressBar::hidden(), || self.close_upload(id, &closing)).await.map(drop)?)
     }
 
     /// Closing an upload again succeeds only while the grid has its job, or that job's result.

@@ -11,19 +11,21 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, ensure};
 use assay_api::{
-    Cause, Fleet, NewUpload, Submission, Upload,
+    Cause, DatasetContents, Fleet, NewUpload, Submission, Upload, UploadRoom,
     notary::{Measured, parse_bearer},
     signed_url::without_signature,
 };
 use assay_commitment::{Hash, PieceTable};
 use assay_dataflow::{JobId, Pipeline};
 use assay_program::{Catalog, CutError, Program};
+use assay_tidewater::Packing;
 use indicatif::{DecimalBytes, ProgressBar};
 
 use crate::{
-    Client, Error, InputSource, JobPlanner, LocalFile,
+    Client, Error, InputSource, JobPlanner, LocalFile, RoomOptions,
+    door::{is_no_room, when_admitted},
     input::{set_length, warn},
-    plan::{InputSample, pipes},
+    plan::{InputSample, pipes, sample_of},
     repeats,
     upload::{Cutter, EarlyWork, MalformedImport, Uploader},
 };
@@ -32,8 +34,12 @@ use crate::{
 pub struct JobRequest {
     /// Chooses the job's pipeline.
     pub plan: Box<dyn JobPlanner>,
-    /// What the job reads.
+    /// What is uploaded for the job to read.
     pub input: InputSource,
+    /// The datasets that it reads too.
+    pub datasets: Vec<DatasetContents>,
+    /// The room that it takes.
+    pub room: RoomOptions,
     /// The idempotency key. [`JobRequest::fresh_key`] makes one.
     pub key: String,
     /// How to read it.
@@ -85,6 +91,11 @@ impl JobRequest {
     pub fn fresh_key() -> String {
         format!("{:032x}", rand::random::<u128>())
     }
+
+    /// All that the job reads, as its planner needs to know it.
+    fn samples(&self, uploaded: &MeasuredInput) -> Vec<InputSample> {
+        self.datasets.iter().map(|it| sample_of(&it.dataset)).chain(uploaded.samples()).collect()
+    }
 }
 
 /// A submission failed, and its upload stays open with every part that was saved. The same request resumes it.
@@ -109,8 +120,15 @@ impl Client {
         let JobRequest { plan, input, key, options, .. } = request;
         let fleet = self.fleet().await?;
         let measured = self.measured(input, *options, progress).await?;
-        let samples = measured.samples();
-        let draft = valid(plan.draft(&samples, fleet))?;
+        if !options.allow_repeats {
+            repeats::check_datasets(&request.datasets, &[])?;
+        }
+        let samples = request.samples(&measured);
+        let mut draft = valid(plan.draft(&samples, fleet))?;
+        let packings =
+            request.datasets.iter().flat_map(|it| &it.packed_by).filter(|by| by.name == draft.program.name);
+        let versions_max = packings.filter_map(Packing::of).map(|packing| packing.version_max());
+        draft.program.version = versions_max.fold(draft.program.version, u32::min);
         let program = catalog.load(&draft, plan.attachments())?;
         let urls = if let MeasuredInput::Urls(urls, found) = &measured {
             Some((Vec::from_iter(urls.iter().map(|url| without_signature(url))), found.version))
@@ -118,20 +136,16 @@ impl Client {
             None
         };
         let fingerprint = Hash::of_value("assay request", &(plan.choices(), draft.risk, &samples, urls));
-        let expected_bytes = plan.guess_stored_bytes(&samples);
-        let mut opening = NewUpload { key: key.clone(), fingerprint, draft, expected_bytes, sources: 0 };
-
-        let mut upload = match self.open_upload(&opening).await {
-            // No guess may refuse an input: a file can be nearly all names and tags, which are not stored.
-            Err(Error::Refused(problem)) if problem.cause == Cause::Conflict => {
-                let room = self.own_room().await?.filter(|room| (1..expected_bytes).contains(room));
-                let room = room.ok_or(Error::Refused(problem))?;
-                let counting = stored_bytes_min(request, &opening.draft, program.clone(), room, progress);
-                opening.expected_bytes = counting.await?;
-                self.open_upload(&opening).await?
-            }
-            upload => upload?,
+        let expected_bytes = plan.guess_stored_bytes(&measured.samples()).max(request.datasets.len() as u64);
+        let room = UploadRoom {
+            datasets: request.datasets.iter().map(|it| it.dataset.id).collect(),
+            keep_input: request.room.keep_input,
+            input_bytes: plan.likely_stored_bytes(&measured.samples()),
+            result_bytes: request.room.result_bytes,
         };
+        let mut opening =
+            NewUpload { key: key.clone(), fingerprint, draft, expected_bytes, sources: 0, room };
+        let mut upload = self.admitted(request, &mut opening, &program, progress).await?;
         // The key may have found an upload of an earlier version of the program, whose parts only that version cuts.
         let is_as_drafted = upload.draft.program == opening.draft.program;
         let program =
@@ -155,6 +169,39 @@ impl Client {
             }
             Err(error) => Err(UnfinishedUpload { id: upload.id, error }.into()),
         }
+    }
+
+    /// Opens the upload, once there is room. No guess may refuse an input, since a file can be nearly all names and tags, which are
+    /// not stored. So one that seems too large for the quota or the store is measured.
+    async fn admitted(
+        &self,
+        request: &JobRequest,
+        opening: &mut NewUpload,
+        program: &Arc<dyn Program>,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<Upload> {
+        let refusal = match when_admitted(progress, || self.open_upload(opening)).await {
+            Err(Error::Refused(problem)) if problem.cause == Cause::Conflict => Error::Refused(problem),
+            upload => return Ok(upload?),
+        };
+        let (limit, room, guess) = if is_no_room(&refusal) {
+            let store = self.room().await?;
+            let room = store.free_bytes.map(|free| store.granted_bytes.saturating_add_signed(free));
+            let room = room.map(|room| room.saturating_sub(request.room.result_bytes.unwrap_or(0)));
+            ("the store", room, u64::MAX)
+        } else {
+            ("your quota", self.own_room().await?, opening.expected_bytes)
+        };
+        let Some(room) = room.filter(|room| (1..guess).contains(room)) else { return Err(refusal.into()) };
+        let least =
+            stored_bytes_min(request, &opening.draft, program.clone(), (limit, room), progress).await?;
+        if least > room && is_no_room(&refusal) {
+            // The measuring has stopped there, so the guess says better how much is lacking.
+            return Err(refusal.into());
+        }
+        opening.expected_bytes = least;
+        opening.room.input_bytes = least;
+        Ok(when_admitted(progress, || self.open_upload(opening)).await?)
     }
 
     /// How many more bytes the caller's quota allows, if it limits them.
@@ -189,20 +236,24 @@ impl Client {
 
     async fn complete(
         &self,
-        JobRequest { plan, key, options, name, .. }: &JobRequest,
+        request: &JobRequest,
         upload: &Upload,
         input: &MeasuredInput<'_>,
         fleet: Fleet,
         program: Arc<dyn Program>,
         progress: &ProgressBar,
     ) -> anyhow::Result<()> {
-        let samples = &input.samples();
+        let JobRequest { plan, key, options, name, datasets, .. } = request;
+        let samples = &request.samples(input);
+        let arrange = |uploaded: Vec<_>| {
+            plan.arrange(datasets.iter().flat_map(|it| it.parts.clone()).chain(uploaded).collect())
+        };
         let cutting = plan.cutting(&upload.draft, samples);
         if let Some(submitted) = upload.submitted_input {
             // Files of the same sizes may still differ. URLs' versions are part of the request's fingerprint.
             let MeasuredInput::Files(files) = input else { return Ok(()) };
             let cutter = Cutter::start(program, files, cutting, *options, progress);
-            let parts = PieceTable(plan.arrange(cutter.names().await?));
+            let parts = PieceTable(arrange(cutter.names().await?));
             ensure!(parts.root().0 == submitted, key_reused(key, upload.id));
             return Ok(());
         }
@@ -210,7 +261,7 @@ impl Client {
         let uploader = Uploader::new(self, upload, progress);
         let attachments = uploader.attach(plan.attachments()).await?;
         let saving = uploader.save_input(input, program, cutting, *options);
-        let ((parts, inputs), narrowed) = match plan.early() {
+        let ((parts, inputs), narrowed) = match plan.early().filter(|_| datasets.is_empty()) {
             Some(planner) => {
                 let saved = &uploader.saved;
                 let work = EarlyWork {
@@ -228,17 +279,25 @@ impl Client {
             }
             None => (saving.await?, None),
         };
+        if !options.allow_repeats {
+            repeats::check_datasets(datasets, &inputs)?;
+        }
         let plan = narrowed.as_ref().map_or(&**plan, |narrowed| narrowed);
-        let acks: BTreeMap<_, _> = parts.iter().map(|ack| (ack.body.piece, ack)).collect();
-        let names = plan.arrange(parts.iter().map(|ack| ack.body.piece).collect());
-        let parts = names.iter().map(|name| acks[name].clone()).collect();
+        let names = arrange(parts.iter().map(|ack| ack.body.piece).collect());
         let sizes: Vec<u64> = names.iter().map(|name| name.bytes).collect();
+        let (parts, order) = if datasets.is_empty() {
+            let acks: BTreeMap<_, _> = parts.iter().map(|ack| (ack.body.piece, ack)).collect();
+            (names.iter().map(|name| acks[name].clone()).collect(), Vec::new())
+        } else {
+            (parts, names)
+        };
         let pipeline = valid(plan.finish(&upload.draft, samples, fleet, &sizes))?;
         let program_files = plan.program_files().into();
         let submission = Submission {
             id: upload.id,
             pipeline,
             parts,
+            order,
             attachments,
             inputs,
             program_files,
@@ -286,7 +345,7 @@ impl Client {
             Err(Error::Refused(problem)) if matches!(problem.cause, Cause::Conflict | Cause::NotFound) => {}
             confirmed => drop(confirmed?),
         }
-        self.submit_upload(submission).await.map(drop)
+        when_admitted(&uploader.progress, || self.submit_upload(submission)).await.map(drop)
     }
 }
 
@@ -302,13 +361,14 @@ fn guess_head(url: &str) -> Vec<u8> {
 /// The least that an input is sure to store, as far as it takes to tell whether that is over `room`. It is never 0, which
 /// would mark an upload of pipes.
 async fn stored_bytes_min(
-    JobRequest { plan, input, options, .. }: &JobRequest,
+    request: &JobRequest,
     draft: &Pipeline,
     program: Arc<dyn Program>,
-    room: u64,
+    (limit, room): (&str, u64),
     progress: &ProgressBar,
 ) -> anyhow::Result<u64> {
-    let doubt = format!("the input may not fit in the {} that your quota has left", DecimalBytes(room));
+    let JobRequest { plan, input, options, .. } = request;
+    let doubt = format!("the input may not fit in the {} that {limit} has left", DecimalBytes(room));
     let files = match input {
         InputSource::Files(files) if files.iter().all(|file| file.bytes.is_some()) => files,
         // A pipe can be read only once, and a download may be paid for.
@@ -318,7 +378,7 @@ async fn stored_bytes_min(
         }
     };
     warn(progress, &format!("{doubt}. It is read first, to find out"));
-    let cutting = plan.cutting(draft, &MeasuredInput::Files(files).samples());
+    let cutting = plan.cutting(draft, &request.samples(&MeasuredInput::Files(files)));
     let (options, read) = (ReadOptions { checksums: false, ..*options }, ProgressBar::hidden());
     let cutter = Cutter::start(program, files, cutting, options, &read);
     Ok(cutter.bytes_up_to(room, plan.attachments()).await?.max(1))

@@ -35,6 +35,7 @@ pub(crate) use self::{early::EarlyWork, import::MalformedImport};
 use self::{early::SavedParts, window::UploadWindow};
 use crate::{
     Client, Error, LocalFile,
+    door::is_room_taken,
     error::{RequestFailure, send},
     notaries::{FirstChoice, NotaryEndpoint, NotaryPool, Purpose, RECHECK_EVERY},
     repeats,
@@ -118,7 +119,7 @@ pub(crate) struct Uploader {
     /// Whether the program takes its records in any order, so that an import can be divided.
     is_divisible: bool,
     notaries: NotaryPool,
-    progress: ProgressBar,
+    pub progress: ProgressBar,
     pub saved: SavedParts,
     /// Whether any part has been saved. Before that an outage fails the upload at once, and afterwards it is waited
     /// out.
@@ -242,7 +243,7 @@ impl Uploader {
     ) -> Result<T, Error> {
         let done = transfer
             .retry(ConstantBuilder::new().with_delay(RECHECK_EVERY).without_max_times())
-            .when(|error| error.is_transient() && self.has_begun.load(Relaxed))
+            .when(|error| error.is_transient() && self.has_begun.load(Relaxed) || is_room_taken(error))
             .notify(|error, _| {
                 if !self.is_waiting.swap(true, Relaxed) {
                     self.progress

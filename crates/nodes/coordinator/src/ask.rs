@@ -19,6 +19,7 @@ use axum::{
 
 use crate::{
     public_cache::PublicCache,
+    room,
     shared::{Replicated, Shared, unix_time},
 };
 
@@ -121,11 +122,16 @@ async fn answer(
         // The format never falls, so an old answer only delays a migration.
         (Requester::Notary(_), Ask::Format) => Reply::Format(replica.peek(|ledger| ledger.format())),
         (Requester::Notary(_), Ask::Charge { upload, piece }) => {
-            match replica.propose(Command::Charge { upload, piece }).await {
-                Ok(Outcome::Refused(refusal)) => Reply::Charged(Err(refusal.to_string())),
-                Ok(_) => Reply::Charged(Ok(())),
-                Err(why) => Reply::Unavailable(why.to_string()),
-            }
+            room::grant(shared, Command::Charge { upload, piece }).await
+        }
+        (Requester::Notary(_), Ask::Grow { job, task, bytes }) => {
+            room::grant(shared, Command::Grow { job, task, bytes, at: unix_time() }).await
+        }
+        (Requester::Notary(_), Ask::Measured { .. }) if !replica.health().is_ready() => {
+            return Err(Unavailable::CatchingUp);
+        }
+        (Requester::Notary(notary), Ask::Measured { disk_bytes, copies, written_off }) => {
+            room::record_measure(shared, notary, disk_bytes, copies, written_off).await
         }
         (Requester::Notary(_), Ask::TableLost { job, root }) => {
             let find = |ledger: &Replicated| {

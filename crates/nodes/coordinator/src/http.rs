@@ -10,6 +10,7 @@ mod backup;
 mod bodies;
 mod cold_start;
 mod dashboard;
+mod datasets;
 mod explain;
 mod grid;
 mod intake;
@@ -125,6 +126,9 @@ fn routes() -> (Router<Arc<Shared>>, openapi::OpenApi) {
         .routes(routes!(jobs::status, storage::delete))
         .routes(routes!(storage::quotas, storage::set_quota))
         .routes(routes!(storage::retention, storage::set_retention))
+        .routes(routes!(datasets::room))
+        .routes(routes!(datasets::list))
+        .routes(routes!(datasets::show, datasets::delete))
         .routes(routes!(jobs::cancel))
         .routes(routes!(jobs::explanation))
         .routes(routes!(jobs::receipt))
@@ -255,6 +259,9 @@ fn refused(refusal: Refusal) -> Problem {
         | HeavyTasks
         | KeyReused => Cause::Conflict.because(refusal),
         SubmitterFull { .. } | GridFull { .. } | ApplicantsAccount(_) => Cause::Conflict.because(refusal),
+        UnknownDataset(_) => Cause::NotFound.because(refusal),
+        NoRoom { .. } | DatasetInUse(_) | DatasetIncluded(_) => Cause::Conflict.because(refusal),
+        RoomTaken { .. } => Cause::Full.because(refusal),
         TokenRevoked => Cause::Unauthorized.because(refusal),
         SourcesUnfinished(_) | SourceDiffers(_) | ResultsOlder { .. } => Cause::Conflict.because(refusal),
         SignUpClosed | TooManyRequestsFromNetwork | TooManyRequests => Cause::Conflict.because(refusal),

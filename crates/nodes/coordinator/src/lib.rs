@@ -33,6 +33,7 @@ mod newest_roster;
 mod notary_alerts;
 mod ports;
 mod public_cache;
+mod room;
 mod rotation;
 mod scrape;
 mod shared;

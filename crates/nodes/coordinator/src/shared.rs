@@ -10,7 +10,7 @@ use std::{
 use assay_api::Fleet;
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
-use assay_ledger::{Change, Command, Ledger, Outcome, UnixTime};
+use assay_ledger::{Change, Command, Ledger, Outcome, Snapshot, UnixTime};
 use assay_program::Catalog;
 use assay_protocol::Build;
 use assay_raft::{Replica, StateMachine};
@@ -78,7 +78,20 @@ pub(crate) struct View {
 
 /// The ledger, as the state machine that Raft drives.
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Snapshot", into = "Snapshot")]
 pub(crate) struct Replicated(Ledger);
+
+impl From<Snapshot> for Replicated {
+    fn from(Snapshot(ledger): Snapshot) -> Self {
+        Self(ledger)
+    }
+}
+
+impl From<Replicated> for Snapshot {
+    fn from(Replicated(ledger): Replicated) -> Self {
+        Self(ledger)
+    }
+}
 
 impl Default for Replicated {
     fn default() -> Self {
@@ -135,7 +148,8 @@ mod tests {
     fn the_ledger_keeps_its_released_format() {
         use assay_schema::{Schema, VersionedBy};
         Schema::default()
-            .with::<Replicated>("snapshot")
+            .with::<assay_ledger::EarlierSnapshot>("snapshot")
+            .with::<Replicated>("any-snapshot")
             .with::<Command>("command")
             .with::<Outcome>("outcome")
             .check("ledger", VersionedBy::Format);

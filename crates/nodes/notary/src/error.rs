@@ -15,9 +15,12 @@ pub(crate) enum Error {
     Invalid(String),
     #[error("job {job} is not {expected}")]
     Phase { job: JobId, expected: &'static str },
-    /// The ledger does not allow it: the submitter is over their quota, or the result was deleted.
+    /// The ledger does not allow it: the submitter is over their quota, the store has no room, or the result was deleted.
     #[error("{0}")]
     Refused(String),
+    /// The ledger will allow it once other jobs have ended.
+    #[error("{0}")]
+    RoomTaken(String),
     /// Something that was confirmed as saved is on no notary any more.
     #[error(
         "DATA IS LOST: no notary has a good copy of {0}. Restore a notary from a backup, or submit the job again"
@@ -100,7 +103,7 @@ impl From<Error> for io::Error {
         let kind = match &error {
             Error::Attempt(error) => error.kind,
             // The scheduler waits it out like any outage of the store, but the runner must see that it is for want of room.
-            Error::Store(assay_store::Error::Full) => {
+            Error::Store(assay_store::Error::Full) | Error::RoomTaken(_) => {
                 return Self::new(io::ErrorKind::StorageFull, FailureKind::Unavailable.because(error));
             }
             Error::Invalid(_) => FailureKind::Program,
@@ -129,7 +132,7 @@ impl From<Error> for Problem {
             Error::Invalid(_) => Cause::Invalid,
             Error::Phase { .. } | Error::Refused(_) | Error::Uncompilable(_) => Cause::Conflict,
             Error::Lost(_) => Cause::Lost,
-            Error::Store(assay_store::Error::Full) => Cause::Full,
+            Error::Store(assay_store::Error::Full) | Error::RoomTaken(_) => Cause::Full,
             Error::Store(assay_store::Error::Missing(_)) => Cause::NotFound,
             Error::Store(_)
             | Error::Local(_)

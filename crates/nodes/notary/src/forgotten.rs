@@ -20,6 +20,10 @@ impl ForgottenJobs {
         _ = if is_forgotten { jobs.insert(job, Instant::now()) } else { jobs.remove(&job) };
     }
 
+    pub fn jobs(&self) -> Vec<JobId> {
+        self.0.lock().unwrap().keys().copied().collect()
+    }
+
     /// The first few. The others take their places as those are deleted.
     pub fn report(&self) -> Option<Trouble> {
         let mut jobs = self.0.lock().unwrap();

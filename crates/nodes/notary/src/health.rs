@@ -33,6 +33,7 @@ impl Notary {
                 Some("it has no session with a coordinator".to_owned())
             }
             None if !self.signing_keys.are_known() => Some(crate::signing_keys::NOT_TOLD.to_owned()),
+            None if !self.is_measured.load(Relaxed) => Some("it is measuring its disk".to_owned()),
             None if self.is_finishing_take_in.load(Relaxed) => {
                 Some("it has yet to delete the stores that it has copied into the bucket".to_owned())
             }

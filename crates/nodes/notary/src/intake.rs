@@ -40,7 +40,7 @@ impl Notary {
     /// notary is down, is saved again from one that is left.
     pub async fn confirm_input(&self, job: JobId, name: PieceRef) -> Result<Signed<StorageAck>, Error> {
         if !self.store.confirm(job, Kind::Input, name).await {
-            self.open_upload(job).await?;
+            self.check_has_input(job).await?;
             // The length is the client's word, and must not get a good copy marked as bad.
             if self.store.read(Kind::Input.key(job, name.hash), name.bytes).await?.bytes != name.bytes {
                 return Err(Error::Invalid(format!("part {} has another length", name.hash)));

@@ -22,6 +22,8 @@ pub(crate) struct RunningJob {
     /// The hash of the pipeline and the input. A restore can reopen an upload, which may then be closed with others.
     pub plan: Hash,
     sorted_parts: Vec<PieceRef>,
+    /// The parts that belong to kept inputs, each with the id that it is stored under.
+    included: BTreeMap<PieceRef, JobId>,
     /// The tables that each attempt has brought to this notary.
     pub table_uploads: Mutex<BTreeMap<AttemptId, Vec<Root>>>,
 }
@@ -35,7 +37,13 @@ enum KnownInput {
 }
 
 impl RunningJob {
-    pub fn new(id: JobId, pipeline: Arc<Pipeline>, draft: Arc<Pipeline>, splits: Arc<Splits>) -> Self {
+    pub fn new(
+        id: JobId,
+        pipeline: Arc<Pipeline>,
+        draft: Arc<Pipeline>,
+        splits: Arc<Splits>,
+        included: &[(JobId, Arc<Vec<PieceRef>>)],
+    ) -> Self {
         let mut sorted_parts = splits.parts().to_vec();
         sorted_parts.sort();
         Self {
@@ -45,6 +53,7 @@ impl RunningJob {
             pipeline,
             input: KnownInput::Closed(splits),
             sorted_parts,
+            included: included.iter().flat_map(|(id, parts)| parts.iter().map(|&part| (part, *id))).collect(),
             table_uploads: Mutex::default(),
         }
     }
@@ -59,6 +68,7 @@ impl RunningJob {
             pipeline,
             input: KnownInput::OneSplit(index, split),
             sorted_parts,
+            included: BTreeMap::new(),
             table_uploads: Mutex::default(),
         }
     }
@@ -70,7 +80,7 @@ impl RunningJob {
                 *pipeline != self.pipeline || !self.whole_input().is_ok_and(|ours| ours == &**splits)
             }
             StorageState::Unknown | StorageState::Uploading { .. } => true,
-            StorageState::Finalized { .. } | StorageState::Discarded => false,
+            StorageState::Kept { .. } | StorageState::Finalized { .. } | StorageState::Discarded => false,
         }
     }
 
@@ -95,8 +105,13 @@ impl RunningJob {
         self.sorted_parts.binary_search(&name).is_ok()
     }
 
+    /// The id under which the store keeps this part or attachment.
+    pub fn stored_under(&self, name: PieceRef) -> JobId {
+        self.included.get(&name).copied().unwrap_or(self.id)
+    }
+
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        4096 + 2 * size_of_val(&self.sorted_parts[..])
+        4096 + 64 * self.included.len() + 2 * size_of_val(&self.sorted_parts[..])
     }
 }

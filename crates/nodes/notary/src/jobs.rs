@@ -4,6 +4,7 @@
 //! is. Through [`LedgerQueries`] they also tell the store what it must keep, and what it may delete.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -19,7 +20,7 @@ use tokio::time::{error::Elapsed, timeout};
 use crate::{error::Error, job::RunningJob, notary::Notary};
 
 /// How long a client waits here for the coordinators. It outlasts an election, and another notary may reach them.
-const CLIENT_WAIT_MAX: Duration = Duration::from_secs(5);
+pub(crate) const CLIENT_WAIT_MAX: Duration = Duration::from_secs(5);
 /// How long a worker waits here for them, if this notary has no session with any. Another notary may have one.
 const CUT_OFF_WAIT_MAX: Duration = Duration::from_secs(1);
 const ATTACHMENTS_AT_ONCE: usize = 4;
@@ -29,8 +30,6 @@ pub(crate) struct OpenUpload {
     pub job: JobId,
     /// The pipeline as it was planned before the input was read. Parts are tallied for it as they arrive.
     pub draft: Arc<Pipeline>,
-    /// Whether the submitter has a quota.
-    pub is_metered: bool,
 }
 
 impl Notary {
@@ -39,34 +38,24 @@ impl Notary {
         if self.caches.jobs.peek(job, None).await.is_some_and(|cached| cached.is_undone_by(&state)) {
             self.caches.evict(job);
         }
-        // Garbage collection asks about every job that has files here, so these stay fresh though no client comes to us.
-        match state {
-            StorageState::Uploading { results_due_bytes, .. } => {
-                self.store.note_open_upload(job, results_due_bytes)
-            }
-            StorageState::Running { .. } => self.store.note_acknowledged(job),
-            _ => {}
-        }
         Ok(state)
     }
 
     /// Asked afresh each time, so that no storage acknowledgement is signed for an upload that was abandoned.
     pub async fn open_upload(&self, job: JobId) -> Result<OpenUpload, Error> {
         match timeout(CLIENT_WAIT_MAX, self.storage_state(job)).await.map_err(coordinator_timeout)?? {
-            StorageState::Uploading { draft, is_metered, .. } => Ok(OpenUpload { job, draft, is_metered }),
+            StorageState::Uploading { draft } => Ok(OpenUpload { job, draft }),
             _ => Err(Error::Phase { job, expected: "taking input any more: submit it again" }),
         }
     }
 
-    /// Counts a piece against its submitter's quota, if they have one. It must not be stored unless this succeeds.
-    pub async fn charge(&self, upload: &OpenUpload, piece: PieceRef) -> Result<(), Error> {
-        if !upload.is_metered {
-            return Ok(());
-        }
-        let ask = Ask::Charge { upload: upload.job, piece };
-        match timeout(CLIENT_WAIT_MAX, self.asker.ask(&ask)).await.map_err(coordinator_timeout)?? {
-            Reply::Charged(charged) => charged.map_err(Error::Refused),
-            _ => Err(unexpected_reply()),
+    /// Fails unless the ledger still has a use for an input under this id.
+    pub async fn check_has_input(&self, job: JobId) -> Result<(), Error> {
+        match timeout(CLIENT_WAIT_MAX, self.storage_state(job)).await.map_err(coordinator_timeout)?? {
+            StorageState::Uploading { .. } | StorageState::Running { .. } | StorageState::Kept { .. } => {
+                Ok(())
+            }
+            _ => Err(Error::Phase { job, expected: "taking input any more: submit it again" }),
         }
     }
 
@@ -88,10 +77,11 @@ impl Notary {
     /// A running job that has been acknowledged. The answer is cached, so the job may have ended since.
     pub async fn job(&self, id: JobId) -> Result<Arc<RunningJob>, Error> {
         let load = async {
-            let StorageState::Running { pipeline, draft, splits } = self.storage_state(id).await? else {
+            let StorageState::Running { pipeline, draft, splits, included } = self.storage_state(id).await?
+            else {
                 return Err(Error::Phase { job: id, expected: "running" });
             };
-            Ok(Arc::new(RunningJob::new(id, pipeline, draft, splits)))
+            Ok(Arc::new(RunningJob::new(id, pipeline, draft, splits, &included)))
         };
         self.caches.jobs.get(id, None, load).await
     }
@@ -121,8 +111,12 @@ impl Notary {
     pub async fn listing(&self, job: JobId) -> Result<Arc<Listing>, Error> {
         let load = async {
             let listing = match self.storage_state(job).await? {
-                StorageState::Finalized { listing } => listing,
-                StorageState::Discarded => return Err(discarded(job)),
+                StorageState::Finalized { listing } | StorageState::Kept { listing: Some(listing), .. } => {
+                    listing
+                }
+                StorageState::Discarded | StorageState::Kept { listing: None, .. } => {
+                    return Err(discarded(job));
+                }
                 _ => return Err(Error::Phase { job, expected: "finalized" }),
             };
             let bytes = match self.store.load(Kind::Result.key(job, listing.hash)).await {
@@ -146,7 +140,7 @@ impl Notary {
     /// this comes before any missing file of a result is reported as lost.
     pub async fn check_not_deleted(&self, job: JobId) -> Result<(), Error> {
         match timeout(CLIENT_WAIT_MAX, self.storage_state(job)).await.map_err(coordinator_timeout)?? {
-            StorageState::Discarded => Err(discarded(job)),
+            StorageState::Discarded | StorageState::Kept { listing: None, .. } => Err(discarded(job)),
             _ => Ok(()),
         }
     }
@@ -192,6 +186,7 @@ impl LedgerQueries for Notary {
                 StorageState::Unknown | StorageState::Uploading { .. } | StorageState::Running { .. } => {
                     return Ok(Needed::Everything);
                 }
+                StorageState::Kept { listing, .. } => Needed::Input { listing },
                 StorageState::Finalized { listing } => Needed::Result { listing },
                 StorageState::Discarded => Needed::Nothing,
             };
@@ -207,9 +202,7 @@ impl LedgerQueries for Notary {
             else {
                 return Err(store_unavailable(unexpected_reply()));
             };
-            let needed =
-                |listing: Option<_>| listing.map_or(Needed::Everything, |listing| Needed::Result { listing });
-            Ok(jobs.into_iter().map(|(job, listing)| (job, needed(listing))).collect())
+            Ok(jobs)
         })
     }
 
@@ -244,9 +237,13 @@ impl LedgerQueries for Notary {
     fn input(&self, job: JobId) -> BoxFuture<'_, Result<Vec<PieceRef>, assay_store::Error>> {
         Box::pin(async move {
             Ok(match self.storage_state(job).await.map_err(store_unavailable)? {
-                StorageState::Running { pipeline, splits, .. } => {
-                    [splits.parts(), &pipeline.program.attachments].concat()
+                StorageState::Running { pipeline, splits, included, .. } => {
+                    let elsewhere: BTreeSet<_> =
+                        included.iter().flat_map(|(_, parts)| parts.iter()).collect();
+                    let own = splits.parts().iter().filter(|part| !elsewhere.contains(part));
+                    own.chain(&pipeline.program.attachments).copied().collect()
                 }
+                StorageState::Kept { parts, .. } => Arc::unwrap_or_clone(parts),
                 _ => Vec::new(),
             })
         })
@@ -258,11 +255,11 @@ fn discarded(job: JobId) -> Error {
     Error::Refused(format!("job {job} has no result: it failed, was cancelled, or was deleted"))
 }
 
-fn coordinator_timeout(_: Elapsed) -> Error {
+pub(crate) fn coordinator_timeout(_: Elapsed) -> Error {
     Error::Local("no coordinator answers this notary".into())
 }
 
-fn unexpected_reply() -> Error {
+pub(crate) fn unexpected_reply() -> Error {
     Error::Local("a coordinator answered another question than was asked".into())
 }
 

@@ -31,6 +31,7 @@ mod notary;
 mod owner;
 mod result_index;
 mod role;
+mod room;
 mod service;
 mod signing_keys;
 mod standings;

@@ -92,6 +92,7 @@ impl NotaryNode {
             services.spawn(notary.clone().keep_confirming_inputs(client.clone(), coordinator.peer.clone()));
         }
         let (kept, own_roster) = (notary.clone(), roster.clone());
+        let dir = config.dir.clone();
         let own_moves = config.store_moves.unwrap_or(0);
         services.spawn(async move {
             let note_moves = |moves| {
@@ -106,6 +107,7 @@ impl NotaryNode {
                 kept.signing_keys.follow(&kept.asker, own_roster, note_moves),
                 kept.keep_store_migrated(),
                 kept.keep_comparing_incarnations(incarnation),
+                kept.keep_measuring(dir),
                 kept.keep_marking(refilling, catching_up),
                 kept.revoked_tokens.follow(&kept.asker),
                 kept.keep_looking_for_a_split(),

@@ -44,6 +44,8 @@ pub(crate) struct Notary {
     pub forgotten: crate::forgotten::ForgottenJobs,
     /// Whether its runner is in touch with a coordinator.
     pub has_session: AtomicBool,
+    /// Whether the ledger has been told the size of its disk since it started.
+    pub is_measured: AtomicBool,
     /// Whether it has copied stores into the bucket, and has yet to end the open backup and delete them.
     pub is_finishing_take_in: AtomicBool,
     /// Each part as it is saved, for the runner to announce to the leader.
@@ -82,6 +84,7 @@ impl Notary {
             signing_keys: Default::default(),
             standings: Default::default(),
             forgotten: Default::default(),
+            is_measured: AtomicBool::new(false),
             has_session: AtomicBool::new(false),
             is_finishing_take_in: AtomicBool::new(false),
             saved_parts: broadcast::Sender::new(UNANNOUNCED_MAX),

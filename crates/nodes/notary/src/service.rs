@@ -68,7 +68,7 @@ impl LocalStore for Notary {
         if !is_listed {
             return Err(Error::Invalid(format!("job {} has no such input as {}", job.id, name.hash)).into());
         }
-        Ok(self.open_input(job.id, name).await?)
+        Ok(self.open_input(job.stored_under(name), name).await?)
     }
 
     async fn uploaded_attachment(&self, job: JobId, name: PieceRef) -> io::Result<Piece> {
@@ -98,10 +98,6 @@ impl LocalStore for Notary {
             }
         }
         loss.map_or(Ok(names), |lost| Err(lost.into()))
-    }
-
-    fn open_upload_bytes(&self) -> u64 {
-        self.store.open_upload_bytes()
     }
 
     async fn pieces_of(&self, capability: &FetchCapability) -> io::Result<u32> {

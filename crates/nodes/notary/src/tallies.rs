@@ -102,7 +102,10 @@ impl Notary {
         let tallied_for = if nests { &job.draft } else { &job.pipeline };
         let tallies = match self.find_tallies(keys, subject_of(tallied_for, part)).await {
             Some(tallies) => tallies,
-            None => self.tally_part(tallied_for, keys, self.open_input(job.id, part).await?).await?,
+            None => {
+                self.tally_part(tallied_for, keys, self.open_input(job.stored_under(part), part).await?)
+                    .await?
+            }
         };
         // The ledger has seen to it that the one width divides the other.
         let each = tallies.len() / width(&job.pipeline) as usize;

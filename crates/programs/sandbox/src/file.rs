@@ -34,7 +34,7 @@ use crate::{
 const INPUT: &str = "input";
 const DEFAULT_FUEL: u64 = 5 * FUEL_PER_SECOND;
 const DEFAULT_MEMORY_MIB: u32 = 64;
-const DEFAULT_OUTPUT_MIB: u32 = 256;
+pub(crate) const DEFAULT_OUTPUT_MIB: u32 = 256;
 
 /// A checked pipeline file, with its modules.
 pub struct UserPipeline {

@@ -43,6 +43,7 @@ mod samples;
 mod seal;
 mod self_test;
 mod side;
+pub mod storage;
 mod streams;
 mod wasi;
 

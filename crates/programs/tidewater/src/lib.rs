@@ -36,6 +36,7 @@ mod result;
 mod seal;
 mod sorter;
 mod stage;
+pub mod storage;
 #[cfg(test)]
 mod tests;
 

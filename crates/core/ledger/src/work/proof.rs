@@ -166,7 +166,7 @@ impl Work<'_> {
     }
 
     fn end_with_result(&mut self, root: Hash, listing: PieceRef, bytes: u64, at: UnixTime) -> Outcome {
-        (self.job.phase, self.job.stored_bytes) = (Phase::Finalized, bytes);
+        (self.job.phase, self.job.result_bytes) = (Phase::Finalized, bytes);
         self.job.ending = Some(Ending::Finalized { root, listing, at });
         Outcome::Done
     }

@@ -3,8 +3,10 @@
 mod ages;
 mod ancestry;
 mod cold_starts;
+mod datasets;
 mod loads;
 mod orders;
+mod room;
 mod statuses;
 
 use assay_commitment::{Hash, NodeId, PieceRef, PieceTable, Signed};

@@ -92,7 +92,8 @@ impl TaskNeeds {
 /// Whether to start an attempt of a kind that the task needs.
 pub(crate) fn start(state: &State, job: &Job, id: TaskId, kind: AttemptKind) -> Readiness {
     let is_met = state.attempts_at(job.id, id).any(|attempt| attempt.kind == kind && !attempt.is_late);
-    if is_met || !is_ready(state, job, id, kind) {
+    let saves = matches!(kind, AttemptKind::Seal | AttemptKind::Persist) && job.pipeline.must_store(id.stage);
+    if is_met || saves && job.waits_for_room() || !is_ready(state, job, id, kind) {
         return Readiness::No;
     }
     // Cheap work resumes at once after a takeover. Work that moves many bytes may be under way on a runner yet to return.

@@ -15,7 +15,6 @@ mod prefetch;
 mod probation;
 mod retry;
 mod speculation;
-mod store_room;
 mod sybils;
 mod takeover;
 

@@ -37,8 +37,6 @@ pub(crate) struct JobState {
     pub room: Room,
     /// A notary has had no room for it at some time.
     pub has_lacked_notary_room: bool,
-    /// When the notaries are short of room, the least goes first (`policy::store_room`).
-    pub place_in_store_line: Option<(u64, u64)>,
     /// The notaries for which a task's output or module has turned out too large.
     pub too_large_for: BTreeSet<(TaskId, NodeId)>,
     /// The accounts that ran a task, or held its output, when the backstop found it overdue.
@@ -249,7 +247,6 @@ impl JobState {
             outage_task: None,
             room: Room { moved_at: now, ..Room::default() },
             has_lacked_notary_room: false,
-            place_in_store_line: None,
             too_large_for: BTreeSet::new(),
             overdue_accounts: BTreeSet::new(),
             outage_claims: BTreeMap::new(),

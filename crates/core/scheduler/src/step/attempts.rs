@@ -18,7 +18,7 @@ use crate::{
         batches, claims, estimate,
         needs::{self, Readiness, TaskNeeds},
         placement::{self, Placement},
-        shares, shuffle, sources, store_room,
+        shares, shuffle, sources,
     },
     state::{AttemptState, POOLS, Queued, SlotPool, State},
 };
@@ -140,10 +140,6 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
         // Only notaries can hold it up then, so it has no excuse.
         Arc::make_mut(&mut sources).iter_mut().for_each(|part| part.holders.clear());
     }
-    let bytes_to_fit = store_room::bytes_to_fit(state, job, task, kind);
-    if bytes_to_fit.is_none() {
-        state.unchecked_save = Some(attempt);
-    }
     let assignment = Assignment {
         job: job.id,
         task,
@@ -155,7 +151,7 @@ pub(crate) fn assign(state: &mut State, job: &Job, task: TaskId, kind: AttemptKi
         tally_round: job.tally_round,
         diagnose: kind == AttemptKind::Adjudicate && logged.seal == SealState::Broken,
         is_adjudicated: logged.adjudicated,
-        bytes_to_fit: bytes_to_fit.unwrap_or(0),
+        granted_bytes: job.granted_bytes(task),
         attachment_holders: sources::attachments(state, job, task, to),
         plan: job.plan_id(),
     };

@@ -16,7 +16,7 @@ use crate::{
         audits::{self, AuditStep},
         estimate,
         needs::{self, Readiness, TaskNeeds},
-        shuffle, store_room, tiny,
+        shuffle, tiny,
     },
     state::{SlotPool, StageSummary, State, is_ordered_read},
 };
@@ -36,7 +36,6 @@ pub(super) fn dirty_tasks(state: &mut State, rng: &mut impl Rng, ledger: &Ledger
         for job in state.active_jobs(ledger) {
             review_shuffles(state, job);
             review_closing(state, job);
-            state.job_mut(job.id).place_in_store_line = store_room::place_in_line(job);
         }
         if state.dirty.is_empty() || allowed == 0 {
             return;

@@ -153,14 +153,16 @@ impl LedgerQueries for World {
         Box::pin(async move {
             Ok(match self.of(job).await? {
                 Needed::Everything => self.awaited_plan.lock().unwrap().map_or(Fate::NoResult, Fate::Awaited),
-                Needed::Result { listing } => Fate::Finalized(Finalization {
-                    job,
-                    plan: listing.hash,
-                    root: listing.hash,
-                    listing,
-                    bytes: 0,
-                }),
-                Needed::Nothing => Fate::Deleted,
+                Needed::Result { listing } | Needed::Input { listing: Some(listing) } => {
+                    Fate::Finalized(Finalization {
+                        job,
+                        plan: listing.hash,
+                        root: listing.hash,
+                        listing,
+                        bytes: 0,
+                    })
+                }
+                Needed::Nothing | Needed::Input { listing: None } => Fate::Deleted,
             })
         })
     }

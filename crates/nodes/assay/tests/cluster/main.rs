@@ -29,6 +29,7 @@ mod cold_starts;
 mod commands;
 mod coordinators;
 mod dashboard;
+mod datasets;
 mod downloads;
 mod early;
 #[cfg(target_os = "linux")]

@@ -172,24 +172,46 @@ impl PipelineFile {
 pub(super) struct GivenInput {
     pub names: Vec<PathBuf>,
     sheet: Option<SampleSheet>,
+    /// The names of the files that its datasets were made of.
+    kept_names: Vec<String>,
+}
+
+impl GivenInput {
+    /// With a dataset, a sheet only names the samples, and its files are not read.
+    pub fn with_datasets(mut self, datasets: &[assay_api::DatasetContents]) -> Self {
+        self.kept_names = datasets.iter().flat_map(|it| &it.files).map(|file| file.name.clone()).collect();
+        if self.sheet.is_some() && !datasets.is_empty() {
+            self.names.clear();
+        }
+        self
+    }
 }
 
 #[derive(clap::Args)]
 pub(super) struct SheetArgs {
     /// For a pipeline, in place of FILES: a table of samples, with the columns sample, file and perhaps mate. See docs/pipelines.md
-    #[arg(long, value_name = "SHEET", requires = "pipeline", conflicts_with = "files")]
+    #[arg(long, value_name = "SHEET", requires = "pipeline")]
     pub samples: Option<PathBuf>,
 }
 
 impl SheetArgs {
+    pub const NO_FILES: &str = "--samples names the files, so it cannot be used with other FILES";
+
     pub fn or_files(&self, files: &[PathBuf]) -> anyhow::Result<GivenInput> {
+        if self.samples.is_some() && !files.is_empty() {
+            bail!(UsageError(Self::NO_FILES.into()));
+        }
         let sheet = self.samples.as_deref().map(SampleSheet::read).transpose()?;
-        Ok(GivenInput { names: sheet.as_ref().map_or_else(|| files.into(), SampleSheet::files), sheet })
+        Ok(GivenInput {
+            names: sheet.as_ref().map_or_else(|| files.into(), SampleSheet::files),
+            sheet,
+            kept_names: Vec::new(),
+        })
     }
 }
 
 fn read(path: &Path, risk: Risk, given: &GivenInput, input: &InputSource) -> anyhow::Result<UserPipeline> {
-    let names = input.names();
+    let names = [given.kept_names.clone(), input.names()].concat();
     let user = UserPipeline::read_for(
         path,
         risk,

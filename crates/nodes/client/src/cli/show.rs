@@ -81,7 +81,7 @@ fn program(name: &str, params: &BTreeMap<String, u64>) -> String {
 }
 
 /// "a.fq.gz and 7 more", without the folder.
-fn input(JobInput { files, first_file }: &JobInput) -> String {
+pub fn input(JobInput { files, first_file }: &JobInput) -> String {
     let first = first_file.as_deref().and_then(|path| path.rsplit(['/', '\\']).next()).unwrap_or("-");
     let first = shown_name(first);
     if *files > 1 { format!("{first} and {} more", HumanCount(files - 1)) } else { first }
@@ -139,6 +139,9 @@ pub fn status(status: &JobStatus) -> String {
         program(&status.program, &status.params),
         input(&status.input)
     );
+    if let Some(dataset) = status.dataset {
+        about += &format!("\nkept as\tdataset:{dataset}");
+    }
     if !status.parents.is_empty() {
         about += &format!("\nreads\t{}", count(status.parents.len() as u64, "earlier result"));
     }
@@ -261,6 +264,7 @@ pub fn cluster(cluster: &ClusterStatus) -> String {
         [count(fleet.workers, "worker"), count(fleet.cores, "core"), count(fleet.accounts, "account")];
     let mut store =
         store.map_or(String::new(), store_health) + &super::backup::describe(cluster.backup.as_ref());
+    store += &super::dataset::describe_room(cluster.room);
     if !cluster.forgotten_jobs.is_empty() {
         let ids: Vec<_> = cluster.forgotten_jobs.iter().map(ToString::to_string).collect();
         store += &format!(

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use super::{
     connect::GridArgs,
+    dataset::RoomArgs,
     output::{Printer, bytes_bar, interruptible},
     submit::{KmerArgs, ReadArgs, RepeatArgs, parse_name},
 };
@@ -28,6 +29,8 @@ pub enum Command {
         sources: u32,
         #[command(flatten)]
         kmer_args: KmerArgs,
+        #[command(flatten)]
+        room: RoomArgs,
         /// Any text. Opening again with the same key finds the same job
         #[arg(long, value_name = "IDEMPOTENCY-KEY")]
         key: Option<String>,
@@ -65,9 +68,9 @@ impl Command {
         catalog: &dyn Catalog,
     ) -> anyhow::Result<()> {
         match self {
-            Self::Open { sources, kmer_args, key } => {
+            Self::Open { sources, kmer_args, room, key } => {
                 let (params, key) = (kmer_args.params()?, key.unwrap_or_else(JobRequest::fresh_key));
-                let id = grid.connect()?.open_sources(params, sources, key).await?;
+                let id = grid.connect()?.open_sources(params, sources, key, room.options()).await?;
                 let last = sources - 1;
                 eprintln!("For I from 0 to {last}, on any machines: assay job add {id} --source I FILES...");
                 eprintln!("Then, within a week of the last one: assay job close {id}");

@@ -18,6 +18,7 @@ use clap::{builder::Resettable, value_parser};
 use super::{
     UsageError,
     connect::GridArgs,
+    dataset::{self, RoomArgs},
     job,
     output::{Printer, bytes_bar, interruptible},
     pipeline::{self, PipelineFile, SheetArgs},
@@ -35,6 +36,7 @@ FASTA, FASTQ or BAM (plain, gzip, zstd, xz or bzip2), or a pipeline's input. Eac
   PATH               a file or a pipe
   -                  the standard input
   @LIST              the names in the file LIST, one a line
+  dataset:ID         an input that an earlier job has kept
   job:ID/PATH        a file or folder of an earlier job's result
   s3://BUCKET/KEY    objects in a bucket; KEY may have * or ?, or end in / for a whole folder
   https://HOST/PATH  a file on an archive that the operator allows";
@@ -68,6 +70,8 @@ pub struct Submit {
     key: Option<String>,
     #[command(flatten)]
     read_args: ReadArgs,
+    #[command(flatten)]
+    room: RoomArgs,
     /// Tasks that cut reads into k-mers
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), help_heading = WIDTHS)]
     mappers: Option<u32>,
@@ -150,6 +154,9 @@ impl Submit {
         catalog: &dyn Catalog,
     ) -> anyhow::Result<()> {
         if let Some(sheet) = self.sheet.samples.as_ref().filter(|_| self.pipeline.pipeline.is_none()) {
+            if !self.files.is_empty() {
+                return Err(UsageError(SheetArgs::NO_FILES.into()).into());
+            }
             return self.count_each_sample(sheet, grid, output, catalog).await;
         }
         let key = self.key.clone().unwrap_or_else(JobRequest::fresh_key);
@@ -180,7 +187,9 @@ impl Submit {
         Identity { key, name, resume }: Identity,
     ) -> anyhow::Result<(Client, JobId, bool)> {
         let (kmer_args, risk) = (self.kmer_planner()?, self.risk_args.risk()?);
-        let given = sheet.or_files(files)?;
+        let mut files = files.to_vec();
+        let datasets = dataset::take_from(&mut files, grid).await?;
+        let given = sheet.or_files(&files)?.with_datasets(&datasets);
         let results = InputSource::names_a_result(&given.names).then(tempfile::tempdir).transpose()?;
         let input = match &results {
             Some(folder) => fetch_results(grid, &given.names, folder.path()).await?,
@@ -202,7 +211,15 @@ impl Submit {
             eprintln!("{quote}");
         }
         let (request, bar) = (
-            JobRequest { plan, input, key, options: self.read_args.options(), name },
+            JobRequest {
+                plan,
+                input,
+                datasets,
+                room: self.room.options(),
+                key,
+                options: self.read_args.options(),
+                name,
+            },
             bytes_bar("uploading"),
         );
         let submitted = interruptible(client.submit(&request, catalog, &bar), &resume).await;

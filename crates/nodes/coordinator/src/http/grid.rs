@@ -79,6 +79,7 @@ pub async fn cluster(State(shared): Api, headers: HeaderMap) -> JsonReply<Cluste
         fleet: view.fleet,
         format,
         store: None,
+        room: shared.replica.peek(|ledger| report::room(ledger)),
         backup: shared.replica.peek(|ledger| super::backup::describe(ledger, roster)),
         retention_paused: shared.replica.peek(|ledger| ledger.awaits_confirmation()),
         forgotten_jobs: shared.replica.peek(|ledger| shared.notary_alerts.forgotten_jobs(ledger)),

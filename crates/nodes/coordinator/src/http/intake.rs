@@ -3,14 +3,14 @@
 //! No promise rests on what a client claims: a notary must have signed for every part and still hold it, and
 //! the pipeline's proof methods must really bring the job under its risk.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use assay_api::{
-    Acknowledged, Admission, Cause, EarlyWork, Extension, NewUpload, Problem, Submission, Upload,
+    Acknowledged, Admission, Cause, EarlyWork, Extension, NewUpload, Problem, Submission, Upload, UploadRoom,
 };
 use assay_commitment::{Hash, PieceRef, PieceTable, Signed};
-use assay_dataflow::{JobId, Pipeline, ProofMethod};
-use assay_ledger::{Action, Ledger, Outcome, Refusal, UPLOAD_NOTE_PERIOD};
+use assay_dataflow::{JobId, Pipeline, ProofMethod, ResultSize};
+use assay_ledger::{Action, Ledger, Outcome, Refusal, Terms, UPLOAD_NOTE_PERIOD};
 use assay_program::{Catalog, InputSummary, shown_name};
 use assay_protocol::{Access, Roster, StorageAck};
 use axum::{
@@ -21,7 +21,7 @@ use axum::{
 use super::{
     Api, JsonReply, admission,
     auth::{self, Submitter},
-    check_name, refused, stored,
+    check_name, datasets, refused, stored,
 };
 use crate::shared::{Shared, unix_time};
 
@@ -34,7 +34,7 @@ pub async fn open(
     submitter: Submitter,
     Json(request): Json<NewUpload>,
 ) -> JsonReply<Upload> {
-    let NewUpload { key, fingerprint, mut draft, expected_bytes, sources } = request;
+    let NewUpload { key, fingerprint, mut draft, expected_bytes, sources, room } = request;
     if sources > NewUpload::SOURCES_MAX || sources > 0 && !draft.program.attachments.is_empty() {
         return Err(invalid(format!(
             "only a built-in program can have sources, and {} at most",
@@ -49,6 +49,11 @@ pub async fn open(
     let version = earlier.map_or(draft.program.version, |job| job.draft.program.version);
     let program = assay_dataflow::ProgramRef { version, ..draft.program.clone() };
     let fingerprint = Hash::of_value("assay upload", &(fingerprint, &program, sources));
+    let terms = terms(&submitter, &draft, room, shared.catalog.as_ref())?;
+    let fingerprint = match (&terms.datasets[..], terms.keeps_input) {
+        ([], false) => fingerprint,
+        kept => Hash::of_value("assay upload with datasets", &(fingerprint, kept)),
+    };
     let generation = tally_generation(&shared.config.roster, &submitter.ledger);
     let submitter_tag = Hash::of_value("assay submitter tag", &submitter.name).0[0];
     let (fresh, draft) = (JobId::new(rand::random(), submitter_tag, generation), Arc::new(draft));
@@ -63,17 +68,16 @@ pub async fn open(
         sources: vec![None; sources as usize],
     };
     let try_again = || submitter.try_again("the upload was given up just as it opened; try again");
-    let shares = shared.config.roster.notaries.len() as u16;
-    let Outcome::Opened(id) = submitter.order(&shared, Action::Open(Box::new(upload), shares)).await? else {
+    let Outcome::Opened(id) = submitter.order(&shared, Action::Begin(Box::new(upload), terms)).await? else {
         return Err(try_again());
     };
-    let ((draft, submitted_input, early), import_shares) = if id == fresh {
-        ((draft, None, None), Some(shares))
+    let (draft, submitted_input, early) = if id == fresh {
+        (draft, None, None)
     } else {
         let ledger = auth::read(&shared).await?;
         let job = ledger.job(id).map(|job| (job.draft.clone(), Some(job.input.hash), None));
         let found = job.or_else(|| Some((ledger.upload(id)?.draft.clone(), None, early_work(&ledger, id))));
-        (found.ok_or_else(try_again)?, ledger.import_shares(id))
+        found.ok_or_else(try_again)?
     };
     let admission = admission(&shared, id, Access::Upload, submitter.holder(&submitter.name))?;
     Ok(Json(Upload {
@@ -81,9 +85,21 @@ pub async fn open(
         draft: Arc::unwrap_or_clone(draft),
         submitted_input,
         early,
-        import_shares,
+        import_shares: None,
         admission,
     }))
+}
+
+/// What an upload asks of the store.
+fn terms(
+    submitter: &Submitter,
+    draft: &Pipeline,
+    UploadRoom { datasets, keep_input, input_bytes, result_bytes }: UploadRoom,
+    catalog: &dyn Catalog,
+) -> Result<Terms, Problem> {
+    datasets::check_readable(submitter, &datasets, &draft.program, catalog)?;
+    let result = result_bytes.map_or_else(|| catalog.result_size(draft), ResultSize::Given);
+    Ok(Terms { datasets, keeps_input: keep_input, input_bytes, result })
 }
 
 /// The number of the tally secret for a new job: the newest that any coordinator's settings or any earlier job name.
@@ -112,7 +128,7 @@ pub async fn renew(State(shared): Api, submitter: Submitter, Path(id): Path<JobI
 
 /// Parts go to the notaries alone, so it is by its capabilities that the ledger knows an upload to be in use.
 async fn keep_upload(shared: &Shared, submitter: &Submitter, id: JobId) -> Result<(), Problem> {
-    if submitter.ledger.age(id) < UPLOAD_NOTE_PERIOD {
+    if submitter.ledger.upload_age(id) < UPLOAD_NOTE_PERIOD {
         return Ok(());
     }
     note_in_use(shared, submitter, id).await
@@ -193,14 +209,15 @@ pub async fn submit(
             .map(|parts| (request, parts))
     });
     let (request, parts) = checking.await.map_err(|error| Cause::Unavailable.because(error))??;
-    let Submission { mut pipeline, inputs, mut program_files, name, .. } = request;
+    let Submission { mut pipeline, inputs, mut program_files, name, order, .. } = request;
+    let parts = with_datasets(&shared, &submitter, id, parts.0, &order)?;
     let inputs = inputs.iter().map(InputSummary::shown).collect();
     program_files.iter_mut().for_each(|file| file.name = shown_name(&file.name));
     let audits = shared.config.apply_assurance(&mut pipeline);
     let submission = assay_ledger::Submission {
         job: id,
         pipeline,
-        parts: parts.0,
+        parts,
         inputs,
         program_files,
         audits,
@@ -210,6 +227,32 @@ pub async fn submit(
     acknowledge(&shared, &submitter, submission).await
 }
 
+/// All the parts that the job reads: those of its datasets and the `uploaded` ones, in this `order`.
+fn with_datasets(
+    shared: &Shared,
+    submitter: &Submitter,
+    id: JobId,
+    uploaded: Vec<PieceRef>,
+    order: &[PieceRef],
+) -> Result<Vec<PieceRef>, Problem> {
+    let Some(upload) = submitter.ledger.upload(id) else {
+        // The job exists, or never will. The parts serve only to tell whether it is this request's.
+        return Ok(if order.is_empty() { uploaded } else { order.into() });
+    };
+    let included: Vec<_> = submitter.ledger.included_in_upload(id).collect();
+    let has_files = !uploaded.is_empty();
+    let mut all: Vec<_> =
+        included.iter().flat_map(|input| input.parts.iter().copied()).chain(uploaded).collect();
+    datasets::check_packing(included, has_files, &upload.draft.program, shared.catalog.as_ref())?;
+    if order.is_empty() {
+        return Ok(all);
+    }
+    let mut ordered = order.to_vec();
+    ordered.sort();
+    all.sort();
+    if ordered == all { Ok(order.into()) } else { Err(invalid("its order does not list exactly its parts")) }
+}
+
 /// Logs a submission whose parts notaries have signed for, if they are still stored.
 pub(super) async fn acknowledge(
     shared: &Shared,
@@ -217,7 +260,11 @@ pub(super) async fn acknowledge(
     submission: assay_ledger::Submission,
 ) -> JsonReply<Acknowledged> {
     let (id, input) = (submission.job, PieceTable(submission.parts.clone()).root().0);
-    let pieces = [&submission.parts[..], &submission.pipeline.program.attachments].concat();
+    let included: BTreeSet<_> =
+        submitter.ledger.included_in_upload(id).flat_map(|it| it.parts.iter()).collect();
+    let uploaded = submission.parts.iter().filter(|part| !included.contains(part));
+    let pieces: Vec<_> = uploaded.chain(&submission.pipeline.program.attachments).copied().collect();
+    stored::confirm_datasets(shared, &submitter.ledger, id).await?;
     stored::confirm(shared, id, &pieces).await?;
     match submitter.order(shared, Action::Submit(Box::new(submission))).await {
         Err(problem) if problem.cause == Cause::NotFound => return Err(no_upload(id)),
@@ -246,7 +293,7 @@ fn check_submission(
     roster: &Roster,
     catalog: &dyn Catalog,
 ) -> Result<PieceTable, Problem> {
-    let Submission { id, pipeline, parts, attachments, inputs, program_files, name } = request;
+    let Submission { id, pipeline, parts, attachments, inputs, program_files, name, .. } = request;
     check_job_name(name.as_deref())?;
     check_pipeline(pipeline, catalog)?;
     Submission::check_file_names(

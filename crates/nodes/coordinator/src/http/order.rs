@@ -40,6 +40,7 @@ impl Submitter {
     /// Has the ledger do this in the caller's name.
     pub async fn order(&self, shared: &Shared, action: Action) -> Result<Outcome, Problem> {
         check_still_current(shared)?;
+        self.ledger.check_door(&action).map_err(refused)?;
         self.check(shared.replica.propose(self.command(action)).await.map_err(unproposed)?)
     }
 

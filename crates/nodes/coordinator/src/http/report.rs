@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use assay_api::{
     Activity, Ancestor, Conviction, Evidence, JobInput, JobProgress, JobStatus, MissingProgram, Phase,
-    Receipt, RemainingRisk, StageActivity, StageProof, StageStatus, numeric_params,
+    Receipt, RoomWait, StageActivity, StageProof, StageStatus, numeric_params,
 };
 use assay_commitment::{Hash, PieceRef};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
@@ -36,6 +36,7 @@ pub fn status(job: &Job, shared: &Shared) -> JobStatus {
         root,
         failure,
         deleted: job.is_deleted,
+        dataset: job.dataset,
         program: job.pipeline.program.name.clone(),
         params: numeric_params(&job.pipeline.program),
         input: JobInput {
@@ -83,7 +84,8 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
         waits_for_memory: soft.outage.as_ref().is_some_and(|outage| {
             outage.is_from_notary && outage.error.kind == assay_protocol::FailureKind::OutOfMemory
         }),
-        stored_bytes: job.charged_bytes(),
+        waits_for_room: room_wait(job, shared),
+        stored_bytes: shared.replica.peek(|ledger| ledger.charged_bytes(job)),
         expires_at: shared
             .replica
             .peek(|ledger| ledger.time_left(job))
@@ -101,6 +103,18 @@ pub fn activity(job: &Job, shared: &Shared, view: &View) -> Activity {
         },
         stages: (0..job.stages.len()).map(|stage| stage_activity(job, stage as u8, running(stage))).collect(),
     }
+}
+
+fn room_wait(job: &Job, shared: &Shared) -> Option<RoomWait> {
+    Some(match shared.replica.peek(|ledger| ledger.room_wait(ledger.running_job(job.id)?))? {
+        ledger::RoomWait::OtherJobs => RoomWait::OtherJobs,
+        ledger::RoomWait::ShrunkenStores => RoomWait::Operator,
+    })
+}
+
+pub fn room(ledger: &Ledger) -> assay_api::Room {
+    let ledger::Room { kept_bytes, granted_bytes, free_bytes } = ledger.room();
+    assay_api::Room { kept_bytes, granted_bytes, free_bytes }
 }
 
 fn missing_program(job: &Job, view: &View) -> Option<MissingProgram> {

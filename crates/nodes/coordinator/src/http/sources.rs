@@ -51,7 +51,7 @@ pub async fn list(
             draft,
             submitted_input: None,
             early: early_work(&submitter.ledger, id),
-            import_shares: submitter.ledger.import_shares(id),
+            import_shares: None,
             admission,
         },
         sources,

@@ -5,6 +5,7 @@
 use assay_api::{Cause, Problem};
 use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
+use assay_ledger::Ledger;
 
 use super::auth;
 use crate::shared::Shared;
@@ -29,4 +30,22 @@ pub(super) async fn confirm(shared: &Shared, upload: JobId, pieces: &[PieceRef])
         ))),
         confirmed => confirmed,
     }
+}
+
+/// Fails if a part of the kept inputs that an upload's job will read is not known to have its copies now.
+pub(super) async fn confirm_datasets(shared: &Shared, ledger: &Ledger, upload: JobId) -> Result<(), Problem> {
+    for input in ledger.included_in_upload(upload).filter(|input| !input.parts.is_empty()).collect::<Vec<_>>()
+    {
+        let stored_under = ledger.kept_input(input.name).map_err(super::refused)?.job;
+        shared.input_questions.ask(stored_under, &input.parts).await.map_err(|problem| {
+            match problem.cause {
+                Cause::Lost => Cause::Lost.because(format!(
+                    "a part of dataset {} was lost with the disks that held it; submit its files again",
+                    input.name
+                )),
+                _ => problem,
+            }
+        })?;
+    }
+    Ok(())
 }

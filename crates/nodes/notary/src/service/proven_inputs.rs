@@ -16,7 +16,7 @@ const OPENS_AT_ONCE: usize = 8;
 impl Notary {
     pub(super) async fn proven_inputs(&self, job: &RunningJob, task: TaskId) -> Result<Vec<Piece>, Error> {
         if job.pipeline.producer_stage(task.stage).is_none() {
-            let open = |name: PieceRef| self.open_input(job.id, name);
+            let open = |name: PieceRef| self.open_input(job.stored_under(name), name);
             return stream::iter(job.split(task.index)?.to_vec())
                 .map(open)
                 .buffered(OPENS_AT_ONCE)

@@ -88,15 +88,12 @@ impl Notary {
         pieces: &[Piece],
         is_read_by_seal: bool,
     ) -> Result<(), Error> {
-        let Assignment { job, task, ref pipeline, bytes_to_fit, .. } = *attempt.assignment();
+        let Assignment { job, task, ref pipeline, .. } = *attempt.assignment();
         let files = pipeline.extras(task).filter(|(_, extra)| **extra != Extra::Witness).map(|(at, _)| at);
         let consumers = if is_read_by_seal { pipeline.consumers(task).len() as u32 } else { 0 };
         let places: Vec<u32> = files.chain(0..consumers).collect();
         let saved = places.iter().filter_map(|&at| pieces.get(at as usize));
-        let file_bytes_to_fit = (bytes_to_fit as f64 * share_of(saved, pieces)) as u64;
-        if !self.store.has_room_for_result(file_bytes_to_fit).await {
-            return Err(assay_store::Error::Full.into());
-        }
+        self.claim_room(attempt.assignment(), saved.map(|piece| piece.name().bytes).sum()).await?;
         let save = |at: u32| async move {
             let file = pieces.get(at as usize).ok_or(Error::Invalid("the output lacks a piece".into()))?;
             self.store.save(job, Kind::Result, file).await?;
@@ -105,12 +102,6 @@ impl Notary {
         };
         stream::iter(places).map(save).buffer_unordered(SAVES_AT_ONCE).try_collect().await
     }
-}
-
-/// The share of an output's bytes that are in these of its pieces.
-fn share_of<'a>(some: impl Iterator<Item = &'a Piece>, all: &[Piece]) -> f64 {
-    let bytes = |piece: &Piece| piece.name().bytes;
-    some.map(bytes).sum::<u64>() as f64 / all.iter().map(bytes).sum::<u64>().max(1) as f64
 }
 
 /// What the output implies for its consumers, or `None` if its seal is broken.

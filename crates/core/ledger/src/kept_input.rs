@@ -1,0 +1,178 @@
+//! Inputs that outlive their jobs, so that later jobs can read them with no second upload.
+//!
+//! An input that was made of kept ones and more files *includes* those, and has no copy of their parts. Nothing that is
+//! included can be deleted, or expires.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use assay_commitment::PieceRef;
+use assay_dataflow::{DatasetName, JobId, ProgramRef};
+use assay_program::InputSummary;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Change, Ledger, Outcome, Refusal,
+    dataset::{Contents, DatasetId},
+    load::Load,
+    room::Footprint,
+};
+
+/// The most inputs that one may include, directly or not.
+const INCLUDED_MAX: usize = 1024;
+
+/// The input of a job that has been acknowledged. Its parts never change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClosedInput {
+    /// What users call it.
+    pub name: DatasetName,
+    /// The program that cut and packed its own parts. That decides which programs can read them.
+    pub packed_by: ProgramRef,
+    /// The parts that were uploaded for it, each as often as it counts.
+    pub parts: Arc<Vec<PieceRef>>,
+    /// The files that they were cut from.
+    pub files: Arc<Vec<InputSummary>>,
+    /// The other inputs that are part of it, by their uploads' ids. Those that these include are listed too.
+    pub includes: Vec<JobId>,
+    /// Whether it stays when its job ends.
+    pub(crate) is_kept: bool,
+}
+
+/// An input that a job can name.
+#[derive(Clone, Copy)]
+pub struct KeptInput<'a> {
+    /// The job that it was uploaded for.
+    pub job: JobId,
+    /// The name of that job's token.
+    pub owner: &'a str,
+    /// The stored size of its own parts.
+    pub bytes: u64,
+    /// What it holds.
+    pub input: &'a ClosedInput,
+}
+
+/// What the store holds for these pieces: equal ones are one object.
+pub(crate) fn distinct_bytes<'a>(pieces: impl IntoIterator<Item = &'a PieceRef>) -> u64 {
+    BTreeSet::from_iter(pieces).into_iter().fold(0, |sum, piece| sum.saturating_add(piece.bytes))
+}
+
+impl Ledger {
+    /// The input of a running job, or a kept one.
+    pub fn closed_input(&self, job: JobId) -> Option<&ClosedInput> {
+        match self.contents(DatasetId::Input(job))? {
+            Contents::Input(input) => Some(input),
+            _ => None,
+        }
+    }
+
+    /// Every kept input.
+    pub fn kept_inputs(&self) -> impl Iterator<Item = KeptInput<'_>> {
+        self.datasets.inputs().filter_map(|(job, dataset)| match &dataset.contents {
+            Contents::Input(input) if input.is_kept => {
+                Some(KeptInput { job, owner: &dataset.owner, bytes: dataset.bytes, input })
+            }
+            _ => None,
+        })
+    }
+
+    /// The kept input of this name.
+    pub fn kept_input(&self, name: DatasetName) -> Result<KeptInput<'_>, Refusal> {
+        self.kept_inputs().find(|kept| kept.input.name == name).ok_or(Refusal::UnknownDataset(name))
+    }
+
+    /// The inputs with these ids, which some upload or input includes.
+    pub fn included<'a>(&'a self, ids: &'a [JobId]) -> impl Iterator<Item = &'a ClosedInput> + Clone {
+        ids.iter().map(|&id| self.closed_input(id).expect("nothing that is included can be deleted"))
+    }
+
+    /// How much longer a kept input stays, if there is a retention period and nothing pins it.
+    pub fn input_time_left(&self, job: JobId) -> Option<Duration> {
+        let period = self.period_in_force().filter(|_| !self.pinned_inputs().contains(&job))?;
+        Some(period.saturating_sub(self.age_of(DatasetId::Input(job))))
+    }
+
+    /// All the inputs that these names stand for, each after those that it includes.
+    pub(crate) fn resolve(&self, names: &[DatasetName]) -> Result<Vec<JobId>, Refusal> {
+        let mut ids = Vec::new();
+        for &name in names {
+            let kept = self.kept_input(name)?;
+            for &id in kept.input.includes.iter().chain([&kept.job]) {
+                if ids.contains(&id) {
+                    return Err(Refusal::DatasetRepeated(self.closed_input(id).map_or(name, |it| it.name)));
+                }
+                ids.push(id);
+            }
+            if ids.len() > INCLUDED_MAX {
+                return Err(Refusal::InvalidJob(format!("it reads over {INCLUDED_MAX} datasets")));
+            }
+        }
+        Ok(ids)
+    }
+
+    /// Each input that cannot go, with the upload or job whose input needs it.
+    fn pins(&self) -> impl Iterator<Item = (JobId, JobId)> {
+        self.datasets.inputs().flat_map(|(job, dataset)| {
+            let includes = match &dataset.contents {
+                Contents::Uploading(upload) => &upload.includes[..],
+                Contents::Input(input) => &input.includes[..],
+                Contents::Outputs | Contents::Result { .. } => &[],
+            };
+            let own = self.running.contains(&job).then_some(job);
+            includes.iter().copied().chain(own).map(move |pinned| (pinned, job))
+        })
+    }
+
+    pub(crate) fn pinned_inputs(&self) -> BTreeSet<JobId> {
+        self.pins().map(|(pinned, _)| pinned).collect()
+    }
+
+    pub(crate) fn delete_dataset(&mut self, name: DatasetName, changes: &mut Vec<Change>) -> Outcome {
+        let job = match self.kept_input(name) {
+            Ok(kept) => kept.job,
+            Err(refusal) => return Outcome::Refused(refusal),
+        };
+        if let Some((_, user)) = self.pins().find(|&(pinned, _)| pinned == job) {
+            return Outcome::Refused(match self.closed_input(user) {
+                Some(whole) if !self.running.contains(&user) => Refusal::DatasetIncluded(whole.name),
+                _ => Refusal::DatasetInUse(user),
+            });
+        }
+        self.drop_kept_input(job);
+        changes.push(Change::Job(job));
+        Outcome::Done
+    }
+
+    pub(crate) fn drop_kept_input(&mut self, job: JobId) {
+        self.datasets.remove(DatasetId::Input(job));
+        if self.is_unknown(job) {
+            self.keep_only_id(job, true);
+        }
+    }
+
+    /// Frees the input of a job that has just ended, unless it is to be kept. Returns the name under which it can be read again.
+    pub(crate) fn release_input(&mut self, job: JobId, must_keep: bool) -> Option<DatasetName> {
+        let mut dataset = self.datasets.remove(DatasetId::Input(job)).expect("a job pins its input");
+        let Contents::Input(input) = &mut dataset.contents else { panic!("the job was acknowledged") };
+        input.includes.iter().for_each(|&id| self.datasets.touch(DatasetId::Input(id)));
+        if let Some(same) = self.same_as(input).filter(|_| !input.is_kept) {
+            return Some(same);
+        }
+        if !input.is_kept && !must_keep {
+            return None;
+        }
+        Arc::make_mut(input).is_kept = true;
+        let name = input.name;
+        dataset.bytes = distinct_bytes(input.parts.iter());
+        dataset.load = Load::of_lists(&input.files, input.parts.len());
+        dataset.grant = Footprint::new(dataset.bytes, 0);
+        dataset.since = None;
+        self.datasets.insert(DatasetId::Input(job), dataset);
+        Some(name)
+    }
+
+    /// The kept input that this one consists of, if it adds nothing to that.
+    pub(crate) fn same_as(&self, input: &ClosedInput) -> Option<DatasetName> {
+        let (&last, others) = input.includes.split_last()?;
+        let last = self.closed_input(last)?;
+        (input.parts.is_empty() && input.files.is_empty() && last.includes == others).then_some(last.name)
+    }
+}

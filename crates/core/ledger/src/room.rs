@@ -1,0 +1,97 @@
+//! Durable bytes are granted before they are written, so no two jobs can each hold the room that the other waits for.
+//!
+//! 1. A grant is made only if it fits the notaries' stores beside all others (`stores`).
+//! 2. An upload gets room for its input and a *claim* for its result, or else it waits or is refused, unacknowledged (`door`).
+//! 3. A job that outgrows its claim gets more if there is any. It waits only while another job that has all its room runs, and
+//!    nobody is admitted meanwhile. Otherwise the latest job that waits fails, and keeps its input (`claim`).
+//!
+//! So a job that keeps within its claim never waits for room. While any job waits, another is running or fails, and no new one
+//! comes, so the wait ends. The exception is an outage: stores that have shrunk since a job was acknowledged fail nobody.
+
+mod claim;
+mod door;
+mod stores;
+
+use assay_dataflow::{Pipeline, ProofMethod, TaskId};
+use assay_protocol::INLINE_PIECES_MAX;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::{claim::Claim, stores::Stores};
+pub use self::{
+    claim::RoomWait,
+    stores::{StoreMeasure, scratch_bytes},
+};
+use crate::Ledger;
+
+/// No grant is larger. So their sums can wrap only where stores have no limit, and nothing depends on them.
+const GRANT_BYTES_MAX: u64 = 1 << 50;
+/// The size of a line in a piece table, and of one tally.
+const ENTRY_BYTES: u64 = 40;
+/// What a small object takes besides its bytes, in its pack and in a listing.
+const OBJECT_BYTES: u64 = 256;
+
+/// An amount of room, in one copy. The input is counted apart, since it may have fewer copies than the rest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Footprint {
+    input: u64,
+    other: u64,
+}
+
+impl Footprint {
+    pub fn new(input: u64, other: u64) -> Self {
+        Self { input: input.min(GRANT_BYTES_MAX), other: other.min(GRANT_BYTES_MAX) }
+    }
+
+    pub fn with(self, more: Self, combine: fn(u64, u64) -> u64) -> Self {
+        Self { input: combine(self.input, more.input), other: combine(self.other, more.other) }
+    }
+
+    fn bytes(self) -> u64 {
+        self.input.saturating_add(self.other)
+    }
+
+    fn covers(self, wanted: Self) -> bool {
+        self.input >= wanted.input && self.other >= wanted.other
+    }
+}
+
+/// How the store's room is used, in bytes of one copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Room {
+    /// Results, kept inputs, and uploads that have been left.
+    pub kept_bytes: u64,
+    /// The inputs and claims of running jobs and live uploads.
+    pub granted_bytes: u64,
+    /// What could still be granted. It is below zero if the stores have shrunk, and `None` if they have no limit.
+    pub free_bytes: Option<i64>,
+}
+
+impl Ledger {
+    /// What is kept, granted and free.
+    pub fn room(&self) -> Room {
+        let total = self.datasets.total().grant;
+        let kept_bytes = self.datasets.lasting().bytes();
+        Room {
+            kept_bytes,
+            granted_bytes: total.bytes().saturating_sub(kept_bytes),
+            free_bytes: self.stores.capacity().map(|capacity| capacity.spare(total)),
+        }
+    }
+}
+
+/// What a job stores only while it runs, its piece tables and tallies, and what lists its files. `draft` is what its `parts` are
+/// tallied for.
+fn working_bytes(draft: &Pipeline, pipeline: &Pipeline, parts: u64) -> u64 {
+    let tallied_width = draft.shuffled_to(0).map_or(1, |reducers| draft.stage(reducers).tasks);
+    let mut bytes = parts * (OBJECT_BYTES + u64::from(tallied_width) * ENTRY_BYTES);
+    for (at, stage) in (0..).zip(&pipeline.stages) {
+        let pieces = pipeline.pieces(TaskId::new(at, 0));
+        let has_table = pieces > INLINE_PIECES_MAX;
+        let has_tallies = matches!(stage.proof_method, ProofMethod::NextSeal | ProofMethod::Seal);
+        let lists = u64::from(has_table) + u64::from(has_tallies);
+        let each = lists * (OBJECT_BYTES + u64::from(pieces) * ENTRY_BYTES)
+            + stage.extras.len() as u64 * OBJECT_BYTES;
+        bytes += u64::from(stage.tasks) * each;
+    }
+    bytes
+}

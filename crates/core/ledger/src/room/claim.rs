@@ -1,0 +1,219 @@
+//! A running job's room for its outputs, and what happens when it needs more.
+//!
+//! A notary asks for room only once it has proven an output, so no worker's word can make a job wait or fail. An eighth of the
+//! claim is shared out among the tasks in advance, which spares small outputs the question.
+
+use assay_dataflow::{JobId, TaskId};
+use bytesize::ByteSize;
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Footprint, stores::Capacity, working_bytes};
+use crate::{
+    Change, Job, Ledger, Outcome, Refusal, UnixTime,
+    dataset::{Contents, Dataset, DatasetId},
+    load::Load,
+};
+
+const SHARED_ONE_IN: u64 = 8;
+
+/// How a running job has used its room.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    /// What each task may store without asking.
+    share: u64,
+    /// What the tasks that have asked may store.
+    asked: OrdMap<TaskId, u64>,
+    /// The sum of those.
+    asked_bytes: u64,
+    /// The room that is spoken for: by all tasks, and by the job's tables and tallies.
+    used: u64,
+    /// The stores as they were when the job was acknowledged.
+    promised_on: Option<Capacity>,
+    wanted: Option<Want>,
+}
+
+/// A proven output that has no room yet.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Want {
+    task: TaskId,
+    bytes: u64,
+    at: UnixTime,
+}
+
+/// What a job that has outgrown its claim waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RoomWait {
+    /// Other jobs, which have all their room, to end.
+    OtherJobs,
+    /// The operator: a disk was lost or filled after the job was acknowledged.
+    ShrunkenStores,
+}
+
+/// The claim that holds outputs of this size however they are spread over the tasks, whose unused shares stay theirs.
+pub(super) fn with_shares(bytes: u64) -> u64 {
+    bytes.saturating_add(bytes.div_ceil(SHARED_ONE_IN - 1))
+}
+
+/// A guess costs nothing and may be far too high, so it leaves a quarter of the spare room to smaller jobs.
+pub(super) fn most_on_a_guess(spare: i64) -> u64 {
+    spare.max(0).unsigned_abs() / 4 * 3
+}
+
+impl Job {
+    /// How much of this task's output may be stored.
+    pub fn granted_bytes(&self, task: TaskId) -> u64 {
+        self.claim.asked.get(&task).copied().unwrap_or(self.claim.share)
+    }
+
+    /// Whether it has outgrown its claim, and there is no more room yet.
+    pub fn waits_for_room(&self) -> bool {
+        self.claim.wanted.is_some()
+    }
+
+    /// Adds up a figure of each stage whose outputs are stored.
+    fn over_stored_stages(&self, figure: impl Fn(u8) -> u64) -> u64 {
+        let stages = (0..self.stages.len() as u8).filter(|&stage| self.pipeline.must_store(stage));
+        stages.map(figure).fold(0, u64::saturating_add)
+    }
+
+    /// The room that the rest of `want`'s stage will need, if its outputs are like those that have asked.
+    fn projected_bytes(&self, want: Want) -> u64 {
+        let mean = self.claim.asked_bytes.saturating_add(want.bytes) / (self.claim.asked.len() as u64 + 1);
+        let stage = want.task.stage;
+        let left = self.pipeline.stage(stage).tasks.saturating_sub(self.counts(stage).stored + 1);
+        mean.saturating_sub(self.claim.share).saturating_mul(left.into())
+    }
+}
+
+impl Ledger {
+    /// Opens the dataset of a job's outputs, with what `grant` has beyond the input.
+    pub(crate) fn open_outputs(&mut self, job: &mut Job, grant: Footprint) {
+        // Only a job from an earlier format has stored anything yet.
+        let stored = job.over_stored_stages(|stage| job.counts(stage).held_bytes);
+        let taken =
+            working_bytes(&job.draft, &job.pipeline, job.splits.parts().len() as u64).saturating_add(stored);
+        let tasks = job.over_stored_stages(|stage| job.pipeline.stage(stage).tasks.into());
+        let share = grant.other.saturating_sub(taken) / SHARED_ONE_IN / tasks.max(1);
+        let used = taken.saturating_add(share * tasks);
+        job.claim = Claim { share, used, promised_on: self.stores.capacity(), ..Claim::default() };
+        let dataset = Dataset {
+            grant: Footprint::new(0, grant.other.max(stored)),
+            load: Load::of_job(job),
+            ..Dataset::new(&job.owner, Contents::Outputs)
+        };
+        self.datasets.insert(DatasetId::Result(job.id), dataset.without_age());
+    }
+
+    /// Why the job waits for room, if it does.
+    pub fn room_wait(&self, job: &Job) -> Option<RoomWait> {
+        let want = job.claim.wanted?;
+        let would_have_fitted =
+            job.claim.promised_on.is_some_and(|then| self.spare_after(then, job, want) >= 0);
+        Some(if would_have_fitted { RoomWait::ShrunkenStores } else { RoomWait::OtherJobs })
+    }
+
+    /// Lets a notary store this much of a task's output, or has the job wait.
+    pub(crate) fn grow(
+        &mut self,
+        id: JobId,
+        (task, bytes): (TaskId, u64),
+        at: UnixTime,
+        changes: &mut Vec<Change>,
+    ) -> Outcome {
+        let Some(job) = self.running_job(id).filter(|job| !job.is_open() && job.pipeline.contains(task))
+        else {
+            return Outcome::Stale;
+        };
+        let want = Want { task, bytes, at };
+        if bytes <= job.granted_bytes(task) || self.try_to_grant(id, want) {
+            return Outcome::Done;
+        }
+        let job = self.job_mut(id);
+        if job.claim.wanted.is_none() {
+            job.claim.wanted = Some(want);
+            let place = (job.number, id);
+            self.waiting_for_room.insert(place);
+            changes.push(Change::Job(id));
+        }
+        Outcome::Refused(Refusal::RoomTaken { wanted: bytes })
+    }
+
+    /// How much the job's grant must grow for `want`. An output lies in a notary's scratch while it is saved, so one that is larger
+    /// than that needs the difference too.
+    fn shortfall(&self, capacity: Option<Capacity>, job: &Job, want: Want) -> u64 {
+        let in_transit = capacity.map_or(0, |capacity| want.bytes.saturating_sub(capacity.scratch_bytes));
+        let more = want.bytes.saturating_sub(job.granted_bytes(want.task)).saturating_add(in_transit);
+        let outputs = self.datasets.get(DatasetId::Result(job.id)).expect("a running job has its dataset");
+        job.claim.used.saturating_add(more).saturating_sub(outputs.grant.other)
+    }
+
+    fn spare_after(&self, capacity: Capacity, job: &Job, want: Want) -> i64 {
+        let more = Footprint::new(0, self.shortfall(Some(capacity), job, want));
+        capacity.spare(self.datasets.total().grant.with(more, u64::saturating_add))
+    }
+
+    fn try_to_grant(&mut self, id: JobId, want: Want) -> bool {
+        let capacity = self.stores.capacity();
+        let mut more = self.shortfall(capacity, &self.jobs[&id], want);
+        if let Some(capacity) = capacity.filter(|_| more > 0) {
+            if self.spare_after(capacity, &self.jobs[&id], want) < 0 {
+                self.datasets.uploads().clone().into_iter().for_each(|upload| self.take_back_claim(upload));
+            }
+            let spare = self.spare_after(capacity, &self.jobs[&id], want);
+            if spare < 0 {
+                return false;
+            }
+            // Two jobs that grew a task at a time would each get half of the room, where one could have ended.
+            more += self.jobs[&id].projected_bytes(want).min(most_on_a_guess(spare));
+        }
+        if more > 0 {
+            let grow = |it: &mut Dataset| it.grant = Footprint::new(0, it.grant.other.saturating_add(more));
+            self.datasets.update(DatasetId::Result(id), grow);
+        }
+        let claim = &mut self.job_mut(id).claim;
+        let before = claim.asked.get(&want.task).copied();
+        let bytes = want.bytes.max(before.unwrap_or(claim.share));
+        claim.asked.insert(want.task, bytes);
+        claim.used = claim.used.saturating_add(bytes - before.unwrap_or(claim.share));
+        claim.asked_bytes = claim.asked_bytes.saturating_add(bytes - before.unwrap_or(0));
+        true
+    }
+
+    /// Gives the jobs that wait whatever room has come free. If all that is left of the jobs waits, or is among the `unrunnable`,
+    /// the latest that waits fails.
+    pub(crate) fn settle_room(&mut self, unrunnable: &[JobId], changes: &mut Vec<Change>) {
+        while !self.waiting_for_room.is_empty() {
+            for (number, id) in self.waiting_for_room.clone() {
+                if self.try_to_grant(id, self.jobs[&id].claim.wanted.expect("it waits")) {
+                    self.job_mut(id).claim.wanted = None;
+                    self.waiting_for_room.remove(&(number, id));
+                    changes.push(Change::Job(id));
+                }
+            }
+            let will_end = |job: &Job| {
+                !job.is_open()
+                    && !unrunnable.contains(&job.id)
+                    && self.room_wait(job) != Some(RoomWait::OtherJobs)
+            };
+            match self.waiting_for_room.get_max() {
+                Some(&(_, latest)) if !self.running_jobs().any(will_end) => {
+                    self.fail_for_room(latest, changes)
+                }
+                _ => return,
+            }
+        }
+    }
+
+    fn fail_for_room(&mut self, id: JobId, changes: &mut Vec<Change>) {
+        let job = &self.jobs[&id];
+        let want = job.claim.wanted.expect("it waits");
+        let needed = job.claim.used.saturating_add(want.bytes).saturating_add(job.projected_bytes(want));
+        let reason = format!(
+            "the store has no room for its result, which needs about {}. Its input is kept as a dataset: once there is room, \
+             submit it again with dataset:ID in place of its files",
+            ByteSize(needed).display().si()
+        );
+        self.on_job(id, changes, |work| work.fail(reason, want.at));
+    }
+}

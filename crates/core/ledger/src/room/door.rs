@@ -1,0 +1,123 @@
+//! Granting an upload its room, before anything is acknowledged.
+
+use assay_commitment::PieceRef;
+use assay_dataflow::{JobId, PARTS_MAX, ResultSize};
+
+use super::{Footprint, claim, working_bytes};
+use crate::{
+    Job, Ledger, Outcome, Refusal,
+    dataset::{Dataset, DatasetId},
+    intake::OpenUpload,
+};
+
+/// The most parts and attachments that one upload may store. It leaves room for all that a job may have.
+const PIECES_MAX: usize = 2 * PARTS_MAX as usize;
+/// An estimate is cut down to no less than a byte for this many of input, or an upload could take the room for its own result.
+const INPUT_PER_CLAIMED_BYTE: u64 = 4;
+
+/// The room that an upload asks for.
+#[derive(Clone, Copy)]
+pub(crate) struct Demand {
+    /// It is not admitted with less.
+    least: Footprint,
+    /// The rest of its estimated claim.
+    more: u64,
+}
+
+impl Ledger {
+    /// The demand of an upload that has stored `bytes`.
+    pub(crate) fn demand_so_far(&self, open: &OpenUpload, bytes: u64) -> Demand {
+        let draft = &open.upload.draft;
+        let working = working_bytes(draft, draft, open.pieces.len() as u64);
+        self.demand(open, bytes.max(open.terms.input_bytes), working)
+    }
+
+    /// The demand of an upload that is being closed with `bytes`.
+    pub(crate) fn final_demand(&self, open: &OpenUpload, bytes: u64, job: &Job) -> Demand {
+        let working = working_bytes(&job.draft, &job.pipeline, job.splits.parts().len() as u64);
+        self.demand(open, bytes, working)
+    }
+
+    fn demand(&self, open: &OpenUpload, own_bytes: u64, working: u64) -> Demand {
+        let included = open.includes.iter().filter_map(|&id| self.datasets.get(DatasetId::Input(id)));
+        let input_bytes = included.map(|dataset| dataset.bytes).fold(own_bytes, u64::saturating_add);
+        let wanted = claim::with_shares(open.terms.result.for_input(input_bytes));
+        let least = match open.terms.result {
+            ResultSize::Given(_) => wanted,
+            ResultSize::Estimated { .. } => wanted.min(input_bytes / INPUT_PER_CLAIMED_BYTE),
+        };
+        // A submitter's own code cannot store more than their quota.
+        let quota = self.quota(&open.upload.owner).bytes;
+        let most = quota.filter(|_| !open.upload.draft.program.attachments.is_empty());
+        let more = most.map_or(wanted, |most| wanted.min(claim::with_shares(most))).saturating_sub(least);
+        Demand { least: Footprint::new(own_bytes, working.saturating_add(least)), more }
+    }
+
+    /// The grant for an upload, in place of what it `holds`. An upload that has its claim keeps it, unless its input has outgrown
+    /// what that was for.
+    pub(crate) fn admit(&self, holds: Option<&Dataset>, demand: Demand) -> Result<Footprint, Refusal> {
+        let Demand { least, more } = demand;
+        let and = |more: u64| Footprint::new(least.input, least.other.saturating_add(more));
+        let held = holds.map_or(Footprint::default(), |dataset| dataset.grant);
+        let has_claim = holds.is_some_and(|dataset| !dataset.is_lasting());
+        if has_claim && held.covers(least) {
+            return Ok(and(more.min(held.other - least.other)));
+        }
+        let Some(capacity) = self.stores.capacity() else { return Ok(and(more)) };
+        let beside = |all: Footprint, own: Footprint, wanted: Footprint| {
+            capacity.spare(all.with(own, u64::wrapping_sub).with(wanted, u64::saturating_add))
+        };
+
+        let own_lasting = if has_claim { Footprint::default() } else { held };
+        let in_the_end = beside(self.datasets.lasting(), own_lasting, least);
+        if in_the_end < 0 {
+            let is_expiry_paused = self.awaits_confirmation();
+            return Err(Refusal::NoRoom { lacking: in_the_end.unsigned_abs(), is_expiry_paused });
+        }
+        let grant = and(more.min(claim::most_on_a_guess(in_the_end)));
+        let now = beside(self.datasets.total().grant, held, grant);
+        if now < 0 || !self.waiting_for_room.is_empty() {
+            return Err(Refusal::RoomTaken { wanted: grant.bytes() });
+        }
+        Ok(grant)
+    }
+
+    /// Grants the room for one more piece of an upload, and counts it against its owner's quota. A client is not believed about
+    /// sizes, so this holds however many uploads run at once, and for those that are never closed.
+    pub(crate) fn charge(&mut self, id: JobId, piece: PieceRef) -> Result<Outcome, Refusal> {
+        let (dataset, open) = self.open_upload(id)?;
+        if open.pieces.contains(&piece) {
+            return Ok(Outcome::Done);
+        }
+        if open.pieces.len() == PIECES_MAX {
+            return Err(Refusal::InvalidJob(format!("it has over {PARTS_MAX} parts")));
+        }
+        self.check_quota(&dataset.owner, piece.bytes)?;
+        let bytes = dataset.bytes.saturating_add(piece.bytes);
+        let grant = self.admit(Some(dataset), self.demand_so_far(open, bytes))?;
+        let is_a_use = self.format() >= 4;
+        self.datasets.update(DatasetId::Input(id), |dataset| {
+            dataset.bytes = bytes;
+            dataset.grant = grant;
+            dataset.since.take_if(|_| is_a_use);
+            dataset.upload_mut().has_claim = true;
+            dataset.upload_mut().pieces.insert(piece);
+        });
+        Ok(Outcome::Done)
+    }
+
+    /// Takes back the room that an upload has not used. Nothing was promised to it, and it asks again with its next piece.
+    pub(crate) fn take_back_claim(&mut self, id: JobId) {
+        let Ok((dataset, open)) = self.open_upload(id) else { return };
+        if !open.has_claim {
+            return;
+        }
+        let draft = &open.upload.draft;
+        let working = working_bytes(draft, draft, open.pieces.len() as u64);
+        let grant = Footprint::new(dataset.bytes, working.min(dataset.grant.other));
+        self.datasets.update(DatasetId::Input(id), |dataset| {
+            dataset.grant = grant;
+            dataset.upload_mut().has_claim = false;
+        });
+    }
+}

@@ -1,0 +1,92 @@
+//! Inputs that are kept for later jobs, and the room in the store.
+
+use assay_commitment::PieceRef;
+use assay_dataflow::{DatasetName, JobId, ProgramRef};
+use assay_program::InputSummary;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::JobInput;
+
+/// How the message of a 409 begins if the store would lack room for an upload even after every running job.
+pub const NO_ROOM: &str = "the store is too full";
+/// How that of a 507 begins if running jobs have the room.
+pub const ROOM_TAKEN: &str = "the store is full for now";
+
+/// An input that later jobs can read with no second upload.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Dataset {
+    /// Its name, which follows from its content.
+    #[schema(value_type = String)]
+    pub id: DatasetName,
+    /// The stored size of all that a job reads of it, in one copy.
+    pub bytes: u64,
+    /// How much of that belongs to no dataset that it includes. That counts against the quota, and deleting it frees that.
+    pub own_bytes: u64,
+    /// The name of the token that uploaded it.
+    pub owner: String,
+    /// The job that it was uploaded for.
+    #[schema(value_type = String)]
+    pub job: JobId,
+    /// The files that it was made of.
+    pub input: JobInput,
+    /// The other datasets that are part of it.
+    #[schema(value_type = Vec<String>)]
+    pub includes: Vec<DatasetName>,
+    /// When the retention period will delete it unless it is used, in Unix time.
+    pub expires_at: Option<u64>,
+}
+
+/// A dataset, and what it holds.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DatasetContents {
+    /// The dataset.
+    #[serde(flatten)]
+    pub dataset: Dataset,
+    /// The files that it was made of.
+    #[schema(value_type = Vec<Object>)]
+    pub files: Vec<InputSummary>,
+    /// The hashes and lengths of its parts, each as often as it counts.
+    #[schema(value_type = Vec<Object>)]
+    pub parts: Vec<PieceRef>,
+    /// The programs that packed them. A job may have to run an earlier version, to read what an earlier release packed.
+    #[schema(value_type = Vec<Object>)]
+    pub packed_by: Vec<ProgramRef>,
+}
+
+/// How the store's room is used, in bytes of one copy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Room {
+    /// Results, datasets, and uploads that have been left.
+    pub kept_bytes: u64,
+    /// What running jobs and live uploads have for their inputs and results.
+    pub granted_bytes: u64,
+    /// What could still be granted. It is below zero if disks were lost or filled, and null for a bucket.
+    pub free_bytes: Option<i64>,
+}
+
+/// What a job that has outgrown its claim waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum RoomWait {
+    /// Other jobs to end.
+    OtherJobs,
+    /// The operator, since a disk was lost or filled after the job was acknowledged.
+    Operator,
+}
+
+impl RoomWait {
+    /// The wait in words.
+    pub fn sentence(self) -> &'static str {
+        match self {
+            Self::OtherJobs => {
+                "The job's result is larger than the room that it claimed, so it waits for room in the store until other jobs have \
+                 ended. If there is none then, it fails, and its input is kept as a dataset."
+            }
+            Self::Operator => {
+                "The job waits for room in the store, since a notary's disk was lost or is full of other files. It will not fail. Ask \
+                 the operator, or delete results or datasets. If you cancel it, its input is kept as a dataset."
+            }
+        }
+    }
+}

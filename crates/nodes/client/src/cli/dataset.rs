@@ -1,0 +1,89 @@
+//! `assay dataset`, and the flags and names by which a submission keeps or reads one.
+
+use std::path::PathBuf;
+
+use assay_api::{Dataset, DatasetContents, Room};
+use bytesize::ByteSize;
+use indicatif::DecimalBytes;
+use serde_json::json;
+
+use super::{connect::GridArgs, output::Printer, show};
+use crate::RoomOptions;
+
+const SCHEME: &str = "dataset:";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the inputs that are kept
+    List,
+    /// Delete a kept input. The results that were computed from it stay
+    Delete {
+        /// Its id, or the start of that
+        id: String,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct RoomArgs {
+    /// Keep the input on the grid as a dataset, which later jobs can read as dataset:ID, at any k
+    #[arg(long)]
+    keep_input: bool,
+    /// The room to claim for the result, such as 500GB [default: estimated from the input, or a pipeline's output_mib]
+    #[arg(long, value_name = "SIZE")]
+    result_size: Option<ByteSize>,
+}
+
+impl RoomArgs {
+    pub fn options(&self) -> RoomOptions {
+        RoomOptions { keep_input: self.keep_input, result_bytes: self.result_size.map(|size| size.0) }
+    }
+}
+
+impl Command {
+    pub(super) async fn run(self, grid: &GridArgs, output: Printer) -> anyhow::Result<()> {
+        let client = grid.connect()?;
+        match self {
+            Self::List => {
+                let datasets = client.datasets().await?;
+                let none = "No input is kept. To keep one: assay job submit --keep-input READS...";
+                output.print(
+                    &datasets,
+                    show::table("DATASET\tSIZE\tOWNER\tFROM JOB\tINPUT", &datasets, none, row),
+                )
+            }
+            Self::Delete { id } => {
+                let id = client.dataset(id.strip_prefix(SCHEME).unwrap_or(&id)).await?.dataset.id;
+                client.delete_dataset(id).await?;
+                output.print(&json!({ "id": id }), format!("Dataset {id} is deleted."))
+            }
+        }
+    }
+}
+
+fn row(Dataset { id, bytes, owner, job, input, .. }: &Dataset) -> String {
+    format!("{id}\t{}\t{owner}\t{job}\t{}", DecimalBytes(*bytes), show::input(input))
+}
+
+/// A line for `cluster status`.
+pub(super) fn describe_room(Room { kept_bytes, granted_bytes, free_bytes }: Room) -> String {
+    let free = match free_bytes {
+        None => "no limit".to_owned(),
+        Some(free @ 0..) => format!("{} free", DecimalBytes(free.unsigned_abs())),
+        Some(free) => format!("{} lacking", DecimalBytes(free.unsigned_abs())),
+    };
+    format!("room: {} kept, {} granted, {free}\n", DecimalBytes(kept_bytes), DecimalBytes(granted_bytes))
+}
+
+/// Takes the names of datasets out of `names`, and looks them up.
+pub(super) async fn take_from(
+    names: &mut Vec<PathBuf>,
+    grid: &GridArgs,
+) -> anyhow::Result<Vec<DatasetContents>> {
+    let id_in = |name: &PathBuf| Some(name.to_str()?.strip_prefix(SCHEME)?.to_owned());
+    let mut datasets = Vec::new();
+    for id in names.iter().filter_map(id_in) {
+        datasets.push(grid.connect()?.dataset(&id).await?);
+    }
+    names.retain(|name| id_in(name).is_none());
+    Ok(datasets)
+}

@@ -1,0 +1,127 @@
+//! Kept inputs: listing and deleting them, and what a job that reads some needs to know.
+
+use assay_api::{Cause, Dataset, DatasetContents, JobInput, Problem, Room};
+use assay_dataflow::{DatasetName, ProgramRef};
+use assay_ledger::{Action, ClosedInput, KeptInput, Ledger};
+use assay_program::{Catalog, InputUse};
+use axum::{
+    Json,
+    extract::{Path, State},
+};
+
+use super::{
+    Api, JsonReply,
+    auth::{Reader, Submitter},
+};
+use crate::shared::unix_time;
+
+/// List the inputs that are kept.
+#[utoipa::path(get, path = "/v1/datasets", tag = "datasets", responses((status = OK, body = Vec<Dataset>)))]
+pub async fn list(Reader(ledger): Reader) -> Json<Vec<Dataset>> {
+    Json(describe_all(&ledger))
+}
+
+/// Show how much of the store is kept, granted and free.
+#[utoipa::path(get, path = "/v1/room", tag = "datasets", responses((status = OK, body = Room)))]
+pub async fn room(Reader(ledger): Reader) -> Json<Room> {
+    Json(super::report::room(&ledger))
+}
+
+/// Show a dataset of your own, with the files and parts from which a job on it is planned.
+#[utoipa::path(get, path = "/v1/datasets/{id}", tag = "datasets", params(("id" = String, Path)),
+    responses((status = OK, body = DatasetContents)))]
+pub async fn show(submitter: Submitter, Path(id): Path<String>) -> JsonReply<DatasetContents> {
+    let (ledger, kept) = (&submitter.ledger, find_own(&submitter, &id)?);
+    Ok(Json(DatasetContents {
+        dataset: describe(ledger, kept),
+        packed_by: with_included(ledger, kept).map(|input| input.packed_by.clone()).collect(),
+        files: with_included(ledger, kept).flat_map(|input| input.files.iter().cloned()).collect(),
+        parts: with_included(ledger, kept).flat_map(|input| input.parts.iter().copied()).collect(),
+    }))
+}
+
+/// Delete a dataset of your own, unless a job or another dataset needs it. Results that were computed from it stay.
+#[utoipa::path(delete, path = "/v1/datasets/{id}", tag = "datasets", params(("id" = String, Path)),
+    responses((status = OK)))]
+pub async fn delete(State(shared): Api, submitter: Submitter, Path(id): Path<String>) -> JsonReply<()> {
+    let name = match (find_own(&submitter, &id), id.parse::<DatasetName>()) {
+        // Another copy of this request may have deleted it, which the ledger will know.
+        (Err(problem), Ok(name)) if problem.cause == Cause::NotFound && name.to_string() == id => name,
+        (found, _) => found?.input.name,
+    };
+    submitter.order(&shared, Action::DeleteDataset(name)).await?;
+    Ok(Json(()))
+}
+
+/// Fails unless the caller may have `reader` read these datasets, and they were packed in a way that gives its right result.
+pub(super) fn check_readable(
+    submitter: &Submitter,
+    names: &[DatasetName],
+    reader: &ProgramRef,
+    catalog: &dyn Catalog,
+) -> Result<(), Problem> {
+    let mut inputs = Vec::new();
+    for name in names {
+        inputs.extend(with_included(&submitter.ledger, find_own(submitter, &name.to_string())?));
+    }
+    check_packing(inputs, false, reader, catalog)
+}
+
+/// Fails unless `reader` can read these inputs, and more files too if it `has_files`.
+pub(super) fn check_packing(
+    inputs: Vec<&ClosedInput>,
+    has_files: bool,
+    reader: &ProgramRef,
+    catalog: &dyn Catalog,
+) -> Result<(), Problem> {
+    let used = if has_files || inputs.len() > 1 { InputUse::WithOthers } else { InputUse::Alone };
+    inputs.into_iter().try_for_each(|input| {
+        let refusal =
+            |why| Cause::Invalid.because(format!("this job cannot read dataset {}: {why}", input.name));
+        catalog.can_read(reader, &input.packed_by, used).map_err(refusal)
+    })
+}
+
+pub(super) fn describe_all(ledger: &Ledger) -> Vec<Dataset> {
+    ledger.kept_inputs().map(|kept| describe(ledger, kept)).collect()
+}
+
+fn describe(ledger: &Ledger, kept: KeptInput) -> Dataset {
+    let files = || with_included(ledger, kept).map(|input| &input.files);
+    let included = kept.input.includes.iter().map(|&id| ledger.input_bytes(id));
+    Dataset {
+        id: kept.input.name,
+        bytes: included.fold(kept.bytes, u64::saturating_add),
+        own_bytes: kept.bytes,
+        owner: if kept.owner.is_empty() { "root" } else { kept.owner }.into(),
+        job: kept.job,
+        input: JobInput {
+            files: files().map(|files| files.len() as u64).sum(),
+            first_file: files().find_map(|files| files.first()).map(|file| file.shown().name),
+        },
+        includes: ledger.included(&kept.input.includes).map(|input| input.name).collect(),
+        expires_at: ledger.input_time_left(kept.job).map(|left| unix_time().saturating_add(left.as_secs())),
+    }
+}
+
+fn with_included<'a>(ledger: &'a Ledger, kept: KeptInput<'a>) -> impl Iterator<Item = &'a ClosedInput> {
+    ledger.included(&kept.input.includes).chain([kept.input])
+}
+
+/// The one dataset whose name begins with `prefix`.
+fn find_own<'a>(submitter: &'a Submitter, prefix: &str) -> Result<KeptInput<'a>, Problem> {
+    let is_named = |kept: &KeptInput| kept.input.name.to_string().starts_with(&prefix.to_ascii_lowercase());
+    let mut found = submitter.ledger.kept_inputs().filter(|kept| !prefix.is_empty() && is_named(kept));
+    match (found.next(), found.next()) {
+        (Some(kept), None) if submitter.is_operator || kept.owner == submitter.name => Ok(kept),
+        (Some(kept), None) => {
+            Err(Cause::Forbidden.because(format!("dataset {} belongs to another submitter", kept.input.name)))
+        }
+        (Some(_), Some(_)) => {
+            Err(Cause::Invalid.because(format!("several datasets begin with {prefix}; give more digits")))
+        }
+        (None, _) => {
+            Err(Cause::NotFound.because(format!("there is no dataset {prefix:?}; see `assay dataset list`")))
+        }
+    }
+}
