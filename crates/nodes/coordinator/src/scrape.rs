@@ -107,14 +107,18 @@ fn node_figures(shared: &Shared) -> [Figure; 12] {
     ]
 }
 
-fn ledger_figures(shared: &Shared, bytes: u64) -> [Figure; 8] {
+fn ledger_figures(shared: &Shared, bytes: u64) -> [Figure; 11] {
     let ledger = shared.replica.peek(Clone::clone);
     let expiry = ledger.acme().certificate.as_ref().map_or(0, |certificate| certificate.not_after);
+    let waiting = ledger.running_jobs().filter(|job| job.waits_for_room()).count();
     let progress = || ledger.running_jobs().filter(|job| !job.is_open()).map(|job| job.progress);
     [
         ("ledger_bytes", "The size of a snapshot of the ledger, when last weighed", bytes),
         ("jobs_running", "Jobs that have not ended", progress().count() as u64),
-        ("tasks", "Their tasks", progress().map(|job| job.tasks).sum()),
+        ("jobs_waiting_for_room", "Those that have outgrown their claims, and wait", waiting as u64),
+        ("store_kept_bytes", "One copy of the results and datasets", ledger.room().kept_bytes),
+        ("store_granted_bytes", "The room that running jobs and uploads have", ledger.room().granted_bytes),
+        ("tasks", "The tasks of the jobs that have not ended", progress().map(|job| job.tasks).sum()),
         ("tasks_committed", "Those that have had a commitment", progress().map(|job| job.committed).sum()),
         (
             "account_requests",

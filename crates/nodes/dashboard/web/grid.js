@@ -33,6 +33,24 @@ export function jobs({ jobs, jobs_total }, selected) {
   return [title("Jobs", count(jobs_total)), html(".scroll", jobs.map(row))];
 }
 
+const DATASETS_SHOWN_MAX = 20;
+
+/** The room in the store, and the largest datasets. */
+export function store(room, datasets) {
+  const all = room.kept_bytes + room.granted_bytes + Math.max(room.free_bytes ?? 0, 0) || 1;
+  const free = room.free_bytes == null ? "no limit" : room.free_bytes < 0 ? `${bytes(-room.free_bytes)} lacking` : `${bytes(room.free_bytes)} free`;
+  const row = (dataset) =>
+    html("a.row", { href: `#job=${dataset.job}`, title: dataset.input.first_file ?? "" },
+      html(".line", html("code", `dataset:${dataset.id}`), html("span.note", bytes(dataset.bytes))),
+      html(".note", `${plural(dataset.input.files, "file")} · ${dataset.owner}`));
+  return [
+    title("Store", plural(datasets.length, "dataset")),
+    room.free_bytes != null && bar(["proven", room.kept_bytes / all], ["committed", room.granted_bytes / all]),
+    html("p.note", `${bytes(room.kept_bytes)} kept · ${bytes(room.granted_bytes)} granted · ${free}`),
+    datasets.toSorted((one, other) => other.bytes - one.bytes).slice(0, DATASETS_SHOWN_MAX).map(row),
+  ];
+}
+
 export function leaders({ leaders }) {
   const row = (leader, place) =>
     html(".volunteer", { title: `${plural(leader.tasks, "verified task")}, ${bytes(leader.bytes)} written` },

@@ -36,6 +36,7 @@ export function heading(job) {
     programName(job),
     ...plainParams(job.params),
     `${bytes(job.input_bytes)} in ${plural(job.input_files, "file")}`,
+    job.dataset && `kept as dataset:${job.dataset}`,
     `submitted ${when(job.submitted_at)} by ${job.owner}`,
   ];
   return [

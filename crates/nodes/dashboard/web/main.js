@@ -2,7 +2,7 @@
 
 import { Unauthorized, get, token } from "./api.js";
 import { cardWidth, html, show } from "./dom.js";
-import { convictions, fleet, jobs, leaders, nodes } from "./grid.js";
+import { convictions, fleet, jobs, leaders, nodes, store } from "./grid.js";
 import { heading, stages, welcome } from "./job.js";
 import { loadResult, receipt, spectrum } from "./result.js";
 import { taint } from "./taint.js";
@@ -27,6 +27,7 @@ async function draw() {
   const overview = await get("/v1/overview");
   const id = chosen("job")?.match(/^[0-9a-f]{16}$/)?.[0] ?? overview.jobs[0]?.id;
   show("jobs", jobs(overview, id));
+  show("store", store(cluster.room, await get("/v1/datasets")));
   show("leaders", leaders(overview));
   show("convictions", convictions(overview));
   if (id) await drawJob(id);

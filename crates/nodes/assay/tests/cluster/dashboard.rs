@@ -33,3 +33,15 @@ fn a_deleted_job_is_shown_as_deleted() {
     let page = browse.arg(format!("{}/#token={}", manifest.api[0], manifest.token)).succeed().unwrap();
     assert!(page.contains(">deleted<") && page.contains("The result was deleted."), "{page}");
 }
+
+#[test]
+fn a_kept_input_is_shown_with_its_job_and_in_the_store() {
+    let (cluster, reads) = (cluster("--workers 2"), Reads::new("1M", 1));
+    let dataset = cluster.wait(reads.submit(&cluster, "--keep-input")).unwrap().dataset.unwrap();
+    let mut browse = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scripts/browse"));
+    let manifest = cluster.manifest();
+    let page = browse.arg(format!("{}/#token={}", manifest.api[0], manifest.token)).succeed().unwrap();
+    for expected in [&format!("kept as dataset:{dataset}"), &format!(">dataset:{dataset}<"), " granted · "] {
+        assert!(page.contains(expected), "no {expected:?} in {page}");
+    }
+}
