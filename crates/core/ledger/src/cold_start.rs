@@ -55,7 +55,7 @@ impl Ledger {
 
     pub(crate) fn start_cold(&mut self, term: u64) -> Outcome {
         if self.unrecorded_cold_start(term).is_some() {
-            let older = self.jobs.keys().chain(self.uploads.keys()).copied().collect();
+            let older = self.jobs.keys().chain(self.datasets.uploads()).copied().collect();
             self.cold_starts.latest = Latest::Unconfirmed { term, older };
             self.edits.void_marks(term);
             self.cold_starts.format_3_pause.is_on = false;

@@ -156,7 +156,8 @@ impl Ledger {
         if let Some(same) = self.same_as(input).filter(|_| !input.is_kept) {
             return Some(same);
         }
-        if !input.is_kept && !must_keep {
+        let is_empty = input.parts.is_empty() && input.includes.is_empty();
+        if !input.is_kept && (!must_keep || is_empty) {
             return None;
         }
         Arc::make_mut(input).is_kept = true;

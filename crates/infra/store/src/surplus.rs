@@ -95,6 +95,7 @@ mod tests {
     use futures::future::{BoxFuture, pending};
 
     use super::*;
+    use crate::Needed;
 
     /// Notes that a round has begun, and answers nothing.
     #[derive(Default)]

@@ -88,8 +88,8 @@ fn an_upload_leaves_the_room_that_a_running_job_has_declared() {
 }
 
 #[test]
-fn an_earlier_upload_keeps_the_room_that_a_large_result_needs() {
-    expect_failure("earlier-upload-stalls-jobs", "beside the upload");
+fn a_job_that_does_not_fit_beside_an_earlier_upload_ends() {
+    play("earlier-upload-stalls-jobs", None);
 }
 
 #[test]
@@ -103,8 +103,18 @@ fn jobs_whose_results_do_not_fit_together_take_turns_on_the_notaries_disks() {
 }
 
 #[test]
-fn the_inputs_of_several_jobs_leave_room_for_none_of_their_results() {
-    expect_failure("jobs-deadlock-on-notaries --inputs", "jobs stand still");
+fn jobs_whose_inputs_would_leave_room_for_no_result_wait_at_the_door() {
+    play("jobs-deadlock-on-notaries --inputs --patient", None);
+}
+
+#[test]
+fn a_job_that_has_failed_for_want_of_room_is_run_again_from_its_dataset() {
+    play("result-outgrows-store", None);
+}
+
+#[test]
+fn a_pipeline_that_has_failed_for_want_of_room_is_run_again_from_its_dataset() {
+    play("result-outgrows-store --pipeline", None);
 }
 
 #[test]

@@ -138,21 +138,22 @@ mod tests {
             stages: vec![stage],
             risk: Risk::default(),
         };
-        RunningJob::new(JobId(1), pipeline.clone().into(), pipeline.into(), Arc::default())
+        RunningJob::new(JobId(1), pipeline.clone().into(), pipeline.into(), Arc::default(), &[])
     }
 
     #[test]
     fn a_cached_job_is_undone_by_a_reopened_upload_or_another_plan() {
         use assay_protocol::StorageState::{Running, Uploading};
         let job = job();
-        let running = |pipeline| Running { pipeline, draft: job.draft.clone(), splits: Arc::default() };
+        let running = |pipeline| Running {
+            pipeline,
+            draft: job.draft.clone(),
+            splits: Arc::default(),
+            included: Vec::new(),
+        };
         assert!(!job.is_undone_by(&running(job.pipeline.clone())));
         assert!(job.is_undone_by(&running(Pipeline { parts: 2, ..(*job.pipeline).clone() }.into())));
-        assert!(job.is_undone_by(&Uploading {
-            draft: job.draft.clone(),
-            is_metered: false,
-            results_due_bytes: 0
-        }));
+        assert!(job.is_undone_by(&Uploading { draft: job.draft.clone() }));
     }
 
     fn is_admitted(job: &RunningJob, attempt: u64, index: u32, sizes: &[u64]) -> bool {

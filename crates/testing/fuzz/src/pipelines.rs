@@ -26,6 +26,7 @@ pub const SUBMISSION: FuzzTarget = FuzzTarget {
         let draft = plan::draft(Params::default(), 0, FleetSize::default(), widths).pipeline;
         let seed = |draft| {
             serde_json::to_vec(&NewUpload {
+                room: Default::default(),
                 key: "key".into(),
                 fingerprint: Hash([0; 32]),
                 draft,

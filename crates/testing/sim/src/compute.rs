@@ -99,7 +99,7 @@ impl Sim {
 
     /// Stores what an attempt has to before it reports, and says whether there was room.
     fn save_output(&mut self, assignment: &Assignment) -> bool {
-        let Assignment { job, task, kind, ref pipeline, bytes_to_fit, .. } = *assignment;
+        let Assignment { job, task, kind, ref pipeline, .. } = *assignment;
         if self.store.is_none() || !writes_to_store(assignment) || kind == AttemptKind::Publish {
             return true;
         }
@@ -110,10 +110,7 @@ impl Sim {
         }
         let model = &self.jobs[&job].model;
         let bytes = model.extra_bytes(task);
-        let share = bytes as f64 / model.output_bytes(task).max(1) as f64;
-        !pipeline.must_store(task.stage)
-            || self.has_room_for_result((bytes_to_fit as f64 * share) as u64)
-                && self.save(job, ObjectKind::Result, PieceRef { hash, bytes })
+        !pipeline.must_store(task.stage) || self.save(job, ObjectKind::Result, PieceRef { hash, bytes })
     }
 
     /// Ends an attempt that has not finished, for a fault of its own machine.

@@ -82,15 +82,6 @@ impl Sim {
         bytes + all / 4 + (2 * due).min(3 * open)
     }
 
-    /// Whether a quorum could hold result files of this size whole, or all notaries could share their copies.
-    pub(crate) fn has_room_for_result(&self, bytes: u64) -> bool {
-        let here = self.notaries.iter().map(|&notary| &self.nodes[notary]).filter(|node| node.is_up);
-        let rooms = here.map(|node| node.machine.disk_bytes.saturating_sub(node.disk.claimed_bytes()));
-        self.store.is_none()
-            || rooms.clone().filter(|&room| room >= bytes).count() >= self.quorum()
-            || rooms.map(|room| room.min(bytes)).sum::<u64>() >= bytes * COPIES as u64
-    }
-
     /// Deletes all that is stored for a job or an upload.
     pub(crate) fn delete_stored(&mut self, job: JobId) {
         let Some(store) = &mut self.store else { return };

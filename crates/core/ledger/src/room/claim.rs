@@ -209,11 +209,16 @@ impl Ledger {
         let job = &self.jobs[&id];
         let want = job.claim.wanted.expect("it waits");
         let needed = job.claim.used.saturating_add(want.bytes).saturating_add(job.projected_bytes(want));
-        let reason = format!(
-            "the store has no room for its result, which needs about {}. Its input is kept as a dataset: once there is room, \
-             submit it again with dataset:ID in place of its files",
+        let mut reason = format!(
+            "the store has no room for its result, which needs about {}",
             ByteSize(needed).display().si()
         );
+        if let Some(input) = self.closed_input(id).filter(|_| !job.splits.parts().is_empty()) {
+            let name = self.same_as(input).unwrap_or(input.name);
+            reason += &format!(
+                ". Its input is kept: once there is room, submit it again with dataset:{name} in place of its files"
+            );
+        }
         self.on_job(id, changes, |work| work.fail(reason, want.at));
     }
 }

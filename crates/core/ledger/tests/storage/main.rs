@@ -167,7 +167,7 @@ impl Grid {
     }
 
     fn has_result(&self, job: u64) -> bool {
-        self.ledger.stored_jobs().any(|(id, listing)| id == JobId(job) && listing.is_some())
+        self.ledger.stored_jobs().any(|(id, needed)| id == JobId(job) && needed.listing().is_some())
     }
 
     fn usage(&self) -> (u64, u32) {
@@ -251,7 +251,7 @@ fn a_quota_counts_uploads_running_jobs_and_results_until_they_are_gone() {
     // A part that was uploaded and left out is stored all the same.
     assert_eq!((grid.submit(1, &[piece(1, 500); 2]), grid.usage()), (Outcome::Done, (1000, 2)));
     grid.apply(Command::Abandon(JobId(2)));
-    assert_eq!((grid.usage(), grid.ledger.upload_bytes(JobId(2))), ((600, 1), 0));
+    assert_eq!((grid.usage(), grid.ledger.input_bytes(JobId(2))), ((600, 1), 0));
     grid.finish(1, 0);
     assert_eq!(grid.usage(), (RESULT_BYTES, 0));
     grid.apply(Command::Delete(JobId(1)));

@@ -166,6 +166,8 @@ fn the_grid_itself_refuses_an_unfit_module_before_there_is_a_job() {
         user.draft.program.attachments = user.attachments.iter().map(Piece::name).collect();
         let input = InputSource::inspect(&[words.path("text")]).unwrap();
         let request = JobRequest {
+            datasets: Vec::new(),
+            room: Default::default(),
             name: None,
             options: assay_client::ReadOptions { threads: 1, checksums: true, allow_repeats: false },
             plan: Box::new(user),

@@ -533,8 +533,14 @@ fn attachments_that_wait_behind_a_hostile_seal_shut_no_other_upload_out() {
     fs::write(hostile.path("side"), vec![b'\n'; 64 << 20]).unwrap();
     let UserPipeline { draft, attachments, .. } =
         UserPipeline::read(&hostile.path("sealed.toml"), Default::default()).unwrap();
-    let request =
-        NewUpload { key: "hostile".into(), fingerprint: Hash([0; 32]), draft, expected_bytes: 0, sources: 0 };
+    let request = NewUpload {
+        room: Default::default(),
+        key: "hostile".into(),
+        fingerprint: Hash([0; 32]),
+        draft,
+        expected_bytes: 0,
+        sources: 0,
+    };
     let upload = block_on(cluster.client().open_upload(&request)).unwrap();
 
     // The request goes on for as long as the socket is open.

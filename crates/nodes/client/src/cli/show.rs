@@ -30,7 +30,7 @@ fn time(unix: u64) -> String {
     humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(unix.min(UNIX_TIME_MAX))).to_string()
 }
 
-fn table<T>(heading: &str, rows: &[T], when_empty: &str, row: impl Fn(&T) -> String) -> String {
+pub fn table<T>(heading: &str, rows: &[T], when_empty: &str, row: impl Fn(&T) -> String) -> String {
     if rows.is_empty() {
         return when_empty.into();
     }

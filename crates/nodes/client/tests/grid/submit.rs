@@ -22,6 +22,8 @@ async fn submit_with(grid: &Grid, plan: Box<dyn JobPlanner>, letters: &str) -> a
     let path = dir.path().join("input");
     fs::write(&path, letters.bytes().flat_map(part).collect::<Vec<_>>())?;
     let request = JobRequest {
+        datasets: Vec::new(),
+        room: Default::default(),
         plan,
         input: InputSource::inspect(&[path])?,
         key: "key".into(),

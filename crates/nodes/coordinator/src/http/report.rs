@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use assay_api::{
     Activity, Ancestor, Conviction, Evidence, JobInput, JobProgress, JobStatus, MissingProgram, Phase,
-    Receipt, RoomWait, StageActivity, StageProof, StageStatus, numeric_params,
+    Receipt, RemainingRisk, RoomWait, StageActivity, StageProof, StageStatus, numeric_params,
 };
 use assay_commitment::{Hash, PieceRef};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};

@@ -115,6 +115,7 @@ async fn only_its_owner_or_an_operator_may_change_an_upload_or_a_job() {
         async |name| client(&grid.url, &grid.root.create_token(name, Scope::Submit).await.unwrap().token);
     let (ada, ada_again, eve) = (submitter("ada").await, submitter("ada").await, submitter("eve").await);
     let upload = |key: &str| NewUpload {
+        room: Default::default(),
         key: key.into(),
         fingerprint: Hash::of(b""),
         draft: pipeline(),

@@ -147,8 +147,14 @@ async fn a_job_that_waits_behind_its_submitters_stuck_jobs_says_so_in_its_status
 async fn a_source_whose_files_are_too_many_with_the_others_is_refused_before_it_uploads() {
     let (grid, mut draft) = (Grid::start().await, pipeline());
     (draft.program.name, draft.program.attachments) = ("built-in".into(), Vec::new());
-    let upload =
-        NewUpload { key: "key".into(), fingerprint: Hash::of(b""), draft, expected_bytes: 0, sources: 3 };
+    let upload = NewUpload {
+        room: Default::default(),
+        key: "key".into(),
+        fingerprint: Hash::of(b""),
+        draft,
+        expected_bytes: 0,
+        sources: 3,
+    };
     let id = grid.root.open_upload(&upload).await.unwrap().id;
     let tries = [
         (0, 60_000, 6 << 20, None),

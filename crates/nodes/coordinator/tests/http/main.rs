@@ -135,6 +135,7 @@ impl Grid {
     async fn open(&self, key: &str, draft: Pipeline) -> Result<Upload, Error> {
         self.root
             .open_upload(&NewUpload {
+                room: Default::default(),
                 key: key.into(),
                 fingerprint: Hash::of(b"request"),
                 draft,
@@ -173,6 +174,7 @@ fn pipeline() -> Pipeline {
 fn submission(id: JobId, part: &[u8]) -> Submission {
     let ack = |bytes| vec![notary().sign(StorageAck { job: id, piece: PieceRef::of(bytes) })];
     Submission {
+        order: Vec::new(),
         program_files: Vec::new(),
         id,
         pipeline: pipeline(),

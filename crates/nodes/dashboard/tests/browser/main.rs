@@ -23,6 +23,7 @@ async fn serve(overview: serde_json::Value, job: serde_json::Value) -> String {
             Fleet { workers: 24_999, cores: 99_996, accounts: 24_999, notaries: 3, ..Fleet::default() };
         let grid_key = assay_commitment::SecretKey::from_bytes([0; 32]).id();
         Ok(Json(ClusterStatus {
+            room: Default::default(),
             grid_key,
             coordinators: vec![],
             notaries: vec![],

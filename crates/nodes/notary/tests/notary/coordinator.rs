@@ -12,8 +12,8 @@ use assay_https::{
     Caller, Error, NodeRoutes, Postcard, Server, Stream, StreamListener, read_frame, write_frame,
 };
 use assay_protocol::{
-    Ask, AttemptId, Fate, Finalization, PersistedOutput, Reply, Report, Roster, Standing, StorageState,
-    ToCoordinator, ToRunner, Welcome, coordinator_path,
+    Ask, AttemptId, Denial, Fate, Finalization, Needed, PersistedOutput, Reply, Report, Roster, Standing,
+    StorageState, ToCoordinator, ToRunner, Welcome, coordinator_path,
 };
 use axum::{Router, routing::post};
 use tokio::sync::{mpsc, oneshot};
@@ -81,6 +81,9 @@ impl Coordinator {
                 _ => Fate::NoResult,
             }),
             Ask::RevokedTokens => Reply::RevokedTokens(Vec::new()),
+            Ask::Measured { .. } => Reply::Noted,
+            Ask::Charge { .. } => Reply::Granted(Ok(())),
+            Ask::Grow { .. } => Reply::Granted(Err(Denial::ForNow("other jobs have the room".into()))),
             Ask::Backup => Reply::Backup(None),
             Ask::Persisted { skip, .. } => {
                 let outputs = self.kept.iter().skip(skip as usize).take(KEPT_PAGE).cloned().collect();
@@ -88,8 +91,11 @@ impl Coordinator {
             }
             Ask::StoredJobs => {
                 let stored = self.jobs.iter().filter_map(|(&job, state)| match state {
-                    StorageState::Finalized { listing } => Some((job, Some(*listing))),
-                    StorageState::Uploading { .. } | StorageState::Running { .. } => Some((job, None)),
+                    StorageState::Finalized { listing } => Some((job, Needed::Result { listing: *listing })),
+                    StorageState::Kept { listing, .. } => Some((job, Needed::Input { listing: *listing })),
+                    StorageState::Uploading { .. } | StorageState::Running { .. } => {
+                        Some((job, Needed::Everything))
+                    }
                     StorageState::Unknown | StorageState::Discarded => None,
                 });
                 Reply::StoredJobs(stored.collect())

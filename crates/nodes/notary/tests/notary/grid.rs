@@ -47,7 +47,7 @@ pub struct Grid {
     pub outputs: BTreeMap<TaskId, Source>,
     pub tally_round: u8,
     pub is_adjudicated: bool,
-    pub bytes_to_fit: u64,
+    pub granted_bytes: u64,
     notaries: Vec<Option<Process>>,
     workers: Vec<Runner>,
     http: reqwest::Client,
@@ -120,17 +120,13 @@ impl Grid {
             outputs: BTreeMap::new(),
             tally_round: 0,
             is_adjudicated: false,
-            bytes_to_fit: 0,
+            granted_bytes: u64::MAX,
             notaries: (0..notaries).map(|_| None).collect(),
             workers: Vec::new(),
             http: reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).build().unwrap(),
             dir,
         };
-        grid.set_state(StorageState::Uploading {
-            draft: grid.pipeline.clone(),
-            is_metered: false,
-            results_due_bytes: 0,
-        });
+        grid.set_state(StorageState::Uploading { draft: grid.pipeline.clone() });
         grid
     }
 
@@ -217,6 +213,7 @@ impl Grid {
         self.pipeline = Arc::new(pipeline);
         self.parts = parts;
         self.set_state(StorageState::Running {
+            included: Vec::new(),
             draft: self.pipeline.clone(),
             pipeline: self.pipeline.clone(),
             splits: assay_dataflow::Splits::planned(&self.pipeline, self.parts.clone()).into(),
@@ -246,7 +243,7 @@ impl Grid {
             tally_round: self.tally_round,
             diagnose: kind == AttemptKind::Adjudicate,
             is_adjudicated: self.is_adjudicated,
-            bytes_to_fit: self.bytes_to_fit,
+            granted_bytes: self.granted_bytes,
             attachment_holders: Vec::new(),
             plan: Default::default(),
         }

@@ -63,7 +63,12 @@ async fn workers_that_announce_long_tables_and_send_nothing_keep_no_other_table_
     Arc::make_mut(&mut grid.pipeline).stages[1].tasks = REDUCERS;
     let (pipeline, mapper) = (grid.pipeline.clone(), TaskId::new(0, 0));
     let splits = assay_dataflow::Splits::planned(&pipeline, grid.parts.clone()).into();
-    grid.set_state(StorageState::Running { draft: pipeline.clone(), pipeline: pipeline.clone(), splits });
+    grid.set_state(StorageState::Running {
+        included: Vec::new(),
+        draft: pipeline.clone(),
+        pipeline: pipeline.clone(),
+        splits,
+    });
     let piece = PieceRef { hash: Hash([1; 32]), bytes: 1 };
     let table = encode_frame(&PieceTable(vec![piece; pipeline.pieces(mapper) as usize]));
     let store = |sent_bytes: usize| {

@@ -118,17 +118,17 @@ async fn an_output_whose_save_is_refused_is_not_left_on_the_notarys_disk() {
 }
 
 #[tokio::test]
-async fn no_file_is_saved_while_the_rest_of_its_result_would_not_fit() {
+async fn no_file_is_saved_without_a_grant() {
     let (mut grid, worker) = mapped(1).await;
     for task in [grid.stage(1), grid.stage(2)].concat() {
         grid.produce(&worker, task).await;
     }
-    grid.bytes_to_fit = u64::MAX;
+    grid.granted_bytes = 0;
     assert!(grid.seal_holds(0, REDUCER).await, "a table has no file");
     let report = grid.attempt(&grid.notary(0), AttemptKind::Seal, SHARD).await;
     assert!(matches!(report, Report::GaveUp { .. }), "{report:?}");
     assert_eq!(grid.stored(0, Kind::Result), []);
-    grid.bytes_to_fit = 1_000_000;
+    grid.granted_bytes = 1_000_000;
     assert!(grid.seal_holds(0, SHARD).await);
 }
 

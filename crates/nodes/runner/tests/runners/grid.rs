@@ -241,7 +241,7 @@ impl Grid {
             tally_round: 0,
             diagnose: false,
             is_adjudicated: false,
-            bytes_to_fit: 0,
+            granted_bytes: 0,
             attachment_holders: Vec::new(),
             plan: Default::default(),
         }

@@ -35,6 +35,7 @@ pub fn run(assay: &Assay, seed: u64, &Options { tasks, workers, slots }: &Option
 
     let (began, cpu_before) = (Instant::now(), cpu());
     let upload = NewUpload {
+        room: Default::default(),
         key: "dispatch".into(),
         fingerprint: Hash::of(&[]),
         draft: pipeline.clone(),
@@ -44,6 +45,7 @@ pub fn run(assay: &Assay, seed: u64, &Options { tasks, workers, slots }: &Option
     let id = block_on(client.open_upload(&upload))?.id;
     let (parts, attachments, inputs) = Default::default();
     block_on(client.submit_upload(&Submission {
+        order: Vec::new(),
         program_files: Vec::new(),
         id,
         pipeline,
