@@ -71,9 +71,6 @@ pub struct Upload {
     /// The work that has begun on it, if any.
     #[serde(default)]
     pub early: Option<EarlyWork>,
-    /// Into how many shares to divide an import, so that a resumed one is cut as before. If null, one for each notary.
-    #[serde(default)]
-    pub import_shares: Option<u16>,
     /// Where to send the parts, and the capability to show there.
     pub admission: Admission,
 }

@@ -177,6 +177,11 @@ pub(super) struct GivenInput {
 }
 
 impl GivenInput {
+    /// What the receipt calls each file that the job reads.
+    pub fn all_names(&self, uploaded: &InputSource) -> Vec<String> {
+        [self.kept_names.clone(), uploaded.names()].concat()
+    }
+
     /// With a dataset, a sheet only names the samples, and its files are not read.
     pub fn with_datasets(mut self, datasets: &[assay_api::DatasetContents]) -> Self {
         self.kept_names = datasets.iter().flat_map(|it| &it.files).map(|file| file.name.clone()).collect();
@@ -211,7 +216,7 @@ impl SheetArgs {
 }
 
 fn read(path: &Path, risk: Risk, given: &GivenInput, input: &InputSource) -> anyhow::Result<UserPipeline> {
-    let names = [given.kept_names.clone(), input.names()].concat();
+    let names = given.all_names(input);
     let user = UserPipeline::read_for(
         path,
         risk,

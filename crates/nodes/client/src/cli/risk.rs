@@ -8,7 +8,7 @@ use assay_dataflow::{JobId, ProofTerms, Risk, Seals};
 use assay_sandbox::UserPipeline;
 
 use super::{UsageError, show::count};
-use crate::{Client, InputSource};
+use crate::Client;
 
 /// How many ancestors are named in text. JSON has them all.
 const ANCESTORS_SHOWN_MAX: usize = 10;
@@ -55,10 +55,9 @@ pub(super) struct Inherited(BTreeMap<JobId, Option<ProofTerms>>);
 impl Inherited {
     pub async fn ask(
         client: &Client,
-        input: &InputSource,
+        mut names: Vec<String>,
         user: Option<&UserPipeline>,
     ) -> anyhow::Result<Self> {
-        let mut names = input.names();
         names.extend(user.iter().flat_map(|user| &user.program_files).map(|file| file.name.clone()));
         let parents: BTreeSet<_> = names.iter().filter_map(|name| JobId::of_result_file(name)).collect();
         let mut proofs = BTreeMap::new();

@@ -197,7 +197,7 @@ impl Submit {
         };
         let user = self.pipeline.read(risk, &given, &input)?;
         let client = grid.connect()?;
-        let inherited = Inherited::ask(&client, &input, user.as_ref()).await?;
+        let inherited = Inherited::ask(&client, given.all_names(&input), user.as_ref()).await?;
         let user = user.map(|user| self.risk_args.allow_for(&inherited, user)).transpose()?;
         let inherited = inherited.quote(user.as_ref().map(|user| user.draft.proof_terms()));
         let plan: Box<dyn JobPlanner> = match user {

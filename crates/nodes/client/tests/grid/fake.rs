@@ -116,7 +116,6 @@ fn coordinator(record: Shared) -> Router {
             draft: new.draft,
             submitted_input,
             early: None,
-            import_shares: None,
             admission: record.admission(),
         })
     };

@@ -80,14 +80,7 @@ pub async fn open(
         found.ok_or_else(try_again)?
     };
     let admission = admission(&shared, id, Access::Upload, submitter.holder(&submitter.name))?;
-    Ok(Json(Upload {
-        id,
-        draft: Arc::unwrap_or_clone(draft),
-        submitted_input,
-        early,
-        import_shares: None,
-        admission,
-    }))
+    Ok(Json(Upload { id, draft: Arc::unwrap_or_clone(draft), submitted_input, early, admission }))
 }
 
 /// What an upload asks of the store.

@@ -51,7 +51,6 @@ pub async fn list(
             draft,
             submitted_input: None,
             early: early_work(&submitter.ledger, id),
-            import_shares: None,
             admission,
         },
         sources,

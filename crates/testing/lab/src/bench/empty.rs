@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use assay_commitment::{Hash, Piece, PieceRef};
 use assay_dataflow::{
-    Edge, Extra, Listing, Pipeline, ProgramRef, ProofMethod, ResultFile, Risk, Stage, TaskId,
+    Edge, Extra, Listing, Pipeline, ProgramRef, ProofMethod, ResultFile, ResultSize, Risk, Stage, TaskId,
 };
 use assay_program::{
-    Catalog, CutError, CutOptions, Emit, Fault, InputFile, InputSummary, Program, Sink, Workspace,
+    Catalog, CutError, CutOptions, Emit, Fault, InputFile, InputSummary, InputUse, Program, Sink, Workspace,
 };
 
 const NAME: &str = "empty";
@@ -32,6 +32,14 @@ impl<C: Catalog> Catalog for WithEmpty<C> {
 
     fn validate(&self, pipeline: &Pipeline, at_hand: &[Piece]) -> Result<(), Fault> {
         if pipeline.program.name == NAME { Ok(()) } else { self.0.validate(pipeline, at_hand) }
+    }
+
+    fn result_size(&self, draft: &Pipeline) -> ResultSize {
+        self.0.result_size(draft)
+    }
+
+    fn can_read(&self, reader: &ProgramRef, packed_by: &ProgramRef, used: InputUse) -> Result<(), String> {
+        self.0.can_read(reader, packed_by, used)
     }
 }
 
