@@ -92,6 +92,11 @@ impl Piece {
         Ok(Self::from_file(at, name.bytes)?.named(name)?)
     }
 
+    /// Stands for a piece that only another machine has. Every read of it fails.
+    pub fn elsewhere(name: PieceRef) -> Self {
+        Self { name, body: PieceStorage::Disk(Extent::start_of("")), tree: None, is_sent_unchecked: false }
+    }
+
     pub(crate) fn assemble(name: PieceRef, body: PieceStorage, tree: Tree) -> Self {
         Self {
             name,

@@ -11,7 +11,9 @@
 //! | `POST` [`part_path`] | upload | a fresh `Signed<StorageAck>` for a part or attachment that was saved, or 410 if no copy is left |
 //! | `PUT` [`attachment_path`], the bytes | upload | `Signed<StorageAck>`. Send these before any part |
 //! | `POST` [`import_path`], an [`ImportTask`] | upload | one [`Imported`] a line |
-//! | `POST` [`IMPORT_SIZE_PATH`], the URLs | measure | one [`Imported`] a line |
+//! | `POST` [`IMPORT_SIZE_PATH`], an [`ImportQuery`] | measure | one [`Imported`] a line |
+//! | `POST` [`IMPORT_SIDE_PATH`], a [`SideImport`] | measure | one [`Imported`] |
+//! | `POST` [`side_path`], a [`SideImport`] | upload | one [`Imported`] |
 //! | `GET` [`file_path`] | download | the bytes of the listing, or of a file that it names |
 //! | `GET` [`file_range_path`] | download | some of those bytes |
 //! | `POST` the paths in [`lookup`](crate::lookup) | download | a proof of what some buckets hold, or what a search found |
@@ -29,7 +31,10 @@ use assay_protocol::ClientCapability;
 use data_encoding::BASE64URL_NOPAD;
 use serde::{Deserialize, Serialize};
 
-pub use self::import::{FileVersion, ImportTask, ImportWork, Imported, Measured, RemoteFile};
+pub use self::import::{
+    FileVersion, ImportQuery, ImportTask, ImportWork, Imported, Measured, RESULT_SCHEME, RemoteFile,
+    SideImport, in_result,
+};
 use crate::StoreHealth;
 
 /// The largest part or attachment. 2.4 TB of packed reads in parts of half this are 36,000 parts.
@@ -40,6 +45,8 @@ pub const BATCH_FILES_MAX: usize = 4096;
 pub const HEALTH_PATH: &str = "/v1/health";
 /// Where the files that URLs stand for are asked for, which a client needs before it can open their upload.
 pub const IMPORT_SIZE_PATH: &str = "/v1/imports/size";
+/// Where the pieces of a side input that lies in a result are asked for, which its pipeline must name.
+pub const IMPORT_SIDE_PATH: &str = "/v1/imports/side";
 /// How the message of a 503 begins if a download has to wait for its turn.
 pub const BUSY: &str = "this notary is busy with";
 /// Where a notary reports its [`Traffic`].
@@ -60,6 +67,11 @@ pub fn attachment_path(job: JobId, piece: PieceRef) -> String {
 /// Where an [`ImportTask`] is posted.
 pub fn import_path(job: JobId) -> String {
     format!("/v1/jobs/{job}/import")
+}
+
+/// Where a side input that lies in a result is copied into an upload.
+pub fn side_path(job: JobId) -> String {
+    format!("/v1/jobs/{job}/import/side")
 }
 
 /// Where one file of a job's result, or its listing, is downloaded.

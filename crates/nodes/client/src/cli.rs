@@ -8,6 +8,7 @@ mod backup;
 mod connect;
 mod dataset;
 mod export;
+mod given;
 mod job;
 mod machine;
 mod merge;

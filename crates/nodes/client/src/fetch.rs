@@ -127,7 +127,11 @@ fn corrupt(what: &str) -> RequestFailure {
     RequestFailure::NoAnswer(format!("its copy of {what} {IS_CORRUPT}"))
 }
 
-async fn get_listing(notary: NotaryEndpoint, job: JobId, name: PieceRef) -> Result<Listing, RequestFailure> {
+pub(crate) async fn get_listing(
+    notary: NotaryEndpoint,
+    job: JobId,
+    name: PieceRef,
+) -> Result<Listing, RequestFailure> {
     let mut body = ResponseBody::new(send(notary.request(Method::GET, &file_path(job, name))).await?);
     let listing = Listing::decode(&body.gather(name, "the listing").await?);
     listing.filter(stays_inside).ok_or_else(|| corrupt("the listing"))

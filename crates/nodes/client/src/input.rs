@@ -1,5 +1,7 @@
 //! Checking a job's input files before anything is asked of the grid.
 
+pub(crate) mod earlier;
+
 use std::{
     io::Read,
     path::{Path, PathBuf},

@@ -16,7 +16,6 @@ macro_rules! eprintln {
 pub mod cli;
 mod client;
 mod door;
-mod earlier;
 mod error;
 mod exchange;
 mod failover;

@@ -5,7 +5,7 @@ use assay_api::Fleet;
 use assay_commitment::{Piece, PieceRef};
 use assay_dataflow::Pipeline;
 use assay_program::{CutOptions, ProgramFile};
-use assay_sandbox::UserPipeline;
+use assay_sandbox::{StoredSide, UserPipeline};
 use assay_tidewater::{Params, plan};
 
 /// A file's size, unless it is a pipe, and its first byte if it has one.
@@ -54,6 +54,11 @@ pub trait JobPlanner: Send + Sync {
 
     /// The bytes of the program's attachments, in order.
     fn attachments(&self) -> &[Piece] {
+        &[]
+    }
+
+    /// The side inputs that the notaries copy from earlier results.
+    fn stored_sides(&self) -> &[StoredSide] {
         &[]
     }
 
@@ -170,6 +175,10 @@ impl JobPlanner for UserPipeline {
 
     fn attachments(&self) -> &[Piece] {
         &self.attachments
+    }
+
+    fn stored_sides(&self) -> &[StoredSide] {
+        &self.stored_sides
     }
 
     fn program_files(&self) -> &[ProgramFile] {

@@ -17,6 +17,12 @@ const ADVICE: &str = "If it should count each time, give --allow-repeats";
 
 /// Refuses two paths that lead to one file.
 pub(crate) fn check_paths(files: &[LocalFile]) -> anyhow::Result<()> {
+    let mut of_results = std::collections::BTreeSet::new();
+    for file in
+        files.iter().filter(|file| file.is_streamed() && file.bytes != Some(0)).map(LocalFile::input_file)
+    {
+        anyhow::ensure!(of_results.insert(&file.name), "{} is given more than once. {ADVICE}", file.name);
+    }
     let mut seen = BTreeMap::new();
     for file in files.iter().map(LocalFile::input_file) {
         match file.identity().and_then(|identity| seen.insert(identity, &file.name)) {

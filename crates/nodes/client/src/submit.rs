@@ -259,7 +259,7 @@ impl Client {
         }
 
         let uploader = Uploader::new(self, upload, progress);
-        let attachments = uploader.attach(plan.attachments()).await?;
+        let attachments = uploader.attach(plan.attachments(), plan.stored_sides()).await?;
         let saving = uploader.save_input(input, program, cutting, *options);
         let ((parts, inputs), narrowed) = match plan.early().filter(|_| datasets.is_empty()) {
             Some(planner) => {

@@ -24,6 +24,7 @@ use assay_commitment::{Piece, PieceRef, Signed};
 use assay_dataflow::JobId;
 use assay_program::{CutError, CutOptions, InputSummary, PartPlace, Program};
 use assay_protocol::StorageAck;
+use assay_sandbox::StoredSide;
 use backon::{ConstantBuilder, Retryable};
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -73,7 +74,10 @@ impl Cutter {
         ReadOptions { threads, checksums, .. }: ReadOptions,
         read: &ProgressBar,
     ) -> Self {
-        let cutting = cutting.threads(threads);
+        let mut cutting = cutting.threads(threads);
+        if files.iter().any(LocalFile::is_streamed) {
+            cutting.slice_bytes_min = u64::MAX / 4;
+        }
         let files: Vec<_> = files.iter().map(|file| file.counted(read).with_checksum(checksums)).collect();
         let (sender, parts) = mpsc::channel(1);
         let thread = tokio::task::spawn_blocking(move || {
@@ -115,6 +119,7 @@ impl Cutter {
 
 /// Sends one upload's attachments and parts to the notaries, and collects their storage acknowledgements.
 pub(crate) struct Uploader {
+    client: Client,
     job: JobId,
     /// Whether the program takes its records in any order, so that an import can be divided.
     is_divisible: bool,
@@ -133,6 +138,7 @@ impl Uploader {
         let notaries = NotaryPool::new(client, Purpose::Upload(upload.id), upload.admission.clone());
         let (saved, has_begun, is_waiting) = Default::default();
         Self {
+            client: client.clone(),
             job: upload.id,
             is_divisible: upload.draft.program.name == assay_tidewater::NAME,
             notaries,
@@ -143,8 +149,16 @@ impl Uploader {
         }
     }
 
-    pub async fn attach(&self, attachments: &[Piece]) -> anyhow::Result<Vec<SignedAck>> {
+    pub async fn attach(
+        &self,
+        attachments: &[Piece],
+        stored: &[StoredSide],
+    ) -> anyhow::Result<Vec<SignedAck>> {
+        self.import_sides(stored).await?;
         let attach = async |piece: &Piece| -> anyhow::Result<SignedAck> {
+            if stored.iter().any(|side| side.pieces.contains(&piece.name())) {
+                return Ok(self.confirm(piece.name()).await?);
+            }
             Ok(self.save(&attachment_path(self.job, piece.name()), piece.name(), piece.to_bytes()?).await?)
         };
         let mut acks = Vec::new();

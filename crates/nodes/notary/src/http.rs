@@ -18,9 +18,9 @@ use std::{
 
 use assay_api::{
     Cause, Problem, Scrapers,
-    notary::{HEALTH_PATH, Health, IMPORT_SIZE_PATH, TRAFFIC_PATH, Traffic, parse_bearer},
+    notary::{HEALTH_PATH, Health, IMPORT_SIDE_PATH, IMPORT_SIZE_PATH, TRAFFIC_PATH, Traffic, parse_bearer},
 };
-use assay_commitment::{Hash, PieceRef};
+use assay_commitment::{Hash, PieceRef, Signed};
 use assay_dataflow::JobId;
 use assay_limits::RateLimiter;
 use assay_protocol::{Access, ClientCapability};
@@ -62,6 +62,8 @@ pub(crate) fn router(notary: Arc<Notary>, scrapers: Scrapers, origins: ImportOri
         )
         .route("/v1/jobs/{job}/attachments/{hash}/{bytes}", put(upload::attachment))
         .route("/v1/jobs/{job}/import", post(import::start))
+        .route("/v1/jobs/{job}/import/side", post(import::side::copy))
+        .route(IMPORT_SIDE_PATH, post(import::side::describe))
         .route(IMPORT_SIZE_PATH, post(import::size))
         .route_layer(map_request_with_state(notary.store.link.down.clone(), pace_body))
         .route_layer(from_fn_with_state(notary.store.clone(), withdrawal::refuse_saves));
@@ -203,6 +205,15 @@ impl NotaryApi {
     ) -> Result<ClientCapability, Problem> {
         let header = request.headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let signed = header.and_then(|value| parse_bearer(value.strip_prefix("Bearer ")?));
+        self.check_capability(signed, job, access).await
+    }
+
+    async fn check_capability(
+        &self,
+        signed: Option<Signed<ClientCapability>>,
+        job: JobId,
+        access: Access,
+    ) -> Result<ClientCapability, Problem> {
         let capability = match signed {
             Some(signed) if self.notary.signing_keys.have_signed(&signed).await? => signed.body,
             _ => {

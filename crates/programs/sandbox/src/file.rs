@@ -42,6 +42,8 @@ pub struct UserPipeline {
     pub draft: Pipeline,
     /// The draft's attachments: its modules, and the pieces of its side inputs.
     pub attachments: Vec<Piece>,
+    /// The side inputs that the grid has. Their attachments are [elsewhere](Piece::elsewhere).
+    pub stored_sides: Vec<side::StoredSide>,
     /// The files that those were read from, for the receipt.
     pub program_files: Vec<ProgramFile>,
     /// The size of the parts that the input is to be cut into.
@@ -140,6 +142,7 @@ struct Attachments {
     pieces: Vec<Piece>,
     sides: BTreeMap<PathBuf, Range<usize>>,
     files: Vec<ProgramFile>,
+    stored: BTreeMap<PathBuf, side::StoredSide>,
 }
 
 impl UserPipeline {
@@ -151,9 +154,29 @@ impl UserPipeline {
 
     /// As [`read`](Self::read), for a pipeline that may have samples.
     pub fn read_for(path: &Path, risk: Risk, samples: Samples) -> Result<Self, PipelineFileError> {
+        Self::read_with(path, risk, samples, BTreeMap::new())
+    }
+
+    /// The side inputs of the form `job:ID/PATH`, each with whether it is decompressed. A file that cannot be parsed has none.
+    pub fn results_named_in(path: &Path) -> BTreeMap<String, bool> {
+        let document = fs::read_to_string(path).ok().and_then(|text| toml::from_str(&text).ok());
+        let Some(PipelineDocument { input, stage, .. }) = document else { return BTreeMap::new() };
+        let inflate = input.map(Spanned::into_inner).unwrap_or_default().inflate;
+        let sides =
+            stage.iter().flat_map(|entry| &entry.get_ref().side_inputs).filter_map(|side| side.to_str());
+        sides.filter(|side| side.starts_with("job:")).map(|side| (side.into(), inflate)).collect()
+    }
+
+    /// As [`read_for`](Self::read_for), with what the grid has said of the [results that it names](Self::results_named_in).
+    pub fn read_with(
+        path: &Path,
+        risk: Risk,
+        samples: Samples,
+        stored: BTreeMap<PathBuf, side::StoredSide>,
+    ) -> Result<Self, PipelineFileError> {
         let text =
             fs::read_to_string(path).map_err(|error| PipelineParser { path, text: "" }.refuse(error))?;
-        PipelineParser { path, text: &text }.parse(risk, samples)
+        PipelineParser { path, text: &text }.parse(risk, samples, stored)
     }
 
     /// The pipeline for an input that was cut into parts of these sizes.
@@ -173,7 +196,12 @@ struct PipelineParser<'a> {
 }
 
 impl PipelineParser<'_> {
-    fn parse(&self, risk: Risk, samples: Samples) -> Result<UserPipeline, PipelineFileError> {
+    fn parse(
+        &self,
+        risk: Risk,
+        samples: Samples,
+        stored: BTreeMap<PathBuf, side::StoredSide>,
+    ) -> Result<UserPipeline, PipelineFileError> {
         let document: PipelineDocument = toml::from_str(self.text)
             .map_err(|error| self.refuse_at(error.span().unwrap_or_default(), error.message()))?;
         let entries = self.chain(&document.stage)?;
@@ -187,7 +215,7 @@ impl PipelineParser<'_> {
                 .map_err(|cause| self.refuse_stage(entry, cause))?;
         }
 
-        let mut attachments = Attachments::default();
+        let mut attachments = Attachments { stored, ..Attachments::default() };
         let kernel = |(at, entry): (usize, &&Spanned<StageEntry>)| {
             let chooses_samples = stages.get(at + 1).is_some_and(|next| {
                 meaning::chooses_samples(&stages[..=at], next, input.split != RecordSplit::None)
@@ -196,7 +224,7 @@ impl PipelineParser<'_> {
                 .map_err(|cause| self.refuse_stage(entry, cause))
         };
         let (kernels, cheats) = entries.iter().enumerate().map(kernel).collect::<Result<_, _>>()?;
-        let Attachments { pieces: mut attachments, files: program_files, .. } = attachments;
+        let Attachments { pieces: mut attachments, files: program_files, stored, .. } = attachments;
         let params = SandboxParams {
             input: input.clone(),
             samples: table.as_ref().map(|_| attachments.len()),
@@ -238,6 +266,7 @@ impl PipelineParser<'_> {
         Ok(UserPipeline {
             draft,
             attachments,
+            stored_sides: stored.into_values().collect(),
             program_files,
             part_bytes: input.part_bytes as usize,
             auditors,
@@ -414,13 +443,21 @@ impl PipelineParser<'_> {
         input: &InputSettings,
         attachments: &mut Attachments,
     ) -> Result<Range<usize>, String> {
-        let Attachments { pieces, sides, files } = attachments;
+        let Attachments { pieces, sides, files, stored } = attachments;
         if !sides.contains_key(path) {
-            let (cut, sha256) =
-                side::cut(self.path.with_file_name(path), input.inflate).map_err(|why| why.to_string())?;
+            let name = stored.get(path).map_or_else(|| path.display().to_string(), |side| side.name.clone());
+            let (cut, sha256) = match stored.get(path) {
+                Some(side) => (side.pieces.iter().copied().map(Piece::elsewhere).collect(), side.sha256),
+                None if name.starts_with("job:") => {
+                    return Err(format!("only a grid can read {name}; fetch it, and name its file"));
+                }
+                None => {
+                    side::cut(self.path.with_file_name(path), input.inflate).map_err(|why| why.to_string())?
+                }
+            };
             let places = pieces.len()..pieces.len() + cut.len();
             pieces.extend(cut);
-            files.push(ProgramFile { name: path.display().to_string(), sha256, attachments: places.clone() });
+            files.push(ProgramFile { name, sha256, attachments: places.clone() });
             sides.insert(path.into(), places);
         }
         Ok(sides[path].clone())

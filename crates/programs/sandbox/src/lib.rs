@@ -56,3 +56,4 @@ pub use program::Sandbox;
 pub use reference::{ReferenceError, reference};
 pub use samples::sheet::{SampleSheet, Samples};
 pub use self_test::{SelfTestJob, self_test_job};
+pub use side::StoredSide;

@@ -8,12 +8,25 @@ use std::{
     path::PathBuf,
 };
 
-use assay_commitment::{Extent, Piece};
+use assay_commitment::{Extent, Piece, PieceRef};
 use assay_program::{CutError, InputFile, Sha256, text::InputContents};
 use tempfile::NamedTempFile;
 
 /// Half of the most that a notary takes in one request.
 const CHUNK_BYTES: u64 = 64 << 20;
+
+/// A side input that lies in an earlier job's result, as the grid describes it.
+#[derive(Clone, Debug)]
+pub struct StoredSide {
+    /// `job:ID/PATH`, with the whole id.
+    pub name: String,
+    /// Whether it is decompressed.
+    pub inflate: bool,
+    /// The attachments that it is cut into.
+    pub pieces: Vec<PieceRef>,
+    /// Its checksum, before decompression.
+    pub sha256: Sha256,
+}
 
 /// The pieces lie in temporary files, so a side input may be larger than memory, and may change once it is read.
 pub fn cut(path: PathBuf, inflate: bool) -> Result<(Vec<Piece>, Sha256), CutError> {

@@ -3,17 +3,46 @@
 //! The client has the files listed once, divides that list into [tasks](ImportTask), and gives each to any notary. A finished
 //! task is recorded with the upload, so asking for it again costs no download.
 
-use assay_commitment::{Hash, Signed};
-use assay_program::{InputShare, InputSummary};
+use assay_commitment::{Hash, PieceRef, Signed};
+use assay_program::{InputShare, InputSummary, Sha256};
 use assay_protocol::StorageAck;
 use serde::{Deserialize, Serialize};
 
 use crate::{FileList, Problem};
 
+/// How the name of a file or folder of an earlier job's result begins.
+pub const RESULT_SCHEME: &str = "job:";
+
+/// The job and the path of `job:ID/PATH`. The path of `job:ID` is empty.
+pub fn in_result(name: &str) -> Option<(&str, &str)> {
+    let rest = name.strip_prefix(RESULT_SCHEME)?;
+    Some(rest.split_once('/').unwrap_or((rest, "")))
+}
+
+/// Asks what some URLs stand for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportQuery {
+    /// In the order of the input.
+    pub urls: Vec<String>,
+    /// The asker's capability to download each result that they name.
+    pub capabilities: Vec<String>,
+}
+
+/// A side input that lies in a result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SideImport {
+    /// `job:ID/PATH`, with the whole id.
+    pub url: String,
+    /// Whether it is decompressed.
+    pub inflate: bool,
+    /// As in an [`ImportQuery`].
+    pub capabilities: Vec<String>,
+}
+
 /// One version of one file that a notary can read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RemoteFile {
-    /// `s3://BUCKET/KEY`, or an archive's URL as the user gave it.
+    /// `s3://BUCKET/KEY`, `job:ID/PATH` with the whole id, or an archive's URL as the user gave it.
     pub url: String,
     /// Its size, if its server tells that.
     pub bytes: Option<u64>,
@@ -72,6 +101,8 @@ pub struct ImportTask {
     pub part_bytes: u64,
     /// How the parts of a file of unknown size grow: `one_in` and `bytes_max` of each [`Growth`](assay_program::Growth).
     pub growth: [(u64, u64); 2],
+    /// As in an [`ImportQuery`].
+    pub capabilities: Vec<String>,
 }
 
 /// What an [`ImportTask`] does.
@@ -112,6 +143,13 @@ pub enum Imported {
     Divisible,
     /// The last line of a listing that has succeeded.
     Listed(Measured),
+    /// The answer to a [`SideImport`].
+    Side {
+        /// The attachments that it is cut into.
+        pieces: Vec<PieceRef>,
+        /// Its checksum, before decompression.
+        sha256: Sha256,
+    },
     /// The last line of a failure. A task's cause is `invalid` only if a file is malformed, and `not-found` if a file's server
     /// answers, but keeps failing to send it.
     Failed(Problem),

@@ -1,6 +1,7 @@
 //! Imports from a bucket or an archive that misbehaves.
 
 mod replies;
+mod results;
 mod resuming;
 
 use std::{

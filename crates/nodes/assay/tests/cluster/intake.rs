@@ -16,7 +16,7 @@ use crate::{Reads, cluster};
 const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A counter of each notary.
-fn counters(cluster: &Cluster, name: &str) -> Vec<u64> {
+pub fn counters(cluster: &Cluster, name: &str) -> Vec<u64> {
     let notaries = cluster.roster().notaries.iter();
     notaries.map(|notary| Metrics::scrape(&notary.url).unwrap().get(name).unwrap() as u64).collect()
 }

@@ -1,6 +1,7 @@
 //! `assay pipeline`, and `--pipeline` for `assay job submit` and `assay reference`.
 
 use std::{
+    collections::BTreeMap,
     num::NonZero,
     path::{Path, PathBuf},
     thread,
@@ -8,7 +9,7 @@ use std::{
 
 use anyhow::bail;
 use assay_dataflow::{Capacity, Pipeline, ProofMethod, Risk, Stage};
-use assay_sandbox::{SampleSheet, Samples, Sandbox, SealFlaw, StageReport, UserPipeline};
+use assay_sandbox::{SampleSheet, Samples, Sandbox, SealFlaw, StageReport, StoredSide, UserPipeline};
 use bytesize::ByteSize;
 use indicatif::ProgressBar;
 use serde_json::json;
@@ -169,11 +170,14 @@ impl PipelineFile {
 }
 
 /// A job's files as the command line has them: by name, or in a sample sheet.
+#[derive(Default)]
 pub(super) struct GivenInput {
     pub names: Vec<PathBuf>,
-    sheet: Option<SampleSheet>,
+    pub sheet: Option<SampleSheet>,
+    /// The side inputs that lie in results, by their names in the pipeline file.
+    pub sides: BTreeMap<PathBuf, StoredSide>,
     /// The names of the files that its datasets were made of.
-    kept_names: Vec<String>,
+    pub kept_names: Vec<String>,
 }
 
 impl GivenInput {
@@ -210,17 +214,18 @@ impl SheetArgs {
         Ok(GivenInput {
             names: sheet.as_ref().map_or_else(|| files.into(), SampleSheet::files),
             sheet,
-            kept_names: Vec::new(),
+            ..GivenInput::default()
         })
     }
 }
 
 fn read(path: &Path, risk: Risk, given: &GivenInput, input: &InputSource) -> anyhow::Result<UserPipeline> {
     let names = given.all_names(input);
-    let user = UserPipeline::read_for(
+    let user = UserPipeline::read_with(
         path,
         risk,
         given.sheet.as_ref().map_or(Samples::Files(&names), Samples::Sheet),
+        given.sides.clone(),
     )?;
     match (user.has_input, names.is_empty()) {
         (true, true) => bail!(UsageError(format!("{} reads input; give it some files", path.display()))),

@@ -13,9 +13,10 @@ use super::{
     connect::GridArgs,
     dataset::RoomArgs,
     output::{Printer, bytes_bar, interruptible},
+    pipeline::GivenInput,
     submit::{KmerArgs, ReadArgs, RepeatArgs, parse_name},
 };
-use crate::{InputSource, JobRequest};
+use crate::JobRequest;
 
 /// A notary waits minutes for a bucket that does not answer, and the user should hear of it sooner.
 const SILENCE_MAX: Duration = Duration::from_secs(8);
@@ -77,8 +78,9 @@ impl Command {
                 output.print(&json!({ "id": id }), id.to_string())
             }
             Self::Add { id, source, files, read_args } => {
-                let (input, client, bar) =
-                    (InputSource::inspect(&files)?, grid.connect()?, bytes_bar("uploading"));
+                let input = GivenInput { names: files, ..GivenInput::default() }.inspect(grid, None).await?;
+                let client = grid.connect()?;
+                let bar = bytes_bar("uploading");
                 let adding = client.add_source((id, source), (&input, read_args.options()), catalog, &bar);
                 let added = interruptible(adding, "To resume, run the same command again.").await;
                 bar.finish_and_clear();

@@ -2,11 +2,7 @@
 
 mod samples;
 
-use std::{
-    num::NonZero,
-    path::{Path, PathBuf},
-    thread,
-};
+use std::{num::NonZero, path::PathBuf, thread};
 
 use anyhow::anyhow;
 use assay_api::{Acknowledged, Submission};
@@ -26,8 +22,8 @@ use super::{
     show,
 };
 use crate::{
-    Client, InputSource, JobPlanner, JobRequest, LocalFile, ReadOptions, TidewaterPlanner, UnfinishedUpload,
-    repeats, submit::is_outage,
+    Client, JobPlanner, JobRequest, LocalFile, ReadOptions, TidewaterPlanner, UnfinishedUpload, repeats,
+    submit::is_outage,
 };
 
 /// It is no doc comment, because rustdoc would take its table for code.
@@ -189,12 +185,8 @@ impl Submit {
         let (kmer_args, risk) = (self.kmer_planner()?, self.risk_args.risk()?);
         let mut files = files.to_vec();
         let datasets = dataset::take_from(&mut files, grid).await?;
-        let given = sheet.or_files(&files)?.with_datasets(&datasets);
-        let results = InputSource::names_a_result(&given.names).then(tempfile::tempdir).transpose()?;
-        let input = match &results {
-            Some(folder) => fetch_results(grid, &given.names, folder.path()).await?,
-            None => InputSource::inspect(&given.names)?,
-        };
+        let mut given = sheet.or_files(&files)?.with_datasets(&datasets);
+        let input = given.inspect(grid, self.pipeline.pipeline.as_deref()).await?;
         let user = self.pipeline.read(risk, &given, &input)?;
         let client = grid.connect()?;
         let inherited = Inherited::ask(&client, given.all_names(&input), user.as_ref()).await?;
@@ -277,12 +269,4 @@ async fn wait_for(client: &Client, id: JobId, output: Printer) -> anyhow::Result
         eprintln!("{}", show::headline(&status));
     }
     job::ensure_finalized(&status)
-}
-
-async fn fetch_results(grid: &GridArgs, names: &[PathBuf], folder: &Path) -> anyhow::Result<InputSource> {
-    let (client, bar) = (grid.connect()?, bytes_bar("fetching"));
-    let fetching = client.inspect_with_results(names, folder, grid.pin.grid_key()?, &bar);
-    let input = interruptible(fetching, "Nothing was submitted.").await;
-    bar.finish_and_clear();
-    input
 }

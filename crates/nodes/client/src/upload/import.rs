@@ -4,6 +4,7 @@
 //! its tasks again.
 
 mod plan;
+mod sides;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,9 +15,13 @@ use std::{
 
 use assay_api::{
     Cause, Problem,
-    notary::{IMPORT_SIZE_PATH, ImportTask, ImportWork, Imported, Measured, RemoteFile, import_path},
+    notary::{
+        IMPORT_SIZE_PATH, ImportQuery, ImportTask, ImportWork, Imported, Measured, RemoteFile, import_path,
+        in_result,
+    },
 };
 use assay_commitment::Hash;
+use assay_dataflow::JobId;
 use assay_program::{CutOptions, InputShare, InputSummary};
 use futures::{
     StreamExt, TryStreamExt,
@@ -90,7 +95,8 @@ impl Client {
     pub(crate) async fn measure(&self, urls: &[String]) -> Result<Measured, Error> {
         let warnings = &Warnings { progress: &ProgressBar::hidden(), shown: Mutex::default() };
         let ask = |notary: NotaryEndpoint| async move {
-            let mut lines = Lines::of(notary.request(Method::POST, IMPORT_SIZE_PATH).json(urls)).await?;
+            let query = ImportQuery { urls: urls.into(), capabilities: self.capabilities_for(urls).await? };
+            let mut lines = Lines::of(notary.request(Method::POST, IMPORT_SIZE_PATH).json(&query)).await?;
             loop {
                 if let Imported::Listed(measured) = lines.next(warnings).await? {
                     return Ok(measured);
@@ -98,6 +104,23 @@ impl Client {
             }
         };
         NotaryPool::new(self, Purpose::Measure, self.measure_capability().await?).run(ask).await
+    }
+
+    /// A fresh capability to download each result that these URLs name.
+    async fn capabilities_for(&self, urls: &[impl AsRef<str> + Sync]) -> Result<Vec<String>, RequestFailure> {
+        let jobs: BTreeSet<_> =
+            urls.iter().filter_map(|url| JobId::parse_whole(in_result(url.as_ref())?.0)).collect();
+        let mut capabilities = Vec::new();
+        for job in jobs {
+            match self.download_capability(job).await {
+                Ok(admission) => capabilities.push(admission.capability),
+                Err(Error::Refused(problem)) => {
+                    return Err(RequestFailure::Problem(Cause::Conflict.because(problem)));
+                }
+                Err(error) => return Err(RequestFailure::NoAnswer(error.to_string())),
+            }
+        }
+        Ok(capabilities)
     }
 }
 
@@ -172,6 +195,7 @@ impl Import<'_> {
             work,
             part_bytes: self.cutting.part_bytes as u64,
             growth: self.cutting.pipe_growth.map(|rule| (rule.one_in, rule.bytes_max)),
+            capabilities: Vec::new(),
         };
         let tries = Mutex::default();
         let try_at = |notary| async {
@@ -195,6 +219,9 @@ impl Import<'_> {
         task: &ImportTask,
         tries: &Mutex<Tries>,
     ) -> Result<Option<Outcome>, RequestFailure> {
+        let urls: Vec<_> = task.files.iter().map(|file| &file.url).collect();
+        let task =
+            &ImportTask { capabilities: self.uploader.client.capabilities_for(&urls).await?, ..task.clone() };
         let mut lines =
             Lines::of(notary.request(Method::POST, &import_path(self.uploader.job)).json(task)).await?;
         loop {

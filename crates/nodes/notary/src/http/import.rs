@@ -1,4 +1,4 @@
-//! Input that lies in a bucket or on a web archive. The notaries read and cut it, so terabytes need not pass through a laptop.
+//! Input that lies in a bucket, on a web archive or in an earlier result. The notaries read and cut it, so terabytes need not pass through a laptop.
 //!
 //! A client has the files listed (`listing`), and then asks for small tasks (`task`), each of which is recorded in the store when
 //! it is done (`records`). A task lives only as long as its request. It sees no byte that may be of another version of its file
@@ -14,13 +14,18 @@ mod listing;
 mod patience;
 mod pattern;
 mod records;
+mod results;
+pub mod side;
 mod source;
 mod spool;
 mod task;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use assay_api::{Cause, Problem, notary::Imported};
+use assay_api::{
+    Cause, Problem,
+    notary::{ImportQuery, Imported},
+};
 use axum::{
     body::Body,
     extract::State,
@@ -37,6 +42,7 @@ use tokio::{
 pub use self::source::ImportOrigins;
 use self::{
     lanes::Lanes,
+    results::Results,
     spool::Spool,
     task::{RefusedParts, Task},
 };
@@ -75,11 +81,12 @@ pub async fn size(
     Measuring(submitter): Measuring,
     body: Body,
 ) -> Result<Response, Problem> {
-    let lane = api.imports.lanes.take(submitter, None).await;
-    let urls: Vec<String> = read_request(body).await?;
+    let lane = api.imports.lanes.take(submitter.clone(), None).await;
+    let ImportQuery { urls, capabilities } = read_request(body).await?;
+    let results = Results::allowed_by(&api, &submitter, &capabilities).await?;
     Ok(respond(|updates| async move {
         let _lane = lane;
-        listing::list(&api.imports.origins, &urls, &updates).await.map(Imported::Listed)
+        listing::list(&api.imports.origins, &results, &urls, &updates).await.map(Imported::Listed)
     }))
 }
 
@@ -88,8 +95,8 @@ pub async fn start(
     Uploading { job, submitter }: Uploading,
     body: Body,
 ) -> Result<Response, Problem> {
-    let lane = api.imports.lanes.take(submitter, Some(job)).await;
-    let task = Task::new(api, job, read_request(body).await?).await?;
+    let lane = api.imports.lanes.take(submitter.clone(), Some(job)).await;
+    let task = Task::new(api, job, &submitter, read_request(body).await?).await?;
     Ok(respond(|updates| task.run(lane, updates)))
 }
 

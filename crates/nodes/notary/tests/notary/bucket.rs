@@ -13,7 +13,9 @@ use std::{
 
 use assay_api::{
     Cause, Problem,
-    notary::{IMPORT_SIZE_PATH, ImportTask, ImportWork, Imported, RemoteFile, bearer, import_path},
+    notary::{
+        IMPORT_SIZE_PATH, ImportQuery, ImportTask, ImportWork, Imported, RemoteFile, bearer, import_path,
+    },
 };
 use assay_protocol::{Access, ClientCapability, StorageState, ToRunner};
 use assay_store::Bucket;
@@ -101,14 +103,14 @@ async fn request_for(grid: &Grid, url: &str, part_bytes: u64) -> ImportTask {
     let measuring = grid
         .bare_request(0, Method::POST, IMPORT_SIZE_PATH)
         .bearer_auth(bearer(&capability))
-        .json(&[url])
+        .json(&ImportQuery { urls: vec![url.into()], capabilities: Vec::new() })
         .send();
     let files = match updates(measuring.await.unwrap()).await.pop() {
         Some(Imported::Listed(measured)) => measured.files,
         _ => vec![RemoteFile { url: url.into(), bytes: Some(1), version: Default::default() }],
     };
     let work = ImportWork::Whole { checksums: false, may_divide: false };
-    ImportTask { files, work, part_bytes, growth: [(1, 0); 2] }
+    ImportTask { files, work, part_bytes, growth: [(1, 0); 2], capabilities: Vec::new() }
 }
 
 async fn import(grid: &Grid, url: &str) -> Response {
@@ -216,6 +218,33 @@ async fn one_submitter_cannot_take_every_import_slot() {
     for _ in 0..2 {
         let honest = start("honest", 1 << 20).await.error_for_status().expect("the notary is monopolised");
         assert!(matches!(updates(honest).await.pop(), Some(Imported::Done { .. })));
+    }
+}
+
+#[tokio::test]
+async fn a_result_is_imported_only_with_the_submitters_own_capability_to_download_it() {
+    let mut grid = Grid::plan(1).await;
+    grid.start_notary(0).await.unwrap();
+    let task = request_for(&grid, &format!("job:{}/file", grid.job), 1000).await;
+    let own = grid.capability(Access::Download);
+    let forged = assay_commitment::SecretKey::from_bytes([9; 32]).sign(own.clone());
+    for (capability, cause) in [
+        (None, Cause::Forbidden),
+        (Some(grid.key.sign(grid.capability(Access::Upload))), Cause::Forbidden),
+        (Some(grid.key.sign(ClientCapability { submitter: "eve".into(), ..own.clone() })), Cause::Forbidden),
+        (
+            Some(grid.key.sign(ClientCapability { job: assay_dataflow::JobId(77), ..own.clone() })),
+            Cause::Forbidden,
+        ),
+        (Some(grid.key.sign(ClientCapability { expires: 1, ..own.clone() })), Cause::Unauthorized),
+        (Some(forged), Cause::Unauthorized),
+        // It is let in, and finds that the job has no result yet.
+        (Some(grid.key.sign(own)), Cause::Conflict),
+    ] {
+        let task = ImportTask { capabilities: capability.iter().map(bearer).collect(), ..task.clone() };
+        let request = grid.request(0, Method::POST, &import_path(grid.job), Access::Upload).json(&task);
+        let problem: Problem = request.send().await.unwrap().json().await.unwrap();
+        assert_eq!(problem.cause, cause, "{problem}");
     }
 }
 

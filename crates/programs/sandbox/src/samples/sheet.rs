@@ -1,5 +1,7 @@
 //! Which files are which sample: from a sample sheet, or else from the files' names.
 
+mod folders;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,

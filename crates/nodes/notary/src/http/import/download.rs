@@ -205,6 +205,9 @@ impl Download {
 
     async fn open(&self, range: Option<Range<u64>>) -> Result<Reply, SourceFailure> {
         let reply = self.source().open(range).await?;
+        if !self.source().is_downloaded() {
+            return Ok(reply);
+        }
         self.shared.lacks_ranges.fetch_or(reply.range.is_none(), Relaxed);
         Ok(Reply { chunks: self.shared.notary.store.link.down.pace(reply.chunks), ..reply })
     }

@@ -1,11 +1,11 @@
 //! Finding the files that URLs stand for, with their sizes and versions. A command does this once, so what is added to a
 //! folder later is no part of its import.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use assay_api::{
     Cause, Problem, Submission,
-    notary::{FileVersion, Measured, RemoteFile},
+    notary::{FileVersion, Measured, RESULT_SCHEME, RemoteFile},
     signed_url::without_signature,
 };
 use assay_commitment::Hash;
@@ -16,6 +16,7 @@ use reqwest::Url;
 use super::{
     Updates, bucket,
     patience::Patience,
+    results::{Results, StoredFile},
     source::{BUCKET_SCHEME, ImportOrigins, SourceFailure},
 };
 use crate::http::invalid;
@@ -27,8 +28,13 @@ pub const LOOKUPS_AT_ONCE: usize = 4;
 /// One failed look-up among thousands must not make all begin again, yet a wrong address should be reported soon.
 const LOOKUP_PATIENCE: Duration = Duration::from_secs(2);
 
-pub async fn list(origins: &ImportOrigins, urls: &[String], updates: &Updates) -> Result<Measured, Problem> {
-    let lookups: Vec<_> = urls.iter().map(|url| find(origins, url, updates)).collect();
+pub async fn list(
+    origins: &ImportOrigins,
+    results: &Arc<Results>,
+    urls: &[String],
+    updates: &Updates,
+) -> Result<Measured, Problem> {
+    let lookups: Vec<_> = urls.iter().map(|url| find(origins, results, url, updates)).collect();
     let mut found = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE);
     let mut files = Vec::new();
     while let Some(more) = found.try_next().await? {
@@ -50,7 +56,15 @@ pub async fn list(origins: &ImportOrigins, urls: &[String], updates: &Updates) -
     })
 }
 
-async fn find(origins: &ImportOrigins, url: &str, updates: &Updates) -> Result<Vec<RemoteFile>, Problem> {
+async fn find(
+    origins: &ImportOrigins,
+    results: &Arc<Results>,
+    url: &str,
+    updates: &Updates,
+) -> Result<Vec<RemoteFile>, Problem> {
+    if url.starts_with(RESULT_SCHEME) {
+        return Ok(results.find(url).await?.iter().map(StoredFile::listed).collect());
+    }
     let explain = |cause: Cause, why: String| cause.because(format!("{}: {why}", shown_name(url)));
     if let Some(path) = url.strip_prefix(BUCKET_SCHEME) {
         let (bucket, name, key) = origins.bucket(path).map_err(|why| explain(Cause::Invalid, why))?;

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use super::{
     archive::{ArchivedFile, Archives},
     bucket::BucketObject,
+    results::StoredFile,
 };
 use crate::Config;
 
@@ -33,6 +34,7 @@ pub struct Source {
 enum Place {
     Archive(ArchivedFile),
     Bucket(BucketObject),
+    Result(StoredFile),
 }
 
 /// A reply that names the right version. A server may send more or less than it was asked for.
@@ -108,11 +110,21 @@ impl ImportOrigins {
 }
 
 impl Source {
+    pub fn of_result(file: StoredFile) -> Self {
+        Self { listed: file.listed(), place: Place::Result(file) }
+    }
+
+    /// Whether it comes from outside the grid, so that reading it again has a cost.
+    pub fn is_downloaded(&self) -> bool {
+        !matches!(self.place, Place::Result(_))
+    }
+
     /// Asks for a range, or else for the whole file.
     pub async fn open(&self, range: Option<Range<u64>>) -> Result<Reply, SourceFailure> {
         match &self.place {
             Place::Archive(file) => file.open(&self.listed, range).await,
             Place::Bucket(object) => object.open(&self.listed, range).await,
+            Place::Result(file) => file.open(range).await,
         }
     }
 
@@ -120,6 +132,7 @@ impl Source {
     pub async fn is_still_listed(&self) -> bool {
         match &self.place {
             Place::Archive(file) => file.is_said_to_be(&self.listed).await,
+            Place::Result(_) => true,
             Place::Bucket(object) => object.is_said_to_be(&self.listed).await,
         }
     }

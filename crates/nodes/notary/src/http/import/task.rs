@@ -9,7 +9,7 @@ use std::{
 
 use assay_api::{
     Cause, Problem,
-    notary::{ImportTask, ImportWork, Imported, PART_BYTES_MAX},
+    notary::{ImportTask, ImportWork, Imported, PART_BYTES_MAX, RESULT_SCHEME},
     signed_url::{is_signed, without_signature},
 };
 use assay_commitment::{Hash, Piece, PieceRef, Signed};
@@ -24,6 +24,7 @@ use super::{
     download::Downloads,
     lanes::Lane,
     records::{self, TaskOutput, TaskRecord},
+    results::Results,
     source::{Source, SourceFailure},
 };
 use crate::{
@@ -65,10 +66,16 @@ pub struct Task {
 }
 
 impl Task {
-    pub async fn new(api: Arc<NotaryApi>, job: JobId, task: ImportTask) -> Result<Self, Problem> {
+    pub async fn new(
+        api: Arc<NotaryApi>,
+        job: JobId,
+        submitter: &str,
+        task: ImportTask,
+    ) -> Result<Self, Problem> {
         let cutting = cutting(&task)?;
         let upload = api.notary.open_upload(job).await?;
-        let ImportTask { files, work, part_bytes, growth } = task;
+        let ImportTask { files, work, part_bytes, growth, capabilities } = task;
+        let results = Results::allowed_by(&api, submitter, &capabilities).await?;
         let unsigned: Vec<_> =
             files.iter().map(|it| (without_signature(&it.url), it.bytes, &it.version)).collect();
         // Another release may cut the same files otherwise, and its shares would not fit together with ours.
@@ -77,6 +84,13 @@ impl Task {
         let mut sources = Vec::new();
         for file in files {
             let name = shown_name(&file.url);
+            if file.url.starts_with(RESULT_SCHEME) {
+                let stored = results.find(&file.url).await?.pop().filter(|stored| stored.listed() == file);
+                sources.push(Source::of_result(
+                    stored.ok_or_else(|| invalid(format!("{name} is not as it was listed")))?,
+                ));
+                continue;
+            }
             sources.push(
                 api.imports
                     .origins
@@ -323,7 +337,7 @@ async fn source_problem(source: &Source, failure: &SourceFailure) -> Problem {
     cause.because(format!("{}: {failure}{advice}", shown_name(url)))
 }
 
-fn cut_problem(error: CutError) -> Problem {
+pub fn cut_problem(error: CutError) -> Problem {
     let cause = if matches!(error, CutError::Malformed { .. }) { Cause::Invalid } else { Cause::Unavailable };
     cause.because(error)
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use tokio::time::Instant;
 
-use super::{Download, Reply, SourceFailure, stopped};
+use super::{Download, Reply, SourceFailure, TaskSpool, stopped};
 
 /// A block should take long beside a round trip, and be a small loss. So its size follows the rate of the last.
 const BLOCK_TIME: Duration = Duration::from_secs(4);
@@ -60,8 +60,12 @@ impl Download {
         start..self.due.end.min(start.saturating_add(bytes))
     }
 
+    fn spool(&self) -> Option<TaskSpool> {
+        self.shared.spool.clone().filter(|_| self.source().is_downloaded())
+    }
+
     async fn replay_spool(&mut self) -> Result<(), SourceFailure> {
-        let Some(spool) = self.shared.spool.clone() else { return Ok(()) };
+        let Some(spool) = self.spool() else { return Ok(()) };
         while !self.due.is_empty()
             && let Some(mut block) = spool.load(self.file, self.due.start).await
         {
@@ -126,8 +130,7 @@ impl Download {
     }
 
     async fn keep_and_give(&mut self, block: Bytes) -> Result<(), SourceFailure> {
-        let spool = self.shared.spool.clone();
-        match spool {
+        match self.spool() {
             _ if block.is_empty() => Ok(()),
             Some(spool) => {
                 let keeping = spool.keep(self.file, self.due.start, block.clone());
