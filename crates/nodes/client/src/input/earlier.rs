@@ -11,7 +11,7 @@ use std::{
     sync::Mutex,
 };
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use assay_api::notary::{RESULT_SCHEME, file_path, in_result};
 use assay_commitment::{NodeId, PieceRef};
 use assay_dataflow::{JobId, Listing};

@@ -7,7 +7,6 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     sync::{Arc, Mutex},
-    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, ensure};
@@ -16,24 +15,21 @@ use assay_api::{
     signed_url::is_signed,
 };
 use assay_liveness::LEASE;
+use assay_web_client::{Pause, Traffic};
 use futures::{StreamExt, TryStreamExt};
 use reqwest::{Client, Method, Response, StatusCode, Url, Version, header, redirect};
-use tokio::time::Instant;
 
 use super::source::{Reply, SourceFailure};
 
-const USER_AGENT: &str = concat!("assay/", env!("CARGO_PKG_VERSION"));
 /// As many as browsers follow.
 const REDIRECTS_MAX: usize = 20;
-/// A server that asks for more is asked again after this, in case it has erred.
-const RETRY_AFTER_MAX: Duration = Duration::from_secs(24 * 3600);
 
 /// The base URLs that may be read, and a client that goes nowhere else.
 pub struct Archives {
     bases: Arc<[Url]>,
     client: Client,
     /// Until when each site has asked to be left alone. That holds for all imports, since it limits our address.
-    closed_until: Mutex<BTreeMap<String, Instant>>,
+    pauses: Mutex<BTreeMap<String, Arc<Pause>>>,
 }
 
 /// The address of a file on an archive that may be read.
@@ -61,8 +57,7 @@ impl Archives {
             }
         });
         // `Referer` would give a URL's secret to the server that it redirects to.
-        let mut client = Client::builder()
-            .user_agent(USER_AGENT)
+        let mut client = assay_web_client::builder(Traffic::Private)
             .redirect(redirects)
             .referer(false)
             .connect_timeout(LEASE)
@@ -74,7 +69,7 @@ impl Archives {
         Ok(Self {
             client: client.build().context("cannot set up a client for the archives")?,
             bases,
-            closed_until: Mutex::default(),
+            pauses: Mutex::default(),
         })
     }
 
@@ -127,9 +122,12 @@ impl ArchivedFile {
 
     async fn send(&self, method: Method, range: Option<Range<u64>>) -> Result<Response, SourceFailure> {
         let site = self.url.origin().ascii_serialization();
-        let until = self.archives.closed_until.lock().unwrap().get(&site).copied();
-        if until.is_some_and(|until| until > Instant::now()) {
-            return Err(SourceFailure::Busy { why: "the server has asked us to wait".into(), until });
+        let pause = self.archives.pauses.lock().unwrap().entry(site).or_default().clone();
+        if !pause.left().is_zero() {
+            return Err(SourceFailure::Busy {
+                why: "the server has asked us to wait".into(),
+                pause: pause.left(),
+            });
         }
         let mut request = self.archives.client.request(method, self.url.clone());
         if let Some(Range { start, end }) = range {
@@ -141,17 +139,10 @@ impl ArchivedFile {
             return check_encoding(&response).map(|()| response);
         }
         let why = format!("the server answers {status}");
-        let until = retry_after(&response).map(|wait| Instant::now() + wait.min(RETRY_AFTER_MAX));
-        if let Some(until) = until {
-            let mut sites = self.archives.closed_until.lock().unwrap();
-            let closed_until = sites.entry(site).or_insert(until);
-            *closed_until = until.max(*closed_until);
-        }
+        let is_busy = pause.heed(status, response.headers())
+            || [StatusCode::TOO_MANY_REQUESTS, StatusCode::SERVICE_UNAVAILABLE].contains(&status);
         Err(match status {
-            _ if until.is_some() => SourceFailure::Busy { why, until },
-            StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
-                SourceFailure::Busy { why, until }
-            }
+            _ if is_busy => SourceFailure::Busy { why, pause: pause.left() },
             _ if is_denial(status, self.url.as_str()) => SourceFailure::Denied(why),
             StatusCode::NOT_FOUND | StatusCode::GONE => SourceFailure::Absent(why),
             _ if status.is_redirection() => {
@@ -197,16 +188,6 @@ fn sent_range(response: &Response) -> Option<Range<u64>> {
     let (_unit, range) = text_of(response, header::CONTENT_RANGE).split_once(' ')?;
     let (first, last) = range.split_once('/')?.0.split_once('-')?;
     Some(first.parse().ok()?..last.parse::<u64>().ok()?.checked_add(1)?)
-}
-
-/// A date is counted from the server's own, since its clock may differ from ours.
-fn retry_after(response: &Response) -> Option<Duration> {
-    if let Ok(seconds) = text_of(response, header::RETRY_AFTER).parse() {
-        return Some(Duration::from_secs(seconds));
-    }
-    let date = |name| httpdate::parse_http_date(text_of(response, name)).ok();
-    let now = date(header::DATE).unwrap_or_else(SystemTime::now);
-    Some(date(header::RETRY_AFTER)?.duration_since(now).unwrap_or_default())
 }
 
 fn no_answer(error: reqwest::Error) -> SourceFailure {

@@ -37,9 +37,9 @@ impl Patience {
         let mut due = now + backoff(self.failures).min(PAUSE_MAX).mul_f64(rand::random_range(0.5..1.0));
         self.failures += 1;
         match failure {
-            SourceFailure::Busy { why, until } => {
+            SourceFailure::Busy { why, pause } => {
                 self.failing_since = None;
-                due = due.max(until.unwrap_or(now));
+                due = due.max(now + pause);
                 let told_at = *self.busy_since.get_or_insert(now) + SILENT_WAIT_MAX;
                 if due > told_at {
                     let site = shown_name(url).split_inclusive('/').take(3).collect::<String>();

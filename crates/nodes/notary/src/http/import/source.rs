@@ -1,12 +1,11 @@
 //! The places that input may be imported from, behind one interface.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use assay_api::notary::RemoteFile;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use object_store::{ObjectStore, path::Path};
-use tokio::time::Instant;
 
 use super::{
     archive::{ArchivedFile, Archives},
@@ -52,9 +51,9 @@ pub enum SourceFailure {
     /// The same request may succeed in a moment.
     #[error("{0}")]
     Passing(String),
-    /// The server has told us to come back later, and perhaps when.
+    /// The server has told us to come back later, and after no less than `pause`.
     #[error("{why}")]
-    Busy { why: String, until: Option<Instant> },
+    Busy { why: String, pause: Duration },
     /// The file is not there. An archive also says that while it is being maintained.
     #[error("{0}")]
     Absent(String),
