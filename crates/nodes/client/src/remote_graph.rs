@@ -24,7 +24,7 @@ use crate::{
 
 /// A proof ends with the bucket that takes it past 16 MB, so only a server that never stops sends this much.
 const REPLY_BYTES_MAX: usize = 1 << 30;
-/// A coordinator may wait this long for notaries that have frozen, before it asks one that works.
+/// A stranger's look-up waits for those of other addresses, and perhaps for a notary that has frozen.
 const PUBLIC_SILENCE_MAX: Duration = LEASE.saturating_mul(3);
 
 /// A k-mer result on a grid, whose receipt has been checked.

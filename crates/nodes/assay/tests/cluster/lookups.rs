@@ -97,6 +97,8 @@ fn a_gene_has_the_same_counts_in_a_folder_in_a_job_at_a_url_and_on_the_page() {
 
     // One of them is the notary that has the index.
     for notary in study.cluster.names(Role::Notary) {
+        study.cluster.pause(&notary).unwrap();
+        assert_eq!(browser(&study.page, &script), shown);
         study.cluster.kill(&notary);
         for result in [study.folder.to_str().unwrap(), "job:estuary", &study.page] {
             let query = || study.cluster.command(["result", "query", result]);

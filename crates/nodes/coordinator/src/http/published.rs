@@ -26,7 +26,7 @@ use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::{JobId, Listing};
 use assay_https::{Client, ClientOptions};
 use assay_ledger::Ledger;
-use assay_limits::RateLimiter;
+use assay_limits::{RateLimiter, failover::Hedged};
 use assay_liveness::LEASE;
 use assay_protocol::{Access, Peer};
 use assay_website::ResultContents;
@@ -52,6 +52,8 @@ use crate::shared::Shared;
 
 /// For all strangers at one coordinator together: 50 Mbit/s. Five coordinators take 2.5% of a 10 Gbit/s link.
 const BYTES_PER_SECOND: u64 = 6_250_000;
+/// So a notary that has frozen delays a look-up by 6 s, which is longer than one takes and shorter than the page waits.
+const HEDGES_PER_TIMEOUT: u32 = 5;
 /// Notaries share their downloads between tokens, and count all strangers as one of this name.
 const STRANGERS: &str = "(the public)";
 
@@ -193,8 +195,7 @@ impl PublishedResults {
         let capability = admission(&self.shared, job, Access::Download, STRANGERS.into())?.capability;
         let view = self.shared.view();
         notaries.sort_by_key(|notary| !view.notaries.contains(&notary.id));
-        let mut last_failure = String::new();
-        for notary in notaries {
+        let send = |notary| {
             let request = Request::builder()
                 .method(if json.is_some() { Method::POST } else { Method::GET })
                 .uri(format!("{FOR_COORDINATORS_PATH}{path}"))
@@ -202,7 +203,13 @@ impl PublishedResults {
                 .header(CONTENT_TYPE, "application/json")
                 .body(json.clone().unwrap_or_default().into())
                 .expect("our paths and capabilities are valid");
-            last_failure = match timeout(patience, self.notaries.send(notary, request)).await {
+            async move { timeout(patience, self.notaries.send(notary, request)).await }
+        };
+        let requests: Vec<_> = notaries.into_iter().map(send).collect();
+        let mut hedged = Hedged::start(requests.into_iter(), 1, patience / HEDGES_PER_TIMEOUT);
+        let mut last_failure = String::new();
+        while let Some(outcome) = hedged.next().await {
+            last_failure = match outcome {
                 Ok(Ok(response)) => return Ok(response.into_body()),
                 Ok(Err(why)) => match for_the_stranger(&why) {
                     Some(problem) => return Err(problem),
@@ -210,6 +217,7 @@ impl PublishedResults {
                 },
                 Err(silence) => silence.to_string(),
             };
+            hedged.start_next();
         }
         Err(unreadable(last_failure))
     }
