@@ -94,6 +94,8 @@ impl Notary {
     }
 
     async fn index_shard(&self, job: JobId, name: PieceRef) -> Result<ShardIndex, Error> {
+        // Each holds a blocking thread while it waits for the store, which needs such threads too.
+        let _permit = self.fetches.acquire().await;
         let reading = self.store.read(Kind::Result.key(job, name.hash), name.bytes);
         let chunks = reading.await.map_err(|error| self.lost_or(error))?.chunks;
         let mut shard = SyncIoBridge::new(StreamReader::new(chunks.map_err(io::Error::other)));
