@@ -266,6 +266,8 @@ A limit was also often written into the documents where a few lines would have m
 | [public-certificates](public-certificates.md) | With public certificates, no rotation or drain could be finished |
 | [python-forgets-pinned-key](python-forgets-pinned-key.md) | Python's `verify` accepted a stranger's receipt although a key was pinned |
 | [python-query-misaligned](python-query-misaligned.md) | Python's `query` gave counts to the wrong k-mers after an empty entry |
+| [n-ends-query](n-ends-query.md) | One `N` ended a whole query |
+| [samples-demands-files](samples-demands-files.md) | `job submit --samples` demanded the files that it replaces |
 | [python-wait-hangs](python-wait-hangs.md) | Python's `wait` never returned if connecting took over 2 s |
 | [quota-fails-small-pipeline](quota-fails-small-pipeline.md) | A small pipeline was failed for another job's result |
 | [quota-set-loses-a-limit](quota-set-loses-a-limit.md) | Of two `quota set` commands at once, one was confirmed and lost |
