@@ -16,7 +16,10 @@ use serde::{Deserialize, Serialize};
 
 use self::local::FileVersion;
 pub use self::{local::FileIdentity, name::shown_name, saved_text::read_saved_text};
-use crate::{Sha256, text::decode::has_large_window};
+use crate::{
+    Sha256,
+    text::decode::{Compression, MAGIC_BYTES_MAX},
+};
 
 type Open = dyn Fn(Range<u64>) -> io::Result<Box<dyn Read + Send>> + Send + Sync;
 
@@ -147,8 +150,11 @@ impl InputFile {
     pub fn needs_large_decoder(&self) -> bool {
         let mut head = Vec::new();
         self.bytes().is_some()
-            && self.open_range(0..4).and_then(|raw| raw.take(4).read_to_end(&mut head)).is_ok()
-            && has_large_window(&head)
+            && self
+                .open_range(0..MAGIC_BYTES_MAX)
+                .and_then(|raw| raw.take(MAGIC_BYTES_MAX).read_to_end(&mut head))
+                .is_ok()
+            && Compression::of(&head).is_some_and(Compression::has_large_window)
     }
 
     pub(crate) fn open_range(&self, range: Range<u64>) -> io::Result<Box<dyn Read + Send>> {

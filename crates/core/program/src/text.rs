@@ -113,13 +113,20 @@ impl<R: Records> Parser<'_, R> {
             (b"\xfe\xff", UTF_16),
             (b"@HD\tVN:", "is SAM; read it as <(samtools fastq FILE)"),
             (b"@SQ\tSN:", "is SAM; read it as <(samtools fastq FILE)"),
-            (b"\x1f\x8b\x08", "is compressed twice, as a .bam.gz is; read it as <(gzip -dc FILE)"),
+            (b"\x5d\0\0", "is compressed with LZMA; read it as <(xz -dc FILE)"),
         ];
         if !self.contents.is_first() || self.peek()?.is_none() {
             return Ok(());
         }
         let head = self.contents.text.fill_buf().expect("peeking filled the buffer");
-        match LOOKALIKES.iter().find(|(magic, _)| head.starts_with(magic)) {
+        let lookalike = LOOKALIKES.iter().find(|(magic, _)| head.starts_with(magic));
+        let inner = decode::Compression::of(head);
+        if let (Some(outer), Some(_)) = (self.contents.compression(), inner) {
+            let advice =
+                format!("is compressed twice, as a .bam.gz is; read it as <({} -dc FILE)", outer.name());
+            return Err(self.malformed(1, &advice));
+        }
+        match lookalike {
             Some((_, advice)) => Err(self.malformed(1, advice)),
             None => Ok(()),
         }

@@ -170,6 +170,10 @@ impl Good {
             return left.ends_with(b"\n");
         }
         let is_records = |count| writes[..count].concat().trim_ascii_end() == left.trim_ascii_end();
+        // These blocks are far from full, as the last one is that bcl2fastq2 writes.
+        if (self.packing, self.format) == (Packing::Bgzip, Format::Fastq) {
+            return (1..=writes.len()).any(|count| writes[..count].concat() == left);
+        }
         self.packing == Packing::Plain && (1..=writes.len()).any(is_records)
     }
 }

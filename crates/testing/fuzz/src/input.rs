@@ -3,7 +3,7 @@
 use std::io::{self, Cursor, Read, Write};
 
 use assay_program::{CutError, CutOptions, InputFile, Tally, collect_parts, text::InputContents};
-use flate2::{Compression, read::MultiGzDecoder, write::GzEncoder};
+use flate2::{Compression, bufread::GzDecoder, write::GzEncoder};
 
 use crate::{FuzzTarget, kmers::JOBS};
 
@@ -24,7 +24,10 @@ fn run(bytes: &[u8]) -> bool {
     }
     if matches!(read, Ok(Ok(_))) && bytes.starts_with(&[0x1f, 0x8b]) {
         let mut expected = Vec::new();
-        MultiGzDecoder::new(bytes).read_to_end(&mut expected).expect("we accept damaged gzip data");
+        let mut rest = bytes;
+        while rest.iter().any(|&byte| byte != 0) {
+            GzDecoder::new(&mut rest).read_to_end(&mut expected).expect("we accept damaged gzip data");
+        }
         assert!(text == expected || expected.starts_with(b"BAM\x01"), "the two gzip decoders differ");
     }
     let owned = bytes.to_vec();

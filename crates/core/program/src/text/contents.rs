@@ -11,14 +11,13 @@ use std::{
 use sha2::Digest;
 
 use super::{
-    decode::{Damaged, End, Text, decode, decode_file, has_large_window, is_compressed, verbatim},
+    decode::{Compression, Damaged, End, MAGIC_BYTES_MAX, Text, decode, decode_file, verbatim},
     decoder_slots::{DecoderSlot, DecoderSlots},
     read_ahead::ReadAhead,
     split::{Position, Windows},
 };
 use crate::{CutError, InputFile, InputSummary, Sha256};
 
-const HEAD_BYTES: u64 = 4;
 const DRY_PIPE: &str = "the pipe brought no reads, or anything else: has its writer failed? If there should be none, give an empty file";
 
 /// An open input file, whose contents are read after decompression.
@@ -159,12 +158,17 @@ impl<'a> InputContents<'a> {
     /// Call it if the text ends within `line`. A file may, but a pipe does so when its writer has died. A compressed
     /// stream that was decoded to its end has not been cut.
     pub fn accept_unended_line(&self, line: u64) -> Result<(), CutError> {
-        if self.file.has_writer && !is_compressed(&self.raw.head.lock().unwrap()) {
+        if self.file.has_writer && self.compression().is_none() {
             let cause = "the pipe broke off within this line. If its data is whole, end it with a line end, as \
                          `(COMMAND && echo)` does";
             return Err(self.file.malformed(format!("line {line}"), cause));
         }
         Ok(())
+    }
+
+    /// The file's compression, once some of its text has been read.
+    pub(super) fn compression(&self) -> Option<Compression> {
+        Compression::of(&self.raw.head.lock().unwrap())
     }
 
     pub(super) fn note_lines(&self, count: u64) {
@@ -192,7 +196,7 @@ impl<'a> InputContents<'a> {
 #[derive(Default)]
 struct RawTotals {
     bytes: AtomicU64,
-    /// The first [`HEAD_BYTES`] of them.
+    /// The first [`MAGIC_BYTES_MAX`] of them.
     head: Mutex<Vec<u8>>,
     sha256: OnceLock<Sha256>,
 }
@@ -236,13 +240,15 @@ impl Read for CountingReader {
         }
         self.due = self.due.saturating_sub(bytes as u64);
         let before = self.total.bytes.fetch_add(bytes as u64, Relaxed);
-        if before < HEAD_BYTES {
+        if before < MAGIC_BYTES_MAX {
             if self.has_writer && (before, bytes) == (0, 0) && !into.is_empty() {
                 return Err(Damaged(DRY_PIPE.into()).into());
             }
             let mut head = self.total.head.lock().unwrap();
-            head.extend(&into[..bytes.min((HEAD_BYTES - before) as usize)]);
-            if let Some(slots) = self.slots.take_if(|_| has_large_window(&head)) {
+            head.extend(&into[..bytes.min((MAGIC_BYTES_MAX - before) as usize)]);
+            if let Some(slots) =
+                self.slots.take_if(|_| Compression::of(&head).is_some_and(Compression::has_large_window))
+            {
                 self._slot = Some(slots.take());
             }
         }
