@@ -132,6 +132,7 @@ A limit was also often written into the documents where a few lines would have m
 | [half-written-folder](half-written-folder.md) | A command that ran out of room had half changed the grid, and could not be run again |
 | [header-written-twice](header-written-twice.md) | A command that appends to an output wrote its header twice |
 | [histories-look-alike](histories-look-alike.md) | A coordinator could take another history for its own in silence |
+| [huge-input-parts-refused](huge-input-parts-refused.md) | 20 TB of gzip was cut into parts that no notary takes |
 | [hung-leader-grows-log](hung-leader-grows-log.md) | A leader whose disk hung grew its log without bound |
 | [hung-notary-costs-outputs](hung-notary-costs-outputs.md) | Beside a notary whose disk hung, honest workers' outputs were made again without need |
 | [import-bucket-stops-notaries](import-bucket-stops-notaries.md) | No notary started while a bucket for imports was down |

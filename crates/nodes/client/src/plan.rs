@@ -98,14 +98,7 @@ impl JobPlanner for TidewaterPlanner {
     }
 
     fn cutting(&self, draft: &Pipeline, input: &[InputSample]) -> CutOptions {
-        let part_bytes = plan::part_bytes(draft, bases(input));
-        match pipes(input) {
-            0 => CutOptions::new(part_bytes),
-            pipes => CutOptions {
-                pipe_growth: plan::pipe_growth(draft, pipes),
-                ..CutOptions::new(part_bytes.max(plan::PIPE_PART_BYTES_MIN))
-            },
-        }
+        plan::cutting(draft, bases(input), pipes(input), 1)
     }
 
     fn arrange(&self, parts: Vec<PieceRef>) -> Vec<PieceRef> {

@@ -10,21 +10,19 @@ use assay_api::{AnnouncedSource, Cause, Closing, NewUpload, UploadRoom, UploadSo
 use assay_commitment::Hash;
 use assay_dataflow::{JobId, Pipeline};
 use assay_program::{Catalog, InputSummary};
-use assay_tidewater::Params;
+use assay_tidewater::{Params, plan};
 use indicatif::ProgressBar;
 
 use crate::{
     Client, Error, InputSource, JobPlanner, RoomOptions, TidewaterPlanner,
     door::when_admitted,
-    plan::InputSample,
+    plan::{InputSample, bases, pipes},
     submit::ReadOptions,
     upload::{EarlyWork, Uploader},
 };
 
 /// How the planner is told that the input's size is not known.
 const UNKNOWN_SIZE: &[InputSample] = &[(None, Vec::new())];
-/// Sources may be of very different sizes, so their parts are this much finer than mappers, and are then dealt out evenly.
-const PARTS_PER_MAPPER: usize = 4;
 
 impl Client {
     /// Opens an upload that has this many sources. The same key finds the same upload.
@@ -64,9 +62,8 @@ impl Client {
         ensure!((index as usize) < sources.len(), "upload {id} has the sources 0 to {}", sources.len() - 1);
         let input = self.measured(input, options, progress).await?;
         self.announce_source(id, &AnnouncedSource { index, list: input.file_list()? }).await?;
-        // The other sources are taken to be like this one.
-        let alike = std::iter::repeat_n(input.samples(), sources.len().div_ceil(PARTS_PER_MAPPER));
-        let cutting = planner(&upload.draft)?.cutting(&upload.draft, &alike.flatten().collect::<Vec<_>>());
+        let samples = input.samples();
+        let cutting = plan::cutting(&upload.draft, bases(&samples), pipes(&samples), sources.len());
 
         let (uploader, program) = (Uploader::new(self, &upload, progress), catalog.load(&upload.draft, &[])?);
         let work = EarlyWork {

@@ -8,13 +8,16 @@
 //! divisor of that: the tallies of neighbouring reducers add up to that of one that has the buckets of them all.
 
 mod early;
+mod part_sizes;
 
 use std::ops::RangeInclusive;
 
-use assay_dataflow::{Edge, Extra, PARTS_MAX, Pipeline, ProgramRef, ProofMethod, Risk, Stage};
-use assay_program::Growth;
+use assay_dataflow::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage};
 
-pub use self::early::{EarlyPlan, InputSize, PIPE_WATCHED_FOR, TIME_LEFT_MAX, early, early_mappers};
+pub use self::{
+    early::{EarlyPlan, InputSize, PIPE_WATCHED_FOR, TIME_LEFT_MAX, early, early_mappers},
+    part_sizes::{PIPE_PART_BYTES_MIN, cutting},
+};
 use crate::Params;
 
 /// How many mappers there are for each worker. With several, they can be shared out in proportion to uneven uplinks, and
@@ -46,15 +49,9 @@ const SUMMARY_FAN_IN: u32 = 1_024;
 /// The reducers that a pipe's reads are tallied for. The job gets a divisor of this, so it should have many: it has 32,
 /// and from 2 to 960 each is at most 1.5 times the one before.
 const PIPE_REDUCERS: u32 = 1_920;
-/// A pipe's largest part is this fraction of a mapper's input, so that mappers can be given about the same.
-const PIPE_PARTS_PER_MAPPER: u64 = 4;
 /// Volunteers may come while a pipe is read, so it is cut for at least this many mappers.
 const PIPE_MAPPERS_MIN: u32 = 16;
-/// The size that a pipe's parts start at: the input of the smallest task.
-pub const PIPE_PART_BYTES_MIN: usize = (TASK_BASES_MIN / BASES_PER_BYTE) as usize;
 
-const PART_BYTES_MIN: u64 = 1 << 10;
-const PART_BYTES_MAX: u64 = 64 << 20;
 const BASES_PER_BYTE: u64 = 4;
 
 /// A k-mer is written at most twice, each time in under 32 bytes with its framing and its line of the spectrum.
@@ -134,20 +131,7 @@ pub fn draft(params: Params, bases: u64, fleet: FleetSize, overrides: Overrides)
         overrides.mappers.unwrap_or(within_bounds(even, most.clamp(SHUFFLE_WIDTH_MAX, MAPPERS_MAX)));
     let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases, reducers));
     let pipeline = assemble(params.program(), Risk::default(), [mappers, reducers, graph_tasks], &[]);
-    DraftPlan { part_bytes: part_bytes(&pipeline, bases), pipeline }
-}
-
-/// The size to cut parts to. A resumed upload calls this on the first draft, and so cuts identically.
-pub fn part_bytes(draft: &Pipeline, bases: u64) -> usize {
-    let bytes = bases / BASES_PER_BYTE;
-    let split = bytes.div_ceil(draft.stage(COUNT).tasks.max(1).into());
-    let even = match split.div_ceil(PART_BYTES_MAX) {
-        // A little over, since with one part too many some worker gets one mapper more, and every reducer waits for it.
-        0 | 1 => (split + split / 32).min(PART_BYTES_MAX),
-        parts => split.div_ceil(parts),
-    };
-    // Leaves room for an input four times its estimate.
-    even.max(bytes / u64::from(PARTS_MAX / 4)).max(PART_BYTES_MIN) as usize
+    DraftPlan { part_bytes: cutting(&pipeline, bases, 0, 1).part_bytes, pipeline }
 }
 
 /// Completes a draft, now that the size of each part is known.
@@ -169,17 +153,6 @@ pub fn draft_for_pipes(params: Params, fleet: FleetSize, overrides: Overrides) -
     let mappers = overrides.mappers.or(Some(for_fleet.max(PIPE_MAPPERS_MIN)));
     let reducers = overrides.reducers.or(Some(PIPE_REDUCERS));
     draft(params, 0, fleet, Overrides { mappers, reducers, ..overrides }).pipeline
-}
-
-/// How the parts of each of `pipes` pipes grow, so that a mapper reads several wherever the input ends. Mappers
-/// first grow to a comfortable size, then in number, and once they are as many as can be, in size again.
-pub fn pipe_growth(draft: &Pipeline, pipes: usize) -> [Growth; 2] {
-    let rule = |mappers: u64, bytes_max| {
-        let one_in = (mappers * PIPE_PARTS_PER_MAPPER).div_ceil(pipes as u64).max(PIPE_MAPPERS_MIN.into());
-        Growth { one_in, bytes_max }
-    };
-    let comfortable = TASK_BASES_COMFORTABLE / BASES_PER_BYTE / PIPE_PARTS_PER_MAPPER;
-    [rule(draft.stage(COUNT).tasks.into(), comfortable), rule(SHUFFLE_WIDTH_MAX, PART_BYTES_MAX)]
 }
 
 /// Plans the job anew for its true size, with a number of reducers that divides the one that was tallied for.

@@ -268,7 +268,6 @@ fn the_planner_fits_the_input_and_the_fleet() {
             FleetSize { workers, cores: workers, lines_per_link: 500 },
             Overrides::default(),
         );
-        assert_eq!(plan::part_bytes(&draft.pipeline, bases), draft.part_bytes);
         let parts = vec![draft.part_bytes as u64; (bases as usize / 4).div_ceil(draft.part_bytes)];
         let pipeline = plan::finish(&draft.pipeline, Overrides::default(), &parts);
         assert!(KmerJob::new(&draft.pipeline).is_ok() && KmerJob::new(&pipeline).is_ok());
@@ -323,11 +322,11 @@ fn a_kmer_stage_cannot_declare_a_budget() {
 }
 
 /// The sizes of the parts that a pipe of this many packed bytes is cut into.
-fn pipe_parts(bytes: u64, growth: [assay_program::Growth; 2]) -> Vec<u64> {
+fn pipe_parts(bytes: u64, cutting: CutOptions) -> Vec<u64> {
     let (mut parts, mut total) = (Vec::new(), 0);
     while total < bytes {
-        let sizes = growth.map(|rule| rule.part_bytes(total));
-        parts.push(sizes.into_iter().fold(plan::PIPE_PART_BYTES_MIN as u64, u64::max));
+        let sizes = cutting.pipe_growth.map(|rule| rule.part_bytes(total));
+        parts.push(sizes.into_iter().fold(cutting.part_bytes as u64, u64::max));
         total += parts[parts.len() - 1];
     }
     plan::interleave(parts, |&size| size)
@@ -340,7 +339,7 @@ fn a_pipe_of_any_size_is_planned_about_as_a_file_of_that_size_would_be() {
     {
         let (fleet, bases) = (plan::FleetSize { workers, cores: workers, lines_per_link: 500 }, bases as u64);
         let draft = plan::draft_for_pipes(params, fleet, free);
-        let parts = pipe_parts(bases / 4, plan::pipe_growth(&draft, 1));
+        let parts = pipe_parts(bases / 4, plan::cutting(&draft, 0, 1, 1));
         let pipeline = plan::finish_for_pipes(&draft, params, fleet, free, &parts);
         pipeline.validate().unwrap();
         let of_file = plan::draft(params, bases, fleet, free).pipeline;
