@@ -120,3 +120,32 @@ fn every_format_gives_the_same_root_and_one_that_is_not_read_is_named_with_a_way
         assert!(job.is_none() && advice.iter().all(|words| said.contains(words)), "{name}: {said}");
     }
 }
+
+#[test]
+fn min_quality_masks_an_upload_a_source_and_an_import_alike_and_is_on_the_receipt() {
+    let reads = Reads::new("200K", 7);
+    let dir = reads.file.parent().unwrap();
+    let script =
+        r#"sed -E '4~4{s/./5/g; s/./4/60}' reads.fq > poor.fq && sed '2~4s/./N/60' reads.fq > masked.fq"#;
+    Command::new("sh").args(["-ec", script]).current_dir(dir).succeed().unwrap();
+    let poor = dir.join("poor.fq").display().to_string();
+    let root = assay().reference([dir.join("masked.fq")]).unwrap();
+    assert_ne!(root, reads.root);
+    assert_eq!(assay().reference(["--min-quality", "20", &poor]).unwrap(), root);
+
+    let bucket = assay_lab::BucketServer::serve(dir).unwrap();
+    let cluster = cluster(&format!("--coordinators 1 --workers 2 --bucket {}", bucket.endpoint()));
+    let opened = cluster.command("job open --sources 1 --min-quality 20".split(' ')).output().unwrap().stdout;
+    let opened = str::from_utf8(&opened).unwrap().trim();
+    cluster.command(["job", "add", opened, "--source", "0", &poor]).succeed().unwrap();
+    cluster.command(["job", "close", opened]).succeed().unwrap();
+    let submitted =
+        [&poor, "s3://lab/poor.fq"].map(|input| cluster.submit(["--min-quality", "20", input]).unwrap());
+
+    let reads = Reads { root, ..reads };
+    for job in submitted.into_iter().chain([opened.parse().unwrap()]) {
+        reads.expect_result(&cluster, job);
+        let receipt = fs::read_to_string(fetch(&cluster, job).join("receipt.json")).unwrap();
+        assert!(receipt.contains(r#"\"min_quality\":20"#), "{receipt}");
+    }
+}
