@@ -140,6 +140,8 @@ fn a_merge_that_would_mislead_is_refused_and_leaves_nothing() {
         "reference --k 11 --min-count 1 --out copy reads.fa",
         "reference --k 11 --min-count 1 --out june june.fq",
         "reference --k 11 --out solid june.fq",
+        "reference --k 11 --min-count 1 --min-quality 20 --out masked june.fq",
+        "result merge --out masked-sum masked",
         "reference --k 13 --min-count 1 --out longer june.fq",
         "result merge --out sum may june",
     ] {
@@ -151,6 +153,8 @@ fn a_merge_that_would_mislead_is_refused_and_leaves_nothing() {
         ("--rule subtract may copy", "given twice"),
         ("sum june", "would count those twice"),
         ("june sum", "would count those twice"),
+        ("may masked", "may was counted with --min-quality 0, but masked with 20"),
+        ("masked-sum may", "masked-sum was counted with --min-quality 20, but may with 0"),
         ("may solid", "solid was made with --min-count 2"),
         ("--rule intersect may longer", "may has k = 11, but longer has k = 13"),
     ] {

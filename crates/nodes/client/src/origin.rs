@@ -134,7 +134,7 @@ impl MergeInput {
         };
         let receipt = signed.receipt;
         let min_quality = numeric_params(&receipt.program).get("min_quality").copied().unwrap_or(0);
-        let said = ParentReceipt { job: receipt.job, grid_key: signed.grid_key, risk: receipt.risk };
+        let said = ParentReceipt { job: receipt.job, grid_key: signed.grid_key, risk: receipt.shown_risk() };
         Ok(input(receipt.root, Some(said), Ancestry::counted(min_quality)))
     }
 

@@ -47,7 +47,7 @@ fn a_pipelines_result_does_not_pass_for_the_kmer_jobs() {
 #[test]
 fn a_merge_names_its_parents_job_and_cannot_borrow_that_receipt() {
     let (cluster, reads) = (cluster("--coordinators 1 --notaries 1 --workers 1"), Reads::new("20K", 1));
-    let job = reads.submit(&cluster, "--wait --min-count 1");
+    let job = reads.submit(&cluster, "--wait --min-count 1 --min-quality 3");
     let signed = fetch(&cluster, job);
     let merged = cluster.dir().join("merged");
     assay()
@@ -57,6 +57,9 @@ fn a_merge_names_its_parents_job_and_cannot_borrow_that_receipt() {
         .unwrap();
     let verdict = read("result verify", &merged, &["--unsigned"]).unwrap();
     assert!(verdict.starts_with("Undamaged, but unsigned") && verdict.contains(&format!("from job {job}")));
+    assert!(
+        read("result verify", &merged, &["--unsigned", "--json"]).unwrap().contains(r#""min_qualities":[3]"#)
+    );
     fs::copy(signed.join("receipt.json"), merged.join("receipt.json")).unwrap();
     assert!(read("result verify", &merged, &["--unsigned"]).is_err());
 }

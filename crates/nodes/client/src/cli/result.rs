@@ -25,8 +25,12 @@ use super::{
     submit::KmerArgs,
 };
 use crate::{
-    InputSource, Rejection, Selection, input::set_length, origin::Origin, staging::Staging,
-    verify::KmerResultChecker, verify_selection,
+    InputSource, Rejection, Selection,
+    input::set_length,
+    origin::{Ancestry, Origin},
+    staging::Staging,
+    verify::KmerResultChecker,
+    verify_selection,
 };
 
 #[derive(clap::Subcommand)]
@@ -181,6 +185,11 @@ impl Reference {
         };
         bar.finish_and_clear();
         let root = root?;
+        // The result's own files do not record this, and a merge must know it.
+        if params.min_quality > 0 {
+            let ancestry = Ancestry::counted(params.min_quality.into());
+            Origin::write(&staging.dir, root, ancestry).with_context(cannot_write)?;
+        }
         staging.publish(None).with_context(cannot_write)?;
         self.output.print(&json!({ "root": root }), format!("root {root}"))
     }
