@@ -62,6 +62,8 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [withdrawal](withdrawal.md) | A notary with a hung disk, or without its peers. |
 | [slowness](slowness.md) | One rule for slow PCs, stallers and slow senders, and the end of the regeneration storm. |
 | [backstop](backstop.md) | A deadline on every wait that no worker can move, and the mends of the attacks that called for it. |
+| [eviction](eviction.md) | One order of jobs, in which a write that lacks room evicts later jobs, in place of six states and two timers. |
+| [room-search](room-search.md) | A finite store for the simulator, and a search for jobs that wait for each other's room. |
 | [stall-search](stall-search.md) | Letting a machine look for the next way to hold up a job, and tests that replayed a seed but could not fail. |
 | [liveness](liveness.md) | One failure detector and one retry budget, in place of five rules for a silent worker. |
 | [sessions](sessions.md) | Coordinators over TLS on port 443, and what an idle worker costs. |

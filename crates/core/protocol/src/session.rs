@@ -152,12 +152,20 @@ pub enum Report {
     Called(bool),
     /// More of the outputs of the latest inventory. The first page that is not [full](Inventory::PAGE) is the last.
     Holdings(Vec<Holding>),
-    /// Notaries only. Its own disk or the store has no room for this attempt, which it gives up next.
+    /// Notaries only. Its own disk or the store has no room for this attempt. Next it gives that up, or reports a finding
+    /// and keeps no copy of the output.
     NoRoom {
         /// The attempt.
         attempt: AttemptId,
         /// What uploads that are still open hold of this notary's store.
         upload_bytes: u64,
+    },
+    /// Notaries only. Its disk has had no room for a write to the store, so its scratch space should give way.
+    StoreFull {
+        /// Whose write it was.
+        job: JobId,
+        /// The size of the write.
+        bytes: u64,
     },
 }
 

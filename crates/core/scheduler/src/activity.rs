@@ -12,7 +12,7 @@ use crate::{
     Forecast, Outage,
     forecast::ResourceNeeds,
     params::ACTIVE_JOBS_MAX,
-    state::{Awaited, JobState, Room, SlotPool, StageState, State},
+    state::{Admission, Awaited, JobState, SlotPool, StageState, State, WaitReason},
 };
 
 /// To show which tasks are running, a stage is divided into at most this many ranges of consecutive tasks.
@@ -89,35 +89,14 @@ pub struct JobActivity {
     pub outage: Option<Outage>,
     /// If it waits for room on the notaries, what open uploads hold of one notary's disk.
     pub uploads_in_the_way_bytes: Option<u64>,
-    /// How it is short of the workers' disks, if it is.
-    pub shortage: Option<DiskShortage>,
+    /// Why it waits for earlier jobs, if it does.
+    pub waits_for: Option<WaitReason>,
+    /// How often this leader has left one of its tasks to the notaries, because no worker had room for it.
+    pub tasks_left_to_notaries: u64,
     /// `None` until this leader has had a look at the job.
     pub forecast: Option<Forecast>,
     /// The task that it has waited for longest.
     pub longest_wait: Option<LongestWait>,
-}
-
-/// What follows for a job from the workers' disks being full.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DiskShortage {
-    /// No worker has room for its next task.
-    Starved,
-    /// It has given its room up to older jobs, and begins again when it fits.
-    SetAside,
-    /// It does not fit even by itself, so notaries run some of its tasks.
-    Overflows,
-}
-
-impl DiskShortage {
-    fn of(room: &Room) -> Option<Self> {
-        if room.is_set_aside {
-            Some(Self::SetAside)
-        } else if room.overflows {
-            Some(Self::Overflows)
-        } else {
-            room.starved_since.map(|_| Self::Starved)
-        }
-    }
 }
 
 /// A task that a job is waiting for, and whose turn it is.
@@ -222,8 +201,12 @@ impl JobActivity {
             able_notaries: state.fleet.ranked(id, SlotPool::Notary).len() as u32,
             stages: job.stages.iter().map(stage).collect(),
             outage: job.outage.clone(),
-            uploads_in_the_way_bytes: job.room.uploads_in_the_way_bytes,
-            shortage: DiskShortage::of(&job.room),
+            uploads_in_the_way_bytes: job.uploads_in_the_way_bytes,
+            waits_for: match job.admission {
+                Admission::Waits(reason) => Some(reason),
+                Admission::Admitted | Admission::Tiny => None,
+            },
+            tasks_left_to_notaries: job.tasks_left_to_notaries,
             forecast: job.forecaster.latest(),
             longest_wait: LongestWait::of(state, id, job),
         }

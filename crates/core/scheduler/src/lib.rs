@@ -42,8 +42,8 @@ mod throughput;
 use std::time::Duration;
 
 pub use activity::{
-    DiskShortage, FleetActivity, JobActivity, LongestWait, StageActivity, TASK_RANGES, jobs_to_wait_for,
-    task_range, waits_for_turn,
+    FleetActivity, JobActivity, LongestWait, StageActivity, TASK_RANGES, jobs_to_wait_for, task_range,
+    waits_for_turn,
 };
 use assay_ledger::Ledger;
 pub use backstop::{GridSize, allowance};
@@ -51,8 +51,8 @@ pub use forecast::Forecast;
 pub use interface::{Effect, Outage, ProposalId, SchedulerEvent, TermStart};
 pub use params::ACTIVE_JOBS_MAX;
 use rand::{SeedableRng, rngs::StdRng};
-pub use state::Awaited;
 use state::State;
+pub use state::{Awaited, WaitReason};
 
 /// The scheduler of one leader's term.
 pub struct Scheduler {

@@ -202,23 +202,13 @@ pub const TINY_SOURCES_MAX: u32 = 32_768;
 /// A home downlink is about this many uplinks wide.
 pub const DOWNLINK_WIDTH: u64 = 4;
 
-// Jobs that do not fit on the workers' disks together (`policy::room`).
+// Jobs that do not fit on the disks together (`policy::admit`).
 
-/// A job for which no worker has room takes it from others once it has finished nothing for this long.
-pub const STARVED_FOR: Duration = seconds(5);
-/// No job waits for the room of one that has neither finished anything nor asked for room for this long.
-pub const DORMANT_AFTER: Duration = seconds(60);
-/// A job that was set aside goes on once this many times the size of its outputs is left. Its attempts need the rest.
-pub const DISK_OVER_NEED: u64 = 2;
-/// Before a built-in job has any output, its need is guessed about this many times too high.
-pub const NEED_OVERESTIMATED: f64 = 1.5;
-/// A job that needs less than one part in this many of the disks begins whatever others need.
-pub const SMALL_JOB_DISK_ONE_IN: u64 = 8;
-/// Such a job is tiny if it writes no more than this, and declares no more fuel.
+/// However large a job is, small ones are admitted beside it, to one part in this many of the disks.
+pub const SMALL_JOBS_DISK_ONE_IN: u64 = 8;
+/// A job that fits there is tiny if it writes no more than this, and declares no more fuel.
 pub const TINY_JOB_BYTES_MAX: u64 = 64 << 20;
 pub const TINY_JOB_FUEL_MAX: Duration = seconds(60);
-/// A job does not wait for others that together take less than one part in this many of what it does.
-pub const NEGLIGIBLE_DISK_ONE_IN: u64 = 4;
 
 // Workers that others cannot connect to (`policy::reach`).
 

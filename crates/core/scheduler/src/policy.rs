@@ -1,18 +1,18 @@
 //! Every decision that the scheduler makes. These functions read the state and the ledger, and change neither.
 
+pub(crate) mod admit;
 pub(crate) mod audits;
 pub(crate) mod balance;
 pub(crate) mod batches;
 pub(crate) mod claims;
-pub(crate) mod disk;
 pub(crate) mod estimate;
+pub(crate) mod eviction;
 pub(crate) mod inflow;
 pub(crate) mod needs;
 pub(crate) mod placement;
 pub(crate) mod prefetch;
 pub(crate) mod reach;
 pub(crate) mod retry;
-pub(crate) mod room;
 pub(crate) mod shares;
 pub(crate) mod shuffle;
 pub(crate) mod silence;

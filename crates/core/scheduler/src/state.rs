@@ -1,5 +1,6 @@
 //! All that the scheduler knows. Nothing in here decides anything.
 
+mod admission;
 mod attempt;
 mod demand;
 mod fleet;
@@ -26,12 +27,13 @@ use assay_ledger::{Command, Job, Ledger, UnixTime};
 use assay_liveness::HEARTBEATS_MISSED_MAX;
 use assay_protocol::{AttemptId, Missing, Peer, ToRunner};
 
-pub use self::waits::Awaited;
+pub use self::{admission::WaitReason, waits::Awaited};
 pub(crate) use self::{
+    admission::{Admission, JobClass, Place},
     attempt::{AttemptCost, AttemptState},
     demand::{Credibility, Demand, ReadProgress},
-    fleet::{FleetState, RunnerRank},
-    job::{Apportionment, JobState, Queued, Room, StageState, StageSummary, TaskState},
+    fleet::{FleetDisks, FleetState, RunnerRank},
+    job::{Apportionment, JobState, Queued, RunsOn, StageState, StageSummary, TaskState},
     meter::{RateMeter, RateSample},
     prefetch::{PrefetchLease, Prefetches},
     probation::{Blame, Excuse},
@@ -60,6 +62,8 @@ pub(crate) struct State {
     pub notaries_listed: usize,
     pub takeover: Takeover,
     pub fleet: FleetState,
+    /// As of the last tick.
+    pub disks: FleetDisks,
     pub submitters: Submitters,
     /// The active jobs. Those that wait for their turn are only in `submitters`.
     pub jobs: BTreeMap<JobId, JobState>,
@@ -80,8 +84,6 @@ pub(crate) struct State {
     pub lacking_sources: BTreeSet<AttemptId>,
     /// The size of all the outputs that notaries have forwarded in this term.
     pub forwarded_bytes: u64,
-    /// Whether a notary has given up an attempt for want of room since the last tick.
-    pub are_notaries_full: bool,
     /// How many attempts the backstop has added since that was last asked.
     pub rescues: u32,
     /// When the waits and the accounts are next noted for this leader's successor.
@@ -103,6 +105,7 @@ impl State {
             notaries_listed: 0,
             takeover: Takeover::new(ledger, &start.predecessors),
             fleet: FleetState::default(),
+            disks: FleetDisks::default(),
             submitters: Submitters::default(),
             jobs: BTreeMap::new(),
             early_jobs: BTreeMap::new(),
@@ -115,7 +118,6 @@ impl State {
             proposed: BTreeSet::new(),
             lacking_sources: BTreeSet::new(),
             forwarded_bytes: 0,
-            are_notaries_full: false,
             rescues: 0,
             note_waits_at: Duration::ZERO,
             note_accounts_at: Duration::ZERO,
@@ -214,12 +216,6 @@ impl State {
     /// The ledger's jobs that are running and active, in the order of their ids.
     pub fn active_jobs<'a>(&self, ledger: &'a Ledger) -> Vec<&'a Job> {
         self.jobs.keys().filter_map(|&id| ledger.running_job(id)).collect()
-    }
-
-    /// Those of them that are not set aside, and so may be given attempts.
-    pub fn working_jobs<'a>(&self, ledger: &'a Ledger) -> Vec<&'a Job> {
-        let working = self.jobs.iter().filter(|(_, soft)| !soft.room.is_set_aside);
-        working.filter_map(|(&id, _)| ledger.running_job(id)).collect()
     }
 
     /// The ledger's job, if it is running and active.
@@ -342,7 +338,7 @@ impl State {
 
     /// Records an attempt: a new one, or one that a runner brings from an earlier leader.
     pub fn begin_attempt(&mut self, attempt: AttemptState) {
-        self.fleet.load(attempt.runner, attempt.pool, attempt.id, attempt.cost);
+        self.fleet.load(&attempt);
         self.job_mut(attempt.job).count_attempt(&attempt);
         self.attempts.insert(attempt.id, attempt);
     }
@@ -350,7 +346,7 @@ impl State {
     /// Ends an attempt, however it went, and tells its runner.
     pub fn end_attempt(&mut self, id: AttemptId) {
         let Some(attempt) = self.attempts.remove(&id) else { return };
-        self.fleet.unload(attempt.runner, attempt.pool, id, attempt.cost);
+        self.fleet.unload(&attempt);
         self.job_mut(attempt.job).uncount_attempt(&attempt);
         self.dirty.insert((attempt.job, attempt.task));
         self.send(vec![attempt.runner], ToRunner::End(id));

@@ -4,31 +4,35 @@ mod announce;
 pub(crate) mod attempts;
 mod cut_off;
 pub(crate) mod early;
+pub(crate) mod eviction;
 mod forwarding;
 mod handover;
 pub(crate) mod prefetch;
 pub(crate) mod presence;
 pub(crate) mod probation;
 mod reconsider;
-mod room;
 mod tick;
 
 use assay_ledger::Ledger;
 use rand::Rng;
 
 use crate::throughput::timing;
-use crate::{backstop, state::State};
+use crate::{backstop, policy::admit, state::State};
 
 pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
     if state.takeover.is_listening(state.now) {
         return;
     }
-    if state.now >= state.next_tick {
+    let is_tick = state.now >= state.next_tick;
+    if is_tick {
         cut_off::tick(state, rng);
         early::tick(state, ledger);
-        room::tick(state, ledger);
+        state.disks = state.fleet.disks();
+    }
+    admit_jobs(state, ledger);
+    if is_tick {
         let elapsed = state.now - state.last_tick;
-        state.working_jobs(ledger).into_iter().for_each(|job| backstop::tick(state, rng, job, elapsed));
+        state.active_jobs(ledger).into_iter().for_each(|job| backstop::tick(state, rng, job, elapsed));
         handover::tick(state, ledger);
         timing::tick(state, ledger);
         tick::run(state, ledger);
@@ -38,4 +42,15 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
     attempts::place_queued(state, ledger);
     announce::changed_sources(state, ledger);
     announce::to_returned_attempts(state, ledger);
+}
+
+fn admit_jobs(state: &mut State, ledger: &Ledger) {
+    let mut jobs = state.active_jobs(ledger);
+    for job in &jobs {
+        state.job_mut(job.id).place.class = admit::class(state, job);
+    }
+    jobs.sort_by_cached_key(|job| state.place(job.id));
+    for (job, admission) in admit::admit(state, &jobs) {
+        state.job_mut(job).admission = admission;
+    }
 }

@@ -175,6 +175,11 @@ impl Store {
         );
     }
 
+    /// Hears of each write for which this notary's disk has no room: whose it is, and its size.
+    pub fn refused_writes(&self) -> tokio::sync::broadcast::Receiver<(JobId, u64)> {
+        self.volume.refused_writes.subscribe()
+    }
+
     /// The reserve of the disk that holds this notary's share. `None` for a bucket.
     pub fn disk_reserve(&self) -> Option<DiskReserve> {
         self.volume.reserve()

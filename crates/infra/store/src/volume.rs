@@ -54,6 +54,8 @@ pub(crate) struct Volume {
     /// What no write may take of the disk.
     reserve: DiskReserve,
     writes: Semaphore,
+    /// The job and the size of each write for which the disk has had no room.
+    pub refused_writes: tokio::sync::broadcast::Sender<(JobId, u64)>,
     /// Copies that failed a read. They are overwritten, never deleted: a deletion could race a fresh save.
     corrupt: Mutex<BTreeSet<Key>>,
     /// Copies that the last survey found [on their way](crate::arriving), and that have yet to arrive.
@@ -108,6 +110,7 @@ impl Volume {
             packs: None,
             reserve: DiskReserve::default(),
             writes: Semaphore::new(BUCKET_WRITES_AT_ONCE),
+            refused_writes: tokio::sync::broadcast::Sender::new(DISK_WRITES_AT_ONCE),
             corrupt,
             awaited: Mutex::default(),
             collected,
@@ -128,7 +131,10 @@ impl Volume {
             (Ok(_claim), None) => self.put_alone(key, object).await?,
             // A save that missed its quorum is made again, and needs no room where it succeeded.
             (Err(_), _) if self.confirm(key).await == Ok(object.bytes) => {}
-            (Err(full), _) => return Err(full.into()),
+            (Err(full), _) => {
+                let _ = self.refused_writes.send((key.job, object.bytes));
+                return Err(full.into());
+            }
         }
         write.finish();
         self.corrupt.lock().unwrap().remove(&key);

@@ -138,6 +138,7 @@ impl NotaryNode {
                     refusal = runner.stopped() => bail!("this notary cannot work in the grid: {refusal}"),
                     why = notary.until_should_withdraw() => why,
                     never = track_session(&notary, &runner) => match never {},
+                    never = report_refused_writes(&notary, &runner) => match never {},
                     never = announce_parts(&notary, &runner) => match never {},
                 };
                 // Stopping an attempt deletes its scratch files, and a hung disk holds up whoever tries.
@@ -203,6 +204,19 @@ async fn track_session(notary: &Notary, runner: &Runner) -> Infallible {
         for has_session in [true, false] {
             runner.until_online_is(has_session).await;
             notary.has_session.store(has_session, Relaxed);
+        }
+    }
+}
+
+/// The store and the scratch space share a disk, and only the leader knows whose scratch should give way.
+async fn report_refused_writes(notary: &Notary, runner: &Runner) -> Infallible {
+    let shares_disk = notary.store.disk_reserve().is_some_and(|store| store.is_on_same_disk(&notary.disk));
+    let mut writes = notary.store.refused_writes();
+    loop {
+        if let Ok((job, bytes)) = writes.recv().await
+            && shares_disk
+        {
+            runner.report(Report::StoreFull { job, bytes });
         }
     }
 }

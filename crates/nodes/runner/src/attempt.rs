@@ -113,11 +113,7 @@ impl Attempt {
                 let Assignment { job, task, kind, .. } = *self.assignment;
                 tracing::warn!(%job, ?task, ?kind, %error, "gave up an attempt");
                 self.drop_corrupt_inputs().await;
-                if let (Some(store), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =
-                    (self.node.role.store(), error.kind())
-                {
-                    self.node.report(Report::NoRoom { attempt, upload_bytes: store.open_upload_bytes() });
-                }
+                self.report_if_no_room(&error);
                 Report::GaveUp { attempt, error: error.into() }
             }
         };
@@ -294,7 +290,7 @@ impl Attempt {
     /// Holds these pieces as the task's output, and serves them. It fails rather than displace an output that may be newer,
     /// since the scheduler would go on sending that one's readers here.
     ///
-    /// After a seal, only the next stage's pieces are kept. The witnesses have done their work, and they are most of
+    /// After a seal or a save, only the next stage's pieces are kept. The witnesses have done their work, and they are most of
     /// what a notary takes in. The result's files are in the store.
     pub async fn store_output(&self, pieces: Vec<Piece>) -> io::Result<Arc<HeldOutput>> {
         let (node, job_outputs, task) = (self.node.clone(), self.job_outputs.clone(), self.assignment.task);
@@ -305,19 +301,30 @@ impl Attempt {
         .await?
     }
 
-    /// Fails as [`store_output`](Self::store_output) would for want of room, and writes nothing.
-    pub async fn check_room_for_output(&self, pieces: &[Piece]) -> io::Result<()> {
-        if self.job_outputs.get(self.assignment.task).is_some() {
-            return Ok(());
+    /// Like [`store_output`](Self::store_output), for a notary's copy that the job can do without. The leader hears if it has no room.
+    pub async fn store_output_if_room(&self, pieces: Vec<Piece>) -> io::Result<()> {
+        match self.store_output(pieces).await {
+            Err(error) if !self.report_if_no_room(&error) => Err(error),
+            _ => Ok(()),
         }
-        let kept = pieces.iter().rev().skip(self.omitted_pieces());
-        let (node, bytes) = (self.node.clone(), kept.map(|piece| piece.name().bytes).sum());
-        tokio::task::spawn_blocking(move || node.output_store.allocate_disk(bytes).map(drop)).await?
+    }
+
+    /// Returns whether this is a notary, and the error is for want of room.
+    fn report_if_no_room(&self, error: &io::Error) -> bool {
+        let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        let Some(store) = self.node.role.store().filter(|_| is_full) else { return false };
+        let attempt = self.assignment.attempt;
+        self.node.report(Report::NoRoom { attempt, upload_bytes: store.open_upload_bytes() });
+        true
     }
 
     fn omitted_pieces(&self) -> usize {
         let Assignment { task, kind, ref pipeline, .. } = *self.assignment;
-        if kind == AttemptKind::Seal { pipeline.extras(task).count() } else { 0 }
+        if matches!(kind, AttemptKind::Seal | AttemptKind::Persist) {
+            pipeline.extras(task).count()
+        } else {
+            0
+        }
     }
 
     /// Signs an outcome. A table that the ledger needs, and that is too long for it, goes to a notary first.

@@ -46,20 +46,17 @@ impl Sim {
         if node.behaviour.stalls_at(assignment.task) {
             return;
         }
-        let bytes = self.jobs[&assignment.job].output_bytes(assignment.task);
-        let is_held = node.disk.output((assignment.job, assignment.task)).is_some();
-        let keeps_nothing = matches!(assignment.kind, AttemptKind::Publish | AttemptKind::SpotCheck);
-        let bytes = if keeps_nothing || is_held && !assignment.kind.runs_kernel() { 0 } else { bytes };
         let assignment = assignment.clone();
+        let must_hold = assignment.kind.runs_kernel()
+            || matches!(assignment.kind, AttemptKind::Copy | AttemptKind::Forward);
+        let bytes = if must_hold { self.jobs[&assignment.job].output_bytes(assignment.task) } else { 0 };
         if !node.claim_disk(bytes) {
             return self.give_up(who, id, FailureKind::DiskFull);
         }
         let is_saved = self.save_output(&assignment);
         self.nodes[who].disk.release(bytes);
         if !is_saved {
-            let kind =
-                if self.nodes[who].is_notary { FailureKind::DiskFull } else { FailureKind::Unavailable };
-            return self.give_up(who, id, kind);
+            return self.give_up(who, id, FailureKind::Unavailable);
         }
         let mut attempt = self.nodes[who].attempts.remove(&id).expect("it was just there");
         let finding = |finding| Report::Finding { attempt: id, finding };
@@ -113,11 +110,11 @@ impl Sim {
         !pipeline.must_store(task.stage) || self.save(job, ObjectKind::Result, PieceRef { hash, bytes })
     }
 
-    /// Ends an attempt that has not finished, for a fault of its own machine.
+    /// Ends an attempt that has not finished, for want of room on its own disk or in the store.
     pub(crate) fn give_up(&mut self, who: NodeIndex, id: AttemptId, kind: FailureKind) {
         self.close_transfers(who, id);
         self.totals.full_disks += u64::from(kind == FailureKind::DiskFull);
-        if kind == FailureKind::DiskFull && self.nodes[who].is_notary {
+        if self.nodes[who].is_notary {
             self.report(who, Report::NoRoom { attempt: id, upload_bytes: self.open_upload_bytes });
         }
         let report = Report::GaveUp { attempt: id, error: kind.because("it was simulated") };
@@ -209,7 +206,12 @@ impl Sim {
 
     fn hold_fetched(&mut self, who: NodeIndex, SimAttempt { assignment, fetch, .. }: &SimAttempt) -> Root {
         let root = fetch.roots().next().expect("it fetched the output");
-        self.hold(who, assignment, root);
+        let Assignment { job, task, attempt, .. } = *assignment;
+        if self.nodes[who].has_room_for(self.jobs[&job].output_bytes(task)) {
+            self.hold(who, assignment, root);
+        } else if self.nodes[who].disk.output((job, task)) != Some(root) {
+            self.report(who, Report::NoRoom { attempt, upload_bytes: self.open_upload_bytes });
+        }
         root
     }
 

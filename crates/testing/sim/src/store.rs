@@ -6,7 +6,10 @@ use std::collections::BTreeMap;
 
 use assay_commitment::{Hash, PieceRef};
 use assay_dataflow::JobId;
-use assay_protocol::placement::{INPUT_COPIES_MIN, score};
+use assay_protocol::{
+    Report,
+    placement::{INPUT_COPIES_MIN, score},
+};
 
 use crate::{NodeIndex, Sim};
 
@@ -51,6 +54,8 @@ impl Sim {
             let node = &mut self.nodes[notary];
             if lacks_copy && node.is_up && node.has_room_for(needed) && node.claim_disk(name.bytes) {
                 holders.push(notary);
+            } else if lacks_copy {
+                self.report(notary, Report::StoreFull { job, bytes: name.bytes });
             }
         }
         let is_saved = holders.len() >= self.quorum();

@@ -25,11 +25,10 @@ fn an_earlier_upload_stalls_no_job() {
 #[test]
 #[should_panic(expected = "OnInputs")]
 fn inputs_leave_room_for_their_jobs_results() {
-    assert_no_deadlock(vec![(0, Event::Job(logging_pipeline(38 * MB, 24 * MB))); 3]);
+    assert_no_deadlock(vec![(0, Event::Job(logging_pipeline(38 * MB, 40 * MB))); 3]);
 }
 
 #[test]
-#[should_panic(expected = "OnOutputs")]
 fn a_job_that_has_stored_a_small_log_does_not_deadlock_with_a_later_one() {
     let first = Event::Job(logging_pipeline(1000, 88 * MB));
     assert_no_deadlock(vec![(0, first), (4, Event::Job(writing_pipeline(1000, 104 * MB)))]);

@@ -8,9 +8,13 @@ use assay_protocol::{AttemptError, AttemptId, AttemptKind, FailureKind};
 use crate::{
     Outage, ProposalId, backstop,
     params::STALE_ANSWERS_FORGIVEN,
-    policy::{claims, retry, room, speculation},
+    policy::{claims, retry, speculation},
     state::{AttemptState, Excuse, SlotPool, State},
-    step::{attempts, probation},
+    step::{
+        attempts,
+        eviction::{self, FullDisk},
+        probation,
+    },
 };
 
 pub(super) fn decided(state: &mut State, ledger: &Ledger, proposal: ProposalId, outcome: Option<Outcome>) {
@@ -38,9 +42,8 @@ fn outcome_decided(state: &mut State, ledger: &Ledger, id: AttemptId, outcome: O
         Some(Outcome::Done) => {
             // Workers can go on finishing tasks while the store is down, so only a notary ends what a notary reported.
             state.job_mut(job).outage.take_if(|outage| pool == SlotPool::Notary || !outage.is_from_notary);
-            let (now, room) = (state.now, &mut state.job_mut(job).room);
-            (room.starved_since, room.moved_at) = (None, now);
-            room.uploads_in_the_way_bytes.take_if(|_| pool == SlotPool::Notary);
+            state.job_mut(job).refusals_by_notaries = 0;
+            state.job_mut(job).uploads_in_the_way_bytes.take_if(|_| pool == SlotPool::Notary);
             ledger.running_job(job).into_iter().for_each(|job| learn_from(state, job, id));
             // Until the next tick finds the output, its worker must not seem to have nothing to send.
             let made = state.attempts[&id].cost.uplink as f64;
@@ -112,7 +115,15 @@ pub(super) fn gave_up(
     let Some(&AttemptState { job, task, kind, pool, started, .. }) = attempts::open(state, runner, id) else {
         return;
     };
-    if !retry::is_waited_out(state, &state.attempts[&id], error.kind) {
+    let were_others_in_the_way = retry::are_others_in_the_way(state, &state.attempts[&id]);
+    let lacked_room = state.attempts[&id].lacks_room
+        || matches!(error.kind, FailureKind::DiskFull | FailureKind::OutputTooLarge);
+    let full_disk = ledger
+        .running_job(job)
+        .filter(|_| lacked_room)
+        .map(|job| eviction::on_full_disk(state, ledger, job, id));
+    let is_cleared = full_disk == Some(FullDisk::Cleared) && error.kind == FailureKind::DiskFull;
+    if !is_cleared && !retry::is_waited_out(state, &state.attempts[&id], error.kind) {
         return attempts::end_late_or_given_up(state, ledger, id);
     }
     let is_rescuer = backstop::is_rescuer(state, &state.attempts[&id]);
@@ -121,26 +132,26 @@ pub(super) fn gave_up(
         let now = state.now;
         state.job_mut(job).outage_claims.insert(account, now);
     }
-    let is_starved = error.kind == FailureKind::DiskFull
-        && ledger.running_job(job).is_some_and(|job| room::is_starved(state, job, &state.attempts[&id]));
-    if is_starved {
-        let (now, room) = (state.now, &mut state.job_mut(job).room);
-        room.starved_since.get_or_insert(now);
-        room.refused_at = now;
-        room.refused.push(task);
-    } else if is_outage && retry::is_outage_believed(state, job) {
+    if is_outage && retry::is_outage_believed(state, job) {
         probation::excuse_outage_claims(state);
-    } else {
+    } else if full_disk.is_none_or(|meaning| meaning == FullDisk::FitsElsewhere) {
         let excuse = if is_outage { Excuse::OutageClaim } else { Excuse::None };
         state.fleet.blame(runner, state.now, state.now - started, excuse);
     }
-    state.avoid(job, task, runner);
+    // The room that was made is the best place for the retry. But a worker gets only one, since it may be lying.
+    if !is_cleared || state.task(job, task).retries > 0 {
+        state.avoid(job, task, runner);
+    }
     state.end_attempt(id);
     // The job may do very well without a rescue, so one that fails must neither fail it nor hold back other attempts.
     let Some(job) = ledger.running_job(job).filter(|_| !is_rescuer) else { return };
     if pool == SlotPool::Notary {
         backstop::excuse(state, job, task, error.kind);
-        if state.fleet.get(runner).is_some_and(|notary| retry::is_too_large(job, task, notary, error.kind)) {
+        // A full store is reported as an outage.
+        let cause = if lacked_room && is_outage { FailureKind::DiskFull } else { error.kind };
+        if !(lacked_room && were_others_in_the_way)
+            && state.fleet.get(runner).is_some_and(|notary| retry::is_too_large(job, task, notary, cause))
+        {
             state.job_mut(job.id).too_large_for.insert((task, runner));
             if retry::fits_no_notary(state, job, task) {
                 let reason = why_too_large(job, task, &error);
@@ -181,13 +192,12 @@ fn why_too_large(job: &Job, task: TaskId, error: &AttemptError) -> String {
     }
 }
 
-/// A notary is about to give up an attempt for want of room.
+/// A notary has had no room for something that an attempt writes.
 pub(super) fn no_room(state: &mut State, notary: NodeId, id: AttemptId, upload_bytes: u64) {
     if let Some(&AttemptState { job, pool: SlotPool::Notary, .. }) = attempts::open(state, notary, id) {
-        // The disk that is full may be another notary's.
-        state.are_notaries_full = true;
+        state.attempts.entry(id).and_modify(|attempt| attempt.lacks_room = true);
         state.job_mut(job).has_lacked_notary_room = true;
-        state.job_mut(job).room.uploads_in_the_way_bytes = Some(upload_bytes);
+        state.job_mut(job).uploads_in_the_way_bytes = Some(upload_bytes);
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{
     Effect, ProposalId,
     policy::claims,
     state::{AttemptState, SlotPool, State},
-    step::{attempts, prefetch},
+    step::{attempts, eviction, prefetch},
     throughput::timing,
 };
 
@@ -46,6 +46,7 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         }
         Report::GaveUp { attempt, error } => outcomes::gave_up(state, ledger, runner, attempt, error),
         Report::NoRoom { attempt, upload_bytes } => outcomes::no_room(state, runner, attempt, upload_bytes),
+        Report::StoreFull { job, bytes } => eviction::make_room(state, ledger, runner, job, bytes),
         Report::Progress(reports) => {
             for Progress { attempt, missing } in reports {
                 if state.attempts.get(&attempt).is_some_and(|it| it.runner == runner) {
@@ -122,13 +123,14 @@ fn take_answer(state: &mut State, ledger: &Ledger, runner: NodeId, answer: Box<A
 }
 
 fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptId, finding: Finding) {
-    let Some(&AttemptState { job, task, pool: SlotPool::Notary, .. }) = attempts::open(state, runner, id)
+    let Some(&AttemptState { job, task, pool: SlotPool::Notary, lacks_room, .. }) =
+        attempts::open(state, runner, id)
     else {
         return;
     };
     match &finding {
         Finding::Ran { answer, .. } => add_holder(state, ledger, id, answer.commitment.body.root, None),
-        Finding::Sealed { root, holds: true, .. } | Finding::Persisted { root } => {
+        Finding::Sealed { root, holds: true, .. } | Finding::Persisted { root } if !lacks_room => {
             add_holder(state, ledger, id, *root, None)
         }
         _ => {}

@@ -11,7 +11,7 @@ use assay_liveness::LEASE;
 use assay_protocol::AttemptKind;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
-use super::{disk, estimate, needs, reach};
+use super::{estimate, eviction, needs, reach};
 use crate::{
     ProposalId,
     params::{
@@ -130,7 +130,7 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
     let is_away = || state.fleet.of_account(auditor).any(|runner| runner.suspect_since.is_some());
     let is_overdue = state.task(job.id, id).auditor_due.is_some_and(|due| state.now >= due);
     let lacks_room = |worker: &RunnerState| {
-        disk::room_for(state, job, worker) < estimate::cost(state, job, id, AttemptKind::Audit).disk
+        !eviction::has_room(state, job, worker, estimate::cost(state, job, id, AttemptKind::Audit).disk)
     };
     // A sample is not worth forwarding a whole shuffle for. A notary runs that one task, unless a seal makes it needless.
     let is_barred = |worker: &RunnerState| reach::is_barred(state, job, pool, worker) && !is_proof(job, id);
@@ -140,7 +140,9 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
         // output anyway, the audit waits for room, and is dropped once the seal is done.
         Some(worker) if is_unfit(worker) && job.is_sealed(id) => AuditStep::End(Silence::Overdue),
         Some(worker) if is_unfit(worker) && is_dispensable(job, id) => AuditStep::AwaitRoom,
-        Some(worker) if is_barred(worker) => AuditStep::End(Silence::Starved),
+        Some(worker) if is_barred(worker) || eviction::is_closed_to(state, job.id, worker) => {
+            AuditStep::End(Silence::Starved)
+        }
         Some(worker) => AuditStep::Assign(worker.id()),
         None if cannot_run(state, job, auditor) => AuditStep::End(Silence::Starved),
         None if state.is_expecting_runners() || is_away() && !is_overdue => AuditStep::AwaitReturn,

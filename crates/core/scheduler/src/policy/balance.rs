@@ -15,9 +15,11 @@ use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{disk, estimate, reach, shares};
+use super::{estimate, eviction, reach, shares};
 use crate::{
-    params::{BALANCE_MOVES_ONE_IN, BALANCE_TOLERANCE, BALANCE_UNSENT_MIN, SPECULATION_MARGIN},
+    params::{
+        BALANCE_MOVES_ONE_IN, BALANCE_TOLERANCE, BALANCE_UNSENT_MIN, DISK_RESERVE_ONE_IN, SPECULATION_MARGIN,
+    },
     state::{RunnerState, SlotPool, State},
 };
 
@@ -71,8 +73,9 @@ pub(crate) fn next_move(state: &State, job: &Job, stage: u8) -> Option<Move> {
             && !worker.is_on_probation
             && !worker.holds(job.id, id)
             && worker.has_slot(SlotPool::Narrow, 1)
-            && !disk::is_short_of_disk(worker)
-            && worker.free_disk_bytes() >= disk
+            && !eviction::is_closed_to(state, job.id, worker)
+            // A worker that the copy left short of disk would give it up again as spare.
+            && worker.free_disk_bytes() >= disk + worker.disk_bytes / DISK_RESERVE_ONE_IN
     };
     let finish_s = |worker: &RunnerState| {
         // The outputs that it is making are as far along as this one.

@@ -39,7 +39,9 @@ pub(crate) fn admitted<'a>(state: &State, mut jobs: Vec<&'a Job>) -> Vec<&'a Job
     jobs.sort_by_key(|job| job.number);
     jobs.retain(|job| {
         let workers = state.fleet.ranked(job.id, SlotPool::Narrow);
-        if is_under_way(job) || job.progress.committed > 0 || workers.len() == 0 {
+        // One that has met a full disk has begun too, and those under way may be waiting for it.
+        let has_begun = job.progress.committed > 0 || state.jobs[&job.id].outage.is_some();
+        if is_under_way(job) || has_begun || workers.len() == 0 {
             return true;
         }
         let (all, waiting) = counts.entry((job.owner_name(), job.is_open())).or_default();

@@ -69,7 +69,12 @@ pub(crate) fn are_uplinks_to_spare(state: &State, job: &Job, stage: u8) -> bool 
     state.throughput.fleet().typical_load_s < typical_attempt_s(state, job, stage)
 }
 
-/// What an attempt would take of a worker.
+/// The size of a job's modules and side inputs, which each of its workers keeps.
+pub(crate) fn attached_bytes(job: &Job) -> u64 {
+    job.pipeline.program.attachments.iter().fold(0, |sum, piece| piece.bytes.saturating_add(sum))
+}
+
+/// What an attempt would take of its runner.
 pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) -> AttemptCost {
     // Bounded, so that the costs of a worker's attempts can be added up.
     let [read, written] =
@@ -85,7 +90,8 @@ pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) ->
         AttemptKind::Copy => AttemptCost { uplink: written, disk: written, inflow: 0 },
         _ => AttemptCost {
             inflow: inflow::of_read(state, job, task, kind, Duration::ZERO),
-            ..AttemptCost::default()
+            disk: if kind.runs_kernel() { disk } else { written },
+            uplink: 0,
         },
     }
 }

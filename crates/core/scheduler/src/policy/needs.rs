@@ -7,7 +7,7 @@ use assay_protocol::AttemptKind;
 use super::{audits, reach, shuffle};
 use crate::{
     params::{BROKEN_SEALS_TOLERATED, NOTARY_FAILURES_MAX, WORKER_FAILURES_MAX},
-    state::{AttemptState, SlotPool, State},
+    state::{AttemptState, RunsOn, SlotPool, State},
 };
 
 /// The attempts that a task is waiting for. Audits are not among them, since the ledger says who is to make those.
@@ -35,8 +35,11 @@ impl TaskNeeds {
     pub fn of(state: &State, job: &Job, id: TaskId) -> Self {
         let read = need_to_read(job, id);
         let (task, soft) = (job.task(id), state.task(job.id, id));
-        let is_for_notary =
-            || soft.failures >= WORKER_FAILURES_MAX || shuffle::is_among_the_last(state, job, id);
+        let is_for_notary = || {
+            soft.failures >= WORKER_FAILURES_MAX
+                || soft.runs_on == RunsOn::NotaryForWantOfRoom
+                || shuffle::is_among_the_last(state, job, id)
+        };
         let by_worker = |kind| if is_for_notary() { AttemptKind::Adjudicate } else { kind };
         // A false output may be the very reason why notaries fail to read it. So a notary runs the task itself, long
         // before such failures would fail the job.

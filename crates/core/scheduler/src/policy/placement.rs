@@ -9,7 +9,7 @@ use assay_dataflow::{JobId, TaskId};
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
-use super::{disk, estimate, inflow, reach, shares, shuffle, tiny};
+use super::{estimate, eviction, inflow, reach, shares, shuffle, tiny};
 use crate::{
     params::{
         CANDIDATES_MAX, JOBS_WITH_OWN_SHARE_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY,
@@ -42,6 +42,7 @@ struct PlacementSearch<'a> {
     /// Whether the task may go to a runner that has no slot for it.
     ignores_slots: bool,
     cost: AttemptCost,
+    kept_for_mappers_bytes: u64,
     /// For a first try in a stage that is [apportioned](shares).
     shares: Option<Apportionment>,
 }
@@ -69,6 +70,7 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -
         is_routine,
         ignores_slots: is_crowded_out(state, job, pool),
         cost: estimate::cost(state, job, task, kind),
+        kept_for_mappers_bytes: shuffle::kept_for_mappers_bytes(state, job, task.stage),
         shares,
     };
     if let Some(runner) = search.nearest().or_else(|| search.soonest(search.suits_everybody())) {
@@ -166,7 +168,13 @@ impl<'a> PlacementSearch<'a> {
     }
 
     fn has_disk(&self, runner: &RunnerState) -> bool {
-        self.cost.disk <= disk::room_for(self.state, self.job, runner)
+        // A notary shares its disk with the store, so only a write can tell what is free there.
+        let bytes = if runner.is_notary() { 0 } else { self.cost.disk + self.kept_for_mappers_bytes };
+        eviction::has_room(self.state, self.job, runner, bytes)
+    }
+
+    fn is_closed(&self, runner: &RunnerState) -> bool {
+        eviction::is_closed_to(self.state, self.job.id, runner)
     }
 
     /// A runner for which the task needs fewer transfers or connections. In order of preference: the worker that ran
@@ -232,6 +240,7 @@ impl<'a> PlacementSearch<'a> {
         let free =
             free.filter(|runner| self.may_take(runner) && (includes_everybody || runner.is_connectable()));
         let free = free.filter(|runner| self.cost.inflow == 0 || inflow::has_room(runner));
+        let free = free.filter(|runner| !self.is_closed(runner));
         // The least busy may all have had their share, or have full disks, and that is why they are idle.
         let is_fit = |it: &RunnerState| !self.has_failed(it) && self.has_disk(it) && self.has_quota(it);
         let unfit = free.clone().position(is_fit).filter(|&unfit| unfit >= SCANNED_MAX).unwrap_or(0);
@@ -244,8 +253,12 @@ impl<'a> PlacementSearch<'a> {
         // A runner that has failed at the task is taken only if there is nobody else. One whose disk seems too full
         // is tried only if the stage would otherwise stand still, since the task's size is only an estimate.
         let is_stalled = state.stage(job.id, task.stage).making == 0 || !self.is_routine;
-        let is_last_resort =
-            || state.fleet.ranked(job.id, pool).all(|it| self.has_failed(it) || !self.may_take(it));
+        let is_last_resort = || {
+            state
+                .fleet
+                .ranked(job.id, pool)
+                .all(|it| self.has_failed(it) || !self.may_take(it) || self.is_closed(it))
+        };
         let unfailed = free.clone().filter(|runner| !self.has_failed(runner));
         let with_disk = unfailed.clone().filter(|runner| self.has_disk(runner));
         match self.earliest(with_disk.clone()) {
@@ -257,8 +270,9 @@ impl<'a> PlacementSearch<'a> {
                     .or(is_stalled.then_some(best))
             }
             Some(best) => Some(best),
-            None if is_stalled => (unfailed.max_by_key(|runner| runner.free_disk_bytes()))
-                .or_else(|| free.min_by_key(|it| self.failed_at(it)).filter(|_| is_last_resort())),
+            None if is_stalled => (unfailed
+                .max_by_key(|it| i128::from(it.disk_bytes) - i128::from(it.used_bytes())))
+            .or_else(|| free.min_by_key(|it| self.failed_at(it)).filter(|_| is_last_resort())),
             None => None,
         }
     }

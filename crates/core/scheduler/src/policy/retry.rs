@@ -12,7 +12,9 @@ use assay_protocol::{AttemptKind, FailureKind};
 use super::estimate;
 use crate::{
     Outage,
-    params::{OUTSIZED_BYTES_MIN, RETRY_DELAY_MAX, RETRY_DELAY_MIN, UNBELIEVED_ONE_IN},
+    params::{
+        OUTSIZED_BYTES_MIN, RETRY_DELAY_MAX, RETRY_DELAY_MIN, SMALL_JOBS_DISK_ONE_IN, UNBELIEVED_ONE_IN,
+    },
     state::{AttemptState, JobState, ReadProgress, RunnerState, SlotPool, State},
 };
 
@@ -29,7 +31,7 @@ pub(crate) fn is_waited_out(state: &State, attempt: &AttemptState, kind: Failure
         _ if attempt.pool == SlotPool::Notary => true,
         _ if attempt.kind == AttemptKind::Audit => false,
         FailureKind::Unavailable => true,
-        // Room will come, or be made (`room`). A task that does not fit on a disk that is mostly empty counts, and ends up on a notary.
+        // Room will come, or be made (`eviction`). A task that does not fit on a disk that is mostly empty counts, and ends up on a notary.
         FailureKind::DiskFull => is_disk_crowded(),
         _ => false,
     }
@@ -70,6 +72,13 @@ pub(crate) fn is_too_large(job: &Job, task: TaskId, notary: &RunnerState, failur
         && !reads_unproven_input(job, task)
         && (matches!(failure, FailureKind::OutputTooLarge | FailureKind::ModuleTooLarge)
             || failure == FailureKind::DiskFull && cannot_take_in)
+}
+
+/// Whether other jobs have so much of an attempt's disk that its want of room says nothing of its own size.
+pub(crate) fn are_others_in_the_way(state: &State, attempt: &AttemptState) -> bool {
+    state.fleet.get(attempt.runner).is_some_and(|runner| {
+        runner.bytes_of(|job| job != attempt.job) > runner.disk_bytes / SMALL_JOBS_DISK_ONE_IN
+    })
 }
 
 /// Whether the task has been too large for every notary of the grid.

@@ -13,7 +13,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::{AttemptKind, DIAL_BYTES};
 
-use super::{disk, estimate, reach, shuffle};
+use super::{estimate, eviction, reach, shuffle};
 use crate::{
     params::{MAPPERS_AT_ONCE, QUOTA_SLACK, TIMING_TIMEOUT},
     state::{Apportionment, RunnerState, SlotPool, State},
@@ -70,7 +70,7 @@ pub(crate) fn apportion(state: &State, job: &Job, stage: u8) -> Apportionment {
         reach::needs_everybody(state, job) || pool == SlotPool::Narrow && reach::is_forwarding_cheap(state);
     let is_able = |worker: &&RunnerState| {
         !worker.is_on_probation
-            && disk::room_for(state, job, worker) >= cost.disk
+            && eviction::has_room(state, job, worker, cost.disk)
             && (takes_everybody || worker.is_connectable())
     };
     let able = state.fleet.ranked(job.id, pool).filter(is_able);

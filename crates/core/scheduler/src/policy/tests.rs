@@ -6,7 +6,7 @@
 mod audits;
 mod backstop;
 mod claims;
-mod disk;
+mod eviction;
 mod inflow;
 mod inventory;
 mod needs;

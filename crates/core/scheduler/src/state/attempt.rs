@@ -47,6 +47,8 @@ pub(crate) struct AttemptState {
     pub clock_start: Duration,
     /// It has run late. It may go on, and may still finish first, but the task gets a rival.
     pub is_late: bool,
+    /// Its notary has said that it lacks room. If it succeeds all the same, the notary keeps no copy of the output.
+    pub lacks_room: bool,
     /// Its outcome is on its way into the log.
     pub is_reported: bool,
 }

@@ -12,11 +12,11 @@ use std::{
 use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_ledger::{AccountId, Job, UnixTime};
-use assay_protocol::{AttemptId, Build, Peer};
+use assay_protocol::{Build, Peer};
 
 use super::{
     POOLS, RunnerState, SlotPool,
-    attempt::AttemptCost,
+    attempt::AttemptState,
     probation::{Blame, Blames, Excuse},
     ranking::{HeadCount, Requirements, RunnerRanking, ranks_of},
 };
@@ -39,6 +39,14 @@ pub(crate) struct FleetState {
     arrivals: u64,
     /// How many workers have left in this term. Home PCs do so all the time, and rented servers never.
     pub departures: u64,
+}
+
+/// The disks of the workers that take work, by their own word.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct FleetDisks {
+    pub workers: u64,
+    pub total_bytes: u64,
+    pub largest_bytes: u64,
 }
 
 /// What is remembered of an account, for as long as this leader lasts.
@@ -101,6 +109,17 @@ impl FleetState {
             is_connectable: false,
         };
         self.ranking(job).pools[pool as usize].range(first..).map(|rank| &self.runners[&rank.id])
+    }
+
+    /// It visits every runner.
+    pub fn disks(&self) -> FleetDisks {
+        let mut disks = FleetDisks::default();
+        for worker in self.iter().filter(|runner| runner.serves(SlotPool::Narrow)) {
+            disks.workers += 1;
+            disks.total_bytes = disks.total_bytes.saturating_add(worker.disk_bytes);
+            disks.largest_bytes = disks.largest_bytes.max(worker.disk_bytes);
+        }
+        disks
     }
 
     /// How many workers have the job's program and take work.
@@ -271,11 +290,13 @@ impl FleetState {
         self.accounts.entry(account).and_modify(|account| account.has_been_sampled = true);
     }
 
-    pub(super) fn load(&mut self, id: NodeId, pool: SlotPool, attempt: AttemptId, cost: AttemptCost) {
+    pub(super) fn load(&mut self, attempt: &AttemptState) {
+        let AttemptState { runner: id, job, pool, cost, .. } = *attempt;
         self.turns += 1;
         let turn = u64::from(u32::MAX) + self.turns;
         self.update(id, |runner| {
-            runner.attempts.insert(attempt);
+            runner.attempts.insert(attempt.id);
+            runner.charge(job, cost.disk);
             runner.load[pool as usize] += 1;
             runner.turn[pool as usize] = turn;
             runner.reserved.uplink += cost.uplink;
@@ -287,9 +308,11 @@ impl FleetState {
         }
     }
 
-    pub(super) fn unload(&mut self, id: NodeId, pool: SlotPool, attempt: AttemptId, cost: AttemptCost) {
+    pub(super) fn unload(&mut self, attempt: &AttemptState) {
+        let AttemptState { runner: id, job, pool, cost, .. } = *attempt;
         self.update(id, |runner| {
-            runner.attempts.remove(&attempt);
+            runner.attempts.remove(&attempt.id);
+            runner.refund(job, cost.disk);
             runner.load[pool as usize] -= 1;
             runner.reserved.uplink -= cost.uplink;
             runner.reserved.disk -= cost.disk;

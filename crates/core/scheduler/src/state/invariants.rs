@@ -19,6 +19,7 @@ impl State {
             assert_eq!(attempts().map(|it| it.cost.uplink).sum::<u64>(), runner.reserved.uplink);
             assert_eq!(attempts().map(|it| it.cost.disk).sum::<u64>(), runner.reserved.disk);
             assert_eq!(attempts().map(|it| it.cost.inflow).sum::<u64>(), runner.reserved.inflow);
+            assert_eq!(runner.bytes_of(|_| true), runner.used_bytes());
             let is_listed =
                 |(job, task)| self.task(job, task).holders.iter().any(|&(it, _)| it == runner.id());
             assert!(runner.holdings().all(is_listed), "a runner holds an output that does not list it");

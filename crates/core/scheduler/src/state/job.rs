@@ -8,7 +8,7 @@ use assay_ledger::{AccountId, Job};
 use assay_protocol::{AttemptId, AttemptKind, Source};
 
 use super::{
-    AttemptState, Demand, POOLS, Principal, SlotPool, Waits,
+    Admission, AttemptState, Demand, POOLS, Place, Principal, SlotPool, Waits,
     meter::RecentMedian,
     read_order::{ReadOrder, is_ordered_read},
 };
@@ -34,7 +34,16 @@ pub(crate) struct JobState {
     pub outage: Option<Outage>,
     /// The task at which a notary last failed for an outage.
     pub outage_task: Option<TaskId>,
-    pub room: Room,
+    pub place: Place,
+    pub admission: Admission,
+    /// How often a task has been left to the notaries, because no worker had room for it.
+    pub tasks_left_to_notaries: u64,
+    /// How often a notary has had no room for it and none to come, since it last finished an attempt.
+    pub refusals_by_notaries: usize,
+    /// It has lost its bytes in a notary's scratch space at some time.
+    pub was_evicted_by_notary: bool,
+    /// If a notary has had no room for it, and none has finished anything since, what open uploads held of that disk.
+    pub uploads_in_the_way_bytes: Option<u64>,
     /// A notary has had no room for it at some time.
     pub has_lacked_notary_room: bool,
     /// The notaries for which a task's output or module has turned out too large.
@@ -48,25 +57,13 @@ pub(crate) struct JobState {
     pub forecaster: Forecaster,
 }
 
-/// How a job stands with the workers' disks (`policy::room`).
-#[derive(Default)]
-pub(crate) struct Room {
-    /// Since when no worker has had room for some task, if no attempt has finished since.
-    pub starved_since: Option<Duration>,
-    /// When that was last found.
-    pub refused_at: Duration,
-    /// When it last finished an attempt, or began, or went on after being set aside.
-    pub moved_at: Duration,
-    /// The tasks for which no worker has had room since the last tick.
-    pub refused: Vec<TaskId>,
-    /// It has given its room up to other jobs, and gets no attempts.
-    pub is_set_aside: bool,
-    /// It has been asked whether it fits beside the others. That is done once, as it begins.
-    pub is_admitted: bool,
-    /// It does not fit even by itself.
-    pub overflows: bool,
-    /// If a notary has had no room for it, and none has finished anything since, what open uploads held of that disk.
-    pub uploads_in_the_way_bytes: Option<u64>,
+/// Who runs a task, unless workers fail at it too often.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum RunsOn {
+    #[default]
+    Workers,
+    /// Its job has filled the workers' disks by itself (`step::eviction`).
+    NotaryForWantOfRoom,
 }
 
 /// A need that waits for a runner. Repairs go before first tries, and producers before their readers.
@@ -175,6 +172,7 @@ pub(crate) struct TaskState {
     /// Who has failed at this task, and how often workers have. Enough failures send it to a notary.
     pub avoided: Vec<Principal>,
     pub failures: u8,
+    pub runs_on: RunsOn,
     /// How many of those failures were attempts that ran late.
     pub late_attempts: u8,
     /// How many answers the ledger has refused, and the scheduler has forgiven.
@@ -245,7 +243,12 @@ impl JobState {
             forwarded_for_bytes: BTreeMap::new(),
             outage: None,
             outage_task: None,
-            room: Room { moved_at: now, ..Room::default() },
+            place: Place::of_new(job),
+            admission: Admission::Admitted,
+            tasks_left_to_notaries: 0,
+            refusals_by_notaries: 0,
+            was_evicted_by_notary: false,
+            uploads_in_the_way_bytes: None,
             has_lacked_notary_room: false,
             too_large_for: BTreeSet::new(),
             overdue_accounts: BTreeSet::new(),
@@ -266,7 +269,7 @@ impl JobState {
         // In a long upload, honest volunteers come and go. That is no reason to give a reducer to a notary.
         self.stages[1].tasks.iter_mut().for_each(|reducer| reducer.failures = 0);
         self.forecaster = fresh.forecaster;
-        self.room = Room { is_set_aside: self.room.is_set_aside, ..fresh.room };
+        self.place = fresh.place;
     }
 
     /// Lets every task that was backing off be tried at once.

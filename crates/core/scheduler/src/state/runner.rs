@@ -100,6 +100,12 @@ pub(crate) struct RunnerState {
     /// The size of each output that it holds, and their sum.
     holdings: BTreeMap<(JobId, TaskId), u64>,
     held_bytes: u64,
+    /// What each job takes of its disk, with its outputs and its attempts.
+    disk_use: BTreeMap<JobId, DiskUse>,
+    /// The first of the running jobs that have had later ones evicted from its disk (`policy::eviction`).
+    pub cleared_for: Option<JobId>,
+    /// When a write last had room made on its disk.
+    pub cleared_at: Duration,
     /// The sum of its attempts' costs.
     pub(super) reserved: AttemptCost,
     pub(super) load: [u32; POOLS.len()],
@@ -108,6 +114,14 @@ pub(crate) struct RunnerState {
     pub(super) rank_in_account: usize,
     /// When it last got work from each pool, counted in assignments. Equals take turns.
     pub(super) turn: [u64; POOLS.len()],
+}
+
+/// One job's outputs and attempts on one runner.
+#[derive(Default)]
+struct DiskUse {
+    /// A user's kernel may be filling the disk although it is expected to write nothing, so they are counted too.
+    items: u32,
+    bytes: u64,
 }
 
 impl RunnerState {
@@ -133,6 +147,9 @@ impl RunnerState {
             unlisted: BTreeSet::new(),
             holdings: BTreeMap::new(),
             held_bytes: 0,
+            disk_use: BTreeMap::new(),
+            cleared_for: None,
+            cleared_at: Duration::ZERO,
             reserved: AttemptCost::default(),
             load: Default::default(),
             rank_in_account: 0,
@@ -228,12 +245,36 @@ impl RunnerState {
 
     /// What is left of its disk, once its attempts have taken what they are expected to.
     pub fn free_disk_bytes(&self) -> u64 {
-        self.free_disk_bytes_but_for(0)
+        self.disk_bytes.saturating_sub(self.used_bytes())
     }
 
-    /// The same, if they take this much less.
-    pub fn free_disk_bytes_but_for(&self, unused: u64) -> u64 {
-        self.disk_bytes.saturating_sub(self.held_bytes).saturating_sub(self.reserved.disk - unused)
+    pub fn used_bytes(&self) -> u64 {
+        self.held_bytes.saturating_add(self.reserved.disk)
+    }
+
+    /// Each job that has an output or an attempt here, and what those take of the disk.
+    pub fn bytes_by_job(&self) -> impl Iterator<Item = (JobId, u64)> {
+        self.disk_use.iter().map(|(&job, used)| (job, used.bytes))
+    }
+
+    /// What some jobs take of the disk together.
+    pub fn bytes_of(&self, is_counted: impl Fn(JobId) -> bool) -> u64 {
+        self.bytes_by_job().filter(|&(job, _)| is_counted(job)).map(|(_, bytes)| bytes).sum()
+    }
+
+    pub(super) fn charge(&mut self, job: JobId, bytes: u64) {
+        let used = self.disk_use.entry(job).or_default();
+        used.items += 1;
+        used.bytes += bytes;
+    }
+
+    pub(super) fn refund(&mut self, job: JobId, bytes: u64) {
+        let used = self.disk_use.get_mut(&job).expect("it was charged");
+        used.items -= 1;
+        used.bytes -= bytes;
+        if used.items == 0 {
+            self.disk_use.remove(&job);
+        }
     }
 
     /// For a notary, what its link is taken to carry, in bytes a second.
@@ -255,11 +296,6 @@ impl RunnerState {
         self.holdings.keys().copied()
     }
 
-    /// The job and the size of each output that it holds.
-    pub fn held_sizes(&self) -> impl Iterator<Item = (JobId, u64)> {
-        self.holdings.iter().map(|(&(job, _), &bytes)| (job, bytes))
-    }
-
     pub fn holds_anything(&self) -> bool {
         !self.holdings.is_empty()
     }
@@ -277,16 +313,22 @@ impl RunnerState {
         let bytes = bytes.min(u64::MAX >> 20);
         self.holdings.insert((job, task), bytes);
         self.held_bytes += bytes;
+        self.charge(job, bytes);
     }
 
     pub(super) fn release(&mut self, job: JobId, task: TaskId) {
         self.unlisted.remove(&(job, task));
-        self.held_bytes -= self.holdings.remove(&(job, task)).unwrap_or(0);
+        if let Some(bytes) = self.holdings.remove(&(job, task)) {
+            self.held_bytes -= bytes;
+            self.refund(job, bytes);
+        }
     }
 
     pub(super) fn release_job(&mut self, job: JobId) {
         self.unlisted.retain(|&(of, _)| of != job);
         self.holdings.retain(|&(of, _), _| of != job);
         self.held_bytes = self.holdings.values().sum();
+        self.disk_use.remove(&job);
+        self.cleared_for.take_if(|cleared_for| *cleared_for == job);
     }
 }

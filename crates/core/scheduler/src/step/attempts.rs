@@ -35,8 +35,14 @@ struct Share {
 /// Divides each pool evenly: the next attempt goes to the share that has the fewest, and within it to the job that has the
 /// fewest, the older first.
 pub(super) fn place_queued(state: &mut State, ledger: &Ledger) {
-    let jobs = batches::admitted(state, state.working_jobs(ledger));
+    let (admitted, mut waiting) =
+        state.active_jobs(ledger).into_iter().partition(|job| state.is_admitted(job.id));
+    let mut jobs = batches::admitted(state, admitted);
     for pool in POOLS {
+        if pool == SlotPool::Notary {
+            // Checking and storing what a waiting job has made only frees room.
+            jobs.append(&mut waiting);
+        }
         let mut shares = shares(state, &jobs, pool);
         while let Some(mut share) = shares.pop_first() {
             let Some((before, number, id)) = share.queued.pop_first() else { continue };
@@ -195,6 +201,7 @@ pub(crate) fn begin(
         is_overtaken: false,
         clock_start: state.now,
         is_late: false,
+        lacks_room: false,
         is_reported: false,
     };
     let soft = state.job_mut(job.id);

@@ -4,11 +4,11 @@ use std::{collections::BTreeSet, time::Duration};
 
 use assay_commitment::NodeId;
 use assay_dataflow::TaskId;
-use assay_ledger::{Job, Ledger};
-use assay_protocol::{AttemptId, AttemptKind, ToRunner};
+use assay_ledger::Job;
+use assay_protocol::{AttemptId, AttemptKind};
 
 use crate::{
-    policy::{disk, reach, speculation},
+    policy::{reach, speculation},
     state::{AttemptState, RunnerState, State},
 };
 
@@ -27,17 +27,6 @@ pub(super) fn tick(state: &mut State, job: &Job, stage: u8) {
             && state.attempts_at(job.id, id).all(|it| it.kind != AttemptKind::Forward)
         {
             state.dirty.insert((job.id, id));
-        }
-    }
-}
-
-/// Makes room on a notary. What a later reader cannot reach is forwarded again, or made by a notary once a cap is used up.
-pub(super) fn discard_spare_copies(state: &mut State, ledger: &Ledger, notary: NodeId) {
-    for (job, task) in state.holdings_of(notary) {
-        if ledger.running_job(job).is_some_and(|job| disk::is_spare_on_notary(state, job, task)) {
-            state.task_mut(job, task).is_forwarded_for_a_reader = false;
-            state.remove_holder(job, task, notary);
-            state.send(vec![notary], ToRunner::Discard { job, task });
         }
     }
 }

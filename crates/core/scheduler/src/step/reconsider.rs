@@ -58,9 +58,7 @@ fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job,
     }
     set_wants_inputs(state, job, id, needs.run.is_some() || is_rescued || !job.task(id).auditors.is_empty());
     draw_auditors(state, rng, ledger, job, id);
-    if !state.jobs[&job.id].room.is_set_aside {
-        pursue_audits(state, job, id);
-    }
+    pursue_audits(state, job, id);
     for kind in needs.kinds() {
         match needs::start(state, job, id, kind) {
             Readiness::Now => {

@@ -7,11 +7,13 @@ use assay_dataflow::TaskId;
 use assay_ledger::{Job, Ledger};
 use assay_protocol::{AttemptId, AttemptKind, FetchCapability, ToRunner};
 
-use super::{attempts, forwarding, presence, probation};
+use super::{attempts, eviction::discard_spare_copies, forwarding, presence, probation};
 use crate::{
     Effect, backstop,
     params::{TICK_EACH, TICK_MIN},
-    policy::{audits, balance, disk, estimate, inflow, needs, reach, retry, silence, speculation, sybils},
+    policy::{
+        audits, balance, estimate, eviction, inflow, needs, reach, retry, silence, speculation, sybils,
+    },
     state::{AttemptState, ReadProgress, RunnerState, SlotPool, State},
     throughput::measure,
 };
@@ -20,12 +22,14 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) {
     review_runners(state, ledger);
     state.dirty.append(&mut state.parked);
     let outputs = measure::run(state, ledger);
-    for job in state.working_jobs(ledger) {
+    for job in state.active_jobs(ledger) {
         for stage in 0..job.stages.len() as u8 {
             forwarding::tick(state, job, stage);
             state.stage_mut(job.id, stage).shares = None;
-            attempts::place_twins(state, job, stage);
-            balance_uplinks(state, job, stage);
+            if state.is_admitted(job.id) {
+                attempts::place_twins(state, job, stage);
+                balance_uplinks(state, job, stage);
+            }
         }
         if retry::are_notaries_out(state, job.id) {
             state.job_mut(job.id).notaries_out_at = state.now;
@@ -58,13 +62,8 @@ fn review_runners(state: &mut State, ledger: &Ledger) {
         |(job, task)| ledger.running_job(job).is_some_and(|job| needs::needs_handing_over(state, job, task));
     let released = those(state, &|runner| runner.leaving && !runner.holdings().any(is_needed));
     state.send(released, ToRunner::Released);
-    for id in those(state, &disk::is_short_of_disk) {
-        discard_redundant_outputs(state, ledger, id);
-    }
-    if std::mem::take(&mut state.are_notaries_full) {
-        for id in those(state, &RunnerState::is_notary) {
-            forwarding::discard_spare_copies(state, ledger, id);
-        }
+    for id in those(state, &eviction::is_short_of_disk) {
+        discard_spare_copies(state, ledger, id, eviction::is_short_of_disk);
     }
     probation::tick(state);
     for (id, is_over_limit) in sybils::changes(state, ledger) {
@@ -72,16 +71,6 @@ fn review_runners(state: &mut State, ledger: &Ledger) {
     }
     for (id, cores_max) in sybils::core_limits(state, ledger) {
         state.fleet.update(id, |worker| worker.cores_max = cores_max);
-    }
-}
-
-fn discard_redundant_outputs(state: &mut State, ledger: &Ledger, id: NodeId) {
-    for (job, task) in state.holdings_of(id) {
-        let (Some(worker), Some(running)) = (state.fleet.get(id), ledger.running_job(job)) else { continue };
-        if disk::is_short_of_disk(worker) && disk::is_redundant(state, running, task, worker) {
-            state.remove_holder(job, task, id);
-            state.send(vec![id], ToRunner::Discard { job, task });
-        }
     }
 }
 

@@ -90,6 +90,7 @@ pub(crate) fn validate_report(
         Report::Draining | Report::DiskLimit(_) | Report::Offer(_) | Report::Dialled { .. } => {}
         Report::Called(_)
         | Report::NoRoom { .. }
+        | Report::StoreFull { .. }
         | Report::Saved(_)
         | Report::UplinkTimed { .. }
         | Report::LinkLimit(_)

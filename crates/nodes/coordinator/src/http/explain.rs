@@ -10,7 +10,9 @@ use assay_commitment::NodeId;
 use assay_dataflow::{ProofMethod, Stage};
 use assay_ledger::{self as ledger, CaughtBy, Ending, Job, Ledger};
 use assay_protocol::FailureKind;
-use assay_scheduler::{ACTIVE_JOBS_MAX, Awaited, DiskShortage, LongestWait, Outage, jobs_to_wait_for};
+use assay_scheduler::{
+    ACTIVE_JOBS_MAX, Awaited, JobActivity, LongestWait, Outage, WaitReason, jobs_to_wait_for,
+};
 
 use super::report;
 use crate::shared::Shared;
@@ -71,8 +73,8 @@ fn obstacles(ledger: &Ledger, job: &Job, shared: &Shared) -> Vec<String> {
     if let Some(outage) = view.jobs.get(&job.id).and_then(|job| job.outage.as_ref()) {
         reasons.insert(0, name_outage(outage, view.jobs[&job.id].uploads_in_the_way_bytes));
     }
-    if let Some(shortage) = view.jobs.get(&job.id).and_then(|job| job.shortage) {
-        reasons.insert(0, name_shortage(shortage).into());
+    if let Some(shortage) = view.jobs.get(&job.id).and_then(name_shortage) {
+        reasons.insert(0, shortage.into());
     }
     reasons.splice(..0, name_turn(jobs_to_wait_for(ledger, job)).into_iter().chain(warnings));
     for notary in
@@ -121,19 +123,20 @@ fn name_turn(jobs_to_wait_for: usize) -> Option<String> {
     })
 }
 
-fn name_shortage(shortage: DiskShortage) -> &'static str {
-    match shortage {
-        DiskShortage::Starved => {
-            "The volunteers' disks are full of running jobs' outputs. The oldest job has the first claim to them."
-        }
-        DiskShortage::SetAside => {
-            "The volunteers' disks cannot hold this job beside the earlier ones, so it has given its room up. \
-             It goes on when they end or more volunteers join, and then makes again what it gave up."
-        }
-        DiskShortage::Overflows => {
+fn name_shortage(job: &JobActivity) -> Option<&'static str> {
+    match job.waits_for {
+        Some(WaitReason::WorkersDisks) => Some(
+            "The volunteers' disks cannot hold this job beside the earlier ones, which have the first claim to them. \
+             It goes on when they end or more volunteers join.",
+        ),
+        Some(WaitReason::NotariesScratch) => Some(
+            "Earlier jobs need all the scratch space on the notaries' disks. This job goes on when they end.",
+        ),
+        None if job.tasks_left_to_notaries > 0 => Some(
             "The job is too large for the room on the volunteers' disks, so notaries run the tasks that do not fit, which is slow. \
-             More volunteers, or more disk for each, would help."
-        }
+             More volunteers, or more disk for each, would help.",
+        ),
+        None => None,
     }
 }
 

@@ -4,8 +4,8 @@
 //! is in the store, so they do not depend on this notary's staying alive.
 //!
 //! The notary holds the output for the next stage only once all is saved. The leader hears of that copy through the finding,
-//! so one that a refused save had left behind would take up a full disk until its job ended. It looks for that copy's room
-//! first, though: a full store is waited out, but an output that no notary can hold must fail its job.
+//! so one that a refused save had left behind would take up a full disk until its job ended. If that copy has no room, the
+//! notary does without it.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -58,7 +58,6 @@ impl Notary {
             self.metrics.seals_broken.inc();
             return Ok(Finding::Sealed { root, tally_round, holds: false });
         };
-        attempt.check_room_for_output(&pieces).await?;
         let next = job.pipeline.consumer_stage(task.stage);
         match next.filter(|&next| job.pipeline.stage(next).proof_method == ProofMethod::Seal) {
             Some(next) if !seal.reads_inputs(next) => {
@@ -67,7 +66,7 @@ impl Notary {
             }
             sealed => self.save_output(attempt, &pieces, sealed.is_some()).await?,
         }
-        attempt.store_output(pieces).await?;
+        attempt.store_output_if_room(pieces).await?;
         self.metrics.seals_held.inc();
         Ok(Finding::Sealed { root, tally_round, holds: true })
     }
@@ -75,9 +74,8 @@ impl Notary {
     pub(super) async fn persist(&self, attempt: &mut Attempt) -> Result<Finding, Error> {
         let FetchedOutput { root, pieces, .. } = attempt.output().await?;
         let Assignment { task, ref pipeline, .. } = *attempt.assignment();
-        attempt.check_room_for_output(&pieces).await?;
         self.save_output(attempt, &pieces, pipeline.feeds_seal_unsealed(task.stage)).await?;
-        attempt.store_output(pieces).await?;
+        attempt.store_output_if_room(pieces).await?;
         Ok(Finding::Persisted { root })
     }
 

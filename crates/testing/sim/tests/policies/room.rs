@@ -1,6 +1,6 @@
 //! Jobs and uploads that want the same disks or slots. None may need the backstop.
 
-use assay_scheduler::{ACTIVE_JOBS_MAX, DiskShortage};
+use assay_scheduler::ACTIVE_JOBS_MAX;
 
 use super::*;
 
@@ -9,11 +9,21 @@ fn small_disks() -> Sim {
     grid_of(4, MachineModel { disk_bytes: 400_000_000, ..MachineModel::HOME })
 }
 
+/// What `job explain` would have said of any job at any time.
+#[derive(Default)]
+struct Shortages {
+    has_waited: bool,
+    has_overflowed: bool,
+}
+
 #[track_caller]
-fn finish_all(grid: &mut Sim, jobs: &[JobId]) -> Vec<DiskShortage> {
-    let mut shortages = Vec::new();
+fn finish_all(grid: &mut Sim, jobs: &[JobId]) -> Shortages {
+    let mut shortages = Shortages::default();
     let have_ended = grid.run_until(HOUR, |grid| {
-        shortages.extend(grid.activity().jobs.values().filter_map(|job| job.shortage));
+        for job in grid.activity().jobs.values() {
+            shortages.has_waited |= job.waits_for.is_some();
+            shortages.has_overflowed |= job.tasks_left_to_notaries > 0;
+        }
         jobs.iter().all(|&job| grid.job(job).ending.is_some())
     });
     assert!(have_ended && jobs.iter().all(|&job| grid.is_right(job)), "{:?}", grid.activity());
@@ -25,7 +35,7 @@ fn finish_all(grid: &mut Sim, jobs: &[JobId]) -> Vec<DiskShortage> {
 fn jobs_that_each_fit_on_the_disks_all_end_when_they_run_together() {
     let mut grid = small_disks();
     let jobs = [(); 5].map(|()| grid.submit(job(1e9, 40, 40)));
-    assert!(finish_all(&mut grid, &jobs).contains(&DiskShortage::SetAside));
+    assert!(finish_all(&mut grid, &jobs).has_waited);
     let by_notaries: u64 = jobs.iter().map(|&job| grid.job(job).progress.notary_runs).sum();
     assert!(by_notaries <= 40, "notaries ran {by_notaries} tasks");
 }
@@ -34,7 +44,7 @@ fn jobs_that_each_fit_on_the_disks_all_end_when_they_run_together() {
 fn a_job_that_is_larger_than_all_disks_is_told_so_and_ends_on_the_notaries() {
     let mut grid = small_disks();
     let job = grid.submit(job(4e9, 80, 80));
-    assert!(finish_all(&mut grid, &[job]).contains(&DiskShortage::Overflows));
+    assert!(finish_all(&mut grid, &[job]).has_overflowed);
 }
 
 #[test]
@@ -46,7 +56,7 @@ fn an_open_upload_gives_its_disk_up_to_a_job_and_still_ends_once_it_is_acknowled
     grid.run_for(5 * MINUTE);
     let job = grid.submit_as("another", job(1e9, 40, 40));
     let shortages = finish_all(&mut grid, &[job]);
-    assert!(shortages.contains(&DiskShortage::SetAside) && !shortages.contains(&DiskShortage::Overflows));
+    assert!(shortages.has_waited && !shortages.has_overflowed);
     grid.acknowledge(upload);
     finish_all(&mut grid, &[upload]);
 }
@@ -94,11 +104,11 @@ fn reducers_that_wait_for_a_mapper_keep_no_other_job_from_a_slot() {
 }
 
 #[test]
-fn jobs_that_were_set_aside_do_not_wait_for_an_older_job_that_no_worker_can_run() {
+fn jobs_that_take_turns_do_not_wait_for_an_older_job_that_no_worker_can_run() {
     let mut grid = small_disks();
     let heavy = grid.submit(job(4e9, 4, 4).with_tasks_of(3000, 0..1));
     let jobs = [(); 5].map(|()| grid.submit_as("another", job(1e9, 40, 40)));
-    assert!(finish_all(&mut grid, &jobs).contains(&DiskShortage::SetAside));
+    assert!(finish_all(&mut grid, &jobs).has_waited);
     assert_eq!(grid.job(heavy).progress.committed, 0);
 }
 
@@ -119,18 +129,14 @@ fn assert_they_take_turns(grid: &mut Sim, jobs: &[JobId]) {
     assert!(redone == 0, "the jobs collided, and made {redone} outputs again");
 }
 
-/// A known bug: what a user's kernels write is not foreseen.
 #[test]
-#[should_panic(expected = "the jobs collided")]
 fn users_pipelines_that_do_not_fit_together_take_turns() {
     let mut grid = small_disks();
     let jobs = [(); 5].map(|()| grid.submit(job(1e9, 40, 40).with_tasks_of(10, 0..1)));
     assert_they_take_turns(&mut grid, &jobs);
 }
 
-/// A known bug: a job is weighed against the others only when it begins, and an open one is not.
 #[test]
-#[should_panic(expected = "the jobs collided")]
 fn jobs_that_began_during_their_uploads_and_do_not_fit_together_take_turns() {
     let mut grid = small_disks();
     let jobs = [(); 5].map(|()| grid.open_upload(JobModel { parts: 40, ..job(1e9, 40, 40) }));
@@ -157,6 +163,50 @@ fn a_job_of_seconds_does_not_wait_for_the_end_of_one_that_overflows_the_disks() 
     assert!(grid.totals().full_disks > 0 && times.iter().all(|&seconds| seconds < 30), "{times:?}");
 }
 
+#[test]
+fn a_worker_that_says_its_disk_is_full_costs_a_later_job_nothing_on_other_disks() {
+    let mut grid = grid(4);
+    let honest = grid.workers();
+    let upload = grid.open_upload(job(1e9, 40, 40));
+    grid.save_parts(upload, 0..20);
+    grid.run_for(MINUTE);
+    let held = |grid: &Sim| {
+        honest.iter().flat_map(|&who| grid.inventory(who).holding).filter(|it| it.job == upload).count()
+    };
+    let held_before = held(&grid);
+    let liar = grid.add_worker(MachineModel::HOME, Behaviour::GivesUp);
+    let first = run(&mut grid, job(1e9, 40, 40));
+    assert!(mappers_given_to(&grid, first, &[liar]) > 0);
+    assert!(held_before > 0 && held(&grid) == held_before);
+    assert_eq!(attempts(&grid, upload, 0, AttemptKind::Restore).len(), 0);
+}
+
+#[test]
+fn the_backstop_covers_a_job_that_waits_for_its_turn() {
+    let mut grid = small_disks();
+    let slow = grid.submit(job(1.5e9, 40, 40).with_tasks_of(6000, 1..2));
+    grid.run_for(5 * MINUTE);
+    let waiting = grid.submit(job(3e8, 4, 4));
+    let is_rescued_while_waiting = grid.run_until(2 * HOUR, |grid| {
+        let job = grid.activity().jobs.remove(&waiting).unwrap_or_default();
+        job.waits_for.is_some() && job.longest_wait.is_some_and(|wait| wait.is_rescued)
+    });
+    assert!(is_rescued_while_waiting && grid.job(slow).ending.is_none());
+}
+
+#[test]
+fn a_job_that_fits_nowhere_lets_later_ones_pass() {
+    let mut grid = small_disks();
+    (0..3).for_each(|notary| {
+        grid.set_machine(notary, MachineModel { disk_bytes: 100_000_000, ..MachineModel::NOTARY })
+    });
+    let too_large = grid.submit(job(4e9, 80, 80));
+    run(&mut grid, job(1e9, 40, 40));
+    assert!(grid.job(too_large).ending.is_none());
+    add(&mut grid, 4, MachineModel::HOME);
+    finish(&mut grid, too_large);
+}
+
 /// The notaries have 4 MB left each, beside open uploads of this size. A job of a gigabase needs far more.
 fn full_notaries(upload_bytes: u64) -> Sim {
     let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
@@ -169,6 +219,7 @@ fn full_notaries(upload_bytes: u64) -> Sim {
 #[test]
 fn jobs_that_lack_room_on_the_notaries_say_what_uploads_hold_and_wait_for_the_operator() {
     let mut grid = full_notaries(500_000_000);
+    grid.limit_store();
     let jobs = [(); 2].map(|()| grid.submit(job(1e9, 40, 40)));
     assert!(!grid.run_until(HOUR, |grid| jobs.iter().any(|&job| grid.job(job).ending.is_some())));
     assert_eq!(grid.activity().jobs[&jobs[0]].uploads_in_the_way_bytes, Some(500_000_000));

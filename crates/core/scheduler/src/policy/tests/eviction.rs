@@ -1,10 +1,16 @@
 //! Which copies a worker that is short of disk may give up.
 
+use assay_protocol::FailureKind::{DiskFull, Unavailable};
+
 use super::*;
-use crate::policy::disk;
+use crate::policy::eviction;
 
 fn is_redundant(fixture: &Fixture, task: TaskId) -> bool {
-    disk::is_redundant(&fixture.state, &fixture.job, task, fixture.runner(0))
+    eviction::is_spare(&fixture.state, &fixture.job, task, fixture.runner(0))
+}
+
+fn is_spare_on_notary(fixture: &Fixture) -> bool {
+    eviction::is_spare(&fixture.state, &fixture.job, REDUCER, fixture.runner(NOTARY))
 }
 
 #[test]
@@ -13,7 +19,7 @@ fn a_worker_is_short_of_disk_below_a_quarter() {
     fixture.commit(0, MAPPER, 80 * MB);
     let is_short = [110, 100].map(|disk_mb| {
         fixture.change(0, |worker| worker.disk_bytes = disk_mb * MB);
-        disk::is_short_of_disk(fixture.runner(0))
+        eviction::is_short_of_disk(fixture.runner(0))
     });
     assert_eq!(is_short, [false, true]);
 }
@@ -51,13 +57,13 @@ fn a_full_notary_gives_up_its_copy_of_an_unsealed_output_only_for_a_steady_worke
     fixture.hold(NOTARY, REDUCER);
     let is_spare = [true, false].map(|is_on_probation| {
         fixture.change(0, |worker| worker.is_on_probation = is_on_probation);
-        disk::is_spare_on_notary(&fixture.state, &fixture.job, REDUCER)
+        is_spare_on_notary(&fixture)
     });
     assert_eq!(is_spare, [false, true]);
 
     let finding = Finding::Ran { answer: fixture.answer(NOTARY, REDUCER, MB), blame: None, rejection: None };
     fixture.apply(Command::Finding { job: JOB, task: REDUCER, finding, at: 0 });
-    assert!(!disk::is_spare_on_notary(&fixture.state, &fixture.job, REDUCER), "it has run the task itself");
+    assert!(!is_spare_on_notary(&fixture), "it has run the task itself");
 }
 
 #[test]
@@ -67,11 +73,11 @@ fn a_full_notary_gives_up_a_proven_output_whose_readers_only_await_their_seals()
     fixture.seal(REDUCER);
     fixture.hold(NOTARY, REDUCER);
     fixture.change(0, |worker| worker.is_on_probation = true);
-    assert!(!disk::is_spare_on_notary(&fixture.state, &fixture.job, REDUCER));
+    assert!(!is_spare_on_notary(&fixture));
     fixture.commit_stage(2);
-    assert!(disk::is_spare_on_notary(&fixture.state, &fixture.job, REDUCER));
+    assert!(is_spare_on_notary(&fixture));
     fixture.state.task_mut(JOB, SHARD).wants_inputs = true;
-    assert!(!disk::is_spare_on_notary(&fixture.state, &fixture.job, REDUCER));
+    assert!(!is_spare_on_notary(&fixture));
 }
 
 #[test]
@@ -88,16 +94,14 @@ fn a_copy_is_kept_while_a_task_on_the_same_worker_reads_it() {
 #[test]
 fn a_job_does_not_wait_for_disks_that_are_held_by_one_that_waits_for_something_else() {
     let mut fixture = Fixture::sealed(1);
-    fixture.commit(0, MAPPER, 80 * MB);
-    let mut next = fixture.job.clone();
-    next.id = assay_dataflow::JobId(JOB.0 + 1);
-    let gives_up_waiting = [10, 60].map(|seconds| {
-        fixture.state.now += std::time::Duration::from_secs(seconds);
-        fixture.state.job_mut(JOB).room.moved_at =
-            fixture.state.now - std::time::Duration::from_secs(seconds);
-        crate::policy::room::DiskUse::measure(&fixture.state).is_no_room_to_come(&fixture.state, &next)
-    });
-    assert_eq!(gives_up_waiting, [false, true]);
+    let mut is_waited_for = |kind: assay_protocol::FailureKind, is_from_notary| {
+        let outage = crate::Outage { error: kind.because(""), is_from_notary, since: 0, latest: 0 };
+        fixture.state.job_mut(JOB).outage = Some(outage);
+        eviction::is_worth_waiting_for(&fixture.state, JOB)
+    };
+    assert!(!is_waited_for(Unavailable, true));
+    assert!(is_waited_for(DiskFull, true));
+    assert!(is_waited_for(Unavailable, false), "that is one worker's word");
 }
 
 /// At 20 TB a mapper reads 1.3 GB and writes 2.5, and has 6.3 on its disk while it puts its pieces in order.
@@ -114,6 +118,6 @@ fn a_jobs_side_inputs_count_against_the_room_on_each_worker() {
     let mut pipeline = pipeline(2, [ProofMethod::FullAudit(2); 3]);
     pipeline.program.attachments.push(PieceRef { hash: Hash([7; 32]), bytes: 30 * MB });
     let fixture = Fixture::new(pipeline);
-    let room = crate::policy::disk::room_for(&fixture.state, &fixture.job, fixture.runner(0));
-    assert_eq!(room, DISK_BYTES - 30 * MB);
+    let has_room = |bytes| eviction::has_room(&fixture.state, &fixture.job, fixture.runner(0), bytes);
+    assert!(has_room(DISK_BYTES - 30 * MB) && !has_room(DISK_BYTES - 30 * MB + 1));
 }

@@ -1,0 +1,98 @@
+//! The one order of jobs, and which of them are given work.
+//!
+//! Jobs are admitted in order, while what they are expected to write fits on the workers' disks together. That only saves
+//! work. Where the expectation is wrong, [`eviction`](super::eviction) sees to it that the first job ends.
+
+use assay_dataflow::{JobId, Stage};
+use assay_ledger::Job;
+
+use super::{estimate, eviction};
+use crate::{
+    params::{SMALL_JOBS_DISK_ONE_IN, TINY_JOB_BYTES_MAX, TINY_JOB_FUEL_MAX},
+    state::{Admission, JobClass, SlotPool, State, WaitReason},
+};
+
+/// Which part of the order a job is in.
+pub(crate) fn class(state: &State, job: &Job) -> JobClass {
+    if job.is_open() {
+        JobClass::OpenUpload
+    } else if can_any_worker_run(state, job) {
+        JobClass::Runnable
+    } else {
+        JobClass::Blocked
+    }
+}
+
+/// It goes by the ledger's sizes, so no worker can move a job back by what it says of its outputs.
+fn can_any_worker_run(state: &State, job: &Job) -> bool {
+    let first = job.pipeline.input_stage();
+    let is_input_read = job.counts(first).committed == job.pipeline.stage(first).tasks;
+    // A kernel that sorts on disk has its input there twice.
+    let fits = estimate::input_bytes(state, job, first) <= state.disks.largest_bytes / 2;
+    state.fleet.ranked(job.id, SlotPool::Narrow).len() > 0 && (is_input_read || fits)
+}
+
+/// Decides on each of the active `jobs`, which must be in order.
+pub(crate) fn admit(state: &State, jobs: &[&Job]) -> Vec<(JobId, Admission)> {
+    let mut free_bytes = state.disks.total_bytes;
+    let mut decide = |job: &Job| {
+        let need_bytes = need_bytes(state, job);
+        let share_bytes = need_bytes.min(share_bytes_max(state, job));
+        if is_tiny(state, job, need_bytes) {
+            Admission::Tiny
+        } else if is_shut_out(state, job, SlotPool::Notary) {
+            Admission::Waits(WaitReason::NotariesScratch)
+        } else if share_bytes > free_bytes || is_shut_out(state, job, SlotPool::Narrow) {
+            Admission::Waits(WaitReason::WorkersDisks)
+        } else {
+            if eviction::is_worth_waiting_for(state, job.id) {
+                free_bytes -= share_bytes;
+            }
+            Admission::Admitted
+        }
+    };
+    jobs.iter().map(|job| (job.id, decide(job))).collect()
+}
+
+/// However large a job is, it counts only for the workers that can run it, and leaves a part of their disks to small jobs.
+fn share_bytes_max(state: &State, job: &Job) -> u64 {
+    let able = state.fleet.ranked(job.id, SlotPool::Narrow).len() as u64;
+    let bytes = state.disks.total_bytes / state.disks.workers.max(able).max(1) * able;
+    bytes - bytes / SMALL_JOBS_DISK_ONE_IN
+}
+
+fn is_tiny(state: &State, job: &Job, need_bytes: u64) -> bool {
+    let fuel_s =
+        |stage: &Stage| u64::from(stage.tasks) * stage.budget.map_or(0, |it| u64::from(it.kernel_seconds));
+    // What a user's kernels write is unknown until one has finished, which none may ever do on a full disk.
+    let soft = &state.jobs[&job.id];
+    let is_in_doubt = soft.has_user_kernels && soft.was_evicted_by_notary;
+    !is_in_doubt
+        && total(job.pipeline.stages.iter().map(fuel_s)) <= TINY_JOB_FUEL_MAX.as_secs()
+        && need_bytes <= TINY_JOB_BYTES_MAX.min(state.disks.total_bytes / SMALL_JOBS_DISK_ONE_IN)
+}
+
+/// Whether earlier jobs have had to clear every disk of the pool.
+fn is_shut_out(state: &State, job: &Job, pool: SlotPool) -> bool {
+    let mut runners = state.fleet.ranked(job.id, pool);
+    runners.len() > 0 && runners.all(|runner| eviction::is_closed_to(state, job.id, runner))
+}
+
+/// The size of the outputs that a job has yet to make or to read, and of its workers' copies of its side inputs.
+fn need_bytes(state: &State, job: &Job) -> u64 {
+    let is_done_with = |stage| {
+        job.stage_proven(stage)
+            && job.pipeline.consumer_stage(stage).is_none_or(|next| job.stage_proven(next))
+    };
+    let is_foreseen = !state.jobs[&job.id].has_user_kernels || job.progress.committed > 0;
+    let stages = (0..job.stages.len() as u8).filter(|&stage| is_foreseen && !is_done_with(stage));
+    let of_stage =
+        |stage| estimate::output_bytes(state, job, stage).saturating_mul(job.expected_tasks(stage).into());
+    let widest = job.pipeline.stages.iter().map(|stage| stage.tasks as usize).max().unwrap_or(0);
+    let copies = widest.min(state.fleet.ranked(job.id, SlotPool::Narrow).len()) as u64;
+    total(stages.map(of_stage).chain([estimate::attached_bytes(job).saturating_mul(copies)]))
+}
+
+fn total(bytes: impl Iterator<Item = u64>) -> u64 {
+    bytes.fold(0, u64::saturating_add)
+}

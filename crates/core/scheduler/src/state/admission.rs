@@ -1,0 +1,73 @@
+//! Each job's place in the one order of jobs, and whether it may be given work (`policy::admit`).
+
+use assay_dataflow::JobId;
+use assay_ledger::Job;
+use serde::{Deserialize, Serialize};
+
+use super::State;
+
+/// A job's place in the order. The fields are compared in turn, and the least has the first claim to every disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place {
+    pub class: JobClass,
+    pub ticket: Ticket,
+}
+
+/// Jobs that wait for something else go last, or they would block those that they wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum JobClass {
+    Runnable,
+    /// No worker can run it.
+    Blocked,
+    OpenUpload,
+}
+
+/// Orders the jobs of one class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Ticket {
+    /// [`Job::number`], or that of the job behind which this one was sent.
+    number: u64,
+    /// Orders those that were sent behind the same job.
+    sent_back: u64,
+}
+
+/// Whether workers are given a job's tasks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Admission {
+    Admitted,
+    /// Admitted, and so small that notaries could run all of it in seconds. It waits for no other job's end.
+    Tiny,
+    Waits(WaitReason),
+}
+
+/// Why a job waits for earlier ones. It goes on when they end, or when there is more room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WaitReason {
+    /// They need the workers' disks.
+    WorkersDisks,
+    /// They need the notaries' scratch space.
+    NotariesScratch,
+}
+
+impl Place {
+    pub fn of_new(job: &Job) -> Self {
+        let class = if job.is_open() { JobClass::OpenUpload } else { JobClass::Runnable };
+        Self { class, ticket: Ticket { number: job.number, sent_back: 0 } }
+    }
+}
+
+impl State {
+    pub fn place(&self, job: JobId) -> Place {
+        self.jobs[&job].place
+    }
+
+    pub fn is_admitted(&self, job: JobId) -> bool {
+        !matches!(self.jobs[&job].admission, Admission::Waits(_))
+    }
+
+    /// Puts a job behind all of its class that are active now, and ahead of those that are yet to come.
+    pub fn send_to_back(&mut self, job: JobId) {
+        let last = self.jobs.values().map(|other| other.place.ticket).max().expect("the job is active");
+        self.job_mut(job).place.ticket = Ticket { sent_back: last.sent_back + 1, ..last };
+    }
+}

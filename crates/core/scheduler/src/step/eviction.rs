@@ -1,0 +1,147 @@
+//! Making room on a runner's disk, as [`eviction`] decides.
+
+use assay_commitment::NodeId;
+use assay_dataflow::JobId;
+use assay_ledger::{Job, Ledger};
+use assay_protocol::{AttemptId, FailureKind, ToRunner};
+
+use crate::{
+    policy::{eviction, retry},
+    state::{Admission, AttemptState, RunnerState, RunsOn, SlotPool, State},
+};
+
+/// What an attempt's full disk has turned out to mean.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum FullDisk {
+    /// Others' bytes have gone since the attempt began.
+    Cleared,
+    /// Another worker has room for the task.
+    FitsElsewhere,
+    /// Earlier jobs, or earlier attempts of its own, will make room as they end.
+    RoomToCome,
+    /// The job does not fit, even by itself.
+    Outgrown,
+}
+
+/// Makes what room can be made for an attempt that has lacked it, and says where its task goes next.
+pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId) -> FullDisk {
+    let AttemptState { task, kind, pool, runner, cost, .. } = state.attempts[&id];
+    // The size of an output that may be padded is only its worker's word.
+    if !was_cleared_during(state, id) && !retry::may_be_padded(state, job, task, kind, FailureKind::DiskFull)
+    {
+        make_room(state, ledger, runner, job.id, cost.disk);
+    }
+    let attempt = &state.attempts[&id];
+    let on = state.fleet.get(runner).expect("only a runner that is here has attempts");
+    let meaning = if was_cleared_during(state, id) {
+        FullDisk::Cleared
+    } else if pool != SlotPool::Notary && eviction::fits_elsewhere(state, job, attempt) {
+        FullDisk::FitsElsewhere
+    } else if eviction::is_room_to_come(state, job, attempt, on) {
+        FullDisk::RoomToCome
+    } else {
+        FullDisk::Outgrown
+    };
+    match (meaning, pool) {
+        (FullDisk::Outgrown, SlotPool::Notary) => {
+            // Volunteers may have joined since it was left to the notaries.
+            state.task_mut(job.id, task).runs_on = RunsOn::Workers;
+            count_refusal(state, job.id);
+        }
+        (FullDisk::Outgrown, _) if kind.runs_kernel() && attempt.is_making() => {
+            state.task_mut(job.id, task).runs_on = RunsOn::NotaryForWantOfRoom;
+            state.job_mut(job.id).tasks_left_to_notaries += 1;
+        }
+        _ => {}
+    }
+    meaning
+}
+
+/// Attempts on one disk tend to fail together, and the room that was made for the first may do for all.
+fn was_cleared_during(state: &State, id: AttemptId) -> bool {
+    let attempt = &state.attempts[&id];
+    state.fleet.get(attempt.runner).is_some_and(|runner| runner.cleared_at > attempt.started)
+}
+
+/// A job that has outgrown every notary waits for the operator, and must not keep the disks from those that fit.
+fn count_refusal(state: &mut State, job: JobId) {
+    let notaries = state.fleet.ranked(job, SlotPool::Notary).len();
+    let refusals = &mut state.job_mut(job).refusals_by_notaries;
+    *refusals += 1;
+    if *refusals > notaries {
+        *refusals = 0;
+        state.send_to_back(job);
+    }
+}
+
+/// Frees at least `bytes` of a runner's disk for a write of the job's, if that much can be evicted.
+pub(crate) fn make_room(state: &mut State, ledger: &Ledger, runner: NodeId, writer: JobId, bytes: u64) {
+    let mut freed_bytes = discard_spare_copies(state, ledger, runner, |_| true);
+    let mut is_cleared = freed_bytes > 0;
+    while freed_bytes < bytes.max(1)
+        && state.jobs.contains_key(&writer)
+        && let Some(disk) = state.fleet.get(runner)
+        && let Some((victim, victims_bytes)) = eviction::next_victim(state, writer, disk)
+    {
+        state.job_mut(victim).was_evicted_by_notary |= disk.is_notary();
+        evict(state, runner, victim);
+        let cleared_for = state.fleet.get(runner).and_then(|disk| disk.cleared_for);
+        let first = cleared_for.into_iter().chain([writer]).min_by_key(|&job| state.place(job));
+        state.fleet.update(runner, |disk| disk.cleared_for = first);
+        freed_bytes = freed_bytes.saturating_add(victims_bytes);
+        is_cleared = true;
+    }
+    if is_cleared {
+        let now = state.now;
+        state.fleet.update(runner, |disk| disk.cleared_at = now);
+    }
+}
+
+/// Ends a job's attempts on one runner, and has that delete all that it holds for the job.
+fn evict(state: &mut State, runner: NodeId, job: JobId) {
+    let mut lost = Vec::new();
+    for id in state.attempts_of(runner) {
+        if state.attempts[&id].job == job {
+            let task = state.attempts[&id].task;
+            lost.push(task);
+            state.end_attempt(id);
+            // It queues as a first try again, and is no reason to call on a notary.
+            let soft = state.task_mut(job, task);
+            soft.was_tried = !soft.attempts.is_empty();
+        }
+    }
+    for (_, task) in state.holdings_of(runner).into_iter().filter(|&(of, _)| of == job) {
+        lost.push(task);
+        state.remove_holder(job, task, runner);
+    }
+    // No disk is closed to a tiny job, so a worker could otherwise lose the same task again and again.
+    if state.jobs[&job].admission == Admission::Tiny {
+        lost.into_iter().for_each(|task| state.count_failure(job, task, runner));
+    }
+    state.send(vec![runner], ToRunner::Forget(job));
+}
+
+/// Has a runner delete spare copies for as long as it `is_short`, and returns their size.
+pub(super) fn discard_spare_copies(
+    state: &mut State,
+    ledger: &Ledger,
+    runner: NodeId,
+    is_short: impl Fn(&RunnerState) -> bool,
+) -> u64 {
+    let used_bytes = |state: &State| state.fleet.get(runner).map_or(0, RunnerState::used_bytes);
+    let bytes_before = used_bytes(state);
+    for (job, task) in state.holdings_of(runner) {
+        let (Some(holder), Some(running)) = (state.fleet.get(runner), ledger.running_job(job)) else {
+            continue;
+        };
+        if is_short(holder) && eviction::is_spare(state, running, task, holder) {
+            if holder.is_notary() {
+                // What a later reader cannot reach is forwarded again, at that reader's cost.
+                state.task_mut(job, task).is_forwarded_for_a_reader = false;
+            }
+            state.remove_holder(job, task, runner);
+            state.send(vec![runner], ToRunner::Discard { job, task });
+        }
+    }
+    bytes_before - used_bytes(state)
+}
