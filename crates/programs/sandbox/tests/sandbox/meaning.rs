@@ -121,9 +121,11 @@ fn a_sheet_whose_mates_would_be_taken_for_a_field_is_refused() {
     let read = |column: &str, field: &str| {
         let sheet = tempfile::NamedTempFile::new().unwrap();
         fs::write(&sheet, format!("sample,fastq_1,{column}\nann,a.fq,{field}")).unwrap();
-        assay_sandbox::SampleSheet::read(sheet.path()).map(drop).map_err(|why| why.to_string())
+        assay_sandbox::SampleSheet::read(sheet.path())
+            .map(|sheet| sheet.files().len())
+            .map_err(|why| why.to_string())
     };
-    let slips = ["fastq2", "Fastq_2", "Mate", "file2"].map(|column| (column, "b.fa"));
+    let slips = ["fastq2", "Fastq-2", "Mate 2", "file2"].map(|column| (column, "b.fa"));
     for (column, field) in
         [("R2", "b.fq"), ("reverse", "b.FASTQ.gz"), ("R2", "https://runs/b.fq.gz?signed=1.2")]
             .into_iter()
@@ -131,8 +133,11 @@ fn a_sheet_whose_mates_would_be_taken_for_a_field_is_refused() {
     {
         assert!(read(column, field).is_err_and(|why| why.contains("would not be read")), "{column}");
     }
-    for (column, field) in [("fastq_2", "b.fq"), ("reference", "hg38.fa"), ("format", "fastq")] {
-        read(column, field).unwrap();
+    for (column, field) in [("fastq_2", "b.fq"), ("Fastq_2", "b.fa"), ("Mate", "b.fa")] {
+        assert_eq!(read(column, field), Ok(2));
+    }
+    for (column, field) in [("reference", "hg38.fa"), ("format", "fastq")] {
+        assert_eq!(read(column, field), Ok(1));
     }
 }
 
