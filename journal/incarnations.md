@@ -20,6 +20,8 @@ These were compared by argument.
 
 A notary's questions carry its incarnation, so it deletes nothing on another's word. It also withdraws, within about a second. Until then other notaries can still read and write its objects, which are named by their content.
 
+Keeping the replaced files on their own disk had one flaw at first. In a linked `incoming`, the notary took that folder for a store, and would not start. It now skips it.
+
 ## Limits
 
 - A plain copy of a stopped host, and so a backup of 0.3.0, looks like a folder that was moved. It still starts without the command, and the older checks for copies still apply to it.

@@ -62,7 +62,7 @@ pub enum Withdrawal {
     StoreLeft,
     /// The grid has been restored without it, or it without the grid. It keeps its files as they are.
     #[error(
-        "withdrawn, because the grid is of another incarnation: stop this host, and run `assay restore --whole-grid --incarnation {0}`"
+        "withdrawn, because the grid is of another incarnation: stop this host, and run `assay restore --whole-grid --incarnation {0}`, with its file if it has one"
     )]
     OtherIncarnation(Incarnation),
 }

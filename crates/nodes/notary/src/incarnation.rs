@@ -11,6 +11,9 @@ use crate::{Config, notary::Notary, owner};
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
 impl Config {
+    /// Begins the name of each folder in which `assay restore` keeps what it has replaced.
+    pub const BEFORE_RESTORE: &str = "before-restore.";
+
     /// Checks that the folder which has been unpacked in `dir` is one for these settings.
     pub fn accept_restored(&self, dir: &Path) -> anyhow::Result<()> {
         stamp::check(std::fs::read(dir.join("store").join(stamp::FILE_NAME)).ok().as_deref(), false)?;

@@ -71,6 +71,8 @@ fn entries(dir: &Path) -> anyhow::Result<Vec<PathBuf>> {
     };
     // The folder may be a disk of its own.
     paths.retain(|path| !path.ends_with("lost+found") && !path.ends_with(DONE));
+    let is_replaced = |name: &std::ffi::OsStr| name.to_string_lossy().starts_with(Config::BEFORE_RESTORE);
+    paths.retain(|path| !path.file_name().is_some_and(is_replaced));
     Ok(paths)
 }
 

@@ -174,3 +174,29 @@ fn a_restore_keeps_a_linked_store_on_its_disk_and_never_mixes_two_days() {
     fetch(&cluster, saved);
     assert!(files_in(&disk).iter().any(|file| file.to_string_lossy().contains(&later.to_string())));
 }
+
+#[test]
+fn the_manuals_cold_backup_restores_a_host_and_a_retired_hosts_store() {
+    let mut cluster = cluster("--coordinators 1 --notaries 1 --workers 1");
+    let job = finished_job(&cluster, 1);
+    stop(&mut cluster, 0);
+    let manual = include_str!("../../../../../docs/backups.md");
+    let save = manual.lines().find(|line| line.contains("cold.tar")).unwrap().trim_end_matches(" && sync");
+    for role in ROLES {
+        let host = cluster.dir().join(role);
+        fs::create_dir(&host).unwrap();
+        fs::rename(&cluster.node(&format!("{role}-0")).unwrap().dir, host.join(role)).unwrap();
+        let save = save.replace("/var/lib/assay", ".").replace("/mnt/backup/cold", &format!("../{role}"));
+        Command::new("sh").args(["-c", &save]).current_dir(host).succeed().unwrap();
+    }
+    // What a restore replaces on another disk stays there, and must not be taken for a store.
+    let notary = cluster.node("notary-0").unwrap().dir.clone();
+    let disk = cluster.dir().join("disk");
+    fs::create_dir_all(disk.join("earlier")).and_then(|()| fs::create_dir(&notary)).unwrap();
+    std::os::unix::fs::symlink(disk, notary.join("incoming")).unwrap();
+
+    on_host(&cluster, 0, "restore --whole-grid coordinator.tar --retired notary.tar").unwrap();
+    start(&mut cluster, 0);
+    cluster.await_trusted().unwrap();
+    fetch(&cluster, job);
+}

@@ -18,7 +18,7 @@ use super::NOT_RESTORED;
 
 const DRAFT: &str = "restoring";
 const NO_FILE: &str = "restoring.probe";
-const KEPT_PREFIX: &str = "before-restore.";
+const KEPT_PREFIX: &str = assay_notary::Config::BEFORE_RESTORE;
 /// The notary's lock, which we hold.
 const LOCK: &str = "lock";
 const STORE: &str = "store";
