@@ -176,6 +176,8 @@ impl Faults<'_> {
             node.restart_with_clock(Some(String::from_utf8_lossy(&library).trim())).await?;
         }
         self.expect_all_ready().await;
+        // That was a cold start, after which nothing would expire by any clock.
+        self.insist("cluster confirm").await;
         for days in [CLOCK_ERROR_DAYS, -CLOCK_ERROR_DAYS] {
             let victims = [&coordinators[self.find_leader().await?], &notaries.nodes[notary]];
             victims.iter().try_for_each(|node| node.set_clock(days))?;
