@@ -412,6 +412,7 @@ A limit was also often written into the documents where a few lines would have m
 | [update-drops-relay-only](update-drops-relay-only.md) | An update from 0.3.0 dropped `--relay-only` |
 | [upgrade-stalls-beside-dead-host](upgrade-stalls-beside-dead-host.md) | A job that had lost its tallies stood still while any notary was down |
 | [upgraded-host-formatted](upgraded-host-formatted.md) | A host that came from 0.3.0 could be formatted a second time |
+| [upload-across-program-versions](upload-across-program-versions.md) | An upload could not be resumed by its key once its program had a new version |
 | [upload-across-restore](upload-across-restore.md) | An upload that waited out a restore was acknowledged without some of its parts |
 | [upload-fills-disks](upload-fills-disks.md) | An upload that had filled the disks kept running jobs waiting until it was deleted |
 | [upload-still-stalls-jobs](upload-still-stalls-jobs.md) | An upload took the room that a running job needed for its result |

@@ -140,9 +140,10 @@ impl Ledger {
         self.job(id).map(|job| &*job.owner).or_else(|| self.upload(id).map(|upload| &*upload.owner))
     }
 
-    /// The acknowledged job that this owner's key has made.
-    pub fn job_of_key(&self, owner: &str, key: &str) -> Option<&Job> {
-        self.job(*self.keys.get(&(owner.to_owned(), key.to_owned()))?)
+    /// The first draft of the job or the open upload that this owner's key has made.
+    pub fn draft_of_key(&self, owner: &str, key: &str) -> Option<&Pipeline> {
+        let id = *self.keys.get(&(owner.to_owned(), key.to_owned()))?;
+        self.job(id).map(|job| &*job.draft).or_else(|| Some(&*self.upload(id)?.draft))
     }
 
     pub(crate) fn open(&mut self, upload: Upload, terms: Terms) -> Result<Outcome, Refusal> {

@@ -45,8 +45,8 @@ pub async fn open(
     check_pipeline(&draft, shared.catalog.as_ref())?;
     shared.config.apply_assurance(&mut draft);
     // A client that has been upgraded since its first try plans the same job for a newer version of the program.
-    let earlier = submitter.ledger.job_of_key(&submitter.name, &key);
-    let version = earlier.map_or(draft.program.version, |job| job.draft.program.version);
+    let earlier = submitter.ledger.draft_of_key(&submitter.name, &key);
+    let version = earlier.unwrap_or(&draft).program.version;
     let program = assay_dataflow::ProgramRef { version, ..draft.program.clone() };
     let fingerprint = Hash::of_value("assay upload", &(fingerprint, &program, sources));
     let terms = terms(&submitter, &draft, room, shared.catalog.as_ref())?;

@@ -37,6 +37,16 @@ async fn a_client_that_has_been_upgraded_finds_its_job_by_its_key() {
 }
 
 #[tokio::test]
+async fn a_client_that_has_been_upgraded_resumes_its_upload_under_the_earlier_program() {
+    let grid = Grid::start().await;
+    let begun = grid.open("key", pipeline()).await.unwrap();
+    let mut newer = pipeline();
+    newer.program.version += 1;
+    let resumed = grid.open("key", newer).await.unwrap();
+    assert_eq!((resumed.id, resumed.draft), (begun.id, begun.draft));
+}
+
+#[tokio::test]
 async fn a_key_cannot_be_reused_for_other_parameters_or_input() {
     let grid = Grid::start().await;
     let id = grid.job("key").await;
