@@ -81,7 +81,8 @@ impl Job {
     fn projected_bytes(&self, want: Want) -> u64 {
         let mean = self.claim.asked_bytes.saturating_add(want.bytes) / (self.claim.asked.len() as u64 + 1);
         let stage = want.task.stage;
-        let left = self.pipeline.stage(stage).tasks.saturating_sub(self.counts(stage).stored + 1);
+        let have_room = self.counts(stage).stored.max(self.claim.asked.len() as u32);
+        let left = self.pipeline.stage(stage).tasks.saturating_sub(have_room + 1);
         mean.saturating_sub(self.claim.share).saturating_mul(left.into())
     }
 }

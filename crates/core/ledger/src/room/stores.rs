@@ -12,7 +12,7 @@ use super::Footprint;
 use crate::{Ledger, Outcome};
 
 /// One part in this many of a notary's disk is never granted, within [`SCRATCH_BYTES_MAX`].
-const SCRATCH_ONE_IN: u64 = 8;
+const SCRATCH_ONE_IN: u64 = 16;
 /// Enough to run two dozen reducers of a 20 TB job at once.
 const SCRATCH_BYTES_MAX: u64 = 200_000_000_000;
 
@@ -97,7 +97,7 @@ impl Ledger {
     /// Whether this measure is worth logging. A disk that drifts by less than half its scratch still holds all that was granted.
     pub fn is_news(&self, measure: &StoreMeasure) -> bool {
         let has_changed = match (self.stores.disks.get(&measure.notary), measure.disk_bytes) {
-            (Some(&known), Some(now)) => known.abs_diff(now) > scratch_bytes(known) / 2,
+            (Some(&known), Some(now)) => known.abs_diff(now) > scratch_bytes(known) / if now < known { 2 } else { 8 },
             (known, now) => known.is_some() != now.is_some(),
         };
         let same_disks = Capacity::of(self.stores.disks.values().copied().collect(), measure.copies);
@@ -124,12 +124,12 @@ mod tests {
 
     #[test]
     fn bytes_fit_while_a_quorum_of_stores_has_room() {
-        assert_eq!(spare(&[80], 1, 10), 60);
-        assert_eq!(spare(&[80; 3], 2, 0), 70);
-        assert_eq!(spare(&[80; 3], 2, 105), 0, "each holds two thirds of the input");
-        assert_eq!(spare(&[80; 6], 3, 0), 140);
-        assert_eq!(spare(&[80, 0, 80], 2, 10), 60, "two stand in for a full one");
-        assert_eq!(spare(&[8000, 80, 80], 2, 0), 70, "one large disk is no quorum");
-        assert_eq!(spare(&[80], 1, 100), -30);
+        assert_eq!(spare(&[80], 1, 10), 65);
+        assert_eq!(spare(&[80; 3], 2, 0), 75);
+        assert_eq!(spare(&[80; 3], 2, 112), 0, "each holds two thirds of the input");
+        assert_eq!(spare(&[80; 6], 3, 0), 150);
+        assert_eq!(spare(&[80, 0, 80], 2, 10), 65, "two stand in for a full one");
+        assert_eq!(spare(&[8000, 80, 80], 2, 0), 75, "one large disk is no quorum");
+        assert_eq!(spare(&[80], 1, 100), -25);
     }
 }

@@ -6,13 +6,14 @@ use assay_protocol::Copies;
 
 use super::*;
 
-pub const MB: u64 = 1_000_000;
+const MB: u64 = 1_000_000;
+const DISK_BYTES: u64 = 700 * MB / 15 * 16;
 
 impl Grid {
     /// One notary, whose store holds 700 MB.
     pub fn with_store() -> Self {
         let mut grid = Self::new();
-        grid.measure(800 * MB);
+        grid.measure(DISK_BYTES);
         grid
     }
 
@@ -180,12 +181,12 @@ fn the_claim_of_an_open_upload_fails_no_job_and_one_that_is_left_keeps_nobody_ou
 fn a_disk_that_another_program_fills_stops_new_grants_and_fails_no_job() {
     let mut grid = Grid::with_store();
     grid.acknowledge(1, 300, 7);
-    grid.measure(790 * MB);
+    grid.measure(740 * MB);
     assert_eq!(grid.free_mb(), 392, "the scratch absorbs a small drift");
-    grid.measure(360 * MB);
+    grid.measure(330 * MB);
     assert!(!grid.grow(1, 40));
     assert_eq!(grid.wait_of(1), Some(RoomWait::ShrunkenStores));
     assert!(must_wait(grid.begin(2, given(1, 1))));
-    grid.measure(800 * MB);
+    grid.measure(DISK_BYTES);
     assert_eq!(grid.wait_of(1), None);
 }
