@@ -1,8 +1,8 @@
-# Two jobs' outputs deadlocked in a notary's scratch space
+# A job that had stored a small log deadlocked with a later one
 
-- **Found by** an independent check.
-- **How it showed:** with three workers, notaries ran the tasks of two pipelines. Each result fitted the notary's disk alone. Both stood still until one was cancelled.
-- **Cause:** a notary's own runs were kept until they were stored, and neither job could store beside the other's. A job that had stored a small log also seemed to have nothing left to store, and kept the turn.
-- **Fix:** [a write that lacks room evicts later jobs](../eviction.md), on notaries as on workers. A save no longer needs room for a second copy in scratch.
+- **Found by** an independent check of the previous fix for full notaries.
+- **What it took:** 150 MB of room. One job stored a log, computed, and wrote 88 MB. One of 104 MB came meanwhile. Both stood still. With the same cause, a result that fitted waited for as long as another job computed.
+- **Causes:** the job with the least left to store had the turn, and a stage with no output yet counted for nothing. With three workers, notaries ran the tasks and kept the outputs until they were stored, and neither job could store beside the other's.
+- **Fix:** turns are gone, with the other guesses. [Room is granted](../grants.md), so the second job waits at the door. [A write that lacks room evicts later jobs](../eviction.md), on notaries as on workers, and a save needs no room for a second copy in scratch.
 - **Test:** `a_job_that_has_stored_a_small_log_does_not_deadlock_with_a_later_one`, and [the search](../room-search.md).
-- **Cost:** the later job runs the evicted tasks again.
+- **Cost:** a job whose declared limits do not fit beside a running one's is acknowledged later. An evicted task runs again.
