@@ -57,6 +57,8 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [versions](versions.md) | Upgrading host by host, and why auditors who lack a kernel are drawn all the same. |
 | [replication](replication.md) | The Raft log's speed, failover and disk space. |
 | [store](store.md) | Keeping what cannot be recomputed. |
+| [datasets](datasets.md) | Giving every stored byte an owner, and keeping an input for later jobs. |
+| [grants](grants.md) | Granting room before it is written, so that jobs cannot deadlock. |
 | [deletion](deletion.md) | Deleting results, expiring them by age, and quotas, with a ledger that stays bounded. |
 | [catching-up](catching-up.md) | When a notary is ready, and when a result is lost. |
 | [withdrawal](withdrawal.md) | A notary with a hung disk, or without its peers. |

@@ -1,6 +1,6 @@
 # An upload that came first keeps a job with a large result waiting
 
-**This bug is open.**
+This part stayed open until [grants](../grants.md) replaced the fixes above. The job is now refused, or fails and keeps its input. The upload keeps its parts.
 
 - **Found by** trying [upload-still-stalls-jobs](upload-still-stalls-jobs.md) in the other order.
 - **How it showed:** An open upload held most of a notary's room. A job with a result of 105 MB was then acknowledged, and ended only once the upload was deleted.

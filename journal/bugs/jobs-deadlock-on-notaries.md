@@ -1,6 +1,6 @@
 # Jobs that ran together deadlocked on the notaries' disks
 
-**This bug is open** in part: if the inputs leave room for no job's result, the jobs still wait until one is cancelled, or the operator makes room.
+What the fixes below left open is mended by [grants](../grants.md), which replace them.
 
 - **Found by** an independent check of the core.
 - **How it showed:** Eight k-mer jobs, which all end on the same disks one after another, stood still for good a few tasks before their ends. There was no result or upload to delete.
