@@ -51,6 +51,17 @@ tests:
         exp_samples:
           - { labels: '{alertname="AssayAwaitsConfirmation"}', value: 1 }
 
+  - name: a job waits for room
+    interval: 1m
+    input_series:
+      - { series: 'assay_leader{instance="a"}', values: 1x20 }
+      - { series: 'assay_jobs_waiting_for_room{instance="a"}', values: 1x20 }
+    promql_expr_test:
+      - expr: *fired
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="AssayJobsWaitForRoom"}', value: 1 }
+
   - name: two coordinators lead
     interval: 1m
     input_series:

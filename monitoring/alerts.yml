@@ -82,6 +82,13 @@ groups:
         annotations:
           summary: "The grid has started cold, so no result or upload expires until you run `assay cluster confirm`."
 
+      - alert: AssayJobsWaitForRoom
+        expr: max(assay_jobs_waiting_for_room and assay_leader == 1) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Jobs wait for room on the notaries' disks, and no new one is admitted. Delete results or datasets, or add disk."
+
       # The term reads 0 while there is no leader, which is not an election.
       - alert: AssayFrequentElections
         expr: changes((max(assay_term) > 0)[15m:30s]) > 4

@@ -348,6 +348,7 @@ A limit was also often written into the documents where a few lines would have m
 | [slow-seals-restarted](slow-seals-restarted.md) | Seven tokens together can keep restarting another's slow seal |
 | [small-job-waits-beside-a-batch](small-job-waits-beside-a-batch.md) | Beside a batch on starved notaries, a job of a second can take a minute |
 | [small-job-waits-for-overflowing-job](small-job-waits-for-overflowing-job.md) | A job of seconds waited for the end of one that overflowed the volunteers' disks |
+| [small-log-deadlocks-jobs](small-log-deadlocks-jobs.md) | Pipelines that each stored a small file first waited for each other's room for good |
 | [small-source-fixes-reducers](small-source-fixes-reducers.md) | A small source that ends first fixes the number of a large job's reducers |
 | [snakemake-attempt](snakemake-attempt.md) | Retrying one sample in the Snakemake example ran every sample again |
 | [snakemake-drops-a-sample](snakemake-drops-a-sample.md) | The Snakemake example took the samples 1.1 and 1.10 for one |
