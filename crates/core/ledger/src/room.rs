@@ -5,8 +5,9 @@
 //! 3. A job that outgrows its claim gets more if there is any. It waits only while another job that has all its room runs, and
 //!    nobody is admitted meanwhile. Otherwise the latest job that waits fails, and keeps its input (`claim`).
 //!
-//! So a job that keeps within its claim never waits for room. While any job waits, another is running or fails, and no new one
-//! comes, so the wait ends. The exception is an outage: stores that have shrunk since a job was acknowledged fail nobody.
+//! So a job that keeps within its claim never waits for room, unless one output is larger than a notary's scratch. While any job
+//! waits, another is running or fails, and no new one comes, so the wait ends. The exception is an outage: stores that have shrunk
+//! since a job was acknowledged fail nobody.
 
 mod claim;
 mod door;

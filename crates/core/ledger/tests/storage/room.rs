@@ -80,10 +80,20 @@ fn an_upload_waits_for_room_that_running_jobs_will_free_and_is_refused_for_room_
 #[test]
 fn a_job_within_its_claim_never_waits_however_full_the_store_is() {
     let mut grid = Grid::with_store();
+    grid.acknowledge(1, 100, 42);
+    grid.acknowledge(2, 503, 42);
+    assert_eq!(grid.free_mb(), 1);
+    assert!(grid.grow(1, 42) && grid.grow(2, 42));
+}
+
+#[test]
+fn an_output_that_is_larger_than_the_scratch_needs_the_difference_while_it_is_saved() {
+    let mut grid = Grid::with_store();
     grid.acknowledge(1, 100, 70);
     grid.acknowledge(2, 439, 70);
-    assert_eq!(grid.free_mb(), 1);
-    assert!(grid.grow(1, 70) && grid.grow(2, 70));
+    assert!(!grid.grow(1, 70));
+    grid.stop(2);
+    assert_eq!(grid.wait_of(1), None);
 }
 
 #[test]
@@ -105,7 +115,7 @@ fn a_pipe_is_granted_part_by_part_and_cannot_take_the_room_for_its_own_result() 
         (0..70).map(|at| piece(at, 10 * MB)).take_while(|&part| grid.charge(1, part)).collect();
     assert_eq!(parts.len(), 55);
     assert_eq!(grid.submit(1, &parts), Outcome::Done);
-    assert!(grid.grow(1, 100));
+    assert!(grid.grow(1, 90));
 }
 
 #[test]
@@ -127,7 +137,7 @@ fn if_all_wait_the_latest_fails_and_can_be_run_again_from_its_input() {
     let mut grid = Grid::with_store();
     grid.acknowledge(1, 300, 7);
     grid.acknowledge(2, 300, 70);
-    assert!(!grid.grow(1, 90) && !grid.grow(2, 99));
+    assert!(!grid.grow(1, 60) && !grid.grow(2, 99));
     let failed = grid.ledger.job(JobId(2)).unwrap();
     assert!(
         matches!(&failed.ending, Some(Ending::Failed { reason, .. }) if reason.contains("needs about 10"))
