@@ -97,7 +97,9 @@ impl Ledger {
     /// Whether this measure is worth logging. A disk that drifts by less than half its scratch still holds all that was granted.
     pub fn is_news(&self, measure: &StoreMeasure) -> bool {
         let has_changed = match (self.stores.disks.get(&measure.notary), measure.disk_bytes) {
-            (Some(&known), Some(now)) => known.abs_diff(now) > scratch_bytes(known) / if now < known { 2 } else { 8 },
+            (Some(&known), Some(now)) => {
+                known.abs_diff(now) > scratch_bytes(known) / if now < known { 2 } else { 8 }
+            }
             (known, now) => known.is_some() != now.is_some(),
         };
         let same_disks = Capacity::of(self.stores.disks.values().copied().collect(), measure.copies);

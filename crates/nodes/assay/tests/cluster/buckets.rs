@@ -222,9 +222,9 @@ fn a_store_moves_to_a_bucket_whose_backup_brings_back_what_was_deleted_since() {
 #[test]
 fn a_bucket_stays_readable_to_the_last_release_until_the_ledger_is_migrated() {
     let (s3, endpoint) = serve();
-    s3.lock().unwrap().objects.insert(stamp::FILE_NAME.into(), stamp::encode(2).into());
+    s3.lock().unwrap().objects.insert(stamp::FILE_NAME.into(), stamp::encode(3).into());
     let store = block_on(open(&endpoint));
-    for active in [2, 3] {
+    for active in [3, 4] {
         block_on(store.migrate(active)).unwrap();
         assert_eq!(s3.lock().unwrap().objects[stamp::FILE_NAME], stamp::encode(active));
     }

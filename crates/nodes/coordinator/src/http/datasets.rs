@@ -28,7 +28,7 @@ pub async fn room(Reader(ledger): Reader) -> Json<Room> {
 }
 
 /// Show a dataset of your own, with the files and parts from which a job on it is planned.
-#[utoipa::path(get, path = "/v1/datasets/{id}", tag = "datasets", params(("id" = String, Path)),
+#[utoipa::path(get, path = "/v1/datasets/{id}", tag = "submitting", params(("id" = String, Path)),
     responses((status = OK, body = DatasetContents)))]
 pub async fn show(submitter: Submitter, Path(id): Path<String>) -> JsonReply<DatasetContents> {
     let (ledger, kept) = (&submitter.ledger, find_own(&submitter, &id)?);
