@@ -151,11 +151,10 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
     /// The seed orders the holders. Give all of a runner's attempts the same one, so that they share connections, and
     /// each runner its own, so that readers do not all start at one holder.
     pub fn new(pieces: u32, seed: u64) -> Self {
-        let unknown = |_| PieceState { bytes: 0, is_here: false, candidates: SmallVec::new() };
-        Self {
+        let mut plan = Self {
             seed,
-            pieces: (0..pieces).map(unknown).collect(),
-            missing: pieces as usize,
+            pieces: Vec::new(),
+            missing: 0,
             backlog: BTreeSet::new(),
             ready_workers: ReadyHolders::new(),
             ready_notaries: ReadyHolders::new(),
@@ -166,7 +165,16 @@ impl<H: Copy + Ord + Hash> FetchPlan<H> {
             failures: BTreeMap::new(),
             timers: BTreeSet::new(),
             closed: VecDeque::new(),
-        }
+        };
+        plan.grow(pieces);
+        plan
+    }
+
+    /// There are this many more pieces, of which nothing is known yet. Requests that are open go on.
+    pub fn grow(&mut self, pieces: u32) {
+        let unknown = |_| PieceState { bytes: 0, is_here: false, candidates: SmallVec::new() };
+        self.pieces.extend((0..pieces).map(unknown));
+        self.missing += pieces as usize;
     }
 
     /// Says how large a piece is and who holds it, in place of any earlier list. It does nothing to a piece that is

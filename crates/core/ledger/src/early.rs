@@ -1,15 +1,15 @@
 //! A job that begins while its input is still being uploaded.
 //!
-//! An open upload may have an *early job*. The scheduler runs it like any other, but nobody can look it up, and it has no
-//! result. Its pipeline has spare mappers. Each [`Extension`] gives some saved parts to the next of them, and the reducers
-//! collect their pieces. The submission *closes* the input: it brings the final pipeline, and inherits the mappers' work.
+//! An open upload may have an *early job*. The scheduler runs it like any other, but nobody can look it up. Its first stage has
+//! one mapper for each split, and grows as each [`Extension`] brings saved parts. Reducers collect the mappers' pieces meanwhile.
+//! The submission *closes* the input: the remaining parts get the last mappers, and the later stages get their final plan.
 //!
 //! Three rules keep a result what it would have been without any of this:
 //!
-//! 1. **No reducer has a manifest before the close,** because some mapper never gets a split. So no table can be signed or
-//!    sealed that lacks the last parts. The close takes over the first stage alone, and starts all others blank.
+//! 1. **Only mappers [can finish](Job::can_finish) before the close.** No other task has a manifest, an output, an audit, a seal
+//!    or a proof. So no table can be signed or sealed that lacks the last parts.
 //! 2. **The mappers read exactly the submitted parts,** each as often as it was submitted. The ledger deals them out itself.
-//!    If a mapper has a part that is not submitted after all, nothing is taken over.
+//!    If a mapper has a part that is not submitted after all, the job begins afresh.
 //! 3. **What decides a mapper's output never changes:** its stage, and the number of reducers. Otherwise a worker could be
 //!    convicted for an answer that was right when it was asked for.
 
@@ -25,16 +25,15 @@ use crate::{
     job::blank_tasks, load::Load,
 };
 
-/// The last mappers of an early pipeline get no split before the close. One never does. The others have room for all the parts
-/// that a job may have.
-const MAPPERS_RESERVED: u32 = 1 + PARTS_MAX / PIECES_PER_TASK_MAX;
+/// How many mappers the close may have to add. They can read all the parts that a job may have.
+const CLOSING_MAPPERS: u32 = PARTS_MAX / PIECES_PER_TASK_MAX;
 
 /// More saved parts for an upload's early job. The proposer has checked their storage acknowledgements.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Extension {
     /// The upload's id.
     pub upload: JobId,
-    /// The early pipeline. Only that of an upload's first extension counts.
+    /// As in [`OpenInput::plan`]. Only that of an upload's first extension counts.
     pub pipeline: Pipeline,
     /// As in [`Submission::audits`].
     pub audits: AuditPolicy,
@@ -49,19 +48,52 @@ pub struct Extension {
 }
 
 /// What an early job has that an acknowledged one does not.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct OpenInput {
+    /// The pipeline that runners and notaries are given until the close, so that none of them has to follow the job's growth.
+    /// The width of its first stage is only a ceiling, which the job stays below.
+    pub plan: Arc<Pipeline>,
     /// When it last got a new part.
     pub extended: UnixTime,
     /// How many mappers it would have if the submitter's guess were right.
-    expected_mappers: u32,
-    split_bytes: u64,
+    pub(crate) expected_mappers: u32,
+    pub(crate) split_bytes: u64,
     /// Every part that it has got, and their size.
-    known: OrdSet<PieceRef>,
-    known_bytes: u64,
+    pub(crate) known: OrdSet<PieceRef>,
+    pub(crate) known_bytes: u64,
     /// Those of them that do not yet fill a split, and their size.
-    waiting: Vector<PieceRef>,
-    waiting_bytes: u64,
+    pub(crate) waiting: Vector<PieceRef>,
+    pub(crate) waiting_bytes: u64,
+}
+
+impl OpenInput {
+    fn new(plan: Arc<Pipeline>) -> Self {
+        Self {
+            plan,
+            extended: 0,
+            expected_mappers: 0,
+            split_bytes: 0,
+            known: OrdSet::new(),
+            known_bytes: 0,
+            waiting: Vector::new(),
+            waiting_bytes: 0,
+        }
+    }
+
+    fn mappers_max(&self) -> u32 {
+        self.plan.stage(0).tasks - 1
+    }
+
+    /// Deals the parts that no mapper has among as many more as they fill.
+    fn deal(&self, rest: &[PieceRef], splits: &mut Splits) {
+        let (parts, room) = (rest.len() as u32, self.mappers_max() - splits.count());
+        let filled = PieceTable(rest.to_vec()).bytes().div_ceil(self.split_bytes.max(1));
+        let filled = filled.min(parts.min(room).into()) as u32;
+        let ways = filled.max(parts.div_ceil(PIECES_PER_TASK_MAX)).max((splits.count() == 0).into());
+        for range in (0..ways).map(|index| share(index, ways, parts)) {
+            splits.push(rest[range.start as usize..range.end as usize].iter().copied());
+        }
+    }
 }
 
 impl Ledger {
@@ -92,8 +124,10 @@ impl Ledger {
             check_early(&empty.pipeline).map_err(Refusal::InvalidJob)?;
             self.set_upload_load(id, Load::of_upload(&upload, Some((&empty.pipeline, parts.len()))))?;
             let job = Job::new(self.job_count, &upload, empty.pipeline.into(), audits, at);
+            let mut job = Job { open: Some(OpenInput::new(job.pipeline.clone())), ..job };
+            job.fit_mappers_to_splits();
             self.job_count += 1;
-            self.jobs.insert(id, Arc::new(Job { open: Some(OpenInput::default()), ..job }));
+            self.jobs.insert(id, Arc::new(job));
             self.running.insert(id);
             changes.push(Change::Job(id));
         }
@@ -139,17 +173,35 @@ fn check_early(pipeline: &Pipeline) -> Result<(), String> {
     if is_built_in
         && pipeline.shuffled_to(0).is_some()
         && mappers.extras.is_empty()
-        && mappers.tasks > MAPPERS_RESERVED
+        && mappers.tasks - 1 > CLOSING_MAPPERS
     {
         return Ok(());
     }
-    Err("only the mappers of a built-in program can run during its upload, and some must be spare".into())
+    let least = CLOSING_MAPPERS + 2;
+    Err(format!(
+        "only the mappers of a built-in program can run during its upload, and it must allow for {least} or more"
+    ))
 }
 
 impl Job {
     /// Whether this is an early job, whose input is still being uploaded.
     pub fn is_open(&self) -> bool {
         self.open.is_some()
+    }
+
+    /// Whether the job has this task, and the task has all the inputs that it ever will.
+    pub fn can_finish(&self, task: TaskId) -> bool {
+        self.pipeline.contains(task) && (!self.is_open() || task.stage == self.pipeline.input_stage())
+    }
+
+    /// Whether `count` of a stage's tasks are all that it will ever have.
+    pub fn is_every_task(&self, stage: u8, count: u32) -> bool {
+        !self.is_open() && count == self.pipeline.stage(stage).tasks
+    }
+
+    /// The pipeline that the job's attempts are given. An early job's is its [plan](OpenInput::plan).
+    pub fn assigned_pipeline(&self) -> &Arc<Pipeline> {
+        self.open.as_ref().map_or(&self.pipeline, |open| &open.plan)
     }
 
     /// How many tasks a stage has, or for an early job's mappers, is expected to have. It is for estimates.
@@ -161,8 +213,8 @@ impl Job {
     }
 
     fn append(&mut self, parts: Vec<PieceRef>, split_bytes: u64, expected_bytes: u64, at: UnixTime) {
-        let usable = self.pipeline.stage(0).tasks - MAPPERS_RESERVED;
         let open = self.open.as_mut().expect("an early job is open");
+        let usable = open.mappers_max() - CLOSING_MAPPERS;
         for part in parts {
             let room = usable - self.splits.count();
             if room == 0 || open.known.len() == PARTS_MAX as usize || open.known.insert(part).is_some() {
@@ -183,6 +235,19 @@ impl Job {
         let each = mapped_bytes.checked_div(count).unwrap_or(0).max(open.split_bytes).max(1);
         let expected = (expected_bytes.max(open.known_bytes) / each).clamp(1, usable.into());
         (open.expected_mappers, self.input.bytes) = (expected as u32, expected.saturating_mul(each));
+        self.fit_mappers_to_splits();
+    }
+
+    /// Gives the first stage one task for each split.
+    pub(crate) fn fit_mappers_to_splits(&mut self) {
+        let count = self.splits.count();
+        Arc::make_mut(&mut self.pipeline).stages[0].tasks = count;
+        self.progress.tasks = self.pipeline.task_count();
+        // A job that has ended has no tasks.
+        if let Some(mappers) = self.tasks.first_mut() {
+            mappers.truncate(mappers.len().min(count as usize));
+            mappers.extend(blank_tasks(count - mappers.len() as u32));
+        }
     }
 
     /// Checks that an early job's mappers would write the same under the `submitted` pipeline.
@@ -197,33 +262,17 @@ impl Job {
 
     /// Gives the `unread` parts to its last mappers, and the later stages their `submitted` plan. None of those has an output yet.
     fn close(&mut self, submitted: &Pipeline, unread: &[PieceRef]) {
-        let mut splits = Splits::clone(&self.splits);
-        self.deal(unread, &mut splits);
+        let open = self.open.take().expect("an early job is open");
+        open.deal(unread, Arc::make_mut(&mut self.splits));
         let mut pipeline = Pipeline { input_ends: Vec::new(), ..submitted.clone() };
-        pipeline.stages[0] = Stage { tasks: splits.count(), ..self.pipeline.stage(0).clone() };
-        self.tasks[0].truncate(splits.count() as usize);
+        pipeline.stages[0] = open.plan.stage(0).clone();
         self.tasks.splice(1.., pipeline.stages[1..].iter().map(|stage| blank_tasks(stage.tasks)));
         self.stages.truncate(1);
         self.stages.resize(pipeline.stages.len(), StageCounts::default());
         self.taints.iter_mut().for_each(|taint| taint.tainted.resize(pipeline.stages.len(), 0));
-        self.progress.tasks = pipeline.task_count();
         self.mapped_early = Some(self.stages[0].committed);
-        self.splits = splits.into();
         self.pipeline = pipeline.into();
-        self.open = None;
-    }
-
-    /// Deals the parts that no mapper has among as many more as they fill. The early pipeline's last is left out, so that a
-    /// reducer which never hears of the close cannot finish.
-    fn deal(&self, rest: &[PieceRef], splits: &mut Splits) {
-        let (parts, room) = (rest.len() as u32, self.pipeline.stage(0).tasks - 1 - splits.count());
-        let split_bytes = self.open.as_ref().map_or(0, |open| open.split_bytes).max(1);
-        let filled =
-            PieceTable(rest.to_vec()).bytes().div_ceil(split_bytes).min(parts.min(room).into()) as u32;
-        let ways = filled.max(parts.div_ceil(PIECES_PER_TASK_MAX)).max((splits.count() == 0).into());
-        for range in (0..ways).map(|index| share(index, ways, parts)) {
-            splits.push(rest[range.start as usize..range.end as usize].iter().copied());
-        }
+        self.fit_mappers_to_splits();
     }
 }
 

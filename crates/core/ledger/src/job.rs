@@ -361,8 +361,11 @@ impl Job {
     }
 
     /// The manifest that an answer must have signed. There is none until every producer of the task has a readable
-    /// output, and none for an early job's mapper that has no split.
+    /// output, and no more producers can come.
     pub fn manifest(&self, task: TaskId) -> Option<Hash> {
+        if !self.can_finish(task) {
+            return None;
+        }
         let Some(stage) = self.pipeline.producer_stage(task.stage) else {
             return Some(manifest(self.splits.range(task.index)?.map(|index| self.part(index).root())));
         };
@@ -383,7 +386,7 @@ impl Job {
 
     /// Whether every task of the stage is proven.
     pub fn stage_proven(&self, stage: u8) -> bool {
-        self.counts(stage).proven == self.pipeline.stage(stage).tasks
+        self.is_every_task(stage, self.counts(stage).proven)
     }
 
     /// The outputs of the stages that write the result, in task order, from the one at `first` on.

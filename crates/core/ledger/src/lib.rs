@@ -289,11 +289,7 @@ impl Ledger {
         changes: &mut Vec<Change>,
         act: impl FnOnce(&mut Work) -> Outcome,
     ) -> Outcome {
-        self.on_job(
-            job,
-            changes,
-            |work| if work.job.pipeline.contains(task) { act(work) } else { Outcome::Stale },
-        )
+        self.on_job(job, changes, |work| if work.job.can_finish(task) { act(work) } else { Outcome::Stale })
     }
 
     /// The only way to change a job. One that has ended is out of reach, so its root or failure is final.
@@ -330,6 +326,7 @@ impl Ledger {
         job.drop_tasks();
         // Its upload stays open. The job that is submitted begins afresh.
         if job.is_open() {
+            job.fit_mappers_to_splits();
             return;
         }
         let has_failed = job.phase == Phase::Failed;

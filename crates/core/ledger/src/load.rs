@@ -157,9 +157,11 @@ impl Ledger {
         Ok(())
     }
 
-    /// An upload's early job, as [`Load::of_upload`] takes it.
+    /// An upload's early job, as [`Load::of_upload`] takes it. Earlier formats counted every mapper that it might get.
     pub(crate) fn early_load(&self, id: JobId) -> Option<(&Pipeline, usize)> {
-        self.early_job(id).map(|job| (&*job.pipeline, job.splits.parts().len()))
+        let job = self.early_job(id)?;
+        let pipeline = if self.format() < 4 { job.assigned_pipeline() } else { &job.pipeline };
+        Some((pipeline, job.splits.parts().len()))
     }
 }
 

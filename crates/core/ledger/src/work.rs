@@ -39,6 +39,7 @@ impl Work<'_> {
     }
 
     fn write(&mut self, id: TaskId, change: impl FnOnce(&mut Task)) {
+        assert!(self.job.can_finish(id), "nothing happens to a reducer before the input is closed");
         let counts = &mut self.job.stages[usize::from(id.stage)];
         let task = Arc::make_mut(&mut self.job.tasks[usize::from(id.stage)][id.index as usize]);
         counts.count(task, -1);

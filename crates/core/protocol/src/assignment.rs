@@ -76,6 +76,9 @@ pub struct Assignment {
     pub kind: AttemptKind,
     /// The job's stages and program.
     pub pipeline: Arc<Pipeline>,
+    /// For a reducer of a job whose input is still being uploaded. It reads every mapper, and `pipeline` has only a ceiling on
+    /// their number. It collects their pieces, but runs and signs nothing before [`InputClosed`](crate::ToRunner::InputClosed).
+    pub awaits_close: bool,
     /// The outputs to fetch: the task's producers if the attempt runs the kernel, and otherwise the task's own. An
     /// all-to-all task may start before all are known: the rest follow in
     /// [`ToRunner::Sources`](crate::ToRunner::Sources).

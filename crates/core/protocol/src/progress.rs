@@ -3,6 +3,8 @@
 //! These reports are the scheduler's only measure of a holder: what it owes, and how fast it delivers. A reader never
 //! judges a holder, because it cannot tell a busy uplink from a hostile one, and a holder is never asked about itself.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::AttemptId;
@@ -30,6 +32,8 @@ pub struct Missing {
     /// Sources that have partly arrived, with the share that has not. Without these, a transfer of several minutes
     /// would look stalled until its last byte.
     partial: Vec<(u32, u16)>,
+    /// If the attempt's sources can [grow](Self::grow), how many it has heard of. It says nothing of the others.
+    known: Option<u32>,
     /// The attempt asks no holder for anything, because it first needs something from the notaries' store.
     pub awaits_store: bool,
 }
@@ -44,7 +48,14 @@ impl Missing {
     pub fn all(sources: u32) -> Self {
         let mut bits = vec![u8::MAX; sources as usize / 8];
         bits.extend((!sources.is_multiple_of(8)).then(|| (1 << (sources % 8)) - 1));
-        Self { bits, partial: Vec::new(), awaits_store: false }
+        Self { bits, ..Self::default() }
+    }
+
+    /// Adds sources of which nothing has arrived. They are now the last.
+    pub fn grow(&mut self, sources: Range<u32>) {
+        self.known = Some(sources.end);
+        self.bits.resize(sources.end.div_ceil(8) as usize, 0);
+        sources.for_each(|source| self.set(source, Self::WHOLE));
     }
 
     /// The share of a source that is missing, from 0 to [`WHOLE`](Self::WHOLE).
@@ -82,13 +93,14 @@ impl Missing {
         set_bits(self.bits.iter().copied())
     }
 
-    /// The sources whose share may be different in `other`, in order. Only those that `self` has a bit for are named.
+    /// The sources whose share may be different in `other`, in order. Only those that both know of are named.
     pub fn differences(&self, other: &Self) -> Vec<u32> {
         let theirs = other.bits.iter().copied().chain(std::iter::repeat(0));
         let flipped = set_bits(self.bits.iter().zip(theirs).map(|(ours, theirs)| ours ^ theirs));
         let partial = self.partial.iter().chain(&other.partial).map(|&(source, _)| source);
-        let mut sources: Vec<_> =
-            flipped.chain(partial).filter(|&at| at as usize / 8 < self.bits.len()).collect();
+        let is_known =
+            |&at: &u32| at as usize / 8 < self.bits.len() && other.known.is_none_or(|end| at < end);
+        let mut sources: Vec<_> = flipped.chain(partial).filter(is_known).collect();
         sources.sort_unstable();
         sources.dedup();
         sources

@@ -233,7 +233,7 @@ pub enum ToRunner {
         id: u64,
     },
     /// The input of a job that began during its upload is complete. Reducers that are collecting its pieces go on under
-    /// this pipeline, which has fewer mappers than the one that they were assigned with.
+    /// this pipeline, which says how many mappers there are.
     InputClosed {
         /// The job.
         job: JobId,

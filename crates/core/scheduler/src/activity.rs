@@ -173,7 +173,7 @@ pub(crate) fn renew_forecasts(state: &mut State, ledger: &Ledger) {
     }
     let (now, mut cores) = (state.now, None);
     for job in state.active_jobs(ledger) {
-        if state.jobs[&job.id].forecaster.is_due(now) {
+        if !job.is_open() && state.jobs[&job.id].forecaster.is_due(now) {
             let workload = ResourceNeeds::of(state, job, *cores.get_or_insert_with(|| working_cores(state)));
             state.job_mut(job.id).forecaster.observe(now, workload);
         }

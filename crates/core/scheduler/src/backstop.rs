@@ -100,9 +100,6 @@ fn awaited(state: &State, job: &Job, id: TaskId) -> Option<Awaited> {
 
 /// Whether the ledger has all that the task reads. If not, the job is waiting for an earlier task.
 fn has_inputs(job: &Job, id: TaskId) -> bool {
-    if id.stage == job.pipeline.input_stage() {
-        return id.index < job.splits.count();
-    }
     let Some(mappers) = job.pipeline.shuffled_from(id.stage) else {
         return job
             .pipeline
@@ -111,7 +108,7 @@ fn has_inputs(job: &Job, id: TaskId) -> bool {
     };
     let counts = job.counts(mappers);
     let awaits_verdicts = job.task(id).seal == SealState::Broken && counts.disputed > 0;
-    counts.current == job.pipeline.stage(mappers).tasks && !awaits_verdicts
+    job.is_every_task(mappers, counts.current) && !awaits_verdicts
 }
 
 /// Begins a task's wait afresh if a notary has failed at it by a fault of its own, which no other run would mend. An outsized
@@ -150,7 +147,7 @@ pub(crate) fn tick(state: &mut State, rng: &mut impl Rng, job: &Job, elapsed: Du
     let may_act = !state.is_expecting_runners();
     // Readers go first, so that the inputs which they lack are rescued in the same tick.
     for stage in (0..job.stages.len() as u8).rev() {
-        let allowance = allowance(&job.pipeline, job.input.bytes, stage, grid);
+        let allowance = allowance(job.assigned_pipeline(), job.input.bytes, stage, grid);
         let waits = &mut state.stage_mut(job.id, stage).waits;
         waits.advance(elapsed.div_duration_f64(allowance));
         if !may_act {

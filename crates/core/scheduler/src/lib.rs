@@ -89,14 +89,14 @@ impl Scheduler {
     /// Records an event. Its consequences come out of the next [`step`](Self::step).
     pub fn handle(&mut self, ledger: &Ledger, now: Duration, event: SchedulerEvent) {
         self.state.now = now;
-        step::early::follow_closings(&mut self.state, ledger);
+        step::early::follow_inputs(&mut self.state, ledger);
         events::handle(&mut self.state, &mut self.rng, ledger, event);
     }
 
     /// Decides what to do about all that has happened. Call it after each batch of events, and on a short tick.
     pub fn step(&mut self, ledger: &Ledger, now: Duration) -> Vec<Effect> {
         self.state.now = now;
-        step::early::follow_closings(&mut self.state, ledger);
+        step::early::follow_inputs(&mut self.state, ledger);
         step::run(&mut self.state, &mut self.rng, ledger);
         activity::renew_forecasts(&mut self.state, ledger);
         std::mem::take(&mut self.state.effects)

@@ -180,14 +180,26 @@ impl State {
         self.dirty.extend(job.pipeline.tasks().take_while(is_awake).map(|task| (job.id, task)));
     }
 
-    /// An early job has been acknowledged. It loses its spare mappers, and the stages after its reducers are new.
-    pub fn fit_to_final_pipeline(&mut self, job: &Job) {
-        let (mappers, soft) =
-            (job.pipeline.stage(0).tasks, self.jobs.get_mut(&job.id).expect("it is active"));
-        for attempt in self.attempts.values_mut().filter(|it| it.job == job.id && it.task.stage > 0) {
-            attempt.reading.iter_mut().for_each(|it| it.end_at(&mut soft.stages[0].demand, mappers));
+    /// An early job's first stage has grown. Its reducers lack the new mappers' pieces.
+    pub fn add_mappers(&mut self, job: &Job) {
+        let mappers = job.pipeline.stage(0).tasks;
+        let stages = &mut self.jobs.get_mut(&job.id).expect("it is active").stages;
+        let [first, reducers] = stages.first_chunk_mut().expect("an early job has a shuffle");
+        self.dirty.extend((first.tasks.len() as u32..mappers).map(|index| (job.id, TaskId::new(0, index))));
+        first.tasks.resize(mappers as usize, TaskState::default());
+        first.demand.grow_to(mappers);
+        for id in reducers.tasks.iter().flat_map(|reducer| &reducer.attempts) {
+            let attempt = self.attempts.get_mut(id).expect("a task lists only open attempts");
+            attempt.fetched = None;
+            attempt.reading.iter_mut().for_each(|reading| reading.grow_to(&mut first.demand, mappers));
         }
-        soft.fit_to_final_pipeline(job, self.now);
+    }
+
+    /// An early job has been acknowledged. It has its last mappers, and the stages after its reducers are new.
+    pub fn fit_to_final_pipeline(&mut self, job: &Job) {
+        self.add_mappers(job);
+        let now = self.now;
+        self.job_mut(job.id).fit_to_final_pipeline(job, now);
         self.throughput.open_job(job);
     }
 
@@ -363,11 +375,11 @@ impl State {
     pub fn note_progress(&mut self, id: AttemptId, missing: &Missing) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         let AttemptState { job, reading: Some(reading), fetched, .. } = attempt else { return };
-        if missing.count() == 0 {
-            fetched.get_or_insert(self.now);
-        }
         let job = self.jobs.get_mut(job).expect("a job's state lives as long as its attempts");
         reading.advance(&mut job.stage_mut(reading.stage).demand, missing);
+        if reading.lacking().next().is_none() {
+            fetched.get_or_insert(self.now);
+        }
     }
 
     /// Stops counting on an attempt, and believing it. It may go on, and may still finish first.

@@ -78,7 +78,7 @@ pub struct Upload {
 /// A request to have mappers begin on saved parts of an open upload. It may be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Extension {
-    /// A pipeline with no parts, and with more mappers than the job will need. Only an upload's first counts. The job that
+    /// A pipeline with no parts, whose number of mappers is only a ceiling. Only an upload's first counts. The job that
     /// is submitted must have as many reducers, and gets as many mappers as its parts have filled.
     #[schema(value_type = Object)]
     pub pipeline: Pipeline,

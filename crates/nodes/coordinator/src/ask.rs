@@ -89,7 +89,11 @@ async fn answer(
             let mapper = |ledger: &Replicated| {
                 let job = ledger.early_job(job)?;
                 let split = job.splits.get(index)?.into();
-                Some(EarlyMapper { pipeline: job.pipeline.clone(), draft: job.draft.clone(), split })
+                Some(EarlyMapper {
+                    pipeline: job.assigned_pipeline().clone(),
+                    draft: job.draft.clone(),
+                    split,
+                })
             };
             Reply::EarlyMapper(replica.read(mapper).await?)
         }

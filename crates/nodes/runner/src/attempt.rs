@@ -10,22 +10,20 @@ use std::{
 };
 
 use assay_commitment::{Hash, Piece, PieceTable, Root, Signed};
-use assay_dataflow::Pipeline;
 use assay_program::{Program, Scratch, Workspace};
 use assay_protocol::{
     Answer, Assignment, AttemptKind, Commitment, FetchCapability, INLINE_PIECES_MAX, Report, TableAck,
     TableLocation,
 };
 use futures::FutureExt;
-use tokio::sync::oneshot;
+use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     HeldOutput, KernelOutcome,
-    attempt_table::AttemptNews,
     error::StepError,
     fair_cpu::Bounds,
-    fetch::{Fetcher, Sources},
+    fetch::{Fetcher, SourceUpdate, Sources},
     kernel::KernelRun,
     node::RunnerNode,
     output_store::{InputCache, JobOutputs},
@@ -44,7 +42,6 @@ pub struct Attempt {
     /// Among the attempts of one job, the earliest gets a core first.
     priority: Instant,
     sources: Sources,
-    closing: Option<oneshot::Receiver<Arc<Pipeline>>>,
     job_outputs: Arc<JobOutputs>,
     input_cache: Arc<InputCache>,
     /// Keeps the job's program loaded, from its first use to the end of this attempt.
@@ -79,7 +76,7 @@ impl Attempt {
         node: Arc<RunnerNode>,
         assignment: Assignment,
         capability: Signed<FetchCapability>,
-        news: AttemptNews,
+        updates: mpsc::UnboundedReceiver<SourceUpdate>,
     ) -> Self {
         // A task with many inputs is often run again with one of them changed, so the rest are kept. Input parts are
         // kept for the task's other runners, who would otherwise ask a notary.
@@ -89,8 +86,7 @@ impl Attempt {
         let is_background = matches!(assignment.kind, AttemptKind::Audit | AttemptKind::Copy);
         Self {
             priority: Instant::now() + if is_background { BACKGROUND_DELAY } else { Duration::ZERO },
-            sources: Sources::new(&assignment, news.sources),
-            closing: Some(news.closing),
+            sources: Sources::new(&assignment, updates),
             job_outputs: node.output_store.job_outputs(assignment.job),
             input_cache: node
                 .output_store
@@ -196,27 +192,13 @@ impl Attempt {
     /// Fetches what the task reads, waiting for as long as some of it has no holder. Only for attempts that run the
     /// kernel.
     pub async fn inputs(&mut self) -> io::Result<TaskInputs> {
-        loop {
-            let Self { node, assignment, capability, sources, closing, input_cache, .. } = self;
-            let fetcher = Fetcher { client: PeerClient { node, capability }, input_cache };
-            let pipeline = tokio::select! {
-                inputs = Box::pin(fetcher.inputs(assignment.pipeline.reads(assignment.task), sources)) => return inputs,
-                pipeline = final_pipeline(closing, assignment) => pipeline,
-            };
-            self.go_on_under(pipeline);
+        let Self { node, assignment, capability, sources, input_cache, .. } = self;
+        let fetcher = Fetcher { client: PeerClient { node, capability }, input_cache };
+        let inputs = Box::pin(fetcher.inputs(assignment.pipeline.reads(assignment.task), sources)).await?;
+        if let Some(pipeline) = sources.final_pipeline() {
+            Arc::make_mut(assignment).pipeline = pipeline.clone();
         }
-    }
-
-    /// A reducer that began during the upload cannot finish under its first pipeline, whose last mapper never runs. What it
-    /// has collected stays in its input cache.
-    fn go_on_under(&mut self, pipeline: Arc<Pipeline>) {
-        let Assignment { task, attempt, .. } = *self.assignment;
-        let (spare, end) = (self.sources.known().len() as u32, pipeline.reads(task).producers.end);
-        self.sources.end_at(end);
-        self.node
-            .attempt_table
-            .note_progress(attempt, |missing| (end..spare).for_each(|at| missing.set(at, 0)));
-        Arc::make_mut(&mut self.assignment).pipeline = pipeline;
+        Ok(inputs)
     }
 
     /// Fetches what the task wrote. Only for attempts that do not run the kernel.
@@ -363,22 +345,6 @@ impl Attempt {
     }
 }
 
-/// The pipeline that replaces a reducer's first. For any other attempt it never comes.
-async fn final_pipeline(
-    closing: &mut Option<oneshot::Receiver<Arc<Pipeline>>>,
-    assignment: &Assignment,
-) -> Arc<Pipeline> {
-    let is_reducer = assignment.pipeline.shuffled_from(assignment.task.stage).is_some();
-    if let Some(receiver) = closing.as_mut().filter(|_| is_reducer) {
-        let received = receiver.await;
-        *closing = None;
-        if let Some(pipeline) = received.ok().filter(|pipeline| *pipeline != assignment.pipeline) {
-            return pipeline;
-        }
-    }
-    std::future::pending().await
-}
-
 #[cfg(feature = "lab")]
 impl Attempt {
     /// Signs anything at all.
@@ -399,12 +365,6 @@ impl Attempt {
 
     /// Waits to hear of every source, and fetches none. Gives the manifest that an honest run would sign.
     pub async fn manifest(&mut self) -> Hash {
-        loop {
-            let pipeline = tokio::select! {
-                manifest = self.sources.manifest() => return manifest,
-                pipeline = final_pipeline(&mut self.closing, &self.assignment) => pipeline,
-            };
-            self.go_on_under(pipeline);
-        }
+        self.sources.manifest().await
     }
 }

@@ -17,10 +17,12 @@ use assay_protocol::{
 };
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{error::StepError, inventory, output_store::OutputStore, progress::ProgressTracker};
+use crate::{
+    error::StepError, fetch::SourceUpdate, inventory, output_store::OutputStore, progress::ProgressTracker,
+};
 
 /// A runner's attempts by id, and the channel on which their reports reach the coordinator.
 pub struct AttemptTable {
@@ -53,21 +55,13 @@ enum AttemptPhase {
         program: String,
         stage: String,
         tracker: Option<ProgressTracker>,
-        updates: mpsc::UnboundedSender<Arc<Vec<Source>>>,
-        closing: Option<oneshot::Sender<Arc<Pipeline>>>,
+        updates: mpsc::UnboundedSender<SourceUpdate>,
         _task: AbortOnDropHandle<()>,
     },
     Prefetching {
         _task: AbortOnDropHandle<()>,
     },
     Reported(Report),
-}
-
-/// How an attempt hears what the coordinator says after its assignment.
-pub struct AttemptNews {
-    pub sources: mpsc::UnboundedReceiver<Arc<Vec<Source>>>,
-    /// The final pipeline, if the attempt began while its job's input was being uploaded.
-    pub closing: oneshot::Receiver<Arc<Pipeline>>,
 }
 
 /// An attempt under way.
@@ -100,17 +94,19 @@ impl AttemptTable {
         Self { state: Mutex::new(state), started, progressed: Notify::new() }
     }
 
-    /// Starts `run` if the attempt is new, and hands it the channels on which its news will come.
+    /// Starts `run` if the attempt is new, and hands it the channel on which it will hear of its sources.
     pub fn assign<F: Future<Output = ()> + Send + 'static>(
         &self,
         assignment: Assignment,
         capability: Signed<FetchCapability>,
-        run: impl FnOnce(Assignment, Signed<FetchCapability>, AttemptNews) -> F,
+        run: impl FnOnce(Assignment, Signed<FetchCapability>, mpsc::UnboundedReceiver<SourceUpdate>) -> F,
     ) {
         let (id, mut state) = (assignment.attempt, self.state.lock().unwrap());
         match state.entries.get(&id).map(|entry| &entry.phase) {
             // A new leader repeats an assignment, since updates of its sources may have been missed.
-            Some(AttemptPhase::Running { updates, .. }) => drop(updates.send(assignment.sources)),
+            Some(AttemptPhase::Running { updates, .. }) => {
+                drop(updates.send(SourceUpdate::Changed(assignment.sources)))
+            }
             Some(AttemptPhase::Reported(report)) => state.send(report.clone()),
             Some(AttemptPhase::Prefetching { .. }) => {}
             None if state.closed => {}
@@ -123,28 +119,19 @@ impl AttemptTable {
                 let program = assignment.pipeline.program.name.clone();
                 let is_watched = capability.body.fetched_stage().is_some() && !capability.body.is_background;
                 let sources = match &capability.body.grant {
+                    _ if assignment.awaits_close => 0,
                     Grant::Inputs { reads, .. } => reads.producers.len() as u32,
                     Grant::Output | Grant::Attachments => 1,
                 };
                 let tracker = is_watched.then(|| ProgressTracker::new(sources, self.started.elapsed()));
-                let ((updates, sources), (closer, closing)) = (mpsc::unbounded_channel(), oneshot::channel());
-                let _task = AbortOnDropHandle::new(tokio::spawn(run(
-                    assignment,
-                    capability.clone(),
-                    AttemptNews { sources, closing },
-                )));
+                let (updates, sources) = mpsc::unbounded_channel();
+                let _task =
+                    AbortOnDropHandle::new(tokio::spawn(run(assignment, capability.clone(), sources)));
                 state.entries.insert(
                     id,
                     AttemptEntry::new(
                         capability,
-                        AttemptPhase::Running {
-                            program,
-                            stage,
-                            tracker,
-                            updates,
-                            closing: Some(closer),
-                            _task,
-                        },
+                        AttemptPhase::Running { program, stage, tracker, updates, _task },
                     ),
                 );
             }
@@ -193,20 +180,16 @@ impl AttemptTable {
             if let AttemptPhase::Running { updates, .. } = phase
                 && (capability.job, capability.fetched_stage()) == (job, Some(stage))
             {
-                let _ = updates.send(sources.clone());
+                let _ = updates.send(SourceUpdate::Changed(sources.clone()));
             }
         }
     }
 
     /// Tells a job's attempts of its final pipeline.
     pub fn close_input(&self, job: JobId, pipeline: &Arc<Pipeline>) {
-        for entry in
-            self.state.lock().unwrap().entries.values_mut().filter(|it| it.capability.body.job == job)
-        {
-            if let AttemptPhase::Running { closing, .. } = &mut entry.phase
-                && let Some(closing) = closing.take()
-            {
-                let _ = closing.send(pipeline.clone());
+        for entry in self.state.lock().unwrap().entries.values().filter(|it| it.capability.body.job == job) {
+            if let AttemptPhase::Running { updates, .. } = &entry.phase {
+                let _ = updates.send(SourceUpdate::Closed(pipeline.clone()));
             }
         }
     }

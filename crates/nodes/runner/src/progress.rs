@@ -23,12 +23,9 @@ pub struct ProgressTracker {
 
 impl ProgressTracker {
     pub fn new(sources: u32, now: Duration) -> Self {
-        Self {
-            missing: Missing::all(sources),
-            is_changed: false,
-            is_known_to_await_store: false,
-            timer: ReportTimer::new(now),
-        }
+        let mut missing = Missing::default();
+        missing.grow(0..sources);
+        Self { missing, is_changed: false, is_known_to_await_store: false, timer: ReportTimer::new(now) }
     }
 
     /// Returns whether this is the first change since the last report.

@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 use assay_dataflow::{Edge, Extra, Pipeline, ProgramRef, ProofMethod, Risk, Stage};
 
 pub use self::{
-    early::{EarlyPlan, InputSize, PIPE_WATCHED_FOR, TIME_LEFT_MAX, early, early_mappers},
+    early::{EarlyPlan, InputSize, MAPPERS_CEILING, PIPE_WATCHED_FOR, TIME_LEFT_MAX, early},
     part_sizes::{PIPE_PART_BYTES_MIN, cutting},
 };
 use crate::Params;

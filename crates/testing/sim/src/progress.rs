@@ -1,6 +1,6 @@
 //! What a runner tells the scheduler about its fetches, paced by the real [`ReportTimer`].
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use assay_fetch::ReportTimer;
 use assay_protocol::{AttemptId, Missing, Progress, Report};
@@ -17,13 +17,18 @@ pub(crate) struct Reporter {
 }
 
 impl Reporter {
-    pub fn new(now: Duration, sources: u32) -> Self {
+    pub fn new(now: Duration) -> Self {
         Self {
             timer: ReportTimer::new(now),
-            missing: Missing::all(sources),
+            missing: Missing::default(),
             has_changed: false,
             is_planned: false,
         }
+    }
+
+    /// Adds sources that are not here.
+    pub fn grow(&mut self, sources: Range<u32>) {
+        self.missing.grow(sources);
     }
 
     /// Notes whether a source is wholly here.

@@ -51,6 +51,8 @@ pub(crate) struct Fetch {
     pub stage: Option<u8>,
     pub first: u32,
     inputs: Vec<FetchedInput>,
+    /// The pieces that an earlier attempt has left, of sources that this one has yet to hear of.
+    kept: std::vec::IntoIter<Option<PieceName>>,
     pub plan: FetchPlan<u32>,
     transfers: BTreeMap<u32, TransferId>,
     wake_at: Option<Duration>,
@@ -99,6 +101,18 @@ impl Fetch {
     }
 }
 
+impl SimAttempt {
+    /// It reads at least this many sources.
+    fn grow_to(&mut self, sources: u32) {
+        let Self { fetch, reporter, .. } = self;
+        let added = fetch.sources()..sources.max(fetch.sources());
+        let unknown = |_| FetchedInput { root: None, here: fetch.kept.next().flatten() };
+        fetch.inputs.extend(added.clone().map(unknown));
+        fetch.plan.grow(added.len() as u32);
+        reporter.grow(added);
+    }
+}
+
 /// The flaw of a piece that the attempt needs of this output, and that exists only in the output's table.
 fn unknown_piece(root: Root, of: &Assignment, data: &JobData) -> Option<PieceFlaw> {
     let is_read = |piece: u32| match of.kind {
@@ -131,21 +145,22 @@ impl Sim {
         let node = &mut self.nodes[who];
         let kept = kind.runs_kernel().then(|| node.disk.take_inputs((job, task))).flatten();
         let kept = kept.filter(|&(_, bytes)| node.claim_disk(bytes));
-        let (mut pieces, claimed_bytes) = kept.unwrap_or_default();
-        pieces.resize(read.len(), None);
+        let (pieces, claimed_bytes) = kept.unwrap_or_default();
         let fetch = Fetch {
             stage,
             first: read.start,
-            inputs: pieces.into_iter().map(|here| FetchedInput { root: None, here }).collect(),
-            plan: FetchPlan::new(read.len() as u32, node.seed),
+            inputs: Vec::new(),
+            kept: pieces.into_iter(),
+            plan: FetchPlan::new(0, node.seed),
             transfers: BTreeMap::new(),
             wake_at: None,
             claimed_bytes,
             is_over: false,
         };
-        let (sources, reporter) = (assignment.sources.clone(), Reporter::new(self.now, fetch.sources()));
-        node.attempts
-            .insert(attempt, SimAttempt { assignment, issued: self.now, fetch, reporter, report: None });
+        let (sources, reporter) = (assignment.sources.clone(), Reporter::new(self.now));
+        let mut begun = SimAttempt { assignment, issued: self.now, fetch, reporter, report: None };
+        begun.grow_to(if begun.assignment.awaits_close { 0 } else { read.len() as u32 });
+        node.attempts.insert(attempt, begun);
         self.learn(who, attempt, &sources);
     }
 
@@ -157,7 +172,7 @@ impl Sim {
         let Some(SimAttempt { assignment, fetch, .. }) = node.attempts.remove(&id) else { return };
         node.disk.release(fetch.claimed_bytes);
         if assignment.kind.runs_kernel() && (fetch.sources() > 1 || fetch.stage.is_none()) {
-            let pieces = fetch.inputs.iter().map(|input| input.here).collect();
+            let pieces = fetch.inputs.iter().map(|input| input.here).chain(fetch.kept).collect();
             node.disk.keep_inputs((assignment.job, assignment.task), pieces, fetch.claimed_bytes);
         }
     }
@@ -180,23 +195,19 @@ impl Sim {
         readers.into_iter().for_each(|attempt| self.learn(who, attempt, sources));
     }
 
-    /// Reducers that began during the upload stop waiting for its spare mappers.
+    /// Reducers that began during the upload learn how many mappers there are.
     pub(crate) fn on_input_closed(&mut self, who: NodeIndex, job: JobId, pipeline: &Arc<Pipeline>) {
+        let mappers = pipeline.stage(0).tasks;
+        let awaits_it = |it: &&mut SimAttempt| it.assignment.job == job && it.assignment.awaits_close;
         for id in self.attempt_ids(who) {
-            let Some(SimAttempt { assignment, fetch, reporter, .. }) = self.nodes[who].attempts.get_mut(&id)
-            else {
-                continue;
-            };
-            let is_reducer = assignment.job == job && assignment.task.stage == 1 && fetch.stage == Some(0);
-            if is_reducer && assignment.pipeline != *pipeline {
-                for spare in pipeline.stage(0).tasks..fetch.sources() {
-                    fetch.plan.have(self.now, spare);
-                    reporter.note(spare, true);
-                }
-                fetch.inputs.truncate(pipeline.stage(0).tasks as usize);
-                assignment.pipeline = pipeline.clone();
-                self.advance(who, id);
-            }
+            let Some(attempt) = self.nodes[who].attempts.get_mut(&id).filter(awaits_it) else { continue };
+            attempt.grow_to(mappers);
+            // A job that was begun afresh at its close may have fewer than it had.
+            (mappers..attempt.fetch.sources()).for_each(|gone| attempt.fetch.plan.have(self.now, gone));
+            attempt.fetch.inputs.truncate(mappers as usize);
+            attempt.assignment.pipeline = pipeline.clone();
+            attempt.assignment.awaits_close = false;
+            self.advance(who, id);
         }
     }
 
@@ -220,7 +231,11 @@ impl Sim {
             reporter.note_awaits_store(true);
             return self.plan_report(who, id);
         }
-        let fetch = &self.nodes[who].attempts[&id].fetch;
+        let attempt = self.nodes[who].attempts.get_mut(&id).expect("it is running");
+        if attempt.assignment.awaits_close {
+            attempt.grow_to(sources.iter().map(|it| it.index + 1).max().unwrap_or(0));
+        }
+        let fetch = &attempt.fetch;
         if !fetch.is_over {
             let read = fetch.first..fetch.first + fetch.sources();
             sources.iter().filter(|it| read.contains(&it.index)).for_each(|it| self.learn_of(who, id, it));
@@ -362,8 +377,9 @@ impl Sim {
             }
         }
         self.plan_report(who, id);
+        let awaits_close = self.nodes[who].attempts[&id].assignment.awaits_close;
         let fetch = self.fetch_of(who, id);
-        if fetch.plan.is_complete() {
+        if fetch.plan.is_complete() && !awaits_close {
             fetch.is_over = true;
             self.compute(who, id);
         } else if let Some(due) =

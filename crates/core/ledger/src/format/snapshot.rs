@@ -130,32 +130,73 @@ struct EarlierCharges {
     bytes: u64,
 }
 
+#[derive(Clone, Deserialize)]
+struct EarlierOpenInput {
+    extended: UnixTime,
+    expected_mappers: u32,
+    split_bytes: u64,
+    known: OrdSet<PieceRef>,
+    known_bytes: u64,
+    waiting: Vector<PieceRef>,
+    waiting_bytes: u64,
+}
+
+impl EarlierOpenInput {
+    fn under(self, plan: Arc<Pipeline>) -> OpenInput {
+        let Self { extended, expected_mappers, split_bytes, known, known_bytes, waiting, waiting_bytes } =
+            self;
+        OpenInput {
+            plan,
+            extended,
+            expected_mappers,
+            split_bytes,
+            known,
+            known_bytes,
+            waiting,
+            waiting_bytes,
+        }
+    }
+}
+
+/// It takes the fields that come before `open`, and those that come after.
 macro_rules! earlier_job {
-    ($($(#[$attribute:meta])* $field:ident: $type:ty,)*) => {
+    ([$($early:ident: $early_type:ty,)*] $($(#[$attribute:meta])* $field:ident: $type:ty,)*) => {
         #[derive(Clone, Deserialize)]
-        struct EarlierJob { $($(#[$attribute])* $field: $type,)* }
+        struct EarlierJob {
+            $($early: $early_type,)*
+            open: Option<EarlierOpenInput>,
+            $($(#[$attribute])* $field: $type,)*
+        }
 
         impl From<EarlierJob> for Job {
             fn from(job: EarlierJob) -> Self {
-                Self { $($field: job.$field,)* claim: Default::default(), dataset: None }
+                let open = job.open.map(|open| open.under(job.pipeline.clone()));
+                let claim = Default::default();
+                let mut job = Self { $($early: job.$early,)* open, $($field: job.$field,)* claim, dataset: None };
+                // An early job had every mapper of its plan from the start.
+                if job.is_open() {
+                    job.fit_mappers_to_splits();
+                }
+                job
             }
         }
     };
 }
 
 earlier_job! {
-    id: JobId,
-    number: u64,
-    name: Option<String>,
-    owner: String,
-    fingerprint: Hash,
-    draft: Arc<Pipeline>,
-    submitted: UnixTime,
-    pipeline: Arc<Pipeline>,
-    inputs: Arc<Vec<InputSummary>>,
-    program_files: Arc<Vec<ProgramFile>>,
-    splits: Arc<Splits>,
-    open: Option<OpenInput>,
+    [
+        id: JobId,
+        number: u64,
+        name: Option<String>,
+        owner: String,
+        fingerprint: Hash,
+        draft: Arc<Pipeline>,
+        submitted: UnixTime,
+        pipeline: Arc<Pipeline>,
+        inputs: Arc<Vec<InputSummary>>,
+        program_files: Arc<Vec<ProgramFile>>,
+        splits: Arc<Splits>,
+    ]
     mapped_early: Option<u32>,
     input: PieceRef,
     audits: AuditPolicy,

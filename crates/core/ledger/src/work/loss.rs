@@ -29,7 +29,7 @@ impl Work<'_> {
         // Another notary may have listed the result before the loss.
         self.job.revision += 1;
         for id in tasks {
-            if !self.job.pipeline.contains(id) {
+            if !self.job.can_finish(id) {
                 continue;
             }
             self.update(id, |task| {

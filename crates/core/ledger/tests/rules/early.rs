@@ -100,10 +100,43 @@ fn no_table_is_signed_or_sealed_before_the_close() {
     assert!(!grid.finalizes());
 
     grid.close((0..100).map(empty).collect());
-    assert!(grid.job().pipeline.stage(0).tasks < MAPPERS, "a reducer that missed the close could finish");
+    assert!(
+        grid.job().pipeline.stage(0).tasks < MAPPERS,
+        "an early reducer's capability would not cover them"
+    );
     grid.map_all();
     assert_eq!((grid.answer(1, REDUCER, TRUTH), grid.seal(TRUTH, true)), (Outcome::Done, Outcome::Done));
     assert!(grid.finalizes());
+}
+
+#[test]
+fn an_open_job_has_one_mapper_for_each_split_and_gives_runners_one_pipeline() {
+    let mut grid = Grid::uploading(sealed(MAPPERS, 1));
+    for (name, mappers) in [(0, 0), (1, 1), (2, 1), (3, 2)] {
+        grid.extend(parts([name]), 2);
+        let job = grid.job();
+        assert_eq!((job.pipeline.stage(0).tasks, job.splits.count()), (mappers, mappers));
+        assert_eq!(job.tasks().map(|(id, _)| id).last(), Some(REDUCER));
+        assert_eq!(job.progress.tasks, u64::from(mappers) + 1);
+        assert_eq!(**job.assigned_pipeline(), sealed(MAPPERS, 1));
+    }
+}
+
+#[test]
+fn mappers_that_are_all_proven_prove_nothing_for_a_reducer_before_the_close() {
+    let stages = [(MAPPERS, Edge::FanIn, ProofMethod::NotaryRun), (1, Edge::AllToAll, ProofMethod::Seal)];
+    let mut grid = Grid::uploading(chain(&stages));
+    grid.extend(parts(0..2), 1);
+    for index in 0..2 {
+        grid.adjudicate(mapper(index), TRUTH);
+        grid.find(mapper(index), Finding::Persisted { root: table(TRUTH).root() });
+    }
+    assert_eq!(grid.job().counts(0).proven, 2);
+    assert!(!grid.job().is_anchored(REDUCER) && grid.job().proven_producers(REDUCER).is_none());
+    assert_eq!(grid.find(mapper(0), Finding::Lost { tasks: vec![REDUCER] }), Outcome::Done);
+
+    assert_eq!(grid.close_under(chain(&stages), parts(0..2)), Outcome::Done);
+    assert!(grid.job().is_anchored(REDUCER));
 }
 
 #[test]

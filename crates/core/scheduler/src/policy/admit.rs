@@ -26,7 +26,7 @@ pub(crate) fn class(state: &State, job: &Job) -> JobClass {
 /// It goes by the ledger's sizes, so no worker can move a job back by what it says of its outputs.
 fn can_any_worker_run(state: &State, job: &Job) -> bool {
     let first = job.pipeline.input_stage();
-    let is_input_read = job.counts(first).committed == job.pipeline.stage(first).tasks;
+    let is_input_read = job.is_every_task(first, job.counts(first).committed);
     // A kernel that sorts on disk has its input there twice.
     let fits = estimate::input_bytes(state, job, first) <= state.disks.largest_bytes / 2;
     state.fleet.ranked(job.id, SlotPool::Narrow).len() > 0 && (is_input_read || fits)

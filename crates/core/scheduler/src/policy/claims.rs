@@ -69,7 +69,7 @@ pub(crate) fn reading(
     // A worker that holds its only input is taken to lack nothing. If it cannot read its own copy after all, it runs
     // late and gets a rival. A notary's attempts never count as late, so a notary always has to report what it lacks.
     let is_held_here = || state.holders(job, first).any(|holder| holder.id() == runner.id());
-    let is_local = sources.len() == 1 && !runner.is_notary() && is_held_here();
+    let is_local = sources.len() == 1 && job.can_finish(task) && !runner.is_notary() && is_held_here();
     if is_local {
         return None;
     }

@@ -136,7 +136,6 @@ pub(crate) fn can_fetch(state: &State, job: &Job, id: TaskId, kind: AttemptKind)
         _ if kind == AttemptKind::Publish => true,
         _ if !kind.runs_kernel() => state.task(job.id, id).is_held,
         Some(mappers) => state.stage(job.id, mappers).summary.all_available,
-        None if id.stage == job.pipeline.input_stage() => id.index < job.splits.count(),
         None => job.pipeline.producers(id).all(|producer| state.task(job.id, producer).available),
     }
 }

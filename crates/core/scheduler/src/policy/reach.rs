@@ -187,8 +187,8 @@ pub(crate) fn is_over_cap(state: &State, job: &Job, id: TaskId) -> bool {
 fn cap_bytes(state: &State, job: &Job, account: AccountId, stage: u8) -> u64 {
     let is_at_work = |worker: &&RunnerState| !worker.is_over_limit;
     let own = state.fleet.of_account(account).filter(is_at_work).count().max(1) as u64;
-    let all = (state.fleet.ranked(job.id, SlotPool::Narrow).len() as u64)
-        .min(job.pipeline.stage(stage).tasks.into());
+    let all =
+        (state.fleet.ranked(job.id, SlotPool::Narrow).len() as u64).min(job.expected_tasks(stage).into());
     (job.input.bytes / all.max(own) * own).saturating_mul(GROWTH_BELIEVED).max(OUTSIZED_BYTES_MIN)
 }
 

@@ -27,7 +27,8 @@ pub(crate) fn has_enough_reducers(state: &State, job: &Job, reducers: u8) -> boo
     let soft = state.stage(job.id, stage);
     // While the input is slow to leave the notaries, holders have only part of their shares, and need more readers to stay busy.
     let links = state.throughput.fleet();
-    let is_input_slow = job.counts(stage).committed < mappers && 2.0 * links.total_rate > links.notary_rate;
+    let is_input_slow =
+        !job.is_every_task(stage, job.counts(stage).committed) && 2.0 * links.total_rate > links.notary_rate;
     let window = if is_input_slow { 2 * window } else { window };
     // A piece that does not exist yet keeps no uplink busy.
     let unmade = u64::from(soft.demand.readers) * u64::from(mappers - soft.available);
@@ -52,7 +53,7 @@ pub(crate) fn kept_for_mappers_bytes(state: &State, job: &Job, reducers: u8) -> 
 /// Fetched at the end they come by the dozen, and take no time worth overlapping.
 pub(crate) fn is_worth_reading(state: &State, job: &Job, stage: u8) -> bool {
     let committed = job.counts(stage).committed;
-    committed == job.pipeline.stage(stage).tasks || committed > 0 && !has_tiny_pieces(state, job, stage)
+    job.is_every_task(stage, committed) || committed > 0 && !has_tiny_pieces(state, job, stage)
 }
 
 pub(crate) fn has_tiny_pieces(state: &State, job: &Job, stage: u8) -> bool {

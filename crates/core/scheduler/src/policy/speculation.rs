@@ -90,7 +90,7 @@ fn is_too_early_for_a_notary(state: &State, job: &Job, id: TaskId, waited: Durat
 fn idle_compute_s(state: &State, job: &Job, stage: u8) -> f64 {
     let (tasks, soft) = (job.pipeline.stage(stage).tasks, state.stage(job.id, stage));
     let unfinished = tasks - job.counts(stage).current;
-    if unfinished > tasks / SPECULATION_BUDGET_ONE_IN || soft.queued > 0 {
+    if job.is_open() || unfinished > tasks / SPECULATION_BUDGET_ONE_IN || soft.queued > 0 {
         return 0.0;
     }
     let run_time = soft.run_time.get().unwrap_or_default();

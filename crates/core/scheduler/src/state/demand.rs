@@ -116,10 +116,9 @@ impl Demand {
         Self { outputs: vec![OutputDemand::default(); outputs as usize], ..Self::default() }
     }
 
-    /// Forgets the outputs from this index on, which nobody reads any more.
-    pub(super) fn end_at(&mut self, end: u32) {
-        self.outputs.truncate(end as usize);
-        self.active.split_off(&end);
+    /// The stage has this many outputs now.
+    pub(super) fn grow_to(&mut self, outputs: u32) {
+        self.outputs.resize(outputs as usize, OutputDemand::default());
     }
 
     pub fn of(&self, index: u32) -> OutputDemand {
@@ -260,13 +259,13 @@ impl ReadProgress {
         self.missing.sources().for_each(|source| self.change(demand, source, self.missing.share(source), 0));
     }
 
-    /// A reducer reads only this many mappers after all.
-    pub(super) fn end_at(&mut self, demand: &mut Demand, sources: u32) {
-        for source in sources..self.sources {
-            self.change(demand, source, self.missing.share(source), 0);
-            self.missing.set(source, 0);
-        }
+    /// A reducer reads this many mappers now, and lacks the new ones.
+    pub(super) fn grow_to(&mut self, demand: &mut Demand, sources: u32) {
+        let added = self.sources..sources;
         self.sources = sources;
+        self.missing.grow(added.clone());
+        self.least_missing.iter_mut().for_each(|least| least.grow(added.clone()));
+        added.for_each(|source| self.change(demand, source, 0, Missing::WHOLE));
     }
 
     /// Takes in a report. No byte is credited twice, or a holder could seem fast by sending the same bytes again and again.
@@ -391,6 +390,20 @@ mod tests {
         reading.take_from(demand);
         demand.settle();
         assert_eq!((demand.active().len(), demand.readers, demand.pieces_lacking), (0, 0, 0));
+    }
+
+    #[test]
+    fn a_reducer_lacks_the_new_mappers_that_it_has_not_heard_of() {
+        let demand = &mut Demand::new(MAPPERS);
+        let mut reading = reducer(demand, Credibility::Never);
+        demand.grow_to(MAPPERS + 3);
+        reading.grow_to(demand, MAPPERS + 3);
+        let mut report = Missing::default();
+        report.grow(0..MAPPERS + 1);
+        (0..=MAPPERS).for_each(|source| report.set(source, 0));
+        reading.advance(demand, &report);
+        assert_eq!(Vec::from_iter(reading.lacking()), [MAPPERS + 1, MAPPERS + 2]);
+        assert_eq!(demand.pieces_lacking, 2);
     }
 
     #[test]

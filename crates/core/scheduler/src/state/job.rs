@@ -259,16 +259,12 @@ impl JobState {
     }
 
     pub(super) fn fit_to_final_pipeline(&mut self, job: &Job, now: Duration) {
-        let (mappers, fresh) = (job.pipeline.stage(0).tasks, Self::new(job, now));
+        let fresh = Self::new(job, now);
         self.outage_task.take_if(|task| !job.pipeline.contains(*task));
         self.stages.truncate(2);
         self.stages.extend(fresh.stages.into_iter().skip(2));
-        let spare = self.stages[0].tasks.split_off(mappers as usize);
-        self.stages[0].wanting -= spare.iter().filter(|task| task.wants_inputs).count() as u32;
-        self.stages[0].demand.end_at(mappers);
         // In a long upload, honest volunteers come and go. That is no reason to give a reducer to a notary.
         self.stages[1].tasks.iter_mut().for_each(|reducer| reducer.failures = 0);
-        self.forecaster = fresh.forecaster;
         self.place = fresh.place;
     }
 

@@ -28,9 +28,16 @@ fn is_left(state: &State, job: &Job) -> bool {
     job.open.as_ref().is_some_and(|open| state.date().abs_diff(open.extended) > UPLOAD_IDLE_MAX.as_secs())
 }
 
-/// Brings the state of each early job that has been acknowledged into line with its final pipeline. It comes before any event
-/// is handled, since the ledger is ahead of its events.
-pub(crate) fn follow_closings(state: &mut State, ledger: &Ledger) {
+/// Brings the state of each early job into line with its pipeline. It comes before any event is handled, since the ledger is
+/// ahead of its events.
+pub(crate) fn follow_inputs(state: &mut State, ledger: &Ledger) {
+    let has_grown = |job: &&Job| {
+        let known = state.jobs.get(&job.id).map(|soft| soft.stage(0).tasks.len() as u32);
+        job.is_open() && known.is_some_and(|known| known < job.pipeline.stage(0).tasks)
+    };
+    let grown = state.early_jobs.keys().filter_map(|&id| ledger.running_job(id)).filter(has_grown);
+    grown.collect::<Vec<_>>().into_iter().for_each(|job| state.add_mappers(job));
+
     let closed = state.early_jobs.iter().filter_map(|(&id, &number)| Some((ledger.job(id)?, number)));
     for (job, number) in closed.collect::<Vec<_>>() {
         state.early_jobs.remove(&job.id);

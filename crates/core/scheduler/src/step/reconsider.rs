@@ -28,7 +28,7 @@ pub(super) fn dirty_tasks(state: &mut State, rng: &mut impl Rng, ledger: &Ledger
             && let Some((job, task)) = state.dirty.pop_first()
         {
             allowed -= 1;
-            // An early job's spare mappers are gone once its input is closed.
+            // An early job may have lost tasks at its close.
             if let Some(job) = state.running_job(ledger, job).filter(|job| job.pipeline.contains(task)) {
                 reconsider(state, rng, ledger, job, task);
             }
@@ -167,17 +167,17 @@ fn pursue_audits(state: &mut State, job: &Job, id: TaskId) {
 
 /// Wakes the reducers of a stage whose summary has changed.
 fn review_shuffles(state: &mut State, job: &Job) {
-    for (at, stage) in (0..).zip(&job.pipeline.stages).filter(|&(at, _)| job.feeds_a_shuffle(at)) {
+    for at in (0..job.stages.len() as u8).filter(|&at| job.feeds_a_shuffle(at)) {
         let (now, counts, is_worth_reading) =
             (state.now, job.counts(at), shuffle::is_worth_reading(state, job, at));
         let soft = state.stage_mut(job.id, at);
-        soft.all_committed = soft.all_committed.or((counts.committed == stage.tasks).then_some(now));
+        soft.all_committed = soft.all_committed.or(job.is_every_task(at, counts.committed).then_some(now));
         let summary = StageSummary {
             is_worth_reading: is_worth_reading || soft.summary.is_worth_reading,
-            all_committed: counts.committed == stage.tasks,
-            all_current: counts.current == stage.tasks,
-            all_available: soft.available == stage.tasks,
-            all_proven: counts.proven == stage.tasks,
+            all_committed: job.is_every_task(at, counts.committed),
+            all_current: job.is_every_task(at, counts.current),
+            all_available: job.is_every_task(at, soft.available),
+            all_proven: job.is_every_task(at, counts.proven),
             is_undisputed: counts.disputed == 0,
         };
         if std::mem::replace(&mut soft.summary, summary) != summary {

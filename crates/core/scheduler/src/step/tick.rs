@@ -165,7 +165,7 @@ fn review_attempt(state: &mut State, ledger: &Ledger, id: AttemptId) {
     state.set_inflow(id, inflow);
     if capability_expires < state.date() + FetchCapability::LIFETIME_SECONDS * 2 / 3 {
         let capability = FetchCapability::new(
-            &job.pipeline,
+            job.assigned_pipeline(),
             (job.id, job.plan_id(), task),
             id,
             kind,

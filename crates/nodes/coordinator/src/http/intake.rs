@@ -166,7 +166,7 @@ pub async fn extend(
 pub(super) fn early_work(ledger: &Ledger, id: JobId) -> Option<EarlyWork> {
     let job = ledger.early_job(id)?;
     let (mappers, mapped) = (job.splits.count(), job.counts(job.pipeline.input_stage()).committed);
-    Some(EarlyWork { pipeline: Pipeline::clone(&job.pipeline), mappers, mapped })
+    Some(EarlyWork { pipeline: Pipeline::clone(job.assigned_pipeline()), mappers, mapped })
 }
 
 /// Give up an upload, free its key, and have its parts deleted. It does nothing to a job.

@@ -238,6 +238,7 @@ impl Grid {
             attempt: AttemptId(rand::random()),
             kind,
             pipeline: self.pipeline.clone(),
+            awaits_close: false,
             sources: sources.into(),
             replaces: self.outputs.get(&task).map(|output| output.root),
             tally_round: self.tally_round,

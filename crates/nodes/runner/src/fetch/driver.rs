@@ -98,6 +98,26 @@ impl<'a> FetchDriver<'a> {
         }
     }
 
+    pub fn slots(&self) -> usize {
+        self.wants.len()
+    }
+
+    /// Adds this many slots, each of which is a source.
+    pub fn grow(&mut self, slots: usize) {
+        if slots == 0 {
+            return;
+        }
+        let added = self.slots() as u32..(self.slots() + slots) as u32;
+        self.plan.grow(slots as u32);
+        self.wants.resize(added.end as usize, None);
+        self.pieces.resize(added.end as usize, None);
+        let client = self.fetcher.client;
+        client
+            .node
+            .attempt_table
+            .note_progress(client.capability.body.attempt, |missing| missing.grow(added));
+    }
+
     pub fn is_complete(&self) -> bool {
         self.plan.is_complete()
     }

@@ -30,7 +30,7 @@ use assay_dataflow::{ReadSet, TaskId};
 use assay_protocol::{Missing, Peer, Source, is_shared_attachment};
 use futures::{StreamExt, TryStreamExt, stream};
 
-pub use self::sources::Sources;
+pub use self::sources::{SourceUpdate, Sources};
 use self::{
     driver::{FetchDriver, Reporting},
     names::PieceNames,
@@ -83,13 +83,20 @@ impl Fetcher<'_> {
 
     /// Fetches the piece with this index from every source.
     async fn produced(self, stage: u8, piece: u32, sources: &mut Sources) -> io::Result<Vec<Piece>> {
-        let slots = sources.known().len();
-        let mut driver = FetchDriver::new(self, slots, Reporting::BySlot);
-        let mut names = PieceNames::new(self.client, stage, piece, slots);
-        let mut changed: Vec<_> = (0..slots).collect();
+        let mut driver = FetchDriver::new(self, 0, Reporting::BySlot);
+        let mut names = PieceNames::new(self.client, stage, piece);
+        let mut changed: Vec<_> = (0..sources.known().len()).collect();
         loop {
-            for slot in changed.drain(..).chain(sources.catch_up()) {
-                let Some(source) = &sources.known()[slot] else { continue };
+            changed.extend(sources.catch_up());
+            let Some(new_slots) = sources.known().len().checked_sub(driver.slots()) else {
+                // The job was begun afresh at its close, with fewer mappers.
+                drop((driver, names));
+                return Box::pin(self.produced(stage, piece, sources)).await;
+            };
+            driver.grow(new_slots);
+            names.grow(new_slots);
+            for slot in changed.drain(..) {
+                let Some(source) = sources.known().get(slot).and_then(Option::as_ref) else { continue };
                 let task = TaskId::new(stage, source.index);
                 match names.look_up(slot, source)? {
                     Some(name) => driver.want(
@@ -101,12 +108,13 @@ impl Fetcher<'_> {
                 }
             }
             self.note_awaits_store(names.are_awaited() && driver.has_all_it_wants());
-            if driver.is_complete() {
+            let may_grow = sources.may_grow();
+            if driver.is_complete() && !may_grow {
                 return Ok(driver.into_pieces());
             }
             tokio::select! {
                 slots = sources.changed() => changed = slots,
-                slots = names.learn() => changed = slots?,
+                slots = names.learn(may_grow) => changed = slots?,
                 step = driver.advance() => step?,
             }
         }

@@ -49,19 +49,25 @@ pub struct PieceNames<'a> {
 }
 
 impl<'a> PieceNames<'a> {
-    pub fn new(client: PeerClient<'a>, stage: u8, piece: u32, slots: usize) -> Self {
+    pub fn new(client: PeerClient<'a>, stage: u8, piece: u32) -> Self {
         let (to_query, query, last_query, learned) = Default::default();
         Self {
             client,
             stage,
             piece,
-            rows: vec![None; slots],
-            unknown_roots: slots,
+            rows: Vec::new(),
+            unknown_roots: 0,
             to_query,
             query,
             last_query,
             learned,
         }
+    }
+
+    /// Adds this many slots.
+    pub fn grow(&mut self, slots: usize) {
+        self.rows.resize(self.rows.len() + slots, None);
+        self.unknown_roots += slots;
     }
 
     /// `None` if a notary has to be asked. [`learn`](Self::learn) then says when to look again.
@@ -101,19 +107,19 @@ impl<'a> PieceNames<'a> {
     ///
     /// A list that takes several queries is returned whole. Each part would be fetched before the next was known, and a
     /// holder would be dialled once for each of its outputs.
-    pub async fn learn(&mut self) -> io::Result<Vec<usize>> {
-        while self.learn_a_batch().await? == BATCH_MAX && !self.to_query.is_empty() {}
+    pub async fn learn(&mut self, may_grow: bool) -> io::Result<Vec<usize>> {
+        while self.learn_a_batch(may_grow).await? == BATCH_MAX && !self.to_query.is_empty() {}
         Ok(std::mem::take(&mut self.learned))
     }
 
     /// Returns how many it asked about.
-    async fn learn_a_batch(&mut self) -> io::Result<usize> {
+    async fn learn_a_batch(&mut self, may_grow: bool) -> io::Result<usize> {
         let query = match &mut self.query {
             Some(query) => query,
             None if self.to_query.is_empty() => return std::future::pending().await,
             None => {
-                let can_wait =
-                    self.unknown_roots > 0 && self.to_query.len() < BATCH_MAX && self.learned.is_empty();
+                let may_get_more = may_grow || self.unknown_roots > 0;
+                let can_wait = may_get_more && self.to_query.len() < BATCH_MAX && self.learned.is_empty();
                 if let Some(last) = self.last_query.filter(|_| can_wait) {
                     tokio::time::sleep_until((last + QUERY_GAP).into()).await;
                 }

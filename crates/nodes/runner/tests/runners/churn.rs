@@ -1,7 +1,9 @@
 //! Holders, roots and coordinators that change under a running attempt.
 
+use std::{sync::Arc, time::Duration};
+
 use assay_commitment::{PieceRef, PieceTable};
-use assay_protocol::{AttemptKind, Finding, Holding, Peer, Report, ToRunner, manifest};
+use assay_protocol::{Assignment, AttemptKind, Finding, Holding, Peer, Report, ToRunner, manifest};
 use tokio::time::timeout;
 
 use super::{
@@ -25,6 +27,44 @@ async fn a_reducer_starts_early_and_signs_the_roots_that_it_last_heard_of() {
     reducer.tell_sources(&sources[2..]);
     let answer = reducer.expect_output(&collected([9, 1, 2])).await;
     assert_eq!(answer.commitment.body.manifest, manifest(sources.iter().map(|source| source.root)));
+}
+
+/// Its first pipeline has just the mappers that it has heard of, so nothing but the rule holds it back.
+#[tokio::test]
+async fn a_reducer_of_an_open_input_collects_every_piece_but_runs_only_after_the_close() {
+    let (mut grid, _notary) = Grid::start().await;
+    let (mut mapper, mut reducer) = (grid.worker().await, grid.worker().await);
+    let sources = map_all(&grid, &mut mapper).await;
+    let assignment = grid.assignment(REDUCER, AttemptKind::Produce, &sources[..1]);
+    grid.give(&reducer, Assignment { awaits_close: true, ..assignment });
+    reducer.tell_sources(&sources[2..]);
+    reducer.tell_sources(&sources[1..2]);
+    eventually(|| reducer.runner.status().received_bytes > 3 * PIECE_BYTES).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert_eq!(reducer.runs(), 0);
+
+    reducer.tell(ToRunner::InputClosed { job: JOB, pipeline: toy::pipeline() });
+    reducer.expect_output(&collected([0, 1, 2])).await;
+    assert_eq!(reducer.runner.status().received_bytes / PIECE_BYTES, 3);
+}
+
+#[tokio::test]
+async fn a_reducer_reads_the_mappers_of_the_close_whether_it_has_heard_of_fewer_or_of_more() {
+    let (mut grid, _notary) = Grid::start().await;
+    let mut mapper = grid.worker().await;
+    let sources = map_all(&grid, &mut mapper).await;
+    let dropped = Source { index: 7, ..sources[1].clone() };
+    for heard in [vec![sources[0].clone()], vec![sources[0].clone(), dropped]] {
+        let mut reducer = grid.worker().await;
+        let mut assignment = grid.assignment(REDUCER, AttemptKind::Produce, &heard);
+        Arc::make_mut(&mut assignment.pipeline).stages[0].tasks = 100;
+        grid.give(&reducer, Assignment { awaits_close: true, ..assignment });
+        eventually(|| reducer.runner.status().received_bytes > PIECE_BYTES).await;
+        reducer.tell(ToRunner::InputClosed { job: JOB, pipeline: toy::pipeline() });
+        reducer.tell_sources(&sources[1..]);
+        let answer = reducer.expect_output(&collected([0, 1, 2])).await;
+        assert_eq!(answer.commitment.body.manifest, manifest(sources.iter().map(|source| source.root)));
+    }
 }
 
 #[tokio::test]

@@ -236,6 +236,7 @@ impl Grid {
             attempt: AttemptId(self.attempts.fetch_add(1, Relaxed)),
             kind,
             pipeline: toy::pipeline(),
+            awaits_close: false,
             sources: Arc::new(sources.to_vec()),
             replaces: None,
             tally_round: 0,
@@ -252,7 +253,11 @@ impl Grid {
     }
 
     pub fn assign(&self, to: &Node, task: TaskId, kind: AttemptKind, sources: &[Source]) -> AttemptId {
-        let assignment = Box::new(self.assignment(task, kind, sources));
+        self.give(to, self.assignment(task, kind, sources))
+    }
+
+    pub fn give(&self, to: &Node, assignment: Assignment) -> AttemptId {
+        let assignment = Box::new(assignment);
         let (attempt, capability) =
             (assignment.attempt, Box::new(self.key.sign(assignment.capability(to.key.id(), TIME))));
         to.tell(ToRunner::Assign { assignment, capability });

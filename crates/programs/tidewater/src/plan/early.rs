@@ -20,11 +20,8 @@ pub const PIPE_WATCHED_FOR: Duration = Duration::from_secs(10);
 /// It is taken to last this long in all, or half as long again as it has lasted.
 const PIPE_LASTS: Duration = Duration::from_secs(240);
 
-/// An early pipeline has this many times the mappers that it is expected to need, within bounds. Each spare one costs a
-/// reducer a bit in its reports. The tables of the most fill a notary's cache.
-const MAPPERS_OVER_EXPECTED: u32 = 6;
-const MAPPERS_MIN: u32 = 1_024;
-const MAPPERS_MAX: u32 = 10_000;
+/// A job gets fewer mappers than this, however long its upload turns out. Their tables would fill a notary's cache.
+pub const MAPPERS_CEILING: u32 = 10_000;
 /// A mapper's limit on output cannot change once it has run, so it is that of the largest split: a 40th of the largest input.
 const SPLIT_BYTES_MAX: u64 = 64 << 30;
 /// A guessed size may be far too low, and too few reducers cannot be mended. So there are this many for each worker, and
@@ -64,7 +61,7 @@ impl InputSize {
 
 /// How to go on with an upload's mappers.
 pub struct EarlyPlan {
-    /// It has spare mappers, and no parts.
+    /// It has no parts, and [`MAPPERS_CEILING`] in place of the number of mappers.
     pub pipeline: Pipeline,
     /// How much each of the next mappers should read.
     pub split_bytes: u64,
@@ -108,7 +105,7 @@ pub fn early(
                 .max(TASK_BASES_MIN)
         }
     };
-    let widths = [early_mappers(mappers), reducers, reducers];
+    let widths = [MAPPERS_CEILING, reducers, reducers];
     let mut pipeline = assemble(tallied.program.clone(), tallied.risk, widths, &[]);
     pipeline.stages[usize::from(COUNT)].output_bytes_max =
         SPLIT_BYTES_MAX * BASES_PER_BYTE * OUTPUT_BYTES_PER_BASE_MAX;
@@ -117,9 +114,4 @@ pub fn early(
         split_bytes: split_bases / BASES_PER_BYTE,
         expected_bytes: bases / BASES_PER_BYTE,
     })
-}
-
-/// How many mappers an early pipeline has, if it is expected to need this many.
-pub fn early_mappers(expected: u32) -> u32 {
-    expected.saturating_mul(MAPPERS_OVER_EXPECTED).clamp(MAPPERS_MIN, MAPPERS_MAX)
 }
