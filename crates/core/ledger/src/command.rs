@@ -194,6 +194,15 @@ pub enum Command {
     },
     /// Says that nobody can run these jobs, so that no job waits for their room.
     Unrunnable(Vec<JobId>),
+    /// As [`Answer`](Self::Answer), for a stage that counts fuel.
+    MeteredAnswer {
+        /// The answer. Its signatures have been checked.
+        answer: Box<Answer>,
+        /// What its attempt was for.
+        kind: AttemptKind,
+        /// The fuel that its worker says it has used, if it has said.
+        fuel: Option<std::time::Duration>,
+    },
 }
 
 impl Command {

@@ -3,20 +3,22 @@
 //! Counting tasks would pay as much for a second as for an hour, so credit is in *points*, which stand for work. A
 //! worker can add to its points only by doing more tasks:
 //!
-//! - A run's worth follows from the job's input and pipeline alone. Times, fuel and sizes that workers report play no part.
+//! - All runs of a stage are worth the same. For a built-in stage, that follows from the job's input. For a user's, it follows
+//!   from the [fuel that most accounts report](fuel_reports), up to what the stage declares.
 //! - Only a task's producer and its drawn auditors earn any. Otherwise a worker could drop its outputs, and be paid again
 //!   for making them again.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+mod fuel_reports;
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use assay_dataflow::{Pipeline, ProofMethod};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::fuel_reports::{AllFuelReports, FuelReports};
 use crate::{AccountId, Job};
 
-/// For each second of fuel that a user's stage declares.
-const POINTS_PER_SECOND: u64 = 1000;
-/// A built-in stage declares no fuel, and its work grows with the job's input. A megabyte is worth as much as a second.
+/// A built-in stage declares no fuel, and its work grows with the job's input. A kilobyte is worth as much as a millisecond.
 const INPUT_BYTES_PER_POINT: u64 = 1000;
 
 /// One account's part in a finalized result.
@@ -30,11 +32,13 @@ pub struct Contribution {
 
 impl Job {
     /// What each account earns if the job finalizes as it stands, the most first.
-    pub(crate) fn count_points(&self) -> Vec<Contribution> {
+    pub(crate) fn count_points(&self, fuel: &FuelReports) -> Vec<Contribution> {
+        let of_stage =
+            |stage| points_per_run(&self.pipeline, self.input.bytes, stage, fuel.per_run(self, stage));
+        let per_run: Vec<_> = (0..self.stages.len() as u8).map(of_stage).collect();
         let mut points = BTreeMap::<AccountId, u64>::new();
         for (&(account, stage), &runs) in self.vouching_runs.iter().filter(|&(_, &runs)| runs > 0) {
-            *points.entry(account).or_default() +=
-                runs * points_per_run(&self.pipeline, self.input.bytes, stage);
+            *points.entry(account).or_default() += runs * per_run[usize::from(stage)];
         }
         let mut all: Vec<_> =
             points.into_iter().map(|(account, points)| Contribution { account, points }).collect();
@@ -43,10 +47,13 @@ impl Job {
     }
 }
 
-fn points_per_run(pipeline: &Pipeline, input_bytes: u64, stage: u8) -> u64 {
+fn points_per_run(pipeline: &Pipeline, input_bytes: u64, stage: u8, used: Option<Duration>) -> u64 {
     let stage = pipeline.stage(stage);
     let points = match stage.budget {
-        Some(budget) => u64::from(budget.kernel_seconds) * POINTS_PER_SECOND,
+        Some(budget) => {
+            let declared = Duration::from_secs(budget.kernel_seconds.into());
+            used.map_or(declared, |used| used.min(declared)).as_millis() as u64
+        }
         // A built-in stage is left to the notaries only if it is tiny, whatever the input.
         None if stage.proof_method == ProofMethod::NotaryRun => 0,
         None => input_bytes / INPUT_BYTES_PER_POINT / u64::from(stage.tasks),

@@ -101,6 +101,7 @@ pub struct Ledger {
     /// Uploads and jobs by owner and idempotency key. One submitter's keys mean nothing to another.
     keys: OrdMap<(String, String), JobId>,
     ancestry: ancestry::Ancestry,
+    fuel_reports: credit::AllFuelReports,
     handover: Handover,
 
     statuses: deletion::Statuses,
@@ -149,6 +150,9 @@ impl Ledger {
             Command::Submit(submission) => self.submit(*submission, changes).unwrap_or_else(Outcome::Refused),
             Command::Fail { job, reason, at } => self.on_job(job, changes, |work| work.fail(reason, at)),
             Command::Answer { answer, kind } => self.answer(*answer, kind, changes),
+            Command::MeteredAnswer { answer, kind, fuel } => {
+                self.metered_answer(*answer, kind, fuel, changes)
+            }
             Command::Finding { job, task, finding, at } => self.finding(job, task, finding, at, changes),
             Command::Draw { job, task, root, auditors } => {
                 let auditors = auditors.into_iter().filter(|&id| self.members.in_good_standing(id)).collect();
@@ -319,8 +323,9 @@ impl Ledger {
         let job = Arc::make_mut(self.jobs.get_mut(&id).expect("it has just ended"));
         self.running.remove(&id);
         let has_lacked_room = self.waiting_for_room.remove(&(job.number, id)).is_some();
+        let fuel_reports = self.fuel_reports.remove(&id).unwrap_or_default();
         if job.phase == Phase::Finalized {
-            job.contributions = Arc::new(job.count_points());
+            job.contributions = Arc::new(job.count_points(&fuel_reports));
             self.members.credit(&job.earnings, &job.contributions);
         }
         job.drop_tasks();

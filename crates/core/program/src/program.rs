@@ -1,6 +1,6 @@
 //! Programs, and their kernels: deterministic functions from pieces to pieces.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use assay_commitment::Piece;
 use assay_dataflow::{Pipeline, ProgramRef, ResultSize, TaskId};
@@ -94,6 +94,9 @@ pub trait Sink {
     fn is_wanted(&self) -> bool {
         true
     }
+
+    /// Told by a kernel that counts fuel how much it has used, as time on a desktop core.
+    fn note_fuel(&mut self, _used: Duration) {}
 }
 
 /// Collects small outputs in memory, a buffer for each piece.

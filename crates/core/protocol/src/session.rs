@@ -167,6 +167,13 @@ pub enum Report {
         /// The size of the write.
         bytes: u64,
     },
+    /// A user's kernel has ended, and its answer follows. This sets credit, and nothing else.
+    Fuel {
+        /// The attempt that ran it.
+        attempt: AttemptId,
+        /// The fuel that it used, as time on a desktop core.
+        used: Duration,
+    },
 }
 
 /// A message from a coordinator on a session.

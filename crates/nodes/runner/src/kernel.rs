@@ -1,10 +1,10 @@
 //! Running a kernel, so that whatever is signed is what every honest machine would have signed.
 
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
 
 use assay_commitment::{Hash, Piece};
-use assay_program::{Fault, Program, Workspace};
-use assay_protocol::Assignment;
+use assay_program::{Fault, Program, Sink, Workspace};
+use assay_protocol::{Assignment, Report};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -57,7 +57,12 @@ impl KernelRun {
         let bytes_max = pipeline.stage(task.stage).output_bytes_max;
         let mut writer =
             OutputWriter::new(&self.node.output_store, pipeline.pieces(task), bytes_max, &self.stopped);
-        let ran = program.run(task, &self.inputs, &mut writer, workspace);
+        let ran = program.run(
+            task,
+            &self.inputs,
+            &mut ReportingFuel { writer: &mut writer, run: &self },
+            workspace,
+        );
         // An error of the writer's takes precedence, in case the kernel ignored it or replaced it with its own.
         match writer.fault().map_or(ran, Err) {
             // By now the output store may hold a newer output of the task, which this one must not displace.
@@ -86,5 +91,25 @@ impl KernelRun {
             return Ok(honest);
         }
         self.node.output_store.put(&self.job_outputs, self.assignment.task, Some(self.identity()), pieces)
+    }
+}
+
+/// Passes a kernel's output on to `writer`, and its use of fuel to the leader.
+struct ReportingFuel<'a> {
+    writer: &'a mut dyn Sink,
+    run: &'a KernelRun,
+}
+
+impl Sink for ReportingFuel<'_> {
+    fn write(&mut self, piece: u32, bytes: &[u8]) -> Result<(), Fault> {
+        self.writer.write(piece, bytes)
+    }
+
+    fn is_wanted(&self) -> bool {
+        self.writer.is_wanted()
+    }
+
+    fn note_fuel(&mut self, used: Duration) {
+        self.run.node.report(Report::Fuel { attempt: self.run.assignment.attempt, used });
     }
 }

@@ -192,6 +192,9 @@ impl LoadedPipeline {
             )),
             other => other,
         })?;
+        output.note_fuel(std::time::Duration::from_secs_f64(crate::params::in_seconds(
+            kernel.fuel - finished.fuel_left,
+        )));
         if self.is_on_authors_machine() {
             let mut peaks = self.sandbox.peaks.lock().unwrap();
             let Usage { fuel, memory_bytes } = peaks.entry(task.stage).or_default();

@@ -27,16 +27,44 @@ fn points_go_by_declared_work_and_making_an_output_again_earns_none() {
     );
 }
 
-/// Expected to fail: the ledger has no measure of a run's work that it could trust.
-#[test]
-#[should_panic(expected = "declared fuel was paid for")]
-fn a_job_that_ends_at_once_does_not_earn_minutes_of_work() {
-    let mut pipeline = pipeline(ProofMethod::NextSeal, ProofMethod::Seal);
-    pipeline.stages.iter_mut().for_each(|stage| stage.budget = Some(Budget::ORDINARY));
+/// What each run of an audited stage that declares a minute earns, if its accounts report so many milliseconds.
+fn points_for(reports: &[Option<u64>]) -> u64 {
+    let auditors = reports.len() as u8 - 1;
+    let mut pipeline = pipeline(ProofMethod::FullAudit(auditors), ProofMethod::NotaryRun);
+    pipeline.stages[0].budget = Some(Budget { kernel_seconds: 60, ..Budget::ORDINARY });
     let mut grid = Grid::running(pipeline);
-    grid.answer(0, FIRST, TRUTH);
-    grid.answer(1, LAST, TRUTH);
-    grid.seal(TRUTH, true);
+    for (worker, report) in (0..).zip(reports) {
+        let answer = grid.signed(worker, FIRST, TRUTH);
+        let root = answer.commitment.body.root;
+        let fuel = report.map(std::time::Duration::from_millis);
+        grid.apply(Command::MeteredAnswer { answer, kind: AttemptKind::Produce, fuel });
+        if worker == 0 {
+            let auditors = (1..=auditors).map(|id| AccountId(id.into())).collect();
+            grid.apply(Command::Draw { job: JOB, task: FIRST, root, auditors });
+        }
+    }
+    grid.adjudicate(LAST, TRUTH);
+    grid.find(LAST, Finding::Persisted { root: table(TRUTH).root() });
     assert!(grid.finalizes());
-    assert!(grid.ledger.members().account(AccountId(0)).points < 60_000, "declared fuel was paid for");
+    let paid = &grid.ledger.job(JOB).unwrap().contributions;
+    assert!(paid.len() == reports.len() && paid.iter().all(|it| it.points == paid[0].points));
+    paid[0].points
+}
+
+#[test]
+fn points_go_by_the_fuel_that_was_used_and_no_account_can_raise_them_alone() {
+    const HONEST: Option<u64> = Some(7_000);
+    const GREEDY: Option<u64> = Some(u64::MAX);
+    for reports in [
+        &[HONEST, HONEST][..],
+        &[GREEDY, HONEST],
+        &[GREEDY, HONEST, GREEDY, HONEST],
+        &[Some(0), HONEST, HONEST],
+    ] {
+        assert_eq!(points_for(reports), 7_000);
+    }
+    for unconfirmed in [&[GREEDY][..], &[None], &[GREEDY, None]] {
+        assert_eq!(points_for(unconfirmed), 1_000);
+    }
+    assert_eq!(points_for(&[GREEDY, GREEDY]), 60_000);
 }

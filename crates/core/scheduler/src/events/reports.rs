@@ -23,6 +23,11 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
     }
     match report {
         Report::Answer(answer) => take_answer(state, ledger, runner, answer),
+        Report::Fuel { attempt, used } => {
+            if let Some(attempt) = state.attempts.get_mut(&attempt).filter(|it| it.runner == runner) {
+                attempt.fuel = Some(used);
+            }
+        }
         Report::Finding { attempt, finding } => take_finding(state, ledger, runner, attempt, finding),
         Report::Copied { attempt: id, root } => {
             if let Some(&AttemptState { job, task, kind: AttemptKind::Copy | AttemptKind::Forward, .. }) =
@@ -119,7 +124,11 @@ fn take_answer(state: &mut State, ledger: &Ledger, runner: NodeId, answer: Box<A
     add_holder(state, ledger, id, said.root, bytes);
     state.task_mut(job, task).last_worker = Some(runner);
     ledger.running_job(job).into_iter().for_each(|job| prefetch::note_ran(state, job, runner));
-    propose_outcome(state, id, Command::Answer { answer, kind });
+    let command = match ledger.running_job(job).and_then(|job| job.pipeline.stage(task.stage).budget) {
+        Some(_) => Command::MeteredAnswer { answer, kind, fuel: state.attempts[&id].fuel },
+        None => Command::Answer { answer, kind },
+    };
+    propose_outcome(state, id, command);
 }
 
 fn take_finding(state: &mut State, ledger: &Ledger, runner: NodeId, id: AttemptId, finding: Finding) {

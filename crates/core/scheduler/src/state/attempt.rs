@@ -51,6 +51,8 @@ pub(crate) struct AttemptState {
     pub lacks_room: bool,
     /// Its outcome is on its way into the log.
     pub is_reported: bool,
+    /// The fuel that its runner says it has used.
+    pub fuel: Option<Duration>,
 }
 
 /// What an attempt is expected to take of its runner, in bytes.

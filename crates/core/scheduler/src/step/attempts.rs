@@ -204,6 +204,7 @@ pub(crate) fn begin(
         is_late: false,
         lacks_room: false,
         is_reported: false,
+        fuel: None,
     };
     let soft = state.job_mut(job.id);
     if attempt.is_making() && (job.feeds_a_shuffle(task.stage) || attempt.pool == SlotPool::Wide) {

@@ -106,6 +106,17 @@ fn the_guides_seal_passes_pipeline_check() {
 }
 
 #[test]
+fn a_job_that_ends_at_once_does_not_earn_the_fuel_that_it_declared() {
+    let (cluster, words) = (cluster("--workers 3"), Words::new());
+    cluster.wait(cluster.submit(words.args("--risk 0.5")).unwrap()).unwrap();
+    let accounts = block_on(cluster.client().accounts()).unwrap();
+    let runs: u64 = accounts.iter().map(|account| account.tasks).sum();
+    let points: u64 = accounts.iter().map(|account| account.points).sum();
+    // A run declares about 5,000 points, and would get 1,000 if no report arrived.
+    assert!(runs >= 13 && (13..100 * runs).contains(&points), "{points} for {runs} runs");
+}
+
+#[test]
 fn the_price_is_told_first_and_the_receipt_states_the_terms() {
     let (cluster, words) = (cluster("--workers 6"), Words::new());
     let terms = words.args("--risk 0.02 --hostile-share 0.1");

@@ -88,6 +88,7 @@ pub(crate) fn validate_report(
         Report::Cores(cores) => *cores = CORES_MAX.min(*cores),
         Report::Moved(peer) => validate_peer(runner, peer)?,
         Report::Draining | Report::DiskLimit(_) | Report::Offer(_) | Report::Dialled { .. } => {}
+        Report::Fuel { .. } => {}
         Report::Called(_)
         | Report::NoRoom { .. }
         | Report::StoreFull { .. }
