@@ -18,9 +18,13 @@ def seeds(bases):
 
 
 def main(path):
-    with (gzip.open if path.endswith(".gz") else open)(path, "rt") as file:
-        records = [record.partition("\n") for record in re.split("^>", file.read(), flags=re.MULTILINE)[1:]]
-    if not records:
+    with (gzip.open if path.endswith(".gz") else open)(path, "rt", encoding="utf-8-sig", newline="") as file:
+        text = file.read()
+    if re.search(r"\r[ \t]*\S", text):
+        sys.exit(f"{path} has a carriage return within a line")
+    before, *records = re.split("^>", text, flags=re.MULTILINE)
+    records = [record.partition("\n") for record in records]
+    if before.strip() or not records:
         sys.exit(f"{path} is not FASTA")
     entries = set()
     for number, (_, _, lines) in enumerate(records):

@@ -35,3 +35,17 @@ fn the_screening_example_gives_pythons_counts_with_liars_in_each_stage_and_no_au
     assert_eq!(table, fs::read_to_string(here("expected.tsv")).unwrap());
     assert_eq!(cluster.wrongly_convicted().unwrap(), [].into());
 }
+
+#[test]
+fn the_examples_index_reads_a_reference_as_editors_save_it_or_refuses_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let index = |text: &str| {
+        fs::write(dir.path().join("r.fa"), text).unwrap();
+        Command::new(Path::new(EXAMPLE).join("index.py")).arg("r.fa").current_dir(&dir).succeed().ok()?;
+        Some(["reference.names", "reference.seeds"].map(|name| fs::read(dir.path().join(name)).unwrap()))
+    };
+    let clean = format!(">a first\n{}\n>b\n{}\n", "GATTACA".repeat(9), "CCATG".repeat(9));
+    assert_eq!(index(&format!("\u{feff}{}", clean.replace('\n', " \r\n"))).unwrap(), index(&clean).unwrap());
+    assert_eq!(index(&clean.replace(' ', "\r")), None);
+    assert_eq!(index(&format!(" {clean}")), None);
+}
