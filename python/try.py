@@ -67,6 +67,14 @@ with tempfile.TemporaryDirectory() as folder:
     slow.chmod(0o755)
     assay._program.PROGRAM = slow
     job.wait(timeout=60)
+
+    # The reason for a wait is shown while it lasts: this program ends well only once it has been.
+    shown = Path(folder, "shown")
+    slow.write_text(f"""#!/bin/sh
+        echo 'Waiting for room' >&2
+        for i in $(seq 600); do grep -q room '{shown}' && exec echo []; sleep 0.1; done\n""")
+    with shown.open("w") as file, contextlib.redirect_stderr(file):
+        assert grid.jobs() == []
     assay._program.PROGRAM = program
 
 with tempfile.TemporaryDirectory() as name:
@@ -90,6 +98,18 @@ with tempfile.TemporaryDirectory() as name:
     unitigs = both.export("unitigs", folder / "unitigs.fa", memory="100MB").read_text().splitlines()[1::2]
     assert sum(len(unitig) - 30 for unitig in unitigs) == both.summary()["kmers_solid"]
     assert both.export("gfa", folder / "graph.gfa").read_text().count("\nS\t") == len(unitigs)
+
+    # Kept reads are counted again at another k, with their poor bases masked as before.
+    poor = folder / "poor.fq"
+    poor.write_text(f"@read\n{read}\n+\n{'I' * 100}{'#' * 50}\n")
+    kept = grid.submit(poor, min_quality=20, keep_input=True, result_size="10MB").wait()
+    again = grid.submit(kept.dataset, k=21, min_quality=20).wait()
+    assert again.fetch(folder / "again").summary()["kmers_total"] == 80
+    [dataset] = grid.datasets()
+    assert dataset.id == kept.dataset.id == again.dataset.id and dataset.bytes > 0
+    dataset.delete()
+    assert grid.datasets() == []
+
     max((folder / "marsh" / "graph").iterdir()).unlink()
     raises(assay.Error, lambda: marsh.export("kmers", folder / "kmers.tsv"))
     assert not (folder / "kmers.tsv").exists()
@@ -104,4 +124,4 @@ stuck = grid.submit(reads, k=21)
 raises(TimeoutError, lambda: stuck.wait(timeout=1))
 stuck.cancel()
 assert raises(assay.JobFailed, stuck.wait) == "cancelled"
-assert [each.id for each in grid.jobs()] == [job.id, samples["harbour"].id, samples["marsh"].id, stuck.id]
+assert [each.id for each in grid.jobs()] == [job.id, samples["harbour"].id, samples["marsh"].id, kept.id, again.id, stuck.id]

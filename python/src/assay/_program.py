@@ -8,6 +8,7 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import IO, Union
 
@@ -61,18 +62,33 @@ def output(
     stdout: IO[bytes] | int = subprocess.PIPE,
 ) -> str:
     """Runs a command and returns what it printed, unless that goes to the file `stdout`."""
-    ended = subprocess.run(
-        [PROGRAM, *arguments],
-        env={**os.environ, **(environment or {})},
-        input=stdin,
-        stdout=stdout,
-        stderr=subprocess.PIPE,
-        encoding="utf-8",
-    )
+    reader, writer = os.pipe()
+    with ThreadPoolExecutor(1) as thread:
+        remarks = thread.submit(_pass_on_remarks, reader)
+        with open(writer, "wb") as stderr:
+            ended = subprocess.run(
+                [PROGRAM, *arguments],
+                env={**os.environ, **(environment or {})},
+                input=stdin,
+                stdout=stdout,
+                stderr=stderr,
+                encoding="utf-8",
+            )
     if ended.returncode != 0:
-        raise Error(ended.stderr.strip().removeprefix("error: "), ended.returncode)
-    sys.stderr.writelines(line for line in ended.stderr.splitlines(keepends=True) if line.startswith("warning"))
+        raise Error(remarks.result().strip().removeprefix("error: "), ended.returncode)
     return ended.stdout or ""
+
+
+def _pass_on_remarks(descriptor: int) -> str:
+    """Shows the program's warnings, and why it is waiting, as they come. Returns the rest of its standard error."""
+    rest = []
+    with open(descriptor, encoding="utf-8", errors="replace") as lines:
+        for line in lines:
+            if line.startswith(("warning", "Waiting")):
+                print(line, end="", file=sys.stderr, flush=True)
+            else:
+                rest.append(line)
+    return "".join(rest)
 
 
 def main():
