@@ -12,12 +12,13 @@ use assay_commitment::{Hash, NodeId};
 use assay_dataflow::JobId;
 use assay_liveness::{LEASE, backoff};
 use assay_tidewater::{Lookup, Params};
+use assay_web_client::Pause;
 use reqwest::{Method, RequestBuilder, Url};
 use tokio::time::{Instant, sleep};
 
 use crate::{
     Client,
-    client::public_http_client,
+    client::{REQUEST_TIMEOUT, public_http_client},
     error::{RequestFailure, send},
     notaries::{FirstChoice, NotaryPool, Purpose},
 };
@@ -154,15 +155,18 @@ async fn persist<T, F: Future<Output = Result<T, RequestFailure>>>(
     let mut round = 0;
     loop {
         let outcome = ask().await;
-        let patience = match &outcome {
-            Err(RequestFailure::Problem(problem)) if problem.cause == Cause::Unavailable => LEASE,
-            Err(RequestFailure::NoAnswer(_)) => crate::client::REQUEST_TIMEOUT,
+        let (pause, patience) = match &outcome {
+            Err(RequestFailure::Later { pause, .. }) => (backoff(round).max(*pause), Pause::PATIENCE),
+            Err(RequestFailure::Problem(problem)) if problem.cause == Cause::Unavailable => {
+                (backoff(round), LEASE)
+            }
+            Err(RequestFailure::NoAnswer(_)) => (backoff(round), REQUEST_TIMEOUT),
             _ => return outcome,
         };
-        if began.elapsed() > patience {
+        if began.elapsed().saturating_add(pause) > patience {
             return outcome;
         }
-        sleep(backoff(round)).await;
+        sleep(pause).await;
         round += 1;
     }
 }
@@ -177,4 +181,16 @@ async fn gather(request: RequestBuilder) -> Result<Vec<u8>, RequestFailure> {
         body.extend_from_slice(&chunk);
     }
     Ok(body)
+}
+
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn a_server_that_asks_for_a_pause_is_asked_again_after_it() {
+    let pause = 2 * LEASE;
+    let ready_at = Instant::now() + pause;
+    let ask = async || {
+        let is_ready = Instant::now() >= ready_at;
+        is_ready.then_some(()).ok_or(RequestFailure::Later { why: "busy".into(), pause })
+    };
+    persist(ask).await.unwrap();
 }
