@@ -1,7 +1,11 @@
 //! Looking up k-mers in a result that stays on the grid. Nothing is believed but the signed receipt, and proofs that lead
 //! to its root.
 
-use std::{path::Path, sync::Mutex, time::Duration};
+use std::{
+    path::Path,
+    sync::{Mutex, Once},
+    time::Duration,
+};
 
 use anyhow::{Context, ensure};
 use assay_api::{
@@ -23,6 +27,7 @@ use crate::{
     notaries::{FirstChoice, NotaryPool, Purpose},
 };
 
+const PROOFS_IN_FLIGHT: usize = 8;
 /// A proof ends with the bucket that takes it past 16 MB, so only a server that never stops sends this much.
 const REPLY_BYTES_MAX: usize = 1 << 30;
 /// A stranger's look-up waits for those of other addresses, and perhaps for a notary that has frozen.
@@ -33,6 +38,7 @@ pub(crate) struct RemoteGraph {
     pub params: Params,
     root: Hash,
     server: Server,
+    wait_notice: Once,
 }
 
 enum Server {
@@ -77,12 +83,25 @@ impl RemoteGraph {
             receipt.program.name == assay_tidewater::NAME,
             "job {job} is a user's pipeline, and not the k-mer job"
         );
-        Ok(Self { params: Params::from_json(&receipt.program.params)?, root: receipt.root, server })
+        Ok(Self {
+            params: Params::from_json(&receipt.program.params)?,
+            root: receipt.root,
+            server,
+            wait_notice: Once::new(),
+        })
+    }
+
+    /// How many proofs are worth asking for at once.
+    pub fn requests_max(&self) -> usize {
+        match self.server {
+            Server::Notaries(..) => PROOFS_IN_FLIGHT,
+            // Strangers' look-ups run one at a time.
+            Server::Public(..) => 1,
+        }
     }
 
     /// Answers all of `lookup`.
     pub async fn answer(&self, lookup: &mut Lookup) -> anyhow::Result<()> {
-        let mut has_waited = false;
         while !lookup.unanswered().is_empty() {
             let lookup = &Mutex::new(&mut *lookup);
             let step = match &self.server {
@@ -100,10 +119,9 @@ impl RemoteGraph {
                 }
             };
             if let Step::Indexing = step {
-                if !has_waited {
-                    eprintln!("Waiting for the grid to index this result. Later look-ups will be quicker.");
-                }
-                has_waited = true;
+                self.wait_notice.call_once(|| {
+                    eprintln!("Waiting for the grid to index this result. Later look-ups will be quicker.")
+                });
                 sleep(backoff(0)).await;
             }
         }

@@ -2,7 +2,9 @@
 
 use std::{
     io::{self, BufWriter, Write},
+    num::NonZero,
     path::{Path, PathBuf},
+    thread,
 };
 
 use anyhow::ensure;
@@ -47,12 +49,17 @@ struct KmerCount<'a> {
 impl Query {
     pub(super) fn run(self) -> anyhow::Result<()> {
         let runtime = Handle::current();
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
         block_in_place(|| match runtime.block_on(self.remote())? {
-            Some(graph) => self.search(graph.params, |lookup| runtime.block_on(graph.answer(lookup))),
+            Some(graph) => self.search(graph.params, cores.min(graph.requests_max()), |lookup| {
+                runtime.block_on(graph.answer(lookup))
+            }),
             None => {
                 let checker = open_graph(&self.result, &self.grid.pin)?;
                 let graph = LocalGraph::open(&self.result)?;
-                self.search(graph.params(), |lookup| Ok(graph.answer(lookup, |shard| checker.check(shard))?))
+                self.search(graph.params(), cores, |lookup| {
+                    Ok(graph.answer(lookup, |shard| checker.check(shard))?)
+                })
             }
         })
     }
@@ -79,9 +86,10 @@ impl Query {
     fn search(
         &self,
         params: Params,
-        answer: impl FnMut(&mut Lookup) -> anyhow::Result<()>,
+        threads: usize,
+        answer: impl Fn(&mut Lookup) -> anyhow::Result<()> + Sync,
     ) -> anyhow::Result<()> {
-        let mut search = Search::new(params, answer);
+        let search = Search::new(params, threads, answer);
         if let Some(fasta) = &self.fasta {
             let file = LocalFile::inspect(fasta)?.counted(&ProgressBar::hidden());
             return self.print(

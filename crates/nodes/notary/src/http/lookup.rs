@@ -17,6 +17,7 @@ use axum::{
     response::Response,
 };
 use futures::stream;
+use tokio::runtime::Handle;
 
 use super::{Downloading, NotaryApi, invalid};
 use crate::{
@@ -84,7 +85,9 @@ pub async fn search(
 fn find(notary: &Arc<Notary>, index: &ResultIndex, text: &str) -> Result<Vec<Coverage>, Error> {
     let header = if text.starts_with('>') { "" } else { ">sequence\n" };
     let fasta = InputFile::in_memory("the search", format!("{header}{text}\n").as_bytes());
-    let mut search = Search::new(index.graph.params(), |lookup| {
+    let runtime = Handle::current();
+    let search = Search::new(index.graph.params(), 1, |lookup| {
+        let _in_runtime = runtime.enter();
         while !lookup.unanswered().is_empty() {
             if index.graph.plan(lookup.unanswered(), u64::MAX)?.bytes() > SEARCH_READ_BYTES_MAX {
                 return Err(too_much());

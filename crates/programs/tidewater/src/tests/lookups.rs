@@ -1,6 +1,6 @@
 //! Look-ups by proof, from a server that may lie.
 
-use std::sync::LazyLock;
+use std::sync::{LazyLock, OnceLock};
 
 use super::{naive::*, *};
 use crate::{
@@ -57,14 +57,14 @@ impl Served {
     }
 
     /// What a client makes of the proofs that `server` sends for the buckets that it asks for.
-    fn counts(&self, sequence: &str, server: impl Fn(&[u32]) -> Vec<u8>) -> Result<Vec<u64>, Error> {
+    fn counts(&self, sequence: &str, server: impl Fn(&[u32]) -> Vec<u8> + Sync) -> Result<Vec<u64>, Error> {
         let answer = |lookup: &mut Lookup| {
             while !lookup.unanswered().is_empty() {
                 lookup.check_proof(&server(lookup.unanswered())[..], self.job.root())?;
             }
             Ok(())
         };
-        Search::new(self.job.job.params, answer).counts(&[sequence])
+        Search::new(self.job.job.params, 2, answer).counts(&[sequence])
     }
 
     /// Whether the parts hash to the root, which is all that a careless client would check.
@@ -150,7 +150,7 @@ fn no_other_proof_gives_a_false_count() {
     assert!(served.counts(kmer, |buckets| other.prove(buckets)).is_err());
     assert!(served.counts(kmer, |buckets| served.prove(&[buckets[0] ^ (BUCKETS / 2)])).is_err());
 
-    let honest = std::cell::OnceCell::new();
+    let honest = OnceLock::new();
     assert_eq!(
         served.counts(kmer, |buckets| honest.get_or_init(|| served.prove(buckets)).clone()).unwrap(),
         [1]
@@ -192,7 +192,7 @@ fn each_sequence_of_a_file_gets_its_own_figures_across_batches() {
         mirror(&GENOME[2500..]),
     );
     let graph = LocalGraph::open(result.path()).unwrap();
-    let found = Search::new(graph.params(), |lookup| graph.answer(lookup, |_| Ok(())))
+    let found = Search::new(graph.params(), 3, |lookup| graph.answer(lookup, |_| Ok(())))
         .coverage(&file(text.as_bytes()));
     let expected = [
         ("whole", 2970, 2970, 2),

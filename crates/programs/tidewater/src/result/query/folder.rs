@@ -4,13 +4,11 @@
 use std::{
     fs::File,
     io::{self, BufReader},
-    num::NonZero,
     ops::Range,
     path::{Path, PathBuf},
-    thread,
 };
 
-use assay_program::{Fault, in_parallel};
+use assay_program::Fault;
 
 use super::lookup::{Answer, Lookup, Reading};
 use crate::{
@@ -40,27 +38,14 @@ impl LocalGraph {
     /// Answers all of `lookup`. A k-mer whose shard is absent is an error, and never a count of 0.
     ///
     /// A shard has no checksum of its own, so `check` is shown each before a count is taken from it.
-    pub fn answer(
-        &self,
-        lookup: &mut Lookup,
-        check: impl Fn(&Path) -> io::Result<()> + Sync,
-    ) -> Result<(), Error> {
-        let wanted = lookup.unanswered();
-        let mut needed = Vec::new();
-        let mut start = 0;
-        while let Some(&bucket) = wanted.get(start) {
+    pub fn answer(&self, lookup: &mut Lookup, check: impl Fn(&Path) -> io::Result<()>) -> Result<(), Error> {
+        while let Some(&bucket) = lookup.unanswered().first() {
             let (shard, held) = self.shard_of(bucket)?;
-            let end = wanted.partition_point(|&bucket| bucket < held.end);
-            needed.push((shard, start..end));
-            start = end;
-        }
-        let threads = thread::available_parallelism().map_or(1, NonZero::get).min(needed.len());
-        let answers = in_parallel(needed.len() as u32, threads, |index| {
-            let (shard, range) = needed[index as usize].clone();
+            let buckets = lookup.unanswered().partition_point(|&bucket| bucket < held.end);
             at(shard, |path| Ok(check(path)?))?;
-            at(shard, |path| self.read(path, lookup.reading(range)))
-        })?;
-        answers.into_iter().for_each(|answer| lookup.accept(answer));
+            let answer = at(shard, |path| self.read(path, lookup.reading(buckets)))?;
+            lookup.accept(answer);
+        }
         Ok(())
     }
 

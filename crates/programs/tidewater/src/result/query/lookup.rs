@@ -21,8 +21,8 @@ pub struct Lookup {
     params: Params,
     /// Each with its bucket, on its canonical strand. They are sorted and distinct.
     kmers: Vec<(u32, u64)>,
-    /// Where in `kmers` each k-mer that was asked for is.
-    places: Vec<usize>,
+    /// Each position in the query, and where in `kmers` its k-mer is.
+    places: Vec<(usize, usize)>,
     /// The buckets of `kmers`.
     buckets: Vec<u32>,
     answered_buckets: usize,
@@ -31,19 +31,16 @@ pub struct Lookup {
 }
 
 impl Lookup {
-    pub(super) fn new(params: Params, asked: &[u64]) -> Self {
-        let geometry = Geometry::new(params.k);
-        let canonical = asked.iter().map(|&kmer| dna::canonical(kmer, geometry.k));
-        let mut sorted: Vec<_> =
-            canonical.map(|kmer| (geometry.bucket_of_kmer(kmer), kmer)).zip(0..).collect();
-        sorted.sort_unstable();
+    /// Takes k-mers with their buckets, each with its position in the query.
+    pub(super) fn new(params: Params, mut asked: Vec<((u32, u64), usize)>) -> Self {
+        asked.sort_unstable_by_key(|&(kmer, _)| kmer);
         let mut kmers = Vec::new();
-        let mut places = vec![0; asked.len()];
-        for (kmer, at) in sorted {
+        let mut places = Vec::with_capacity(asked.len());
+        for (kmer, position) in asked {
             if kmers.last() != Some(&kmer) {
                 kmers.push(kmer);
             }
-            places[at] = kmers.len() - 1;
+            places.push((position, kmers.len() - 1));
         }
         let mut buckets: Vec<_> = kmers.iter().map(|&(bucket, _)| bucket).collect();
         buckets.dedup();
@@ -55,9 +52,9 @@ impl Lookup {
         &self.buckets[self.answered_buckets..]
     }
 
-    /// Begins to read this range of the [`unanswered`](Self::unanswered) buckets. It must not be empty.
-    pub(super) fn reading(&self, range: Range<usize>) -> Reading<'_> {
-        let buckets = &self.unanswered()[range];
+    /// Begins to read so many of the [`unanswered`](Self::unanswered) buckets: one at least.
+    pub(super) fn reading(&self, buckets: usize) -> Reading<'_> {
+        let buckets = &self.unanswered()[..buckets];
         let kmers = &self.kmers[within(&self.kmers, buckets[0]..buckets[buckets.len() - 1] + 1)];
         Reading {
             params: self.params,
@@ -75,10 +72,12 @@ impl Lookup {
         self.counts.extend(answer.counts);
     }
 
-    /// The count of each k-mer, in the order in which they were asked for.
-    pub(super) fn counts(self) -> Vec<u64> {
+    /// Writes each k-mer's count at its position in the query.
+    pub(super) fn fill_in(self, counts: &mut [u64]) {
         assert!(self.unanswered().is_empty(), "a bucket that was not read must not pass for an empty one");
-        self.places.iter().map(|&place| self.counts[place]).collect()
+        for (position, place) in self.places {
+            counts[position] = self.counts[place];
+        }
     }
 }
 

@@ -46,7 +46,7 @@ impl Lookup {
         let spectrum = get_hash(&mut proof)?;
         let summary = get_hash(&mut proof)?;
         let mut tree = PrunedTree::new(&self.unanswered()[..answered]);
-        let mut reading = self.reading(0..answered);
+        let mut reading = self.reading(answered);
         let mut frames = FrameReader::new(proof, 0..BUCKETS);
         while let Some(bucket) = frames.advance()? {
             match frames.payload() {

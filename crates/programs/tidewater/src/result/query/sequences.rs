@@ -11,7 +11,7 @@ use serde::Serialize;
 use super::{KmerWindow, Lookup, Search};
 use crate::Error;
 
-/// A batch takes about 70 bytes for each.
+/// A batch takes about 100 bytes for each.
 const BATCH_KMERS: usize = if cfg!(test) { 1000 } else { 1 << 22 };
 
 /// What a result has of one sequence.
@@ -27,9 +27,9 @@ pub struct Coverage {
     pub median_count: u64,
 }
 
-impl<E: From<Error>, F: FnMut(&mut Lookup) -> Result<(), E>> Search<F> {
+impl<E: From<Error> + Send, F: Fn(&mut Lookup) -> Result<(), E> + Sync> Search<F> {
     /// The coverage of each record of a FASTA or FASTQ file.
-    pub fn coverage(&mut self, file: &InputFile) -> Result<Vec<Coverage>, E> {
+    pub fn coverage(&self, file: &InputFile) -> Result<Vec<Coverage>, E> {
         let mut reader = SequenceReader {
             window: KmerWindow::new(self.params.k),
             search: self,
@@ -82,7 +82,7 @@ impl Sequence {
 }
 
 struct SequenceReader<'a, F, E> {
-    search: &'a mut Search<F>,
+    search: &'a Search<F>,
     window: KmerWindow,
     /// The k-mers of `ended` and then of `current` that have not been looked up.
     batch: Vec<u64>,
@@ -93,7 +93,7 @@ struct SequenceReader<'a, F, E> {
     failure: Option<E>,
 }
 
-impl<E: From<Error>, F: FnMut(&mut Lookup) -> Result<(), E>> SequenceReader<'_, F, E> {
+impl<E: From<Error> + Send, F: Fn(&mut Lookup) -> Result<(), E> + Sync> SequenceReader<'_, F, E> {
     fn look_up_batch(&mut self) -> Result<(), E> {
         let mut counts = self.search.look_up(&self.batch)?.into_iter();
         self.batch.clear();
@@ -106,7 +106,7 @@ impl<E: From<Error>, F: FnMut(&mut Lookup) -> Result<(), E>> SequenceReader<'_, 
     }
 }
 
-impl<E: From<Error>, F: FnMut(&mut Lookup) -> Result<(), E>> Records for SequenceReader<'_, F, E> {
+impl<E: From<Error> + Send, F: Fn(&mut Lookup) -> Result<(), E> + Sync> Records for SequenceReader<'_, F, E> {
     fn text(&mut self, line: Line, text: &[u8]) -> Result<(), StopReading> {
         if line == Line::Header {
             self.current.header.extend(text);
