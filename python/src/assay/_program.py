@@ -38,9 +38,9 @@ def flags(**options):
     return words
 
 
-def run(arguments, environment=None, stdin=None):
+def run(arguments, environment=None):
     """Runs a command and returns its JSON. Its warnings are passed on to our standard error."""
-    return json.loads(output([*arguments[:2], "--json", *arguments[2:]], environment, stdin))
+    return json.loads(output([*arguments[:2], "--json", *arguments[2:]], environment))
 
 
 def run_into(file: StrPath, arguments: Sequence[StrPath], environment: Mapping[str, str] | None) -> Path:

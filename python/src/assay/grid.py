@@ -4,7 +4,6 @@ from __future__ import annotations
 
 import os
 import threading
-from typing import Any
 
 from tqdm.auto import tqdm
 
@@ -131,8 +130,8 @@ class Job(Searchable):
         """Stops the job, and deletes its input from the grid."""
         self.grid._run("job", "cancel", self.id)
 
-    def _query(self, what: str, stdin: str | None = None) -> Any:
-        return _program.run(["result", "query", f"job:{self.id}", what], self.grid._environment, stdin)
+    def _query(self, arguments: list[str], stdin: str | None = None) -> str:
+        return _program.output(["result", "query", f"job:{self.id}", *arguments], self.grid._environment, stdin)
 
     def _explain(self, error, timeout):
         """Raises what a wait's error stands for, unless the job turns out to be finalized."""

@@ -2,10 +2,11 @@
 
 from __future__ import annotations
 
+import json
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Iterable
-from typing import TYPE_CHECKING, Any, TypedDict
+from typing import TYPE_CHECKING, TypedDict
 
 import numpy
 
@@ -38,18 +39,18 @@ class Searchable(ABC):
             # The program splits its input at white space, so the later counts would belong to other k-mers.
             if len(entry.split()) != 1:
                 raise Error(f"entry {place}, {entry!r}, is not one k-mer")
-        answers = self._query("-", "".join(f"{entry}\n" for entry in entries))
-        if not isinstance(kmers, str) and len(answers) != len(entries):
+        lines = self._query(["-"], "".join(f"{entry}\n" for entry in entries))
+        if not isinstance(kmers, str) and lines.count("\n") != len(entries):
             raise Error("an entry is longer than k; give a sequence alone, and not in a list")
-        return numpy.array([answer["count"] for answer in answers], dtype=numpy.uint64)
+        return numpy.array([int(count) for count in lines.split()[1::2]], dtype=numpy.uint64)
 
     def query_fasta(self, file: StrPath) -> list[Coverage]:
         """How much of each sequence in a FASTA file the result has. K-mers with an N are left out."""
-        return list(self._query(f"--fasta={os.fspath(file)}"))
+        return list(json.loads(self._query(["--json", f"--fasta={os.fspath(file)}"])))
 
     @abstractmethod
-    def _query(self, what: str, stdin: str | None = None) -> Any:
-        """Runs `assay result query` on this result."""
+    def _query(self, arguments: list[str], stdin: str | None = None) -> str:
+        """What `assay result query` prints for this result."""
 
 
 def _as_text(kmer: object) -> str:
@@ -66,5 +67,5 @@ class PublishedResult(Searchable):
     def __repr__(self) -> str:
         return f"<assay.PublishedResult {self.url}>"
 
-    def _query(self, what: str, stdin: str | None = None) -> Any:
-        return _program.run(["result", "query", *self._flags, self.url, what], stdin=stdin)
+    def _query(self, arguments: list[str], stdin: str | None = None) -> str:
+        return _program.output(["result", "query", *self._flags, self.url, *arguments], stdin=stdin)

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import json
 from pathlib import Path
-from typing import Any, Literal
+from typing import Literal
 
 import numpy
 
@@ -49,12 +49,12 @@ class Result(Searchable):
         arguments = ["result", "export", format, *flags(**options), self._checked_folder()]
         return _program.run_into(file, arguments, self._environment)
 
-    def _query(self, what: str, stdin: str | None = None) -> Any:
-        return self._run("query", self.folder, what, stdin=stdin)
+    def _query(self, arguments: list[str], stdin: str | None = None) -> str:
+        return _program.output(["result", "query", self._checked_folder(), *arguments], self._environment, stdin)
 
-    def _run(self, *arguments, stdin=None):
+    def _run(self, *arguments):
         self._checked_folder()
-        return _program.run(["result", *arguments], self._environment, stdin)
+        return _program.run(["result", *arguments], self._environment)
 
     def _checked_folder(self) -> Path:
         # Without it, the program would take the folder for one that `assay reference` wrote, and check nothing.
