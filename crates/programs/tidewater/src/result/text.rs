@@ -59,6 +59,18 @@ impl Text<'_> {
         self.push(itoa::Buffer::new().format(number))
     }
 
+    /// Prints a number from 0 to 2^64 as `{:.1}` does, which takes ten times as long.
+    #[inline(always)]
+    pub fn tenths(&mut self, number: f64) -> &mut Self {
+        let whole = number as u64;
+        let fraction = number - whole as f64;
+        let below = (10.0 * fraction) as u64;
+        // This product is not rounded, so only a true tie gives zero.
+        let past_half = fraction.mul_add(10.0, -0.5 - below as f64);
+        let tenths = below + u64::from(past_half > 0.0 || past_half == 0.0 && below % 2 == 1);
+        self.number(whole + tenths / 10).push(".").number(tenths % 10)
+    }
+
     /// Prints the first `count` bases of a word.
     #[inline(always)]
     pub fn bases(&mut self, word: u64, count: u32) -> &mut Self {

@@ -37,9 +37,8 @@ impl Printed {
             let words = Vec::from_iter(record.split_whitespace());
             let [name, length, sum, mean, links @ .., bases] = &words[..] else { panic!("{record}") };
             let sum: u128 = sum.strip_prefix("KC:i:").unwrap().parse().unwrap();
-            let mean: f64 = mean.strip_prefix("km:f:").unwrap().parse().unwrap();
             assert_eq!(format!("{name} {length}"), format!("{number} LN:i:{}", bases.len()));
-            assert!((mean - sum as f64 / (bases.len() + 1 - k) as f64).abs() < 0.0501, "{record}");
+            assert_eq!(*mean, format!("km:f:{:.1}", sum as f64 / (bases.len() + 1 - k) as f64));
             graph.unitigs.push((bases.to_string(), sum));
             for link in links {
                 let ["L", from, into, strand] = Vec::from_iter(link.split(':'))[..] else { panic!("{link}") };

@@ -210,7 +210,7 @@ impl Assembly<'_> {
         let Chain { counts, middles, .. } = unitig.chain;
         text.push(">").number(unitig.number).push(" LN:i:").number(self.length(unitig));
         text.push(" KC:i:").number(counts);
-        text.push(" km:f:").push(&format!("{:.1}", counts as f64 / middles.length() as f64));
+        text.push(" km:f:").tenths(counts as f64 / middles.length() as f64);
         for &[from, into] in links {
             text.push(" L:").push(strand(from)).push(":").number(into / 2).push(":").push(strand(into ^ 1));
         }
