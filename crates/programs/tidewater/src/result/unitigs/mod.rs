@@ -12,6 +12,7 @@ mod disk;
 mod glue;
 mod print;
 mod rope;
+mod sort;
 mod sweep;
 
 use std::io::Write;

@@ -10,9 +10,10 @@ use assay_program::Fault;
 
 use super::{
     Assembly,
-    bins::{Bins, LENGTH_BITS, Outbox, Queue, records},
+    bins::{Bins, LENGTH_BITS, Outbox, Queue},
     chain::{Beyond, Chain, HASHES, ends, hash},
     rope::RopeBuf,
+    sort::BatchSorter,
 };
 use crate::{
     Error,
@@ -240,42 +241,4 @@ fn with_first_numbers<'a>(
         numbered += queue.records();
         Ok((first, queue))
     })
-}
-
-/// One batch, and the order of its records.
-#[derive(Default)]
-struct BatchSorter {
-    batch: Vec<u64>,
-    /// The key of each record, and where it starts.
-    order: Vec<(u64, usize)>,
-}
-
-impl BatchSorter {
-    /// Returns whether the queue had another batch.
-    fn load(&mut self, queue: &mut Queue, key_of: impl Fn(&[u64]) -> u64) -> Result<bool, Fault> {
-        let keys = queue.pop(&mut self.batch, |record, _| key_of(record))?;
-        let mut start = 0;
-        self.order.clear();
-        for record in records(&self.batch) {
-            self.order.push((key_of(record), start));
-            start += record.len();
-        }
-        self.order.sort_unstable_by_key(|&(key, _)| key);
-        Ok(keys.is_some())
-    }
-
-    fn in_order(
-        &mut self,
-        mut queue: Queue,
-        key_of: impl Fn(&[u64]) -> u64,
-        mut each: impl FnMut(&[u64]) -> io::Result<()>,
-    ) -> Result<(), Fault> {
-        while self.load(&mut queue, &key_of)? {
-            self.order
-                .iter()
-                .flat_map(|&(_, start)| records(&self.batch[start..]).next())
-                .try_for_each(&mut each)?;
-        }
-        Ok(())
-    }
 }
