@@ -3,7 +3,7 @@
 //! Two ends are joined if they are the only ones that meet, and leave on opposite strands. That one rule serves for the
 //! copies of a k-mer and for junctions. It stops at branches, and at palindromes, where every k-mer also meets itself.
 
-use std::{io, ops::Range};
+use std::{hint::select_unpredictable as select, io, ops::Range};
 
 use super::{
     bins::records,
@@ -19,6 +19,18 @@ type EndNumber = u32;
 const NO_END: EndNumber = EndNumber::MAX;
 const SEVERAL_ENDS: EndNumber = NO_END - 1;
 
+/// An end that meets others in this batch.
+#[derive(Clone, Copy, Default)]
+struct Arrival {
+    key: u64,
+    number: EndNumber,
+    /// Twice the number of its meeting, once that is known, plus the strand on which it leaves.
+    seat: u32,
+}
+
+/// Marks the seat of an end whose junction is the same on both strands.
+const PALINDROME: u32 = 2;
+
 /// The buffers for joining chains.
 pub struct Gluer<'a> {
     seam: Seam,
@@ -26,8 +38,7 @@ pub struct Gluer<'a> {
     index: KeyIndex<u32>,
     /// Where each chain's record starts.
     starts: Vec<u32>,
-    /// The ends that meet in this batch, each with its key.
-    arrivals: Vec<(EndNumber, u64)>,
+    arrivals: Vec<Arrival>,
     /// For each key, the end that leaves on each strand.
     meetings: Vec<[EndNumber; 2]>,
     partners: Vec<EndNumber>,
@@ -85,47 +96,47 @@ impl<'a> Gluer<'a> {
 
     fn find_arrivals(&mut self, batch: &[u64], keys: Range<u64>) {
         self.starts.clear();
-        self.arrivals.clear();
+        self.arrivals.resize(2 * records(batch).count(), Arrival::default());
         let mut start = 0;
+        let mut found = 0;
         for record in records(batch) {
             for (number, end) in (2 * self.starts.len() as EndNumber..).zip(ends(record)) {
                 let key = self.seam.key(end);
-                if keys.contains(&key) {
-                    self.arrivals.push((number, key));
-                }
+                let [leaving, mirror] = self.seam.strands(end);
+                let seat = u32::from(leaving > mirror) + PALINDROME * u32::from(leaving == mirror);
+                // Half of the ends are wanted, at random, so a branch would cost more than this.
+                self.arrivals[found] = Arrival { key, number, seat };
+                found += usize::from(key.wrapping_sub(keys.start) < keys.end - keys.start);
             }
             self.starts.push(start);
             start += record.len() as u32;
         }
+        self.arrivals.truncate(found);
     }
 
     /// Also marks, in the batch, the ends at junctions where a unitig ends.
     fn find_partners(&mut self, batch: &mut [u64]) {
-        let place = |number: EndNumber| (self.starts[number as usize / 2] + 1 + number % 2) as usize;
         let mut numbering = self.index.start(self.arrivals.len());
         self.meetings.clear();
         self.meetings.resize(self.arrivals.len() + 1, [NO_END; 2]);
-        for &(number, key) in &self.arrivals {
-            let [leaving, mirror] = self.seam.strands(End(batch[place(number)]));
-            let meeting = &mut self.meetings[numbering.number(key)];
-            let seat = &mut meeting[usize::from(leaving > mirror)];
-            *seat = if *seat == NO_END { number } else { SEVERAL_ENDS };
-            if leaving == mirror {
-                *meeting = [SEVERAL_ENDS; 2];
+        for Arrival { key, number, seat } in &mut self.arrivals {
+            let meeting = numbering.number(*key);
+            let taken = &mut self.meetings[meeting][*seat as usize % 2];
+            *taken = select(*taken == NO_END, *number, SEVERAL_ENDS);
+            if *seat == PALINDROME {
+                self.meetings[meeting] = [SEVERAL_ENDS; 2];
             }
+            *seat = 2 * meeting as u32 + *seat % 2;
         }
         self.partners.clear();
         self.partners.resize(2 * self.starts.len(), NO_END);
-        for &(number, key) in &self.arrivals {
-            let end = End(batch[place(number)]);
-            let [leaving, mirror] = self.seam.strands(end);
-            let meeting = self.meetings[numbering.number(key)];
-            let opposite = meeting[usize::from(leaving <= mirror)];
-            if meeting[0].max(meeting[1]) < SEVERAL_ENDS {
-                self.partners[number as usize] = opposite;
-            } else if self.seam.beyond == Beyond::Junction {
-                let beyond = if opposite == NO_END { Beyond::Nothing } else { Beyond::Links };
-                batch[place(number)] = End::new(end.kmer(), beyond).0;
+        for &Arrival { number, seat, .. } in &self.arrivals {
+            let [own, opposite] = [seat, seat ^ 1].map(|seat| self.meetings.as_flattened()[seat as usize]);
+            self.partners[number as usize] = select(own.max(opposite) < SEVERAL_ENDS, opposite, NO_END);
+            if self.seam.beyond == Beyond::Junction {
+                let end = &mut batch[(self.starts[number as usize / 2] + 1 + number % 2) as usize];
+                *end =
+                    End::new(End(*end).kmer(), select(opposite == NO_END, Beyond::Nothing, Beyond::Links)).0;
             }
         }
     }
