@@ -136,8 +136,12 @@ impl Outbox<'_> {
         if usize::from(fill.words) + record.len() > self.slot_words {
             return self.deliver(index, Some(record));
         }
-        self.slots[index * self.slot_words + usize::from(fill.words)..][..record.len()]
-            .copy_from_slice(record);
+        let room = &mut self.slots[index * self.slot_words + usize::from(fill.words)..];
+        // Nearly every chain has this length, and a copy of known length needs no call.
+        match record.as_array::<4>() {
+            Some(&[a, b, c, d]) => *room.first_chunk_mut().expect("it fits") = [a, b, c, d],
+            None => room[..record.len()].copy_from_slice(record),
+        }
         fill.words += record.len() as u16;
         fill.records += 1;
         Ok(())

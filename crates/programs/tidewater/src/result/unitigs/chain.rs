@@ -132,6 +132,9 @@ impl<'a> Chain<'a> {
         let start = to.len();
         let small_sum = self.counts.min(LARGE_SUM.into()) as u64;
         let head = small_sum << BASES_BITS | u64::from(self.middles.bases);
+        if let (&[packed], [], ..LARGE_SUM) = (self.middles.packed, self.middles.references, small_sum) {
+            return to.extend([head << LENGTH_BITS | 4, self.ends[0].0, self.ends[1].0, packed]);
+        }
         to.extend([head << LENGTH_BITS, self.ends[0].0, self.ends[1].0]);
         to.extend(self.middles.packed);
         to.extend(self.middles.references.as_flattened());
