@@ -35,11 +35,11 @@ const THREAD_BYTES_MIN: usize = 16 << 20;
 const BATCHES_PER_THREAD: usize = 48;
 /// All records of one key fit.
 const BATCH_WORDS_MIN: usize = 1 << 11;
-const BATCH_WORDS_MAX: usize = 1 << 17;
+const BATCH_WORDS_MAX: usize = 1 << 19;
 const PAGE_WORDS_MIN: usize = 1 << 9;
 /// A bin of this size is joined or sorted within a core's cache.
 const BIN_WORDS: usize = 1 << 14;
-const BINS_MAX: usize = 1 << 8;
+const BINS_MAX: usize = 1 << 11;
 /// At most three sets of bins are in use at once. Their last pages take less than the other half of the memory.
 const BIN_SETS_IN_MEMORY: usize = 8;
 
