@@ -137,9 +137,9 @@ impl Outbox<'_> {
             return self.deliver(index, Some(record));
         }
         let room = &mut self.slots[index * self.slot_words + usize::from(fill.words)..];
-        // Nearly every chain has this length, and a copy of known length needs no call.
-        match record.as_array::<4>() {
-            Some(&[a, b, c, d]) => *room.first_chunk_mut().expect("it fits") = [a, b, c, d],
+        // Most chains have this length, and a copy of known length needs no call.
+        match record.as_array::<3>() {
+            Some(&short) => *room.first_chunk_mut().expect("it fits") = short,
             None => room[..record.len()].copy_from_slice(record),
         }
         fill.words += record.len() as u16;

@@ -2,7 +2,7 @@
 //!
 //! It holds its two outermost k-mers, and the middle base of each of its k-mers, which is the same on both strands as k
 //! is odd. Of a k-mer's two copies only one brings its middle base and its count. So joining two chains is putting their
-//! middles end to end, with no overlap to remove.
+//! middles end to end, with no overlap to remove. A short chain's record leaves them out, as its two ends hold all its bases.
 
 use super::{bins::LENGTH_BITS, rope::Rope};
 use crate::kmer::{
@@ -15,6 +15,8 @@ pub const HASHES: u64 = 1 << 62;
 /// It decides the order of the output.
 const HASH_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
 
+/// The length of a short chain's record.
+const SHORT_WORDS: usize = 3;
 const BASES_BITS: u32 = 12;
 /// A record's first word has room for a smaller sum of counts. This value there says that it is in the last two.
 const LARGE_SUM: u64 = u64::MAX >> (LENGTH_BITS + BASES_BITS);
@@ -61,6 +63,12 @@ impl End {
     #[inline(always)]
     pub fn faces(self, beyond: Beyond) -> bool {
         self.0 & 3 == beyond as u64
+    }
+
+    /// Whether the other copy of its k-mer is the one that counts. The two are left on opposite strands.
+    #[inline(always)]
+    fn is_skipped(self, k: u32) -> bool {
+        self.faces(Beyond::Copy) & (self.kmer() != canonical(self.kmer(), k))
     }
 }
 
@@ -113,10 +121,11 @@ pub struct Chain<'a> {
 }
 
 impl<'a> Chain<'a> {
-    /// Reads the record with which `words` start.
+    /// Reads the record with which `words` start. A short chain's middles are put in `spare`.
     #[inline(always)]
-    pub fn read(words: &'a [u64]) -> Self {
-        let mut rope = &words[3..usize::from(words[0] as u8)];
+    pub fn read(words: &'a [u64], k: u32, spare: &'a mut [u64; 1]) -> Self {
+        let ends = ends(words);
+        let mut rope = &words[SHORT_WORDS..usize::from(words[0] as u8)];
         let mut counts = u128::from(words[0] >> (LENGTH_BITS + BASES_BITS));
         if counts == LARGE_SUM.into() {
             let (rest, &[low, high]) = rope.split_last_chunk().expect("a large sum has two words");
@@ -124,42 +133,54 @@ impl<'a> Chain<'a> {
             counts = u128::from(high) << 64 | u128::from(low);
         }
         let bases = (words[0] >> LENGTH_BITS) as u32 % (1 << BASES_BITS);
-        Self { ends: ends(words), counts, middles: Rope::from_words(bases, rope) }
+        if rope.is_empty() && bases > 0 {
+            let [skipped_first, skipped_last] = ends.map(|end| u32::from(end.is_skipped(k)));
+            let last = u128::from(ends[1].kmer()) << (2 * (skipped_first + bases + skipped_last - 1));
+            let all_bases = u128::from(reverse_complement(ends[0].kmer(), k)) | last;
+            *spare = [(all_bases >> (k - 1 + 2 * skipped_first)) as u64 & mask(bases)];
+            rope = spare;
+        }
+        Self { ends, counts, middles: Rope::from_words(bases, rope) }
     }
 
     #[inline(always)]
-    pub fn write(self, to: &mut Vec<u64>) {
-        let start = to.len();
-        let small_sum = self.counts.min(LARGE_SUM.into()) as u64;
-        let head = small_sum << BASES_BITS | u64::from(self.middles.bases);
-        if let (&[packed], [], ..LARGE_SUM) = (self.middles.packed, self.middles.references, small_sum) {
-            return to.extend([head << LENGTH_BITS | 4, self.ends[0].0, self.ends[1].0, packed]);
-        }
-        to.extend([head << LENGTH_BITS, self.ends[0].0, self.ends[1].0]);
-        to.extend(self.middles.packed);
-        to.extend(self.middles.references.as_flattened());
-        if small_sum == LARGE_SUM {
-            to.extend([self.counts as u64, (self.counts >> 64) as u64]);
-        }
-        to[start] |= (to.len() - start) as u64;
+    pub fn write(self, k: u32, to: &mut Vec<u64>) {
+        let Rope { bases, packed, references } = self.middles;
+        write_record(self.ends, self.counts, bases, to, |to| {
+            if bases >= k || !references.is_empty() {
+                to.extend(packed);
+                to.extend(references.as_flattened());
+            }
+        });
     }
 }
 
-/// Appends a path of a shard to `to`, as the record of a chain.
+/// Appends a path of a shard to `to`, as the record of a chain. Every path is short.
 #[inline(always)]
 pub fn write_path(path: SuperKmer, counts: &[u64], geometry: Geometry, to: &mut Vec<u64>) {
-    let k = geometry.k;
     let [first, last] = [0, path.more].map(|at| path.kmer(at, geometry).bases(path.bucket, geometry));
     let end =
         |kmer, side| End::new(kmer, if path.head.is_foreign(side) { Beyond::Copy } else { Beyond::Junction });
-    let ends = [end(reverse_complement(first, k), Side::Left), end(last, Side::Right)];
-    // The two copies of a k-mer are left on opposite strands, so exactly one is left on the canonical strand.
-    let [skipped_first, skipped_last] =
-        ends.map(|end| u32::from(end.faces(Beyond::Copy) & (end.kmer() != canonical(end.kmer(), k))));
-    let bases = path.len().saturating_sub(skipped_first + skipped_last);
-    let all_bases = u128::from(first) | u128::from(last) << (2 * path.more);
-    let packed = [(all_bases >> (k - 1 + 2 * skipped_first)) as u64 & mask(bases)];
-    let counts = counts[skipped_first as usize..][..bases as usize].iter().copied().map(u128::from).sum();
-    let middles = Rope { bases, packed: &packed[..usize::from(bases > 0)], references: &[] };
-    Chain { ends, counts, middles }.write(to);
+    let ends = [end(reverse_complement(first, geometry.k), Side::Left), end(last, Side::Right)];
+    let [skipped_first, skipped_last] = ends.map(|end| usize::from(end.is_skipped(geometry.k)));
+    let counts = &counts[skipped_first..counts.len() - skipped_last];
+    write_record(ends, counts.iter().copied().map(u128::from).sum(), counts.len() as u32, to, |_| ());
+}
+
+#[inline(always)]
+fn write_record(
+    ends: [End; 2],
+    counts: u128,
+    bases: u32,
+    to: &mut Vec<u64>,
+    write_rope: impl FnOnce(&mut Vec<u64>),
+) {
+    let start = to.len();
+    let small_sum = counts.min(LARGE_SUM.into()) as u64;
+    to.extend([(small_sum << BASES_BITS | u64::from(bases)) << LENGTH_BITS, ends[0].0, ends[1].0]);
+    write_rope(to);
+    if small_sum == LARGE_SUM {
+        to.extend([counts as u64, (counts >> 64) as u64]);
+    }
+    to[start] |= (to.len() - start) as u64;
 }

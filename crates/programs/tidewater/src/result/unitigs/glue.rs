@@ -143,14 +143,15 @@ impl<'a> Gluer<'a> {
 
     /// Joins the chain that is entered at `first` with all that follow it, and returns the record of the whole.
     fn follow(&mut self, batch: &[u64], first: EndNumber) -> io::Result<&[u64]> {
-        let chain_at = |end: EndNumber| Chain::read(&batch[self.starts[end as usize / 2] as usize..]);
-        let mut ends = [chain_at(first).ends[first as usize % 2]; 2];
+        let record_at = |end: EndNumber| &batch[self.starts[end as usize / 2] as usize..];
+        let mut ends = [ends(record_at(first))[first as usize % 2]; 2];
         let mut counts = 0;
         let mut entry = first;
         self.middles.clear();
         self.record.clear();
         loop {
-            let chain = chain_at(entry);
+            let mut spare = [0];
+            let chain = Chain::read(record_at(entry), self.seam.k, &mut spare);
             self.is_used[entry as usize / 2] = true;
             self.middles.append(chain.middles, entry % 2 == 1, self.disk)?;
             counts += chain.counts;
@@ -160,7 +161,7 @@ impl<'a> Gluer<'a> {
                 ends = cycle::cut_open(&mut self.middles, self.seam.k, self.disk)?;
             }
             if entry == first || entry == NO_END {
-                Chain { ends, counts, middles: self.middles.as_rope() }.write(&mut self.record);
+                Chain { ends, counts, middles: self.middles.as_rope() }.write(self.seam.k, &mut self.record);
                 return Ok(&self.record);
             }
         }

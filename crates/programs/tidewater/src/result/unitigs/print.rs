@@ -45,8 +45,8 @@ struct Unitig<'a> {
 
 impl<'a> Unitig<'a> {
     #[inline(always)]
-    fn read(number: u64, record: &'a [u64]) -> Self {
-        let mut chain = Chain::read(record);
+    fn read(number: u64, record: &'a [u64], k: u32, spare: &'a mut [u64; 1]) -> Self {
+        let mut chain = Chain::read(record, k, spare);
         let is_flipped = chain.ends[1].kmer() > chain.ends[0].kmer();
         chain.ends = [chain.ends[usize::from(is_flipped)], chain.ends[usize::from(!is_flipped)]];
         Self { number, chain, is_flipped }
@@ -73,7 +73,8 @@ impl Assembly<'_> {
             let mut speller = RopeBuf::default();
             move |(mut number, queue), text: &mut Text| {
                 sorter.in_order(queue, unitig_key, |record| {
-                    let unitig = Unitig::read(number, record);
+                    let mut spare = [0];
+                    let unitig = Unitig::read(number, record, self.geometry.k, &mut spare);
                     number += 1;
                     text.push("S\t").number(unitig.number).push("\t");
                     self.print_bases(&unitig, &mut speller, text)?;
@@ -113,7 +114,9 @@ impl Assembly<'_> {
                         links.push([key_of(record) % 2, record[1]]);
                         return Ok(());
                     }
-                    let unitig = Unitig::read(key_of(record) / KEYS_PER_UNITIG, &record[1..]);
+                    let mut spare = [0];
+                    let number = key_of(record) / KEYS_PER_UNITIG;
+                    let unitig = Unitig::read(number, &record[1..], self.geometry.k, &mut spare);
                     links.sort_unstable();
                     self.print_header(&unitig, &links, text);
                     links.clear();
@@ -138,7 +141,10 @@ impl Assembly<'_> {
             let mut numbered = Vec::new();
             move |(mut number, queue)| {
                 sorter.in_order(queue, unitig_key, |record| {
-                    self.send_ends(&Unitig::read(number, record), &mut linked_ends)?;
+                    self.send_ends(
+                        &Unitig::read(number, record, self.geometry.k, &mut [0]),
+                        &mut linked_ends,
+                    )?;
                     let key = KEYS_PER_UNITIG * number + OWN_KEY;
                     number += 1;
                     numbered.clear();
