@@ -73,10 +73,18 @@ pub struct Pool<'a> {
     pub thread_bytes: usize,
 }
 
-/// The most bytes that a message to an [`OrderedSender`] should take.
-pub const MESSAGE_BYTES: usize = 64 << 10;
-/// A task may run this far ahead of the output. The text of a usual bucket of a 20 TB job fits.
-const MESSAGES_WAITING_MAX: usize = 1024;
+/// How far threads may run ahead of the task whose messages are being received.
+#[derive(Clone, Copy)]
+pub struct Backlog {
+    pub tasks: usize,
+    /// For each task.
+    pub messages: usize,
+}
+
+impl Backlog {
+    /// For tasks that each send one small message. A huge bucket then holds up no other thread.
+    pub const DIGESTS: Self = Self { tasks: 512, messages: 2 };
+}
 
 /// Takes one task's messages. It blocks if that task is too far ahead of the earlier ones.
 pub struct OrderedSender<M>(SyncSender<Option<M>>);
@@ -110,15 +118,14 @@ impl Pool<'_> {
         self,
         step: &'static str,
         tasks: impl ExactSizeIterator<Item = Result<T, Error>> + Send,
+        backlog: Backlog,
         worker: impl Fn() -> W + Sync,
         mut receive: impl FnMut(M) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        // Up to three tasks for each thread have messages waiting, in three eighths of its memory.
-        let waiting_max = (self.thread_bytes / 8 / MESSAGE_BYTES).clamp(2, MESSAGES_WAITING_MAX);
-        let (announce, started) = sync_channel(2 * self.threads);
+        let (announce, started) = sync_channel(backlog.tasks);
         let count = tasks.len();
         let tasks = tasks.map_while(move |task| {
-            let (sender, messages) = sync_channel(waiting_max);
+            let (sender, messages) = sync_channel(backlog.messages);
             announce.send(messages).ok()?;
             Some(task.map(|task| (task, OrderedSender(sender))))
         });

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     at,
     join::{Inputs, Joiner, Rows},
-    machine::{Machine, OrderedSender},
+    machine::{Backlog, Machine, OrderedSender},
     root,
     sections::{SECTION_BYTES, Section, aligned_sections},
 };
@@ -99,7 +99,9 @@ impl Merge {
             }
         };
         let mut whole = Digest::new(0..BUCKETS);
-        pool.run_in_order("merging", tasks, worker, |digest| Ok(whole.absorb(&digest[..])?))?;
+        pool.run_in_order("merging", tasks, Backlog::DIGESTS, worker, |digest| {
+            Ok(whole.absorb(&digest[..])?)
+        })?;
         let write = |name, text: String| {
             at(&out.join(name), |path| Ok(fs::write(path, &text).map(|()| Hash::of(text.as_bytes()))?))
         };

@@ -28,7 +28,7 @@ pub use matrix::export_matrix;
 pub use merge::{Merge, MergeRule};
 
 use self::{
-    machine::OrderedSender,
+    machine::{Backlog, OrderedSender},
     sections::{Extent, Section},
     tree::{Leaf, MerkleForest},
 };
@@ -86,18 +86,20 @@ fn root_from(
     let sections = ResultFolder::open(result)?.whole_graph()?.sections();
     let mut pool = machine.pool(THREAD_BYTES);
     pool.thread_bytes = THREAD_BYTES;
-    let hash_section = |section: Section, forests: &OrderedSender<MerkleForest>| {
-        for extent in section {
-            forests.send(at(&extent.path, |_| forest_of(&extent, &pool.workspace()))?);
-        }
+    let hash_section = |section: Section, sender: &OrderedSender<Vec<MerkleForest>>| {
+        let forests = section.iter().map(|extent| at(&extent.path, |_| forest_of(extent, &pool.workspace())));
+        sender.send(forests.collect::<Result<_, _>>()?);
         Ok(())
     };
     let mut whole = MerkleForest::new(0..BUCKETS);
-    let append = |forest: MerkleForest| {
-        forest.finish().into_iter().for_each(|(bucket, hash)| whole.push(bucket, hash));
+    let append = |forests: Vec<MerkleForest>| {
+        forests
+            .into_iter()
+            .flat_map(MerkleForest::finish)
+            .for_each(|(bucket, hash)| whole.push(bucket, hash));
         Ok(())
     };
-    pool.run_in_order("hashing", sections, || hash_section, append)?;
+    pool.run_in_order("hashing", sections, Backlog::DIGESTS, || hash_section, append)?;
     let hash = |name| {
         at(&result.join(name), |path| Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize()))
     };

@@ -2,9 +2,12 @@
 
 use std::io::Write;
 
-use super::machine::{MESSAGE_BYTES, OrderedSender, Pool};
+use super::machine::{Backlog, OrderedSender, Pool};
 use crate::{Error, kmer::dna};
 
+const MESSAGE_BYTES: usize = 64 << 10;
+/// A task may run this far ahead of the output. The text of a usual bucket of a 20 TB job fits.
+const MESSAGES_WAITING_MAX: usize = 1024;
 /// No single call adds more than this to the buffer.
 const ADDED_BYTES_MAX: usize = 64;
 
@@ -43,7 +46,10 @@ impl Pool<'_> {
                 Ok(())
             }
         };
-        self.run_in_order(step, tasks, worker, |text| to.write_all(&text).map_err(Error::Output))
+        // Up to three tasks for each thread have text waiting, in three eighths of its memory.
+        let messages = (self.thread_bytes / 8 / MESSAGE_BYTES).clamp(2, MESSAGES_WAITING_MAX);
+        let backlog = Backlog { tasks: 2 * self.threads, messages };
+        self.run_in_order(step, tasks, backlog, worker, |text| to.write_all(&text).map_err(Error::Output))
     }
 }
 
