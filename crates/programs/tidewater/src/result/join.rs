@@ -3,7 +3,10 @@
 //! A k-mer's bucket, and its form within it, depend on its bases alone. So the results are read side by side, one block
 //! of each at a time, and nothing is sorted or shuffled.
 
-use std::{ops::RangeInclusive, path::Path};
+use std::{
+    ops::{Range, RangeInclusive},
+    path::Path,
+};
 
 use super::{
     ResultFolder,
@@ -13,8 +16,11 @@ use super::{
 use crate::{
     Error, Params,
     format::block::{DecodedBlock, SLICE_KMERS},
-    kmer::{Geometry, Kmer},
-    stage::{index::KeyIndex, slicer::slice_order},
+    kmer::{CountedKmers, Geometry, Kmer},
+    stage::{
+        index::KeyIndex,
+        slicer::{neighbourhood, slice_order},
+    },
 };
 
 /// What a thread needs to join a slice's worth of rows, and to write them as a block.
@@ -56,22 +62,34 @@ impl Inputs {
     }
 }
 
-/// The count that one result has for one k-mer.
-#[derive(Clone, Copy)]
-pub struct Cell {
-    /// The k-mer's place in [`Rows::kmers`].
-    pub row: u32,
-    pub result: u32,
-    pub count: u64,
-}
-
 /// Up to a slice of one bucket's k-mers, with every count that any result has for them. Further rows of the same bucket are later
 /// in [`slice_order`].
 pub struct Rows<'a> {
     pub bucket: u32,
     pub kmers: &'a [Kmer],
-    /// In the order of the results.
-    pub cells: &'a mut [Cell],
+    cells: &'a Cells,
+}
+
+impl Rows<'_> {
+    /// For each result, the counts that it has, each with its k-mer's place in `kmers`.
+    pub fn columns(&self) -> impl Iterator<Item = impl Iterator<Item = (usize, u64)>> {
+        let Cells { counted, rows, bounds } = self.cells;
+        bounds.array_windows().map(|&[start, end]| {
+            rows[start..end]
+                .iter()
+                .zip(&counted.counts[start..end])
+                .map(|(&row, &count)| (row as usize, count))
+        })
+    }
+}
+
+/// The counts of some rows, result after result.
+#[derive(Default)]
+struct Cells {
+    counted: CountedKmers,
+    rows: Vec<u32>,
+    /// Where each result's start, and where the last one's end.
+    bounds: Vec<usize>,
 }
 
 /// The buffers for joining results.
@@ -80,12 +98,18 @@ pub struct Joiner {
     index: KeyIndex<u32>,
     keys: Vec<u128>,
     kmers: Vec<Kmer>,
-    cells: Vec<Cell>,
+    cells: Cells,
 }
 
 impl Joiner {
     pub fn new(geometry: Geometry) -> Self {
-        Self { geometry, index: KeyIndex::new(), keys: Vec::new(), kmers: Vec::new(), cells: Vec::new() }
+        Self {
+            geometry,
+            index: KeyIndex::new(),
+            keys: Vec::new(),
+            kmers: Vec::new(),
+            cells: Cells::default(),
+        }
     }
 
     /// Hands over every k-mer of the sections once.
@@ -121,37 +145,36 @@ impl Joiner {
         }
         let last_of_slice = |keys: &mut Vec<u128>| *keys.select_nth_unstable(SLICE_KMERS - 1).1;
         self.keys.clear();
-        for key in blocks.flat_map(|block| &block.kmers).map(|&kmer| slice_order(kmer, self.geometry)) {
-            if self.keys.len() == 2 * SLICE_KMERS {
+        for input in inputs {
+            input.each_run(bucket, &wanted, self.geometry, |kmers, _| {
+                self.keys.extend(kmers.iter().map(|&kmer| slice_order(kmer, self.geometry)));
+            });
+            if self.keys.len() > 2 * SLICE_KMERS {
                 wanted = *wanted.start()..=last_of_slice(&mut self.keys);
                 self.keys.truncate(SLICE_KMERS);
-            }
-            if wanted.contains(&key) {
-                self.keys.push(key);
             }
         }
         if self.keys.len() > SLICE_KMERS { last_of_slice(&mut self.keys) } else { *wanted.end() }
     }
 
     fn rows(&mut self, inputs: &[Input], bucket: u32, wanted: RangeInclusive<u128>) -> Rows<'_> {
-        let is_whole = wanted == (0..=LAST);
+        let Cells { counted, rows, bounds } = &mut self.cells;
+        counted.clear();
+        bounds.clear();
+        bounds.push(0);
+        for input in inputs {
+            input.each_run(bucket, &wanted, self.geometry, |kmers, counts| {
+                counted.kmers.extend(kmers);
+                counted.counts.extend(counts);
+            });
+            bounds.push(counted.len());
+        }
+        let mut numbering = self.index.start(counted.len());
+        rows.clear();
+        rows.extend(counted.kmers.iter().map(|kmer| numbering.number(kmer.0) as u32 - 1));
         self.kmers.clear();
-        self.cells.clear();
-        for (result, input) in (0..).zip(inputs) {
-            let Some(block) = input.block_of(bucket) else { continue };
-            for (&kmer, &count) in block.kmers.iter().zip(&block.paths.counts) {
-                if is_whole || wanted.contains(&slice_order(kmer, self.geometry)) {
-                    self.kmers.push(kmer);
-                    self.cells.push(Cell { row: 0, result, count });
-                }
-            }
-        }
-        let mut numbering = self.index.start(self.kmers.len());
-        for (cell, kmer) in self.cells.iter_mut().zip(self.kmers.drain(..)) {
-            cell.row = numbering.number(kmer.0) as u32 - 1;
-        }
         self.kmers.extend(numbering.keys().iter().copied().map(Kmer));
-        Rows { bucket, kmers: &self.kmers, cells: &mut self.cells }
+        Rows { bucket, kmers: &self.kmers, cells: &self.cells }
     }
 }
 
@@ -175,6 +198,40 @@ impl Input {
             _ => LAST,
         };
         Ok(())
+    }
+
+    /// Hands over the block's k-mers that are in a range of [`slice_order`], with their counts, some at a time.
+    #[inline(always)]
+    fn each_run(
+        &self,
+        bucket: u32,
+        wanted: &RangeInclusive<u128>,
+        geometry: Geometry,
+        mut each: impl FnMut(&[Kmer], &[u64]),
+    ) {
+        let Some(block) = self.block_of(bucket) else { return };
+        if *wanted == (0..=LAST) {
+            return each(&block.kmers, &block.paths.counts);
+        }
+        let mut hand_over = |run: Range<usize>| each(&block.kmers[run.clone()], &block.paths.counts[run]);
+        let [least, most] = [wanted.start(), wanted.end()].map(|key| (key >> Kmer::BITS) as u32);
+        let mut start = 0;
+        for path in &block.paths.paths {
+            // A path's k-mers up to the middle place share a neighbourhood, and so do those after it.
+            let middle =
+                start + (geometry.middle() + 1).saturating_sub(path.head.place()).min(path.len()) as usize;
+            let end = start + path.len() as usize;
+            for run in [start..middle, middle..end].into_iter().filter(|run| !run.is_empty()) {
+                let shared = neighbourhood(block.kmers[run.start], geometry);
+                if shared == least || shared == most {
+                    let is_wanted = |&at: &usize| wanted.contains(&slice_order(block.kmers[at], geometry));
+                    run.filter(is_wanted).for_each(|at| hand_over(at..at + 1));
+                } else if (least..most).contains(&shared) {
+                    hand_over(run);
+                }
+            }
+            start = end;
+        }
     }
 
     fn block_of(&self, bucket: u32) -> Option<&DecodedBlock> {

@@ -25,7 +25,7 @@ use super::{
 use crate::{
     Error, Params,
     format::{add, digest::Digest, spectrum::Spectrum},
-    kmer::{BUCKETS, Kmer},
+    kmer::{BUCKETS, CountedKmers, Kmer},
     plan::{SHARD_FILES, SHARD_FOLDER, SPECTRUM_FILE, SUMMARY_FILE},
     stage::{
         graph::{SHARD_PIECE, ShardWriter},
@@ -127,18 +127,14 @@ impl MergedShard<'_> {
         let mut output = ShardOutput { shard: BufWriter::with_capacity(64 << 10, file), digest: Vec::new() };
         let mut shard = at(path, |_| ShardWriter::start(params, buckets, &mut output, room))?;
         let mut spectrum = Spectrum::default();
-        let mut totals = Totals { rule, results: sections.len() as u32, totals: Vec::new() };
-        let mut solid: Vec<(Kmer, u64)> = Vec::new();
+        let mut totals = Totals { rule, counts: Vec::new(), previous: Vec::new() };
+        let mut kept = CountedKmers::default();
         joiner.join(sections, |rows| {
-            solid.clear();
-            for (&kmer, count) in rows.kmers.iter().zip(totals.of(&rows)?).filter(|&(_, count)| count > 0) {
-                spectrum.add(count, kmer.halves())?;
-                if count >= params.min_count {
-                    solid.push((kmer, count));
-                }
-            }
+            kept.clear();
+            keep(rows.kmers, totals.of(&rows)?, 1, &mut kept);
+            spectrum.add_all(&kept.kmers, &kept.counts)?;
             at(path, |_| {
-                shard.add(rows.bucket, |[to, _]| solid.iter().for_each(|&(kmer, count)| to.push(kmer, count)))
+                shard.add(rows.bucket, |[solid, _]| keep(&kept.kmers, &kept.counts, params.min_count, solid))
             })
         })?;
         at(path, |_| shard.finish()?.finish(spectrum))?;
@@ -147,31 +143,49 @@ impl MergedShard<'_> {
     }
 }
 
+/// Appends the k-mers that have at least this count.
+fn keep(kmers: &[Kmer], counts: &[u64], min_count: u64, to: &mut CountedKmers) {
+    let mut kept = to.len();
+    to.kmers.extend(kmers);
+    to.counts.extend(counts);
+    if counts.iter().all(|&count| count >= min_count) {
+        return;
+    }
+    for (&kmer, &count) in kmers.iter().zip(counts) {
+        to.kmers[kept] = kmer;
+        to.counts[kept] = count;
+        kept += usize::from(count >= min_count);
+    }
+    to.truncate(kept);
+}
+
 /// Applies the rule.
 struct Totals {
     rule: MergeRule,
-    results: u32,
-    /// For each row, its count so far, and how many results have it.
-    totals: Vec<(u64, u32)>,
+    counts: Vec<u64>,
+    previous: Vec<u64>,
 }
 
 impl Totals {
     /// The merged count of each row, or 0 if the rule drops it.
-    fn of(&mut self, rows: &Rows) -> Result<impl Iterator<Item = u64>, Fault> {
-        self.totals.clear();
-        self.totals.resize(rows.kmers.len(), (0, 0));
-        for cell in &*rows.cells {
-            let (total, found) = &mut self.totals[cell.row as usize];
-            *found += 1;
-            *total = match self.rule {
-                _ if cell.result == 0 => cell.count,
-                MergeRule::Sum => add(*total, cell.count)?,
-                MergeRule::Intersect => cell.count.min(*total),
-                MergeRule::Subtract => 0,
-            };
+    fn of(&mut self, rows: &Rows) -> Result<&[u64], Fault> {
+        let Self { rule, counts, previous } = self;
+        counts.clear();
+        counts.resize(rows.kmers.len(), 0);
+        for (result, mut column) in rows.columns().enumerate() {
+            match rule {
+                _ if result == 0 => column.for_each(|(row, count)| counts[row] = count),
+                MergeRule::Sum => column
+                    .try_for_each(|(row, count)| add(counts[row], count).map(|sum| counts[row] = sum))?,
+                MergeRule::Intersect => {
+                    previous.clone_from(counts);
+                    counts.fill(0);
+                    column.for_each(|(row, count)| counts[row] = count.min(previous[row]));
+                }
+                MergeRule::Subtract => column.for_each(|(row, _)| counts[row] = 0),
+            }
         }
-        let needed = if self.rule == MergeRule::Intersect { self.results } else { 1 };
-        Ok(self.totals.iter().map(move |&(total, found)| if found >= needed { total } else { 0 }))
+        Ok(counts)
     }
 }
 
