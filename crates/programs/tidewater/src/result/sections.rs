@@ -73,12 +73,8 @@ impl Graph {
         self.0.iter().map(|extent| extent.bytes.end - extent.bytes.start).sum()
     }
 
-    pub fn sections(self) -> impl ExactSizeIterator<Item = Result<Section, Error>> {
-        self.sections_of(SECTION_BYTES)
-    }
-
-    pub fn sections_of(mut self, bytes: u64) -> impl ExactSizeIterator<Item = Result<Section, Error>> {
-        ranges(self.bytes() / bytes).map(move |buckets| self.take_before(buckets.end))
+    pub fn sections(mut self) -> impl ExactSizeIterator<Item = Result<Section, Error>> {
+        ranges(self.bytes() / SECTION_BYTES).map(move |buckets| self.take_before(buckets.end))
     }
 
     fn take_before(&mut self, end: u32) -> Result<Section, Error> {

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Error,
     format::require,
-    result::sections::{Blocks, Graph, SECTION_BYTES, Section},
+    result::sections::{Blocks, Graph, Section},
 };
 
 /// About how many words of chains a byte of a shard makes, over a whole sweep.
@@ -34,10 +34,7 @@ impl Assembly<'_> {
     pub fn unitigs(&self, graph: Graph) -> Result<Bins<'_>, Error> {
         let finished = self.bins(graph.bytes() * WORDS_PER_SHARD_BYTE / 4, HASHES);
         let mut open = self.bins(graph.bytes() * WORDS_PER_SHARD_BYTE, HASHES);
-        // After each section a thread delivers to every bin, so it should have a good many chains for each.
-        let section_bytes =
-            (graph.bytes() / 64 / self.pool.threads as u64).clamp(SECTION_BYTES, 16 * SECTION_BYTES);
-        self.pool.run("reading", graph.sections_of(section_bytes), || {
+        self.pool.run("reading", graph.sections(), || {
             let mut router = self.router(&open, &finished);
             let mut sweeper = self.sweeper(Beyond::Junction);
             move |section| {
