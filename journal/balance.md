@@ -3,7 +3,7 @@
 - **Problem.** `homes` took twice its floor, and `pilot` 1.7 times. In both, the uplinks were full for most of the job, and then emptied slowly for a quarter of it.
 - **Decision.** Move outputs off the uplinks that fall behind, early, by running their tasks again elsewhere. Give slow lines their reducers first, and fast lines the last ones.
 - **Result.** Simulated, calm `homes` went from 2.11 times its floor to 1.98. `pilot` and 400 homes gained nothing. **400 homes take 3.5, where they took 2.5 before other recent changes.** Its only real runs are [two of a terabyte](runs/terabytes.md#800-workers).
-- **Status.** Current, in [`policy/balance`](../crates/core/scheduler/src/policy/balance.rs) and [`policy/shares`](../crates/core/scheduler/src/policy/shares.rs).
+- **Status.** Both rules were removed by the commit "Stop moving outputs between uplinks, and dealing reducers by a horizon". With kept connections, smaller reducers and pieces that pass through notaries, they gained 0.01 in `homes` (six seeds), 0.05 in 400 homes (five), 0.02 in `pilot`, and 0.08 with failing lines.
 
 **Every figure here is simulated,** as a multiple of the floor, with churn that is all silent. To repeat a run: `cargo run --release -p assay-sim --example profile -- homes 21 --leg calm`.
 

@@ -170,12 +170,6 @@ pub const NEGLIGIBLE_TRANSFER: Duration = millis(10);
 pub const MAPPERS_AT_ONCE: usize = 2;
 /// Quotas of reducers, and of mappers that run during an upload, are this many times what would just do.
 pub const QUOTA_SLACK: f64 = 1.5;
-/// An uplink is relieved of an output once it needs this many times as long as the fleet, for one in so many of a stage's
-/// outputs at most.
-pub const BALANCE_TOLERANCE: f64 = 1.1;
-pub const BALANCE_MOVES_ONE_IN: u32 = 10;
-/// At least this share of that output must be unsent.
-pub const BALANCE_UNSENT_MIN: f64 = 0.2;
 /// At least this many reducers are kept fetching.
 pub const REDUCER_WINDOW_MIN: u32 = 16;
 /// Notaries run at most one in this many of a stage's reducers to end it sooner, once no more than that are left.

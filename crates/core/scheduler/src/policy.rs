@@ -2,7 +2,6 @@
 
 pub(crate) mod admit;
 pub(crate) mod audits;
-pub(crate) mod balance;
 pub(crate) mod batches;
 pub(crate) mod claims;
 pub(crate) mod estimate;

@@ -263,11 +263,7 @@ impl<'a> PlacementSearch<'a> {
         let with_disk = unfailed.clone().filter(|runner| self.has_disk(runner));
         match self.earliest(with_disk.clone()) {
             Some(best) if self.shares.is_some() => {
-                let with_quota = with_disk.filter(|it| self.has_quota(it));
-                let horizon = self.shares.and_then(|shares| shares.horizon);
-                (horizon.and_then(|it| shares::most_pressed(state, job, task.stage, it, with_quota.clone())))
-                    .or_else(|| self.earliest(with_quota))
-                    .or(is_stalled.then_some(best))
+                self.earliest(with_disk.filter(|it| self.has_quota(it))).or(is_stalled.then_some(best))
             }
             Some(best) => Some(best),
             None if is_stalled => (unfailed

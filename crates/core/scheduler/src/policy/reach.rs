@@ -147,7 +147,7 @@ pub(crate) fn is_within_readers_cap(
 }
 
 /// The holders that an output's readers depend on: those that all of them can connect to, or else any that a notary can
-/// forward it from. One that has been relieved of it counts only if there is no other.
+/// forward it from.
 pub(crate) fn serving_holders<'a>(
     state: &'a State,
     job: &Job,
@@ -155,9 +155,7 @@ pub(crate) fn serving_holders<'a>(
 ) -> impl Iterator<Item = &'a RunnerState> + Clone + use<'a> {
     let worst = state.stage(job.id, id.stage).demand.of(id.index).worst_reader();
     let worst = worst.filter(|&reader| can_read(state, job, id, reader));
-    let holders = state.holders(job, id).filter(move |it| worst.is_none_or(|reader| it.can_serve(reader)));
-    let relieved = state.task(job.id, id).relieved.filter(|&id| holders.clone().any(|it| it.id() != id));
-    holders.filter(move |holder| Some(holder.id()) != relieved)
+    state.holders(job, id).filter(move |it| worst.is_none_or(|reader| it.can_serve(reader)))
 }
 
 /// How an output leaves holders that are about to go: to another worker, if one can be counted on to connect.

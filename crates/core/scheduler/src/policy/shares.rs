@@ -78,7 +78,7 @@ pub(crate) fn apportion(state: &State, job: &Job, stage: u8) -> Apportionment {
     let dialled_by = job.pipeline.shuffled_to(stage).map_or(0, |reducers| job.pipeline.stage(reducers).tasks);
     // A reducer that starts before a holder has made all its mappers dials it again.
     let dials = (2 * u64::from(dialled_by) * DIAL_BYTES) as f64 / cost.uplink.max(1) as f64;
-    let at = |level| Apportionment { level, dials, horizon: None };
+    let at = |level| Apportionment { level, dials };
     let Some(first) = workers.first() else { return at(f64::INFINITY) };
     let queued = state.stage(job.id, stage).queued;
     let room = |level, line: &Line| f64::from(quota(at(level), line).saturating_sub(line.given));
@@ -94,13 +94,12 @@ pub(crate) fn apportion(state: &State, job: &Job, stage: u8) -> Apportionment {
         return at(level.max(QUOTA_SLACK * given / rate));
     }
     if level <= least * 1.001 {
-        return at(least);
-    } else if pool != SlotPool::Wide {
-        return at(level);
+        at(least)
+    } else if pool == SlotPool::Wide {
+        at(level * QUOTA_SLACK)
+    } else {
+        at(level)
     }
-    let level = level * QUOTA_SLACK;
-    let places = |horizon| workers.iter().map(|it| it.places(horizon).min(room(level, it))).sum();
-    Apportionment { horizon: Some(least_level(least / 4.0..level * 4.0, queued, places)), ..at(level) }
 }
 
 /// The least level within a range at which there is room for so many tasks.
@@ -116,52 +115,20 @@ fn least_level(
     high
 }
 
-/// Of these workers, the one that needs longest for the reducers that are yet to come its way.
-///
-/// Holders serve reducers in order, so the job ends with the last few, each over one downlink and then one uplink. Those must
-/// be fast. So reducers are dealt as in longest-processing-time scheduling: a slow line gets its only one first.
-pub(crate) fn most_pressed<'a>(
-    state: &State,
-    job: &Job,
-    stage: u8,
-    horizon: f64,
-    workers: impl Iterator<Item = &'a RunnerState>,
-) -> Option<&'a RunnerState> {
-    let known = workers.filter(|it| !it.is_on_probation && !state.throughput.awaits_timing(it));
-    let need_s = |worker: &RunnerState| {
-        let line = Line::of(state, job, stage, worker);
-        // A reducer would take the downlink from a mapper, which all reducers wait for. So it goes to an equal who has none.
-        let is_mapping = worker.attempts.iter().map(|id| &state.attempts[id]).any(|it| it.task.stage < stage);
-        line.places(horizon) / line.rate * if is_mapping { 0.75 } else { 1.0 }
-    };
-    let needs = known.map(|it| (need_s(it), it)).filter(|it| it.0 > 0.0);
-    needs.max_by(|one, other| one.0.total_cmp(&other.0)).map(|(_, worker)| worker)
-}
-
 /// What a worker's share of one stage depends on.
 struct Line {
     rate: f64,
     is_dialled: bool,
     given: u32,
-    /// What it owes beyond its part of the fleet's backlog, in reducers: those under way, and as many as it lags by.
-    owed: f64,
 }
 
 impl Line {
     fn of(state: &State, job: &Job, stage: u8, worker: &RunnerState) -> Self {
-        let lag = worker.uplink.unsent_bytes() - state.throughput.fleet().unsent_s * worker.uplink.rate();
         Self {
             rate: worker.uplink.share_rate(),
             is_dialled: worker.is_connectable(),
             given: state.stage(job.id, stage).given.get(&worker.id()).copied().unwrap_or(0),
-            owed: f64::from(worker.load(SlotPool::Wide))
-                + lag.max(0.0) / estimate::output_bytes(state, job, stage).max(1) as f64,
         }
-    }
-
-    /// How many more reducers it could finish within the horizon.
-    fn places(&self, horizon: f64) -> f64 {
-        (horizon * self.rate - self.owed).floor().max(0.0)
     }
 }
 

@@ -105,8 +105,6 @@ pub(crate) struct StageState {
     pub budget_spent: u32,
     /// Its attempts that have run late, and are still open.
     pub late: u32,
-    /// How many of its outputs have been moved to even out the uplinks.
-    pub moved: u32,
     pub waits: Waits,
     /// How long its workers' attempts have taken, once they had what they read from other workers.
     pub run_time: RecentMedian<Duration>,
@@ -139,8 +137,6 @@ pub(crate) struct Apportionment {
     pub level: f64,
     /// It gets this many fewer, because that is how many tasks' bytes it costs to be dialled by every reducer.
     pub dials: f64,
-    /// For reducers that outnumber the fast lines: the level at which those still queued just fit, beside those under way.
-    pub horizon: Option<f64>,
 }
 
 /// All that a reader across a shuffle needs to know of its producers. While this stays the same, a change to one
@@ -201,8 +197,6 @@ pub(crate) struct TaskState {
     pub slow_for: Duration,
     /// Its holders have been too slow for long enough, so another worker is to make it again.
     pub wants_copy: bool,
-    /// The holder that it was moved from (`policy::balance`). Readers may still ask that one, but it owes them nothing.
-    pub relieved: Option<NodeId>,
     /// Its output is to be forwarded at the cost of a reader that cannot reach it (`policy::reach`).
     pub is_forwarded_for_a_reader: bool,
     /// Its place in its stage's [`ReadOrder`], once a notary has had to read it.

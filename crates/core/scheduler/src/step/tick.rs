@@ -11,9 +11,7 @@ use super::{attempts, eviction::discard_spare_copies, forwarding, presence, prob
 use crate::{
     Effect, backstop,
     params::{TICK_EACH, TICK_MIN},
-    policy::{
-        audits, balance, estimate, eviction, inflow, needs, reach, retry, silence, speculation, sybils,
-    },
+    policy::{audits, estimate, eviction, inflow, needs, reach, retry, silence, speculation, sybils},
     state::{AttemptState, ReadProgress, RunnerState, SlotPool, State},
     throughput::measure,
 };
@@ -28,7 +26,6 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) {
             state.stage_mut(job.id, stage).shares = None;
             if state.is_admitted(job.id) {
                 attempts::place_twins(state, job, stage);
-                balance_uplinks(state, job, stage);
             }
         }
         if retry::are_notaries_out(state, job.id) {
@@ -72,14 +69,6 @@ fn review_runners(state: &mut State, ledger: &Ledger) {
     for (id, cores_max) in sybils::core_limits(state, ledger) {
         state.fleet.update(id, |worker| worker.cores_max = cores_max);
     }
-}
-
-fn balance_uplinks(state: &mut State, job: &Job, stage: u8) {
-    let Some(balance::Move { task, from, to }) = balance::next_move(state, job, stage) else { return };
-    let soft = state.task_mut(job.id, task);
-    (soft.wants_copy, soft.relieved) = (true, Some(from));
-    state.stage_mut(job.id, stage).moved += 1;
-    attempts::assign(state, job, task, AttemptKind::Restore, to);
 }
 
 /// Asks for another copy of each awaited output whose holders have been too slow for too long.

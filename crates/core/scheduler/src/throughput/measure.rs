@@ -128,9 +128,7 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
             sums.claimed += claimed * bytes * rate / with_copy;
             sums.owed_alone += if rate == with_copy && !is_held_back { believed * bytes } else { 0.0 };
             sums.owed += believed * bytes * rate / with_copy;
-            if !task.wants_copy || task.relieved != Some(holder.id()) {
-                sums.unsent += (claimed + unstarted) * bytes * rate / with_copy;
-            }
+            sums.unsent += (claimed + unstarted) * bytes * rate / with_copy;
             sums.delivered += demand.delivered() * bytes * rate / rates;
         }
         owed += believed * credible_bytes;

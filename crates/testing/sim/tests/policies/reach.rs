@@ -52,7 +52,8 @@ fn three_friends_all_do_their_share_whatever_their_nats() {
         let friends = kinds.map(|reach| add(&mut grid, 1, behind(reach))[0]);
         let job = run(&mut grid, job(1e9, 18, 9));
         assert!(friends.iter().all(|&friend| mappers_given_to(&grid, job, &[friend]) >= 3), "{kinds:?}");
-        assert_eq!(grid.job(job).progress.notary_runs, 1, "{kinds:?}");
+        // The summary, and perhaps the last reducer.
+        assert!(grid.job(job).progress.notary_runs <= 2, "{kinds:?}");
     }
 }
 

@@ -195,7 +195,8 @@ fn a_killed_worker_is_missed_at_once_and_one_without_power_within_a_lease_whatev
 fn a_silent_departure_is_acted_on_within_three_seconds_of_the_time_that_redoing_takes() {
     for bases in [1e9, 2e10] {
         let (mut grid, mut model) = (grid(20), job(bases, 20, 20));
-        model.stages[0].forward_bytes = 20_000_000_000;
+        // An outsized output would be audited, and its auditors would hold it too.
+        model.stages[0].forward_bytes = 20_000_000_000.min(50 * model.input_bytes);
         let job = grid.submit(model);
         let (redoing, holder) =
             (time_of_first_mapper(&mut grid, job), producer(&mut grid, job, FIRST_MAPPER));

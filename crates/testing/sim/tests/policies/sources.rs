@@ -17,16 +17,17 @@ fn holders_listed(grid: &mut Sim, model: JobModel, stage: u8, kind: AttemptKind)
 
 #[test]
 fn a_notary_is_listed_before_a_worker_only_if_that_is_busy() {
-    let notary_first = |bases| {
+    // Graph tasks last long enough for a notary to have sealed their tables.
+    let notary_first = |(bases, graph_s)| {
         let mut grid = grid(40);
         let mut model = tidewater_job(bases, 80, 80, 160).with_audit_rate(0.3);
-        model.stages[2].run_cpu_s = 160.0;
+        model.stages[2].run_cpu_s = graph_s;
         let listed = holders_listed(&mut grid, model, 2, AttemptKind::Audit);
         let is_notary = |id: &NodeId| (0..3).any(|notary| grid.id_of(notary) == *id);
         let with_notary: Vec<_> = listed.iter().filter(|holders| holders.iter().any(is_notary)).collect();
         with_notary.iter().filter(|holders| is_notary(&holders[0])).count() as f64 / with_notary.len() as f64
     };
-    let [idle, busy] = [1e7, 2e10].map(notary_first);
+    let [idle, busy] = [(1e7, 160.0), (2e10, 1600.0)].map(notary_first);
     assert!(idle == 0.0 && busy > 0.3, "{idle} and {busy}");
 }
 

@@ -167,6 +167,6 @@ fn a_mapper_finds_the_worker_with_a_share_left_behind_a_thousand_idle_ones_witho
     fixture.begin(0, SHARD, AttemptKind::Audit);
     fixture.begin(1, MAPPER, AttemptKind::Produce);
     let level = 1.5 / fixture.runner(0).uplink.share_rate();
-    fixture.stage(MAPPER).shares = Some(Apportionment { level, dials: 0.0, horizon: None });
+    fixture.stage(MAPPER).shares = Some(Apportionment { level, dials: 0.0 });
     assert_eq!(place_as(&mut fixture, AttemptKind::Produce, true), Placement::Assign(node(0)));
 }
