@@ -96,6 +96,10 @@ pub enum ProposalId {
     EndAudit(JobId, TaskId, AccountId),
     /// The failure of a job.
     Fail(JobId),
+    /// More room in the store for a job.
+    Grow(JobId),
+    /// The note that nobody can run the jobs whose room others wait for.
+    Unrunnable,
     /// The timing of a worker's uplink.
     Timing(NodeId),
     /// The note of the backstop's waits, for the next leader.

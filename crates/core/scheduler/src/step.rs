@@ -13,11 +13,11 @@ pub(crate) mod probation;
 mod reconsider;
 mod tick;
 
-use assay_ledger::Ledger;
+use assay_ledger::{Command, Ledger};
 use rand::Rng;
 
 use crate::throughput::timing;
-use crate::{backstop, policy::admit, state::State};
+use crate::{ProposalId, backstop, policy::admit, state::State};
 
 pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
     if state.takeover.is_listening(state.now) {
@@ -33,6 +33,9 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
     if is_tick {
         let elapsed = state.now - state.last_tick;
         state.active_jobs(ledger).into_iter().for_each(|job| backstop::tick(state, rng, job, elapsed));
+        if let Some(jobs) = admit::awaited_in_vain(state, ledger) {
+            state.propose_once(ProposalId::Unrunnable, Command::Unrunnable(jobs));
+        }
         handover::tick(state, ledger);
         timing::tick(state, ledger);
         tick::run(state, ledger);

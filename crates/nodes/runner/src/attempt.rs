@@ -302,10 +302,12 @@ impl Attempt {
 
     fn omitted_pieces(&self) -> usize {
         let Assignment { task, kind, ref pipeline, .. } = *self.assignment;
-        if matches!(kind, AttemptKind::Seal | AttemptKind::Persist) {
-            pipeline.extras(task).count()
-        } else {
-            0
+        // A whole copy that is here already is cut down only if it would take the room of its files a second time.
+        let stays_whole = !pipeline.must_store(task.stage)
+            && self.job_outputs.get(task).is_some_and(|held| held.omitted() == 0);
+        match kind {
+            AttemptKind::Seal | AttemptKind::Persist if !stays_whole => pipeline.extras(task).count(),
+            _ => 0,
         }
     }
 

@@ -4,7 +4,7 @@
 //! cargo run -p assay-sim --example deadlocks -- --seeds 10000
 //! ```
 
-use std::{collections::BTreeMap, process::ExitCode, sync::Mutex, thread};
+use std::{collections::BTreeMap, panic, process::ExitCode, sync::Mutex, thread};
 
 use assay_sim::deadlocks::Trial;
 use clap::Parser;
@@ -30,18 +30,22 @@ fn main() -> ExitCode {
             scope.spawn(|| {
                 while let Some(seed) = next() {
                     let trial = Trial::of_seed(seed);
-                    let outcome = trial.run();
                     if seeds == 1 {
-                        println!("{trial:?}\n{outcome:?}");
+                        println!("{trial:?}");
                     }
-                    count("jobs refused", outcome.refused.len());
-                    count("jobs finalized", outcome.finalized.len());
-                    count("jobs failed", outcome.failed.len());
-                    count("jobs stalled", outcome.stalled.len());
-                    if let Some(deadlock) = trial.diagnose(&outcome) {
-                        println!("seed {seed}: BROKEN, {deadlock:?}: {outcome:?}");
-                        count(&format!("{deadlock:?}"), 1);
-                        count("broken seeds", 1);
+                    match panic::catch_unwind(|| trial.run()) {
+                        Ok(outcome) => {
+                            count("jobs refused", outcome.refused);
+                            count("jobs finalized", outcome.finalized);
+                            count("jobs failed for room", outcome.failed);
+                            count("seeds that needed more volunteers", outcome.needed_volunteers.into());
+                        }
+                        Err(panic) => {
+                            let formatted = panic.downcast_ref::<String>().map(String::as_str);
+                            let why = formatted.or(panic.downcast_ref::<&str>().copied());
+                            println!("seed {seed}: BROKEN: {}", why.unwrap_or_default());
+                            count("broken seeds", 1);
+                        }
                     }
                 }
             });

@@ -47,6 +47,7 @@ impl Sim {
     }
 
     pub(crate) fn check(&mut self) {
+        self.check_room();
         let is_acknowledged =
             |id: &JobId| self.checker.seen.contains_key(id) || self.ledger().job(*id).is_some();
         for id in self.jobs.keys().copied().filter(is_acknowledged).collect::<Vec<_>>() {

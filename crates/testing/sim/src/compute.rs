@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use assay_commitment::{Hash, PieceRef, Root};
+use assay_ledger::{Command, Outcome};
 use assay_protocol::{
     Answer, Assignment, AttemptId, AttemptKind, Commitment, FailureKind, Finding, INLINE_PIECES_MAX, Report,
     TableAck, TableLocation, manifest, spot_check_pieces,
@@ -96,7 +97,7 @@ impl Sim {
 
     /// Stores what an attempt has to before it reports, and says whether there was room.
     fn save_output(&mut self, assignment: &Assignment) -> bool {
-        let Assignment { job, task, kind, ref pipeline, .. } = *assignment;
+        let Assignment { job, task, kind, ref pipeline, granted_bytes, .. } = *assignment;
         if self.store.is_none() || !writes_to_store(assignment) || kind == AttemptKind::Publish {
             return true;
         }
@@ -105,9 +106,13 @@ impl Sim {
             let bytes = u64::from(pipeline.pieces(task)) * size_of::<PieceRef>() as u64;
             return self.save(job, ObjectKind::Table, PieceRef { hash, bytes });
         }
-        let model = &self.jobs[&job].model;
-        let bytes = model.extra_bytes(task);
-        !pipeline.must_store(task.stage) || self.save(job, ObjectKind::Result, PieceRef { hash, bytes })
+        if !pipeline.must_store(task.stage) {
+            return true;
+        }
+        let bytes = self.jobs[&job].model.extra_bytes(task);
+        let grow = Command::Grow { job, task, bytes, at: self.now.as_secs() };
+        let is_granted = bytes <= granted_bytes || self.leader.append(grow) == Outcome::Done;
+        is_granted && self.save(job, ObjectKind::Result, PieceRef { hash, bytes })
     }
 
     /// Ends an attempt that has not finished, for want of room on its own disk or in the store.
@@ -124,9 +129,9 @@ impl Sim {
     }
 
     /// Keeps an output, for which there is room.
-    fn hold(&mut self, who: NodeIndex, &Assignment { job, task, .. }: &Assignment, root: Root) {
+    fn hold(&mut self, who: NodeIndex, &Assignment { job, task, .. }: &Assignment, root: Root, bytes: u64) {
         let node = &mut self.nodes[who];
-        node.disk.put((job, task), root, self.jobs[&job].output_bytes(task), node.machine.disk_bytes);
+        node.disk.put((job, task), root, bytes, node.machine.disk_bytes);
         let used = if node.is_notary { 0 } else { node.disk.claimed_bytes() };
         self.totals.disk_bytes_max = self.totals.disk_bytes_max.max(used);
     }
@@ -136,7 +141,7 @@ impl Sim {
         let truth = self.jobs[&job].run(task, fetch.flaws().map(|(_, flaw)| flaw));
         let output = self.output_to_sign(who, assignment, truth);
         let (root, inline) = self.jobs.get_mut(&job).expect("it was submitted").commit(task, output);
-        self.hold(who, assignment, root);
+        self.hold(who, assignment, root, self.jobs[&job].output_bytes(task));
         let (data, node) = (&self.jobs[&job], &self.nodes[who]);
         *self.totals.produced.entry(task.stage).or_default() += u64::from(kind == AttemptKind::Produce);
         let table = match inline {
@@ -206,9 +211,14 @@ impl Sim {
 
     fn hold_fetched(&mut self, who: NodeIndex, SimAttempt { assignment, fetch, .. }: &SimAttempt) -> Root {
         let root = fetch.roots().next().expect("it fetched the output");
-        let Assignment { job, task, attempt, .. } = *assignment;
-        if self.nodes[who].has_room_for(self.jobs[&job].output_bytes(task)) {
-            self.hold(who, assignment, root);
+        let Assignment { job, task, attempt, kind, ref pipeline, .. } = *assignment;
+        let data = &self.jobs[&job];
+        let is_stored =
+            matches!(kind, AttemptKind::Seal | AttemptKind::Persist) && pipeline.must_store(task.stage);
+        let bytes =
+            data.output_bytes(task).saturating_sub(if is_stored { data.model.extra_bytes(task) } else { 0 });
+        if self.nodes[who].has_room_for(bytes) {
+            self.hold(who, assignment, root, bytes);
         } else if self.nodes[who].disk.output((job, task)) != Some(root) {
             self.report(who, Report::NoRoom { attempt, upload_bytes: self.open_upload_bytes });
         }
@@ -226,7 +236,7 @@ impl Sim {
             revision: job.revision,
             root,
             listing: PieceRef { hash: root, bytes: 0 },
-            bytes: 0,
+            bytes: self.jobs[&job.id].model.result_bytes(),
         }
     }
 }

@@ -2,15 +2,21 @@
 //!
 //! A seed decides a small grid with tight and unequal disks, a few jobs and open uploads, and some faults. Each result is
 //! deleted as soon as it is there, so no job waits for a person. The `deadlocks` example runs many seeds.
+//!
+//! Every acknowledged job must end. One that has claimed enough room must end with its result, and one that fails must keep its input.
 
 mod generate;
 
 use std::time::Duration;
 
-use assay_dataflow::JobId;
+use assay_dataflow::{JobId, ResultSize};
+use assay_ledger::Terms;
 
 pub use self::generate::{logging_pipeline, writing_pipeline};
-use crate::{Behaviour, JobModel, MachineModel, NodeIndex, Sim, Timing};
+use crate::{
+    Behaviour, JobModel, MachineModel, NodeIndex, Sim, Timing,
+    door::{Applicant, Denial},
+};
 
 /// Jobs stand still if the ledger has recorded no progress of any for this long. The longest back-off is 30 s.
 const STANDSTILL: Duration = Duration::from_secs(900);
@@ -31,10 +37,10 @@ pub struct Trial {
 /// Something that happens in a [`Trial`].
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// A job is uploaded and closed, or else refused.
-    Job(JobModel),
+    /// A job is uploaded and closed, or else refused. It waits at the door for as long as it is told to.
+    Job(JobModel, Terms),
     /// An upload saves what it can, and is never closed.
-    OpenUpload(JobModel),
+    OpenUpload(JobModel, Terms),
     /// A runner is killed.
     Kill {
         /// The notaries come first.
@@ -42,127 +48,149 @@ pub enum Event {
         /// Whether it comes back empty.
         loses_disk: bool,
     },
+    /// The ledger stops counting the disk of a notary that was killed.
+    WriteOff(NodeIndex),
     /// A runner comes back.
     Restart(NodeIndex),
     /// The leader dies.
     FailOver,
 }
 
-/// What became of a trial's jobs, each named by its place among the events.
-#[derive(Clone, Debug, Default)]
+/// How many of a trial's jobs came to each end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Outcome {
-    /// Never acknowledged.
-    pub refused: Vec<usize>,
+    /// Refused at the door.
+    pub refused: usize,
     /// Ended with the right result.
-    pub finalized: Vec<usize>,
-    /// Ended without one.
-    pub failed: Vec<usize>,
-    /// Acknowledged, and stood still.
-    pub stalled: Vec<usize>,
+    pub finalized: usize,
+    /// Outgrew its claim, and failed.
+    pub failed: usize,
+    /// A job that was too large for the fleet stood still until a PC with a large disk joined.
+    pub needed_volunteers: bool,
 }
 
-/// What a job that would end by itself has waited for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Deadlock {
-    /// It ends without the open uploads.
-    OnOpenUpload,
-    /// It ends if the other jobs have no input to speak of.
-    OnInputs,
-    /// It waits for what other jobs have written.
-    OnOutputs,
+/// A trial that is under way.
+struct Run {
+    grid: Sim,
+    at_door: Vec<(Applicant, ResultSize)>,
+    acknowledged: Vec<(JobId, ResultSize)>,
+    outcome: Outcome,
 }
 
 impl Trial {
-    /// Runs it until every acknowledged job has ended, or all stand still.
+    /// Runs it until every job has ended, or all stand still. It panics if a promise is broken.
     pub fn run(&self) -> Outcome {
+        let mut run = Run {
+            grid: self.grid(),
+            at_door: Vec::new(),
+            acknowledged: Vec::new(),
+            outcome: Outcome::default(),
+        };
+        for (at, event) in &self.events {
+            while run.grid.now() <= Duration::from_secs(*at) {
+                run.step();
+            }
+            run.play(event.clone());
+        }
+        run.go_on_until_standstill();
+        if run.awaits_volunteers() {
+            run.outcome.needed_volunteers = true;
+            run.grid.add_worker(MachineModel::HOME, Behaviour::Honest);
+            run.go_on_until_standstill();
+        }
+        assert!(run.acknowledged.is_empty(), "acknowledged jobs stand still: {:?}", run.acknowledged);
+        assert!(run.at_door.is_empty(), "jobs wait at the door of an idle grid");
+        run.outcome
+    }
+
+    fn grid(&self) -> Sim {
         let mut grid = Sim::new(self.seed, Timing { tick: Duration::from_millis(250), ..Timing::default() });
-        grid.limit_store();
         for &disk_bytes in &self.notaries {
             grid.add_notary(MachineModel { disk_bytes, ..MachineModel::NOTARY });
         }
         for &(disk_bytes, behaviour) in &self.workers {
             grid.add_worker(MachineModel { disk_bytes, ..MachineModel::HOME }, behaviour);
         }
-        let mut events = self.events.iter().enumerate().peekable();
-        let mut outcome = Outcome::default();
-        let mut running: Vec<(usize, JobId)> = Vec::new();
-        let mut best_progress = 0;
-        let mut moved_at = Duration::ZERO;
-        while events.peek().is_some() || !running.is_empty() && grid.now() < moved_at + STANDSTILL {
-            grid.step();
-            while let Some((place, (_, event))) = events.next_if(|(_, it)| it.0 <= grid.now().as_secs()) {
-                match grid.play_event(event) {
-                    Some(job) => running.push((place, job)),
-                    None if matches!(event, Event::Job(_)) => outcome.refused.push(place),
-                    None => {}
-                }
-                moved_at = grid.now();
-            }
-            if progress(&grid) > best_progress {
-                best_progress = progress(&grid);
-                moved_at = grid.now();
-            }
-            let ended: Vec<_> = running.extract_if(.., |(_, job)| grid.job(*job).ending.is_some()).collect();
-            for (place, job) in ended {
-                if grid.is_right(job) { &mut outcome.finalized } else { &mut outcome.failed }.push(place);
-                grid.delete_stored(job);
-            }
-        }
-        outcome.stalled = running.into_iter().map(|(place, _)| place).collect();
-        outcome
-    }
-
-    /// Whether one of the jobs that stalled would have ended by itself, and what was in its way.
-    pub fn diagnose(&self, outcome: &Outcome) -> Option<Deadlock> {
-        let has_ended = |change: &dyn Fn(usize, &Event) -> Option<Event>| {
-            let events = self.events.iter().enumerate();
-            let events =
-                events.filter_map(|(place, (at, event))| Some((*at, change(place, event)?))).collect();
-            let outcome = Self { events, ..self.clone() }.run();
-            outcome.stalled.is_empty() && !outcome.finalized.is_empty()
-        };
-        let is_work = |event: &Event| matches!(event, Event::Job(_) | Event::OpenUpload(_));
-        let ends_alone =
-            |job: usize| has_ended(&|place, it| (place == job || !is_work(it)).then(|| it.clone()));
-        outcome.stalled.iter().find(|&&job| ends_alone(job))?;
-        let without_input = |_, event: &Event| match event {
-            Event::Job(model) => Some(Event::Job(JobModel { input_bytes: 1000, ..model.clone() })),
-            Event::OpenUpload(_) => None,
-            other => Some(other.clone()),
-        };
-        Some(if has_ended(&|_, it| (!matches!(it, Event::OpenUpload(_))).then(|| it.clone())) {
-            Deadlock::OnOpenUpload
-        } else if has_ended(&without_input) {
-            Deadlock::OnInputs
-        } else {
-            Deadlock::OnOutputs
-        })
+        grid.limit_store();
+        grid
     }
 }
 
-impl Sim {
-    /// Returns the job, if the event has one acknowledged.
-    fn play_event(&mut self, event: &Event) -> Option<JobId> {
-        match *event {
-            Event::Job(ref model) => {
-                let job = self.open_upload(model.clone());
-                if self.store_parts(job) == model.parts {
-                    self.acknowledge(job);
-                    return Some(job);
-                }
-                self.abandon(job);
-                self.delete_stored(job);
+impl Run {
+    fn play(&mut self, event: Event) {
+        let grid = &mut self.grid;
+        match event {
+            Event::Job(model, terms) => {
+                let claim = terms.result;
+                self.at_door.push((grid.applicant(model, terms), claim));
             }
-            Event::OpenUpload(ref model) => {
-                let upload = self.open_upload(model.clone());
-                let saved = self.store_parts(upload);
-                self.save_parts(upload, 0..saved);
+            Event::OpenUpload(model, terms) => {
+                let mut applicant = grid.applicant(model, terms);
+                let _ = grid.upload_parts(&mut applicant);
+                grid.save_parts(applicant.job(), 0..applicant.saved_parts);
             }
-            Event::Kill { who, loses_disk } => self.kill(who, loses_disk),
-            Event::Restart(who) => self.restart(who),
-            Event::FailOver => self.fail_over(),
+            Event::Kill { who, loses_disk } => grid.kill(who, loses_disk),
+            Event::WriteOff(notary) => grid.write_off(notary),
+            Event::Restart(who) => grid.restart(who),
+            Event::FailOver => grid.fail_over(),
         }
-        None
+    }
+
+    fn go_on_until_standstill(&mut self) {
+        let mut best_progress = 0;
+        let mut moved_at = self.grid.now();
+        while self.at_door.len() + self.acknowledged.len() > 0 && self.grid.now() < moved_at + STANDSTILL {
+            self.step();
+            let progress = progress(&self.grid);
+            if progress > best_progress {
+                best_progress = progress;
+                moved_at = self.grid.now();
+            }
+        }
+    }
+
+    /// Whether every job that has its room in the store is too large for the fleet by itself. A shuffle is held twice.
+    fn awaits_volunteers(&self) -> bool {
+        let workers = self.grid.nodes.iter().filter(|it| !it.is_notary && it.behaviour == Behaviour::Honest);
+        let fleet_bytes: u64 = workers.map(|worker| worker.machine.disk_bytes).sum();
+        let is_too_large = |job: &JobId| 2 * self.grid.jobs[job].model.stages[0].forward_bytes > fleet_bytes;
+        let mut jobs = self.acknowledged.iter().map(|(job, _)| job);
+        jobs.clone().any(is_too_large)
+            && jobs.all(|job| is_too_large(job) || self.grid.job(*job).waits_for_room())
+    }
+
+    fn step(&mut self) {
+        self.grid.step();
+        self.grid.age_uploads();
+        self.delete_ended_jobs();
+        for (mut applicant, claim) in std::mem::take(&mut self.at_door) {
+            let job = applicant.job();
+            match self.grid.upload_parts(&mut applicant).and_then(|()| self.grid.close_upload(job)) {
+                Ok(()) => self.acknowledged.push((job, claim)),
+                Err(Denial::ForNow) => self.at_door.push((applicant, claim)),
+                Err(Denial::Final) => {
+                    self.grid.abandon(job);
+                    self.outcome.refused += 1;
+                }
+            }
+        }
+    }
+
+    fn delete_ended_jobs(&mut self) {
+        let has_ended = |(job, _): &mut (JobId, ResultSize)| self.grid.job(*job).ending.is_some();
+        for (job, claim) in self.acknowledged.extract_if(.., has_ended).collect::<Vec<_>>() {
+            if self.grid.is_right(job) {
+                self.outcome.finalized += 1;
+            } else {
+                let needed = self.grid.jobs[&job].model.result_bytes();
+                let ending = &self.grid.job(job).ending;
+                let was_enough = matches!(claim, ResultSize::Given(bytes) if bytes >= needed);
+                assert!(!was_enough, "a job has failed within its claim: {ending:?}");
+                assert!(self.grid.has_input(job), "a job has failed, and lost its input: {ending:?}");
+                self.outcome.failed += 1;
+            }
+            self.grid.delete(job);
+        }
     }
 }
 

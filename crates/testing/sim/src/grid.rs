@@ -205,6 +205,7 @@ impl Sim {
     /// Starts a runner that was killed.
     pub fn restart(&mut self, who: NodeIndex) {
         self.nodes[who].is_up = true;
+        self.measure(who);
         self.repair_store();
         self.at(self.now, SimEvent::Connect(who));
     }

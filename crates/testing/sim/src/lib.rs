@@ -17,6 +17,7 @@ mod compute;
 mod data;
 pub mod deadlocks;
 mod disk;
+mod door;
 mod eta;
 mod event;
 mod grid;

@@ -5,7 +5,7 @@ use assay_dataflow::{JobId, Pipeline};
 use assay_ledger::{Command, Extension, Submission, Upload};
 use assay_tidewater::plan;
 
-use crate::{JobModel, Sim, data::JobData, store::ObjectKind};
+use crate::{JobModel, Sim, data::JobData};
 
 impl Sim {
     /// Uploads a job in no time, and returns once it is acknowledged.
@@ -28,6 +28,13 @@ impl Sim {
     }
 
     pub(crate) fn open_upload_as(&mut self, submitter: &str, model: JobModel, has_size: bool) -> JobId {
+        let upload = self.draft_upload(submitter, model, has_size);
+        let job = upload.job;
+        self.leader.append(Command::Open(upload.into()));
+        job
+    }
+
+    pub(crate) fn draft_upload(&mut self, submitter: &str, model: JobModel, has_size: bool) -> Upload {
         let (job, pipeline) = (JobId(self.jobs.len() as u64 + 1), model.pipeline());
         assert_eq!(
             pipeline.validate().err().map(|why| why.to_string()),
@@ -46,17 +53,8 @@ impl Sim {
             expected_bytes: if has_size { model.input_bytes / 3 } else { 0 },
             sources: Vec::new(),
         };
-        self.leader.append(Command::Open(upload.into()));
         self.jobs.insert(job, JobData::new(job, model));
-        job
-    }
-
-    /// Saves an upload's parts in order until one is refused, and returns how many were taken.
-    pub(crate) fn store_parts(&mut self, job: JobId) -> u32 {
-        let parts = self.jobs[&job].model.parts;
-        (0..parts)
-            .find(|&part| !self.save(job, ObjectKind::Input, self.part_name(job, part)))
-            .unwrap_or(parts)
+        upload
     }
 
     /// Notaries have saved these parts of an upload, and its client has the mappers begin on them, with the splits that its
@@ -92,20 +90,25 @@ impl Sim {
         }
     }
 
-    /// Turns an upload into a job.
-    pub fn acknowledge(&mut self, job: JobId) {
+    pub(crate) fn submission(&self, job: JobId) -> Submission {
         let JobData { model, pipeline, .. } = &self.jobs[&job];
         let parts: Vec<_> = (0..model.parts).map(|part| self.part_name(job, part)).collect();
-        let submission = Submission {
+        Submission {
             program_files: Vec::new(),
             job,
             pipeline: pipeline.clone(),
-            parts: parts.clone(),
+            parts,
             inputs: Vec::new(),
             audits: model.audits,
             at: 0,
             name: None,
-        };
+        }
+    }
+
+    /// Turns an upload into a job.
+    pub fn acknowledge(&mut self, job: JobId) {
+        let submission = self.submission(job);
+        let parts = submission.parts.clone();
         self.leader.append(Command::Submit(submission.into()));
         assert!(self.ledger().job(job).is_some(), "the job was refused");
         let (mut read, mut submitted) = (self.job(job).splits.parts().to_vec(), parts);
@@ -125,7 +128,7 @@ impl Sim {
         self.leader.append(Command::Fail { job, reason: "cancelled".into(), at: self.now.as_secs() });
     }
 
-    fn part_name(&self, job: JobId, part: u32) -> PieceRef {
+    pub(crate) fn part_name(&self, job: JobId, part: u32) -> PieceRef {
         let model = &self.jobs[&job].model;
         PieceRef {
             hash: Hash::of_value("part", &(job, part)),

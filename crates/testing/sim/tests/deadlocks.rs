@@ -1,35 +1,86 @@
-//! Jobs on notaries whose disks hold only one or two of them.
+//! Jobs on notaries whose disks hold only one or two of them. A trial panics if an acknowledged job stands still.
 
+use std::time::Duration;
+
+use assay_dataflow::{Budget, Capacity, ResultSize};
+use assay_ledger::Terms;
+use assay_protocol::Report;
 use assay_sim::{
-    Behaviour,
-    deadlocks::{Event, Trial, logging_pipeline, writing_pipeline},
+    Behaviour, JobModel, MachineModel, Sim, Timing,
+    deadlocks::{Event, Outcome, Trial, logging_pipeline, writing_pipeline},
     profile::tidewater_job,
 };
 
 const MB: u64 = 1_000_000;
 
-#[track_caller]
-fn assert_no_deadlock(events: Vec<(u64, Event)>) {
+fn run(events: Vec<(u64, Event)>) -> Outcome {
     let workers = vec![(20_000 * MB, Behaviour::Honest); 3];
-    let trial = Trial { seed: 1, notaries: vec![150 * MB], workers, events };
-    assert_eq!(trial.diagnose(&trial.run()), None);
+    Trial { seed: 1, notaries: vec![150 * MB], workers, events }.run()
+}
+
+fn claiming(bytes: u64, model: JobModel) -> Event {
+    let terms =
+        Terms { input_bytes: model.input_bytes, result: ResultSize::Given(bytes), ..Terms::default() };
+    Event::Job(model, terms)
+}
+
+fn rightly_claimed(model: JobModel) -> Event {
+    claiming(model.result_bytes(), model)
 }
 
 #[test]
-#[should_panic(expected = "OnOpenUpload")]
 fn an_earlier_upload_stalls_no_job() {
-    let upload = Event::OpenUpload(tidewater_job(4e8, 12, 12, 12));
-    assert_no_deadlock(vec![(0, upload), (5, Event::Job(writing_pipeline(1000, 64 * MB)))]);
+    let beside_upload = |claim_mb| {
+        let upload = Event::OpenUpload(tidewater_job(4e8, 12, 12, 12), Terms::default());
+        run(vec![(0, upload), (5, claiming(claim_mb * MB, writing_pipeline(1000, 64 * MB)))])
+    };
+    assert_eq!(beside_upload(64), Outcome { refused: 1, ..Outcome::default() });
+    assert_eq!(beside_upload(1), Outcome { failed: 1, ..Outcome::default() });
 }
 
 #[test]
-#[should_panic(expected = "OnInputs")]
 fn inputs_leave_room_for_their_jobs_results() {
-    assert_no_deadlock(vec![(0, Event::Job(logging_pipeline(38 * MB, 40 * MB))); 3]);
+    assert_eq!(run(vec![(0, rightly_claimed(logging_pipeline(38 * MB, 40 * MB))); 3]).finalized, 3);
+}
+
+#[test]
+fn of_jobs_that_all_outgrow_their_claims_one_still_ends_with_its_result() {
+    let outcome = run(vec![(0, claiming(MB, logging_pipeline(38 * MB, 40 * MB))); 3]);
+    // A job that fails keeps its input, so the first failure makes too little room.
+    assert_eq!(outcome, Outcome { finalized: 1, failed: 2, ..Outcome::default() });
 }
 
 #[test]
 fn a_job_that_has_stored_a_small_log_does_not_deadlock_with_a_later_one() {
-    let first = Event::Job(logging_pipeline(1000, 88 * MB));
-    assert_no_deadlock(vec![(0, first), (4, Event::Job(writing_pipeline(1000, 104 * MB)))]);
+    let first = rightly_claimed(logging_pipeline(1000, 88 * MB));
+    assert_eq!(run(vec![(0, first), (4, rightly_claimed(writing_pipeline(1000, 104 * MB)))]).finalized, 2);
+}
+
+#[test]
+fn a_job_waits_for_anothers_room_only_while_some_worker_can_run_that() {
+    let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
+    grid.add_notary(MachineModel { disk_bytes: 150 * MB, ..MachineModel::NOTARY });
+    (0..5).for_each(|_| {
+        _ = grid.add_worker(MachineModel { cores: 64, ..MachineModel::HOME }, Behaviour::Honest)
+    });
+    grid.limit_store();
+    grid.step();
+    let workers = grid.workers();
+    workers[1..].iter().for_each(|&who| grid.send_report(who, Report::Offer(Capacity::default())));
+    grid.send_report(workers[0], Report::Cores(0));
+    let heavy =
+        grid.submit(writing_pipeline(50 * MB, MB).with_tasks_of(Budget::ORDINARY.kernel_seconds + 1, 0..1));
+    let waiting = grid.submit(writing_pipeline(1000, 80 * MB));
+    grid.run_for(Duration::from_secs(300));
+    assert!(grid.job(waiting).waits_for_room(), "the one able worker is only paused");
+    grid.kill(workers[0], true);
+    grid.run_for(Duration::from_secs(1));
+    assert!(grid.job(waiting).ending.is_some() && grid.job(heavy).ending.is_none());
+    assert!(grid.ledger().kept_inputs().any(|kept| kept.job == waiting));
+}
+
+#[test]
+fn every_acknowledged_job_ends_on_small_and_unequal_disks() {
+    let outcomes: Vec<_> = (0..100).map(|seed| Trial::of_seed(seed).run()).collect();
+    assert!(outcomes.iter().any(|it| it.finalized > 1) && outcomes.iter().any(|it| it.failed > 0));
 }

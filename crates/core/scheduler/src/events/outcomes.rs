@@ -24,7 +24,12 @@ pub(super) fn decided(state: &mut State, ledger: &Ledger, proposal: ProposalId, 
             _ = state.dirty.insert((job, task))
         }
         ProposalId::Outcome(id) => outcome_decided(state, ledger, id, outcome),
-        ProposalId::Fail(_) | ProposalId::Timing(_) | ProposalId::Waits | ProposalId::Accounts => {}
+        ProposalId::Fail(_)
+        | ProposalId::Grow(_)
+        | ProposalId::Unrunnable
+        | ProposalId::Timing(_)
+        | ProposalId::Waits
+        | ProposalId::Accounts => {}
     }
 }
 
@@ -115,19 +120,19 @@ pub(super) fn gave_up(
     let Some(&AttemptState { job, task, kind, pool, started, .. }) = attempts::open(state, runner, id) else {
         return;
     };
+    let is_outage = error.kind == FailureKind::Unavailable;
     let were_others_in_the_way = retry::are_others_in_the_way(state, &state.attempts[&id]);
     let lacked_room = state.attempts[&id].lacks_room
         || matches!(error.kind, FailureKind::DiskFull | FailureKind::OutputTooLarge);
     let full_disk = ledger
         .running_job(job)
-        .filter(|_| lacked_room)
+        .filter(|job| lacked_room && !(is_outage && job.waits_for_room()))
         .map(|job| eviction::on_full_disk(state, ledger, job, id));
     let is_cleared = full_disk == Some(FullDisk::Cleared) && error.kind == FailureKind::DiskFull;
     if !is_cleared && !retry::is_waited_out(state, &state.attempts[&id], error.kind) {
         return attempts::end_late_or_given_up(state, ledger, id);
     }
     let is_rescuer = backstop::is_rescuer(state, &state.attempts[&id]);
-    let is_outage = error.kind == FailureKind::Unavailable;
     if let Some(account) = state.attempts[&id].account.filter(|_| is_outage) {
         let now = state.now;
         state.job_mut(job).outage_claims.insert(account, now);
@@ -147,10 +152,16 @@ pub(super) fn gave_up(
     let Some(job) = ledger.running_job(job).filter(|_| !is_rescuer) else { return };
     if pool == SlotPool::Notary {
         backstop::excuse(state, job, task, error.kind);
-        // A full store is reported as an outage.
-        let cause = if lacked_room && is_outage { FailureKind::DiskFull } else { error.kind };
-        if !(lacked_room && were_others_in_the_way)
-            && state.fleet.get(runner).is_some_and(|notary| retry::is_too_large(job, task, notary, cause))
+        if error.kind == FailureKind::DiskFull
+            && let Some(bytes) = retry::ungranted_bytes(job, task, kind)
+        {
+            let grow = Command::Grow { job: job.id, task, bytes, at: state.date() };
+            state.propose_once(ProposalId::Grow(job.id), grow);
+        } else if !(lacked_room && were_others_in_the_way)
+            && state
+                .fleet
+                .get(runner)
+                .is_some_and(|notary| retry::is_too_large(job, task, notary, error.kind))
         {
             state.job_mut(job.id).too_large_for.insert((task, runner));
             if retry::fits_no_notary(state, job, task) {

@@ -4,7 +4,7 @@
 //! work. Where the expectation is wrong, [`eviction`](super::eviction) sees to it that the first job ends.
 
 use assay_dataflow::{JobId, Stage};
-use assay_ledger::Job;
+use assay_ledger::{Job, Ledger, RoomWait};
 
 use super::{estimate, eviction};
 use crate::{
@@ -16,10 +16,12 @@ use crate::{
 pub(crate) fn class(state: &State, job: &Job) -> JobClass {
     if job.is_open() {
         JobClass::OpenUpload
+    } else if job.waits_for_room() {
+        JobClass::WaitsForStore
     } else if can_any_worker_run(state, job) {
         JobClass::Runnable
     } else {
-        JobClass::Blocked
+        JobClass::NoWorkerCanRun
     }
 }
 
@@ -30,6 +32,24 @@ fn can_any_worker_run(state: &State, job: &Job) -> bool {
     // A kernel that sorts on disk has its input there twice.
     let fits = estimate::input_bytes(state, job, first) <= state.disks.largest_bytes / 2;
     state.fleet.ranked(job.id, SlotPool::Narrow).len() > 0 && (is_input_read || fits)
+}
+
+/// The jobs for whose room in the store others wait in vain, since nobody here can run any of them. `None` if there is hope.
+pub(crate) fn awaited_in_vain(state: &State, ledger: &Ledger) -> Option<Vec<JobId>> {
+    let awaits_others = |job: &Job| ledger.room_wait(job) == Some(RoomWait::OtherJobs);
+    let is_grid_here = state.disks.workers > 0
+        && !state.is_expecting_runners()
+        && state.takeover.accounts_missing.is_empty();
+    if !is_grid_here || !state.active_jobs(ledger).into_iter().any(awaits_others) {
+        return None;
+    }
+    // A worker that is paused or between coordinators counts. A job that is not active waits behind those that wait for it.
+    let can_run = |job: &Job| {
+        state.jobs.contains_key(&job.id)
+            && state.fleet.iter().any(|runner| !runner.is_notary() && runner.can_run(&job.pipeline))
+    };
+    let awaited = ledger.running_jobs().filter(|job| !job.is_open() && !awaits_others(job));
+    awaited.map(|job| (!job.waits_for_room() && !can_run(job)).then_some(job.id)).collect()
 }
 
 /// Decides on each of the active `jobs`, which must be in order.
@@ -67,7 +87,8 @@ fn is_tiny(state: &State, job: &Job, need_bytes: u64) -> bool {
     // What a user's kernels write is unknown until one has finished, which none may ever do on a full disk.
     let soft = &state.jobs[&job.id];
     let is_in_doubt = soft.has_user_kernels && soft.was_evicted_by_notary;
-    !is_in_doubt
+    !job.is_open()
+        && !is_in_doubt
         && total(job.pipeline.stages.iter().map(fuel_s)) <= TINY_JOB_FUEL_MAX.as_secs()
         && need_bytes <= TINY_JOB_BYTES_MAX.min(state.disks.total_bytes / SMALL_JOBS_DISK_ONE_IN)
 }

@@ -29,7 +29,7 @@ pub(crate) fn admitted<'a>(state: &State, mut jobs: Vec<&'a Job>) -> Vec<&'a Job
         is_between_attempts || soft.running.iter().any(|&attempts| attempts > 0)
     };
     let mut counts = BTreeMap::<_, (usize, usize)>::new();
-    for job in jobs.iter().filter(|job| is_under_way(job) && !job.is_open()) {
+    for job in jobs.iter().filter(|job| is_under_way(job) && !job.is_open() && !job.waits_for_room()) {
         let [narrow, wide, _] = state.jobs[&job.id].running;
         let awaits_first_proof = narrow + wide == 0 && job.stages.iter().all(|stage| stage.proven == 0);
         let (all, waiting) = counts.entry((job.owner_name(), false)).or_default();

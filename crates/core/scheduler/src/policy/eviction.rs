@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 
 use assay_dataflow::{JobId, ProofMethod, TaskId};
 use assay_ledger::Job;
-use assay_protocol::FailureKind;
+use assay_protocol::{AttemptKind, FailureKind};
 
 use super::{estimate, needs, retry};
 use crate::{
@@ -75,6 +75,14 @@ pub(crate) fn fits_elsewhere(state: &State, job: &Job, failed: &AttemptState) ->
             && !avoided.contains(&worker.principal())
             && has_room(state, job, worker, failed.cost.disk)
     })
+}
+
+/// One of the job's mappers that a notary holds, if some worker has the room to make it again.
+pub(crate) fn mapper_for_workers(state: &State, job: &Job, notary: &RunnerState) -> Option<TaskId> {
+    let (_, task) = notary.holdings().find(|&(of, task)| of == job.id && job.feeds_a_shuffle(task.stage))?;
+    let bytes = estimate::cost(state, job, task, AttemptKind::Restore).disk;
+    let mut workers = state.fleet.ranked(job.id, SlotPool::Narrow);
+    workers.any(|it| !it.is_on_probation && has_room(state, job, it, bytes)).then_some(task)
 }
 
 /// Whether a worker has so little free disk that it should give up its spare copies before a write fails.

@@ -74,6 +74,14 @@ pub(crate) fn is_too_large(job: &Job, task: TaskId, notary: &RunnerState, failur
             || failure == FailureKind::DiskFull && cannot_take_in)
 }
 
+/// The size of a confirmed output that is to be stored, and has no grant yet. A notary that has no room even to fetch it
+/// cannot ask for one.
+pub(crate) fn ungranted_bytes(job: &Job, task: TaskId, kind: AttemptKind) -> Option<u64> {
+    let bytes = job.task(task).output.as_ref()?.bytes;
+    let is_true = job.is_confirmed(task) && !reads_unproven_input(job, task);
+    (kind == AttemptKind::Persist && is_true && bytes > job.granted_bytes(task)).then_some(bytes)
+}
+
 /// Whether other jobs have so much of an attempt's disk that its want of room says nothing of its own size.
 pub(crate) fn are_others_in_the_way(state: &State, attempt: &AttemptState) -> bool {
     state.fleet.get(attempt.runner).is_some_and(|runner| {

@@ -17,8 +17,9 @@ pub(crate) struct Place {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum JobClass {
     Runnable,
-    /// No worker can run it.
-    Blocked,
+    NoWorkerCanRun,
+    /// It has outgrown its claim. It may be waiting for a job of the class before, which notaries can still finish.
+    WaitsForStore,
     OpenUpload,
 }
 

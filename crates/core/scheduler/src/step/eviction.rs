@@ -46,7 +46,8 @@ pub(crate) fn on_full_disk(state: &mut State, ledger: &Ledger, job: &Job, id: At
         (FullDisk::Outgrown, SlotPool::Notary) => {
             // Volunteers may have joined since it was left to the notaries.
             state.task_mut(job.id, task).runs_on = RunsOn::Workers;
-            count_refusal(state, job.id);
+            hand_back_to_workers(state, job, runner);
+            count_refusal(state, job.id, runner);
         }
         (FullDisk::Outgrown, _) if kind.runs_kernel() && attempt.is_making() => {
             state.task_mut(job.id, task).runs_on = RunsOn::NotaryForWantOfRoom;
@@ -63,14 +64,29 @@ fn was_cleared_during(state: &State, id: AttemptId) -> bool {
     state.fleet.get(attempt.runner).is_some_and(|runner| runner.cleared_at > attempt.started)
 }
 
+/// A job's own mappers can fill a notary so that it seals no reducer, and only those seals would free them.
+fn hand_back_to_workers(state: &mut State, job: &Job, notary: NodeId) {
+    let Some(task) = state.fleet.get(notary).and_then(|it| eviction::mapper_for_workers(state, job, it))
+    else {
+        return;
+    };
+    state.remove_holder(job.id, task, notary);
+    state.send(vec![notary], ToRunner::Discard { job: job.id, task });
+    let soft = state.task_mut(job.id, task);
+    soft.runs_on = RunsOn::Workers;
+    soft.failures = 0;
+}
+
 /// A job that has outgrown every notary waits for the operator, and must not keep the disks from those that fit.
-fn count_refusal(state: &mut State, job: JobId) {
+fn count_refusal(state: &mut State, job: JobId, notary: NodeId) {
     let notaries = state.fleet.ranked(job, SlotPool::Notary).len();
     let refusals = &mut state.job_mut(job).refusals_by_notaries;
     *refusals += 1;
     if *refusals > notaries {
         *refusals = 0;
         state.send_to_back(job);
+        // An attempt that was ended as it finished may have left an output there that the leader does not know of.
+        state.send(vec![notary], ToRunner::TakeInventory);
     }
 }
 

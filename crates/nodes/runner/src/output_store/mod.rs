@@ -313,7 +313,7 @@ impl OutputStore {
         superseded: Option<Root>,
     ) -> io::Result<Arc<HeldOutput>> {
         let table = Arc::new(PieceTable(pieces.iter().map(Piece::name).collect()));
-        let suffices = |held: &Arc<HeldOutput>| held.root() == table.root() && held.omitted() <= omitted;
+        let suffices = |held: &Arc<HeldOutput>| held.root() == table.root() && held.omitted() == omitted;
         if let Some(held) = job_outputs.get(task).filter(suffices) {
             return Ok(held);
         }

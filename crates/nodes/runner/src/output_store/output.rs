@@ -136,7 +136,7 @@ impl HeldOutput {
         self.made_from
     }
 
-    pub(super) fn omitted(&self) -> usize {
+    pub(crate) fn omitted(&self) -> usize {
         self.omitted
     }
 

@@ -1,7 +1,7 @@
 //! Random trials, with sizes at which a few jobs fill the disks.
 
-use assay_dataflow::{Edge, Extra, ProofMethod};
-use assay_ledger::AuditPolicy;
+use assay_dataflow::{Edge, Extra, ProofMethod, ResultSize};
+use assay_ledger::{AuditPolicy, Terms};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::{Event, Trial};
@@ -35,10 +35,14 @@ impl Trial {
 
         let mut events = Vec::new();
         for _ in 0..rng.random_range(2..=5) {
-            events.push((rng.random_range(0..30), Event::Job(job(rng))));
+            let model = job(rng);
+            let terms = terms(rng, &model);
+            events.push((rng.random_range(0..30), Event::Job(model, terms)));
         }
         if rng.random_ratio(1, 3) {
-            events.push((rng.random_range(0..10), Event::OpenUpload(kmer_job(rng))));
+            let model = kmer_job(rng);
+            let terms = terms(rng, &model);
+            events.push((rng.random_range(0..10), Event::OpenUpload(model, terms)));
         }
         if rng.random_ratio(1, 3) {
             let who = rng.random_range(0..=count);
@@ -46,6 +50,9 @@ impl Trial {
             // The only copy of an input cannot be lost without losing its job.
             let loses_disk = count > 1 && rng.random();
             events.push((at, Event::Kill { who, loses_disk }));
+            if who < count && count > 1 && rng.random() {
+                events.push((at, Event::WriteOff(who)));
+            }
             events.push((at + rng.random_range(1..120), Event::Restart(who)));
         }
         if rng.random_ratio(1, 4) {
@@ -54,6 +61,21 @@ impl Trial {
         events.sort_by_key(|&(at, _)| at);
         Self { seed, notaries, workers, events }
     }
+}
+
+/// Half of the claims are right. The others are too low, or are guesses that may be far off either way.
+fn terms(rng: &mut StdRng, model: &JobModel) -> Terms {
+    let result = match rng.random_range(0..6) {
+        0 => ResultSize::Given(rng.random_range(0..model.result_bytes())),
+        1 => ResultSize::Estimated { bytes: 0, percent_of_input: rng.random_range(0..300) },
+        2 => ResultSize::Estimated {
+            bytes: rng.random_range(0..4 * model.result_bytes()),
+            percent_of_input: 0,
+        },
+        _ => ResultSize::Given(model.result_bytes()),
+    };
+    let is_pipe = rng.random_ratio(1, 3);
+    Terms { input_bytes: if is_pipe { 0 } else { model.input_bytes }, result, ..Terms::default() }
 }
 
 fn job(rng: &mut StdRng) -> JobModel {
