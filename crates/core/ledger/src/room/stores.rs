@@ -67,7 +67,10 @@ impl Capacity {
         };
         let disk = *disks.get(usize::from(copies.quorum) - 1)?;
         let store = |disk: u64| disk - scratch_bytes(disk);
-        let all = disks.iter().map(|&it| store(it.min(disk))).fold(0, u64::saturating_add);
+        // Where hashing chooses among the disks it fills them unevenly, and the last room may be on fewer than a quorum.
+        let is_hashed = disks.len() > usize::from(copies.other);
+        let usable = |disk: u64| if is_hashed { store(store(disk)) } else { store(disk) };
+        let all = disks.iter().map(|&it| usable(it.min(disk))).fold(0, u64::saturating_add);
         Some(Self { level: store(disk), all, scratch_bytes: scratch_bytes(disk), copies })
     }
 
@@ -86,6 +89,11 @@ impl Stores {
     pub fn capacity(&self) -> Option<Capacity> {
         self.capacity
     }
+
+    /// Nothing is saved without a quorum. Were a disk of the last one forgotten, a larger one would seem to make more room.
+    fn can_lose_a_disk(&self, copies: Copies) -> bool {
+        self.disks.len() > usize::from(copies.quorum)
+    }
 }
 
 impl Ledger {
@@ -103,14 +111,20 @@ impl Ledger {
             (known, now) => known.is_some() != now.is_some(),
         };
         let same_disks = Capacity::of(self.stores.disks.values().copied().collect(), measure.copies);
-        has_changed || !measure.gone.is_empty() || same_disks != self.stores.capacity
+        let has_lost_one = !measure.gone.is_empty() && self.stores.can_lose_a_disk(measure.copies);
+        has_changed || has_lost_one || same_disks != self.stores.capacity
     }
 
     pub(crate) fn record_measure(&mut self, measure: StoreMeasure) -> Outcome {
-        let disks = &mut self.stores.disks;
-        measure.gone.iter().chain([&measure.notary]).for_each(|notary| _ = disks.remove(notary));
-        disks.extend(measure.disk_bytes.map(|bytes| (measure.notary, bytes)));
-        self.stores.capacity = Capacity::of(disks.values().copied().collect(), measure.copies);
+        let stores = &mut self.stores;
+        stores.disks.remove(&measure.notary);
+        stores.disks.extend(measure.disk_bytes.map(|bytes| (measure.notary, bytes)));
+        for notary in &measure.gone {
+            if stores.can_lose_a_disk(measure.copies) {
+                stores.disks.remove(notary);
+            }
+        }
+        stores.capacity = Capacity::of(stores.disks.values().copied().collect(), measure.copies);
         Outcome::Done
     }
 }
@@ -129,7 +143,7 @@ mod tests {
         assert_eq!(spare(&[80], 1, 10), 65);
         assert_eq!(spare(&[80; 3], 2, 0), 75);
         assert_eq!(spare(&[80; 3], 2, 112), 0, "each holds two thirds of the input");
-        assert_eq!(spare(&[80; 6], 3, 0), 150);
+        assert_eq!(spare(&[80; 6], 3, 0), 142, "a second sixteenth is left for uneven hashing");
         assert_eq!(spare(&[80, 0, 80], 2, 10), 65, "two stand in for a full one");
         assert_eq!(spare(&[8000, 80, 80], 2, 0), 75, "one large disk is no quorum");
         assert_eq!(spare(&[80], 1, 100), -25);
