@@ -308,6 +308,13 @@ impl State {
         self.dirty.insert((job, task));
     }
 
+    /// Has a holder delete its output of a task.
+    pub fn discard(&mut self, job: JobId, task: TaskId, runner: NodeId) {
+        self.remove_holder(job, task, runner);
+        self.fleet.update(runner, |runner| runner.has_deleted = true);
+        self.send(vec![runner], ToRunner::Discard { job, task });
+    }
+
     /// Records where a runner can now be reached, and tells those who read from it.
     pub fn set_peer(&mut self, peer: Peer) {
         let Some(runner) = self.fleet.get(peer.id).filter(|runner| runner.peer != peer) else { return };

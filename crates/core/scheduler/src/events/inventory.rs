@@ -93,6 +93,11 @@ pub(super) fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, 
     if is_last {
         let mut lost = BTreeSet::new();
         state.fleet.update(runner, |runner| lost = std::mem::take(&mut runner.unlisted));
+        // Readers would wait for ever at a notary that is believed to hold what it has deleted.
+        if state.fleet.get(runner).is_some_and(|it| it.is_notary() && it.has_deleted) {
+            state.fleet.update(runner, |notary| notary.has_deleted = false);
+            state.send(vec![runner], ToRunner::TakeInventory);
+        }
         lost.into_iter().for_each(|(job, task)| state.remove_holder(job, task, runner));
     }
     believed

@@ -97,6 +97,8 @@ pub(crate) struct RunnerState {
     pub call_rounds: Option<CallRounds>,
     /// Those of its outputs that the pages of its latest inventory have yet to name.
     pub unlisted: BTreeSet<(JobId, TaskId)>,
+    /// It has been told to delete outputs since its last inventory. The next may have set out before it heard that.
+    pub has_deleted: bool,
     /// The size of each output that it holds, and their sum.
     holdings: BTreeMap<(JobId, TaskId), u64>,
     held_bytes: u64,
@@ -145,6 +147,7 @@ impl RunnerState {
             failed_dials: Vec::new(),
             call_rounds: None,
             unlisted: BTreeSet::new(),
+            has_deleted: false,
             holdings: BTreeMap::new(),
             held_bytes: 0,
             disk_use: BTreeMap::new(),

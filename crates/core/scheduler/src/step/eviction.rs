@@ -70,8 +70,7 @@ fn hand_back_to_workers(state: &mut State, job: &Job, notary: NodeId) {
     else {
         return;
     };
-    state.remove_holder(job.id, task, notary);
-    state.send(vec![notary], ToRunner::Discard { job: job.id, task });
+    state.discard(job.id, task, notary);
     let soft = state.task_mut(job.id, task);
     soft.runs_on = RunsOn::Workers;
     soft.failures = 0;
@@ -134,6 +133,7 @@ fn evict(state: &mut State, runner: NodeId, job: JobId) {
     if state.jobs[&job].admission == Admission::Tiny {
         lost.into_iter().for_each(|task| state.count_failure(job, task, runner));
     }
+    state.fleet.update(runner, |runner| runner.has_deleted = true);
     state.send(vec![runner], ToRunner::Forget(job));
 }
 
@@ -155,8 +155,7 @@ pub(super) fn discard_spare_copies(
                 // What a later reader cannot reach is forwarded again, at that reader's cost.
                 state.task_mut(job, task).is_forwarded_for_a_reader = false;
             }
-            state.remove_holder(job, task, runner);
-            state.send(vec![runner], ToRunner::Discard { job, task });
+            state.discard(job, task, runner);
         }
     }
     bytes_before - used_bytes(state)
