@@ -14,6 +14,9 @@ use crate::{Handle, Reach, RosterChanges};
 
 /// The bytes that each end sends to open a connection between peers. It takes 1 ms of each one's CPU too.
 pub const DIAL_BYTES: u64 = 3 << 10;
+/// How many connections with other workers a worker keeps until their job ends, unless its owner says otherwise. Each takes
+/// one entry of a home router's table. Among so many workers, every pair dials once.
+pub const KEPT_CONNECTIONS: usize = 512;
 
 /// The most addresses that a node advertises, or is dialled at.
 pub const ADDRESSES_MAX: usize = 4;

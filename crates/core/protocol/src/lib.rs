@@ -35,7 +35,9 @@ pub use assignment::{
 pub use changes::{KeyChain, KeyChange, OldRoster, RetiredKey, Revocation, RosterChanges};
 pub use failure::{AttemptError, FailureKind};
 pub use fields::{ProjectField, QuotaField};
-pub use grid::{ADDRESSES_MAX, BadInvitation, DIAL_BYTES, Invitation, Member, Peer, Roster, network_of};
+pub use grid::{
+    ADDRESSES_MAX, BadInvitation, DIAL_BYTES, Invitation, KEPT_CONNECTIONS, Member, Peer, Roster, network_of,
+};
 pub use incarnation::{BadIncarnation, Incarnation};
 pub use prefetch::{Prefetch, is_shared_attachment};
 pub use progress::{Missing, Progress};

@@ -241,7 +241,10 @@ impl Sim {
                     self.report(index_of(notary), Report::Called(true));
                 }
             }
-            ToRunner::Forget(job) => node.disk.forget(*job),
+            ToRunner::Forget(job) => {
+                node.disk.forget(*job);
+                self.close_kept_connections(who, Some(*job));
+            }
             ToRunner::Refused(_) | ToRunner::Incompatible(_) | ToRunner::Released => self.kill(who, true),
             other => unreachable!("the scheduler does not send {other:?}"),
         }

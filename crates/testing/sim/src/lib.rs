@@ -14,6 +14,7 @@
 mod behaviour;
 mod check;
 mod compute;
+mod connections;
 mod data;
 pub mod deadlocks;
 mod disk;

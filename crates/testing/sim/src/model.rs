@@ -70,8 +70,8 @@ pub struct WireOverhead {
     pub dial_round_trips: u32,
     /// Of each end of an open connection, for the pings that keep the NATs from forgetting it.
     pub open_bytes_per_s: f64,
-    /// How long a connection stays open after its last request.
-    pub linger: Duration,
+    /// How many connections with other workers each worker keeps until their job ends.
+    pub kept_connections: usize,
     /// The share of its uplink that a worker uses. The rest is left to the PC's owner.
     pub share_of_uplink: f64,
 }
@@ -83,7 +83,7 @@ impl WireOverhead {
         dial_bytes: 4 << 10,
         dial_round_trips: 3,
         open_bytes_per_s: 7.0,
-        linger: Duration::from_secs(1),
+        kept_connections: assay_protocol::KEPT_CONNECTIONS,
         share_of_uplink: 1.0,
     };
     /// On home lines, which lose a few packets and are shared with their owners.

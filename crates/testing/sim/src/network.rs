@@ -4,10 +4,7 @@
 //! also queues on the reader's downlink, and the request gets no other chunk until this one has arrived. That is flow
 //! control: a slow or busy reader takes only what it can use, and the uplink goes on to the next request.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
 use assay_dataflow::{JobId, TaskId};
 use assay_fetch::{FairQueue, ReaderClass, SendHistory, ServingPriority, params::ACKNOWLEDGEMENT_DELAY};
@@ -62,14 +59,6 @@ pub(crate) struct SimTransfer {
     is_connected: bool,
 }
 
-/// A reader's connection to one holder, which its requests share.
-#[derive(Clone, Copy)]
-struct SimConnection {
-    requests: u32,
-    /// When its requests last began from none, or ended.
-    since: Duration,
-}
-
 /// The sending side of a runner's line.
 #[derive(Default)]
 pub(crate) struct SimUplink {
@@ -88,9 +77,6 @@ pub(crate) struct SimDownlink {
     line: FifoServer,
     /// How many open transfers have begun to come over it.
     pub delivering: usize,
-    connections: BTreeMap<u32, SimConnection>,
-    /// At this many connections, those that have been closed are forgotten.
-    connections_max: usize,
 }
 
 impl SimNetwork {
@@ -142,7 +128,7 @@ impl Sim {
             is_input: of.fetch.stage.is_none(),
             is_connected: self.can_connect(reader, holder),
         };
-        let delay = self.timing.round_trip * (1 + self.use_connection(reader, holder));
+        let delay = self.timing.round_trip * (1 + self.use_connection(reader, holder, transfer.job));
         let id = TransferId { serial: transfer.serial, slot: self.network.transfers.insert(transfer) as u32 };
         self.at(self.now + delay, SimEvent::Requested(id));
         id
@@ -168,40 +154,6 @@ impl Sim {
                 .all(|it| !it.is_notary || it.behaviour != crate::Behaviour::FeignsOpenNat);
         }
         one.is_notary || can_connect(one.machine.reach, other.machine.reach) && !is_shut
-    }
-
-    /// Puts a request on the pair's connection, which is opened if need be. Returns how many round trips that takes.
-    fn use_connection(&mut self, reader: NodeIndex, holder: NodeIndex) -> u32 {
-        let (Some(wire), now) = (self.timing.wire, self.now) else { return 0 };
-        let is_open = |it: &SimConnection| it.requests > 0 || now <= it.since + wire.linger;
-        let SimDownlink { connections, connections_max, .. } = &mut self.nodes[reader].downlink;
-        if connections.len() > *connections_max {
-            connections.retain(|_, connection| is_open(connection));
-            *connections_max = 2 * connections.len();
-        }
-        let before = connections.get(&(holder as u32)).copied().filter(is_open);
-        let busy = before.filter(|it| it.requests > 0).unwrap_or(SimConnection { requests: 0, since: now });
-        connections.insert(holder as u32, SimConnection { requests: busy.requests + 1, ..busy });
-        if before.is_some() {
-            return 0;
-        }
-        self.totals.dials += 1;
-        [reader, holder].into_iter().for_each(|end| _ = self.charge_uplink(end, wire.dial_bytes as f64));
-        wire.dial_round_trips
-    }
-
-    /// Takes a request off the pair's connection. After the last, both ends pay for the time that it was kept open.
-    fn release_connection(&mut self, reader: NodeIndex, holder: NodeIndex) {
-        let Some(wire) = self.timing.wire else { return };
-        let connections = &mut self.nodes[reader].downlink.connections;
-        let connection = connections.get_mut(&(holder as u32)).expect("it had a request");
-        connection.requests -= 1;
-        if connection.requests == 0 {
-            let open_s = (self.now - std::mem::replace(&mut connection.since, self.now)).as_secs_f64();
-            [reader, holder]
-                .into_iter()
-                .for_each(|end| _ = self.charge_uplink(end, wire.open_bytes_per_s * open_s));
-        }
     }
 
     /// Queues bytes on a runner's uplink, and returns when they will have left it.
@@ -264,6 +216,7 @@ impl Sim {
 
     /// A holder has stopped without a word, so its readers find out when their connections time out.
     pub(crate) fn break_transfers_from(&mut self, holder: NodeIndex) {
+        self.close_kept_connections(holder, None);
         let uplink = &mut self.nodes[holder].uplink;
         uplink.outages += 1;
         for (_, waiting) in std::mem::take(&mut uplink.queue).by_job() {

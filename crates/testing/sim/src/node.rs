@@ -9,6 +9,7 @@ use assay_scheduler::Effect;
 
 use crate::{
     Behaviour, MachineModel,
+    connections::SimConnections,
     disk::SimDisk,
     network::{SimDownlink, SimUplink},
     progress::Reporter,
@@ -40,6 +41,7 @@ pub(crate) struct SimNode {
     pub unread: Vec<Effect>,
     pub uplink: SimUplink,
     pub downlink: SimDownlink,
+    pub connections: SimConnections,
     /// For a notary, how many uplinks it is timing.
     pub timings: u32,
     pub cpu: FifoServer,
@@ -104,6 +106,7 @@ impl SimNode {
             uplink: SimUplink::default(),
             suspended_until: Duration::ZERO,
             downlink: SimDownlink::default(),
+            connections: SimConnections::default(),
             timings: 0,
             cpu: FifoServer::default(),
             disk: SimDisk::default(),
