@@ -7,15 +7,15 @@ use std::{
 
 use assay_commitment::NodeId;
 use assay_https::tls::node_of;
-use quinn::{RecvStream, SendStream, rustls::pki_types::CertificateDer};
+use quinn::{RecvStream, SendStream, VarInt, rustls::pki_types::CertificateDer};
 
 use crate::{
     junk::{JunkMeter, Wanted},
-    quic::SEND_WINDOW_BYTES,
+    quic::{REPLIES_WINDOW_BYTES, REQUESTS_WINDOW_BYTES, SEND_WINDOW_BYTES},
     slots::Slot,
 };
 
-/// A connection to a worker that has proven its key. Only the end that dialled can open streams. It closes when its last
+/// A connection to a worker that has proven its key. Either end can open streams. It closes when its last
 /// clone and stream are dropped.
 #[derive(Clone, Debug)]
 pub struct Connection {
@@ -58,19 +58,33 @@ impl Connection {
         });
     }
 
+    /// Whether it has been [vouched for](Self::vouch). One that we dialled always has.
+    pub fn is_vouched_for(&self) -> bool {
+        self.shared.wanted.get().is_some()
+    }
+
     /// The peer's public key, which it proved in the handshake.
     pub fn remote(&self) -> NodeId {
         self.shared.remote
     }
 
-    /// Opens a stream. The peer learns of it with the first bytes written.
+    /// Opens a stream. The peer learns of it with the first bytes written, which overtake our replies to it.
     pub async fn open(&self) -> io::Result<(SendStream, RecvStream)> {
-        Ok(self.quic.open_bi().await?)
+        let (send, receive) = self.quic.open_bi().await?;
+        send.set_priority(1)?;
+        Ok((send, receive))
     }
 
     /// Waits for the next stream that the peer opens.
     pub async fn accept(&self) -> io::Result<(SendStream, RecvStream)> {
         Ok(self.quic.accept_bi().await?)
+    }
+
+    /// Lets the peer send about this many bytes of replies ahead of our reading, from now on. Returns how many exactly.
+    pub fn widen_receive_window(&self, bytes: u64) -> u64 {
+        let bytes = bytes.clamp(*REPLIES_WINDOW_BYTES.start(), *REPLIES_WINDOW_BYTES.end());
+        self.quic.set_receive_window(VarInt::from_u32((REQUESTS_WINDOW_BYTES + bytes) as u32));
+        bytes
     }
 
     /// Lets this many more bytes wait for the peer's acknowledgement, for as long as the result lives. The window is small

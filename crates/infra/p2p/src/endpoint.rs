@@ -92,7 +92,7 @@ impl Endpoint {
             }
             let quic = quinn::Endpoint::new_with_abstract_socket(
                 quic::endpoint_config(key),
-                Some(quic::server_config(&identity)),
+                Some(quic::server_config(&identity, config.stream_window_bytes)),
                 Arc::new(QuicSocket {
                     rendezvous: rendezvous.clone(),
                     shaper: Shaper::new(config.up.clone()).into(),
@@ -116,6 +116,11 @@ impl Endpoint {
     /// This worker's public key.
     pub fn id(&self) -> NodeId {
         self.0.peer.borrow().id
+    }
+
+    /// How far a holder may send ahead of our reading, on one stream.
+    pub fn stream_window_bytes(&self) -> u64 {
+        self.0.config.stream_window_bytes.into()
     }
 
     /// Says where the grid's introducers are. Give every worker the same list, in the same order.
@@ -177,7 +182,7 @@ impl Endpoint {
         let quic = self.0.udp.as_ref().map(|udp| (udp.quic.clone(), udp.rendezvous.clone()));
         Listener::new(
             quic,
-            quic::server_config(&self.0.identity),
+            quic::server_config(&self.0.identity, self.0.config.stream_window_bytes),
             self.0.config.handshakes_max,
             connections_max,
         )

@@ -1,6 +1,6 @@
 //! QUIC between workers, through their NATs.
 //!
-//! A worker is dialled by its key, so both ends of a [`Connection`] know who the other is. A connection costs about 5 kB
+//! A worker is dialled by its key, so both ends of a [`Connection`] know who the other is, and either may ask. A connection costs about 5 kB
 //! to open and close, and next to nothing while it waits. This crate keeps none: its caller decides when to close.
 //!
 //! Nothing is relayed. Each notary runs an [`Introducer`], which tells a worker how the world sees it, and passes on one

@@ -1,11 +1,11 @@
 //! How QUIC is tuned: for very many connections that each carry little, from peers who could be anybody.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use assay_commitment::{NodeId, SecretKey};
 use assay_https::tls::Identity;
 use quinn::{
-    AckFrequencyConfig, ClientConfig, ConnectionId, EndpointConfig, ServerConfig, TransportConfig,
+    AckFrequencyConfig, ClientConfig, ConnectionId, EndpointConfig, ServerConfig, TransportConfig, VarInt,
     crypto::{
         CryptoError, HmacKey,
         rustls::{QuicClientConfig, QuicServerConfig},
@@ -17,21 +17,23 @@ use crate::{accept::HANDSHAKES_MAX, congestion::LossTolerantCubicFactory, mac::M
 
 const ALPN: &[u8] = b"assay/peer";
 
-/// How often a worker says hello, and a caller pings over a connection that is waiting. Many NATs forget a flow after
-/// 30 s of silence.
+/// How often a worker says hello, and pings over a connection that is waiting. Many NATs forget a flow after 30 s of silence.
+/// Whatever arrives puts a ping off, so as a rule only one end sends it. If both routers have forgotten, both do, which opens them again.
 pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(15);
 /// A handshake may take this long. With `KEEP_ALIVE` it makes the idle timeout, of 25 s. The first packet that is sent
-/// into a silence restarts that timer (RFC 9000, 10.1), so a caller may take 40 s to drop a dead connection.
+/// into a silence restarts that timer (RFC 9000, 10.1), so a worker may take 40 s to drop a dead connection.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The most streams that a caller may have open on one connection. Opening another waits.
+/// The most streams that each end may have open on one connection. Opening another waits.
 const STREAMS_MAX: u32 = 128;
 /// The flow-control window of one stream. 2 MiB in flight fills 100 Mbit/s at a round trip of 160 ms.
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-/// The flow-control window of a connection that we dialled.
-const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
-/// All that a caller can make us buffer of what it sends. It has only requests to send.
-const CALLER_WINDOW_BYTES: u32 = 64 << 10;
+/// All that a peer can make us buffer of what it sends, until we ask it for something. It has only requests to send.
+pub(crate) const REQUESTS_WINDOW_BYTES: u64 = 64 << 10;
+/// What a connection's window has beyond that, once we ask. QUIC sends an update for each eighth of it that is read.
+pub(crate) const REPLIES_WINDOW_BYTES: RangeInclusive<u64> = 256 << 10..=8 << 20;
+/// For the first packets of all the dials that have not been accepted yet.
+const INCOMING_BYTES_MAX: u64 = 8 << 20;
 /// All that a peer who acknowledges nothing can make us keep for it, unless the window is widened.
 pub(crate) const SEND_WINDOW_BYTES: u64 = 48 << 10;
 /// Fewer than the ten of a first congestion window, which would otherwise wait for the delay.
@@ -49,21 +51,12 @@ pub(crate) fn endpoint_config(key: &SecretKey) -> EndpointConfig {
     config
 }
 
-pub(crate) fn server_config(identity: &Identity) -> ServerConfig {
+pub(crate) fn server_config(identity: &Identity, stream_window_bytes: u32) -> ServerConfig {
     let tls = QuicServerConfig::try_from(identity.server_config(ALPN)).expect("ring has QUIC's first cipher");
-    let mut transport = transport();
-    let mut acknowledgements = AckFrequencyConfig::default();
-    // Packets leave a slow line one by one, so by default every second would draw one. QUIC shortens the delay to a round trip.
-    acknowledgements
-        .ack_eliciting_threshold(PACKETS_PER_ACKNOWLEDGEMENT.into())
-        .max_ack_delay(Some(ACKNOWLEDGEMENT_DELAY));
-    // quinn writes this request without checking for room. `journal/bugs/acknowledgement-frequency.md` says why it always fits.
-    transport.ack_frequency_config(Some(acknowledgements));
-    transport.max_concurrent_bidi_streams(STREAMS_MAX.into()).receive_window(CALLER_WINDOW_BYTES.into());
     let mut config = ServerConfig::with_crypto(Arc::new(tls));
     // A caller whose address changes would have no hole to come through, and could aim a reply at a stranger.
-    config.transport_config(Arc::new(transport)).migration(false);
-    config.max_incoming(HANDSHAKES_MAX).incoming_buffer_size_total(CONNECTION_WINDOW_BYTES.into());
+    config.transport_config(transport(stream_window_bytes)).migration(false);
+    config.max_incoming(HANDSHAKES_MAX).incoming_buffer_size_total(INCOMING_BYTES_MAX);
     config.validation_token.sent(0);
     config
 }
@@ -77,20 +70,26 @@ pub(crate) fn client_config(
 ) -> ClientConfig {
     let tls = QuicClientConfig::try_from(identity.client_config(callee, ALPN))
         .expect("ring has QUIC's first cipher");
-    let mut transport = transport();
-    transport
-        .max_concurrent_bidi_streams(0u32.into())
-        .stream_receive_window(stream_window_bytes.into())
-        .receive_window(CONNECTION_WINDOW_BYTES.into())
-        .keep_alive_interval(Some(KEEP_ALIVE));
     let mut config = ClientConfig::new(Arc::new(tls));
-    config.transport_config(Arc::new(transport)).initial_dst_cid_provider(Arc::new(move || id));
+    config.transport_config(transport(stream_window_bytes)).initial_dst_cid_provider(Arc::new(move || id));
     config
 }
 
-fn transport() -> TransportConfig {
+/// It is the same at both ends, since either may ask.
+fn transport(stream_window_bytes: u32) -> Arc<TransportConfig> {
+    let mut acknowledgements = AckFrequencyConfig::default();
+    // Packets leave a slow line one by one, so by default every second would draw one. QUIC shortens the delay to a round trip.
+    acknowledgements
+        .ack_eliciting_threshold(PACKETS_PER_ACKNOWLEDGEMENT.into())
+        .max_ack_delay(Some(ACKNOWLEDGEMENT_DELAY));
     let mut transport = TransportConfig::default();
     transport
+        // quinn writes this request without checking for room. `journal/bugs/acknowledgement-frequency.md` says why that is safe.
+        .ack_frequency_config(Some(acknowledgements))
+        .max_concurrent_bidi_streams(STREAMS_MAX.into())
+        .stream_receive_window(stream_window_bytes.into())
+        .receive_window(VarInt::from_u32(REQUESTS_WINDOW_BYTES as u32))
+        .keep_alive_interval(Some(KEEP_ALIVE))
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
         .send_window(SEND_WINDOW_BYTES)
@@ -98,7 +97,7 @@ fn transport() -> TransportConfig {
         // Larger packets would save 1%, and the probes for them would add half to the bytes of a dial.
         .mtu_discovery_config(None)
         .congestion_controller_factory(Arc::new(LossTolerantCubicFactory));
-    transport
+    Arc::new(transport)
 }
 
 impl HmacKey for MacKey {

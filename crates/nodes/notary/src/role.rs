@@ -83,10 +83,10 @@ impl Role for NotaryRole {
         &self,
         node: &RunnerNode,
         worker: &Peer,
-        request: &[u8],
+        request: assay_runner::transfer::PieceRequest<'_>,
         queued: &(dyn Fn() + Sync),
     ) -> Result<Box<dyn Reply>, Error> {
-        Ok(Box::new(self.uploads.ask_for_pieces(node, worker.id, request, queued).await?))
+        Ok(Box::new(self.uploads.ask_for_pieces(node, worker.id, request.encoded, queued).await?))
     }
 
     fn start_afresh(&self, worker: &Peer) {

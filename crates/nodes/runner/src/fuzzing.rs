@@ -7,7 +7,7 @@ use assay_dataflow::{JobId, TaskId};
 
 use crate::{
     output_store::record::{self, RecordHeader},
-    transfer::{ColumnQuery, PieceLocation, WantedPiece},
+    transfer::{AskedPiece, ColumnQuery, PieceLocation, WantedPiece},
 };
 
 /// Some queries that one runner may send another, encoded.
@@ -20,7 +20,7 @@ pub fn queries() -> [Vec<u8>; 2] {
 
 /// Whether a holder would take these bytes for a query.
 pub fn is_query(bytes: &[u8]) -> bool {
-    assay_https::decode::<Vec<WantedPiece>>(bytes).is_ok() | assay_https::decode::<ColumnQuery>(bytes).is_ok()
+    assay_https::decode::<Vec<AskedPiece>>(bytes).is_ok() | assay_https::decode::<ColumnQuery>(bytes).is_ok()
 }
 
 /// An output of one piece, as it lies on a runner's disk.

@@ -10,9 +10,9 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
-    Attempt, RunnerNode,
+    Attempt, Limits, RunnerNode,
     error::StepError,
-    transfer::{Reply, UploadKind},
+    transfer::{PieceRequest, Reply, UploadKind},
 };
 
 /// Tables that a notary has not seen yet come from another's disk, so several are read at once.
@@ -27,6 +27,9 @@ pub trait Role: Send + Sync {
     /// Answers others' requests, until the future is dropped with the runner.
     async fn serve(&self, node: Arc<RunnerNode>);
 
+    /// The runner's limits have changed.
+    fn follow_limits(&self, _limits: &Limits) {}
+
     /// Whether a request to this worker has a chance.
     fn reaches(&self, worker: &Peer) -> bool;
 
@@ -38,12 +41,12 @@ pub trait Role: Send + Sync {
         false
     }
 
-    /// Sends an encoded request for pieces to a worker. It calls `queued` if the request must wait for our own earlier ones.
+    /// Sends a request for pieces to a worker. It calls `queued` if the request must wait for our own earlier ones.
     async fn ask_worker(
         &self,
         node: &RunnerNode,
         worker: &Peer,
-        request: &[u8],
+        request: PieceRequest<'_>,
         queued: &(dyn Fn() + Sync),
     ) -> Result<Box<dyn Reply>, Error>;
 

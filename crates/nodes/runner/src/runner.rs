@@ -168,6 +168,12 @@ impl Runner {
         }
     }
 
+    /// Changes how many idle connections with other workers it keeps.
+    pub fn set_kept_connections(&self, count: usize) {
+        self.node.limits.write().unwrap().kept_connections = count;
+        self.node.role.follow_limits(&self.node.limits());
+    }
+
     /// Stops the runner, as dropping it would. The future ends once its last kernel has, and only then may another
     /// runner in this process take over the folder.
     pub fn stop(self) -> impl Future<Output = ()> + use<> {

@@ -7,12 +7,12 @@ use assay_dataflow::{Budget, Capacity};
 use assay_https::{Client, ClientOptions};
 use assay_limits::{DiskReserve, RateLimiter};
 use assay_program::Catalog;
-use assay_protocol::{Invitation, Member, Peer, Roster};
+use assay_protocol::{Invitation, KEPT_CONNECTIONS, Member, Peer, Roster};
 
 use crate::Role;
 
 /// QUIC's own state and first windows, and the connection's [`Quota`](crate::transfer::Quota).
-const CONNECTION_BYTES_MAX: u64 = 200_000;
+pub(crate) const CONNECTION_BYTES_MAX: u64 = 200_000;
 
 /// All that [`Runner::start`](crate::Runner::start) needs.
 pub struct RunnerSetup {
@@ -124,6 +124,8 @@ pub struct Limits {
     pub disk_bytes: u64,
     /// How many workers may be connected to fetch from us.
     pub connections: usize,
+    /// How many idle connections with other workers are kept until their job ends.
+    pub kept_connections: usize,
     /// What all readers together can make us buffer, beyond a little for each connection.
     pub buffer_bytes: u64,
 }
@@ -139,6 +141,7 @@ impl Limits {
             disk_bytes: 20_000_000_000,
             // All 2,000 reducers may come for a new mapper's pieces together. That is 320 MB for a while.
             connections: 2048,
+            kept_connections: KEPT_CONNECTIONS,
             buffer_bytes: 32 << 20,
         }
     }

@@ -302,6 +302,7 @@ impl RunArgs {
             (settings.cores, assay_runner::Limits::task_time(settings.long_tasks));
         (config.limits.memory_bytes, config.limits.disk_bytes) = (settings.memory.0, settings.disk.0);
         (config.upload, config.download) = (settings.upload, settings.download);
+        config.limits.kept_connections = settings.kept_connections.into();
         (config.bind, config.relay_only) = (self.bind, settings.relay_only);
         Ok(config)
     }

@@ -24,6 +24,9 @@ pub struct Settings {
     /// Release 0.3.0 did not write this one. It comes first, so that a file which is cut off before it lacks others too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub relay_only: bool,
+    /// Release 0.4.0 did not write this one either.
+    #[serde(default = "usual_connections", skip_serializing_if = "is_usual_connections")]
+    pub kept_connections: u16,
     pub cores: u32,
     pub memory: Size,
     pub long_tasks: bool,
@@ -90,6 +93,9 @@ pub struct Changes {
     #[arg(long, value_name = "yes|no", num_args = 0..=1, default_missing_value = "yes")]
     #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     pub relay_only: Option<bool>,
+    /// How many idle connections with other volunteers to keep during a job. Lower it if your router runs out of room [default: 512]
+    #[arg(long, value_name = "COUNT")]
+    pub kept_connections: Option<u16>,
 }
 
 /// The scheduling priority of the worker's threads.
@@ -114,6 +120,7 @@ impl Default for Settings {
             std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32 / 2);
         Self {
             relay_only: false,
+            kept_connections: usual_connections(),
             cores: half_of_the_cores.clamp(1, DEFAULT_CORES_MAX),
             memory: Size(1_000_000_000),
             long_tasks: false,
@@ -136,6 +143,7 @@ impl Settings {
     pub fn with(self, changes: Changes) -> Result<Self, InvalidSetting> {
         let changed = Self {
             relay_only: changes.relay_only.unwrap_or(self.relay_only),
+            kept_connections: changes.kept_connections.unwrap_or(self.kept_connections),
             cores: changes.cores.unwrap_or(self.cores),
             memory: changes.memory.unwrap_or(self.memory),
             long_tasks: changes.long_tasks.unwrap_or(self.long_tasks),
@@ -177,10 +185,20 @@ impl Settings {
             (self.hours != Hours::ANY).then(|| format!("only {}", self.hours)),
             self.pause_on_battery.then(|| "not on battery".into()),
             self.pause_when_busy.0.map(|percent| format!("not while the PC is over {percent}% busy")),
+            (!is_usual_connections(&self.kept_connections))
+                .then(|| format!("{} idle connections", self.kept_connections)),
             self.relay_only.then(|| "only through the grid's servers".into()),
         ];
         limits.into_iter().flatten().collect::<Vec<_>>().join(", ")
     }
+}
+
+fn usual_connections() -> u16 {
+    assay_protocol::KEPT_CONNECTIONS as u16
+}
+
+fn is_usual_connections(count: &u16) -> bool {
+    *count == usual_connections()
 }
 
 fn from_one_to(most: i64, value: i64) -> Result<(), String> {
@@ -216,7 +234,7 @@ mod tests {
             Some(format!("--{} {}", flag.get_long()?, help.split_once("[default: ")?.1.strip_suffix(']')?))
         });
         let stated: Vec<_> = stated.collect();
-        assert_eq!((stated.len(), after(&stated.join(" "))), (13, Settings::default()));
+        assert_eq!((stated.len(), after(&stated.join(" "))), (14, Settings::default()));
     }
 
     #[test]
@@ -230,7 +248,7 @@ mod tests {
 
     #[test]
     fn a_file_that_is_cut_off_anywhere_is_an_error() {
-        let text = toml::to_string(&after("--relay-only --monthly-data 5GB")).unwrap();
+        let text = toml::to_string(&after("--relay-only --kept-connections 64 --monthly-data 5GB")).unwrap();
         for length in 0..text.trim_end().len() {
             assert!(toml::from_str::<Settings>(&text[..length]).is_err(), "{}", &text[..length]);
         }

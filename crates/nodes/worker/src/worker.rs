@@ -210,6 +210,7 @@ impl Worker {
     /// Takes on new limits without leaving the grid.
     pub(crate) fn follow(&self, settings: &Settings) {
         self.runner.set_limits(settings.cores, settings.memory.0, settings.disk.0, settings.long_tasks);
+        self.runner.set_kept_connections(settings.kept_connections.into());
         self.up.set_bytes_per_second(settings.upload.bytes_per_second());
         self.down.set_bytes_per_second(settings.download.bytes_per_second());
     }

@@ -26,13 +26,14 @@ fn holder(config: &Config) -> Endpoint {
 }
 
 #[tokio::test]
-async fn each_end_knows_the_other_and_only_the_caller_opens_streams() {
+async fn each_end_knows_the_other_and_either_opens_streams() {
     let (caller, callee) = (bind(&Config::loopback()), bind(&Config::loopback()));
     let mut listener = callee.listen(1);
     let dialled = caller.connect(&callee.peer()).await.unwrap();
     let accepted = listener.accept().await.unwrap();
     assert_eq!((dialled.remote(), accepted.remote()), (callee.id(), caller.id()));
-    assert!(timeout(Duration::from_millis(200), accepted.open()).await.is_err());
+    accepted.open().await.unwrap().0.write_all(&[7]).await.unwrap();
+    assert_eq!(dialled.accept().await.unwrap().1.read_to_end(1).await.unwrap(), [7]);
 
     let one_too_many = fetch(&caller, &callee.peer(), 1).await.unwrap_err();
     assert!(format!("{one_too_many:?}").contains("too many connections"));
@@ -104,7 +105,9 @@ fn bytes_kept_for_a_frozen_reader(write_bytes: usize, widened_by: usize) -> usiz
     // The reader's runtime stands still after this.
     let (_reader, (mut reply, connection)) = readers.block_on(async {
         let reader = bind(&Config::loopback());
-        let mut request = reader.connect(&holder.peer()).await.unwrap().open().await.unwrap();
+        let connection = reader.connect(&holder.peer()).await.unwrap();
+        connection.widen_receive_window(u64::MAX);
+        let mut request = connection.open().await.unwrap();
         request.0.write_all(&[0]).await.unwrap();
         ((reader, request), accepting.await.unwrap())
     });

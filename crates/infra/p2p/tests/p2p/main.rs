@@ -43,6 +43,7 @@ async fn serve(mut listener: Listener) {
 }
 
 async fn fetch_on(connection: &Connection, bytes: u32) -> io::Result<()> {
+    connection.widen_receive_window(bytes.into());
     let (mut send, mut receive) = connection.open().await?;
     send.write_all(&bytes.to_be_bytes()).await?;
     send.finish()?;

@@ -1,11 +1,13 @@
 //! Workers behind real NATs.
 
+use std::time::Duration;
+
 use assay_p2p::Endpoint;
 use assay_protocol::{Handle, Peer, Reach, can_connect};
 use futures::future::{join_all, join3};
 
 use crate::{
-    described, fetch,
+    described, fetch, fetch_on,
     world::{Machine, Nat, World},
 };
 
@@ -80,6 +82,26 @@ async fn two_pcs_behind_one_router_meet_on_their_own_network() {
     for (reader, holder) in [(&first, &second), (&second, &first), (&far, &first), (&far, &second)] {
         fetch(reader, &holder.peer(), PIECE_BYTES).await.unwrap();
     }
+}
+
+/// Pings keep a flow alive in a router that remembers it for 20 s. One that forgets it after 5 s is opened again by both ends' pings.
+#[tokio::test]
+async fn an_idle_connection_outlives_routers_that_soon_forget() {
+    let Some(world) = World::new(THREE_HOSTS) else { return };
+    let pairs = [20, 5].map(|seconds| (seconds, [(); 2].map(|()| world.home(Nat::Strict))));
+    join_all(pairs.iter().map(async |(seconds, homes)| {
+        let (reader, holder) = tokio::join!(worker(&world, &homes[0].pc), worker(&world, &homes[1].pc));
+        let connection = reader.connect(&holder.peer()).await.unwrap();
+        for home in homes {
+            home.router
+                .sh(&format!("echo {seconds} | tee /proc/sys/net/netfilter/nf_conntrack_udp_timeout*"));
+        }
+        fetch_on(&connection, PIECE_BYTES).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(40)).await;
+        let fetched = fetch_on(&connection, PIECE_BYTES).await;
+        assert!(fetched.is_ok(), "after {seconds} s: {fetched:?}");
+    }))
+    .await;
 }
 
 #[tokio::test]

@@ -427,9 +427,9 @@ mod tests {
                 let names: Vec<_> = pieces(task).iter().map(Piece::name).collect();
                 assert_eq!(output.table().await.unwrap().0, names);
                 assert!(output.pieces().unwrap().iter().map(Piece::name).eq(names.iter().copied()));
-                let piece = output.piece_named(777, names[777]).unwrap().unwrap();
+                let piece = output.piece_named(777, |it| it == names[777]).unwrap().unwrap();
                 assert_eq!(piece.to_bytes().unwrap(), format!("{task:?} 777"));
-                assert!(output.piece_named(776, names[777]).unwrap().is_none());
+                assert!(output.piece_named(776, |it| it == names[777]).unwrap().is_none());
             }
         }
     }

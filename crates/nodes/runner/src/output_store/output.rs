@@ -146,11 +146,15 @@ impl HeldOutput {
         pieces.get(index as usize)?.1.get()
     }
 
-    /// One of its pieces, if that has this name. Unless it is [`ready`](Self::ready), this blocks while the piece is read and
+    /// One of its pieces, if its name fits. Unless it is [`ready`](Self::ready), this blocks while the piece is read and
     /// checked against its name.
-    pub(crate) fn piece_named(&self, index: u32, name: PieceRef) -> io::Result<Option<Piece>> {
+    pub(crate) fn piece_named(
+        &self,
+        index: u32,
+        fits: impl Fn(PieceRef) -> bool,
+    ) -> io::Result<Option<Piece>> {
         let (index, is_named) =
-            (index as usize, |table: &PieceTable| table.0.get(index as usize) == Some(&name));
+            (index as usize, |table: &PieceTable| table.0.get(index as usize).copied().is_some_and(&fits));
         match &self.index {
             Index::InMemory { header, pieces, .. } => {
                 is_named(&header.table).then(|| self.checked(header, pieces, index)).transpose()

@@ -1,17 +1,17 @@
 //! A worker's role: it dials other workers over QUIC, lets them dial it, and uploads to a notary when it is summoned.
 //!
-//! A connection is dialled for a request, shared by any others to the same holder, and closed a few seconds after
-//! the last. So what a pair of workers costs follows its bytes, and not the length of the job.
+//! A pair of workers has one connection, which `connections` keeps while their job lasts. Each request on it shows its own capability.
 
 mod accept;
+mod connections;
 mod line;
 mod upload;
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     io,
     pin::Pin,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, Weak},
     task::{Context, Poll},
 };
 
@@ -22,13 +22,14 @@ use assay_protocol::{DIAL_BYTES, INTRODUCERS_MAX, Peer, Report, ToRunner, can_co
 use async_trait::async_trait;
 use tokio::{
     io::{AsyncRead, ReadBuf},
-    sync::OnceCell,
+    sync::mpsc,
 };
 
+use self::connections::{Connections, InUse};
 pub use self::line::CLOCK_PATH;
 use crate::{
-    Role, RunnerNode,
-    transfer::{CreditWriter, Lingering, Reply},
+    Limits, Role, RunnerNode,
+    transfer::{CreditWriter, PieceRequest, Reply},
 };
 
 /// The leader is told of a holder once this many dials to it have failed in a row. One failure may be a busy moment.
@@ -39,8 +40,12 @@ const FAILED_HOLDERS_MAX: usize = 4096;
 /// The [`Role`] of a worker.
 pub struct Peers {
     endpoint: Endpoint,
-    /// By the holder's addresses as well as its key, since one that has moved ignores its old connections.
-    dialled: Lingering<Peer, OnceCell<Connection>>,
+    connections: Connections,
+    /// Requests take turns here to dial a holder, so that one dial serves them all.
+    dialling: Mutex<BTreeMap<Peer, Weak<tokio::sync::Mutex<()>>>>,
+    /// Passes each connection that we have dialled to `accept`, which answers the other end's requests.
+    dialled: mpsc::UnboundedSender<Connection>,
+    to_answer: tokio::sync::Mutex<mpsc::UnboundedReceiver<Connection>>,
     /// Dials pay the upload limiter one at a time. Dozens at once would take as many shares of it, and leave one to the pieces.
     paying_for_dial: tokio::sync::Mutex<()>,
     /// The summonses that are being answered. A notary repeats one until it has a connection.
@@ -52,13 +57,64 @@ pub struct Peers {
 impl Peers {
     /// For a worker that has this socket.
     pub fn new(endpoint: Endpoint) -> Self {
+        let (dialled, to_answer) = mpsc::unbounded_channel();
         Self {
+            connections: Connections::new(endpoint.id()),
             endpoint,
-            dialled: Lingering::default(),
+            dialling: Mutex::default(),
+            dialled,
+            to_answer: to_answer.into(),
             paying_for_dial: Default::default(),
             summonses: Arc::default(),
             failed_dials: Mutex::default(),
         }
+    }
+
+    /// Begins a request on the connection with this worker, which is dialled if there is none.
+    async fn connection_with(
+        &self,
+        node: &RunnerNode,
+        worker: &Peer,
+        request: PieceRequest<'_>,
+    ) -> io::Result<InUse> {
+        let awaited_bytes = request.reply_bytes.min(self.endpoint.stream_window_bytes());
+        let ask = || self.connections.ask(worker, request.job, awaited_bytes);
+        if let Some(in_use) = ask() {
+            return Ok(in_use);
+        }
+        // All requests to a worker share one turn, or those to one that is dead could take them all.
+        let dialling = self.dialling(worker);
+        let _dialling = dialling.lock().await;
+        if let Some(in_use) = ask() {
+            return Ok(in_use);
+        }
+        let _turn = self.endpoint.dial_turn(worker).await;
+        // A handshake cannot wait once it has begun, so dozens at once would overflow the line.
+        let paying = self.paying_for_dial.lock().await;
+        // The other end may have dialled us meanwhile.
+        if let Some(in_use) = ask() {
+            return Ok(in_use);
+        }
+        node.link_with(worker.id).up.limiter.take(DIAL_BYTES as usize).await;
+        drop(paying);
+        tracing::debug!(holder = ?worker.id, "dialling");
+        let connection = self.endpoint.connect(worker).await;
+        self.note_dial(node, worker.id, connection.is_ok());
+        let connection = connection?;
+        #[cfg(feature = "lab")]
+        node.fault_hooks.iter().for_each(|fault_hooks| fault_hooks.connected(worker.id, true));
+        self.connections.add(&connection);
+        let in_use = ask();
+        self.dialled.send(connection).expect("the receiver is ours too");
+        in_use.ok_or(io::ErrorKind::ConnectionAborted.into())
+    }
+
+    fn dialling(&self, worker: &Peer) -> Arc<tokio::sync::Mutex<()>> {
+        let mut dialling = self.dialling.lock().unwrap();
+        dialling.retain(|_, turn| turn.strong_count() > 0);
+        let turn = dialling.get(worker).and_then(Weak::upgrade).unwrap_or_default();
+        dialling.insert(worker.clone(), Arc::downgrade(&turn));
+        turn
     }
 
     /// Tells the leader of a holder that cannot be dialled, whose outputs a notary must then forward.
@@ -114,8 +170,14 @@ impl Role for Peers {
     }
 
     async fn serve(&self, node: Arc<RunnerNode>) {
+        self.follow_limits(&node.limits());
         let listener = self.endpoint.listen(node.limits().connections);
-        tokio::join!(accept::serve(node.clone(), listener), self.dialled.sweep(), self.keep_up(&node));
+        let dialled = &mut *self.to_answer.lock().await;
+        tokio::join!(accept::serve(&node, &self.connections, listener, dialled), self.keep_up(&node));
+    }
+
+    fn follow_limits(&self, limits: &Limits) {
+        self.connections.set_limits(limits);
     }
 
     fn reaches(&self, worker: &Peer) -> bool {
@@ -124,7 +186,7 @@ impl Role for Peers {
     }
 
     async fn until_free_to_dial(&self, worker: &Peer) {
-        if self.dialled.get(worker).is_none() {
+        if !self.connections.has(worker) {
             drop(self.endpoint.dial_turn(worker).await);
             drop(self.paying_for_dial.lock().await);
         }
@@ -138,39 +200,23 @@ impl Role for Peers {
         &self,
         node: &RunnerNode,
         worker: &Peer,
-        request: &[u8],
+        request: PieceRequest<'_>,
         _queued: &(dyn Fn() + Sync),
     ) -> Result<Box<dyn Reply>, Error> {
-        if self.dialled.get(worker).is_some_and(|shared| shared.get().is_some_and(Connection::is_closed)) {
-            self.start_afresh(worker);
-        }
-        let shared = self.dialled.get_or_default(worker.clone());
-        let dial = async || {
-            // All requests to a worker share this turn, or those to one that is dead could take them all.
-            let _turn = self.endpoint.dial_turn(worker).await;
-            // A handshake cannot wait once it has begun, so dozens at once would overflow the line.
-            let paying = self.paying_for_dial.lock().await;
-            node.link_with(worker.id).up.limiter.take(DIAL_BYTES as usize).await;
-            drop(paying);
-            tracing::debug!(holder = ?worker.id, "dialling");
-            let connection = self.endpoint.connect(worker).await;
-            self.note_dial(node, worker.id, connection.is_ok());
-            let connection = connection?;
-            #[cfg(feature = "lab")]
-            node.fault_hooks.iter().for_each(|fault_hooks| fault_hooks.connected(worker.id, true));
-            io::Result::Ok(connection)
-        };
-        let connection = shared.get_or_try_init(dial).await?;
-        let (mut send, stream) = connection.open().await?;
-        send.write_all(request).await.map_err(io::Error::from)?;
-        Ok(Box::new(PeerReply { stream, request: Some(send), _connection: shared }))
+        let in_use = self.connection_with(node, worker, request).await?;
+        let (mut send, stream) = in_use.connection.open().await?;
+        send.write_all(request.encoded).await.map_err(io::Error::from)?;
+        Ok(Box::new(PeerReply { stream, request: Some(send), _in_use: in_use }))
     }
 
     fn start_afresh(&self, worker: &Peer) {
-        self.dialled.remove(worker);
+        self.connections.retire(worker);
     }
 
     fn hear(&self, node: &Arc<RunnerNode>, message: &ToRunner) {
+        if let &ToRunner::Forget(job) = message {
+            self.connections.forget(job);
+        }
         let &ToRunner::Summoned { notary, id } = message else { return };
         if self.summonses.lock().unwrap().insert((notary, id)) {
             let (summonses, uploading) = (self.summonses.clone(), upload::serve(node.clone(), notary));
@@ -188,7 +234,7 @@ impl Role for Peers {
 struct PeerReply {
     stream: RecvStream,
     request: Option<SendStream>,
-    _connection: Arc<OnceCell<Connection>>,
+    _in_use: InUse,
 }
 
 impl AsyncRead for PeerReply {

@@ -6,11 +6,9 @@ use std::{
     time::Duration,
 };
 
-/// An unused entry is dropped after one or two of these. That is long enough for a task's next request to the same
-/// holder, and too short for any keep-alive to be sent.
+/// An unused entry is dropped after one or two of these. That is long enough for a task's next request to the same holder.
 pub(crate) const LINGER: Duration = Duration::from_secs(4);
-/// With this many entries, none lingers. So among a few hundred workers every pair dials once, and in a wide shuffle, where a pair
-/// meets only once, each connection is closed when it is done.
+/// With this many entries, none lingers.
 const CROWDED: usize = 512;
 
 /// A value `V` for each peer `K`, which lives while somebody holds it and a little longer.

@@ -6,7 +6,7 @@
 //! | anybody | a notary | an HTTPS request to [`PIECES_PATH`] |
 //! | a notary | a worker | a connection that the worker opens to [`UPLOADS_PATH`], when it is summoned |
 //!
-//! A request is a frame with the attempt's fetch capability, then a frame that lists [`WantedPiece`]s. They come back in
+//! A request is a frame with the attempt's fetch capability, then a frame that lists [`AskedPiece`]s. They come back in
 //! that order, each as one byte that says whether it follows, then its bao encoding. A holder that cannot begin soon
 //! first sends one byte to say that the request is queued. The reader may keep its request open, to [pace](Credited) the reply.
 
@@ -22,7 +22,7 @@ mod slow_sender;
 use std::io;
 
 use assay_commitment::{PieceRef, Position, Root, Signed};
-use assay_dataflow::TaskId;
+use assay_dataflow::{JobId, TaskId};
 use assay_https::encode_frame;
 use assay_protocol::FetchCapability;
 use serde::{Deserialize, Serialize};
@@ -63,9 +63,9 @@ pub const PIECE_FOLLOWS: u8 = 1;
 /// The holder will serve the request in its turn.
 pub const REQUEST_QUEUED: u8 = 2;
 
-/// A piece that a reader asks for. It is given by name as well as by location, so an output whose root is out of date
-/// can still serve those of its pieces that have not changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A piece that a reader wants. It is sent as an [`AskedPiece`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(into = "AskedPiece")]
 pub struct WantedPiece {
     /// Where to look for it.
     pub location: PieceLocation,
@@ -80,6 +80,72 @@ impl WantedPiece {
     pub fn new(location: PieceLocation, name: PieceRef) -> Self {
         Self { location, name, resume_at: Position::default() }
     }
+}
+
+/// What a request says of a [`WantedPiece`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AskedPiece {
+    /// Where to look for it.
+    pub location: PieceLocation,
+    /// What it is known by there.
+    pub name: AskedName,
+    /// Where the reply begins.
+    pub resume_at: Position,
+}
+
+/// As much of a piece's name as its holder needs. The reader verifies what comes against the whole name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AskedName {
+    /// An upload is found by its name.
+    Whole(PieceRef),
+    /// An output's piece is found by its position. This much lets an output whose root is out of date leave out the pieces that have
+    /// changed, and serve the others.
+    Short {
+        /// The piece's length.
+        bytes: u64,
+        /// The start of its hash.
+        hash: [u8; 2],
+    },
+}
+
+impl AskedName {
+    /// What a request says of an output's piece.
+    pub fn short(PieceRef { hash, bytes }: PieceRef) -> Self {
+        Self::Short { bytes, hash: [hash.0[0], hash.0[1]] }
+    }
+
+    /// Whether the reader may mean this piece.
+    pub fn fits(self, name: PieceRef) -> bool {
+        self == Self::short(name) || self == Self::Whole(name)
+    }
+
+    /// The piece's length.
+    pub fn bytes(self) -> u64 {
+        match self {
+            Self::Whole(PieceRef { bytes, .. }) | Self::Short { bytes, .. } => bytes,
+        }
+    }
+}
+
+impl From<WantedPiece> for AskedPiece {
+    fn from(WantedPiece { location, name, resume_at }: WantedPiece) -> Self {
+        let name = match location {
+            PieceLocation::Output { .. } => AskedName::short(name),
+            PieceLocation::Input(_) => AskedName::Whole(name),
+        };
+        Self { location, name, resume_at }
+    }
+}
+
+/// A request for pieces, ready to be sent.
+#[derive(Clone, Copy)]
+pub struct PieceRequest<'a> {
+    /// The capability and the list.
+    pub encoded: &'a [u8],
+    /// The job of that capability.
+    pub job: JobId,
+    /// About how long the reply will be, by the sizes that producers claim.
+    pub reply_bytes: u64,
 }
 
 /// Where a holder should look for a piece.
@@ -162,15 +228,18 @@ mod tests {
     #[test]
     fn the_longest_honest_request_is_admitted() {
         let name = PieceRef { bytes: u64::MAX, ..PieceRef::of(&[]) };
-        let location = PieceLocation::Output { task: TaskId::new(u8::MAX, u32::MAX), piece: u32::MAX };
-        let want = WantedPiece { location, name, resume_at: Position(u32::MAX) };
-        assert!(encode_frame(&vec![want; BATCH_MAX]).len() < QUERY_BYTES_MAX);
+        let output = PieceLocation::Output { task: TaskId::new(u8::MAX, u32::MAX), piece: u32::MAX };
+        for location in [output, PieceLocation::Input(UploadKind::Part)] {
+            let want = WantedPiece { location, name, resume_at: Position(u32::MAX) };
+            assert!(encode_frame(&vec![want; BATCH_MAX]).len() < QUERY_BYTES_MAX);
+        }
+        assert!(size_of::<AskedPiece>() * BATCH_MAX <= QUERY_BYTES_MAX);
     }
 
     proptest! {
         #[test]
         fn no_request_makes_a_decoder_panic(bytes: Vec<u8>) {
-            let _ = postcard::from_bytes::<Vec<WantedPiece>>(&bytes);
+            let _ = postcard::from_bytes::<Vec<AskedPiece>>(&bytes);
             let _ = postcard::from_bytes::<ColumnQuery>(&bytes);
             let _ = postcard::from_bytes::<Signed<FetchCapability>>(&bytes);
             let _ = postcard::from_bytes::<assay_commitment::PieceTable>(&bytes);
@@ -182,7 +251,7 @@ mod tests {
         use assay_schema::{Schema, VersionedBy};
         Schema::default()
             .with::<Signed<FetchCapability>>("capability")
-            .with::<Vec<WantedPiece>>("wants")
+            .with::<Vec<AskedPiece>>("wants")
             .with::<UploadOrder>("order")
             .with::<ColumnQuery>("column query")
             .with::<Vec<PieceRef>>("column")

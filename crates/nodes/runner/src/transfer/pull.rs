@@ -12,7 +12,8 @@ use assay_protocol::Peer;
 use tokio::{io::AsyncReadExt, sync::watch};
 
 use super::{
-    FIRST_CREDIT_BYTES, PIECE_FOLLOWS, PeerClient, PieceLocation, REQUEST_QUEUED, Reply, WantedPiece, credit,
+    AskedName, FIRST_CREDIT_BYTES, PIECE_FOLLOWS, PeerClient, PieceLocation, PieceRequest, REQUEST_QUEUED,
+    Reply, WantedPiece, credit,
 };
 use crate::{
     links::DownlinkShare,
@@ -80,7 +81,9 @@ impl PeerClient<'_> {
         let mut reply = if is_notary {
             self.ask_notary_for_pieces(holder, request, is_paced, &queued).await?
         } else {
-            self.node.role.ask_worker(self.node, holder, &request, &queued).await?
+            let request =
+                PieceRequest { encoded: &request, job: self.capability.body.job, reply_bytes: expected };
+            self.node.role.ask_worker(self.node, holder, request, &queued).await?
         };
         let credit = reply.take_credit_writer().filter(|_| is_paced);
 
@@ -167,7 +170,11 @@ impl PeerClient<'_> {
         let mut outcome = Ok(());
         for (at, want) in wants.iter().enumerate() {
             let PieceLocation::Output { task, piece } = want.location else { return Err(PullError::Missing) };
-            match self.node.held_piece(self.capability.body.job, task, piece, want.name).await {
+            match self
+                .node
+                .held_piece(self.capability.body.job, task, piece, AskedName::Whole(want.name))
+                .await
+            {
                 Some((output, piece)) => {
                     input_cache.borrow_from(output, piece);
                     on_event(PullEvent::Arrived { at });

@@ -8,7 +8,7 @@ use tokio::{
     time::interval,
 };
 
-use super::{PIECE_FOLLOWS, PIECE_MISSING, PieceLocation, Reader, WantedPiece};
+use super::{AskedPiece, PIECE_FOLLOWS, PIECE_MISSING, PieceLocation, Reader};
 
 /// Often enough that no reader can call it silent.
 const WRITES_PER_SECOND: u32 = 4;
@@ -18,7 +18,7 @@ impl Reader {
     pub(super) async fn send_slowly(
         &self,
         to: &mut (impl AsyncWrite + Unpin),
-        wants: &[WantedPiece],
+        wants: &[AskedPiece],
     ) -> io::Result<bool> {
         let (node, job) = (self.node.clone(), self.capability.job);
         let rate = || match (&node.fault_hooks, wants.first()?.location) {

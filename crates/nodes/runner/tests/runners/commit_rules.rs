@@ -24,8 +24,8 @@ use super::{
 use assay_runner::{
     Runner,
     transfer::{
-        COLUMN_PATH, ColumnQuery, PIECE_FOLLOWS, PIECE_MISSING, PIECES_PATH, PieceLocation, STORE_TABLE_PATH,
-        TABLE_PATH, UploadKind, WantedPiece,
+        AskedPiece, COLUMN_PATH, ColumnQuery, PIECE_FOLLOWS, PIECE_MISSING, PIECES_PATH, PieceLocation,
+        STORE_TABLE_PATH, TABLE_PATH, UploadKind, WantedPiece,
     },
 };
 
@@ -71,10 +71,10 @@ async fn forger(forgeries: Arc<AtomicUsize>) -> (Peer, AbortOnDropHandle<()>) {
         async move {
             while let Ok((mut send, mut receive)) = connection.accept().await {
                 let _: Signed<FetchCapability> = read_frame(&mut receive, 1000).await.unwrap();
-                let Ok(wants) = read_frame::<Vec<WantedPiece>>(&mut receive, 1000).await else { return };
+                let Ok(wants) = read_frame::<Vec<AskedPiece>>(&mut receive, 1000).await else { return };
                 for want in wants {
                     let (mut wire, forged) =
-                        (vec![PIECE_FOLLOWS], Piece::from_bytes(vec![0; want.name.bytes as usize]));
+                        (vec![PIECE_FOLLOWS], Piece::from_bytes(vec![0; want.name.bytes() as usize]));
                     Encoder::new(forged).fill(&mut wire, usize::MAX).unwrap();
                     let _ = send.write_all(&wire).await;
                     forgeries.fetch_add(1, Relaxed);

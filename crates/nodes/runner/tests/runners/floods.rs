@@ -77,6 +77,7 @@ async fn ask_and_never_read(grid: &Grid, holder: &Peer, want: WantedPiece) -> (E
     let mut unread = Vec::new();
     for _ in 0..5 {
         let connection = endpoint.connect(holder).await.unwrap();
+        connection.widen_receive_window(u64::MAX);
         let ask = async {
             while let Ok((mut send, receive)) = connection.open().await {
                 unread.push(receive);
@@ -90,7 +91,7 @@ async fn ask_and_never_read(grid: &Grid, holder: &Peer, want: WantedPiece) -> (E
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_holder_can_send_nothing_that_nobody_asked_for() {
+async fn a_holder_can_make_its_reader_buffer_little_that_it_did_not_ask_for() {
     let (mut grid, _notary) = Grid::start().await;
     let (mut mapper, mut reader) = (grid.worker().await, grid.worker_with(limits()).await);
     let honest = map_all(&grid, &mut mapper).await;
@@ -100,7 +101,13 @@ async fn a_holder_can_send_nothing_that_nobody_asked_for() {
     grid.assign(&reader, REDUCER, AttemptKind::Produce, &sources);
     let connection = timeout(HANG, listener.accept()).await.unwrap().unwrap();
     let _request = connection.accept().await.unwrap();
-    assert!(timeout(Duration::from_secs(1), connection.open()).await.is_err(), "it could open a stream");
+    // The reader reads nothing while it waits for the first stream's capability.
+    let (_silent, (mut loud, _)) = (connection.open().await.unwrap(), connection.open().await.unwrap());
+    let mut sent_bytes = 0;
+    while let Ok(Ok(bytes)) = timeout(Duration::from_secs(1), loud.write(&[0; 4096])).await {
+        sent_bytes += bytes;
+    }
+    assert!(sent_bytes <= 320 << 10, "{sent_bytes}");
 
     reader.tell_sources(&honest);
     reader.expect_output(&collected([0, 1, 2])).await;

@@ -6,6 +6,7 @@ mod commit_rules;
 mod dial_storms;
 mod floods;
 mod grid;
+mod kept_connections;
 mod limits;
 mod mute;
 mod prefetch;

@@ -46,7 +46,7 @@ impl Role for Mute {
         &self,
         _: &RunnerNode,
         _: &Peer,
-        _: &[u8],
+        _: assay_runner::transfer::PieceRequest<'_>,
         _: &(dyn Fn() + Sync),
     ) -> Result<Box<dyn Reply>, Error> {
         std::future::pending().await
