@@ -45,6 +45,9 @@ fn homes_of_every_kind_finish_a_job_with_liars_and_churn_and_the_kernel_counts_t
     assert_eq!(leg["nodes_that_stopped"], Value::Array(Vec::new()), "{figures:#}");
     // Nothing can beat the floor unless a line is faster than it should be.
     assert!(figures["time_vs_floor"].as_f64() > Some(1.0), "{figures:#}");
+    let roofline = leg["roofline"].as_object().unwrap();
+    let accounted: f64 = roofline.values().filter_map(Value::as_f64).sum();
+    assert!((accounted - leg["seconds"].as_f64().unwrap()).abs() < 0.01, "{figures:#}");
     let result_bytes = leg["payload_bytes"]["result"].as_f64().unwrap();
     assert!(bytes(leg, "udp_to_peers") > result_bytes, "no piece went from home to home: {figures:#}");
     assert!(figures["operator_sent_times"].as_f64() > Some(0.5), "{figures:#}");
@@ -62,6 +65,18 @@ fn with_udp_blocked_in_every_home_a_job_finishes() {
     assert_eq!(bytes(leg, "udp_to_peers") + bytes(leg, "udp_to_servers"), 0.0, "{figures:#}");
     let shuffle_bytes = leg["payload_bytes"]["shuffle"].as_f64().unwrap();
     assert!(bytes(leg, "tcp_to_servers") > shuffle_bytes / 2.0, "the homes did not do the work: {figures:#}");
+}
+
+/// Each router has room for fewer flows than there are peers, and forgets one between two pings.
+#[test]
+fn behind_routers_with_small_tables_and_short_memories_a_job_finishes() {
+    let flags = "--workers 12 --link 4/1 --bases 60M --symmetric 0 --no-udp 0 --legs calm --router-flows 12 --router-timeout 10";
+    let Some(mut homes) = homes(flags) else { return };
+    let figures: Value = homes.json().unwrap();
+    let leg = &figures["legs"]["calm"];
+
+    assert_eq!(figures["correct"], true, "{figures:#}");
+    assert!(bytes(leg, "udp_to_peers") > leg["payload_bytes"]["result"].as_f64().unwrap(), "{figures:#}");
 }
 
 #[test]

@@ -253,6 +253,7 @@ fn main() {
         "no table proven for {:.0} s at most; {} rescues; made again while still held, by stage: {:?}",
         run.standstill_seconds, run.rescues, run.copies
     );
+    println!("{:.2} of the roofline: {}", run.time_vs_roofline(), run.roofline);
     println!("from a third of the way on: {}", run.eta_errors);
     if let Some((_, leg)) = options.real() {
         let (real, simulated) =

@@ -31,6 +31,7 @@ mod node;
 pub mod profile;
 mod progress;
 mod reader;
+pub mod roofline;
 mod run;
 pub mod search;
 mod session;

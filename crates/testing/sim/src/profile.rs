@@ -18,8 +18,6 @@ const INPUT_BYTES_PER_BASE: f64 = 0.25;
 /// pack it, and a notary's, to tally and store it.
 const CLIENT_NS_PER_BASE: f64 = 2.0;
 const NOTARY_NS_PER_BASE: f64 = 5.0;
-/// What TLS, TCP, IP and Ethernet add to the upload's bytes.
-const UPLOAD_OVERHEAD: f64 = 0.05;
 /// The planner's largest part, and its most digests for one summarizing task.
 const PART_BYTES: f64 = (64 << 20) as f64;
 const SUMMARY_FAN_IN: u32 = 1024;
@@ -365,7 +363,7 @@ impl Profile {
         let seconds = |ns: f64, cores: u32| self.bases() * ns * 1e-9 / f64::from(cores);
         let reading = seconds(CLIENT_NS_PER_BASE, self.upload_cores)
             .max(seconds(NOTARY_NS_PER_BASE, self.notaries as u32 * self.notary.cores));
-        let on_the_wire = self.job.input_bytes as f64 * (1.0 + UPLOAD_OVERHEAD);
+        let on_the_wire = self.job.input_bytes as f64 * (1.0 + crate::roofline::SERVER_OVERHEAD);
         let sending = on_the_wire / (self.notaries as f64 * self.notary.down_bytes_per_s());
         reading.max(self.upload_seconds_min).max(if self.is_upload_capped { sending } else { 0.0 })
     }

@@ -8,14 +8,17 @@ use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use serde::Serialize;
 
 use crate::{
-    Behaviour, EtaErrors, NodeIndex, Sim, Spread, StageModel, TimelineRow,
+    Behaviour, EtaErrors, NodeIndex, Sim, Spread, StageModel, TimelineRow, WireOverhead,
     profile::{Liars, Profile, Start, tidewater_job},
+    roofline::{Demand, Links, Roofline, SERVER_OVERHEAD},
 };
 
 /// The most harmful lie. A wider one is nearly sure to fail its spot check, and a narrower one spoils fewer reducers.
 const WORST_LIE: Spread = Spread::Pieces(63);
 /// A timeline has about this many lines for as long as the floor.
 const SAMPLES_PER_FLOOR: f64 = 16.0;
+/// Each must span many chunks, or the links would seem to stop and go.
+const LINK_SAMPLES_PER_FLOOR: f64 = 32.0;
 /// The ETA is looked at this often in as long as the floor.
 const ETAS_PER_FLOOR: f64 = 200.0;
 /// How long a PC sleeps.
@@ -37,6 +40,8 @@ pub struct RunReport {
     pub upload_seconds: f64,
     /// What the links of this run's fleet allow.
     pub floor_seconds: f64,
+    /// What its bytes need, and where the other seconds went.
+    pub roofline: Roofline,
     /// When each stage had first committed all its tasks, counted from the end of the upload.
     pub stage_seconds: Vec<f64>,
     /// How long the small job took, if there was one and it ended first.
@@ -98,6 +103,11 @@ impl RunReport {
     pub fn time_vs_floor(&self) -> f64 {
         self.seconds / self.floor_seconds
     }
+
+    /// The time as a multiple of the least that its bytes need.
+    pub fn time_vs_roofline(&self) -> f64 {
+        self.seconds / self.roofline.seconds
+    }
 }
 
 /// How often a client tells the coordinators of the parts that it has saved.
@@ -112,6 +122,9 @@ struct Running<'a> {
     workers: Vec<NodeIndex>,
     hostile: Vec<NodeIndex>,
     replaced: u32,
+    /// What the links had carried, at regular times since the upload began.
+    carried: Vec<(f64, Links)>,
+    sample_every_s: f64,
     /// The faults that are yet to strike the workers' lines, the last first, in seconds after the submission.
     line_faults: Vec<(f64, NodeIndex, LineFault)>,
     /// Of liars who take turns: those who wait, and the one whose turn it is.
@@ -144,6 +157,7 @@ impl Profile {
             run.grid.step();
             seconds = (run.grid.now() - began).as_secs_f64();
             run.inject_faults(job, seconds);
+            run.sample_links(1.0);
 
             let grid = &mut run.grid;
             if let Some(at) = self.small_job_at.filter(|&at| seconds >= at && small_job_seconds.is_none()) {
@@ -175,6 +189,7 @@ impl Profile {
             run.grid.assigned().iter().filter(|it| hostile.contains(&it.who)).count() as u64;
         RunReport {
             floor_seconds: floor,
+            roofline: run.roofline(),
             stage_seconds,
             small_job_seconds,
             hostile_attempts,
@@ -198,6 +213,7 @@ impl Profile {
             seconds: upload_seconds + seconds,
             upload_seconds,
             floor_seconds: 0.0,
+            roofline: Roofline::default(),
             stage_seconds: Vec::new(),
             small_job_seconds: None,
             standstill_seconds: 0.0,
@@ -243,6 +259,8 @@ impl<'a> Running<'a> {
             workers,
             hostile,
             replaced: 0,
+            carried: Vec::new(),
+            sample_every_s: profile.floor_seconds(seed) / LINK_SAMPLES_PER_FLOOR,
             line_faults,
             dormant_liars,
             active_liar: None,
@@ -278,6 +296,7 @@ impl<'a> Running<'a> {
                 self.grid.step();
                 let (now, seconds) = (self.grid.now(), (self.grid.now() - began).as_secs_f64());
                 self.replace_workers(seconds);
+                self.sample_links(f64::from(saved) / f64::from(parts));
                 if now >= last_told + TOLD_EVERY
                     && saved > told
                     && let Some(sizes) = self.profile.early_sizes(seconds, saved)
@@ -299,6 +318,45 @@ impl<'a> Running<'a> {
         }
         self.grid.acknowledge(job);
         job
+    }
+
+    /// `uploaded` is the share of the input that has been sent.
+    fn sample_links(&mut self, uploaded: f64) {
+        let (now, last) = (self.grid.now().as_secs_f64(), self.carried.last().map_or(0.0, |&(at, _)| at));
+        if now >= last + self.sample_every_s {
+            self.carried.push((now, self.carried_now(uploaded)));
+        }
+    }
+
+    fn carried_now(&self, uploaded: f64) -> Links {
+        let totals = self.grid.totals();
+        let from_workers = (totals.bytes_to_notaries + totals.timing_bytes) as f64 * self.grid.wire_factor();
+        let from_client = uploaded * self.capped_upload_bytes() * (1.0 + SERVER_OVERHEAD);
+        Links { uplinks: totals.wire_bytes_from_workers, notaries: from_client + from_workers }
+    }
+
+    fn capped_upload_bytes(&self) -> f64 {
+        if self.profile.is_upload_capped { self.profile.job.input_bytes as f64 } else { 0.0 }
+    }
+
+    /// Call it when the job has ended.
+    fn roofline(&mut self) -> Roofline {
+        let Profile { job, workers, notaries, notary, timing, .. } = self.profile;
+        let extras = job.stages.iter().filter_map(|stage| stage.extra.as_ref());
+        let demand = Demand {
+            upload: self.capped_upload_bytes(),
+            shuffle: job.stages[0].forward_bytes as f64,
+            sealed: extras.map(|(_, bytes)| *bytes as f64).sum::<f64>() + job.stages[1].forward_bytes as f64,
+            workers: (*workers).min(job.stages[0].tasks as usize),
+        };
+        let uplink = |worker| self.profile.machine(self.seed, worker).up_bytes_per_s();
+        let rates = Links {
+            uplinks: (0..*workers as u64).map(uplink).sum(),
+            notaries: *notaries as f64 * notary.down_bytes_per_s(),
+        };
+        let bare = WireOverhead { overhead: 0.0, dial_bytes: 0, ..WireOverhead::MEASURED };
+        self.carried.push((self.grid.now().as_secs_f64(), self.carried_now(1.0)));
+        Roofline::of(demand, rates, timing.wire.unwrap_or(bare), &self.carried)
     }
 
     /// How much of the notaries' inbound link the timing of uplinks has taken from the upload.

@@ -6,12 +6,15 @@ use std::{
     time::{Duration, Instant},
 };
 
+use anyhow::Result;
 use assay_api::JobStatus;
+use assay_sim::roofline::Links;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Cluster, Metrics, Node, Role,
     cluster::{bytes_per_second, cores::Ticks},
+    waiting::pause,
 };
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(10);
@@ -28,6 +31,8 @@ pub struct Gauges {
     sent_bytes: BTreeMap<String, u64>,
     notary_bytes: [f64; 2],
     ticks: Ticks,
+    /// What the links had carried at each sample.
+    carried: Vec<(f64, Links)>,
     pub samples: Vec<GaugeSample>,
 }
 
@@ -62,6 +67,7 @@ impl Gauges {
         Self {
             began: Instant::now(),
             ticks: Ticks::now(),
+            carried: Vec::new(),
             has_asked_workers,
             sent_bytes,
             notary_bytes,
@@ -93,6 +99,9 @@ impl Gauges {
         let counters = operator_bytes(cluster);
         let now = ["to_workers", "from_workers"].map(|name| counters.get(name).copied().unwrap_or_default());
         let before = std::mem::replace(&mut self.notary_bytes, now);
+        let uplinks = self.carried.last().map_or(0.0, |(_, links)| links.uplinks) + sent as f64;
+        let notaries = now[1] + counters.get("input").copied().unwrap_or_default();
+        self.carried.push((self.began.elapsed().as_secs_f64(), Links { uplinks, notaries }));
         let notary_link = cluster.spec().notary_link.map_or(f64::INFINITY, bytes_per_second);
         let [notary_out_used, notary_in_used] =
             [0, 1].map(|way| (now[way] - before[way]) / interval / notary_link);
@@ -111,6 +120,14 @@ impl Gauges {
             cores_used: self.ticks.busy_share_since(ticks_before),
             fullest_worker_disk_bytes,
         }
+    }
+
+    /// What the links had carried at each sample, and at the end of a job that took this long.
+    pub fn carried_by(&mut self, cluster: &Cluster, seconds: f64) -> Result<Vec<(f64, Links)>> {
+        cluster.nodes(Role::Worker).for_each(Node::ask_for_status);
+        pause(STATUS_LEAD_TIME)?;
+        self.sample(cluster, None, 1.0);
+        Ok(self.carried.iter().map(|&(time, links)| (time.min(seconds), links)).collect())
     }
 
     /// The mean of a figure over the job, unless that was too short for a sample.

@@ -11,6 +11,10 @@ use std::{
 
 use anyhow::Result;
 use assay_api::JobStatus;
+use assay_sim::{
+    WireOverhead,
+    roofline::{Demand, Links, Roofline, SERVER_OVERHEAD},
+};
 use serde_json::{Value, json};
 
 use super::{
@@ -55,6 +59,7 @@ pub struct LegOutcome {
     /// `None` if the job was cancelled at its limit, and so has no root to check.
     pub is_correct: Option<bool>,
     pub floor_seconds: f64,
+    roofline: Roofline,
     pub small_job_seconds: Option<f64>,
     pub lies: usize,
     payload: Payload,
@@ -81,6 +86,19 @@ impl Payload {
     /// second.
     pub fn floor_seconds(self, uplinks: f64, notary_link: f64) -> f64 {
         (self.input / notary_link).max(self.shuffle / uplinks) + self.result / notary_link.min(uplinks)
+    }
+
+    /// What the roofline counts of it.
+    pub fn demand(self, workers: usize) -> Demand {
+        Demand { upload: self.input, shuffle: self.shuffle, sealed: self.tables + self.result, workers }
+    }
+
+    /// For a grid whose only lines are its own rate limits. The notaries' limit counts payload alone, and so does `carried` there.
+    pub fn roofline_under_limits(self, workers: usize, limits: Links, carried: &[(f64, Links)]) -> Roofline {
+        let on_the_wire =
+            |links: Links| Links { notaries: links.notaries * (1.0 + SERVER_OVERHEAD), ..links };
+        let carried: Vec<_> = carried.iter().map(|&(time, links)| (time, on_the_wire(links))).collect();
+        Roofline::of(self.demand(workers), on_the_wire(limits), WireOverhead::MEASURED, &carried)
     }
 
     /// One copy of all that workers must send.
@@ -135,6 +153,7 @@ impl Leg<'_> {
             copy_files(&cluster.dir().join("logs"), &logs.join(self.name))?;
         }
         let timed = timed?;
+        let carried = gauges.carried_by(cluster, timed.seconds)?;
         if !self.is_quiet {
             eprint!("{}, {:.1} s:\n{}", self.name, timed.seconds, gauges.table(&timed.status));
         }
@@ -155,7 +174,9 @@ impl Leg<'_> {
             None if is_cancelled && is_blameless => None,
             _ => Some(is_blameless && is_small_right && self.dataset.is_answered_by(&timed.status)?),
         };
+        let limits = Links { uplinks, notaries: notary_link };
         Ok(LegOutcome {
+            roofline: payload.roofline_under_limits(self.spec.workers, limits, &carried),
             timed,
             is_correct,
             floor_seconds: payload.floor_seconds(uplinks, notary_link),
@@ -211,6 +232,10 @@ impl LegOutcome {
         self.timed.seconds / self.floor_seconds
     }
 
+    pub fn time_vs_roofline(&self) -> f64 {
+        self.timed.seconds / self.roofline.seconds
+    }
+
     pub fn regenerated_share(&self) -> f64 {
         let progress = self.timed.status.progress;
         progress.regenerated as f64 / progress.tasks as f64
@@ -229,6 +254,8 @@ impl LegOutcome {
             "correct": self.is_correct,
             "floor_seconds": self.floor_seconds,
             "time_vs_floor": self.time_vs_floor(),
+            "time_vs_roofline": self.time_vs_roofline(),
+            "roofline": self.roofline,
             "regenerated_share": self.regenerated_share(),
             "input_sent_times": self.input_sent_times(),
             "attempts_given_up": self.given_up.attempts,

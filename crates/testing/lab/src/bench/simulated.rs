@@ -39,6 +39,7 @@ pub fn tidewater(scale: u32, seed: u64, options: &Options) -> Value {
         "pieces": profile.pieces(),
         "price_of_trust": sealed.seconds / unchecked.seconds,
         "time_vs_floor": sealed.time_vs_floor(),
+        "time_vs_roofline": sealed.time_vs_roofline(),
         "t_vs_floor": unchecked.time_vs_floor(),
         "hours": sealed.seconds / 3600.0,
         "upload_hours": sealed.upload_seconds / 3600.0,

@@ -184,6 +184,8 @@ fn figures(setup: Setup, legs: &[(LegKind, LegOutcome)], t: Option<f64>) -> Valu
         "price_of_trust": hostile.zip(t).map(|(leg, t)| seconds(leg) / t),
         "time_vs_floor": hostile.map(LegOutcome::time_vs_floor),
         "calm_time_vs_floor": calm.map(LegOutcome::time_vs_floor),
+        "time_vs_roofline": hostile.map(LegOutcome::time_vs_roofline),
+        "calm_time_vs_roofline": calm.map(LegOutcome::time_vs_roofline),
         "t_vs_floor": unchecked.map(LegOutcome::time_vs_floor),
         "calm_regenerated_share": calm.map(LegOutcome::regenerated_share),
         "input_sent_times": hostile.map(LegOutcome::input_sent_times),

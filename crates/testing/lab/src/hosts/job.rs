@@ -100,8 +100,11 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
     payload.input = operator_bytes.get("input").copied().unwrap_or_default();
     let uplink = |worker| spec.line(worker).map_or(f64::INFINITY, |line| bytes_per_second(line.up_mbit));
     let uplinks = (0..spec.workers as u64).map(uplink).sum();
-    let floor_seconds =
-        payload.floor_seconds(uplinks, spec.notary_link.map_or(f64::INFINITY, bytes_per_second));
+    let notaries = spec.notary_link.map_or(f64::INFINITY, bytes_per_second);
+    let floor_seconds = payload.floor_seconds(uplinks, notaries);
+    // The hosts' timeline has what the links carried.
+    let roofline =
+        payload.roofline_under_limits(spec.workers, assay_sim::roofline::Links { uplinks, notaries }, &[]);
     let mut figures = timed.figures();
     // Only the client's own time is known here. The timeline has the nodes'.
     figures["cpu_seconds"] = json!({"client": timed.cpu.client});
@@ -109,6 +112,7 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
     figures["root"] = json!(timed.status.root);
     figures["floor_seconds"] = floor_seconds.into();
     figures["time_vs_floor"] = (timed.seconds / floor_seconds).into();
+    figures["time_vs_roofline"] = (timed.seconds / roofline.seconds).into();
     figures["input_sent_times"] = operator_bytes.get("to_workers").map(|sent| sent / payload.input).into();
     figures["payload_bytes"] = json!(payload);
     figures["operator_bytes"] = json!(operator_bytes);

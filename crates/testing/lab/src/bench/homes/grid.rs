@@ -151,7 +151,9 @@ impl Grid {
     fn add_workers(&mut self, liars: &[Option<Liar>]) -> Result<()> {
         let numbers: Vec<_> = (self.homes.len()..).take(liars.len()).collect();
         let (internet, fleet) = (&self.internet, self.fleet);
-        let build = |&number: &usize| internet.add_home(number as u32, fleet.line(number), fleet.nat(number));
+        let build = |&number: &usize| {
+            internet.add_home(number as u32, fleet.line(number), fleet.nat(number), fleet.routers)
+        };
         self.homes.extend(in_parallel(&numbers, build)?);
 
         let name = |number: &usize| format!("worker-{number}");

@@ -56,6 +56,17 @@ pub enum Nat {
     NoUdp,
 }
 
+/// The bounds on a router's table of UDP flows. By default they are Linux's.
+#[derive(Clone, Copy, clap::Args)]
+pub struct RouterOptions {
+    /// Each router drops a new UDP flow while it has this many
+    #[arg(long, value_name = "COUNT")]
+    router_flows: Option<u32>,
+    /// Each router forgets a UDP flow after this long a silence
+    #[arg(long, value_name = "SECONDS")]
+    router_timeout: Option<u32>,
+}
+
 pub struct Home {
     pub pc: Namespace,
     router: Namespace,
@@ -116,14 +127,19 @@ impl Internet {
     }
 
     /// Many threads may call this at once. All PCs have the same private address, as many real ones do.
-    pub fn add_home(&self, number: u32, line: LinkRates, nat: Nat) -> Result<Home> {
+    pub fn add_home(&self, number: u32, line: LinkRates, nat: Nat, table: RouterOptions) -> Result<Home> {
         let (router, pc) = (Namespace::new()?, Namespace::new()?);
         let cable = format!("home{number}");
         router.make_router()?;
         self.connect(&router, &cable, Ipv4Addr::from_bits(FIRST_HOME.to_bits() + number))?;
         shape(&self.backbone, &cable, line.down_mbit)?;
         shape(&router, "wan", line.up_mbit)?;
-        router.run("nft -f -", &router_rules(nat))?;
+        router.run("nft -f -", &router_rules(nat, table.router_flows))?;
+        if let Some(seconds) = table.router_timeout {
+            for setting in ["udp_timeout", "udp_timeout_stream"] {
+                router.set(&format!("netfilter/nf_conntrack_{setting}"), seconds)?;
+            }
+        }
         router.ip(&format!(
             "link add lan {PLUG} type veth peer name eth0 {PLUG} netns {}
             address add 192.168.1.1/24 dev lan
@@ -169,6 +185,10 @@ impl Internet {
     /// The lines towards all homes together.
     pub fn downlinks(&self) -> Result<Queued> {
         queued(&self.backbone)
+    }
+
+    pub fn late_packets(&self) -> u64 {
+        self.delay.packets_and_late().1
     }
 
     /// The share of all packets that the delay device held for too long, or had no room for. The machine is to blame.
@@ -239,9 +259,11 @@ fn backbone_rules() -> String {
     )
 }
 
-fn router_rules(nat: Nat) -> String {
+fn router_rules(nat: Nat, flows_max: Option<u32>) -> String {
     let ports = if nat == Nat::Symmetric { "fully-random" } else { "" };
     let udp = if nat == Nat::NoUdp { "drop" } else { "accept" };
+    let when_full = flows_max.map(|most| format!("ip protocol udp ct state new ct count over {most} drop"));
+    let when_full = when_full.unwrap_or_default();
     format!(
         "table ip home {{
             chain leaving {{ type nat hook postrouting priority srcnat; oifname wan masquerade {ports}; }}
@@ -249,6 +271,7 @@ fn router_rules(nat: Nat) -> String {
             chain through {{
                 type filter hook forward priority filter
                 iifname wan ct state != {{ established, related }} drop
+                {when_full}
                 iifname lan ip protocol udp ip daddr != {BACKBONE} {udp}
             }}
         }}"

@@ -12,6 +12,10 @@ use std::{
 use anyhow::{Context, Result};
 use assay_api::{Acknowledged, JobStatus};
 use assay_client::Client;
+use assay_sim::{
+    WireOverhead,
+    roofline::{Links, Roofline},
+};
 use serde_json::{Value, json};
 
 use super::{Options, delay::TOLERANCE, grid::Grid, starvation::Trial, timeline::Timeline};
@@ -36,6 +40,7 @@ pub struct Leg<'a> {
     pub name: &'a str,
     pub options: &'a Options,
     pub dataset: &'a Dataset,
+    pub workers: usize,
     pub estimate: Payload,
     pub churn: Option<Churn>,
 }
@@ -94,6 +99,13 @@ impl Leg<'_> {
         };
         let uplinks = timeline.mean(|second| second.uplinks).unwrap_or_else(|| grid.uplinks());
         let floor_seconds = payload.floor_seconds(uplinks, f64::INFINITY);
+        let sent = timeline.seconds().iter().map(|second| (second.seconds.min(seconds), second.sent_bytes));
+        let sent = sent.chain([(seconds, traffic.get("from_homes").bytes)]);
+        let carried: Vec<_> =
+            sent.map(|(time, bytes)| (time, Links { uplinks: bytes as f64, notaries: 0.0 })).collect();
+        let (demand, rates) = (payload.demand(self.workers), Links { uplinks, notaries: f64::INFINITY });
+        let roofline = Roofline::of(demand, rates, WireOverhead::IN_HOMES, &carried);
+        eprintln!("{}: {seconds:.0} s, or {roofline}", self.name);
         let [up, down] = grid.lines()?;
         let lost = |drops: u64, packets: u64| drops as f64 / (drops + packets).max(1) as f64;
         let to_workers = grid.notary_metric("assay_notary_to_workers_bytes_total").ok();
@@ -116,6 +128,8 @@ impl Leg<'_> {
             "upload_seconds": upload.wall.as_secs_f64(),
             "floor_seconds": floor_seconds,
             "time_vs_floor": seconds / floor_seconds,
+            "time_vs_roofline": seconds / roofline.seconds,
+            "roofline": roofline,
             "wire_over_payload": traffic.get("from_homes").bytes as f64 / payload.sent_by_workers(),
             "operator_sent_times": traffic.get("servers_to_homes").bytes as f64 / payload.input,
             "input_sent_times": to_workers.map(|bytes| bytes / payload.input),

@@ -26,7 +26,11 @@ use assay_protocol::Reach;
 use assay_sim::lines;
 use serde_json::{Map, Value, json};
 
-use self::{grid::Grid, internet::Nat, leg::Leg};
+use self::{
+    grid::Grid,
+    internet::{Nat, RouterOptions},
+    leg::Leg,
+};
 use super::{
     dataset::Dataset,
     leg::Payload,
@@ -55,6 +59,8 @@ pub struct Options {
     #[arg(long, value_name = "TIMES")]
     stop_at: Option<f64>,
     #[command(flatten)]
+    routers: RouterOptions,
+    #[command(flatten)]
     legs: Legs,
     #[command(flatten)]
     starvation: starvation::TrialOptions,
@@ -70,15 +76,17 @@ struct Fleet {
     link_spread: f64,
     symmetric_percent: u8,
     no_udp_percent: u8,
+    routers: RouterOptions,
 }
 
 pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
-    let &Options { link, link_spread, symmetric, no_udp, .. } = options;
+    let &Options { link, link_spread, symmetric, no_udp, routers, .. } = options;
     ensure!(symmetric.saturating_add(no_udp) <= 100, UsageError("the kinds of NAT come to over 100%".into()));
     forget_proxies()?;
     // First of all, so that no thread that makes a request can be outside.
     namespace::leave_the_machines_network()?;
-    let fleet = Fleet { seed, link, link_spread, symmetric_percent: symmetric, no_udp_percent: no_udp };
+    let fleet =
+        Fleet { seed, link, link_spread, symmetric_percent: symmetric, no_udp_percent: no_udp, routers };
     let (workers, bases) = (options.common.workers.unwrap_or(WORKERS), options.common.bases.unwrap_or(BASES));
     let dataset = Dataset::get(assay, bases, seed, options.common.cache.as_deref())?;
     let estimate = Payload::estimate(bases.0);
@@ -95,7 +103,7 @@ pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
         let period = Duration::from_secs_f64(t.unwrap_or(ASSUMED_T_VS_FLOOR * floor_seconds));
         let rate = ChurnRate { percent: options.legs.churn, period };
         let churn = (kind == LegKind::Hostile).then(|| Churn::begin(rate, workers));
-        let figures = Leg { name, options, dataset: &dataset, estimate, churn }.run(&mut grid)?;
+        let figures = Leg { name, options, dataset: &dataset, workers, estimate, churn }.run(&mut grid)?;
         if kind == LegKind::Unchecked {
             t = figures["seconds"].as_f64();
         }
@@ -130,6 +138,8 @@ fn figures(legs: Map<String, Value>, t: Option<f64>, workers: usize, bases: Base
         "price_of_trust": seconds.zip(t).map(|(seconds, t)| seconds / t),
         "time_vs_floor": of(LegKind::Hostile, "time_vs_floor"),
         "calm_time_vs_floor": of(LegKind::Calm, "time_vs_floor"),
+        "time_vs_roofline": of(LegKind::Hostile, "time_vs_roofline"),
+        "calm_time_vs_roofline": of(LegKind::Calm, "time_vs_roofline"),
         "t_vs_floor": of(LegKind::Unchecked, "time_vs_floor"),
         "calm_regenerated_share": of(LegKind::Calm, "regenerated_share"),
         "input_sent_times": of_hardest("input_sent_times"),

@@ -45,14 +45,14 @@ impl Namespace {
 
     /// Lets it forward packets, whichever device they come from.
     pub fn make_router(&self) -> Result<()> {
-        self.enter(|| {
-            for (setting, value) in
-                [("ip_forward", "1"), ("conf/all/rp_filter", "0"), ("conf/default/rp_filter", "0")]
-            {
-                fs::write(format!("/proc/sys/net/ipv4/{setting}"), value)?;
-            }
-            Ok(())
-        })
+        self.set("ipv4/ip_forward", 1)?;
+        self.set("ipv4/conf/all/rp_filter", 0)?;
+        self.set("ipv4/conf/default/rp_filter", 0)
+    }
+
+    /// Writes one of its settings under `/proc/sys/net`.
+    pub fn set(&self, setting: &str, value: u32) -> Result<()> {
+        self.enter(|| Ok(fs::write(format!("/proc/sys/net/{setting}"), value.to_string())?))
     }
 
     /// Runs commands of `ip`, one a line.

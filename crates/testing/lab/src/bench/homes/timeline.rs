@@ -26,6 +26,8 @@ pub struct Timeline {
 #[derive(Serialize)]
 pub struct Second {
     pub seconds: f64,
+    /// All that has left the homes since the leg began.
+    pub sent_bytes: u64,
     /// The sum of the volunteers' uplinks, in bytes a second.
     pub uplinks: f64,
     /// This and the next four are bytes a second, over `uplinks`.
@@ -39,6 +41,8 @@ pub struct Second {
     pub dials_per_s: f64,
     /// Of the cores that the lab may use, by any process.
     pub cores_used: f64,
+    /// Packets that the machine has held for too long, since the grid began.
+    late_packets: u64,
     added_delay_ms: AddedDelay,
     pub regenerated: u64,
     /// For each stage: attempts under way, outputs that are current, and outputs that are proven.
@@ -67,6 +71,8 @@ impl Timeline {
         let stages = status.iter().flat_map(|status| &status.activity.stages);
         self.seconds.push(Second {
             seconds: (now.0 - self.began).as_secs_f64(),
+            sent_bytes: self.seconds.last().map_or(0, |last| last.sent_bytes)
+                + traffic.get("from_homes").bytes,
             uplinks,
             uplinks_used: share("from_homes"),
             tcp_to_servers: share("tcp_to_servers"),
@@ -76,6 +82,7 @@ impl Timeline {
             packets_per_s: packets_per_s("from_homes"),
             dials_per_s: packets_per_s("tcp_syn") + packets_per_s("quic_initial"),
             cores_used: now.2.busy_share_since(self.last.2),
+            late_packets: grid.internet.late_packets(),
             added_delay_ms: grid.owners.since(self.last.3).unwrap_or_default(),
             regenerated: status.map_or(0, |status| status.progress.regenerated),
             stages: stages.map(|stage| [stage.running, stage.current, stage.proven]).collect(),
