@@ -82,7 +82,10 @@ mod tests {
 
     #[test]
     fn only_more_origins_than_the_reserve_keep_a_new_one_out() {
-        let config = crate::quic::server_config(&Identity::new(&SecretKey::from_bytes([1; 32])), 1000);
+        let config = crate::quic::server_config(
+            &Identity::new(&SecretKey::from_bytes([1; 32])),
+            &crate::Config::loopback(),
+        );
         let census = Census::new(config, 16, 8);
         let flood = |host: u8| {
             let origin = IpAddr::from([192, 0, 2, host]).into();

@@ -15,7 +15,9 @@ use quinn_proto::RttEstimator;
 /// Losses count as rare while fewer than one byte in this many is lost.
 const DELIVERED_PER_LOST: u64 = 100;
 /// At most three full packets in a row are ignored, however long the path was free of loss before.
-const CREDIT_BYTES_MAX: u64 = 3 * 1500 * DELIVERED_PER_LOST;
+const IGNORED_IN_A_ROW_MAX: u64 = 3;
+/// As in TCP. QUIC's own is two large packets, which would wait for a delayed acknowledgement.
+const FIRST_WINDOW_PACKETS: u64 = 10;
 /// A round trip that is this many times the shortest one seen is taken to have waited in a queue.
 const QUEUED_RATIO: f64 = 1.25;
 
@@ -34,18 +36,22 @@ struct LossTolerantCubic {
     cubic: Cubic,
     /// Recently delivered bytes. Ignoring one lost byte uses up [`DELIVERED_PER_LOST`] of them.
     credit_bytes: u64,
+    credit_bytes_max: u64,
     /// Whether the latest round-trip estimate showed a queue.
     is_queued: bool,
 }
 
 impl LossTolerantCubic {
     fn new(now: Instant, packet_bytes: u16) -> Self {
-        let cubic = Cubic::new(Arc::new(CubicConfig::default()), now, packet_bytes);
-        Self { cubic, credit_bytes: CREDIT_BYTES_MAX, is_queued: false }
+        let mut config = CubicConfig::default();
+        config.initial_window(FIRST_WINDOW_PACKETS * u64::from(packet_bytes));
+        let cubic = Cubic::new(Arc::new(config), now, packet_bytes);
+        let credit_bytes_max = IGNORED_IN_A_ROW_MAX * u64::from(packet_bytes.max(1500)) * DELIVERED_PER_LOST;
+        Self { cubic, credit_bytes: credit_bytes_max, credit_bytes_max, is_queued: false }
     }
 
     fn delivered(&mut self, bytes: u64, is_queued: bool) {
-        self.credit_bytes = CREDIT_BYTES_MAX.min(self.credit_bytes + bytes);
+        self.credit_bytes = self.credit_bytes_max.min(self.credit_bytes + bytes);
         self.is_queued = is_queued;
     }
 

@@ -16,7 +16,7 @@ use tokio::{sync::watch, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    ClockReading, Connection, Listener,
+    ClockReading, Connection, Listener, PacketSize,
     accept::HANDSHAKES_MAX,
     dial_pacer::{DialPacer, DialTurn},
     quic::{self, HANDSHAKE_TIMEOUT, STREAM_WINDOW_BYTES},
@@ -39,6 +39,8 @@ pub struct Config {
     pub up: RateLimiter,
     /// How far a holder may send ahead of our reading, on one stream.
     pub stream_window_bytes: u32,
+    /// The largest packets that it sends, and that it lets its peers send.
+    pub packet_size: PacketSize,
     /// How many incoming handshakes may be under way at once. Further dials are ignored until there is room.
     pub handshakes_max: usize,
 }
@@ -51,6 +53,7 @@ impl Config {
             wire: Arc::default(),
             up: RateLimiter::default(),
             stream_window_bytes: STREAM_WINDOW_BYTES,
+            packet_size: PacketSize::default(),
             handshakes_max: HANDSHAKES_MAX,
         }
     }
@@ -91,11 +94,12 @@ impl Endpoint {
                 peer.send_replace(Peer::open(key.id(), vec![rendezvous.socket.address]));
             }
             let quic = quinn::Endpoint::new_with_abstract_socket(
-                quic::endpoint_config(key),
-                Some(quic::server_config(&identity, config.stream_window_bytes)),
+                quic::endpoint_config(key, config),
+                Some(quic::server_config(&identity, config)),
                 Arc::new(QuicSocket {
                     rendezvous: rendezvous.clone(),
                     shaper: Shaper::new(config.up.clone()).into(),
+                    packet_size: config.packet_size,
                 }),
                 Arc::new(TokioRuntime),
             )?;
@@ -163,7 +167,7 @@ impl Endpoint {
             return Err(failed("it has no address"));
         }
         let (address, id) = rendezvous.punch(peer).await.ok_or_else(|| failed("it does not answer"))?;
-        let config = quic::client_config(&self.0.identity, peer.id, id, self.0.config.stream_window_bytes);
+        let config = quic::client_config(&self.0.identity, peer.id, id, &self.0.config);
         let dial = quic.connect_with(config, address, "worker").map_err(|why| failed(&why.to_string()))?;
         let dialled =
             timeout(HANDSHAKE_TIMEOUT, dial).await.map_err(|_| failed("its handshake takes too long"))?;
@@ -182,7 +186,7 @@ impl Endpoint {
         let quic = self.0.udp.as_ref().map(|udp| (udp.quic.clone(), udp.rendezvous.clone()));
         Listener::new(
             quic,
-            quic::server_config(&self.0.identity, self.0.config.stream_window_bytes),
+            quic::server_config(&self.0.identity, &self.0.config),
             self.0.config.handshakes_max,
             connections_max,
         )

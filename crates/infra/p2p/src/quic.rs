@@ -5,7 +5,8 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use assay_commitment::{NodeId, SecretKey};
 use assay_https::tls::Identity;
 use quinn::{
-    AckFrequencyConfig, ClientConfig, ConnectionId, EndpointConfig, ServerConfig, TransportConfig, VarInt,
+    AckFrequencyConfig, ClientConfig, ConnectionId, EndpointConfig, MtuDiscoveryConfig, ServerConfig,
+    TransportConfig, VarInt,
     crypto::{
         CryptoError, HmacKey,
         rustls::{QuicClientConfig, QuicServerConfig},
@@ -13,7 +14,7 @@ use quinn::{
 };
 use quinn_proto::HashedConnectionIdGenerator;
 
-use crate::{accept::HANDSHAKES_MAX, congestion::LossTolerantCubicFactory, mac::MacKey};
+use crate::{Config, accept::HANDSHAKES_MAX, congestion::LossTolerantCubicFactory, mac::MacKey};
 
 const ALPN: &[u8] = b"assay/peer";
 
@@ -39,23 +40,25 @@ pub(crate) const SEND_WINDOW_BYTES: u64 = 48 << 10;
 /// Fewer than the ten of a first congestion window, which would otherwise wait for the delay.
 const PACKETS_PER_ACKNOWLEDGEMENT: u32 = 7;
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(60);
+const PACKET_SEARCH_STEP_BYTES: u16 = 1000;
 
 /// After a restart on the same port, the same keys let a worker tell its old peers at once that their connections are gone.
-pub(crate) fn endpoint_config(key: &SecretKey) -> EndpointConfig {
+pub(crate) fn endpoint_config(key: &SecretKey, settings: &Config) -> EndpointConfig {
     let reset_key = MacKey::derived("assay worker's stateless resets", key);
     let id_key = u64::from_le_bytes(MacKey::derived("assay worker's connection ids", key).tag(()));
     let mut config = EndpointConfig::new(Arc::new(reset_key));
     config.cid_generator(move || Box::new(HashedConnectionIdGenerator::from_key(id_key)));
     // That bit tells QUIC's packets from signals.
     config.grease_quic_bit(false);
+    config.max_udp_payload_size(settings.packet_size.bytes()).expect("QUIC allows every such size");
     config
 }
 
-pub(crate) fn server_config(identity: &Identity, stream_window_bytes: u32) -> ServerConfig {
+pub(crate) fn server_config(identity: &Identity, settings: &Config) -> ServerConfig {
     let tls = QuicServerConfig::try_from(identity.server_config(ALPN)).expect("ring has QUIC's first cipher");
     let mut config = ServerConfig::with_crypto(Arc::new(tls));
     // A caller whose address changes would have no hole to come through, and could aim a reply at a stranger.
-    config.transport_config(transport(stream_window_bytes)).migration(false);
+    config.transport_config(transport(settings)).migration(false);
     config.max_incoming(HANDSHAKES_MAX).incoming_buffer_size_total(INCOMING_BYTES_MAX);
     config.validation_token.sent(0);
     config
@@ -66,36 +69,39 @@ pub(crate) fn client_config(
     identity: &Identity,
     callee: NodeId,
     id: ConnectionId,
-    stream_window_bytes: u32,
+    settings: &Config,
 ) -> ClientConfig {
     let tls = QuicClientConfig::try_from(identity.client_config(callee, ALPN))
         .expect("ring has QUIC's first cipher");
     let mut config = ClientConfig::new(Arc::new(tls));
-    config.transport_config(transport(stream_window_bytes)).initial_dst_cid_provider(Arc::new(move || id));
+    config.transport_config(transport(settings)).initial_dst_cid_provider(Arc::new(move || id));
     config
 }
 
 /// It is the same at both ends, since either may ask.
-fn transport(stream_window_bytes: u32) -> Arc<TransportConfig> {
+fn transport(settings: &Config) -> Arc<TransportConfig> {
     let mut acknowledgements = AckFrequencyConfig::default();
     // Packets leave a slow line one by one, so by default every second would draw one. QUIC shortens the delay to a round trip.
     acknowledgements
         .ack_eliciting_threshold(PACKETS_PER_ACKNOWLEDGEMENT.into())
         .max_ack_delay(Some(ACKNOWLEDGEMENT_DELAY));
+    // It probes only once a path has dropped the large packets.
+    let mut search = MtuDiscoveryConfig::default();
+    search.upper_bound(settings.packet_size.bytes()).minimum_change(PACKET_SEARCH_STEP_BYTES);
     let mut transport = TransportConfig::default();
     transport
         // quinn writes this request without checking for room. `journal/bugs/acknowledgement-frequency.md` says why that is safe.
         .ack_frequency_config(Some(acknowledgements))
         .max_concurrent_bidi_streams(STREAMS_MAX.into())
-        .stream_receive_window(stream_window_bytes.into())
+        .stream_receive_window(settings.stream_window_bytes.into())
         .receive_window(VarInt::from_u32(REQUESTS_WINDOW_BYTES as u32))
         .keep_alive_interval(Some(KEEP_ALIVE))
         .max_concurrent_uni_streams(0u32.into())
         .datagram_receive_buffer_size(None)
         .send_window(SEND_WINDOW_BYTES)
         .max_idle_timeout((KEEP_ALIVE + HANDSHAKE_TIMEOUT).try_into().ok())
-        // Larger packets would save 1%, and the probes for them would add half to the bytes of a dial.
-        .mtu_discovery_config(None)
+        .initial_mtu(settings.packet_size.bytes())
+        .mtu_discovery_config(settings.packet_size.is_large().then_some(search))
         .congestion_controller_factory(Arc::new(LossTolerantCubicFactory));
     Arc::new(transport)
 }

@@ -239,8 +239,11 @@ mod tests {
         // The token is good, but this dial comes from another port.
         let id = ConnectionId::new(&[nonce, token].concat());
         let thief = quinn::Endpoint::client("127.0.0.1:0".parse().unwrap()).unwrap();
-        let dial =
-            thief.connect_with(quic::client_config(&Identity::new(&key), key.id(), id, 1000), at, "worker");
+        let dial = thief.connect_with(
+            quic::client_config(&Identity::new(&key), key.id(), id, &Config::loopback()),
+            at,
+            "worker",
+        );
         let is_ignored = async {
             while listener.dials_ignored() == 0 {
                 tokio::time::sleep(Duration::from_millis(10)).await;

@@ -18,6 +18,7 @@ use socket2::SockRef;
 use tokio::time::Instant;
 
 use crate::{
+    PacketSize,
     junk::JunkMeter,
     rendezvous::Rendezvous,
     shaper::{ShapedPoller, Shaper},
@@ -26,8 +27,6 @@ use crate::{
 
 /// Enough for the first packets of 2,000 dials. The system may allow less.
 const BUFFER_BYTES: usize = 4 << 20;
-/// QUIC looks for no larger size than the one that every path allows.
-const PACKET_BYTES: usize = 1200;
 /// Ethernet, IP and UDP.
 const IPV4_HEADER_BYTES: usize = 14 + 20 + 8;
 const IPV6_HEADER_BYTES: usize = 14 + 40 + 8;
@@ -119,6 +118,7 @@ impl Socket {
 pub(crate) struct QuicSocket {
     pub rendezvous: Arc<Rendezvous>,
     pub shaper: Arc<Shaper>,
+    pub packet_size: PacketSize,
 }
 
 impl AsyncUdpSocket for QuicSocket {
@@ -165,15 +165,13 @@ impl AsyncUdpSocket for QuicSocket {
     }
 
     fn max_transmit_segments(&self) -> usize {
-        self.rendezvous
-            .socket
-            .quic
-            .max_transmit_segments()
-            .min(self.shaper.turn_bytes().div_ceil(PACKET_BYTES))
+        let in_one_turn = self.shaper.turn_bytes().div_ceil(self.packet_size.bytes().into());
+        self.rendezvous.socket.quic.max_transmit_segments().min(self.packet_size.per_batch()).min(in_one_turn)
     }
 
+    /// QUIC's buffer has room for this many of the largest packets. It must hold any batch that the system joins, of up to 64 KiB.
     fn max_receive_segments(&self) -> usize {
-        self.rendezvous.socket.quic.max_receive_segments()
+        self.rendezvous.socket.quic.max_receive_segments().min(self.packet_size.per_batch() + 2)
     }
 
     fn may_fragment(&self) -> bool {

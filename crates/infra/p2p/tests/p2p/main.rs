@@ -4,6 +4,8 @@ mod loopback;
 #[cfg(target_os = "linux")]
 mod nats;
 #[cfg(target_os = "linux")]
+mod packets;
+#[cfg(target_os = "linux")]
 #[path = "../../../../nodes/assay/tests/support/skip.rs"]
 mod skip;
 #[cfg(target_os = "linux")]

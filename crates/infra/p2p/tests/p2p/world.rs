@@ -15,7 +15,7 @@ use std::{
 };
 
 use assay_commitment::SecretKey;
-use assay_p2p::{Config, Endpoint, Introducer};
+use assay_p2p::{Config, Endpoint, Introducer, PacketSize};
 use nix::sched::{CloneFlags, unshare};
 use tokio::{runtime, sync::oneshot};
 
@@ -82,6 +82,14 @@ impl Machine {
         self.try_sh(script).unwrap_or_else(|why| panic!("{script}: {why}"))
     }
 
+    /// Gives all its cables frames of this size.
+    pub fn set_mtu(&self, bytes: u32) {
+        self.sh(&format!(
+            "for kind in veth bridge; do for link in $(ip -o link show type $kind | awk -F '[:@] *' '{{print $2}}'); do
+             ip link set $link mtu {bytes} gso_max_segs 1; done; done"
+        ));
+    }
+
     /// Adds rules to the table `home`.
     pub fn nft(&self, rules: &str) {
         self.sh(&format!("nft -f - <<'END'\ntable inet home {{\n{rules}\n}}\nEND"));
@@ -131,6 +139,14 @@ pub struct Home {
 }
 
 impl Home {
+    /// Lets the PC and the routers between it and the core pass frames of this size.
+    pub fn set_mtu(&self, bytes: u32) {
+        [&self.pc, &self.router]
+            .into_iter()
+            .chain(&self._providers)
+            .for_each(|machine| machine.set_mtu(bytes));
+    }
+
     /// Another PC behind the same router.
     pub fn second_pc(&self) -> Machine {
         self.router.attach("lan", "192.168.1.1", "192.168.1.3")
@@ -207,8 +223,11 @@ impl World {
     /// A new worker on this machine, with a port of its own, which serves whoever asks.
     pub fn worker(&self, on: &Machine) -> Endpoint {
         let any: IpAddr = if self.addresses[0].is_ipv4() { "0.0.0.0" } else { "::" }.parse().unwrap();
+        let server = self.addresses[0];
         let worker = on.run(move || {
-            let worker = Endpoint::bind(&Config::at(SocketAddr::new(any, 0)), &new_key()).unwrap();
+            let packet_size = PacketSize::towards(server, None);
+            let config = Config { packet_size, ..Config::at(SocketAddr::new(any, 0)) };
+            let worker = Endpoint::bind(&config, &new_key()).unwrap();
             tokio::spawn(serve(worker.listen(100)));
             worker
         });
