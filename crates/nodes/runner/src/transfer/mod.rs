@@ -53,8 +53,8 @@ pub const UPLOADS_PATH: &str = "/v1/uploads";
 
 /// The most pieces in one request, or roots in one query.
 pub const BATCH_MAX: usize = assay_fetch::params::BATCH_PIECES_MAX;
-/// The longest frame that lists so many.
-pub const QUERY_BYTES_MAX: usize = 64 * BATCH_MAX;
+/// The longest frame that lists so many, and the most memory that the list takes.
+pub const QUERY_BYTES_MAX: usize = 72 * BATCH_MAX;
 
 /// The holder does not have the piece, or the reader may not have it.
 pub const PIECE_MISSING: u8 = 0;

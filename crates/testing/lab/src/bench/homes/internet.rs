@@ -96,8 +96,8 @@ impl Internet {
     pub fn new() -> Result<Self> {
         let (backbone, client) = (Namespace::new()?, Namespace::current()?);
         backbone.make_router()?;
-        let queues = cores::allowed()?.len().div_ceil(CORES_PER_DELAY_QUEUE);
-        let delay = DelayLine::open(&backbone, ONE_WAY, queues)?;
+        let cores: Vec<_> = cores::allowed()?.into_iter().rev().step_by(CORES_PER_DELAY_QUEUE).collect();
+        let delay = DelayLine::open(&backbone, ONE_WAY, &cores)?;
         let device = delay::DEVICE;
         backbone.ip(&format!(
             "link set lo up
