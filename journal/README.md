@@ -85,6 +85,8 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [full-buckets](full-buckets.md) | Buckets of ten million k-mers: measuring them, and making them cheap. |
 | [peer-to-peer](peer-to-peer.md) | Plain QUIC through NATs, with an introducer that keeps no state, in place of iroh and a relay. |
 | [governor](governor.md) | How a worker finds its line's rate, and yields to its owner. |
+| [kept-connections](kept-connections.md) | One connection for each pair of workers, used both ways while their job lasts. |
+| [large-packets](large-packets.md) | Large QUIC packets between machines with jumbo frames, at no cost to homes. |
 | [transfers](transfers.md) | How a piece travels: HTTPS with the operator, QUIC between workers, and a summons in place of a dial. |
 | [pieces](pieces.md), [fetching](fetching.md) | Verified bytes, and moving them over home links. |
 | [intake](intake.md) | Reading the input on every core and every notary, and planning a pipe of unknown size. |

@@ -5,7 +5,7 @@
 - **Decision.** A request for pieces has one format and three carriers. Workers read from notaries by HTTPS. A notary reads from a worker by *summoning* it through the
   leader, and the worker then calls. Only workers use QUIC, and a connection lives no longer than its requests.
 - **Result.** No job needs UDP, and no server dials a worker. About 700 lines of accounts for buffers became 90. The figures are in [homes](homes.md).
-- **Status.** Current.
+- **Status.** Current, but connections between workers are now [kept](kept-connections.md).
 
 ## Getting bytes from a worker without dialling it
 

@@ -7,4 +7,6 @@
   A packet has less room only behind one of the handshake. But only the end that listens sends the request, and it acknowledges no 1-RTT packet before it has dropped the handshake's keys.
   Until then the frame is nearly alone, in the 60 bytes or more that quinn leaves.
 - **The peer's own numbers:** Its least delay is applied with `min` and `max`, which cannot panic as `clamp` does. The longest delay that it can ask of us, 2^62 microseconds, still fits in an `Instant`.
-- **When to look again:** If 0-RTT is allowed, if the end that dials sends the request too, or if quinn raises `MAX_ACK_BLOCKS`.
+- **Since connections are [used both ways](../kept-connections.md),** the end that dials sends the request too, and may do so behind a packet of the handshake. quinn 0.11.19 leaves out an acknowledgement that does not fit, so at worst
+  the frame makes one datagram to that same peer 30 bytes too long. The buffer grows, and only a debug build asserts on its length.
+- **When to look again:** If 0-RTT is allowed, or if quinn writes into a buffer of fixed size.
