@@ -37,6 +37,8 @@ pub(crate) struct Ancestry {
     pub parents: Vec<Parent>,
     /// Each `--min-quality` with which some of its counts were made.
     pub min_qualities: BTreeSet<u64>,
+    /// That of all the signed results that went into it, directly or through earlier merges. `None` if there were none.
+    pub risk: Option<RemainingRisk>,
     /// The root of every result that was added into it, directly or through earlier sums.
     summed: BTreeSet<Hash>,
 }
@@ -56,7 +58,6 @@ pub(crate) struct Parent {
 pub(crate) struct ParentReceipt {
     pub job: JobId,
     grid_key: NodeId,
-    risk: RemainingRisk,
 }
 
 /// A result that is about to be merged.
@@ -93,7 +94,13 @@ impl Origin {
 
 impl Ancestry {
     pub fn counted(min_quality: u64) -> Self {
-        Self { rule: None, parents: Vec::new(), min_qualities: [min_quality].into(), summed: BTreeSet::new() }
+        Self {
+            rule: None,
+            parents: Vec::new(),
+            min_qualities: [min_quality].into(),
+            risk: None,
+            summed: BTreeSet::new(),
+        }
     }
 
     /// Refuses inputs that must not be merged by this rule, for reasons that their own files do not show.
@@ -103,8 +110,10 @@ impl Ancestry {
         }
         let counted = if rule == MergeRule::Subtract { &inputs[..1] } else { &inputs };
         let summed = inputs.iter().filter(|_| rule == MergeRule::Sum).flat_map(MergeInput::roots).collect();
+        let risks = Vec::from_iter(inputs.iter().filter_map(|input| input.ancestry.risk.clone()));
         Ok(Self {
             rule: Some(rule),
+            risk: (!risks.is_empty()).then(|| RemainingRisk::of_any(risks)),
             min_qualities: counted.iter().flat_map(|input| &input.ancestry.min_qualities).copied().collect(),
             summed,
             parents: inputs.into_iter().map(|input| input.parent).collect(),
@@ -134,8 +143,9 @@ impl MergeInput {
         };
         let receipt = signed.receipt;
         let min_quality = numeric_params(&receipt.program).get("min_quality").copied().unwrap_or(0);
-        let said = ParentReceipt { job: receipt.job, grid_key: signed.grid_key, risk: receipt.shown_risk() };
-        Ok(input(receipt.root, Some(said), Ancestry::counted(min_quality)))
+        let said = ParentReceipt { job: receipt.job, grid_key: signed.grid_key };
+        let ancestry = Ancestry { risk: Some(receipt.shown_risk()), ..Ancestry::counted(min_quality) };
+        Ok(input(receipt.root, Some(said), ancestry))
     }
 
     /// Its own root, and those that were added into it.

@@ -53,7 +53,11 @@ impl RemainingRisk {
         if ancestors.is_empty() {
             return self;
         }
-        let risks: Vec<Self> = [self].into_iter().chain(ancestors.iter().map(Self::of_ancestor)).collect();
+        Self::of_any([self].into_iter().chain(ancestors.iter().map(Self::of_ancestor)).collect())
+    }
+
+    /// The risk that any of several results is wrong.
+    pub fn of_any(risks: Vec<Self>) -> Self {
         Self {
             collusion: Risk::of_any(risks.iter().map(|risk| risk.collusion)),
             forgery_per_try: risks.iter().try_fold(0.0, |most, risk| Some(risk.forgery_per_try?.max(most))),

@@ -96,6 +96,23 @@ fn a_weak_jobs_risk_shows_wherever_its_descendants_do_even_once_it_is_deleted() 
 }
 
 #[test]
+fn a_merge_shows_the_risk_of_every_signed_result_that_went_into_it() {
+    let family = Family::new();
+    family.submit("--name weak --risk 0.9 --pipeline copy.toml reads.fq");
+    family.submit("--name count --min-count 1 job:weak");
+    family.run("job fetch count --out count");
+    family.run("result merge --out once count");
+    family.run("result merge --min-count 2 --out twice once");
+    for folder in ["once", "twice"] {
+        let said = family.run(&format!("result verify --unsigned {folder}"));
+        assert!(
+            said.contains("risk of collusion 8.3e-2") && said.contains("answer audits collude"),
+            "{said}"
+        );
+    }
+}
+
+#[test]
 fn the_risk_that_a_user_accepts_includes_what_the_job_inherits() {
     let family = Family::new();
     let (weak, _) = family.submit("--name weak --risk 0.9 --pipeline copy.toml reads.fq");

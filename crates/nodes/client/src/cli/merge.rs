@@ -10,7 +10,7 @@ use assay_commitment::Hash;
 use assay_tidewater::{Machine, MergeRule, Params};
 use serde_json::json;
 
-use super::{connect::GridKeyArgs, export::open_each, machine::MachineArgs, output::Printer};
+use super::{connect::GridKeyArgs, export::open_each, machine::MachineArgs, output::Printer, risk};
 use crate::{
     origin::{Ancestry, MergeInput, Origin, Parent},
     staging::Staging,
@@ -102,23 +102,27 @@ pub(super) fn verify_unsigned(
         "warning: no grid signed this result, and anybody can write an origin.json.\n\
          To be sure of a merge, verify its parents and merge them again."
     );
-    let Ancestry { rule, parents, min_qualities, .. } = &origin.ancestry;
+    let Ancestry { rule, parents, min_qualities, risk, .. } = &origin.ancestry;
     let verdict = json!({
         "root": origin.root, "signed": false, "pinned": false, "params": params, "min_qualities": min_qualities,
-        "rule": rule, "parents": parents, "files": origin.files.len(), "complete": true,
+        "rule": rule, "parents": parents, "risk": risk, "files": origin.files.len(), "complete": true,
     });
     let line = |Parent { name, root, receipt }: &Parent| match receipt {
         Some(receipt) => format!("parent\t{root}: {name}, from job {}\n", receipt.job),
         None => format!("parent\t{root}: {name}, unsigned\n"),
     };
     let text = format!(
-        "Undamaged, but unsigned: all {} files are as origin.json lists them.\nroot (result checksum)\t{}\nmade by\t{}\n{}",
+        "Undamaged, but unsigned: all {} files are as origin.json lists them.\nroot (result checksum)\t{}\nmade by\t{}\n{}{}",
         origin.files.len(),
         origin.root,
         verdict["rule"]
             .as_str()
             .map_or("assay reference".into(), |rule| format!("assay result merge --rule {rule}")),
         parents.iter().map(line).collect::<String>(),
+        risk.as_ref().map_or(String::new(), |risk| format!(
+            "its ancestors' receipts state\n{}",
+            risk::rows(risk, &[])
+        )),
     );
     output.print(&verdict, text)
 }
