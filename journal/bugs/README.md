@@ -162,6 +162,9 @@ A limit was also often written into the documents where a few lines would have m
 | [late-mount](late-mount.md) | After a disk was mounted late, the status counted the copies that it hid |
 | [chained-risk](chained-risk.md) | A job that read a weakly proven result reported no risk |
 | [getopt-unlike-glibc](getopt-unlike-glibc.md) | The SDK's `getopt` scrambled a ported tool's arguments |
+| [look-up-refuses-redirects](look-up-refuses-redirects.md) | A look-up failed at a page that redirects |
+| [merge-hides-risk](merge-hides-risk.md) | A merged result did not show its parents' risk |
+| [pasted-sequence-loses-kmers](pasted-sequence-loses-kmers.md) | The search box lost k-mers of a pasted sequence |
 | [proxy-sees-token](proxy-sees-token.md) | With `http_proxy` set, the demo hung and sent its token to the proxy |
 | [environment-overrides-bucket](environment-overrides-bucket.md) | The environment replaced a bucket's endpoint, and added to its keys |
 | [bucket-replies](bucket-replies.md) | A notary did not start on a server without `DeleteObjects` |

@@ -664,23 +664,22 @@ fn http_builder(traffic: Traffic) -> reqwest::ClientBuilder {
         reason = "ring lacks post-quantum key exchange, but builds everywhere without cmake"
     )]
     let _already_chosen = rustls::crypto::ring::default_provider().install_default();
-    assay_web_client::builder(traffic).redirect(reqwest::redirect::Policy::none())
+    assay_web_client::builder(traffic)
 }
 
 /// For a public page, which may be another grid's or have a public certificate. So `ca` is trusted beside the system's authorities.
+/// It carries no token, and so may follow redirects, such as the one from port 80.
 pub(crate) fn public_http_client(
     ca: Option<&std::path::Path>,
-    uses_tls: bool,
     silence_max: Duration,
 ) -> Result<reqwest::Client, Error> {
-    let builder = http_builder(Traffic::Public).read_timeout(silence_max);
     let own = ca.map(read_certificates).transpose()?.unwrap_or_default();
-    let builder = if uses_tls { builder.tls_certs_merge(own) } else { builder.tls_certs_only([]) };
+    let builder = http_builder(Traffic::Public).read_timeout(silence_max).tls_certs_merge(own);
     builder.build().map_err(|error| Error::Settings(format!("cannot set up TLS ({error}); try --ca FILE")))
 }
 
 fn http_client(ca: Option<PathBuf>, uses_tls: bool) -> Result<reqwest::Client, Error> {
-    let builder = http_builder(Traffic::Private);
+    let builder = http_builder(Traffic::Private).redirect(reqwest::redirect::Policy::none());
     let builder = match ca {
         Some(path) => builder.tls_certs_only(read_certificates(&path)?),
         None if uses_tls => builder,

@@ -43,7 +43,7 @@ pub(crate) struct RemoteGraph {
 
 enum Server {
     Notaries(NotaryPool, JobId),
-    /// With the URL of the result in the public API.
+    /// With the URL that gives proofs.
     Public(reqwest::Client, Url),
 }
 
@@ -64,13 +64,14 @@ impl RemoteGraph {
         let (api, job) = public_api(page).with_context(|| {
             format!("{page} is not the page of a published result, like https://grid.example.org/results/ID")
         })?;
-        let http = public_http_client(ca, api.scheme() == "https", PUBLIC_SILENCE_MAX)?;
-        let receipt = persist(|| gather(http.get(format!("{api}/receipt")))).await;
-        let receipt = receipt.with_context(|| format!("cannot get the receipt of {page}"))?;
+        let http = public_http_client(ca, PUBLIC_SILENCE_MAX)?;
+        let reply = persist(|| gather(http.get(format!("{api}/receipt")))).await;
+        let (found_at, receipt) = reply.with_context(|| format!("cannot get the receipt of {page}"))?;
         let signed: SignedReceipt =
             serde_json::from_slice(&receipt).with_context(|| format!("{page} has no receipt"))?;
         signed.verify(pinned).context("the receipt cannot be trusted")?;
-        Self::new(&signed, job, Server::Public(http, api))
+        // Most redirects would turn a POST into a GET, so proofs are asked for where the receipt was found.
+        Self::new(&signed, job, Server::Public(http, found_at.join("proof")?))
     }
 
     fn new(
@@ -114,9 +115,7 @@ impl RemoteGraph {
                         })
                         .await?
                 }
-                Server::Public(http, api) => {
-                    persist(|| self.prove(http.post(format!("{api}/proof")), lookup)).await?
-                }
+                Server::Public(http, url) => persist(|| self.prove(http.post(url.clone()), lookup)).await?,
             };
             if let Step::Indexing = step {
                 self.wait_notice.call_once(|| {
@@ -139,7 +138,7 @@ impl RemoteGraph {
             Err(RequestFailure::Problem(problem)) if problem.message.starts_with(INDEXING) => {
                 return Ok(Step::Indexing);
             }
-            proof => proof?,
+            reply => reply?.1,
         };
         let Err(fault) = lookup.lock().unwrap().check_proof(&proof[..], self.root) else {
             return Ok(Step::Proven);
@@ -189,7 +188,8 @@ async fn persist<T, F: Future<Output = Result<T, RequestFailure>>>(
     }
 }
 
-async fn gather(request: RequestBuilder) -> Result<Vec<u8>, RequestFailure> {
+/// The URL that answered, and what it sent.
+async fn gather(request: RequestBuilder) -> Result<(Url, Vec<u8>), RequestFailure> {
     let mut response = send(request).await?;
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
@@ -198,7 +198,7 @@ async fn gather(request: RequestBuilder) -> Result<Vec<u8>, RequestFailure> {
         }
         body.extend_from_slice(&chunk);
     }
-    Ok(body)
+    Ok((response.url().clone(), body))
 }
 
 #[cfg(test)]

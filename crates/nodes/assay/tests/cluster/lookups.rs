@@ -3,6 +3,7 @@
 use std::{collections::HashMap, process::Command};
 
 use assay_lab::{Role, waiting::block_on};
+use axum::http::{StatusCode, Uri};
 use reqwest::header::HeaderMap;
 use serde_json::json;
 
@@ -108,6 +109,41 @@ fn a_gene_has_the_same_counts_in_a_folder_in_a_job_at_a_url_and_on_the_page() {
         }
         study.cluster.restart(&notary).unwrap();
         study.cluster.await_trusted().unwrap();
+    }
+}
+
+#[test]
+fn a_pasted_sequence_keeps_its_kmers_however_it_is_laid_out() {
+    let study = Study::new("--coordinators 1 --notaries 1 --workers 2");
+    let search = |text: &str| {
+        let request = stranger(1).post(format!("{}/search", study.api)).json(&json!({ "text": text }));
+        block_on(async { request.send().await?.error_for_status()?.text().await }).unwrap()
+    };
+    let groups = Vec::from_iter(study.gene.as_bytes().chunks(10).map(|it| str::from_utf8(it).unwrap()));
+    let line = |(number, groups): (usize, &[&str])| format!("{:9} {}\r\n", 60 * number + 1, groups.join(" "));
+    let as_in_genbank: String = groups.chunks(6).enumerate().map(line).collect();
+    // This one waits for the index.
+    run(&study.cluster, &format!("result query {} {}", study.page, study.gene));
+    for text in [as_in_genbank, groups.join("\n\t"), groups.join("\u{a0}")] {
+        assert_eq!(search(&text), search(&study.gene));
+    }
+}
+
+#[test]
+fn a_look_up_follows_a_page_that_has_moved() {
+    let study = Study::new("--coordinators 1 --notaries 1 --workers 2");
+    let grid = study.cluster.manifest().api[0].clone();
+    let query = |page: &str| run(&study.cluster, &format!("result query {page} {}", study.gene));
+    for status in [StatusCode::MOVED_PERMANENTLY, StatusCode::FOUND, StatusCode::PERMANENT_REDIRECT] {
+        let target = grid.clone();
+        let redirect = async move |uri: Uri| (status, [("location", format!("{target}{uri}"))]);
+        let old_address = block_on(async {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("http://{}", listener.local_addr().unwrap());
+            tokio::spawn(axum::serve(listener, axum::Router::new().fallback(redirect)).into_future());
+            url
+        });
+        assert_eq!(query(&study.page.replace(&grid, &old_address)), query(&study.page), "{status}");
     }
 }
 

@@ -82,9 +82,16 @@ pub async fn search(
     Ok(Json(found.into_iter().map(describe).collect()))
 }
 
+/// A sequence that is copied from a database's page or a paper is indented, grouped and numbered. None of that breaks it.
+fn pasted_as_fasta(text: &str) -> String {
+    let is_layout = |letter: char| letter.is_whitespace() || letter.is_ascii_digit();
+    let tidy = |line: &str| if line.starts_with('>') { line.to_owned() } else { line.replace(is_layout, "") };
+    let header = (!text.starts_with('>')).then_some(">sequence");
+    header.into_iter().chain(text.lines()).map(|line| tidy(line.trim()) + "\n").collect()
+}
+
 fn find(notary: &Arc<Notary>, index: &ResultIndex, text: &str) -> Result<Vec<Coverage>, Error> {
-    let header = if text.starts_with('>') { "" } else { ">sequence\n" };
-    let fasta = InputFile::in_memory("the search", format!("{header}{text}\n").as_bytes());
+    let fasta = InputFile::in_memory("the search", pasted_as_fasta(text).as_bytes());
     let runtime = Handle::current();
     let search = Search::new(index.graph.params(), 1, |lookup| {
         let _in_runtime = runtime.enter();
