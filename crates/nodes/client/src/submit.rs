@@ -390,7 +390,9 @@ fn valid(pipeline: Pipeline) -> anyhow::Result<Pipeline> {
 }
 
 fn key_reused(key: &str, job: JobId) -> Error {
-    let message = format!("the key \"{key}\" already made job {job}, from other input; choose another key");
+    let message = format!(
+        "the key \"{key}\" already made job {job}, from other input; choose another key, or delete that job"
+    );
     Cause::Conflict.because(message).into()
 }
 

@@ -104,7 +104,14 @@ fn the_environment_has_no_say_in_a_buckets_endpoint_or_keys_and_a_public_one_loo
     );
     settings.insert("imports".into(), imports.parse().unwrap());
     fs::write(&config, settings.to_string()).unwrap();
-    let servers = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT", "AWS_METADATA_ENDPOINT"];
+    let servers = [
+        "AWS_ENDPOINT_URL_S3",
+        "AWS_ENDPOINT_URL",
+        "AWS_ENDPOINT",
+        "AWS_METADATA_ENDPOINT",
+        "AWS_PROXY_URL",
+        "AWS_CONTAINER_CREDENTIALS_FULL_URI",
+    ];
     let servers: String =
         servers.iter().chain(&PROXY_VARIABLES).map(|name| format!(" {name}={}", elsewhere.url)).collect();
 

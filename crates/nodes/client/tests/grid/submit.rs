@@ -118,7 +118,9 @@ async fn a_key_finds_its_job_again_but_only_for_the_same_bytes() {
     let error = submit(&grid, "abx").await.unwrap_err().to_string();
     assert_eq!(
         error,
-        format!("the key \"key\" already made job {JOB}, from other input; choose another key")
+        format!(
+            "the key \"key\" already made job {JOB}, from other input; choose another key, or delete that job"
+        )
     );
     assert_submitted_once(&grid, "abc");
     assert_eq!(grid.record.lock().unwrap().puts[&0], 3);
