@@ -89,6 +89,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [large-packets](large-packets.md) | Large QUIC packets between machines with jumbo frames, at no cost to homes. |
 | [transfers](transfers.md) | How a piece travels: HTTPS with the operator, QUIC between workers, and a summons in place of a dial. |
 | [pieces](pieces.md), [fetching](fetching.md) | Verified bytes, and moving them over home links. |
+| [compressed-input](compressed-input.md) | What may follow a compressed stream, and bgzip without its end marker. |
 | [intake](intake.md) | Reading the input on every core and every notary, and planning a pipe of unknown size. |
 | [sources](sources.md) | One job's input from many machines and from public archives, with none of it missing in silence. |
 | [early-work](early-work.md) | Mappers and the shuffle run during the upload. |
@@ -152,6 +153,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [terabytes](runs/terabytes.md) | A terabyte on 800 workers, with and without faults; how three runs with 400 workers collapsed, and what a wide shuffle costs. |
 | [separate-machines](runs/separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 | [attack-on-open-uploads](runs/attack-on-open-uploads.md) | An independent attack on the work that is done during an upload: what held, four mends, and what stays open. |
+| [check-of-inputs-and-results](runs/check-of-inputs-and-results.md) | An independent check of readers, imports, unitigs, merges and look-ups, against other tools: what broke, and what was tried in vain. |
 | [new-users](runs/new-users.md) | All three roles tried from the documents alone, and what got in the way. |
 | [readability](runs/readability.md) | Independent readers explain files drawn at random, and the way of one piece: what was misread, and what was rewritten. |
 

@@ -2,7 +2,7 @@
 //!
 //! `bgzip` and `samtools` write whole blocks, so one that is killed leaves valid gzip. They end with an empty block, to show
 //! that they had finished. But Illumina's bcl2fastq2 never writes that. So FASTQ may lack it, if it ends as no killed writer
-//! would leave it: with a whole record, in a block that had room for more. `journal/compressed-input.md` has the trials.
+//! would leave it: with a whole record, in a block that had room for more. `journal/compressed-input.md` says why.
 
 use std::{collections::VecDeque, io, mem};
 
