@@ -103,6 +103,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [build-time](build-time.md) | A quicker first build, and a smaller program for volunteers. |
 | [store-over-https](store-over-https.md) | The store as five HTTPS routes, and what it does about a notary that stops answering. |
 | [shuffle](shuffle.md) | Choices about the shuffle: keeping spare copies, pushing pieces, the number of mappers, and auditing every one. |
+| [pass-through](pass-through.md) | How pieces reach and leave PCs that nobody can dial, without being stored on the way. |
 | [balance](balance.md) | Where a shuffle's time over the floor goes, moving outputs off late uplinks, and the order in which reducers are dealt. |
 | [shares](shares.md) | Timing uplinks, dealing a shuffle in proportion to them, its widths, twins, and the last few tasks. |
 | [inflow](inflow.md) | Notaries read only as many outputs at once as fill their link. |

@@ -3,7 +3,7 @@
 - **Problem.** About one PC in eight is behind a symmetric NAT or has no UDP. A relay carried their traffic, and on 150 homes the servers sent over nine times the input.
 - **Decision.** Keep reducers off such PCs. Where a reader still cannot connect to any holder of an output, a notary fetches it and becomes one more holder.
 - **Result.** Simulated, `homes` has its servers send 1.35 times the input. A job also ends with no UDP at all, and takes no longer if the servers' link has room for three times the input.
-- **Status.** Current, in [`policy/reach`](../crates/core/scheduler/src/policy/reach.rs). All figures here are simulated; [shares](shares.md) has the latest times.
+- **Status.** Replaced by [passing pieces through](pass-through.md). All figures here are simulated.
 
 ## Who gets what
 A mapper on such a PC costs the operator that mapper's output, once each way. A reducer on one costs the whole shuffle, because a notary copies whole outputs and every

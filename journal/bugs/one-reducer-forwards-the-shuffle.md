@@ -8,5 +8,5 @@
   When a notary gives up an attempt for want of room, all notaries drop the mappers' outputs that no reader lacks, if a steady worker holds them too. A refused upload does not set that off. On real processes, with 8 workers that could not dial each other and disks of 140 MB, a job that had stood still for two minutes now ended in under 30 s (one run each).
   At first the outputs of workers that nobody can connect to were left out of that, and could still stop a job. They are dropped too now: a notary can always fetch them again.
 - **Test:** [one-reducer-forwards-the-shuffle](../../tests/known-bugs/one-reducer-forwards-the-shuffle), on real processes.
-  `full_notaries_drop_what_they_have_forwarded_once_its_readers_have_it`, `a_reducer_whose_dials_fail_before_its_worker_knows_why_goes_to_another` and `a_reducer_whose_worker_loses_udp_goes_to_another_and_the_shuffle_is_not_forwarded`, in the simulator; `a_reducer_that_two_accounts_have_failed_at_still_waits_for_a_connectable_worker`. For workers that nobody can connect to, `full_notaries_make_room_among_the_outputs_of_workers_that_nobody_can_connect_to` and `full_notaries_forward_an_output_again_for_reducers_that_begin_later`.
+  `a_reducer_whose_worker_loses_udp_has_only_its_own_pieces_passed_through` and `small_notaries_pass_on_the_shuffle_of_workers_that_nobody_can_connect_to`, in the simulator. Pieces now [pass through](../pass-through.md) unstored.
 - **Cost:** Such a reducer's pieces are fetched again. A dropped copy is forwarded again if a later reader cannot reach it. Each time counts against its producer's cap, beyond which a notary runs the task.

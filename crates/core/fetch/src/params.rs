@@ -27,6 +27,8 @@ pub const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(250);
 /// A request fails if its holder has not even acknowledged it in this time, which includes the dial and any wait for
 /// it. Once it is acknowledged, it has no deadline.
 pub const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// After a dial has failed, its holder is asked through a notary for this long.
+pub const REDIAL_AFTER: Duration = Duration::from_secs(60);
 
 /// A transfer is hedged when a fresh one is expected to finish this many times sooner.
 pub const HEDGE_SPEEDUP: f64 = 2.0;

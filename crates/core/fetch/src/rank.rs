@@ -13,6 +13,8 @@ pub enum HolderKind {
     Notary,
     /// A notary that has lately failed to answer this reader. The failure detector has no part in that.
     SuspectNotary,
+    /// A worker that the reader cannot dial, and would ask through a notary. That spends the operator's link both ways.
+    Undialled,
 }
 
 /// Holders of one kind are preferred in their listed order, this far down the list.
@@ -33,7 +35,8 @@ pub fn rank_output_holders<H>(holders: Vec<(H, HolderKind)>) -> Vec<ListedHolder
 
 /// Ranks the holders of an uploaded part: the volunteers that probably have it, best first, and then every notary. Only
 /// the first `copies` notaries store it.
-pub fn rank_input_holders<H>(holders: Vec<(H, HolderKind)>, copies: usize) -> Vec<ListedHolder<H>> {
+pub fn rank_input_holders<H>(mut holders: Vec<(H, HolderKind)>, copies: usize) -> Vec<ListedHolder<H>> {
+    holders.retain(|&(_, kind)| kind != HolderKind::Undialled);
     let first_proxy = holders.iter().take_while(|&&(_, kind)| !is_notary(kind)).count() + copies;
     let rank = |(position, (id, kind))| ListedHolder {
         is_proxy: position >= first_proxy,
@@ -53,6 +56,7 @@ fn listed<H>(id: H, kind: HolderKind, prefers_notaries: bool, position: usize) -
         HolderKind::Worker => 2,
         HolderKind::Notary => 3,
         HolderKind::SuspectNotary => 4,
+        HolderKind::Undialled => 5,
     };
     let rank = tier * POSITIONS + position.min(usize::from(POSITIONS - 1)) as u8;
     ListedHolder { id, rank, is_notary: is_notary(kind), is_proxy: false }
@@ -72,6 +76,7 @@ mod tests {
         let holders = vec![('w', Worker), ('s', SuspectNotary), ('n', Notary), ('o', Own)];
         assert_eq!(order(rank_output_holders(holders)), "owns");
         assert_eq!(order(rank_output_holders(vec![('n', Notary), ('w', Worker), ('o', Own)])), "onw");
+        assert_eq!(order(rank_output_holders(vec![('u', Undialled), ('w', Worker), ('n', Notary)])), "wnu");
     }
 
     #[test]

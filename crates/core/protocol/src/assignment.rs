@@ -36,9 +36,6 @@ pub enum AttemptKind {
     /// Fetch an upload's attachments, and keep them. It comes as a [`Prefetch`](crate::Prefetch), and never as an
     /// [`Assignment`].
     Prefetch,
-    /// Notaries only: like `Copy`, for workers that cannot connect to the output's holders. The copy is neither
-    /// checked nor stored, and is the first thing to be evicted.
-    Forward,
 }
 
 impl AttemptKind {

@@ -44,7 +44,7 @@ pub use progress::{Missing, Progress};
 pub use project::Project;
 pub use reach::{Handle, INTRODUCERS_MAX, Reach, can_connect};
 pub use session::{
-    Holding, Inventory, Join, KEY_OF_ANOTHER_ACCOUNT, Report, ToCoordinator, ToRunner, UPLINK_TIMING,
+    Holding, Inventory, Join, KEY_OF_ANOTHER_ACCOUNT, Passed, Report, ToCoordinator, ToRunner, UPLINK_TIMING,
     UPLINK_TIMING_BYTES_MAX, Welcome,
 };
 pub use storage::{Copies, Needed, StorageState};

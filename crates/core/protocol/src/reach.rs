@@ -2,8 +2,8 @@
 //!
 //! Nearly every volunteer's PC is behind a NAT. Whether two of them can connect depends on the kinds of their NATs, and
 //! not on luck. So each worker learns its kind when it joins, and the scheduler places tasks around those that cannot
-//! reach each other. The kinds do not tell all: two homes behind one carrier's NAT may be unable to connect. So workers also
-//! report the dials that fail.
+//! reach each other. The kinds do not tell all: two homes behind one carrier's NAT may be unable to connect. A reader that cannot
+//! dial a holder asks it through a notary.
 
 use std::net::SocketAddr;
 

@@ -71,6 +71,24 @@ pub struct Holding {
     pub root: Root,
 }
 
+/// What one worker has cost a notary that passes a job's pieces between workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Passed {
+    /// The job.
+    pub job: JobId,
+    /// The worker.
+    pub worker: NodeId,
+    /// What it sent as a holder.
+    pub sent_bytes: u64,
+    /// What it got as a reader, and a dial's bytes for each of its requests.
+    pub other_bytes: u64,
+}
+
+impl Passed {
+    /// The most in one report.
+    pub const PAGE: usize = 1000;
+}
+
 /// What a runner tells the leader between inventories.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Report {
@@ -83,7 +101,7 @@ pub enum Report {
         /// What it found.
         finding: Finding,
     },
-    /// A [`Copy`](crate::AttemptKind::Copy) or `Forward` attempt has ended, and the runner holds the output.
+    /// A [`Copy`](crate::AttemptKind::Copy) attempt has ended, and the runner holds the output.
     Copied {
         /// The attempt that ended.
         attempt: AttemptId,
@@ -139,14 +157,8 @@ pub enum Report {
         /// The same for each repetition, so that the worker calls only once.
         id: u64,
     },
-    /// Workers only: its dials to another worker keep failing, or one has succeeded after it said so. Each further failure
-    /// is reported too, so a new leader soon knows.
-    Dialled {
-        /// The worker that it dialled.
-        holder: NodeId,
-        /// Whether the latest dial succeeded.
-        is_connected: bool,
-    },
+    /// Notaries only: what it has passed between workers since it last said so.
+    Passed(Vec<Passed>),
     /// Notaries only. With `false`, a summons has gone unanswered, and no other worker has called since. That is repeated with
     /// the summons. With `true`, a worker has called after all.
     Called(bool),
@@ -251,6 +263,13 @@ pub enum ToRunner {
     Time(u64),
     /// Takes the place of [`Welcome::roster`], when some coordinator has been given newer settings.
     Roster(Box<Roster>),
+    /// Notaries only: pass no more of the job's pieces to or from this worker, whose account has used up its cap.
+    StopPassing {
+        /// The job.
+        job: JobId,
+        /// The worker.
+        worker: NodeId,
+    },
 }
 
 /// The text of [`ToRunner::Refused`] for a worker whose new invitation is for another account than its first. A key

@@ -50,7 +50,7 @@ pub struct FleetActivity {
     pub cores: u64,
     /// How many of them have each kind of [`Reach`], from best to worst.
     pub workers_by_reach: [u32; Reach::ALL.len()],
-    /// The size of all the outputs that notaries have forwarded under this leader.
+    /// What notaries have passed between workers under this leader.
     pub forwarded_bytes: u64,
     /// The workers' accounts.
     pub accounts: u32,

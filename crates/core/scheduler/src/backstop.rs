@@ -30,7 +30,7 @@ use rand::{
 
 use crate::{
     params::{ALLOWANCE_INPUT_RATE, ALLOWANCE_MIN, CANDIDATES_MAX, NOTE_PERIOD_MIN, RESCUES_ONE_IN},
-    policy::{audits, needs, reach, retry},
+    policy::{audits, needs, retry},
     state::{AttemptState, Awaited, RunnerState, SlotPool, State},
     step::attempts,
 };
@@ -247,9 +247,7 @@ fn draw_worker(
     let mut drawn: Vec<_> = state.fleet.eligible_accounts().sample(rng, CANDIDATES_MAX).copied().collect();
     drawn.retain(|account| !involved.contains(account));
     drawn.sort_by_key(|account| state.jobs[&job.id].overdue_accounts.contains(account));
-    let is_able = |worker: &&RunnerState| {
-        worker.serves(pool) && worker.can_run(&job.pipeline) && !reach::is_barred(state, job, pool, worker)
-    };
+    let is_able = |worker: &&RunnerState| worker.serves(pool) && worker.can_run(&job.pipeline);
     let least_busy = |account| state.fleet.of_account(account).filter(is_able).min_by_key(|it| it.load(pool));
     drawn.into_iter().find_map(least_busy).map(RunnerState::id)
 }

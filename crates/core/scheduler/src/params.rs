@@ -206,15 +206,8 @@ pub const TINY_JOB_FUEL_MAX: Duration = seconds(60);
 
 // Workers that others cannot connect to (`policy::reach`).
 
-/// A job keeps its reducers on connectable workers while one worker in this many is.
+/// A job keeps to connectable workers, if the notaries' links are scarce, while one worker in this many is.
 pub const CONNECTABLE_ONE_IN_MIN: usize = 4;
-/// A holder is remembered to be out of a reader's reach for this long, unless it moves or the reader gets through.
-pub const FAILED_DIAL_LIFETIME: Duration = seconds(600);
-/// That is remembered of this many readers, the latest. One is enough to have an output forwarded, and all repeat it.
-pub const FAILED_DIALS_MAX: usize = 16;
-/// A reader's own line is at fault if it cannot dial this many holders, of which at most one worker in so many says the same.
-pub const UNDIALLED_HOLDERS_MIN: usize = 3;
-pub const UNDIALLING_ONE_IN: usize = 8;
 /// What a notary's link is taken to carry unless its operator has set a limit, in bytes a second.
 pub const NOTARY_LINK_ASSUMED: f64 = 1e9 / 8.0;
 

@@ -82,7 +82,7 @@ pub(crate) struct State {
     pub proposed: BTreeSet<ProposalId>,
     /// Attempts that a runner brought with it, which may have missed updates of their sources.
     pub lacking_sources: BTreeSet<AttemptId>,
-    /// The size of all the outputs that notaries have forwarded in this term.
+    /// What notaries have passed between workers in this term.
     pub forwarded_bytes: u64,
     /// How many attempts the backstop has added since that was last asked.
     pub rescues: u32,
@@ -317,26 +317,14 @@ impl State {
 
     /// Records where a runner can now be reached, and tells those who read from it.
     pub fn set_peer(&mut self, peer: Peer) {
-        let Some(runner) = self.fleet.get(peer.id).filter(|runner| runner.peer != peer) else { return };
-        let (id, reach) = (peer.id, (!runner.is_notary()).then_some(peer.reach));
-        self.fleet.update(id, |runner| {
-            if runner.peer.addresses != peer.addresses {
-                runner.failed_dials.clear();
-            }
-            runner.peer = peer;
-        });
+        let id = peer.id;
+        if self.fleet.get(id).is_none_or(|runner| runner.peer == peer) {
+            return;
+        }
+        self.fleet.update(id, |runner| runner.peer = peer);
         for (job, task) in self.holdings_of(id) {
             self.task_mut(job, task).holders_changed = true;
             self.dirty.insert((job, task));
-        }
-        for attempt in self.attempts_of(id) {
-            if let Some(AttemptState { job, reading: Some(reading), .. }) = self.attempts.get_mut(&attempt) {
-                let job = self.jobs.get_mut(job).expect("a job's state lives as long as its attempts");
-                let demand = &mut job.stage_mut(reading.stage).demand;
-                reading.take_from(demand);
-                reading.reach = reach;
-                reading.add_to(demand);
-            }
         }
     }
 

@@ -5,7 +5,6 @@ pub(crate) mod attempts;
 mod cut_off;
 pub(crate) mod early;
 pub(crate) mod eviction;
-mod forwarding;
 mod handover;
 pub(crate) mod prefetch;
 pub(crate) mod presence;

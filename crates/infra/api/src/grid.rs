@@ -29,7 +29,7 @@ pub struct Fleet {
     pub uplink_bytes_per_second: u64,
     /// How well the workers can reach each other.
     pub reach: FleetReach,
-    /// The outputs that notaries have forwarded between workers that could not connect, since the leader was elected.
+    /// The pieces that notaries have passed between workers that could not connect, since the leader was elected.
     pub forwarded_bytes: u64,
 }
 

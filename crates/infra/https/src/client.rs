@@ -117,10 +117,7 @@ impl Client {
             }
             Err(why) => return Err(io::Error::other(with_causes(&why)).into()),
         };
-        if response.status().is_client_error() || response.status().is_server_error() {
-            return Err(refusal(response).await);
-        }
-        Ok(response)
+        unless_refused(response).await
     }
 
     /// Posts one message to a route that takes and returns [`Postcard`](crate::Postcard), and decodes the answer.
@@ -154,10 +151,15 @@ impl Client {
 
     /// Opens a stream to the [`StreamListener`](crate::StreamListener) at this path. It has its connection to itself.
     pub async fn open_stream(&self, to: &Peer, path: &str) -> Result<Stream, Error> {
+        self.open_stream_with(to, path, Body::empty()).await
+    }
+
+    /// Opens a stream to a route that reads this body before it agrees to [`upgrade`](crate::upgrade).
+    pub async fn open_stream_with(&self, to: &Peer, path: &str, body: Body) -> Result<Stream, Error> {
         let request = Request::get(path)
             .header(header::CONNECTION, "upgrade")
             .header(header::UPGRADE, stream::PROTOCOL);
-        let response = self.send(to, request.body(Body::empty()).expect("our paths are valid")).await?;
+        let response = self.send(to, request.body(body).expect("our paths are valid")).await?;
         Ok(TokioIo::new(hyper::upgrade::on(response).await.map_err(io::Error::other)?))
     }
 }
@@ -165,6 +167,13 @@ impl Client {
 /// Reads the body of a request or a response as a stream of bytes. A body that is cut short gives an error.
 pub fn body_reader(body: Body) -> impl AsyncBufRead + Send + Unpin {
     StreamReader::new(body.into_data_stream().map_err(|why| io::Error::other(with_causes(&why))))
+}
+
+pub(crate) async fn unless_refused(response: Response<Body>) -> Result<Response<Body>, Error> {
+    if response.status().is_client_error() || response.status().is_server_error() {
+        return Err(refusal(response).await);
+    }
+    Ok(response)
 }
 
 async fn refusal(response: Response<Body>) -> Error {

@@ -15,6 +15,7 @@ mod error;
 mod frame;
 mod incarnation;
 mod message;
+mod multiplex;
 mod server;
 mod socket;
 mod stream;
@@ -30,8 +31,9 @@ pub use frame::{
 };
 pub use incarnation::{OwnIncarnation, incarnation_of};
 pub use message::{Later, Postcard};
+pub use multiplex::{ANSWER_WINDOW_BYTES, Multiplexed, serve_multiplexed};
 pub use server::{Caller, NodeRoutes, RequestLimiter, Server, StartError, Tls, only_for};
-pub use stream::{Stream, StreamListener};
+pub use stream::{Stream, StreamListener, upgrade};
 pub use watched::{PeerWatch, Watched};
 
 /// The protocol name under which a node asks for the routes for nodes. What follows the handshake is HTTP/1.1.

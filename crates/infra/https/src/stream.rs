@@ -3,7 +3,7 @@
 use axum::{
     extract::Request,
     http::{StatusCode, header},
-    response::IntoResponse,
+    response::{IntoResponse, Response},
     routing::{MethodRouter, get},
 };
 use hyper::upgrade::Upgraded;
@@ -18,6 +18,15 @@ pub(crate) const PROTOCOL: &str = "assay-frames";
 /// A two-way stream of bytes between two nodes that have proven their keys. Flush it after writing.
 pub type Stream = TokioIo<Upgraded>;
 
+/// The answer that agrees to a request for a stream, and the stream that follows once that has been sent.
+pub fn upgrade(request: &mut Request) -> (Response, impl Future<Output = Option<Stream>> + use<>) {
+    let upgrading = hyper::upgrade::on(request);
+    let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, PROTOCOL)];
+    ((StatusCode::SWITCHING_PROTOCOLS, headers).into_response(), async {
+        upgrading.await.ok().map(TokioIo::new)
+    })
+}
+
 /// The streams that nodes open at one route.
 ///
 /// An upgraded connection no longer counts against the server's limit on connections. Whoever accepts streams from
@@ -28,14 +37,10 @@ impl StreamListener {
     /// A listener, and the route that feeds it. A stream is dropped if `backlog` others are waiting to be accepted.
     pub fn new<S: Clone + Send + Sync + 'static>(backlog: usize) -> (Self, MethodRouter<S>) {
         let (opened, streams) = mpsc::channel(backlog);
-        let route = get(async move |caller: Caller, request: Request| {
-            tokio::spawn(async move {
-                if let Ok(upgraded) = hyper::upgrade::on(request).await {
-                    let _ = opened.try_send((caller, TokioIo::new(upgraded)));
-                }
-            });
-            (StatusCode::SWITCHING_PROTOCOLS, [(header::CONNECTION, "upgrade"), (header::UPGRADE, PROTOCOL)])
-                .into_response()
+        let route = get(async move |caller: Caller, mut request: Request| {
+            let (agreement, stream) = upgrade(&mut request);
+            tokio::spawn(async move { stream.await.map(|stream| opened.try_send((caller, stream)).is_ok()) });
+            agreement
         });
         (Self(streams), route)
     }

@@ -99,7 +99,7 @@ fn node_figures(shared: &Shared) -> [Figure; 12] {
         ("workers_no_udp", "Workers that cannot use UDP", view.fleet.reach.no_udp),
         (
             "forwarded_bytes",
-            "Outputs that notaries have forwarded under this leader",
+            "Pieces that notaries have passed between workers under this leader",
             view.fleet.forwarded_bytes,
         ),
         ("notaries", "Notaries online", view.fleet.notaries),

@@ -1,6 +1,7 @@
 //! A notary's role as a runner. It is reached over HTTPS, has the store at hand, and never dials a worker.
 
 mod routes;
+mod through;
 mod uploads;
 
 use std::{
@@ -18,7 +19,7 @@ use assay_runner::{
 use axum::Router;
 use tokio::sync::{Mutex, Semaphore};
 
-use self::uploads::Uploads;
+use self::{through::PassThrough, uploads::Uploads};
 
 /// How many requests for pieces may wait for each core. Any more are told to come back later.
 const WAITING_REQUESTS_PER_CORE: usize = 256;
@@ -46,19 +47,22 @@ pub struct NotaryRole {
     waiting_requests: Arc<Semaphore>,
     calls: Mutex<StreamListener>,
     uploads: Arc<Uploads>,
+    through: Arc<PassThrough>,
 }
 
 impl NotaryRole {
     /// The role, and the routes that its server must offer to nodes.
     pub fn new(peer: Peer, service: Arc<dyn NotaryService>, cores: u32) -> (Arc<Self>, Router) {
         let (calls, call_route) = StreamListener::new(CALLS_BACKLOG);
+        let uploads = Arc::<Uploads>::default();
         let role = Arc::new(Self {
             peer,
             service,
             runner: RwLock::default(),
             waiting_requests: Arc::new(Semaphore::new(WAITING_REQUESTS_PER_CORE * cores as usize)),
             calls: calls.into(),
-            uploads: Arc::default(),
+            through: Arc::new(PassThrough::new(uploads.clone())),
+            uploads,
         });
         (role.clone(), routes::router().route(UPLOADS_PATH, call_route).with_state(role))
     }
@@ -72,7 +76,8 @@ impl Role for NotaryRole {
 
     async fn serve(&self, node: Arc<RunnerNode>) {
         *self.runner.write().unwrap() = Arc::downgrade(&node);
-        self.uploads.take_calls(&node, &mut *self.calls.lock().await).await;
+        let mut calls = self.calls.lock().await;
+        tokio::join!(self.uploads.take_calls(&node, &mut calls), self.through.keep_up(&node));
     }
 
     fn reaches(&self, _: &Peer) -> bool {
@@ -97,6 +102,7 @@ impl Role for NotaryRole {
         match *message {
             ToRunner::TakeInventory => {
                 self.service.meet_leader();
+                self.through.forget(|_| true);
                 node.download_limit().into_iter().for_each(|limit| node.report(Report::LinkLimit(limit)));
             }
             ToRunner::TimeUplink(Peer { id: worker, .. }) => {
@@ -107,7 +113,11 @@ impl Role for NotaryRole {
                     runner.report(Report::UplinkTimed { worker, bytes_per_second });
                 });
             }
-            ToRunner::Forget(job) => self.service.forget(job),
+            ToRunner::StopPassing { job, worker } => self.through.stop(job, worker),
+            ToRunner::Forget(job) => {
+                self.service.forget(job);
+                self.through.forget(|other| other == job);
+            }
             _ => {}
         }
     }

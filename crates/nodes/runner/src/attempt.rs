@@ -138,7 +138,7 @@ impl Attempt {
         }
         match self.assignment.kind {
             AttemptKind::Produce | AttemptKind::Audit | AttemptKind::Restore => self.run_and_answer().await,
-            AttemptKind::Copy | AttemptKind::Forward => {
+            AttemptKind::Copy => {
                 let FetchedOutput { root, pieces, .. } = self.output().await?;
                 self.store_output(pieces).await?;
                 Ok(Report::Copied { attempt, root })

@@ -69,7 +69,13 @@ impl RunnerNode {
         self.peers.metered.down.limiter.bytes_per_second()
     }
 
-    /// Waits until that limit allows for bytes that were read outside any attempt.
+    /// Waits until its limits allow for bytes that it passes from one worker to another.
+    pub async fn pay_for_passing_on(&self, bytes: usize) {
+        let link = &self.peers.metered;
+        tokio::join!(link.down.limiter.take(bytes), link.up.limiter.take(bytes));
+    }
+
+    /// Waits until its download limit allows for bytes that were read outside any attempt.
     pub async fn pay_for_reading(&self, bytes: usize) {
         self.peers.metered.down.limiter.take(bytes).await;
     }

@@ -30,7 +30,7 @@ pub trait Role: Send + Sync {
     /// The runner's limits have changed.
     fn follow_limits(&self, _limits: &Limits) {}
 
-    /// Whether a request to this worker has a chance.
+    /// Whether a request to this worker goes straight to it, and not through a notary.
     fn reaches(&self, worker: &Peer) -> bool;
 
     /// Waits until a request to this worker would not have to wait for its turn to dial.

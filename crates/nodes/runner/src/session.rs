@@ -147,7 +147,7 @@ fn handle_message(
                 outbox.clone(),
             );
         }
-        ToRunner::TimeUplink(_) | ToRunner::Summoned { .. } => {}
+        ToRunner::TimeUplink(_) | ToRunner::Summoned { .. } | ToRunner::StopPassing { .. } => {}
         ToRunner::Assign { assignment, capability } => {
             let run = |assignment, capability, updates| {
                 Attempt::new(node.clone(), assignment, capability, updates).run_to_end()

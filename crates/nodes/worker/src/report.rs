@@ -237,7 +237,7 @@ fn describe(alike: &[&RunningAttempt]) -> String {
     let verb = match alike[0].kind {
         AttemptKind::Audit => "Double-checking",
         AttemptKind::Restore => "Redoing",
-        AttemptKind::Copy | AttemptKind::Forward => "Copying the results of",
+        AttemptKind::Copy => "Copying the results of",
         _ => "Working on",
     };
     format!("{verb} {} of the \"{}\" step", count(alike.len() as u64, "task"), printable(&alike[0].stage))

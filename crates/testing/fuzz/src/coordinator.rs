@@ -307,7 +307,7 @@ impl FuzzedLeader {
                     rejection: None,
                 }
             }
-            (AttemptKind::Copy | AttemptKind::Forward, _) => return Report::Copied { attempt, root },
+            (AttemptKind::Copy, _) => return Report::Copied { attempt, root },
             (AttemptKind::SpotCheck, _) => Finding::SpotChecked { root, passed: is_true },
             (AttemptKind::Seal, _) => Finding::Sealed { root, tally_round, holds: is_true },
             (AttemptKind::Persist, _) => Finding::Persisted { root },

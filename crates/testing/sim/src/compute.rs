@@ -48,8 +48,7 @@ impl Sim {
             return;
         }
         let assignment = assignment.clone();
-        let must_hold = assignment.kind.runs_kernel()
-            || matches!(assignment.kind, AttemptKind::Copy | AttemptKind::Forward);
+        let must_hold = assignment.kind.runs_kernel() || assignment.kind == AttemptKind::Copy;
         let bytes = if must_hold { self.jobs[&assignment.job].output_bytes(assignment.task) } else { 0 };
         if !node.claim_disk(bytes) {
             return self.give_up(who, id, FailureKind::DiskFull);
@@ -73,9 +72,7 @@ impl Sim {
             AttemptKind::Produce | AttemptKind::Audit | AttemptKind::Restore => {
                 Report::Answer(self.run(who, &attempt).into())
             }
-            AttemptKind::Copy | AttemptKind::Forward => {
-                Report::Copied { attempt: id, root: self.hold_fetched(who, &attempt) }
-            }
+            AttemptKind::Copy => Report::Copied { attempt: id, root: self.hold_fetched(who, &attempt) },
             AttemptKind::Prefetch => unreachable!("no model has large attachments"),
             AttemptKind::Adjudicate => finding(self.adjudicate(who, &attempt)),
             AttemptKind::SpotCheck | AttemptKind::Seal if self.crashes_on(&attempt) => {

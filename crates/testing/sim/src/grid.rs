@@ -25,6 +25,7 @@ use crate::{
     node::{FifoServer, SimNode},
     store::SimStore,
     strategy::Adversary,
+    through::SimPassing,
 };
 
 /// A simulated grid: one leader, its runners, their links, and a queue of events in virtual time. Every step checks
@@ -43,6 +44,7 @@ pub struct Sim {
     pub(crate) stored: BTreeSet<Root>,
     pub(crate) store: Option<SimStore>,
     pub(crate) network: SimNetwork,
+    pub(crate) passing: SimPassing,
     /// The seals that break under a job's first key although nobody lied, as if a notary's memory had failed.
     pub(crate) faulty_tallies: BTreeSet<(JobId, TaskId)>,
     pub(crate) seals_crash_on_lies: bool,
@@ -94,7 +96,7 @@ pub struct Totals {
     pub input_bytes_between_workers: u64,
     /// Payload that workers sent to notaries.
     pub bytes_to_notaries: u64,
-    /// The part of it that was for workers who could not reach its holders.
+    /// The part of it that they passed on to workers who could not dial its holders.
     pub bytes_forwarded: u64,
     /// Attempts that were given up because a disk was full.
     pub full_disks: u64,
@@ -134,6 +136,7 @@ impl Sim {
             adversary: Adversary::default(),
             stored: BTreeSet::new(),
             store: None,
+            passing: SimPassing::default(),
             network: SimNetwork::default(),
             faulty_tallies: BTreeSet::new(),
             seals_crash_on_lies: false,
@@ -303,6 +306,7 @@ impl Sim {
             }
         }
         self.now = end;
+        self.report_passed();
         self.step_leader();
         self.check();
     }

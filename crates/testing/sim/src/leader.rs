@@ -232,7 +232,13 @@ impl Sim {
             ToRunner::End(attempt) => self.end(who, *attempt),
             ToRunner::InputClosed { job, pipeline } => self.on_input_closed(who, *job, pipeline),
             ToRunner::Discard { job, task } => node.disk.discard((*job, *task)),
-            ToRunner::TakeInventory => self.connect(who),
+            ToRunner::TakeInventory => {
+                self.passing.over_cap.retain(|&(notary, ..)| notary != who);
+                self.connect(who);
+            }
+            &ToRunner::StopPassing { job, worker } => {
+                _ = self.passing.over_cap.insert((who, job, index_of(worker)))
+            }
             ToRunner::TimeUplink(worker) => self.begin_timing(who, index_of(worker.id)),
             &ToRunner::Summoned { notary, .. } => {
                 if self.can_connect(who, index_of(notary))

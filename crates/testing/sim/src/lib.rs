@@ -37,6 +37,7 @@ pub mod search;
 mod session;
 mod store;
 pub mod strategy;
+mod through;
 mod timeline;
 mod timing;
 mod upload;

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use assay_dataflow::{JobId, TaskId};
 use assay_fetch::{FairQueue, ReaderClass, SendHistory, ServingPriority, params::ACKNOWLEDGEMENT_DELAY};
-use assay_protocol::{AttemptId, AttemptKind, can_connect};
+use assay_protocol::{AttemptId, can_connect};
 use slab::Slab;
 
 use crate::{
@@ -55,6 +55,8 @@ pub(crate) struct SimTransfer {
     /// The holder's [`SimUplink::outages`] when the request was sent. One more breaks it.
     outages: u32,
     pub is_input: bool,
+    /// The notary that it passes through.
+    via: Option<NodeIndex>,
     /// False if the two NATs let no connection through, whatever their workers have claimed.
     is_connected: bool,
 }
@@ -90,6 +92,12 @@ impl SimTransfer {
         self.pieces.back().map_or(0, |piece| piece.bytes)
     }
 
+    /// The connections that carry its request.
+    fn hops(&self) -> impl Iterator<Item = (NodeIndex, NodeIndex)> + use<> {
+        let onward = self.via.map(|notary| (notary, self.holder));
+        std::iter::once((self.reader, self.via.unwrap_or(self.holder))).chain(onward)
+    }
+
     fn attempt(&self) -> AttemptId {
         AttemptId(self.priority.attempt)
     }
@@ -105,6 +113,7 @@ impl Sim {
         holder: NodeIndex,
         pieces: VecDeque<SimPiece>,
     ) -> TransferId {
+        let via = self.begin_passing(reader, holder, self.nodes[reader].attempts[&attempt].assignment.job);
         let of = &self.nodes[reader].attempts[&attempt];
         let class = match (self.nodes[reader].is_notary, of.is_background()) {
             (true, _) => ReaderClass::Notary,
@@ -126,9 +135,12 @@ impl Sim {
             priority: ServingPriority { is_repeat: false, class, has_begun: false, attempt: attempt.0 },
             outages: self.nodes[holder].uplink.outages,
             is_input: of.fetch.stage.is_none(),
-            is_connected: self.can_connect(reader, holder),
+            via,
+            is_connected: via.is_some() || self.can_connect(reader, holder),
         };
-        let delay = self.timing.round_trip * (1 + self.use_connection(reader, holder, transfer.job));
+        let hops = transfer.hops().map(|(from, to)| 1 + self.use_connection(from, to, transfer.job));
+        let round_trips: u32 = hops.sum();
+        let delay = self.timing.round_trip * round_trips;
         let id = TransferId { serial: transfer.serial, slot: self.network.transfers.insert(transfer) as u32 };
         self.at(self.now + delay, SimEvent::Requested(id));
         id
@@ -140,7 +152,7 @@ impl Sim {
         let transfer = self.network.transfers.remove(id.slot as usize);
         self.nodes[transfer.holder].uplink.queue.remove(transfer.job, transfer.priority, id);
         self.nodes[transfer.reader].downlink.delivering -= usize::from(transfer.priority.has_begun);
-        self.release_connection(transfer.reader, transfer.holder);
+        transfer.hops().for_each(|(from, to)| self.release_connection(from, to));
         Some(transfer)
     }
 
@@ -161,6 +173,12 @@ impl Sim {
         let seconds = bytes / self.usable_uplink(who);
         self.totals.wire_bytes_from_workers += if self.nodes[who].is_notary { 0.0 } else { bytes };
         self.nodes[who].uplink.line.reserve(self.now, seconds)
+    }
+
+    /// Queues bytes on a runner's downlink, and returns when they will have arrived.
+    pub(crate) fn charge_downlink(&mut self, who: NodeIndex, bytes: f64) -> Duration {
+        let node = &mut self.nodes[who];
+        node.downlink.line.reserve(self.now, bytes / node.machine.down_bytes_per_s())
     }
 
     /// The bytes on the wire for each byte of payload.
@@ -205,9 +223,15 @@ impl Sim {
 
     /// The transfer, if it is open and its holder has not stopped since it was opened.
     fn unless_broken(&mut self, id: TransferId) -> Option<&mut SimTransfer> {
-        let transfer = self.network.get(id)?;
+        self.network.get(id)?;
+        let transfer = &self.network.transfers[id.slot as usize];
         let holder = &self.nodes[transfer.holder];
-        if !transfer.is_connected || !holder.is_awake(self.now) || holder.uplink.outages != transfer.outages {
+        let passes = |notary| self.passes(notary, transfer.job, [transfer.holder, transfer.reader]);
+        if !transfer.is_connected
+            || !transfer.via.is_none_or(passes)
+            || !holder.is_awake(self.now)
+            || holder.uplink.outages != transfer.outages
+        {
             self.at(self.now + IDLE_TIMEOUT, SimEvent::Broken(id));
             return None;
         }
@@ -270,19 +294,21 @@ impl Sim {
 
     fn send(&mut self, id: TransferId, bytes: u64, pace: f64) {
         let transfer = &mut self.network.transfers[id.slot as usize];
-        let SimTransfer { holder, reader, .. } = *transfer;
+        let SimTransfer { holder, reader, job, via, .. } = *transfer;
         transfer.in_flight = bytes;
         let on_the_wire = bytes as f64 * self.wire_factor();
         self.nodes[holder].uplink.is_sending = true;
         let sent = self.charge_uplink(holder, on_the_wire);
-        let to = &mut self.nodes[reader];
-        let received = to.downlink.line.reserve(self.now, on_the_wire / to.machine.down_bytes_per_s());
+        let passed = via.map_or(self.now, |notary| self.pass_chunk(notary, job, [holder, reader], bytes));
+        let received = self.charge_downlink(reader, on_the_wire).max(passed);
         let arrived = received.max(self.now + Duration::from_secs_f64(bytes as f64 / pace));
         if arrived > sent {
             self.at(arrived, SimEvent::Arrived(id));
         }
         self.at(sent, SimEvent::Sent { holder: holder as u32, with_it: (arrived <= sent).then_some(id) });
-        self.count(id, bytes);
+        if via.is_none() {
+            self.count(id, bytes);
+        }
 
         let transfer = &mut self.network.transfers[id.slot as usize];
         if !std::mem::replace(&mut transfer.priority.has_begun, true) {
@@ -306,9 +332,6 @@ impl Sim {
             (_, true) => &mut totals.bytes_to_notaries,
             _ => &mut totals.bytes_between_workers,
         } += bytes;
-        let is_forwarded =
-            self.nodes[transfer.reader].attempts[&transfer.attempt()].assignment.kind == AttemptKind::Forward;
-        totals.bytes_forwarded += bytes * u64::from(is_forwarded);
         totals.input_bytes_from_notaries += bytes * u64::from(transfer.is_input && is_from_notary);
         totals.input_bytes_between_workers += bytes * u64::from(transfer.is_input && !is_from_notary);
     }

@@ -8,8 +8,8 @@ use assay_fetch::{
     DownlinkLoad, FetchAction, FetchPlan, HolderKind, ListedHolder, rank_input_holders, rank_output_holders,
 };
 use assay_protocol::{
-    Assignment, AttemptId, AttemptKind, FailureKind, Peer, Report, Source, can_connect,
-    placement::INPUT_COPIES_MIN, spot_check_pieces,
+    Assignment, AttemptId, AttemptKind, FailureKind, Peer, Source, placement::INPUT_COPIES_MIN,
+    spot_check_pieces,
 };
 
 use crate::{
@@ -266,16 +266,13 @@ impl Sim {
         fetch.plan.list(self.now, at, piece.bytes, holders);
     }
 
-    /// Those of a source's holders that the reader can reach, in its order of preference.
+    /// A source's holders, in the reader's order of preference.
     fn ranked(&self, who: NodeIndex, stage: Option<u8>, source: &Source) -> Vec<ListedHolder<u32>> {
-        let reader = &self.nodes[who];
         let with_kind = |peer: &Peer| match index_of(peer.id) {
             at if at == who => None,
             at if self.nodes[at].is_notary => Some((at as u32, HolderKind::Notary)),
-            at if reader.is_notary || can_connect(reader.claimed_reach(), peer.reach) => {
-                Some((at as u32, HolderKind::Worker))
-            }
-            _ => None,
+            at if self.is_undialled(who, at) => Some((at as u32, HolderKind::Undialled)),
+            at => Some((at as u32, HolderKind::Worker)),
         };
         let mut holders: Vec<_> = source.holders.iter().filter_map(with_kind).collect();
         if stage.is_some() {
@@ -387,13 +384,6 @@ impl Sim {
         {
             fetch.wake_at = Some(due);
             self.at(due, SimEvent::Wake { who, attempt: id });
-        }
-    }
-
-    /// A request has timed out. That takes about as long as the dials that a worker tries before it tells the leader.
-    fn note_timeout(&mut self, who: NodeIndex, holder: NodeIndex) {
-        if !self.nodes[who].is_notary && !self.nodes[holder].is_notary && !self.can_connect(who, holder) {
-            self.report(who, Report::Dialled { holder: self.nodes[holder].id, is_connected: false });
         }
     }
 

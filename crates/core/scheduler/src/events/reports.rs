@@ -5,13 +5,13 @@ use std::time::Duration;
 use assay_commitment::{NodeId, Root};
 use assay_ledger::{Command, Ledger};
 use assay_protocol::{
-    Answer, AttemptId, AttemptKind, Finding, Missing, Progress, Report, TableLocation, ToRunner,
+    Answer, AttemptId, AttemptKind, Finding, Missing, Passed, Progress, Report, TableLocation, ToRunner,
 };
 
 use super::{inventory, outcomes};
 use crate::{
     Effect, ProposalId,
-    policy::claims,
+    policy::{claims, reach},
     state::{AttemptState, SlotPool, State},
     step::{attempts, eviction, prefetch},
     throughput::timing,
@@ -30,14 +30,10 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         }
         Report::Finding { attempt, finding } => take_finding(state, ledger, runner, attempt, finding),
         Report::Copied { attempt: id, root } => {
-            if let Some(&AttemptState { job, task, kind: AttemptKind::Copy | AttemptKind::Forward, .. }) =
+            if let Some(&AttemptState { job, task, kind: AttemptKind::Copy, .. }) =
                 attempts::open(state, runner, id)
             {
                 add_holder(state, ledger, id, root, None);
-                if state.attempts[&id].pool == SlotPool::Notary {
-                    let output = ledger.running_job(job).and_then(|job| job.task(task).output.as_ref());
-                    state.forwarded_bytes += output.map_or(0, |output| output.bytes);
-                }
                 // An output that is handed on again and again ends up on a notary.
                 state.count_failure(job, task, runner);
                 state.end_attempt(id);
@@ -74,10 +70,7 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
         }
         Report::LinkLimit(rate) => state.fleet.update(runner, |notary| notary.link_limit = Some(rate)),
         Report::Moved(peer) => state.set_peer(peer),
-        Report::Dialled { holder, is_connected } => {
-            let now = state.now;
-            state.fleet.update(holder, |holder| holder.note_dial(runner, is_connected, now));
-        }
+        Report::Passed(costs) => costs.into_iter().for_each(|it| take_passed(state, ledger, runner, it)),
         Report::Called(is_called) => state.fleet.update(runner, |notary| {
             notary.call_rounds =
                 (!is_called && notary.is_notary()).then(|| notary.call_rounds.unwrap_or_default())
@@ -103,6 +96,21 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
             }
         }
     }
+}
+
+/// The notary is told each time that it names a worker whose account is over its cap, so a lost message is made up for.
+fn take_passed(state: &mut State, ledger: &Ledger, notary: NodeId, passed: Passed) {
+    let Passed { job, worker, sent_bytes, other_bytes } = passed;
+    state.forwarded_bytes += sent_bytes;
+    let account = state.fleet.get(worker).and_then(|it| it.account);
+    if let (Some(account), Some(running)) = (account, state.running_job(ledger, job)) {
+        let spent = state.job_mut(job).passed_bytes.entry(account).or_default();
+        *spent += sent_bytes + other_bytes;
+        if *spent <= reach::cap_bytes(state, running, account) {
+            return;
+        }
+    }
+    state.send(vec![notary], ToRunner::StopPassing { job, worker });
 }
 
 fn take_answer(state: &mut State, ledger: &Ledger, runner: NodeId, answer: Box<Answer>) {

@@ -11,7 +11,7 @@ use assay_liveness::LEASE;
 use assay_protocol::AttemptKind;
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
-use super::{estimate, eviction, needs, reach};
+use super::{estimate, eviction, needs};
 use crate::{
     ProposalId,
     params::{
@@ -132,17 +132,12 @@ pub(crate) fn next_step(state: &State, job: &Job, id: TaskId, auditor: AccountId
     let lacks_room = |worker: &RunnerState| {
         !eviction::has_room(state, job, worker, estimate::cost(state, job, id, AttemptKind::Audit).disk)
     };
-    // A sample is not worth forwarding a whole shuffle for. A notary runs that one task, unless a seal makes it needless.
-    let is_barred = |worker: &RunnerState| reach::is_barred(state, job, pool, worker) && !is_proof(job, id);
-    let is_unfit = |worker: &RunnerState| lacks_room(worker) || is_barred(worker);
     match workers.min_by_key(|worker| (!worker.is_connectable(), RunnerRank::of(worker, pool))) {
         // An auditor whose disk fills gives up, which sends the task to a notary. So where a seal will prove the
         // output anyway, the audit waits for room, and is dropped once the seal is done.
-        Some(worker) if is_unfit(worker) && job.is_sealed(id) => AuditStep::End(Silence::Overdue),
-        Some(worker) if is_unfit(worker) && is_dispensable(job, id) => AuditStep::AwaitRoom,
-        Some(worker) if is_barred(worker) || eviction::is_closed_to(state, job.id, worker) => {
-            AuditStep::End(Silence::Starved)
-        }
+        Some(worker) if lacks_room(worker) && job.is_sealed(id) => AuditStep::End(Silence::Overdue),
+        Some(worker) if lacks_room(worker) && is_dispensable(job, id) => AuditStep::AwaitRoom,
+        Some(worker) if eviction::is_closed_to(state, job.id, worker) => AuditStep::End(Silence::Starved),
         Some(worker) => AuditStep::Assign(worker.id()),
         None if cannot_run(state, job, auditor) => AuditStep::End(Silence::Starved),
         None if state.is_expecting_runners() || is_away() && !is_overdue => AuditStep::AwaitReturn,

@@ -74,7 +74,6 @@ pub(crate) fn reading(
         return None;
     }
     let mut reading = ReadProgress::new(first.stage, sources, share, kind.runs_kernel(), credibility);
-    reading.reach = (!runner.is_notary()).then_some(runner.peer.reach);
     reading.has_vote = has_vote(state, job, task.stage, runner);
     Some(reading)
 }

@@ -112,7 +112,7 @@ pub(crate) fn is_spare(state: &State, job: &Job, id: TaskId, holder: &RunnerStat
 fn is_in_use_on_notaries(state: &State, job: &Job, id: TaskId) -> bool {
     // A notary's own run of it may be on its way into the ledger.
     state.attempts_at(job.id, id).any(|it| it.pool == SlotPool::Notary)
-        || state.stage(job.id, id.stage).demand.of(id.index).worst_reader().is_some()
+        || state.stage(job.id, id.stage).demand.of(id.index).readers > 0
         // If that run is yet to be checked or stored, workers have failed at the task, and may withhold it again.
         || job.task(id).adjudicated && needs::need_to_read(job, id).is_some()
 }

@@ -4,7 +4,7 @@ use assay_dataflow::{ProofMethod, TaskId};
 use assay_ledger::{Job, OutputStatus, SealState};
 use assay_protocol::AttemptKind;
 
-use super::{audits, reach, shuffle};
+use super::{audits, shuffle};
 use crate::{
     params::{BROKEN_SEALS_TOLERATED, NOTARY_FAILURES_MAX, WORKER_FAILURES_MAX},
     state::{AttemptState, RunsOn, SlotPool, State},
@@ -46,10 +46,7 @@ impl TaskNeeds {
         let is_unreadable =
             read.is_some() && !task.adjudicated && soft.notary_failures >= NOTARY_FAILURES_MAX / 2;
         let read = read.filter(|_| !is_unreadable);
-        let is_stranded =
-            reach::has_stranded_reader(state, job, id) && !reach::is_bound_for_a_notary(job, id);
-        let may_forward = soft.failures < WORKER_FAILURES_MAX;
-        let run = if needs_adjudication(job, id) || is_unreadable || is_stranded && !may_forward {
+        let run = if needs_adjudication(job, id) || is_unreadable {
             Some(AttemptKind::Adjudicate)
         } else if task.status != OutputStatus::Current {
             Some(by_worker(AttemptKind::Produce))
@@ -63,12 +60,9 @@ impl TaskNeeds {
         let is_settled = || job.stages.iter().all(|stage| stage.auditing == 0 && stage.disputed == 0);
         let other = if is_last && job.is_complete() && is_settled() {
             Some(AttemptKind::Publish)
-        } else if is_stranded {
-            Some(AttemptKind::Forward)
         } else {
-            needs_handing_over(state, job, id).then(|| reach::handover(state, job, id))
+            needs_handing_over(state, job, id).then_some(AttemptKind::Copy)
         };
-        let other = other.filter(|&kind| kind != AttemptKind::Forward || may_forward);
         Self { run, read, other }
     }
 
@@ -153,11 +147,7 @@ pub(crate) fn is_routine(state: &State, job: &Job, id: TaskId, kind: AttemptKind
         }
         AttemptKind::Adjudicate => job.pipeline.stage(id.stage).proof_method == ProofMethod::NotaryRun,
         AttemptKind::Seal | AttemptKind::Persist | AttemptKind::Copy | AttemptKind::Prefetch => true,
-        AttemptKind::Audit
-        | AttemptKind::Restore
-        | AttemptKind::SpotCheck
-        | AttemptKind::Publish
-        | AttemptKind::Forward => false,
+        AttemptKind::Audit | AttemptKind::Restore | AttemptKind::SpotCheck | AttemptKind::Publish => false,
     }
 }
 

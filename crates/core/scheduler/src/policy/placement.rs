@@ -24,8 +24,7 @@ pub(crate) enum Placement {
     Assign(NodeId),
     /// Nobody who is here may take this task, but somebody may take the next.
     Skip,
-    /// A notary has to run the task: every worker who may take it is late with it already, or its output cannot be
-    /// forwarded.
+    /// A notary has to run the task: every worker who may take it is late with it already.
     Escalate,
     /// The task, and all behind it in its queue, must wait for capacity.
     Wait,
@@ -55,9 +54,6 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -
     }
     if is_routine && tiny::has_enough_attempts(state, job, task.stage, kind) {
         return Placement::Wait;
-    }
-    if kind == AttemptKind::Forward && reach::is_over_cap(state, job, task) {
-        return Placement::Escalate;
     }
     let shares =
         state.stage(job.id, task.stage).shares.filter(|_| is_routine && kind == AttemptKind::Produce);
@@ -141,20 +137,14 @@ impl<'a> PlacementSearch<'a> {
         let is_at_it =
             state.attempts_at(job.id, task).any(|other| (other.runner, other.kind) == (runner.id(), kind));
         // A second run or a copy exists to add a holder, so it is no use on a runner that is one already.
-        let adds_nothing = matches!(
-            kind,
-            AttemptKind::Produce | AttemptKind::Restore | AttemptKind::Copy | AttemptKind::Forward
-        ) && state.holders(job, task).any(|holder| holder.id() == runner.id());
-        let is_cut_off = reach::is_barred_from(state, job, task, self.pool, runner)
-            || reach::is_passed_over(state, job, task, runner)
-            || kind == AttemptKind::Copy && !reach::can_read(state, job, task, runner.peer.reach);
-        !is_at_it && !adds_nothing && !is_cut_off
+        let adds_nothing = matches!(kind, AttemptKind::Produce | AttemptKind::Restore | AttemptKind::Copy)
+            && state.holders(job, task).any(|holder| holder.id() == runner.id());
+        !is_at_it && !adds_nothing && !reach::is_passed_over(state, job, task, runner)
     }
 
     /// Whether a worker that is not connectable is as good as any. Otherwise it gets the task only if no other has room.
     fn suits_everybody(&self) -> bool {
-        reach::needs_everybody(self.state, self.job)
-            || self.is_routine && self.pool == SlotPool::Narrow && reach::is_forwarding_cheap(self.state)
+        reach::needs_everybody(self.state, self.job) || self.is_routine && reach::is_passing_cheap(self.state)
     }
 
     fn has_failed(&self, runner: &RunnerState) -> bool {

@@ -66,8 +66,7 @@ pub(crate) fn apportion(state: &State, job: &Job, stage: u8) -> Apportionment {
         SlotPool::of(job, task, AttemptKind::Produce),
         estimate::cost(state, job, task, AttemptKind::Produce),
     );
-    let takes_everybody =
-        reach::needs_everybody(state, job) || pool == SlotPool::Narrow && reach::is_forwarding_cheap(state);
+    let takes_everybody = reach::needs_everybody(state, job) || reach::is_passing_cheap(state);
     let is_able = |worker: &&RunnerState| {
         !worker.is_on_probation
             && eviction::has_room(state, job, worker, cost.disk)

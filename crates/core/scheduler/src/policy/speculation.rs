@@ -17,9 +17,9 @@ use std::time::Duration;
 
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
-use assay_protocol::{AttemptKind, Reach};
+use assay_protocol::AttemptKind;
 
-use super::{audits, estimate, reach, shuffle, silence};
+use super::{audits, estimate, shuffle, silence};
 use crate::{
     params::{
         DOWNLINK_WIDTH, EVIDENCE_SHARE, FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, LAG_TOLERATED,
@@ -157,7 +157,7 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
         is_worth_redoing(state, job, id.stage, (backlog.owed_bytes / rate).min(delay_s), make_s, send_s)
     };
     // What is owed is shared out by rate, so a holder that is known to be far slower than another owes too little to be judged.
-    let holders = reach::serving_holders(state, job, id);
+    let holders = state.holders(job, id);
     let best_rate = holders.clone().map(|holder| holder.uplink.rate()).fold(0.0, f64::max);
     holders.filter(|holder| holder.uplink.rate() * MINOR_HOLDER_FACTOR >= best_rate).all(is_slow)
 }
@@ -175,27 +175,4 @@ pub(crate) fn has_waited_enough(state: &State, job: &Job, stage: u8, waited: Dur
         / f64::from(pieces)
         / (estimate::fresh_uplink(state) * DOWNLINK_WIDTH as f64);
     waited.as_secs_f64() >= make_s + others_s + EVIDENCE_SHARE * estimate::transfers_left_s(state, job)
-}
-
-/// Whether a mapper's readers, who cannot connect to its holders, would have their pieces much sooner if it were made again. A
-/// notary forwards an output only whole, however few pieces are still wanted.
-pub(crate) fn is_forwarding_slow(state: &State, job: &Job, id: TaskId) -> bool {
-    let is_reachable = || reach::can_read(state, job, id, Reach::Punchable);
-    if !job.feeds_a_shuffle(id.stage)
-        || !reach::has_stranded_reader(state, job, id)
-        || reach::needs_everybody(state, job)
-        || is_reachable()
-    {
-        return false;
-    }
-    let (demand, bytes) =
-        (state.stage(job.id, id.stage).demand.of(id.index), estimate::credible_bytes(state, job, id) as f64);
-    let is_under_way = state.attempts_at(job.id, id).any(|it| it.kind == AttemptKind::Forward);
-    let unforwarded = if is_under_way { demand.credible().min(1.0) } else { 1.0 };
-    let rate = state.holders(job, id).map(|holder| holder.uplink.rate()).fold(0.0, f64::max);
-    let wanted = f64::from(demand.readers) / f64::from(job.pipeline.pieces(id))
-        + estimate::unstarted_share(state, job, id.stage);
-    let (make_s, send_s) =
-        (estimate::quickest_attempt_s(state, job, id.stage), wanted * bytes / estimate::fresh_uplink(state));
-    is_worth_redoing(state, job, id.stage, unforwarded * bytes / rate, make_s, send_s)
 }

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use assay_protocol::{Missing, Reach};
+use assay_protocol::Missing;
 
 use crate::params::{FEW_SOURCES_MIN, UNBELIEVED_ONE_IN};
 
@@ -35,8 +35,6 @@ pub(crate) struct Demand {
 pub(crate) struct OutputDemand {
     /// How many attempts lack some of it.
     pub readers: u32,
-    /// How many of them are on workers with each kind of [`Reach`].
-    readers_by_reach: [u32; Reach::ALL.len()],
     /// The sum of the weights of those that have a vote, however little each lacks.
     waiting: u64,
     /// The sum, over those readers, of weight times the share that each lacks.
@@ -95,11 +93,6 @@ impl OutputDemand {
         self.credible as f64 / WHOLE_OUTPUT as f64
     }
 
-    /// The reach of the worst placed worker that lacks some of the output.
-    pub fn worst_reader(self) -> Option<Reach> {
-        Reach::ALL.into_iter().rfind(|&reach| self.readers_by_reach[reach as usize] > 0)
-    }
-
     /// Whether some of the demand could be believed before the latest deliveries.
     pub fn was_believed(self) -> bool {
         self.was_believed
@@ -136,9 +129,8 @@ impl Demand {
 
     /// Whether the two have the same readers, who lack the same. What has been delivered may differ.
     pub(super) fn is_like(&self, other: &Self) -> bool {
-        let lacking = |it: &OutputDemand| {
-            (it.readers, it.readers_by_reach, it.waiting, it.awaited, it.credible, it.awaiting_store)
-        };
+        let lacking =
+            |it: &OutputDemand| (it.readers, it.waiting, it.awaited, it.credible, it.awaiting_store);
         (self.readers, self.pieces_lacking) == (other.readers, other.pieces_lacking)
             && (self.credible_readers, self.credible_lacking)
                 == (other.credible_readers, other.credible_lacking)
@@ -174,8 +166,6 @@ pub(crate) struct ReadProgress {
     pub is_inherited: bool,
     /// Whether it counts towards a quorum. An account's readers do so only up to its share.
     pub has_vote: bool,
-    /// `None` for a notary, which reaches everybody.
-    pub reach: Option<Reach>,
 }
 
 /// When a reader is believed without a quorum.
@@ -216,7 +206,6 @@ impl ReadProgress {
             least_missing: None,
             is_inherited,
             has_vote: true,
-            reach: None,
         };
         reading.is_credible = reading.is_credible_now();
         reading
@@ -235,11 +224,6 @@ impl ReadProgress {
     /// Whether none of this task's output has arrived.
     pub fn has_nothing_of(&self, index: u32) -> bool {
         self.missing.share(index - self.first) == Missing::WHOLE
-    }
-
-    /// Whether it reads this task's output, and that has not wholly arrived.
-    pub fn lacks(&self, index: u32) -> bool {
-        index.checked_sub(self.first).is_some_and(|source| self.missing.share(source) > 0)
     }
 
     /// The tasks whose outputs have not wholly arrived.
@@ -315,10 +299,6 @@ impl ReadProgress {
         let amount = (i64::from(after) - i64::from(before)) * self.weight as i64;
         let lacking = i32::from(after > 0) - i32::from(before > 0);
         output.readers = output.readers.strict_add_signed(lacking);
-        if let Some(reach) = self.reach {
-            let readers = &mut output.readers_by_reach[reach as usize];
-            *readers = readers.strict_add_signed(lacking);
-        }
         let votes = i64::from(lacking * i32::from(self.has_vote)) * self.weight as i64;
         let credible = amount * i64::from(self.is_credible);
         output.waiting = output.waiting.strict_add_signed(votes);

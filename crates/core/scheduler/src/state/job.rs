@@ -27,10 +27,8 @@ pub(crate) struct JobState {
     pub running: [u32; POOLS.len()],
     /// Once the whole result is proven and stored: whether audits or disputes were still open, when last seen.
     pub closing: Option<bool>,
-    /// The size of each account's outputs that notaries have been told to forward.
-    pub forwarded_bytes: BTreeMap<AccountId, u64>,
-    /// The size of the outputs that were to be forwarded because each account's readers could not reach them.
-    pub forwarded_for_bytes: BTreeMap<AccountId, u64>,
+    /// What each account's workers have cost the notaries that pass pieces between workers.
+    pub passed_bytes: BTreeMap<AccountId, u64>,
     pub outage: Option<Outage>,
     /// The task at which a notary last failed for an outage.
     pub outage_task: Option<TaskId>,
@@ -197,8 +195,6 @@ pub(crate) struct TaskState {
     pub slow_for: Duration,
     /// Its holders have been too slow for long enough, so another worker is to make it again.
     pub wants_copy: bool,
-    /// Its output is to be forwarded at the cost of a reader that cannot reach it (`policy::reach`).
-    pub is_forwarded_for_a_reader: bool,
     /// Its place in its stage's [`ReadOrder`], once a notary has had to read it.
     pub read_tag: Option<Duration>,
     /// Somebody is to run it, so its inputs must be kept available.
@@ -233,8 +229,7 @@ impl JobState {
             running: Default::default(),
             has_user_kernels: job.pipeline.stages.iter().any(|stage| stage.budget.is_some()),
             closing: None,
-            forwarded_bytes: BTreeMap::new(),
-            forwarded_for_bytes: BTreeMap::new(),
+            passed_bytes: BTreeMap::new(),
             outage: None,
             outage_task: None,
             place: Place::of_new(job),

@@ -9,12 +9,12 @@ use std::{
 use assay_commitment::NodeId;
 use assay_dataflow::{Capacity, JobId, Pipeline, TaskId};
 use assay_ledger::{AccountId, Job};
-use assay_protocol::{AttemptId, AttemptKind, Build, Inventory, Peer, Reach, can_connect};
+use assay_protocol::{AttemptId, AttemptKind, Build, Inventory, Peer};
 
 use super::attempt::AttemptCost;
 use crate::params::{
-    ATTEMPTS_PER_CORE, CALL_ROUNDS, CORES_MAX, FAILED_DIAL_LIFETIME, FAILED_DIALS_MAX, NOTARY_ATTEMPTS_MIN,
-    NOTARY_ATTEMPTS_PER_CORE, NOTARY_LINK_ASSUMED, REDUCERS_PER_CORE, WORKERS_OVER_MEDIAN,
+    ATTEMPTS_PER_CORE, CALL_ROUNDS, CORES_MAX, NOTARY_ATTEMPTS_MIN, NOTARY_ATTEMPTS_PER_CORE,
+    NOTARY_LINK_ASSUMED, REDUCERS_PER_CORE, WORKERS_OVER_MEDIAN,
 };
 use crate::throughput::UplinkEstimate;
 
@@ -91,8 +91,6 @@ pub(crate) struct RunnerState {
     pub arrival: u64,
     pub uplink: UplinkEstimate,
     pub attempts: BTreeSet<AttemptId>,
-    /// The workers who say that they cannot dial it, whatever its reach, and when each last did. The latest is last.
-    pub failed_dials: Vec<(NodeId, Duration)>,
     /// For a notary that no worker has called, although it has summoned some.
     pub call_rounds: Option<CallRounds>,
     /// Those of its outputs that the pages of its latest inventory have yet to name.
@@ -144,7 +142,6 @@ impl RunnerState {
             arrival: 0,
             uplink: UplinkEstimate::default(),
             attempts: BTreeSet::new(),
-            failed_dials: Vec::new(),
             call_rounds: None,
             unlisted: BTreeSet::new(),
             has_deleted: false,
@@ -177,32 +174,9 @@ impl RunnerState {
         self.is_notary() || self.peer.reach.is_connectable()
     }
 
-    pub fn can_serve(&self, reader: Reach) -> bool {
-        if self.is_notary() { !self.is_cut_off() } else { can_connect(reader, self.peer.reach) }
-    }
-
     /// Whether it is a notary that workers cannot connect to.
     pub fn is_cut_off(&self) -> bool {
         self.call_rounds.is_some_and(|rounds| rounds.begun > CALL_ROUNDS)
-    }
-
-    /// Whether this very worker can fetch from it, going by what both have declared and by what the reader has tried.
-    pub fn is_reached_by(&self, reader: &Self, now: Duration) -> bool {
-        let has_failed = self.undialled_by(now).any(|id| id == reader.id());
-        self.id() == reader.id() || self.can_serve(reader.peer.reach) && !has_failed
-    }
-
-    /// The workers that have lately failed to dial it.
-    pub fn undialled_by(&self, now: Duration) -> impl Iterator<Item = NodeId> {
-        self.failed_dials.iter().filter(move |&&(_, at)| now < at + FAILED_DIAL_LIFETIME).map(|&(id, _)| id)
-    }
-
-    pub fn note_dial(&mut self, reader: NodeId, is_connected: bool, now: Duration) {
-        self.failed_dials.retain(|&(other, _)| other != reader);
-        if !is_connected && !self.is_notary() {
-            self.failed_dials.drain(..self.failed_dials.len().saturating_sub(FAILED_DIALS_MAX - 1));
-            self.failed_dials.push((reader, now));
-        }
     }
 
     pub fn principal(&self) -> Principal {

@@ -210,12 +210,6 @@ pub(crate) fn begin(
     if attempt.is_making() && (job.feeds_a_shuffle(task.stage) || attempt.pool == SlotPool::Wide) {
         *soft.stage_mut(task.stage).given.entry(runner).or_default() += 1;
     }
-    if let (AttemptKind::Forward, Some(output), Some(producer)) =
-        (kind, &job.task(task).output, job.task(task).signers.first())
-    {
-        let forwarded = soft.forwarded_bytes.entry(producer.account).or_default();
-        *forwarded = forwarded.saturating_add(output.bytes);
-    }
     state.begin_attempt(attempt);
 }
 

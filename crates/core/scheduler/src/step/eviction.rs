@@ -151,10 +151,6 @@ pub(super) fn discard_spare_copies(
             continue;
         };
         if is_short(holder) && eviction::is_spare(state, running, task, holder) {
-            if holder.is_notary() {
-                // What a later reader cannot reach is forwarded again, at that reader's cost.
-                state.task_mut(job, task).is_forwarded_for_a_reader = false;
-            }
             state.discard(job, task, runner);
         }
     }

@@ -7,7 +7,7 @@ use assay_dataflow::TaskId;
 use assay_ledger::{Job, Ledger};
 use assay_protocol::{AttemptId, AttemptKind, FetchCapability, ToRunner};
 
-use super::{attempts, eviction::discard_spare_copies, forwarding, presence, probation};
+use super::{attempts, eviction::discard_spare_copies, presence, probation};
 use crate::{
     Effect, backstop,
     params::{TICK_EACH, TICK_MIN},
@@ -22,7 +22,6 @@ pub(super) fn run(state: &mut State, ledger: &Ledger) {
     let outputs = measure::run(state, ledger);
     for job in state.active_jobs(ledger) {
         for stage in 0..job.stages.len() as u8 {
-            forwarding::tick(state, job, stage);
             state.stage_mut(job.id, stage).shares = None;
             if state.is_admitted(job.id) {
                 attempts::place_twins(state, job, stage);
@@ -84,12 +83,6 @@ fn copy_slow_outputs(state: &mut State, job: &Job, stage: u8) {
             state.task_mut(job.id, id).unasked_at = state.now;
         }
         let is_candidate = state.task(job.id, id).is_held && !state.task(job.id, id).wants_copy;
-        if is_candidate && speculation::is_forwarding_slow(state, job, id) {
-            // Its holders are not to blame.
-            state.task_mut(job.id, id).wants_copy = true;
-            state.dirty.insert((job.id, id));
-            continue;
-        }
         let is_slow = is_candidate && speculation::are_holders_slow(state, job, id);
         let (step, window) = (state.now - state.last_tick, state.rate_window());
         let slow_for = &mut state.task_mut(job.id, id).slow_for;
@@ -108,7 +101,7 @@ fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
     let bytes = job.task(id).output.as_ref().map_or(0, |output| output.bytes) as f64;
     let unsent = state.stage(job.id, id.stage).demand.of(id.index).claimed()
         + estimate::unstarted_share(state, job, id.stage);
-    for holder in reach::serving_holders(state, job, id).map(RunnerState::id).collect::<Vec<_>>() {
+    for holder in state.holders(job, id).map(RunnerState::id).collect::<Vec<_>>() {
         state.avoid(job.id, id, holder);
         state.fleet.penalize(holder, state.now, waited);
         state.throughput.relieve(job.id, holder, share * bytes, unsent * bytes);

@@ -17,7 +17,7 @@ use crate::{
         MEASUREMENT_LIFETIME, RATE_SMOOTHING, SHARE_OVER_MEDIAN_MAX, TIMED_RATE_SMOOTHING, TIMING_TOLERANCE,
         TYPICAL_UPLINK_MIN, UPLINK_ASSUMED, UPLINKS_ASSUMED_MAX,
     },
-    policy::{audits, estimate, inflow, reach},
+    policy::{audits, estimate, inflow},
     state::{RunnerState, SlotPool, State},
 };
 
@@ -92,7 +92,7 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
     let is_held_back = !job.feeds_a_shuffle(stage) && inflow::is_link_scarce(state);
     let (mut owed, mut unsent, mut delivered) = (0.0, 0.0, 0.0);
     for id in outputs.iter().map(|&index| TaskId::new(stage, index)) {
-        let (holders, demand) = (reach::serving_holders(state, job, id), soft.demand.of(id.index));
+        let (holders, demand) = (state.holders(job, id), soft.demand.of(id.index));
         // A notary that has only just become a holder got its last bytes from the others.
         let is_settled = state.task(job.id, id).held_since < state.last_tick;
         let (believed, credible_bytes) = (
@@ -112,13 +112,7 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
             continue;
         }
         let bytes = job.task(id).output.as_ref().map_or(0, |output| output.bytes) as f64;
-        // An output that is forwarded leaves its holder once, however many readers wait for it.
-        let (claimed, believed, unstarted) = if reach::has_stranded_reader(state, job, id) {
-            let lacking = demand.credible().min(1.0);
-            (lacking, lacking, 0.0)
-        } else {
-            (demand.claimed(), believed, unstarted)
-        };
+        let claimed = demand.claimed();
         let rates: f64 = holders.clone().map(|holder| holder.uplink.rate).sum();
         // A copy that is being made will take its share of what is owed.
         let task = state.task(job.id, id);

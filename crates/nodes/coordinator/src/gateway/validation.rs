@@ -87,9 +87,10 @@ pub(crate) fn validate_report(
         Report::Holdings(page) => at_most(Inventory::PAGE, page.len(), "outputs in a page")?,
         Report::Cores(cores) => *cores = CORES_MAX.min(*cores),
         Report::Moved(peer) => validate_peer(runner, peer)?,
-        Report::Draining | Report::DiskLimit(_) | Report::Offer(_) | Report::Dialled { .. } => {}
+        Report::Draining | Report::DiskLimit(_) | Report::Offer(_) => {}
         Report::Fuel { .. } => {}
         Report::Called(_)
+        | Report::Passed(_)
         | Report::NoRoom { .. }
         | Report::StoreFull { .. }
         | Report::Saved(_)

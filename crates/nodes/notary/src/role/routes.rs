@@ -1,34 +1,31 @@
 //! The routes by which runners read pieces and tables. Every request's body begins with a fetch capability.
 
-use std::{future::ready, io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use assay_commitment::{PieceRef, PieceTable, Root};
-use assay_https::{Caller, Later, body_reader, encode_frame};
+use assay_https::{Caller, Later, body_reader, encode_frame, upgrade};
 use assay_liveness::LEASE;
 use assay_protocol::{AttemptKind, Grant};
 use assay_runner::{
     RunnerNode,
     transfer::{
-        BATCH_MAX, COLUMN_PATH, ColumnQuery, Credited, PIECES_PATH, QUERY_BYTES_MAX, Reader,
-        STORE_TABLE_PATH, TABLE_PATH,
+        BATCH_MAX, COLUMN_PATH, ColumnQuery, PIECES_PATH, QUERY_BYTES_MAX, Reader, STORE_TABLE_PATH,
+        TABLE_PATH, THROUGH_PATH,
     },
 };
 use axum::{
     Router,
-    body::Body,
     extract::{FromRequest, Request, State},
     http::StatusCode,
     response::{IntoResponse, Response},
-    routing::post,
+    routing::{get, post},
 };
 use bytes::Bytes;
-use futures::{FutureExt, SinkExt, StreamExt, channel::mpsc, stream};
 use serde::Serialize;
 use tokio::{
     io::{AsyncRead, AsyncReadExt},
     time::timeout,
 };
-use tokio_util::io::{CopyToBytes, SinkWriter};
 
 use super::NotaryRole;
 
@@ -38,6 +35,7 @@ const LATER: Later = Later(Duration::from_secs(1));
 pub fn router() -> Router<Arc<NotaryRole>> {
     Router::new()
         .route(PIECES_PATH, post(pieces))
+        .route(THROUGH_PATH, get(through))
         .route(COLUMN_PATH, post(column))
         .route(TABLE_PATH, post(table))
         .route(STORE_TABLE_PATH, post(store_table))
@@ -54,15 +52,7 @@ async fn pieces(State(role): State<Arc<NotaryRole>>, request: Request) -> Result
     let Ok(waiting) = role.waiting_requests.clone().try_acquire_owned() else {
         return Ok(later(body));
     };
-    let (sink, written) = mpsc::channel::<Bytes>(0);
-    let sending = async move {
-        let mut to =
-            Credited::new(SinkWriter::new(CopyToBytes::new(sink.sink_map_err(io::Error::other))), body);
-        node.until_stopped(reader.send(&wants, &mut to, |_| drop(waiting))).await;
-    };
-    // The body drives the sending, so a reader that hangs up ends it. One that is cut short lacks a piece, and knows it.
-    let body = stream::select(written, sending.into_stream().filter_map(|()| ready(None)));
-    Ok(Body::from_stream(body.map(io::Result::Ok)).into_response())
+    Ok(reader.into_body(wants, body, move || drop(waiting)).into_response())
 }
 
 /// A paced request ends only once it is refused. It is read to that end, or its caller would need a new connection to ask again.
@@ -70,6 +60,21 @@ fn later(request: impl AsyncRead + Send + Unpin + 'static) -> Response {
     let mut rest = request.take(2 * QUERY_BYTES_MAX as u64);
     tokio::spawn(async move { timeout(LEASE, tokio::io::copy(&mut rest, &mut tokio::io::sink())).await });
     LATER.into_response()
+}
+
+async fn through(
+    State(role): State<Arc<NotaryRole>>,
+    caller: Caller,
+    mut request: Request,
+) -> Result<Response, Refusal> {
+    let (agreement, stream) = upgrade(&mut request);
+    let Admitted { node, .. } = Admitted::from_request(request, &role).await?;
+    node.clone().spawn(async move {
+        if let Some(stream) = stream.await {
+            role.through.clone().serve(node, caller.id, stream).await;
+        }
+    });
+    Ok(agreement)
 }
 
 async fn column(State(role): State<Arc<NotaryRole>>, mut request: Admitted) -> Result<Bytes, Refusal> {

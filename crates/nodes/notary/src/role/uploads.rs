@@ -113,6 +113,11 @@ impl Uploads {
         self.order(node, worker, &[&encode_frame(&UploadOrder::Pieces), request].concat(), queued).await
     }
 
+    /// A stream on which the worker answers other workers' requests. It no longer counts among the worker's streams here.
+    pub async fn for_passing_through(&self, node: &RunnerNode, worker: NodeId) -> Result<Stream, Error> {
+        Ok(self.order(node, worker, &encode_frame(&UploadOrder::PassThrough), || ()).await?.stream)
+    }
+
     /// The rate at which the worker sends, over the second half of a short upload. The first half is its slow start.
     pub async fn time_uplink(&self, node: &RunnerNode, worker: NodeId) -> Option<u64> {
         let first_byte = async {

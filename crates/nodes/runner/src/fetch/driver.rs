@@ -228,7 +228,7 @@ impl<'a> FetchDriver<'a> {
         })
     }
 
-    /// Those of a piece's holders that this reader can reach, in its order of preference.
+    /// A piece's holders, in this reader's order of preference.
     fn rank(&self, want: WantedPiece, holders: &[Peer]) -> Vec<ListedHolder<NodeId>> {
         let node = self.fetcher.client.node;
         let roster = node.roster();
@@ -238,11 +238,11 @@ impl<'a> FetchDriver<'a> {
                 true if node.peers.is_deprioritised(holder.id) => HolderKind::SuspectNotary,
                 true => HolderKind::Notary,
                 false if node.role.reaches(holder) => HolderKind::Worker,
-                false => return None,
+                false => HolderKind::Undialled,
             };
-            Some((holder.id, kind))
+            (holder.id, kind)
         };
-        let holders = holders.iter().filter_map(with_kind).collect();
+        let holders = holders.iter().map(with_kind).collect();
         match want.location {
             PieceLocation::Output { .. } => rank_output_holders(holders),
             PieceLocation::Input(_) => rank_input_holders(holders, INPUT_COPIES_MIN),

@@ -5,10 +5,11 @@
 mod accept;
 mod connections;
 mod line;
+mod through;
 mod upload;
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashSet},
     io,
     pin::Pin,
     sync::{Arc, Mutex, Weak},
@@ -18,7 +19,7 @@ use std::{
 use assay_commitment::NodeId;
 use assay_https::Error;
 use assay_p2p::{Connection, Endpoint, RecvStream, SendStream};
-use assay_protocol::{DIAL_BYTES, INTRODUCERS_MAX, Peer, Report, ToRunner, can_connect};
+use assay_protocol::{DIAL_BYTES, INTRODUCERS_MAX, Peer, Report, ToRunner};
 use async_trait::async_trait;
 use tokio::{
     io::{AsyncRead, ReadBuf},
@@ -31,11 +32,6 @@ use crate::{
     Limits, Role, RunnerNode,
     transfer::{CreditWriter, PieceRequest, Reply},
 };
-
-/// The leader is told of a holder once this many dials to it have failed in a row. One failure may be a busy moment.
-const DIALS_FAILED_MIN: u8 = 2;
-/// Most such holders have left for good, so they are forgotten when there are this many: twice a full-size shuffle's.
-const FAILED_HOLDERS_MAX: usize = 4096;
 
 /// The [`Role`] of a worker.
 pub struct Peers {
@@ -50,8 +46,7 @@ pub struct Peers {
     paying_for_dial: tokio::sync::Mutex<()>,
     /// The summonses that are being answered. A notary repeats one until it has a connection.
     summonses: Arc<Mutex<HashSet<(NodeId, u64)>>>,
-    /// How many dials to each holder have failed in a row.
-    failed_dials: Mutex<HashMap<NodeId, u8>>,
+    through: through::ThroughNotaries,
 }
 
 impl Peers {
@@ -66,7 +61,7 @@ impl Peers {
             to_answer: to_answer.into(),
             paying_for_dial: Default::default(),
             summonses: Arc::default(),
-            failed_dials: Mutex::default(),
+            through: Default::default(),
         }
     }
 
@@ -99,8 +94,7 @@ impl Peers {
         drop(paying);
         tracing::debug!(holder = ?worker.id, "dialling");
         let connection = self.endpoint.connect(worker).await;
-        self.note_dial(node, worker.id, connection.is_ok());
-        let connection = connection?;
+        let connection = connection.inspect_err(|_| self.through.note_failed_dial(worker.id))?;
         #[cfg(feature = "lab")]
         node.fault_hooks.iter().for_each(|fault_hooks| fault_hooks.connected(worker.id, true));
         self.connections.add(&connection);
@@ -115,23 +109,6 @@ impl Peers {
         let turn = dialling.get(worker).and_then(Weak::upgrade).unwrap_or_default();
         dialling.insert(worker.clone(), Arc::downgrade(&turn));
         turn
-    }
-
-    /// Tells the leader of a holder that cannot be dialled, whose outputs a notary must then forward.
-    fn note_dial(&self, node: &RunnerNode, holder: NodeId, is_connected: bool) {
-        let mut failed = self.failed_dials.lock().unwrap();
-        let mut failures = failed.remove(&holder).unwrap_or(0);
-        if !is_connected {
-            if failed.len() >= FAILED_HOLDERS_MAX {
-                failed.clear();
-            }
-            failures = failures.saturating_add(1);
-            failed.insert(holder, failures);
-        }
-        drop(failed);
-        if failures >= DIALS_FAILED_MIN {
-            node.report(Report::Dialled { holder, is_connected });
-        }
     }
 
     /// Follows the notaries, whose introducers and clocks this worker needs, and tells the leader when it has moved.
@@ -173,7 +150,11 @@ impl Role for Peers {
         self.follow_limits(&node.limits());
         let listener = self.endpoint.listen(node.limits().connections);
         let dialled = &mut *self.to_answer.lock().await;
-        tokio::join!(accept::serve(&node, &self.connections, listener, dialled), self.keep_up(&node));
+        tokio::join!(
+            accept::serve(&node, &self.connections, listener, dialled),
+            self.through.sweep(),
+            self.keep_up(&node)
+        );
     }
 
     fn follow_limits(&self, limits: &Limits) {
@@ -182,11 +163,11 @@ impl Role for Peers {
 
     fn reaches(&self, worker: &Peer) -> bool {
         tracing::trace!(?worker, "a holder is listed");
-        can_connect(self.endpoint.peer().reach, worker.reach)
+        self.connections.has(worker) || !self.through.is_only_way(&self.endpoint.peer(), worker)
     }
 
     async fn until_free_to_dial(&self, worker: &Peer) {
-        if !self.connections.has(worker) {
+        if !self.connections.has(worker) && self.reaches(worker) {
             drop(self.endpoint.dial_turn(worker).await);
             drop(self.paying_for_dial.lock().await);
         }
@@ -203,6 +184,9 @@ impl Role for Peers {
         request: PieceRequest<'_>,
         _queued: &(dyn Fn() + Sync),
     ) -> Result<Box<dyn Reply>, Error> {
+        if !self.reaches(worker) {
+            return self.through.ask(node, worker.id, request.encoded).await;
+        }
         let in_use = self.connection_with(node, worker, request).await?;
         let (mut send, stream) = in_use.connection.open().await?;
         send.write_all(request.encoded).await.map_err(io::Error::from)?;
@@ -211,6 +195,7 @@ impl Role for Peers {
 
     fn start_afresh(&self, worker: &Peer) {
         self.connections.retire(worker);
+        self.through.note_failed_request(worker.id);
     }
 
     fn hear(&self, node: &Arc<RunnerNode>, message: &ToRunner) {

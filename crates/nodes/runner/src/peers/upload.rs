@@ -31,6 +31,7 @@ pub async fn serve(node: Arc<RunnerNode>, notary: NodeId) -> Result<(), Error> {
                     _ = from.read_u8() => return Ok(()),
                 }
             }
+            UploadOrder::PassThrough => return super::through::serve(node, from.unsplit(to)).await,
             UploadOrder::Junk => {
                 let limiter = &node.link_with(notary).up.limiter;
                 let junk = vec![0; limiter.quantum()];

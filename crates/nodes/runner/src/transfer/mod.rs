@@ -3,6 +3,7 @@
 //! | Reader | Holder | Carried by |
 //! |---|---|---|
 //! | a worker | a worker | a QUIC stream ([`Peers`](crate::Peers)) |
+//! | a worker | a worker that it cannot dial | streams that both open to one notary, the reader to [`THROUGH_PATH`] |
 //! | anybody | a notary | an HTTPS request to [`PIECES_PATH`] |
 //! | a notary | a worker | a connection that the worker opens to [`UPLOADS_PATH`], when it is summoned |
 //!
@@ -32,10 +33,11 @@ pub use self::{
     credit::{CreditWriter, Credited, FIRST_CREDIT_BYTES},
     lingering::Lingering,
     memory::{Quota, Reservation},
-    serve::{Reader, Wants},
+    serve::{Reader, Wants, read_capability},
 };
 pub(crate) use self::{
     memory::MemoryPool,
+    notaries::{NotaryReply, open_ended},
     pull::{PullError, PullEvent},
 };
 use crate::RunnerNode;
@@ -50,6 +52,8 @@ pub const TABLE_PATH: &str = "/v1/tables/read";
 pub const STORE_TABLE_PATH: &str = "/v1/tables/store";
 /// Where a summoned worker opens a stream. The notary then sends [`UploadOrder`]s on it, one after another.
 pub const UPLOADS_PATH: &str = "/v1/uploads";
+/// Where a worker shows a capability, and opens a stream for its requests to workers that it cannot dial.
+pub const THROUGH_PATH: &str = "/v1/through";
 
 /// The most pieces in one request, or roots in one query.
 pub const BATCH_MAX: usize = assay_fetch::params::BATCH_PIECES_MAX;
@@ -187,6 +191,8 @@ pub enum UploadOrder {
     Pieces,
     /// Send any bytes until the notary hangs up, so that it can time the line.
     Junk,
+    /// The rest of the stream carries other workers' requests, many at once.
+    PassThrough,
 }
 
 /// A holder's answer to a request for pieces. Dropping it cancels the request.

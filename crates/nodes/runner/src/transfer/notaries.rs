@@ -10,7 +10,7 @@ use std::{
 
 use assay_commitment::{PieceRef, PieceTable, Root, Signed};
 use assay_fetch::params::HEDGE_DELAY;
-use assay_https::{Body, Error, Request, body_reader, encode_frame, read_frame_bytes};
+use assay_https::{Body, Error, Multiplexed, Request, body_reader, encode_frame, read_frame_bytes};
 use assay_liveness::{LEASE, backoff};
 use assay_protocol::{Peer, TableAck};
 use bytes::Bytes;
@@ -18,6 +18,7 @@ use futures::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use tokio::{
     io::{AsyncRead, ReadBuf},
+    sync::OnceCell,
     time::{Instant, sleep, timeout},
 };
 use tokio_util::io::ReaderStream;
@@ -50,6 +51,7 @@ impl PeerClient<'_> {
                     return Ok(Box::new(NotaryReply {
                         body: Box::new(body_reader(response.into_body())),
                         credit,
+                        _stream: None,
                     }));
                 }
                 Err(Error::Later(pause)) => {
@@ -158,7 +160,7 @@ impl PeerClient<'_> {
             let response = self.node.https.send(notary, post(path, Body::from_stream(paced))).await?;
             let mut body = body_reader(response.into_body());
             let answer = read_frame_bytes(&mut body, TABLE_BYTES_MAX).await?;
-            Box::new(NotaryReply { body: Box::new(body), credit: None }).finish();
+            Box::new(NotaryReply { body: Box::new(body), credit: None, _stream: None }).finish();
             Ok::<_, Error>(answer)
         };
         let overdue = async {
@@ -185,7 +187,7 @@ fn post(path: &str, body: Body) -> Request<Body> {
 }
 
 /// A body that goes on after the request, with whatever is written to it.
-fn open_ended(request: Bytes) -> (Body, Option<CreditWriter>) {
+pub(crate) fn open_ended(request: Bytes) -> (Body, Option<CreditWriter>) {
     let (credit, written) = tokio::io::duplex(CREDITS_BUFFERED);
     let rest = ReaderStream::with_capacity(written, CREDITS_BUFFERED);
     (Body::from_stream(stream::iter([Ok(request)]).chain(rest)), Some(Box::new(credit)))
@@ -196,9 +198,11 @@ fn jitter(most: Duration) -> Duration {
 }
 
 /// The body of a notary's answer.
-struct NotaryReply {
-    body: Box<dyn AsyncRead + Send + Unpin>,
-    credit: Option<CreditWriter>,
+pub(crate) struct NotaryReply {
+    pub body: Box<dyn AsyncRead + Send + Unpin>,
+    pub credit: Option<CreditWriter>,
+    /// The stream that it shares with other answers, which this keeps in use.
+    pub _stream: Option<Arc<OnceCell<Multiplexed>>>,
 }
 
 impl AsyncRead for NotaryReply {

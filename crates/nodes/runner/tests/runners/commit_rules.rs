@@ -297,13 +297,13 @@ async fn a_copy_does_not_displace_the_output_of_a_run_that_overlapped_it() {
         let lie = grid.map(&mut liar, 0, &part(9)).await;
         let withheld = [assay_protocol::Source { holders: Vec::new(), ..lie.clone() }];
         let copy = if copy_begins_first {
-            let copy = grid.assign(&both, MAPPER, AttemptKind::Forward, &withheld);
+            let copy = grid.assign(&both, MAPPER, AttemptKind::Copy, &withheld);
             grid.map(&mut both, 0, &part(0)).await;
             copy
         } else {
             grid.assign(&both, MAPPER, AttemptKind::Produce, &[grid.upload(0, &part(0))]);
             both.answer().await;
-            grid.assign(&both, MAPPER, AttemptKind::Forward, &withheld)
+            grid.assign(&both, MAPPER, AttemptKind::Copy, &withheld)
         };
         both.tell_sources(&[lie]);
         assert!(matches!(both.report().await, Report::GaveUp { attempt, .. } if attempt == copy));
@@ -318,7 +318,7 @@ async fn a_copy_displaces_the_output_of_a_run_that_had_ended() {
     let (mut first, mut second) = (grid.worker().await, grid.worker().await);
     grid.map(&mut first, 0, &part(9)).await;
     let newer = grid.map(&mut second, 0, &part(0)).await;
-    let attempt = grid.assign(&first, MAPPER, AttemptKind::Forward, std::slice::from_ref(&newer));
+    let attempt = grid.assign(&first, MAPPER, AttemptKind::Copy, std::slice::from_ref(&newer));
     assert_eq!(first.report().await, Report::Copied { attempt, root: newer.root });
 }
 

@@ -346,9 +346,19 @@ impl Node {
     async fn any_report(&mut self) -> Report {
         loop {
             match timeout(HANG, self.session.up.recv()).await {
-                Ok(Some(ToCoordinator::Report(Report::Called(_) | Report::Dialled { .. }))) => {}
+                Ok(Some(ToCoordinator::Report(Report::Called(_) | Report::Passed(_)))) => {}
                 Ok(Some(ToCoordinator::Report(report))) => return report,
                 other => panic!("expected a report, and got {other:?}"),
+            }
+        }
+    }
+
+    /// What a notary next says that it has passed between workers.
+    pub async fn next_passed(&mut self) -> Vec<assay_protocol::Passed> {
+        loop {
+            let message = timeout(HANG, self.session.up.recv()).await.unwrap().unwrap();
+            if let ToCoordinator::Report(Report::Passed(passed)) = message {
+                return passed;
             }
         }
     }

@@ -12,6 +12,7 @@ mod mute;
 mod prefetch;
 mod serving;
 mod side_inputs;
+mod through;
 mod toy;
 
 use assay_dataflow::TaskId;

@@ -1,6 +1,6 @@
 //! Workers that others cannot connect to.
 
-use assay_protocol::{Reach, Report};
+use assay_protocol::{Passed, Reach, Report};
 
 use super::*;
 
@@ -10,6 +10,11 @@ fn behind(reach: Reach) -> MachineModel {
 
 fn count(grid: &Sim, kind: AttemptKind) -> usize {
     grid.assigned().iter().filter(|it| it.kind == kind).count()
+}
+
+/// What has passed through notaries, over the size of the shuffle.
+fn share_passed(grid: &Sim, job: JobId) -> f64 {
+    grid.totals().bytes_forwarded as f64 / grid.job(job).counts(0).bytes as f64
 }
 
 #[test]
@@ -22,13 +27,13 @@ fn a_fleet_with_lines_to_spare_leaves_them_out_of_a_shuffle() {
 }
 
 #[test]
-fn a_young_grid_uses_their_uplinks_and_forwards_only_what_they_make() {
+fn a_young_grid_uses_them_on_both_sides_and_passes_on_only_their_pieces() {
     let mut grid = grid_of(10, behind(Reach::Punchable));
     let hard = add(&mut grid, 10, behind(Reach::Hard));
     let job = run(&mut grid, job(4e9, 60, 20));
-    assert!(attempts(&grid, job, 1, AttemptKind::Produce).iter().all(|it| !hard.contains(&it.who)));
+    assert!(attempts(&grid, job, 1, AttemptKind::Produce).iter().any(|it| hard.contains(&it.who)));
     assert!(mappers_given_to(&grid, job, &hard) >= 20);
-    assert_eq!(count(&grid, AttemptKind::Forward), mappers_given_to(&grid, job, &hard));
+    assert!((0.5..0.85).contains(&share_passed(&grid, job)), "{}", share_passed(&grid, job));
     assert_eq!(grid.activity().forwarded_bytes, grid.totals().bytes_forwarded);
 }
 
@@ -36,9 +41,9 @@ fn a_young_grid_uses_their_uplinks_and_forwards_only_what_they_make() {
 fn no_job_needs_udp_and_each_output_leaves_its_worker_once() {
     let mut grid = grid_of(20, behind(Reach::None));
     let job = run(&mut grid, job(4e9, 60, 20));
-    assert_eq!((count(&grid, AttemptKind::Forward), grid.totals().bytes_between_workers), (60, 0));
-    // Summarizing is the notaries' own task.
-    assert_eq!((grid.job(job).progress.notary_runs, grid.job(job).progress.regenerated), (1, 0));
+    assert!(share_passed(&grid, job) < 1.0 && grid.totals().bytes_between_workers == 0);
+    // Summarizing is the notaries' own task. A holder with a mapper more than the others may be found slow.
+    assert!(grid.job(job).progress.notary_runs == 1 && grid.job(job).progress.regenerated <= 1);
 }
 
 #[test]
@@ -52,8 +57,7 @@ fn three_friends_all_do_their_share_whatever_their_nats() {
         let friends = kinds.map(|reach| add(&mut grid, 1, behind(reach))[0]);
         let job = run(&mut grid, job(1e9, 18, 9));
         assert!(friends.iter().all(|&friend| mappers_given_to(&grid, job, &[friend]) >= 3), "{kinds:?}");
-        // The summary, and perhaps the last reducer.
-        assert!(grid.job(job).progress.notary_runs <= 2, "{kinds:?}");
+        assert_eq!(grid.job(job).progress.notary_runs, 1, "{kinds:?}");
     }
 }
 
@@ -71,13 +75,23 @@ fn an_auditor_that_cannot_reach_its_inputs_gets_them_from_a_notary() {
     assert_eq!((audits.len(), grid.job(job).progress.notary_runs), (40, 0));
 }
 
+/// The first table is sealed while most of the shuffle is yet to be sent, as it is where every PC can be dialled.
 #[test]
-fn a_sampled_audit_of_a_sealed_reducer_does_not_have_the_whole_shuffle_forwarded() {
-    let mut grid = grid_of(400, behind(Reach::Punchable));
-    add(&mut grid, 200, behind(Reach::None));
-    grid.run_for(MINUTE);
-    let job = run(&mut grid, job(1e9, 20, 20).with_audit_rate(1.0));
-    assert_eq!((grid.totals().bytes_forwarded, grid.job(job).progress.notary_runs), (0, 1));
+fn requests_that_pass_through_keep_their_readers_order() {
+    let mut grid = grid_of(20, behind(Reach::None));
+    let job = grid.submit(job(4e9, 60, 80));
+    wait(&mut grid, |grid| grid.job(job).counts(1).proven > 0);
+    assert!(share_passed(&grid, job) < 0.4, "{}", share_passed(&grid, job));
+}
+
+#[test]
+fn pieces_pass_through_another_notary_when_one_is_lost() {
+    let mut grid = grid_of(20, behind(Reach::None));
+    let job = grid.submit(job(4e9, 60, 20));
+    wait(&mut grid, |grid| grid.totals().bytes_forwarded > 100_000_000);
+    grid.power_off(0, true);
+    finish(&mut grid, job);
+    assert_eq!(grid.totals().rescues, 0);
 }
 
 #[test]
@@ -89,17 +103,17 @@ fn a_job_ends_although_the_only_worker_that_seems_connectable_is_not() {
 }
 
 #[test]
-fn an_inflated_output_is_run_by_a_notary_and_not_forwarded() {
+fn an_inflated_output_does_not_pass_through_a_notary_beyond_its_cap() {
     let mut grid = grid_of(10, behind(Reach::Punchable));
     let liar = grid.add_worker(behind(Reach::None), Behaviour::Inflates);
     grid.step();
     let job = run(&mut grid, job(1e9, 22, 20));
     assert!(mappers_given_to(&grid, job, &[liar]) > 0);
-    assert_eq!(count(&grid, AttemptKind::Forward), 0);
+    assert!(share_passed(&grid, job) < 0.3, "{}", share_passed(&grid, job));
 }
 
 #[test]
-fn one_that_leaves_hands_its_outputs_to_a_notary() {
+fn one_that_leaves_hands_its_outputs_over_through_a_notary() {
     let (mut grid, mut model) = (grid_of(4, behind(Reach::Hard)), job(1e8, 4, 1));
     (model.stages[0].forward_bytes, model.stages[1].edge) = (1 << 20, Edge::FanIn);
     model.stages[0].run_cpu_s = 40.0;
@@ -108,7 +122,7 @@ fn one_that_leaves_hands_its_outputs_to_a_notary() {
     wait(&mut grid, |grid| grid.job(job).task(FIRST_MAPPER).output.is_some());
     grid.ask_to_leave(leaver);
     finish(&mut grid, job);
-    assert_eq!((count(&grid, AttemptKind::Copy), grid.job(job).progress.regenerated), (0, 0));
+    assert_eq!((count(&grid, AttemptKind::Copy), grid.job(job).progress.regenerated), (1, 0));
 }
 
 #[test]
@@ -129,14 +143,13 @@ fn a_notary_that_no_worker_reaches_passes_its_run_on() {
 }
 
 #[test]
-fn a_reducer_whose_worker_loses_udp_goes_to_another_and_the_shuffle_is_not_forwarded() {
+fn a_reducer_whose_worker_loses_udp_has_only_its_own_pieces_passed_through() {
     let mut grid = grid_of(32, behind(Reach::Punchable));
     let job = grid.submit(job(4e9, 96, 32));
     let cut_off = producer(&mut grid, job, FIRST_REDUCER);
     grid.set_reach(cut_off, Reach::None);
     finish(&mut grid, job);
-    let (forwarded, own) = (count(&grid, AttemptKind::Forward), mappers_given_to(&grid, job, &[cut_off]));
-    assert!(forwarded <= own, "{forwarded} outputs were forwarded, and it made {own}");
+    assert!((0.01..0.1).contains(&share_passed(&grid, job)), "{}", share_passed(&grid, job));
 }
 
 #[test]
@@ -146,30 +159,32 @@ fn workers_behind_one_carriers_nat_get_each_others_outputs_from_a_notary() {
         grid.workers().into_iter().take(sharing).for_each(|who| grid.put_behind_carrier(who));
         run(&mut grid, job(2e7, 2 * workers as u32, 2 * workers as u32));
         assert!(grid.now() < MINUTE, "{:?} with {sharing} of {workers}", grid.now());
-        assert!(count(&grid, AttemptKind::Forward) > 0);
+        assert!(grid.totals().bytes_forwarded > 0);
     }
 }
 
 #[test]
-fn a_reader_that_says_it_can_dial_nobody_has_no_more_forwarded_than_its_cap() {
-    const WORKERS: u32 = 64;
-    let mut grid = grid_of(WORKERS as usize, behind(Reach::Punchable));
-    // Were it alone in saying so, it would get a rival, and nothing forwarded.
-    let friends = add(&mut grid, 9, behind(Reach::Punchable));
-    friends.iter().for_each(|&friend| grid.send_report(friend, Report::Cores(0)));
-    grid.step();
-    let job = grid.submit(job(8e9, 2 * WORKERS, WORKERS));
-    let liar = producer(&mut grid, job, FIRST_REDUCER);
-    grid.set_behaviour(liar, Behaviour::ClaimsMissing);
-    for holder in grid.workers() {
-        for &who in friends.iter().chain([&liar]) {
-            grid.send_report(who, Report::Dialled { holder: grid.id_of(holder), is_connected: false });
-        }
-    }
+fn nothing_passes_for_an_account_beyond_its_cap_and_the_job_still_ends() {
+    const WORKERS: u32 = 20;
+    let mut grid = grid_of(WORKERS as usize - 1, behind(Reach::Punchable));
+    let greedy = add(&mut grid, 1, behind(Reach::None))[0];
+    let job = grid.submit(job(4e9, 3 * WORKERS, WORKERS));
+    wait(&mut grid, |grid| grid.totals().bytes_forwarded > 0);
+    let cap = 16 * grid.job(job).input.bytes / u64::from(WORKERS);
+    let mut passed_after_another = |other_bytes| {
+        let passed = Passed { job, worker: grid.id_of(greedy), sent_bytes: 0, other_bytes };
+        grid.send_report(0, Report::Passed(vec![passed]));
+        grid.run_for(MINUTE / 12);
+        let before = grid.totals().bytes_forwarded;
+        grid.run_for(MINUTE / 12);
+        grid.totals().bytes_forwarded - before
+    };
+    assert!(passed_after_another(cap / 2) > 0);
+    passed_after_another(3 * cap);
+    let before = grid.totals().bytes_forwarded;
     finish(&mut grid, job);
-    let (forwarded, cap) =
-        (grid.totals().bytes_forwarded, 16 * grid.job(job).input.bytes / u64::from(WORKERS));
-    assert!((1..=cap).contains(&forwarded), "{forwarded} of {cap}");
+    // Each notary learns of it with the first bytes that it reports.
+    assert!(grid.totals().bytes_forwarded - before < cap / 100);
 }
 
 #[test]
@@ -201,9 +216,9 @@ fn workers_that_ignore_a_notarys_summonses_do_not_get_it_taken_for_cut_off() {
     }
 }
 
-/// A notary forwards an output only whole, and this one would take over ten minutes.
+/// The whole of that output would take over ten minutes to send.
 #[test]
-fn a_late_reducer_does_not_wait_for_a_whole_mapper_to_be_forwarded() {
+fn a_late_reducer_does_not_wait_for_a_whole_mapper_to_be_sent() {
     let mut grid = grid_of(60, behind(Reach::Punchable));
     let job = grid.submit(job(2e10, 8, 7));
     wait(&mut grid, |grid| grid.job(job).counts(1).current == 7);
@@ -216,21 +231,7 @@ fn a_late_reducer_does_not_wait_for_a_whole_mapper_to_be_forwarded() {
     grid.kill(of_table, true);
     let began = grid.now();
     finish(&mut grid, job);
-    assert!(attempts(&grid, job, 0, AttemptKind::Restore).iter().any(|it| it.task == FIRST_MAPPER));
     assert!(grid.now() - began < 10 * MINUTE && grid.totals().rescues == 0, "{:?}", grid.now() - began);
-}
-
-#[test]
-fn a_reducer_whose_dials_fail_before_its_worker_knows_why_goes_to_another() {
-    let mut grid = grid_of(32, behind(Reach::Punchable));
-    let job = grid.submit(job(4e9, 96, 32));
-    let cut_off = producer(&mut grid, job, FIRST_REDUCER);
-    grid.set_behaviour(cut_off, Behaviour::ClaimsMissing);
-    for holder in grid.workers() {
-        grid.send_report(cut_off, Report::Dialled { holder: grid.id_of(holder), is_connected: false });
-    }
-    finish(&mut grid, job);
-    assert_eq!(count(&grid, AttemptKind::Forward), 0);
 }
 
 /// Three notaries with 30 MB each, for a shuffle of 134 MB.
@@ -242,33 +243,31 @@ fn small_notaries(reach: Reach) -> Sim {
 }
 
 #[track_caller]
-fn assert_job_ends_despite_full_disks(grid: &mut Sim) {
+fn assert_shuffle_passes_through(grid: &mut Sim) {
     let job = grid.submit(job(2e8, 96, 12));
     let has_ended = grid.run_until(2 * MINUTE, |grid| grid.job(job).ending.is_some());
-    assert!(grid.totals().full_disks > 0, "no disk was full");
-    assert!(has_ended, "forwarded outputs have stopped the job");
-    assert!(grid.is_right(job));
+    assert!(has_ended && grid.is_right(job) && share_passed(grid, job) > 0.8);
 }
 
 #[test]
-fn full_notaries_drop_what_they_have_forwarded_once_its_readers_have_it() {
+fn small_notaries_pass_on_the_shuffle_of_workers_behind_one_carriers_nat() {
     let mut grid = small_notaries(Reach::Punchable);
     grid.workers().into_iter().for_each(|who| grid.put_behind_carrier(who));
-    assert_job_ends_despite_full_disks(&mut grid);
+    assert_shuffle_passes_through(&mut grid);
 }
 
 #[test]
-fn full_notaries_make_room_among_the_outputs_of_workers_that_nobody_can_connect_to() {
-    assert_job_ends_despite_full_disks(&mut small_notaries(Reach::None));
+fn small_notaries_pass_on_the_shuffle_of_workers_that_nobody_can_connect_to() {
+    assert_shuffle_passes_through(&mut small_notaries(Reach::None));
 }
 
-/// Two workers have room for few reducers at a time, so the shuffle passes through the notaries again and again.
+/// Two workers have room for few reducers at a time.
 #[test]
-fn full_notaries_forward_an_output_again_for_reducers_that_begin_later() {
+fn reducers_that_begin_later_have_no_piece_passed_through_twice() {
     let mut grid = Sim::new(1, Timing { tick: Duration::from_millis(100), ..Timing::default() });
     (0..3).for_each(|_| _ = grid.add_notary(MachineModel { disk_bytes: 30_000_000, ..MachineModel::NOTARY }));
     add(&mut grid, 2, MachineModel { cores: 1, ..behind(Reach::None) });
     let job = grid.submit(job(2e8, 96, 256));
     grid.run_until(HOUR, |grid| grid.job(job).ending.is_some());
-    assert!(grid.is_right(job) && grid.totals().full_disks > 0, "{:?}", grid.activity());
+    assert!(grid.is_right(job) && share_passed(&grid, job) < 1.0, "{:?}", grid.activity());
 }

@@ -3,10 +3,7 @@
 use super::*;
 use crate::{
     params::{BROKEN_SEALS_TOLERATED, WORKER_FAILURES_MAX},
-    policy::{
-        needs::{self, Readiness, TaskNeeds},
-        reach,
-    },
+    policy::needs::{self, Readiness, TaskNeeds},
 };
 
 fn needs_of(fixture: &Fixture, task: TaskId) -> Vec<AttemptKind> {
@@ -100,30 +97,6 @@ fn a_broken_seal_is_not_diagnosed_while_a_mapper_is_disputed() {
     assert!(!is_ready(&fixture));
     fixture.stage(MAPPER).summary.is_undisputed = true;
     assert!(is_ready(&fixture));
-}
-
-#[test]
-fn a_second_signature_does_not_lift_the_cap_on_forwarding_unless_it_is_an_auditors() {
-    let is_over_cap = |it: &Fixture| reach::is_over_cap(&it.state, &it.job, MAPPER);
-    let mut fixture = Fixture::fully_audited(1);
-    fixture.commit(0, MAPPER, 10_000 * MB);
-    fixture.commit(1, MAPPER, 10_000 * MB);
-    assert!(is_over_cap(&fixture), "worker 1 only happened to run it too");
-    fixture.log_draw(MAPPER, &[2, 3]);
-    fixture.commit(2, MAPPER, 10_000 * MB);
-    assert!(!is_over_cap(&fixture));
-}
-
-#[test]
-fn an_outsized_output_is_not_forwarded_until_all_its_auditors_agree() {
-    let is_over_cap = |it: &Fixture| reach::is_over_cap(&it.state, &it.job, MAPPER);
-    let mut fixture = Fixture::sealed(1);
-    fixture.commit(0, MAPPER, 10_000 * MB);
-    fixture.log_draw(MAPPER, &[1, 2]);
-    fixture.commit(1, MAPPER, 10_000 * MB);
-    assert!(is_over_cap(&fixture));
-    fixture.commit(2, MAPPER, 10_000 * MB);
-    assert!(!is_over_cap(&fixture));
 }
 
 fn break_seal(fixture: &mut Fixture) {

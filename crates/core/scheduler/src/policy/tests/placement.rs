@@ -7,7 +7,7 @@ use crate::{
         placement::{self, Placement},
         shuffle,
     },
-    state::{Apportionment, Queued, SlotPool},
+    state::{Apportionment, SlotPool},
 };
 
 /// Only workers 0 and 1 are here.
@@ -138,19 +138,6 @@ fn a_worker_on_probation_is_used_only_if_waiting_for_another_would_cost_more_tha
         place(&mut fixture, AttemptKind::Produce)
     });
     assert_eq!(chosen, [1, 0].map(|worker| Placement::Assign(node(worker))));
-}
-
-/// Or two hostile accounts could have a whole shuffle forwarded, by declining one reducer.
-#[test]
-fn a_reducer_that_two_accounts_have_failed_at_still_waits_for_a_connectable_worker() {
-    let mut fixture = Fixture::sealed(4);
-    fixture.commit_stage(0);
-    (4..8).for_each(|worker| fixture.change(worker, |it| it.peer.reach = assay_protocol::Reach::None));
-    (0..2).for_each(|worker| fixture.state.count_failure(JOB, REDUCER, node(worker)));
-    (2..4).for_each(|worker| fixture.change(worker, |it| it.disk_bytes = 0));
-    let queued = Queued::urgent(REDUCER, AttemptKind::Produce);
-    let placement = placement::choose(&fixture.state, &fixture.job, SlotPool::Wide, queued);
-    assert!((4..8).all(|worker| placement != Placement::Assign(node(worker))), "{placement:?}");
 }
 
 /// They are idle just because they have had their share.
