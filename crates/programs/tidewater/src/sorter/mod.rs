@@ -16,6 +16,7 @@ use std::{
 
 use assay_program::{Fault, Scratch};
 
+pub use self::run::CheckedBlock;
 use self::{partitions::Partitions, run::SortedRun};
 use crate::format::add;
 

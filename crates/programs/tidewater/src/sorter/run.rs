@@ -17,8 +17,8 @@ pub struct SortedRun {
     file: ScratchFile,
     block: Vec<u8>,
     read_bytes: usize,
-    /// The length and checksum of each block on disk: 16 MB for 32 GB of records.
-    blocks: VecDeque<(usize, [u8; 8])>,
+    /// 8 MB for 32 GB of records.
+    blocks: VecDeque<CheckedBlock>,
 }
 
 impl SortedRun {
@@ -48,26 +48,38 @@ impl SortedRun {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.blocks.push_back((self.block.len(), checksum(&self.block)));
-        self.file.write_all(&self.block)?;
+        self.blocks.push_back(CheckedBlock::write(&self.block, &mut self.file)?);
         self.block.clear();
         Ok(())
     }
 
     fn refill(&mut self) -> io::Result<()> {
-        let Some((bytes, expected)) = self.blocks.pop_front() else { return Ok(()) };
-        self.block.resize(bytes, 0);
+        let Some(block) = self.blocks.pop_front() else { return Ok(()) };
         self.read_bytes = 0;
-        self.file.read_exact(&mut self.block)?;
-        if checksum(&self.block) != expected {
+        block.read(&mut self.file, &mut self.block)
+    }
+}
+
+/// The length and the checksum of some bytes in a scratch file.
+pub struct CheckedBlock {
+    bytes: u32,
+    checksum: u32,
+}
+
+impl CheckedBlock {
+    pub fn write(block: &[u8], to: &mut ScratchFile) -> io::Result<Self> {
+        to.write_all(block)?;
+        Ok(Self { bytes: block.len() as u32, checksum: crc32fast::hash(block) })
+    }
+
+    pub fn read(self, from: &mut ScratchFile, block: &mut Vec<u8>) -> io::Result<()> {
+        block.resize(self.bytes as usize, 0);
+        from.read_exact(block)?;
+        if crc32fast::hash(block) != self.checksum {
             return Err(io::Error::other("a scratch file changed on disk; check the disk"));
         }
         Ok(())
     }
-}
-
-fn checksum(block: &[u8]) -> [u8; 8] {
-    *blake3::hash(block).as_bytes().first_chunk().expect("8 of 32 bytes")
 }
 
 #[cfg(test)]

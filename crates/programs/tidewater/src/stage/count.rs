@@ -1,27 +1,25 @@
 //! The mapper: from reads to a piece of super-k-mers for each reducer.
 //!
-//! While they are sorted, super-k-mers take five times the room of their reads. So a mapper whose input is far larger
-//! than its memory scans it in several *passes*, and each pass sorts and writes one range of buckets. The output is in
-//! the order of buckets, so it does not depend on the number of passes.
+//! It scans its reads into [`Bins`], and then sorts and writes a bin at a time. If the bins have no room for all buckets,
+//! as with a small k or a full disk, it scans again for the rest. The output is in the order of buckets, so it does not
+//! depend on the number of scans.
 
 use assay_commitment::Piece;
 use assay_program::{Fault, Sink, Workspace};
 
-use super::bytes;
+use super::{bins::Bins, bytes};
 use crate::{
     cpu,
     format::{part::ReadChunk, super_kmers::SuperKmerWriter},
     job::{KmerJob, reducer_of},
     kmer::{BUCKETS, Scanner, SuperKmer},
-    sorter::{RECORD_BYTES, Sorter},
+    sorter::Sorter,
 };
 
 /// A little under the usual, for k = 31.
 const PART_BYTES_PER_SUPER_KMER: u64 = 3;
-/// One pass may spill this many times the kernel's memory. With less, scanning again would cost more than it saves.
-const SPILLED_PER_MEMORY_BYTE: u64 = 4;
-/// With this many passes, each spills no more than the size of the input, which is what the scheduler allows for.
-const PASSES_MAX: u64 = (RECORD_BYTES as u64).div_ceil(PART_BYTES_PER_SUPER_KMER);
+/// About what the bins take for k = 31. No more is spilled, since the scheduler allows this much for scratch and output.
+const BINNED_PER_PART_BYTE: u64 = 3;
 
 pub fn run(
     job: &KmerJob,
@@ -30,52 +28,52 @@ pub fn run(
     workspace: &Workspace,
 ) -> Result<(), Fault> {
     let super_kmers = bytes(parts) / PART_BYTES_PER_SUPER_KMER;
-    let passes = passes(super_kmers, workspace.memory_bytes);
-    let first_bucket = |pass: u64| (u64::from(BUCKETS) * pass / passes) as u32;
+    let binned_bytes = bytes(parts) * BINNED_PER_PART_BYTE;
+    let sorter_bytes = workspace.memory_bytes / 8;
+    let mut sorter = Sorter::new(sorter_bytes, &workspace.scratch);
     let (mut writer, mut writer_end) = (SuperKmerWriter::new(job.geometry, 0, 0), 0);
-    for pass in 0..passes {
-        let buckets = first_bucket(pass)..first_bucket(pass + 1);
-        let mut sorter = Sorter::new(workspace.memory_bytes, &workspace.scratch);
-        sorter.expect(super_kmers / passes, SuperKmer::keys(buckets.clone()));
+    let mut unwritten = 0..BUCKETS;
+    while !unwritten.is_empty() {
+        let memory_bytes = workspace.memory_bytes - sorter_bytes;
+        let mut bins = Bins::new(unwritten.clone(), binned_bytes, memory_bytes, &workspace.scratch);
         for part in parts {
             scan(
                 job,
                 part,
                 #[inline(always)]
-                |super_kmer, weight| {
-                    if buckets.contains(&super_kmer.bucket) {
-                        sorter.push(super_kmer.sort_key(job.geometry), weight)?;
-                    }
-                    Ok(())
+                |super_kmer, weight| Ok(bins.push(super_kmer, weight)?),
+            )?;
+        }
+        for buckets in bins.ranges() {
+            let expected = super_kmers * buckets.len() as u64 / u64::from(BUCKETS);
+            sorter.expect(expected, SuperKmer::keys(buckets.clone()));
+            unwritten.start = buckets.end;
+            cpu::fastest(
+                #[inline(always)]
+                || {
+                    bins.take(
+                        buckets,
+                        #[inline(always)]
+                        |super_kmer, weight| sorter.push(super_kmer.sort_key(job.geometry), weight),
+                    )?;
+                    sorter.drain(
+                        #[inline(always)]
+                        |key, weight| {
+                            let super_kmer = SuperKmer::from_sort_key(key, job.geometry);
+                            if super_kmer.bucket >= writer_end {
+                                let reducer = reducer_of(super_kmer.bucket, job.reducers());
+                                let buckets = job.reducer_buckets(reducer);
+                                writer.switch(reducer, buckets.start, output)?;
+                                writer_end = buckets.end;
+                            }
+                            writer.push(super_kmer, weight, output)
+                        },
+                    )
                 },
             )?;
         }
-        cpu::fastest(
-            #[inline(always)]
-            || {
-                sorter.drain(
-                    #[inline(always)]
-                    |key, weight| {
-                        let super_kmer = SuperKmer::from_sort_key(key, job.geometry);
-                        if super_kmer.bucket >= writer_end {
-                            let reducer = reducer_of(super_kmer.bucket, job.reducers());
-                            let buckets = job.reducer_buckets(reducer);
-                            writer.switch(reducer, buckets.start, output)?;
-                            writer_end = buckets.end;
-                        }
-                        writer.push(super_kmer, weight, output)
-                    },
-                )
-            },
-        )?;
     }
     writer.flush(output)
-}
-
-/// How many times to scan the input.
-fn passes(super_kmers: u64, memory_bytes: usize) -> u64 {
-    let spilled_max = (memory_bytes as u64).saturating_mul(SPILLED_PER_MEMORY_BYTE).max(1);
-    super_kmers.saturating_mul(RECORD_BYTES as u64).div_ceil(spilled_max).clamp(1, PASSES_MAX)
 }
 
 /// Hands each super-k-mer of a part to `each`, with its weight.

@@ -3,6 +3,7 @@
 //! A reducer passes each bucket through `counter`, which adds up its k-mers, then `slicer`, which cuts a large one into
 //! slices, and `linker`, which joins a slice's k-mers into paths. A graph task uses the last two.
 
+mod bins;
 pub mod count;
 pub mod counter;
 pub mod graph;

@@ -202,7 +202,7 @@ fn limited_scratch(dir: &Path, bytes_max: u64) -> Scratch {
 }
 
 #[test]
-fn a_mapper_that_sorts_in_passes_writes_the_same_pieces_with_no_more_scratch_space_than_its_input() {
+fn a_mapper_that_scans_again_writes_the_same_pieces_with_no_more_scratch_space_than_its_input() {
     let mut grid = TestJob::plan(&reads(Shape::Genome, 6_000_000), Params::default(), [1, 7, 7], 100_000);
     let mapper = TaskId::new(COUNT, 0);
     let parts = grid.inputs(mapper);
