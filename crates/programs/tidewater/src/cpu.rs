@@ -42,6 +42,17 @@ pub fn fastest<R>(work: impl FnOnce() -> R) -> R {
     }
 }
 
+/// Asks for the cache line of `at`, which may point anywhere, without waiting for it.
+#[inline(always)]
+pub fn prefetch<T>(at: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 processor has the instruction, and it neither faults nor changes any value.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(at.cast())
+    };
+    let _ = at;
+}
+
 /// What `work` gives at each level that this processor has.
 #[cfg(test)]
 pub fn at_every_level<R>(mut work: impl FnMut() -> R) -> Vec<R> {

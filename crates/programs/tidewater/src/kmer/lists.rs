@@ -9,6 +9,8 @@ pub struct CountedKmers {
     pub counts: Vec<u64>,
     /// The list may end with whole paths that are known to meet no other k-mer. This is where each of those starts.
     pub isolated_paths: Vec<u32>,
+    /// Some places in the list at which a new neighbourhood starts, and no earlier one comes again.
+    pub seams: Vec<u32>,
 }
 
 impl CountedKmers {
@@ -23,6 +25,7 @@ impl CountedKmers {
     pub fn clear(&mut self) {
         self.kmers.clear();
         self.isolated_paths.clear();
+        self.seams.clear();
         self.counts.clear();
     }
 

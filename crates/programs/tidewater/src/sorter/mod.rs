@@ -24,7 +24,7 @@ use crate::format::add;
 /// Few weights need a second record, and records stay at 16 bytes.
 const DIGIT_BITS: u32 = 12;
 const WEIGHT_BITS: u32 = DIGIT_BITS + 3;
-pub const RECORD_BYTES: usize = 16;
+const RECORD_BYTES: usize = 16;
 const RECORDS_MIN: usize = 256;
 /// The radix sort counts in 32 bits.
 const RECORDS_MAX: usize = 1 << 30;
@@ -44,8 +44,7 @@ pub struct Sorter<'a> {
 
 impl<'a> Sorter<'a> {
     pub fn new(memory_bytes: usize, scratch: &'a Scratch) -> Self {
-        // At worst all records are in one partition, which is copied to be sorted, and needs as much again for that.
-        let records_max = (memory_bytes / (3 * RECORD_BYTES)).clamp(RECORDS_MIN, RECORDS_MAX);
+        let records_max = (memory_bytes / RECORD_BYTES).clamp(3 * RECORDS_MIN, RECORDS_MAX);
         Self { scratch, records_max, partitions: Partitions::new(), records: Vec::new(), runs: Vec::new() }
     }
 
@@ -69,6 +68,8 @@ impl<'a> Sorter<'a> {
     fn push_slowly(&mut self, key: u128, weight: u64) -> io::Result<()> {
         if self.partitions.size() >= self.records_max {
             self.spill()?;
+            self.partitions.shrink();
+            self.records = Vec::new();
         }
         for at in 0..(64 - weight.leading_zeros()).div_ceil(DIGIT_BITS) {
             let digit = weight >> (at * DIGIT_BITS) & ((1 << DIGIT_BITS) - 1);

@@ -3,15 +3,21 @@
 //! Partitions take their pages from one buffer. That is all the memory that is touched, whatever their sizes.
 //! Scattering them later would take a second buffer as large.
 
-use std::ops::Range;
+use std::{hint::select_unpredictable as select, ops::Range};
 
-use super::radix;
+use super::{DIGIT_BITS, radix};
+use crate::cpu;
 
 const PAGE_RECORDS: usize = 64;
 /// A partition should have from this many records to twice as many: up to 64 KiB.
 const PARTITION_RECORDS: u64 = 2048;
 /// The last lines of all partitions should stay in the cache together.
 const PARTITIONS_MAX: u64 = 2048;
+
+/// The table that finds equal records stays within the second cache.
+const SLOTS_MAX: usize = 1 << 16;
+const SLOT_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
+const DIGIT_MASK: u64 = (1 << DIGIT_BITS) - 1;
 
 /// Unsorted records, divided by their highest bits. Each partition is a linked list of pages.
 pub struct Partitions {
@@ -20,19 +26,25 @@ pub struct Partitions {
     shift: u32,
     /// Where each partition's next record goes. At a multiple of a page, it needs a new one.
     ends: Vec<u32>,
+    page_counts: Vec<u32>,
     pages: Vec<u128>,
     /// For each page, where its partition ended before it.
     earlier: Vec<u32>,
     /// The partitions before this one have been handed over.
     next: usize,
     spare: Vec<u128>,
+    /// For each hash, where the latest record that had it is.
+    slots: Vec<u32>,
+    /// The most pages that were ever in use: in all, and in one partition.
+    pages_most: [usize; 2],
 }
 
 impl Partitions {
     /// There is one partition until more are expected.
     pub fn new() -> Self {
-        let (pages, earlier, spare) = Default::default();
-        Self { least: 0, shift: 0, ends: vec![0], pages, earlier, next: 0, spare }
+        let (pages, earlier, spare, slots, pages_most) = Default::default();
+        let (ends, page_counts) = (vec![0], vec![0]);
+        Self { least: 0, shift: 0, ends, page_counts, pages, earlier, next: 0, spare, slots, pages_most }
     }
 
     /// Prepares empty partitions for about so many records, spread evenly over a range of high words. Any others only
@@ -44,13 +56,18 @@ impl Partitions {
         (self.least, self.shift) =
             (highs.start, (span / wanted).checked_ilog2().map_or(0, |bits| bits + 1).min(63));
         self.ends.resize((span >> self.shift) as usize + 1, 0);
+        self.page_counts.resize(self.ends.len(), 0);
         self.pages.reserve(records + self.ends.len() * PAGE_RECORDS);
     }
 
-    /// How many records its pages could hold.
-    #[inline(always)]
+    /// The memory that it needs, in records. The largest partition is copied to be sorted, and that takes as much again.
     pub fn size(&self) -> usize {
-        self.pages.len()
+        (self.pages_most[0] + 2 * self.pages_most[1]) * PAGE_RECORDS
+    }
+
+    /// Gives back the memory of partitions that are empty.
+    pub fn shrink(&mut self) {
+        (self.pages, self.spare, self.pages_most) = Default::default();
     }
 
     /// Adds a record, unless that takes a new page.
@@ -69,28 +86,69 @@ impl Partitions {
         if !self.try_push(record) {
             let (partition, start) = (self.partition_of(record), self.pages.len());
             self.pages.extend_from_slice(&[record; PAGE_RECORDS]);
+            for ahead in (start + 4 * PAGE_RECORDS..start + 5 * PAGE_RECORDS).step_by(4) {
+                cpu::prefetch(self.pages.as_ptr().wrapping_add(ahead));
+            }
             self.earlier.push(std::mem::replace(&mut self.ends[partition], start as u32 + 1));
+            self.page_counts[partition] += 1;
+            self.pages_most[0] = self.pages_most[0].max(self.earlier.len());
+            self.pages_most[1] = self.pages_most[1].max(self.page_counts[partition] as usize);
         }
     }
 
     /// Replaces `records` with the next partition that has any, sorted. After the last it leaves none, and can be
     /// filled again.
     pub fn refill(&mut self, records: &mut Vec<u128>) {
-        records.clear();
         let Some(partition) = (self.next..self.ends.len()).find(|&partition| self.ends[partition] > 0) else {
+            records.clear();
             self.pages.clear();
             self.earlier.clear();
             self.next = 0;
             return;
         };
+        cpu::fastest(
+            #[inline(always)]
+            || self.gather(partition, records),
+        );
+        self.next = partition + 1;
+        radix::sort(records, &mut self.spare);
+    }
+
+    /// Empties a partition into `records`, and adds up most of its equal ones on the way.
+    ///
+    /// At the usual coverage over half of all records are repeats, and sorting those costs the most, in branches that
+    /// cannot be guessed. This has no such branch. A repeat that it misses is added up after the sort.
+    #[inline(always)]
+    fn gather(&mut self, partition: usize, records: &mut Vec<u128>) {
+        let records_max = std::mem::take(&mut self.page_counts[partition]) as usize * PAGE_RECORDS;
+        records.resize(records_max, 0);
+        self.slots.clear();
+        self.slots.resize((2 * records_max).next_power_of_two().min(SLOTS_MAX), 0);
+        let shift = 64 - self.slots.len().ilog2();
+        let (kept, slots, mut length) = (&mut records[..], &mut self.slots[..], 0);
         let mut end = std::mem::take(&mut self.ends[partition]) as usize;
         while end > 0 {
             let page = (end - 1) / PAGE_RECORDS;
-            records.extend_from_slice(&self.pages[page * PAGE_RECORDS..end]);
+            let ahead = (self.earlier[page] as usize).saturating_sub(PAGE_RECORDS);
+            for (ahead, &record) in (ahead..).zip(&self.pages[page * PAGE_RECORDS..end]) {
+                cpu::prefetch(self.pages.as_ptr().wrapping_add(ahead));
+                let (high, low) = ((record >> 64) as u64, record as u64);
+                let slot =
+                    &mut slots[((high ^ low >> DIGIT_BITS).wrapping_mul(SLOT_FACTOR) >> shift) as usize];
+                let at = *slot as usize;
+                let (other_high, other_low) = ((kept[at] >> 64) as u64, kept[at] as u64);
+                // If the digits overflow, the carry makes the sum differ from the record.
+                let sum = other_low.wrapping_add(low & DIGIT_MASK);
+                let differs = other_high ^ high | (other_low ^ low | sum ^ low) >> DIGIT_BITS;
+                let is_repeat = (differs == 0) & (at < length);
+                let to = select(is_repeat, at, length);
+                kept[to] = u128::from(high) << 64 | u128::from(select(is_repeat, sum, low));
+                *slot = to as u32;
+                length += usize::from(!is_repeat);
+            }
             end = self.earlier[page] as usize;
         }
-        self.next = partition + 1;
-        radix::sort(records, &mut self.spare);
+        records.truncate(length);
     }
 
     #[inline(always)]

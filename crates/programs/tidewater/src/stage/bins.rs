@@ -14,6 +14,7 @@ use std::{
 use assay_program::{Fault, Scratch, ScratchFile};
 
 use crate::{
+    cpu,
     kmer::{BUCKETS, Kmer, SuperKmer, dna::mask},
     sorter::CheckedBlock,
 };
@@ -91,6 +92,7 @@ impl<'a> Bins<'a> {
         }
         let block = &mut self.filling[bin];
         let end = block.len() + record_bytes(word);
+        cpu::prefetch(block.as_ptr().wrapping_add(end + 96));
         block.extend_from_slice(&(u128::from(rest) << 64 | u128::from(word)).to_le_bytes());
         block.truncate(end);
         Ok(())

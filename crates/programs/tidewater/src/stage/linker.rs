@@ -133,19 +133,23 @@ impl Linker {
 
     #[inline(always)]
     fn meet(&mut self, block: &CountedKmers, rule: LinkRule) {
-        let stretches = self.stretches.iter();
-        let mut numbering = self.index.start(2 * stretches.len());
         self.junctions.clear();
-        self.junctions.resize(2 * stretches.len() + 1, LinkCandidates::default());
-        self.ends.resize(stretches.len(), [0; 2]);
-        let (geometry, junctions) = (self.geometry, &mut self.junctions[..]);
-        let (kmers, counts) = (&block.kmers[..], &block.counts[..]);
-        for ((id, Range { start, end }), ends) in (1..).zip(stretches).zip(&mut self.ends) {
-            for (at, side) in [(start, Side::Left), (end - 1, Side::Right)] {
-                let junction = numbering.number(kmers[at].junction(side, geometry));
-                junctions[junction].offer(rule, side, id, kmers[at], counts[at], geometry);
-                ends[side as usize] = junction as u32;
+        self.ends.resize(self.stretches.iter().len(), [0; 2]);
+        let (geometry, kmers, counts) = (self.geometry, &block.kmers[..], &block.counts[..]);
+        for section in self.stretches.sections() {
+            let mut numbering = self.index.start(2 * section.len());
+            let earlier = self.junctions.len();
+            self.junctions.resize(earlier + 2 * section.len() + 1, LinkCandidates::default());
+            let junctions = &mut self.junctions[earlier..];
+            let stretches = (section.start as u32 + 1..).zip(self.stretches.among(section.clone()));
+            for ((id, Range { start, end }), ends) in stretches.zip(&mut self.ends[section]) {
+                for (at, side) in [(start, Side::Left), (end - 1, Side::Right)] {
+                    let junction = numbering.number(kmers[at].junction(side, geometry));
+                    junctions[junction].offer(rule, side, id, kmers[at], counts[at], geometry);
+                    ends[side as usize] = (earlier + junction) as u32;
+                }
             }
+            self.junctions.truncate(earlier + 1 + numbering.keys().len());
         }
     }
 

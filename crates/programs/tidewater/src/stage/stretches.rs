@@ -3,6 +3,9 @@
 //! Each junction of each k-mer is marked in a table, under its hash. A junction whose slot has no other mark has no
 //! other k-mers. A hash collision only ends a stretch early, and the linker joins it up again, so that changes no
 //! output.
+//!
+//! A slice of a large bucket is taken a *section* at a time, from one of its seams to the next, so that the tables stay in
+//! the fastest cache. Only k-mers of one neighbourhood can be linked, unless some lean to the left and some to the right.
 
 use std::ops::Range;
 
@@ -23,6 +26,8 @@ pub struct Stretches {
     lefts: Vec<u32>,
     /// Where each stretch starts, and where the last one ends.
     bounds: Vec<u32>,
+    /// The number of each section's first stretch, and then of all stretches.
+    sections: Vec<usize>,
 }
 
 impl Stretches {
@@ -33,6 +38,7 @@ impl Stretches {
             rights: Vec::new(),
             lefts: Vec::new(),
             bounds: Vec::new(),
+            sections: Vec::new(),
         }
     }
 
@@ -40,16 +46,34 @@ impl Stretches {
     #[inline(always)]
     pub fn find(&mut self, block: &CountedKmers, geometry: Geometry, is_last: Option<impl Fn(Kmer) -> bool>) {
         let unsettled = block.isolated_paths.first().map_or(block.len(), |&start| start as usize);
+        let leans_right = |kmer: &&Kmer| kmer.place() > geometry.middle();
+        let has_seams =
+            !block.seams.is_empty() && block.kmers.iter().filter(leans_right).count() % block.len() == 0;
+        let seams = if has_seams { &block.seams[..] } else { &[] };
         self.bounds.clear();
-        if unsettled > 0 {
-            self.find_starts(&block.kmers[..unsettled], geometry, is_last);
+        self.sections.clear();
+        let mut start = 0;
+        for end in seams.iter().map(|&seam| seam as usize).chain([unsettled]) {
+            self.sections.push(self.bounds.len());
+            if end > start {
+                self.find_starts(&block.kmers[start..end], start as u32, geometry, is_last.as_ref());
+            }
+            start = end;
         }
         self.bounds.extend(&block.isolated_paths);
+        self.sections.push(self.bounds.len());
         self.bounds.push(block.len() as u32);
     }
 
+    /// The first of `kmers` is at `offset` in its block.
     #[inline(always)]
-    fn find_starts(&mut self, kmers: &[Kmer], geometry: Geometry, is_last: Option<impl Fn(Kmer) -> bool>) {
+    fn find_starts(
+        &mut self,
+        kmers: &[Kmer],
+        offset: u32,
+        geometry: Geometry,
+        is_last: Option<impl Fn(Kmer) -> bool>,
+    ) {
         let slots = (MARKS_PER_KMER * kmers.len()).next_power_of_two();
         self.locate(kmers, geometry, slots);
         self.marks.clear();
@@ -64,10 +88,11 @@ impl Stretches {
                 *next_left |= u32::from(is_last(kmer));
             }
         }
-        self.bounds.resize(kmers.len() + 1, 0);
-        let (bounds, mut found) = (&mut self.bounds[..], 1);
+        let earlier = self.bounds.len();
+        self.bounds.resize(earlier + kmers.len() + 1, offset);
+        let (bounds, mut found) = (&mut self.bounds[..], earlier + 1);
         for (at, (&right, &next_left)) in self.rights.iter().zip(&self.lefts[1..]).enumerate() {
-            bounds[found] = at as u32 + 1;
+            bounds[found] = offset + at as u32 + 1;
             found += usize::from(next_left | u32::from(marks[right as usize] ^ ONCE) != 0);
         }
         self.bounds.truncate(found);
@@ -95,8 +120,21 @@ impl Stretches {
         self.bounds[stretch] as usize..self.bounds[stretch + 1] as usize
     }
 
+    /// The numbers of each section's stretches.
+    #[inline(always)]
+    pub fn sections(&self) -> impl Iterator<Item = Range<usize>> {
+        self.sections.array_windows().map(|&[start, end]| start..end)
+    }
+
     #[inline(always)]
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Range<usize>> {
-        self.bounds.array_windows().map(|&[start, end]| start as usize..end as usize)
+        self.among(0..self.bounds.len() - 1)
+    }
+
+    #[inline(always)]
+    pub fn among(&self, stretches: Range<usize>) -> impl ExactSizeIterator<Item = Range<usize>> {
+        self.bounds[stretches.start..=stretches.end]
+            .array_windows()
+            .map(|&[start, end]| start as usize..end as usize)
     }
 }
