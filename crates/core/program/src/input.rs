@@ -83,6 +83,7 @@ impl InputFile {
         let Some((file, metadata)) = local::stdin() else { return Self { has_writer: true, ..stream } };
         let (identity, version) = (FileIdentity::of(Path::new(name), &metadata), FileVersion::of(&metadata));
         if !metadata.is_file() {
+            local::widened(file);
             return Self { has_writer: local::is_pipe(&metadata), identity, ..stream };
         }
         Self { identity, ..Self::new(name, move || Ok(Box::new(version.watch(file.try_clone()?)))) }
@@ -93,7 +94,7 @@ impl InputFile {
         let (name, metadata, path) = (path.display().to_string(), fs::metadata(path)?, path.to_owned());
         let identity = FileIdentity::of(&path, &metadata);
         if !metadata.is_file() {
-            let stream = Self::new(name, move || Ok(Box::new(File::open(&path)?)));
+            let stream = Self::new(name, move || Ok(Box::new(local::widened(File::open(&path)?))));
             return Ok(Self { has_writer: local::is_pipe(&metadata), identity, ..stream });
         }
         let version = FileVersion::of(&metadata);

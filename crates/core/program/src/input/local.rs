@@ -100,6 +100,14 @@ pub fn is_pipe(metadata: &Metadata) -> bool {
     !metadata.is_file()
 }
 
+/// Gives a pipe a larger buffer, if the system allows it. With the usual 64 KiB, its two ends spend most of their time
+/// waking each other.
+pub fn widened(pipe: File) -> File {
+    #[cfg(target_os = "linux")]
+    rustix::pipe::fcntl_setpipe_size(&pipe, 1 << 20).ok();
+    pipe
+}
+
 #[cfg(unix)]
 pub fn stdin() -> Option<(File, Metadata)> {
     use std::os::fd::AsFd;

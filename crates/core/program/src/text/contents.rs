@@ -8,15 +8,13 @@ use std::{
     },
 };
 
-use sha2::Digest;
-
 use super::{
     decode::{Compression, Damaged, End, MAGIC_BYTES_MAX, Text, decode, decode_file, verbatim},
     decoder_slots::{DecoderSlot, DecoderSlots},
     read_ahead::ReadAhead,
     split::{Position, Windows},
 };
-use crate::{CutError, InputFile, InputSummary, Sha256};
+use crate::{CutError, InputFile, InputSummary, Sha256, checksum::Sha256Thread};
 
 const DRY_PIPE: &str = "the pipe brought no reads, or anything else: has its writer failed? If there should be none, give an empty file";
 
@@ -62,7 +60,7 @@ impl<'a> InputContents<'a> {
         let mut contents = Self::empty(file);
         let (source, total) = (file.clone(), contents.raw.clone());
         let open = move || {
-            let hasher = source.wants_checksum.then(sha2::Sha256::new);
+            let hasher = source.wants_checksum.then(Sha256Thread::start).transpose()?;
             decode(CountingReader { hasher, slots, ..CountingReader::new(&source, 0, None, total)? }, &source)
         };
         let text =
@@ -211,7 +209,7 @@ struct CountingReader {
     slots: Option<Arc<DecoderSlots>>,
     _slot: Option<DecoderSlot>,
     total: Arc<RawTotals>,
-    hasher: Option<sha2::Sha256>,
+    hasher: Option<Sha256Thread>,
     on_progress: Arc<dyn Fn(u64) + Send + Sync>,
 }
 
@@ -256,7 +254,7 @@ impl Read for CountingReader {
             hasher.update(&into[..bytes]);
         }
         if let Some(hasher) = self.hasher.take_if(|_| bytes == 0 && !into.is_empty()) {
-            _ = self.total.sha256.set(Sha256::finish(hasher));
+            _ = self.total.sha256.set(hasher.finish());
         }
         (self.on_progress)(bytes as u64);
         Ok(bytes)
