@@ -5,7 +5,7 @@
 
 use std::{hint::select_unpredictable as select, ops::Range};
 
-use super::{DIGIT_BITS, radix};
+use super::{DIGIT_BITS, WEIGHT_BITS, radix};
 use crate::cpu;
 
 const PAGE_RECORDS: usize = 64;
@@ -18,6 +18,7 @@ const PARTITIONS_MAX: u64 = 2048;
 const SLOTS_MAX: usize = 1 << 16;
 const SLOT_FACTOR: u64 = 0x9e37_79b9_7f4a_7c15;
 const DIGIT_MASK: u64 = (1 << DIGIT_BITS) - 1;
+const WEIGHT_MASK: u64 = (1 << WEIGHT_BITS) - 1;
 
 /// Unsorted records, divided by their highest bits. Each partition is a linked list of pages.
 pub struct Partitions {
@@ -137,9 +138,10 @@ impl Partitions {
                     &mut slots[((high ^ low >> DIGIT_BITS).wrapping_mul(SLOT_FACTOR) >> shift) as usize];
                 let at = *slot as usize;
                 let (other_high, other_low) = ((kept[at] >> 64) as u64, kept[at] as u64);
-                // If the digits overflow, the carry makes the sum differ from the record.
+                // Only a weight's lowest digits are added here. If they carry, the sum differs from the record.
                 let sum = other_low.wrapping_add(low & DIGIT_MASK);
-                let differs = other_high ^ high | (other_low ^ low | sum ^ low) >> DIGIT_BITS;
+                let differs =
+                    other_high ^ high | (other_low ^ low | sum ^ low | low & WEIGHT_MASK) >> DIGIT_BITS;
                 let is_repeat = (differs == 0) & (at < length);
                 let to = select(is_repeat, at, length);
                 kept[to] = u128::from(high) << 64 | u128::from(select(is_repeat, sum, low));

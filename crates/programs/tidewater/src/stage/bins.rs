@@ -23,7 +23,9 @@ use crate::{
 const BIN_BITS: u32 = 11;
 const BINS: usize = (BUCKETS >> BIN_BITS) as usize;
 const GROUP_BINS: usize = BINS / 16;
-const BLOCK_BYTES: Range<usize> = 128..32 << 10;
+const BLOCK_BYTES: Range<usize> = 64..32 << 10;
+/// Small blocks are joined into writes of about this length. Each write takes some memory until its file is dropped.
+const WRITE_BYTES: usize = 128 << 10;
 /// A record is a word, and then as many bytes as its tail needs. The word has these fields, from the low end.
 const MORE_BITS: u32 = 5;
 const HEAD_SHIFT: u32 = MORE_BITS + 1 + BIN_BITS;
@@ -66,7 +68,7 @@ impl<'a> Bins<'a> {
             filling: Box::new([const { Vec::new() }; _]),
             groups: (0..BINS / GROUP_BINS).map(|_| Group::new()).collect(),
             block_bytes,
-            blocks_left: (memory_bytes / block_bytes).max(2 * BINS),
+            blocks_left: (memory_bytes / block_bytes).max(BINS + BINS / 4),
             spare_blocks: Vec::new(),
             scratch,
             spilled_bytes_max: expected_bytes,
@@ -148,6 +150,7 @@ impl<'a> Bins<'a> {
             self.blocks_left = self.blocks_left.saturating_sub(1);
             Vec::with_capacity(self.block_bytes)
         });
+        self.filling[bin].clear();
         Ok(())
     }
 
@@ -192,12 +195,18 @@ impl Group {
             None => self.file.insert(scratch.file()?),
         };
         file.seek(SeekFrom::Start(self.file_bytes))?;
+        let mut joined = Vec::new();
         for (held, spilled) in self.held.iter_mut().zip(&mut self.spilled) {
-            while let Some(block) = held.last_mut() {
-                spilled.push_back((self.file_bytes, CheckedBlock::write(block, file)?));
-                self.file_bytes += block.len() as u64;
-                block.clear();
-                emptied.extend(held.pop());
+            while !held.is_empty() {
+                let mut kept = held.len();
+                joined.clear();
+                while kept > 0 && joined.len() < WRITE_BYTES {
+                    kept -= 1;
+                    joined.extend_from_slice(&held[kept]);
+                }
+                spilled.push_back((self.file_bytes, CheckedBlock::write(&joined, file)?));
+                self.file_bytes += joined.len() as u64;
+                emptied.extend(held.drain(kept..));
             }
         }
         Ok(())
