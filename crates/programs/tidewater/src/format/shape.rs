@@ -23,8 +23,8 @@ const NO_SYMBOL: u8 = 63;
 pub struct ShapeCode([EndCode; 2]);
 
 struct EndCode {
-    /// Each symbol's bits, and how many they are.
-    codes: [(u8, u8); 64],
+    /// Each symbol's bits, and in the next byte how many they are.
+    codes: [u32; 64],
     /// For each byte, the symbol that it starts with, and the length of that symbol's code.
     symbols: [(u8, u8); 256],
 }
@@ -55,14 +55,21 @@ impl ShapeCode {
     }
 
     #[inline(always)]
-    pub fn put(&self, to: &mut BitWriter, SuperKmer { head, more, .. }: SuperKmer, geometry: Geometry) {
+    pub fn put(&self, to: &mut BitWriter, super_kmer: SuperKmer, geometry: Geometry) {
+        let (code, bits) = self.code(super_kmer, geometry);
+        to.put(code, bits);
+    }
+
+    /// The bits that `put` writes, and how many they are.
+    #[inline(always)]
+    pub fn code(&self, SuperKmer { head, more, .. }: SuperKmer, geometry: Geometry) -> (u64, u32) {
         let code = |side: Side, inset: u32| {
             let symbol = inset << 1 | u32::from(head.is_foreign(side) | (inset == 0));
             self.0[side as usize].codes[symbol as usize % 64]
         };
-        let (left, left_bits) = code(Side::Left, head.place());
-        let (right, right_bits) = code(Side::Right, geometry.flank - head.place() - more);
-        to.put(u64::from(left) | u64::from(right) << left_bits, (left_bits + right_bits).into());
+        let left = code(Side::Left, head.place());
+        let right = code(Side::Right, geometry.flank - head.place() - more);
+        ((left & 0xff | (right & 0xff) << (left >> 8)).into(), (left >> 8) + (right >> 8))
     }
 
     /// A super-k-mer of the shape read, as yet without bases.
@@ -82,7 +89,7 @@ impl ShapeCode {
 impl EndCode {
     /// The canonical Huffman code with these lengths, lowest bit first.
     fn new(length_of: impl Fn(u32, bool) -> u32) -> Self {
-        let mut code = Self { codes: [(0, 0); _], symbols: [(NO_SYMBOL, 0); _] };
+        let mut code = Self { codes: [0; _], symbols: [(NO_SYMBOL, 0); _] };
         let length_of = |symbol: u32| length_of(symbol >> 1, symbol & 1 == 1);
         let mut symbols = Vec::from_iter(1..2 * INSET_MAX + 2);
         symbols.sort_by_key(|&symbol| length_of(symbol));
@@ -90,7 +97,7 @@ impl EndCode {
         for symbol in symbols {
             let (bits, length) =
                 (u8::try_from(used).expect("the codes fit").reverse_bits(), length_of(symbol));
-            code.codes[symbol as usize] = (bits, length as u8);
+            code.codes[symbol as usize] = u32::from(bits) | length << 8;
             (bits.into()..256)
                 .step_by(1 << length)
                 .for_each(|at| code.symbols[at] = (symbol as u8, length as u8));

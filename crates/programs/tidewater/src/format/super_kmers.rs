@@ -12,17 +12,20 @@
 //! A reducer takes any framing. A notary that checks a mapper takes only the writer's own ([`read_canonical`]), and
 //! holds every piece to a length that follows from the reads ([`piece_bytes_max`]).
 
+mod pending;
+
 use std::ops::Range;
 
 use assay_commitment::{Piece, PieceReader};
 use assay_program::{Fault, Sink};
 
+use self::pending::Pending;
 use super::{
     bits::{BitReader, BitWriter, gap_bits},
     frame::{FrameReader, FrameWriter},
     require,
     shape::{self, ShapeCode},
-    variant::{self, Flanks},
+    variant,
 };
 use crate::{
     cpu,
@@ -85,15 +88,13 @@ pub struct SuperKmerWriter {
     piece: u32,
     frames: FrameWriter,
     bits: BitWriter,
-    pending: Vec<(SuperKmer, u64)>,
-    /// Where in `pending` each run starts, where each variant is, and each heavy super-k-mer.
-    places: [Vec<usize>; 3],
+    pending: Box<Pending>,
 }
 
 impl SuperKmerWriter {
     pub fn new(geometry: Geometry, piece: u32, first_bucket: u32) -> Self {
-        let (frames, (bits, pending, places)) = (FrameWriter::new(first_bucket), Default::default());
-        Self { geometry, shapes: ShapeCode::whole(), piece, frames, bits, pending, places }
+        let (frames, bits) = (FrameWriter::new(first_bucket), BitWriter::default());
+        Self { geometry, shapes: ShapeCode::whole(), piece, frames, bits, pending: Pending::new() }
     }
 
     /// Ends this piece, and starts another.
@@ -106,83 +107,65 @@ impl SuperKmerWriter {
 
     #[inline(always)]
     pub fn push(&mut self, super_kmer: SuperKmer, weight: u64, sink: &mut dyn Sink) -> Result<(), Fault> {
-        let super_kmers = self.pending.len();
+        self.push_key(super_kmer.sort_key(self.geometry), weight, sink)
+    }
+
+    #[inline(always)]
+    pub fn push_key(&mut self, sort_key: u128, weight: u64, sink: &mut dyn Sink) -> Result<(), Fault> {
+        let super_kmers = self.pending.length;
         if super_kmers >= FRAME_SUPER_KMERS
             && (super_kmers == FRAME_SUPER_KMERS_MAX
-                || self.pending[super_kmers - 1].0.bucket != super_kmer.bucket)
+                || self.pending.buckets[super_kmers - 1] != SuperKmer::split_key(sort_key).0)
         {
             self.flush(sink)?;
         }
-        self.pending.push((super_kmer, weight));
+        self.pending.push(sort_key, weight);
         Ok(())
     }
 
     /// Ends the frame.
     pub fn flush(&mut self, sink: &mut dyn Sink) -> Result<(), Fault> {
-        let Some(&(SuperKmer { bucket, .. }, _)) = self.pending.first() else { return Ok(()) };
+        if self.pending.length == 0 {
+            return Ok(());
+        }
         cpu::fastest(
             #[inline(always)]
             || {
-                self.find_places();
+                self.pending.prepare(&self.shapes, self.geometry);
                 self.put_all();
             },
         );
-        self.pending.clear();
-        sink.write(self.piece, self.frames.frame(bucket, self.bits.take()))
-    }
-
-    /// Fills `places`, and ends each list with the frame's length. No branch depends on a super-k-mer.
-    #[inline(always)]
-    fn find_places(&mut self) {
-        let length = self.pending.len();
-        self.places.iter_mut().for_each(|places| places.resize(length + 1, 0));
-        let [runs, variants, heavy] = &mut self.places;
-        let (mut found, mut bucket, mut model) = ([0; 3], u32::MAX, Flanks::default());
-        for (at, &(super_kmer, weight)) in self.pending.iter().enumerate() {
-            let (starts_run, flanks) = (super_kmer.bucket != bucket, Flanks::of(super_kmer, self.geometry));
-            (runs[found[0]], variants[found[1]], heavy[found[2]]) = (at, at, at);
-            found[0] += usize::from(starts_run);
-            found[1] += usize::from(!starts_run & (flanks.saving(model) >= SAVING_MIN));
-            found[2] += usize::from(weight > 1);
-            (bucket, model) = (super_kmer.bucket, flanks);
-        }
-        for (places, found) in self.places.iter_mut().zip(found) {
-            places.truncate(found);
-            places.push(length);
-        }
+        self.pending.length = 0;
+        sink.write(self.piece, self.frames.frame(self.pending.buckets[0], self.bits.take()))
     }
 
     #[inline(always)]
     fn put_all(&mut self) {
-        let (geometry, all, mut bits) = (self.geometry, &self.pending[..], std::mem::take(&mut self.bits));
-        let ([runs, variants, heavy], mut bucket) = (&self.places, all[0].0.bucket);
-        let gap_order = order_for((all[all.len() - 1].0.bucket - bucket) as usize, runs.len() - 1);
-        bits.put_number(all.len() as u64 - 1, 0);
+        let (geometry, all, mut bits) = (self.geometry, &*self.pending, std::mem::take(&mut self.bits));
+        let ([runs, variants, heavy], mut bucket) = (&all.places, all.buckets[0]);
+        let gap_order = order_for((all.buckets[all.length - 1] - bucket) as usize, runs.len() - 1);
+        bits.put_number(all.length as u64 - 1, 0);
         bits.put(gap_order.into(), ORDER_BITS);
         let (mut variants, mut heavy) = (Places::start(variants, &mut bits), Places::start(heavy, &mut bits));
         for &[start, end] in runs.array_windows() {
             if start > 0 {
-                bits.put_number((all[start].0.bucket - bucket - 1).into(), gap_order);
+                bits.put_number((all.buckets[start] - bucket - 1).into(), gap_order);
             }
             bits.put_number((end - start - 1) as u64, 0);
-            bucket = all[start].0.bucket;
+            bucket = all.buckets[start];
             let (low_bits, mut window) = (gap_bits(mask(geometry.flank) + 1, end - start), 0);
-            for (at, &(super_kmer, weight)) in (start..).zip(&all[start..end]) {
-                let previous = std::mem::replace(&mut window, super_kmer.head.rotated_window(geometry));
+            for at in start..end.min(FRAME_SUPER_KMERS_MAX) {
+                let previous = std::mem::replace(&mut window, all.rotated_window(at));
+                let (body, body_bits) = all.body(at);
                 if variants.put(at, &mut bits) {
-                    self.shapes.put(&mut bits, super_kmer, geometry);
-                    variant::put(
-                        &mut bits,
-                        Flanks::of(super_kmer, geometry),
-                        Flanks::of(all[at - 1].0, geometry),
-                    );
+                    bits.put(body, body_bits);
+                    variant::put(&mut bits, all.flanks(at), all.flanks(at - 1));
                 } else {
                     bits.put_gap(window - previous, low_bits);
-                    self.shapes.put(&mut bits, super_kmer, geometry);
-                    bits.put(super_kmer.tail, 2 * super_kmer.more);
+                    bits.put(body, body_bits);
                 }
                 if heavy.put(at, &mut bits) {
-                    bits.put_number(weight - 2, 0);
+                    bits.put_number(all.weights[at] - 2, 0);
                 }
             }
         }
@@ -376,7 +359,7 @@ pub fn read_canonical(
         let key = super_kmer.sort_key(geometry);
         require(previous.replace(key) < Some(key), "its super-k-mers are out of order")?;
         each(super_kmer, weight);
-        writer.push(super_kmer, weight, &mut rewritten)
+        writer.push_key(key, weight, &mut rewritten)
     })?;
     writer.flush(&mut rewritten)?;
     require(

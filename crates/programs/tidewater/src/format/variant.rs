@@ -41,6 +41,16 @@ impl Flanks {
         }
     }
 
+    #[inline(always)]
+    pub fn into_words(self) -> [u64; 4] {
+        [self.bases[0], self.bases[1], self.known[0], self.known[1]]
+    }
+
+    #[inline(always)]
+    pub fn from_words(words: [u64; 4]) -> Self {
+        Self { bases: [words[0], words[1]], known: [words[2], words[3]] }
+    }
+
     /// The few bases next to the minimizer on one side, and whether the path has them. Paths of one locus mostly share
     /// them.
     #[inline(always)]

@@ -40,7 +40,7 @@ pub struct Kmer(pub u64);
 
 impl Kmer {
     pub const BITS: u32 = FOREIGN_SHIFT + 2;
-    const TAG_BITS: u32 = Self::BITS - WINDOW_BITS;
+    pub const TAG_BITS: u32 = Self::BITS - WINDOW_BITS;
 
     #[inline(always)]
     pub fn new(place: u32, window: u64, foreign: [bool; 2]) -> Self {
@@ -226,11 +226,19 @@ impl SuperKmer {
         Self::least_key(self.bucket) | u128::from(head) << Self::HEAD_SHIFT | u128::from(rest)
     }
 
+    /// A key's bucket, its head, and the rest, which is the tail above `more`.
     #[inline(always)]
-    pub fn from_sort_key(key: u128, geometry: Geometry) -> Self {
+    pub fn split_key(key: u128) -> (u32, u64, u64) {
         let head = Kmer::of_low_bits(key >> Self::HEAD_SHIFT).0;
-        let tags = Kmer::of_low_bits((head << WINDOW_BITS).into());
-        Self { head: tags.with_rotated_window(head >> Kmer::TAG_BITS, geometry), ..Self::from_key(key) }
+        ((key >> Self::BUCKET_SHIFT) as u32, head, key as u64 & ((1 << Self::HEAD_SHIFT) - 1))
+    }
+
+    /// From the [fields](Self::split_key) of a [`sort_key`](Self::sort_key).
+    #[inline(always)]
+    pub fn from_sort_fields(bucket: u32, head: u64, rest: u64, geometry: Geometry) -> Self {
+        let tags = Kmer((head % (1 << Kmer::TAG_BITS)) << WINDOW_BITS);
+        let head = tags.with_rotated_window(head >> Kmer::TAG_BITS, geometry);
+        Self { bucket, head, more: rest as u32 & PLACE_MASK, tail: rest >> PLACE_BITS }
     }
 
     /// A key for sorting when it only matters that equal super-k-mers end up together. After the bucket comes an
@@ -245,14 +253,9 @@ impl SuperKmer {
 
     #[inline(always)]
     pub fn from_key(key: u128) -> Self {
-        let rest = key as u64 & ((1 << Self::HEAD_SHIFT) - 1);
-        let head = ((key >> Self::HEAD_SHIFT) as u64).wrapping_mul(Self::UNMIX) ^ Self::salt(rest);
-        Self {
-            bucket: (key >> Self::BUCKET_SHIFT) as u32,
-            head: Kmer::of_low_bits(head.into()),
-            more: rest as u32 & PLACE_MASK,
-            tail: rest >> PLACE_BITS,
-        }
+        let (bucket, head, rest) = Self::split_key(key);
+        let head = Kmer::of_low_bits((head.wrapping_mul(Self::UNMIX) ^ Self::salt(rest)).into());
+        Self { bucket, head, more: rest as u32 & PLACE_MASK, tail: rest >> PLACE_BITS }
     }
 
     /// The keys that the super-k-mers of these buckets have.

@@ -59,14 +59,14 @@ pub fn run(
                     sorter.drain(
                         #[inline(always)]
                         |key, weight| {
-                            let super_kmer = SuperKmer::from_sort_key(key, job.geometry);
-                            if super_kmer.bucket >= writer_end {
-                                let reducer = reducer_of(super_kmer.bucket, job.reducers());
+                            let (bucket, ..) = SuperKmer::split_key(key);
+                            if bucket >= writer_end {
+                                let reducer = reducer_of(bucket, job.reducers());
                                 let buckets = job.reducer_buckets(reducer);
                                 writer.switch(reducer, buckets.start, output)?;
                                 writer_end = buckets.end;
                             }
-                            writer.push(super_kmer, weight, output)
+                            writer.push_key(key, weight, output)
                         },
                     )
                 },
