@@ -140,8 +140,8 @@ impl Partitions {
                 let (other_high, other_low) = ((kept[at] >> 64) as u64, kept[at] as u64);
                 // Only a weight's lowest digits are added here. If they carry, the sum differs from the record.
                 let sum = other_low.wrapping_add(low & DIGIT_MASK);
-                let differs =
-                    other_high ^ high | (other_low ^ low | sum ^ low | low & WEIGHT_MASK) >> DIGIT_BITS;
+                let differs = (other_high ^ high)
+                    | ((other_low ^ low) | (sum ^ low) | (low & WEIGHT_MASK)) >> DIGIT_BITS;
                 let is_repeat = (differs == 0) & (at < length);
                 let to = select(is_repeat, at, length);
                 kept[to] = u128::from(high) << 64 | u128::from(select(is_repeat, sum, low));
