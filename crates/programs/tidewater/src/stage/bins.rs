@@ -21,6 +21,7 @@ use crate::{
 
 /// With 1,024 bins, the last lines of all stay in the cache together.
 const BIN_BITS: u32 = 11;
+const BIN_MASK: u32 = (1 << BIN_BITS) - 1;
 const BINS: usize = (BUCKETS >> BIN_BITS) as usize;
 const GROUP_BINS: usize = BINS / 16;
 const BLOCK_BYTES: Range<usize> = 64..32 << 10;
@@ -28,9 +29,10 @@ const BLOCK_BYTES: Range<usize> = 64..32 << 10;
 const WRITE_BYTES: usize = 128 << 10;
 /// A record is a word, and then as many bytes as its tail needs. The word has these fields, from the low end.
 const MORE_BITS: u32 = 5;
-const HEAD_SHIFT: u32 = MORE_BITS + 1 + BIN_BITS;
 /// Marks a record that a weight follows.
 const HEAVY: u64 = 1 << MORE_BITS;
+const BUCKET_SHIFT: u32 = MORE_BITS + 1;
+const HEAD_SHIFT: u32 = BUCKET_SHIFT + BIN_BITS;
 /// The longest record, and a word to spare.
 const SLACK_BYTES: usize = 24;
 
@@ -86,7 +88,7 @@ impl<'a> Bins<'a> {
         if self.filling[bin].capacity() - self.filling[bin].len() < SLACK_BYTES {
             self.start_block(bin)?;
         }
-        let mut word = head.0 << HEAD_SHIFT | u64::from(bucket % (1 << BIN_BITS) << MORE_BITS << 1 | more);
+        let mut word = head.0 << HEAD_SHIFT | u64::from((bucket & BIN_MASK) << BUCKET_SHIFT | more);
         let mut rest = tail;
         if weight > 1 {
             word |= HEAVY;
@@ -243,7 +245,7 @@ fn decode(record: u128, bin: usize) -> (SuperKmer, u64) {
     let word = record as u64;
     let rest = (record >> 64) as u64;
     let more = (word % HEAVY) as u32;
-    let bucket = (bin as u32) << BIN_BITS | (word as u32 >> MORE_BITS >> 1) % (1 << BIN_BITS);
+    let bucket = (bin as u32) << BIN_BITS | word as u32 >> BUCKET_SHIFT & BIN_MASK;
     let weight = if word & HEAVY == 0 { 1 } else { (rest >> (2 * more)) as u16 };
     (SuperKmer { bucket, head: Kmer(word >> HEAD_SHIFT), more, tail: rest & mask(more) }, weight.into())
 }
