@@ -17,7 +17,7 @@ use bytes::{Buf, Bytes};
 
 use crate::{CHUNK_BYTES, Extent, PieceRef, tree::Tree};
 
-/// How much of a file one reader holds. A merge of 2,000 pieces holds 128 MB.
+/// How much of a file one reader holds, unless it is [told](PieceReader::holding_at_most) to hold less.
 const WINDOW_BYTES: usize = 4 * CHUNK_BYTES;
 
 /// Bytes that match their name. Cheap to clone. A piece may be larger than memory, so it is read as a stream.
@@ -146,7 +146,8 @@ impl Piece {
 
     /// Like [`reader`](Self::reader), but from `offset` on. An offset past the end gives no bytes.
     pub fn reader_at(&self, offset: u64) -> PieceReader {
-        PieceReader { piece: self.clone(), window: Bytes::new(), next: offset.min(self.name.bytes) }
+        let next = offset.min(self.name.bytes);
+        PieceReader { piece: self.clone(), window: Bytes::new(), window_bytes: WINDOW_BYTES, next }
     }
 
     pub(crate) fn tree(&self) -> &Tree {
@@ -210,15 +211,23 @@ impl fmt::Debug for Piece {
 pub struct PieceReader {
     piece: Piece,
     window: Bytes,
+    window_bytes: usize,
     /// The offset of the first byte after the window.
     next: u64,
+}
+
+impl PieceReader {
+    /// For one of many that are open at once. It holds one chunk at least.
+    pub fn holding_at_most(self, bytes: usize) -> Self {
+        Self { window_bytes: (bytes / CHUNK_BYTES * CHUNK_BYTES).clamp(CHUNK_BYTES, WINDOW_BYTES), ..self }
+    }
 }
 
 impl BufRead for PieceReader {
     #[inline]
     fn fill_buf(&mut self) -> io::Result<&[u8]> {
         if self.window.is_empty() && self.next < self.piece.name.bytes {
-            self.window = self.piece.window(self.next, WINDOW_BYTES)?;
+            self.window = self.piece.window(self.next, self.window_bytes)?;
             self.next += self.window.len() as u64;
         }
         Ok(&self.window)

@@ -134,6 +134,7 @@ pub fn get_varint(source: &mut impl BufRead) -> Result<u64, Fault> {
 /// Unlike `read_exact`, this tells a short piece, which is its producer's fault, from a failing disk.
 pub fn get_bytes(source: &mut impl BufRead, bytes: usize, into: &mut Vec<u8>) -> Result<(), Fault> {
     into.clear();
+    into.reserve_exact(bytes);
     while into.len() < bytes {
         let available = source.fill_buf()?;
         require(!available.is_empty(), "it ends too soon")?;

@@ -250,8 +250,8 @@ struct Cursor {
 }
 
 impl SuperKmerReader {
-    pub fn new(piece: &Piece, buckets: Range<u32>) -> Self {
-        let frames = FrameReader::new(piece.reader(), buckets.clone()).limited_to(FRAME_BYTES_MAX);
+    pub fn new(piece: PieceReader, buckets: Range<u32>) -> Self {
+        let frames = FrameReader::new(piece, buckets.clone()).limited_to(FRAME_BYTES_MAX);
         Self { frames, buckets_end: buckets.end, cursor: Cursor::default() }
     }
 
@@ -339,7 +339,7 @@ pub fn read(
     geometry: Geometry,
     each: impl FnMut(SuperKmer, u64) -> Result<(), Fault>,
 ) -> Result<(), Fault> {
-    SuperKmerReader::new(piece, buckets.clone()).read_below(
+    SuperKmerReader::new(piece.reader(), buckets.clone()).read_below(
         buckets.end,
         (geometry, &ShapeCode::whole()),
         each,

@@ -3,9 +3,9 @@
 //! A table has a piece for each graph task that reads it: the solid k-mers of that task's buckets, and the
 //! spectrum of those buckets. Its last piece, the witness, holds the weak k-mers. Only the seal reads that.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use assay_commitment::Piece;
+use assay_commitment::{CHUNK_BYTES, Piece};
 use assay_dataflow::share;
 use assay_program::{Fault, Sink, Workspace};
 
@@ -33,8 +33,10 @@ use crate::{
 const PIECE_BYTES_PER_SUPER_KMER: u64 = 8;
 /// The bytes of input that are sorted at a time. Their super-k-mers stay in the processor's second cache.
 const PASS_BYTES: u64 = 512 << 10;
-/// What an open piece holds in memory: a window of the file, and a frame.
-const READER_BYTES: u64 = 96 << 10;
+/// An open piece holds a window of its file in memory, and a frame. An honest frame is no longer than this.
+const FRAME_BYTES: u64 = 16 << 10;
+/// A longer window saves seeks. With the shortest, 8,000 pieces can be open in the default memory.
+const WINDOW_BYTES: RangeInclusive<u64> = CHUNK_BYTES as u64..=64 << 10;
 
 /// Every piece is in bucket order, so the reducer reads them side by side, and sorts a few buckets at a time. However
 /// large its input, it then needs scratch space only for a bucket that outgrows the room.
@@ -47,15 +49,19 @@ pub fn run(
 ) -> Result<(), Fault> {
     let (buckets, shapes, memory) =
         (job.reducer_buckets(reducer), &ShapeCode::whole(), workspace.memory_bytes as u64);
-    let readers_bytes: u64 = pieces.iter().map(|piece| (2 * piece.name().bytes).min(READER_BYTES)).sum();
+    let window_bytes = (memory / 2 / pieces.len().max(1) as u64).saturating_sub(FRAME_BYTES);
+    let window_bytes = window_bytes.clamp(*WINDOW_BYTES.start(), *WINDOW_BYTES.end());
+    let reader_bytes = |piece: &Piece| (2 * piece.name().bytes).min(window_bytes + FRAME_BYTES);
+    let readers_bytes: u64 = pieces.iter().map(reader_bytes).sum();
     // With no room to keep all pieces open, each is read whole in its turn.
-    let (passes, readers_bytes) = match readers_bytes <= memory / 2 {
+    let (passes, readers_bytes) = match readers_bytes <= memory / 8 * 5 {
         true => ((bytes(pieces) / PASS_BYTES).clamp(1, buckets.len() as u64) as u32, readers_bytes),
         false => (1, 0),
     };
+    let open = |piece: &Piece| piece.reader().holding_at_most(window_bytes as usize);
     let mut readers: Vec<_> =
-        pieces.iter().map(|piece| Some(SuperKmerReader::new(piece, buckets.clone()))).collect();
-    let mut sorter = Sorter::new((memory / 4 * 3 - readers_bytes) as usize, &workspace.scratch);
+        pieces.iter().map(|piece| Some(SuperKmerReader::new(open(piece), buckets.clone()))).collect();
+    let mut sorter = Sorter::new((memory / 4 * 3).saturating_sub(readers_bytes) as usize, &workspace.scratch);
     let mut table = TableWriter::start(job, reducer, output, workspace);
     for pass in 0..passes {
         let Range { start, end } = share(pass, passes, buckets.len() as u32);
