@@ -28,6 +28,7 @@ struct Disk {
     dir: PathBuf,
     /// What writers have been promised, and the file system may not show yet.
     claimed_bytes: AtomicU64,
+    refusals: AtomicU64,
 }
 
 /// Room for a write that is under way. Drop it once the bytes are written.
@@ -38,7 +39,11 @@ pub struct DiskClaim(Option<(Arc<Disk>, u64)>);
 impl DiskReserve {
     /// The reserve of the file system that holds `dir`.
     pub fn of(dir: &Path) -> Self {
-        Self(Some(Arc::new(Disk { dir: dir.into(), claimed_bytes: AtomicU64::new(0) })))
+        Self(Some(Arc::new(Disk {
+            dir: dir.into(),
+            claimed_bytes: AtomicU64::new(0),
+            refusals: AtomicU64::new(0),
+        })))
     }
 
     /// Sets room aside for a write. It fails just as a full disk does, if the write would reach into the reserve.
@@ -52,6 +57,7 @@ impl DiskReserve {
         let Ok(stats) = fs4::statvfs(&disk.dir) else { return Ok(claim) };
         let reserve_bytes = reserve_bytes(stats.total_space());
         if claimed_bytes + reserve_bytes > stats.available_space() {
+            disk.refusals.fetch_add(1, SeqCst);
             let why = format!(
                 "the disk is full: {bytes} more bytes would leave less than the {} MB that are kept for the ledger",
                 reserve_bytes / 1_000_000
@@ -59,6 +65,11 @@ impl DiskReserve {
             return Err(io::Error::new(io::ErrorKind::StorageFull, why));
         }
         Ok(claim)
+    }
+
+    /// How many claims have failed so far. A cache on this disk should give way when that grows.
+    pub fn refusals(&self) -> u64 {
+        self.0.as_ref().map_or(0, |disk| disk.refusals.load(SeqCst))
     }
 
     /// Whether this much could be claimed now. Asking takes no room from other writers.

@@ -3,7 +3,7 @@
 //! A gzip file can be cut only from its start, and so can all the input of a user's pipeline. When such a task is asked for again,
 //! also after a restart, it reads these blocks, and fetches only the rest.
 //!
-//! Nothing depends on the spool. It never has more than the disk has free besides, and gives way as the store grows.
+//! Nothing depends on the spool. It never has more than the disk has free besides, and is emptied when any other write lacks room.
 
 use std::{
     fs::{self, File},
@@ -32,6 +32,7 @@ pub struct Spool {
     disk: DiskReserve,
     /// Each sweep counts it afresh.
     bytes: AtomicU64,
+    refusals_seen: AtomicU64,
 }
 
 /// One task's part of the spool.
@@ -44,7 +45,8 @@ pub struct TaskSpool {
 impl Spool {
     pub fn start(notary: &Arc<Notary>) -> Arc<Self> {
         let dir = notary.scratch.with_file_name("imports");
-        let spool = Arc::new(Self { dir, disk: notary.disk.clone(), bytes: AtomicU64::new(0) });
+        let spool =
+            Arc::new(Self { dir, disk: notary.disk.clone(), bytes: 0.into(), refusals_seen: 0.into() });
         tokio::spawn(spool.clone().keep_sweeping(Arc::downgrade(notary)));
         spool
     }
@@ -56,7 +58,7 @@ impl Spool {
     async fn keep_sweeping(self: Arc<Self>, notary: Weak<Notary>) {
         loop {
             let spool = self.clone();
-            _ = spawn_blocking(move || spool.shrink(|| spool.disk.room_bytes())).await;
+            _ = spawn_blocking(move || spool.give_way()).await;
             sleep(SWEEP_EVERY).await;
             let Some(notary) = notary.upgrade() else { return };
             let dir = self.dir.clone();
@@ -68,6 +70,15 @@ impl Spool {
                     _ = tokio::fs::remove_dir_all(folder).await;
                 }
             }
+        }
+    }
+
+    fn give_way(&self) {
+        let refusals = self.disk.refusals();
+        if self.refusals_seen.swap(refusals, Relaxed) < refusals {
+            self.shrink(|| 0);
+        } else {
+            self.shrink(|| self.disk.room_bytes());
         }
     }
 
@@ -107,10 +118,10 @@ impl TaskSpool {
         let path = self.path(file, offset);
         let write = move || -> io::Result<()> {
             let bytes = block.len() as u64;
-            let _claim = spool.disk.claim(bytes)?;
-            if !spool.disk.has_room(spool.bytes.load(Relaxed) + bytes) {
+            if !spool.disk.has_room(spool.bytes.load(Relaxed) + 2 * bytes) {
                 return Ok(());
             }
+            let _claim = spool.disk.claim(bytes)?;
             spool.bytes.fetch_add(bytes, Relaxed);
             fs::create_dir_all(dir)?;
             let mut file = File::create(path)?;
@@ -141,7 +152,12 @@ mod tests {
     #[tokio::test]
     async fn a_torn_block_is_not_read_and_the_last_blocks_give_way_to_the_store() {
         let dir = tempfile::tempdir().unwrap();
-        let spool = Arc::new(Spool { dir: dir.path().into(), disk: DiskReserve::default(), bytes: 0.into() });
+        let spool = Arc::new(Spool {
+            dir: dir.path().into(),
+            disk: DiskReserve::of(dir.path()),
+            bytes: 0.into(),
+            refusals_seen: 0.into(),
+        });
         let task = spool.of_task(JobId(1), Hash([1; 32]));
         let block = Bytes::from(vec![7; 1000]);
         for offset in [0, 1000, 2000] {
@@ -152,5 +168,9 @@ mod tests {
         assert_eq!(task.load(0, 1000).await, Some(block));
         File::options().write(true).open(task.path(0, 1000)).unwrap().set_len(500).unwrap();
         assert_eq!(task.load(0, 1000).await, None);
+        spool.give_way();
+        assert!(task.load(0, 0).await.is_some() && spool.disk.claim(u64::MAX).is_err());
+        spool.give_way();
+        assert_eq!(task.load(0, 0).await, None);
     }
 }
