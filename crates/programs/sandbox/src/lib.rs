@@ -42,6 +42,7 @@ mod rewrite;
 mod samples;
 mod seal;
 mod self_test;
+mod shares;
 mod side;
 pub mod storage;
 mod streams;

@@ -18,7 +18,6 @@ use crate::{
     abi::{GuestRole, HostState},
     admit::{self, Rules},
     compiler::{CompiledModule, Compiler},
-    cut,
     fault::{OUT_OF_FUEL, rejected},
     guest::Guest,
     interrupt::Interrupts,
@@ -26,6 +25,7 @@ use crate::{
     memory::GuestMemoryLimit,
     params::{EntryPoint, KernelParams, LENIENT_VERSION, NAME, SandboxParams, VERSION},
     samples::{LABEL_BYTES, SampleTable},
+    shares::cut_share,
     streams::{Inputs, Outputs, Tail, total_bytes},
     wasi::{self, Process},
 };
@@ -257,12 +257,8 @@ impl Program for LoadedPipeline {
         cutting: &CutOptions,
         emit: &Emit,
     ) -> Result<Vec<InputSummary>, CutError> {
-        // A user's kernels may depend on the order of the records, and on where parts end.
-        if cutting.share.index > 0 {
-            return Ok(files.iter().map(InputSummary::unread).collect());
-        }
         let samples = self.samples().map_err(|fault| CutError::Emit(io::Error::other(fault)))?;
-        cut::cut(&self.params.input, samples.as_deref(), files, &mut in_order(emit))
+        cut_share(&self.params.input, samples.as_deref(), files, cutting.share, &mut in_order(emit))
     }
 
     fn run(

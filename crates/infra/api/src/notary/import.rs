@@ -118,6 +118,13 @@ pub enum ImportWork {
     },
     /// Cuts one share of a divisible file.
     Share(InputShare),
+    /// Cuts one share of all the files of a program that keeps their order.
+    InOrder {
+        /// The program decides which files are in it.
+        share: InputShare,
+        /// Whether to work out their SHA-256.
+        checksums: bool,
+    },
     /// Works out the SHA-256 of a divisible file, and records how far it has come after each of this many steps.
     Checksum(u16),
 }

@@ -141,15 +141,19 @@ impl Uploader {
                 .collect(),
             warnings: Warnings { progress: &self.progress, shown: Mutex::default() },
         };
+        let first_number = usize::from(measured.version.0[0]);
+        if !self.is_divisible {
+            let count = plan::ordered_shares(&measured.files);
+            let share = |index| ImportWork::InOrder { share: InputShare { index, count }, checksums };
+            let all = import.run_all(first_number, &measured.files, (0..count).map(share).collect()).await?;
+            return Ok((all.parts, all.files));
+        }
         let plan = &Plan::new(&measured.files);
-        let groups =
-            if self.is_divisible { plan.groups() } else { Vec::from_iter(Some(0..measured.files.len())) };
         let import_group = |(number, group): (usize, std::ops::Range<usize>)| async move {
             let files = &measured.files[group.clone()];
-            let shares = if self.is_divisible { plan.shares(files) } else { 1 };
-            anyhow::Ok((group.start, import.group(number, files, shares).await?))
+            anyhow::Ok((group.start, import.group(number, files, plan.shares(files)).await?))
         };
-        let numbered = (usize::from(measured.version.0[0])..).zip(groups);
+        let numbered = (first_number..).zip(plan.groups());
         let outcomes: BTreeMap<_, _> =
             stream::iter(numbered).map(import_group).buffer_unordered(usize::MAX).try_collect().await?;
         let mut all = Outcome::default();
@@ -169,8 +173,18 @@ impl Import<'_> {
         }
         let checksum = self.checksums.then_some(ImportWork::Checksum(count));
         let shares = (0..count).map(|index| ImportWork::Share(InputShare { index, count }));
+        self.run_all(number, files, checksum.into_iter().chain(shares).collect()).await
+    }
+
+    /// Runs several tasks on the same files, and adds up what they have made.
+    async fn run_all(
+        &self,
+        number: usize,
+        files: &[RemoteFile],
+        works: Vec<ImportWork>,
+    ) -> anyhow::Result<Outcome> {
         let run = |(at, work)| async move { anyhow::Ok((at, self.run(number + at, files, work).await?)) };
-        let tasks = stream::iter(checksum.into_iter().chain(shares).enumerate());
+        let tasks = stream::iter(works).enumerate();
         let outcomes: BTreeMap<_, _> = tasks.map(run).buffer_unordered(usize::MAX).try_collect().await?;
         let mut outcomes = outcomes.into_values().flatten();
         let mut all = outcomes.next().unwrap_or_default();

@@ -8,6 +8,7 @@
 
 mod archive;
 mod bucket;
+mod checksum;
 mod download;
 mod lanes;
 mod listing;

@@ -47,6 +47,8 @@ fn a_result_is_read_where_it_lies_as_input_as_a_sheets_cell_and_as_a_side_input(
     let counted = run("job:first/out");
     write("folder.csv", "sample,file\nall,job:first/out\n");
     let joined = run("--pipeline copy.toml --samples folder.csv").id;
+    write("rows.csv", "sample,file\na,job:first/out/0000000.fq\nb,job:first/out/0000001.fq\n");
+    assert_eq!(run("--pipeline copy.toml --samples rows.csv").root, cluster.status(first).unwrap().root);
     let beside = run("--pipeline side.toml").id;
     let downloaded: u64 = crate::intake::counters(&cluster, "assay_notary_download_bytes_total").iter().sum();
     assert!(downloaded < 10_000, "{downloaded} bytes have gone to the client");
@@ -65,4 +67,38 @@ fn a_result_is_read_where_it_lies_as_input_as_a_sheets_cell_and_as_a_side_input(
     for twice in ["job:first job:first/out", "@list job:first"] {
         assert!(try_submit(twice).unwrap_err().to_string().contains("is given more than once"));
     }
+}
+
+#[test]
+fn a_pipelines_finished_samples_are_not_fetched_again() {
+    let site = Site::serve(["a", "b"].map(|name| (name.into(), format!("{name}\n").into())));
+    let cluster = cluster(&format!("{FLAGS} --bucket {}", site.url));
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("k.c"), KERNELS).unwrap();
+    Command::new(BUILD).arg(dir.path().join("k.c")).succeed().unwrap();
+    let stage = "name = 'copy', tasks = 'samples', module = 'k.wasm', files = ['{}']";
+    let pipeline = dir.path().join("copy.toml");
+    fs::write(&pipeline, format!("input = {{ split = 'lines' }}\nstage = [{{ {stage} }}]")).unwrap();
+    let args = ["--key", "k", "--pipeline", pipeline.to_str().unwrap(), "s3://lab/a", "s3://lab/b"];
+    let mut first_fetched = None;
+    site.set(move |request, reply| match (request.key.as_str(), first_fetched) {
+        _ if request.is_head => {}
+        ("a", _) => first_fetched = Some(std::time::Instant::now()),
+        (_, Some(time)) if time.elapsed() > Duration::from_secs(5) => *reply = Reply::empty(403),
+        _ => *reply = Reply::empty(503),
+    });
+    refusal(&cluster, &args);
+    cluster
+        .nodes(assay_lab::Role::Notary)
+        .for_each(|notary| _ = fs::remove_dir_all(notary.dir.join("imports")));
+    site.set(|request, reply| {
+        if request.key == "a" && !request.is_head {
+            *reply = Reply::empty(403);
+        }
+    });
+    let result = fetch(&cluster, cluster.wait(cluster.submit(args).unwrap()).unwrap().id);
+    assert_eq!(
+        ["0000000", "0000001"].map(|name| fs::read_to_string(result.join(name)).unwrap()),
+        ["a\n", "b\n"]
+    );
 }

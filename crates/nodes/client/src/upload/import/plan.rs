@@ -54,7 +54,13 @@ impl<'a> Plan<'a> {
     }
 }
 
-pub fn bytes_of(files: &[RemoteFile]) -> u64 {
+/// Into how many shares the input of a program that keeps its order is divided. Each share's task names all the files.
+pub fn ordered_shares(files: &[RemoteFile]) -> u16 {
+    const NAMES_MAX: usize = 500_000;
+    files.len().min(NAMES_MAX / files.len().max(1)).clamp(1, TASKS_WANTED as usize) as u16
+}
+
+fn bytes_of(files: &[RemoteFile]) -> u64 {
     files.iter().filter_map(|file| file.bytes).fold(0, u64::saturating_add)
 }
 

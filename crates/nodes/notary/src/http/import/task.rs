@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    io::{self, BufRead, BufReader, Read},
+    io,
     sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -14,13 +14,13 @@ use assay_api::{
 };
 use assay_commitment::{Hash, Piece, PieceRef, Signed};
 use assay_dataflow::{JobId, PARTS_MAX};
-use assay_program::{CutError, CutOptions, Growth, InputSummary, PartialSha256, shown_name};
+use assay_program::{CutError, CutOptions, Growth, shown_name};
 use assay_protocol::StorageAck;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::{sync::mpsc, time::sleep};
 
 use super::{
-    Updates,
+    Updates, checksum,
     download::Downloads,
     lanes::Lane,
     records::{self, TaskOutput, TaskRecord},
@@ -39,14 +39,12 @@ const SAVES_AT_ONCE_MAX: usize = 32;
 const SAVING_BYTES_MAX: usize = PART_BYTES_MAX as usize;
 const CONFIRMATIONS_AT_ONCE: usize = 4;
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
-/// It fits in a core's cache.
-const HASHED_AT_ONCE_BYTES: usize = 256 << 10;
-const REFUSED_BYTES_MAX: u64 = 4 * PART_BYTES_MAX;
+const REFUSED_BYTES_MAX: u64 = 8 * PART_BYTES_MAX;
 /// A client that waits for room asks again every few seconds.
 const REFUSED_KEPT_FOR: Duration = Duration::from_secs(60);
 
-/// The last part of each upload that could not be saved. Its tasks try that first, so that a wait for room costs no downloads.
-pub struct RefusedParts(moka::future::Cache<JobId, Piece>);
+/// The last part of each task that could not be saved. The next try saves that first, so that a wait for room costs no downloads.
+pub struct RefusedParts(moka::future::Cache<Hash, Piece>);
 
 impl RefusedParts {
     pub fn new() -> Self {
@@ -106,12 +104,13 @@ impl Task {
         if let Some(record) = self.recorded(&updates).await.map_err(keeping_parts)? {
             return Ok(done(record));
         }
-        if let Some(part) = self.api.imports.refused.0.get(&self.upload.job).await {
+        if let Some(part) = self.api.imports.refused.0.get(&self.name).await {
             self.save(part).await.map_err(keeping_parts)?;
-            self.api.imports.refused.0.invalidate(&self.upload.job).await;
+            self.api.imports.refused.0.invalidate(&self.name).await;
         }
         let spool = self.api.imports.spool.of_task(self.upload.job, self.name);
-        let kept = matches!(self.work, ImportWork::Whole { .. }).then(|| spool.clone());
+        let kept =
+            matches!(self.work, ImportWork::Whole { .. } | ImportWork::InOrder { .. }).then(|| spool.clone());
         let sources = std::mem::take(&mut self.sources);
         let downloads = Downloads::new(self.api.notary.clone(), sources, kept, lane, updates.clone());
         let _stop = downloads.stop.clone().drop_guard();
@@ -159,11 +158,16 @@ impl Task {
             ImportWork::Whole { may_divide: true, .. } if is_divisible(downloads).await? => {
                 Ok(TaskRecord::Divisible)
             }
-            ImportWork::Whole { checksums, .. } => {
+            ImportWork::Whole { checksums, .. } | ImportWork::InOrder { checksums, .. } => {
                 self.cut(downloads, checksums, updates).await.map(TaskRecord::Done)
             }
             ImportWork::Share(_) => self.cut(downloads, false, updates).await.map(TaskRecord::Done),
-            ImportWork::Checksum(steps) => self.hash(downloads, steps).await.map(TaskRecord::Done),
+            ImportWork::Checksum(steps) => {
+                let summary =
+                    checksum::hash(&self.api.notary.store, self.upload.job, self.name, downloads, steps)
+                        .await?;
+                Ok(TaskRecord::Done(TaskOutput { files: vec![summary], ..TaskOutput::default() }))
+            }
         }
     }
 
@@ -224,50 +228,10 @@ impl Task {
             notary.take_part(self.upload.job, &self.upload.draft, part.clone()).await
         };
         let saved = saving.await;
-        if saved.as_ref().is_err_and(|error| Problem::from(error.clone()).cause == Cause::Full) {
-            self.api.imports.refused.0.insert(self.upload.job, part).await;
+        if saved.is_err() {
+            self.api.imports.refused.0.insert(self.name, part).await;
         }
         saved
-    }
-
-    /// SHA-256 cannot be divided, so its state is recorded after each step, and the next try goes on from the last.
-    async fn hash(&self, downloads: &Arc<Downloads>, steps: u16) -> Result<TaskOutput, Problem> {
-        let store = &self.api.notary.store;
-        let file = downloads.input_file(0);
-        let bytes = file.bytes().unwrap_or(0);
-        let end_of_step = |start: u64| bytes.min(start.saturating_add(bytes.div_ceil(steps.into())));
-        let name_at = |offset: u64| Hash::of_value("assay import checksum", &(self.name, offset));
-        let mut sha256 = PartialSha256::default();
-        let mut offset = 0;
-        while offset < bytes
-            && let Some(state) =
-                records::find::<Vec<u8>>(store, self.upload.job, name_at(end_of_step(offset))).await
-            && let Some(recorded) = PartialSha256::from_bytes(&state)
-        {
-            sha256 = recorded;
-            offset = end_of_step(offset);
-        }
-        let mut reader =
-            BufReader::with_capacity(HASHED_AT_ONCE_BYTES, downloads.read(0, offset..bytes)).take(0);
-        while offset < bytes {
-            reader.set_limit(end_of_step(offset) - offset);
-            let state = sha256.to_bytes();
-            let recording = records::save(store, self.upload.job, name_at(offset), &state);
-            let hashing = blocking(move || {
-                while let read @ [_, ..] = reader.fill_buf()? {
-                    sha256.update(read);
-                    let length = read.len();
-                    reader.consume(length);
-                }
-                Ok((sha256, reader))
-            });
-            let (hashed, ()) = tokio::try_join!(hashing, recording)?;
-            sha256 = hashed.0;
-            reader = hashed.1;
-            offset = end_of_step(offset);
-        }
-        let summary = InputSummary { sha256: Some(sha256.finish()), ..InputSummary::unread(&file) };
-        Ok(TaskOutput { files: vec![summary], ..TaskOutput::default() })
     }
 }
 
@@ -295,6 +259,9 @@ fn cutting(task: &ImportTask) -> Result<CutOptions, Problem> {
         }
         (ImportWork::Whole { may_divide: false, .. }, _) => Ok(whole),
         (ImportWork::Whole { .. } | ImportWork::Checksum(1..), Some(_)) => Ok(whole),
+        (ImportWork::InOrder { share, .. }, _) if share.index < share.count => {
+            Ok(CutOptions { share, ..whole })
+        }
         (ImportWork::Share(share), Some(bytes)) if share.index < share.count => {
             Ok(CutOptions { share, slice_bytes_min: bytes.div_ceil(share.count.into()).max(1), ..whole })
         }
