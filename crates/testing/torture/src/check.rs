@@ -19,9 +19,9 @@ use crate::record::{RecordEntry, RecordedEvent, Recovery, Reply, SECOND, Time};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Promise {
-    /// No coordinator ever denies an acknowledged job.
+    /// No coordinator ever denies an acknowledged job, or its kept input.
     NeverLost,
-    /// Every job ends, and faults cost only time: none fails unless it was cancelled or its kernel traps.
+    /// Every job ends, and faults cost only time: none fails unless it was cancelled, its kernel traps, or it claimed too little room.
     Finishes,
     /// One key makes one job, and there is no job that nobody submitted.
     OneJobPerKey,

@@ -2,6 +2,7 @@
 //!
 //! The k-mer jobs are the operator's. Two more owners run pipelines, and each tries to cancel all jobs but its own.
 
+mod datasets;
 mod slow_upload;
 
 use std::{
@@ -18,7 +19,7 @@ use crate::{
     grid::{COMMAND_WAIT_MAX, GridClient, until},
     inputs::{self, Files, JobInput},
     options::LoadOptions,
-    record::{Phase, RecordedEvent, Reply},
+    record::{Phase, RecordedEvent, Reply, Status},
 };
 
 const OWNERS: [&str; 2] = ["torture-ada", "torture-bob"];
@@ -32,6 +33,7 @@ pub struct JobOrder {
     key: String,
     args: Vec<String>,
     files: Files,
+    keeps_input: bool,
 }
 
 pub struct Clients<'a> {
@@ -45,6 +47,9 @@ pub struct Clients<'a> {
     /// So has the client that uploads slowly. It submits the first of these reads, and sometimes begins with the other.
     slow_rng: RefCell<StdRng>,
     piped_reads: [JobInput; 2],
+    /// And so has the client that keeps its input. These are one file, at two values of k.
+    datasets_rng: RefCell<StdRng>,
+    kept_reads: [JobInput; 2],
     /// Each acknowledged job, oldest first.
     jobs: RefCell<Vec<AcknowledgedJob>>,
     /// How many of those no client is busy with any more.
@@ -55,6 +60,7 @@ struct AcknowledgedJob {
     id: String,
     token: String,
     files: Files,
+    keeps_input: bool,
 }
 
 impl<'a> Clients<'a> {
@@ -70,6 +76,8 @@ impl<'a> Clients<'a> {
         let pipelines = inputs::pipelines(grid, liars, &mut owners_rng).await?;
         let mut slow_rng = StdRng::seed_from_u64(load.seed.rotate_left(32) ^ 1);
         let piped_reads = inputs::piped_reads(grid, &mut slow_rng).await?;
+        let mut datasets_rng = StdRng::seed_from_u64(load.seed.rotate_left(32) ^ 2);
+        let kept_reads = inputs::kept_reads(grid, load.bases, &mut datasets_rng).await?;
         let owners =
             timeout(grid.recovery_timeout, join_all(OWNERS.map(|name| grid.new_submitter(name)))).await;
         let owners = owners.context("the grid issues no tokens; is ours an admin's?")?;
@@ -86,6 +94,8 @@ impl<'a> Clients<'a> {
             owners_rng: owners_rng.into(),
             slow_rng: slow_rng.into(),
             piped_reads,
+            datasets_rng: datasets_rng.into(),
+            kept_reads,
             jobs: RefCell::default(),
             jobs_left_behind: Cell::default(),
         })
@@ -129,12 +139,20 @@ impl<'a> Clients<'a> {
         let input = inputs.choose(rng).expect("there are inputs");
         // The time keeps a second run with the same seed from resuming the first one's jobs.
         let key = format!("{:08x}-{}", rng.random::<u32>(), self.grid.record.now());
+        let keeps_input = input.args.iter().any(|arg| arg == inputs::KEEP_INPUT);
         self.grid.record.note(RecordedEvent::Intent {
             key: key.clone(),
             root: input.root.clone(),
             terms: input.terms,
+            keeps_input,
         });
-        JobOrder { token: token.into(), key, args: input.args.clone(), files: input.files.clone() }
+        JobOrder {
+            token: token.into(),
+            key,
+            args: input.args.clone(),
+            files: input.files.clone(),
+            keeps_input,
+        }
     }
 
     pub async fn try_submit(&self, order: &JobOrder, via: usize, wait_max: Duration) -> Option<String> {
@@ -160,16 +178,27 @@ impl<'a> Clients<'a> {
                 _ => {}
             }
         };
-        let (phase, ()) = tokio::join!(self.watch(&job, rng), cancel_or_resubmit);
-        if phase == Some(Phase::Finalized) {
+        let (status, ()) = tokio::join!(self.watch(&job, rng), cancel_or_resubmit);
+        if status.is_some_and(|status| status.phase == Phase::Finalized) {
             // At once, since an early finalization shows best now. If this fails, the final check fetches it again.
             self.grid.fetch(via, &job, &order.files).await;
         }
     }
 
+    async fn fetch_if_finalized(&self, status: &Status, order: &JobOrder, rng: &mut StdRng) {
+        if status.phase == Phase::Finalized {
+            self.grid.fetch(self.any_coordinator(rng), &status.id, &order.files).await;
+        }
+    }
+
     fn note_acknowledged(&self, job: &str, order: &JobOrder) {
         let (token, files) = (order.token.clone(), order.files.clone());
-        self.jobs.borrow_mut().push(AcknowledgedJob { id: job.into(), token, files });
+        self.jobs.borrow_mut().push(AcknowledgedJob {
+            id: job.into(),
+            token,
+            files,
+            keeps_input: order.keeps_input,
+        });
     }
 
     /// Tries until acknowledged. Some tries are killed part-way, and some race a twin with the same key.
@@ -187,13 +216,13 @@ impl<'a> Clients<'a> {
     }
 
     /// Polls every coordinator at once, until one says that the job has ended, or denies it.
-    async fn watch(&self, job: &str, rng: &mut StdRng) -> Option<Phase> {
+    async fn watch(&self, job: &str, rng: &mut StdRng) -> Option<Status> {
         let poll = |via| {
             let pause = Duration::from_millis(rng.random_range(100..400));
             Box::pin(async move {
                 loop {
                     match self.grid.status(via, job).await {
-                        Reply::Ok(status) if status.phase.is_final() => return Some(status.phase),
+                        Reply::Ok(status) if status.phase.is_final() => return Some(status),
                         Reply::Missing => return None,
                         _ => sleep(pause).await,
                     }
@@ -223,8 +252,14 @@ impl<'a> Clients<'a> {
         self.jobs_left_behind.set(self.jobs.borrow().len());
     }
 
+    /// Only those whose deletion must leave nothing in the store.
     pub fn jobs_of_earlier_rounds(&self) -> Vec<String> {
-        self.jobs.borrow()[..self.jobs_left_behind.get()].iter().map(|job| job.id.clone()).collect()
+        let jobs = self.jobs.borrow();
+        jobs[..self.jobs_left_behind.get()]
+            .iter()
+            .filter(|job| !job.keeps_input)
+            .map(|job| job.id.clone())
+            .collect()
     }
 
     /// Polls every coordinator for ever about the newest job, whatever has become of it. So a coordinator that is cut

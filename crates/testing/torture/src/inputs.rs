@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 pub use self::{
     pipeline::pipelines,
-    reads::{piped_reads, reads},
+    reads::{KEEP_INPUT, kept_reads, piped_reads, reads},
 };
 use crate::record::Terms;
 

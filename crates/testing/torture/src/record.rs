@@ -37,6 +37,9 @@ pub enum RecordedEvent {
         key: String,
         root: Option<String>,
         terms: Option<Terms>,
+        /// Such a job also claims too little room, so it may fail for want of that.
+        #[serde(default)]
+        keeps_input: bool,
     },
     /// One try at submitting, and the job that was acknowledged.
     Submit {
@@ -190,6 +193,7 @@ pub struct Status {
     pub phase: Phase,
     pub root: Option<String>,
     pub failure: Option<String>,
+    pub dataset: Option<String>,
     pub progress: BTreeMap<String, u64>,
     pub stages: Vec<StageProgress>,
     pub convicted: Vec<String>,

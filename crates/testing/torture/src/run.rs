@@ -141,7 +141,12 @@ async fn round(
     let (done, drained) = tokio::sync::oneshot::channel();
     let work = join_all((0..load.clients).map(|_| clients.work(end, StdRng::from_rng(rng))));
     let work = async {
-        tokio::join!(work, clients.run_pipelines(end), clients.upload_slowly(end));
+        tokio::join!(
+            work,
+            clients.run_pipelines(end),
+            clients.upload_slowly(end),
+            clients.reread_dataset(end)
+        );
         done.send(())
     };
     tokio::select! {
@@ -176,9 +181,14 @@ async fn under_load(
             clients.upload_slowly(end).await;
         }
     };
+    let keeper = async {
+        for end in intervals() {
+            clients.reread_dataset(end).await;
+        }
+    };
     let work = join_all((0..load.clients).map(|_| client(StdRng::from_rng(rng))));
     let work = async {
-        tokio::join!(work, owners, slow_client);
+        tokio::join!(work, owners, slow_client, keeper);
         done.send(())
     };
     let worker_faults = async {

@@ -26,6 +26,7 @@ struct KeyHistory<'a> {
     /// `None` if its kernel traps.
     root: Option<&'a str>,
     terms: Option<Terms>,
+    keeps_input: bool,
     jobs: BTreeSet<&'a str>,
 }
 
@@ -65,9 +66,10 @@ impl<'a> RecordIndex<'a> {
             RecordedEvent::Resized { coordinators } => self.coordinators = *coordinators,
             RecordedEvent::Fault { kind, .. } if kind == "signing-key rotated" => self.has_rotated_key = true,
             RecordedEvent::Settled => self.settled = Some(entry.end),
-            RecordedEvent::Intent { key, root, terms } => {
+            RecordedEvent::Intent { key, root, terms, keeps_input } => {
                 let key = self.keys.entry(key).or_default();
                 (key.at, key.root, key.terms) = (entry.start, root.as_deref(), *terms);
+                key.keeps_input = *keeps_input;
             }
             RecordedEvent::Submit { key, reply: Reply::Ok(id) } => {
                 self.keys.entry(key).or_default().jobs.insert(id);
@@ -100,8 +102,11 @@ impl<'a> RecordIndex<'a> {
         for (id, job) in &self.jobs {
             self.check_kept(id, job, found);
             let key = job.keys.first().map(|key| &self.keys[key]);
-            job.check_failure(id, key.is_some_and(|key| key.root.is_none()), found);
+            job.check_failure(id, key, found);
             if let Some(key) = key {
+                if key.keeps_input {
+                    job.check_dataset(id, found);
+                }
                 job.check_receipts(id, self.has_rotated_key, found);
                 job.check_terms(id, key.terms, found);
                 self.check_final_state(id, job, found);
@@ -186,11 +191,15 @@ impl<'a> JobHistory<'a> {
         self.statuses.iter().filter(move |(_, status)| status.phase == phase)
     }
 
-    fn check_failure(&self, id: &str, traps: bool, found: &mut Findings) {
+    fn check_failure(&self, id: &str, key: Option<&KeyHistory>, found: &mut Findings) {
+        let traps = key.is_some_and(|key| key.root.is_none());
+        let may_lack_room = key.is_some_and(|key| key.keeps_input);
         for (entry, status) in self.in_phase(Phase::Failed) {
             let cancelled = self.cancels.iter().any(|cancel| cancel.start <= entry.end);
             let why = status.failure.as_deref().unwrap_or_default();
-            if !(cancelled && why.contains("cancel") || traps && why.contains("trapped")) {
+            let excuses =
+                [(cancelled, "cancel"), (traps, "trapped"), (may_lack_room, "no room for its result")];
+            if !excuses.iter().any(|&(applies, reason)| applies && why.contains(reason)) {
                 found.add(Promise::Finishes, entry.start, id, format!("failed: {why}"));
             }
         }
@@ -203,6 +212,21 @@ impl<'a> JobHistory<'a> {
                     entry.start,
                     id,
                     format!("cancelled, yet {:?}", status.phase),
+                );
+            }
+        }
+    }
+
+    /// A dataset that cannot be read shows otherwise: the jobs that name it are never acknowledged, or do not end.
+    fn check_dataset(&self, id: &str, found: &mut Findings) {
+        let first = self.statuses.first().and_then(|(_, status)| status.dataset.as_ref());
+        for (entry, status) in &self.statuses {
+            if first.is_none() || status.dataset.as_ref() != first {
+                found.add(
+                    Promise::NeverLost,
+                    entry.start,
+                    id,
+                    format!("has the dataset {:?}", status.dataset),
                 );
             }
         }

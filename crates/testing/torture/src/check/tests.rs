@@ -9,7 +9,7 @@ fn status(phase: &str, runs: u64) -> Value {
     let done = u64::from(phase == "finalized");
     json!({
         "id": "job", "phase": phase, "root": (done == 1).then_some("right"),
-        "failure": (phase == "failed").then_some("cancelled"), "progress": {"runs": runs}, "convicted": ["liar"],
+        "failure": (phase == "failed").then_some("cancelled"), "progress": {"runs": runs}, "convicted": ["liar"], "dataset": "kept",
         "stages": [{"tasks": 1, "committed": 1, "recomputed": 0, "convictions": 1}],
         "activity": {"stages": [{"proven": done, "auditing": 0, "disputed": 0}]},
     })
@@ -216,6 +216,17 @@ fn a_job_whose_kernel_traps_fails_for_that_reason_and_no_other_does() {
     trapped().with(2, 2, traps.clone()).breaks(&[]);
     trapped().with(2, 2, traps.clone()).set(50, "failure", json!("no input")).breaks(&[Finishes]);
     Record::faultless().with(2, 2, traps).breaks(&[RightResult]);
+}
+
+#[test]
+fn a_job_that_keeps_its_input_names_one_dataset_and_no_other_fails_for_room() {
+    let keeps = json!({"event": "intent", "key": "key", "root": "right", "keeps_input": true});
+    let without_room = || Record::failed().set(50, "failure", json!("the store has no room for its result"));
+    without_room().breaks(&[Finishes]);
+    without_room().with(2, 2, keeps.clone()).breaks(&[]);
+    for (since, dataset) in [(0, json!(null)), (61, json!(null)), (61, json!("other"))] {
+        without_room().with(2, 2, keeps.clone()).set(since, "dataset", dataset).breaks(&[NeverLost]);
+    }
 }
 
 #[test]

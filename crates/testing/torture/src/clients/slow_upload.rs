@@ -5,8 +5,8 @@ use std::{fs, time::Duration};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::time::{Instant, sleep};
 
-use super::{Clients, JobOrder};
-use crate::{grid::SlowPipe, inputs::JobInput, record::Phase};
+use super::Clients;
+use crate::{grid::SlowPipe, inputs::JobInput};
 
 /// Work on a pipe begins after ten seconds.
 const OPEN_FOR_MS: std::ops::Range<u64> = 10_500..16_000;
@@ -39,13 +39,9 @@ impl Clients<'_> {
                 sleep(Duration::from_millis(200)).await;
             };
             self.note_acknowledged(&job, &order);
-            self.watch_and_fetch(&job, &order, rng).await;
-        }
-    }
-
-    async fn watch_and_fetch(&self, job: &str, order: &JobOrder, rng: &mut StdRng) {
-        if self.watch(job, rng).await == Some(Phase::Finalized) {
-            self.grid.fetch(self.any_coordinator(rng), job, &order.files).await;
+            if let Some(status) = self.watch(&job, rng).await {
+                self.fetch_if_finalized(&status, &order, rng).await;
+            }
         }
     }
 }

@@ -8,6 +8,8 @@ use rand::{RngExt, rngs::StdRng};
 use super::JobInput;
 use crate::grid::{GridClient, assay, field, output};
 
+pub const KEEP_INPUT: &str = "--keep-input";
+
 /// Shape, share of `--bases`, k and least count.
 const READS: [(&str, f64, u32, u32); 5] = [
     ("genome", 1.0, 31, 2),
@@ -29,6 +31,14 @@ pub async fn reads(grid: &GridClient, bases: u64, rng: &mut StdRng) -> Result<Ve
 pub async fn piped_reads(grid: &GridClient, rng: &mut StdRng) -> Result<[JobInput; 2]> {
     let mut one = async |name| make(grid, name, READS[0], 5_500_000, rng.random()).await;
     Ok([one("piped").await?, one("other").await?])
+}
+
+/// The same reads twice: to be kept by a job that claims too little room, and to be counted at a smaller k.
+pub async fn kept_reads(grid: &GridClient, bases: u64, rng: &mut StdRng) -> Result<[JobInput; 2]> {
+    let seed = rng.random();
+    let mut kept = make(grid, "kept", ("genome", 0.3, 31, 2), bases, seed).await?;
+    kept.args.splice(..0, [KEEP_INPUT, "--result-size=1KB"].map(String::from));
+    Ok([kept, make(grid, "reread", ("genome", 0.3, 15, 2), bases, seed).await?])
 }
 
 async fn make(
