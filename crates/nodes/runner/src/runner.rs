@@ -70,7 +70,10 @@ impl Runner {
         let (dir, limits) = (setup.dir, setup.limits.clone());
         let output_store = tokio::task::spawn_blocking(move || OutputStore::open(&dir, &limits)).await??;
         let programs = Arc::new(ProgramCache::new(setup.catalog.clone()));
-        let output_store = output_store.keeping(setup.disk_reserve).evicting(programs.clone());
+        let output_store = output_store
+            .keeping(setup.disk_reserve)
+            .beside_store(setup.role.store().is_some())
+            .evicting(programs.clone());
         let limits = setup.limits;
         let (started, cpu) = (Instant::now(), FairCpu::new(limits.cores));
         cpu.resize(limits.cores, limits.kernels_bytes());

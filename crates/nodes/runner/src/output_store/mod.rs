@@ -43,6 +43,8 @@ use crate::{Limits, error::StepError, programs::ProgramCache};
 /// Outputs up to this size are appended to a log that their job shares. Nearly all of a job's 400,000 are so small, and
 /// creating a file would cost more than writing one.
 const LOGGED_BYTES_MAX: u64 = 256 << 10;
+/// A log is freed only when its job ends, and a notary must be able to give an output's room to the store before then.
+const NOTARY_LOGGED_BYTES_MAX: u64 = 256;
 const WRITE_BYTES: usize = 256 << 10;
 /// A runner has far fewer tasks than this whose inputs may yet change.
 const INPUT_CACHES_MAX: usize = 256;
@@ -63,6 +65,7 @@ pub struct OutputStore {
     programs: Option<Arc<ProgramCache>>,
     disk: ByteBudget,
     reserve: DiskReserve,
+    logged_bytes_max: u64,
     output_memory: ByteBudget,
     input_memory: ByteBudget,
     /// For where the pieces of outputs are.
@@ -84,6 +87,7 @@ impl OutputStore {
             programs: None,
             disk: ByteBudget::new(limits.disk_bytes),
             reserve: DiskReserve::default(),
+            logged_bytes_max: LOGGED_BYTES_MAX,
             output_memory: ByteBudget::new(limits.cache_bytes()),
             input_memory: ByteBudget::new(limits.cache_bytes()),
             index_memory: ByteBudget::new(limits.cache_bytes()),
@@ -107,6 +111,11 @@ impl OutputStore {
     /// Makes it leave this reserve free.
     pub fn keeping(self, reserve: DiskReserve) -> Self {
         Self { reserve, ..self }
+    }
+
+    /// Makes it keep its outputs so that each can be deleted by itself, if they share the disk with a store.
+    pub fn beside_store(self, has_store: bool) -> Self {
+        Self { logged_bytes_max: if has_store { NOTARY_LOGGED_BYTES_MAX } else { LOGGED_BYTES_MAX }, ..self }
     }
 
     /// Makes it unload these programs when they are idle, and their attachments' room is needed.
@@ -346,7 +355,7 @@ impl OutputStore {
         let mut record = header.encode();
         let (header_bytes, piece_bytes) = (record.len() as u64, header.held_bytes());
         let allocation = self.allocate_disk(header_bytes.saturating_add(piece_bytes))?;
-        if piece_bytes <= LOGGED_BYTES_MAX {
+        if piece_bytes <= self.logged_bytes_max {
             pieces(&mut record)?;
             let (log, start) = self.append(job_outputs, &record)?;
             log.allocation.lock().unwrap().absorb(allocation);
