@@ -131,7 +131,10 @@ impl Ledger {
                     (Footprint::new(bytes, 0), Load::of_upload(&open.upload, self.early_load(job)))
                 }
                 Contents::Input(_) => (Footprint::new(bytes, 0), Load::default()),
-                Contents::Result { .. } => (Footprint::new(0, bytes), Load::of_job(&self.jobs[&job])),
+                Contents::Result { .. } => {
+                    let job = &self.jobs[&job];
+                    (Footprint::of_result(&job.pipeline, bytes), Load::of_job(job))
+                }
                 Contents::Outputs => {
                     self.derive_running_job(job, self.input_bytes(job));
                     continue;

@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use assay_commitment::PieceRef;
 use assay_dataflow::{DatasetName, JobId, ProgramRef};
 use assay_program::InputSummary;
+use assay_protocol::in_whole_blocks;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -164,7 +165,7 @@ impl Ledger {
         let name = input.name;
         dataset.bytes = distinct_bytes(input.parts.iter());
         dataset.load = Load::of_lists(&input.files, input.parts.len());
-        dataset.grant = Footprint::new(dataset.bytes, 0);
+        dataset.grant = Footprint::new(in_whole_blocks(dataset.bytes, input.parts.len() as u64), 0);
         dataset.since = None;
         self.datasets.insert(DatasetId::Input(job), dataset);
         Some(name)

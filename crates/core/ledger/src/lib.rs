@@ -339,7 +339,7 @@ impl Ledger {
         if let Some(Ending::Finalized { listing, .. }) = job.ending {
             let result = Dataset {
                 bytes: job.result_bytes,
-                grant: Footprint::new(0, job.result_bytes),
+                grant: Footprint::of_result(&job.pipeline, job.result_bytes),
                 load: Load::of_job(job),
                 ..Dataset::new(&job.owner, Contents::Result { listing })
             };

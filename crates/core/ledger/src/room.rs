@@ -14,7 +14,7 @@ mod door;
 mod stores;
 
 use assay_dataflow::{Pipeline, ProofMethod, TaskId};
-use assay_protocol::INLINE_PIECES_MAX;
+use assay_protocol::{DISK_BLOCK_BYTES, INLINE_PIECES_MAX, in_whole_blocks};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{claim::Claim, stores::Stores};
@@ -41,6 +41,11 @@ pub(crate) struct Footprint {
 impl Footprint {
     pub fn new(input: u64, other: u64) -> Self {
         Self { input: input.min(GRANT_BYTES_MAX), other: other.min(GRANT_BYTES_MAX) }
+    }
+
+    /// That of a result of this size.
+    pub fn of_result(pipeline: &Pipeline, bytes: u64) -> Self {
+        Self::new(0, outputs_in_whole_blocks(pipeline, bytes))
     }
 
     pub fn with(self, more: Self, combine: fn(u64, u64) -> u64) -> Self {
@@ -80,11 +85,19 @@ impl Ledger {
     }
 }
 
+/// The most room that a job's stored outputs take, if they are of this size.
+fn outputs_in_whole_blocks(pipeline: &Pipeline, bytes: u64) -> u64 {
+    let stored = (0..).zip(&pipeline.stages).filter(|&(at, _)| pipeline.must_store(at));
+    let pieces =
+        stored.map(|(at, stage)| u64::from(stage.tasks) * u64::from(pipeline.pieces(TaskId::new(at, 0))));
+    in_whole_blocks(bytes, pieces.sum())
+}
+
 /// What a job stores only while it runs, its piece tables and tallies, and what lists its files. `draft` is what its `parts` are
 /// tallied for.
 fn working_bytes(draft: &Pipeline, pipeline: &Pipeline, parts: u64) -> u64 {
     let tallied_width = draft.shuffled_to(0).map_or(1, |reducers| draft.stage(reducers).tasks);
-    let mut bytes = parts * (OBJECT_BYTES + u64::from(tallied_width) * ENTRY_BYTES);
+    let mut bytes = parts * (DISK_BLOCK_BYTES + u64::from(tallied_width) * ENTRY_BYTES);
     for (at, stage) in (0..).zip(&pipeline.stages) {
         let pieces = pipeline.pieces(TaskId::new(at, 0));
         let has_table = pieces > INLINE_PIECES_MAX;

@@ -79,6 +79,14 @@ pub enum StorageState {
     Discarded,
 }
 
+/// A file takes a whole number of these.
+pub const DISK_BLOCK_BYTES: u64 = 4096;
+
+/// The most room that so many objects take, of `bytes` in all. Those of up to four blocks share a file, and waste none.
+pub fn in_whole_blocks(bytes: u64, objects: u64) -> u64 {
+    bytes.saturating_add(objects.saturating_mul(DISK_BLOCK_BYTES).min(bytes / 4))
+}
+
 /// How many notaries hold each object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Copies {

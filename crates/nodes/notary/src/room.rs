@@ -1,6 +1,7 @@
 //! A notary's part in granting room: it says how large its disk is, and asks before it stores anything that has no grant yet.
 
 use std::{
+    fs::Metadata,
     path::{Path, PathBuf},
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
@@ -9,7 +10,7 @@ use std::{
 use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
 use assay_limits::DiskReserve;
-use assay_protocol::{Ask, Assignment, Denial, Reply};
+use assay_protocol::{Ask, Assignment, DISK_BLOCK_BYTES, Denial, Reply};
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 use walkdir::{DirEntry, WalkDir};
@@ -81,7 +82,8 @@ impl Notary {
             let unclaimed = DiskReserve::of(&dir);
             let free_before = unclaimed.room_bytes();
             let entries = WalkDir::new(&dir).follow_links(true).into_iter().filter_entry(is_known).flatten();
-            let own: u64 = entries.filter_map(|entry| entry.metadata().ok()).map(|file| file.len()).sum();
+            let files = entries.filter_map(|entry| entry.metadata().ok()).filter(Metadata::is_file);
+            let own: u64 = files.map(|file| file.len().next_multiple_of(DISK_BLOCK_BYTES)).sum();
             Ok(Some(own.saturating_add(free_before.max(unclaimed.room_bytes()))))
         })
         .await

@@ -1,9 +1,9 @@
 //! Granting an upload its room, before anything is acknowledged.
 
 use assay_commitment::PieceRef;
-use assay_dataflow::{JobId, PARTS_MAX, ResultSize};
+use assay_dataflow::{JobId, PARTS_MAX, Pipeline, ResultSize};
 
-use super::{Footprint, claim, working_bytes};
+use super::{Footprint, claim, outputs_in_whole_blocks, working_bytes};
 use crate::{
     Job, Ledger, Outcome, Refusal,
     dataset::{Dataset, DatasetId},
@@ -29,19 +29,20 @@ impl Ledger {
     pub(crate) fn demand_so_far(&self, open: &OpenUpload, bytes: u64) -> Demand {
         let draft = &open.upload.draft;
         let working = working_bytes(draft, draft, open.pieces.len() as u64);
-        self.demand(open, bytes.max(open.terms.input_bytes), working)
+        self.demand(open, draft, bytes.max(open.terms.input_bytes), working)
     }
 
     /// The demand of an upload that is being closed with `bytes`.
     pub(crate) fn final_demand(&self, open: &OpenUpload, bytes: u64, job: &Job) -> Demand {
         let working = working_bytes(&job.draft, &job.pipeline, job.splits.parts().len() as u64);
-        self.demand(open, bytes, working)
+        self.demand(open, &job.pipeline, bytes, working)
     }
 
-    fn demand(&self, open: &OpenUpload, own_bytes: u64, working: u64) -> Demand {
+    fn demand(&self, open: &OpenUpload, pipeline: &Pipeline, own_bytes: u64, working: u64) -> Demand {
         let included = open.includes.iter().filter_map(|&id| self.datasets.get(DatasetId::Input(id)));
         let input_bytes = included.map(|dataset| dataset.bytes).fold(own_bytes, u64::saturating_add);
-        let wanted = claim::with_shares(open.terms.result.for_input(input_bytes));
+        let result_bytes = outputs_in_whole_blocks(pipeline, open.terms.result.for_input(input_bytes));
+        let wanted = claim::with_shares(result_bytes);
         let least = match open.terms.result {
             ResultSize::Given(_) => wanted,
             ResultSize::Estimated { .. } => wanted.min(input_bytes / INPUT_PER_CLAIMED_BYTE),

@@ -12,7 +12,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use assay_commitment::{Piece, PieceTable};
 use assay_dataflow::{Extra, ProofMethod};
 use assay_program::{Fault, Tally};
-use assay_protocol::{Assignment, Finding};
+use assay_protocol::{Assignment, Finding, in_whole_blocks};
 use assay_runner::{Attempt, FetchedOutput};
 use assay_store::Kind;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -91,7 +91,8 @@ impl Notary {
         let consumers = if is_read_by_seal { pipeline.consumers(task).len() as u32 } else { 0 };
         let places: Vec<u32> = files.chain(0..consumers).collect();
         let saved = places.iter().filter_map(|&at| pieces.get(at as usize));
-        self.claim_room(attempt.assignment(), saved.map(|piece| piece.name().bytes).sum()).await?;
+        let room = saved.map(|piece| in_whole_blocks(piece.name().bytes, 1)).sum();
+        self.claim_room(attempt.assignment(), room).await?;
         let save = |at: u32| async move {
             let file = pieces.get(at as usize).ok_or(Error::Invalid("the output lacks a piece".into()))?;
             self.store.save(job, Kind::Result, file).await?;
