@@ -49,6 +49,7 @@ A limit was also often written into the documents where a few lines would have m
 | [bam-refused-by-quota](bam-refused-by-quota.md) | A BAM file with large tags was refused for a quota that it fitted |
 | [bam-repeated-names](bam-repeated-names.md) | A read with several primary alignments in a BAM file was counted for each |
 | [blanks-at-line-ends-lose-kmers](blanks-at-line-ends-lose-kmers.md) | Blanks at the ends of lines lost k-mers |
+| [blocks-look-like-an-outage](blocks-look-like-an-outage.md) | A job's own files made the disk seem to shrink, so it waited for the operator |
 | [break-in-outlasts-rotation](break-in-outlasts-rotation.md) | A thief kept workers and users after the host was replaced |
 | [broken-fasta-pipe](broken-fasta-pipe.md) | A FASTA pipe that broke off in mid-line gave a short result |
 | [bucket-404-is-a-loss](bucket-404-is-a-loss.md) | A bucket that answered 404 for a while was taken to have lost everything |
@@ -271,6 +272,7 @@ A limit was also often written into the documents where a few lines would have m
 | [python-forgets-pinned-key](python-forgets-pinned-key.md) | Python's `verify` accepted a stranger's receipt although a key was pinned |
 | [python-query-misaligned](python-query-misaligned.md) | Python's `query` gave counts to the wrong k-mers after an empty entry |
 | [n-ends-query](n-ends-query.md) | One `N` ended a whole query |
+| [restore-leftovers-granted](restore-leftovers-granted.md) | After a restore, the room of the replaced files was granted again |
 | [samples-demands-files](samples-demands-files.md) | `job submit --samples` demanded the files that it replaces |
 | [python-wait-hangs](python-wait-hangs.md) | Python's `wait` never returned if connecting took over 2 s |
 | [quota-fails-small-pipeline](quota-fails-small-pipeline.md) | A small pipeline was failed for another job's result |
@@ -352,6 +354,7 @@ A limit was also often written into the documents where a few lines would have m
 | [small-job-waits-beside-a-batch](small-job-waits-beside-a-batch.md) | Beside a batch on starved notaries, a job of a second can take a minute |
 | [small-job-waits-for-overflowing-job](small-job-waits-for-overflowing-job.md) | A job of seconds waited for the end of one that overflowed the volunteers' disks |
 | [small-log-deadlocks-jobs](small-log-deadlocks-jobs.md) | Pipelines that each stored a small file first waited for each other's room for good |
+| [small-outputs-fill-notary](small-outputs-fill-notary.md) | A notary's own small outputs kept a job that fitted from ending |
 | [small-source-fixes-reducers](small-source-fixes-reducers.md) | A small source that ends first fixes the number of a large job's reducers |
 | [snakemake-attempt](snakemake-attempt.md) | Retrying one sample in the Snakemake example ran every sample again |
 | [snakemake-drops-a-sample](snakemake-drops-a-sample.md) | The Snakemake example took the samples 1.1 and 1.10 for one |

@@ -118,6 +118,21 @@ fn a_pipeline_that_has_failed_for_want_of_room_is_run_again_from_its_dataset() {
 }
 
 #[test]
+fn small_outputs_of_a_notarys_own_runs_leave_its_disk_as_they_are_stored() {
+    play("granted-room-is-not-there", None);
+}
+
+#[test]
+fn files_are_granted_their_whole_blocks() {
+    play("granted-room-is-not-there --blocks", None);
+}
+
+#[test]
+fn the_room_of_the_files_that_a_restore_has_replaced_is_not_granted() {
+    play("granted-room-is-not-there --restored", None);
+}
+
+#[test]
 fn workers_get_their_input_past_notaries_that_cannot_reach_the_coordinators() {
     play("notary-without-coordinators", None);
 }

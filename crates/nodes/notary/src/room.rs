@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::{
+    Config,
     error::Error,
     jobs::{CLIENT_WAIT_MAX, OpenUpload, coordinator_timeout, unexpected_reply},
     notary::{Notary, blocking},
@@ -69,23 +70,30 @@ impl Notary {
     /// What this notary's files take, and what it could still write. Its own writes leave that sum as it is.
     async fn measure(&self, dir: &Path) -> Result<Option<u64>, Error> {
         let Some(disk) = self.store.disk_reserve() else { return Ok(None) };
-        let dir = if disk.is_on_same_disk(&self.disk) { dir.into() } else { dir.join("store") };
-        // The ledger has no grant for these, so they count as another program's files.
+        let store = dir.join("store");
+        let dir = if disk.is_on_same_disk(&self.disk) { dir.into() } else { store.clone() };
         let forgotten = self.forgotten.jobs();
         blocking(move || {
-            let is_known = |entry: &DirEntry| {
-                let job = entry.file_name().to_str().and_then(JobId::parse_whole);
-                job.is_none_or(|job| !forgotten.contains(&job))
-            };
             // A file that is written or deleted during the walk is counted twice rather than not at all, so that a busy disk never
             // seems to shrink.
             let unclaimed = DiskReserve::of(&dir);
             let free_before = unclaimed.room_bytes();
-            let entries = WalkDir::new(&dir).follow_links(true).into_iter().filter_entry(is_known).flatten();
+            let walk = WalkDir::new(&dir).follow_links(true).same_file_system(true);
+            let entries = walk.into_iter().filter_entry(|entry| is_own(entry, &store, &forgotten)).flatten();
             let files = entries.filter_map(|entry| entry.metadata().ok()).filter(Metadata::is_file);
             let own: u64 = files.map(|file| file.len().next_multiple_of(DISK_BLOCK_BYTES)).sum();
             Ok(Some(own.saturating_add(free_before.max(unclaimed.room_bytes()))))
         })
         .await
     }
+}
+
+/// The ledger has no grant for forgotten jobs, for what a restore has replaced, or for strangers on the store's disk. None of those
+/// gives way, so they count as another program's files.
+fn is_own(entry: &DirEntry, store: &Path, forgotten: &[JobId]) -> bool {
+    let name = entry.file_name().to_string_lossy();
+    if entry.path().parent() == Some(store) {
+        return JobId::parse_whole(&name).is_some_and(|job| !forgotten.contains(&job));
+    }
+    !name.starts_with(Config::BEFORE_RESTORE)
 }
