@@ -74,6 +74,16 @@ pub(super) fn describe_room(Room { kept_bytes, granted_bytes, free_bytes }: Room
     format!("room: {} kept, {} granted, {free}\n", DecimalBytes(kept_bytes), DecimalBytes(granted_bytes))
 }
 
+/// A dataset is part of a job's terms, which are settled before lists, sheets and sources are read.
+pub(super) fn refuse_among(names: &[PathBuf]) -> anyhow::Result<()> {
+    match names.iter().filter_map(|name| name.to_str()).find(|name| name.starts_with(SCHEME)) {
+        Some(name) => {
+            anyhow::bail!("{name} can be read only if it is itself an argument of `assay job submit`")
+        }
+        None => Ok(()),
+    }
+}
+
 /// Takes the names of datasets out of `names`, and looks them up.
 pub(super) async fn take_from(
     names: &mut Vec<PathBuf>,

@@ -7,13 +7,14 @@ use std::{
 
 use assay_sandbox::UserPipeline;
 
-use super::{connect::GridArgs, pipeline::GivenInput};
+use super::{connect::GridArgs, dataset, pipeline::GivenInput};
 use crate::{InputSource, input::earlier::Results};
 
 impl GivenInput {
     /// As [`InputSource::inspect`], but results may be named: as input, in the sheet, or as side inputs of `pipeline`.
     pub async fn inspect(&mut self, grid: &GridArgs, pipeline: Option<&Path>) -> anyhow::Result<InputSource> {
         let names = InputSource::spelled_out(&self.names)?;
+        dataset::refuse_among(&names)?;
         let has_results = InputSource::names_a_result(&names);
         let sides = pipeline.map(UserPipeline::results_named_in).unwrap_or_default();
         // A sample must know how many files it has.
