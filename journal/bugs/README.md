@@ -432,6 +432,7 @@ A limit was also often written into the documents where a few lines would have m
 | [weak-tests](weak-tests.md) | Some fixes had no test, and some tests were eased, could hardly fail, or failed now and then |
 | [whole-compressed-files-refused](whole-compressed-files-refused.md) | Whole compressed files were called corrupt or cut short |
 | [whole-output-called-damaged](whole-output-called-damaged.md) | A notary logged damage to its disk when a table was sealed again |
+| [wide-draft-takes-room](wide-draft-takes-room.md) | An upload from sources was refused for tables that it would never have |
 | [wide-jobs-exhaust-coordinators](wide-jobs-exhaust-coordinators.md) | A few tiny jobs with millions of tasks made every coordinator run out of memory |
 | [wide-shuffle-restarts-workers](wide-shuffle-restarts-workers.md) | A wide shuffle of tiny pieces sent workers into a loop of restarts |
 | [wiped-grid-cannot-begin-again](wiped-grid-cannot-begin-again.md) | A grid that had lost every ledger could not begin again |

@@ -167,7 +167,7 @@ impl Ledger {
 
 impl Upload {
     /// Whether it comes from sources or pipes. Its draft then says only how wide to tally, and is never scheduled.
-    fn has_unknown_size(&self) -> bool {
+    pub(crate) fn has_unknown_size(&self) -> bool {
         let is_tallied = self.draft.stages.iter().any(|stage| stage.proof_method == ProofMethod::Seal);
         !self.sources.is_empty() || self.expected_bytes == 0 && is_tallied
     }

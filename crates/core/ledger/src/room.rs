@@ -94,10 +94,11 @@ fn outputs_in_whole_blocks(pipeline: &Pipeline, bytes: u64) -> u64 {
 }
 
 /// What a job stores only while it runs, its piece tables and tallies, and what lists its files. `draft` is what its `parts` are
-/// tallied for.
-fn working_bytes(draft: &Pipeline, pipeline: &Pipeline, parts: u64) -> u64 {
+/// tallied for. Until it has a `plan`, only they count.
+fn working_bytes(draft: &Pipeline, plan: Option<&Pipeline>, parts: u64) -> u64 {
     let tallied_width = draft.shuffled_to(0).map_or(1, |reducers| draft.stage(reducers).tasks);
     let mut bytes = parts * (DISK_BLOCK_BYTES + u64::from(tallied_width) * ENTRY_BYTES);
+    let Some(pipeline) = plan else { return bytes };
     for (at, stage) in (0..).zip(&pipeline.stages) {
         let pieces = pipeline.pieces(TaskId::new(at, 0));
         let has_table = pieces > INLINE_PIECES_MAX;

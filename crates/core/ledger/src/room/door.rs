@@ -24,24 +24,34 @@ pub(crate) struct Demand {
     more: u64,
 }
 
+impl OpenUpload {
+    /// The draft for an input of unknown size is as wide as any job may be, and says nothing of this one's tables and files.
+    fn plan(&self) -> Option<&Pipeline> {
+        Some(&*self.upload.draft).filter(|_| !self.upload.has_unknown_size())
+    }
+
+    fn working_bytes(&self) -> u64 {
+        working_bytes(&self.upload.draft, self.plan(), self.pieces.len() as u64)
+    }
+}
+
 impl Ledger {
     /// The demand of an upload that has stored `bytes`.
     pub(crate) fn demand_so_far(&self, open: &OpenUpload, bytes: u64) -> Demand {
-        let draft = &open.upload.draft;
-        let working = working_bytes(draft, draft, open.pieces.len() as u64);
-        self.demand(open, draft, bytes.max(open.terms.input_bytes), working)
+        self.demand(open, open.plan(), bytes.max(open.terms.input_bytes), open.working_bytes())
     }
 
     /// The demand of an upload that is being closed with `bytes`.
     pub(crate) fn final_demand(&self, open: &OpenUpload, bytes: u64, job: &Job) -> Demand {
-        let working = working_bytes(&job.draft, &job.pipeline, job.splits.parts().len() as u64);
-        self.demand(open, &job.pipeline, bytes, working)
+        let working = working_bytes(&job.draft, Some(&job.pipeline), job.splits.parts().len() as u64);
+        self.demand(open, Some(&job.pipeline), bytes, working)
     }
 
-    fn demand(&self, open: &OpenUpload, pipeline: &Pipeline, own_bytes: u64, working: u64) -> Demand {
+    fn demand(&self, open: &OpenUpload, plan: Option<&Pipeline>, own_bytes: u64, working: u64) -> Demand {
         let included = open.includes.iter().filter_map(|&id| self.datasets.get(DatasetId::Input(id)));
         let input_bytes = included.map(|dataset| dataset.bytes).fold(own_bytes, u64::saturating_add);
-        let result_bytes = outputs_in_whole_blocks(pipeline, open.terms.result.for_input(input_bytes));
+        let result_bytes = open.terms.result.for_input(input_bytes);
+        let result_bytes = plan.map_or(result_bytes, |plan| outputs_in_whole_blocks(plan, result_bytes));
         let wanted = claim::with_shares(result_bytes);
         let least = match open.terms.result {
             ResultSize::Given(_) => wanted,
@@ -113,9 +123,7 @@ impl Ledger {
         if !open.has_claim {
             return;
         }
-        let draft = &open.upload.draft;
-        let working = working_bytes(draft, draft, open.pieces.len() as u64);
-        let grant = Footprint::new(dataset.bytes, working.min(dataset.grant.other));
+        let grant = Footprint::new(dataset.bytes, open.working_bytes().min(dataset.grant.other));
         self.datasets.update(DatasetId::Input(id), |dataset| {
             dataset.grant = grant;
             dataset.upload_mut().has_claim = false;

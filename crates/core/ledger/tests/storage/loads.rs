@@ -7,7 +7,7 @@ use super::*;
 
 impl Grid {
     /// Later uploads and jobs have stages of these widths, with shuffles between them.
-    fn plan(&mut self, widths: &[u32]) {
+    pub fn plan(&mut self, widths: &[u32]) {
         let stage = |(at, &tasks)| Stage {
             tasks,
             edge: if at == 0 { Edge::FanIn } else { Edge::AllToAll },

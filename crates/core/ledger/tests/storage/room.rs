@@ -119,6 +119,16 @@ fn a_pipe_is_granted_part_by_part_and_cannot_take_the_room_for_its_own_result() 
 }
 
 #[test]
+fn an_upload_of_unknown_size_takes_no_room_for_the_tables_of_its_wide_draft() {
+    let mut grid = Grid::with_store();
+    grid.plan(&[2000, 1920]);
+    let upload = Upload { sources: vec![None; 2], ..grid.upload(1, "sources", 0) };
+    assert_eq!(grid.apply(Command::Begin(upload.into(), given(0, 70))), Outcome::Opened(JobId(1)));
+    assert_eq!(grid.free_mb(), 620);
+    assert!(grid.charge(1, piece(1, 600 * MB)));
+}
+
+#[test]
 fn a_job_that_outgrows_its_claim_waits_only_while_another_can_end_and_the_door_is_shut_meanwhile() {
     let mut grid = Grid::with_store();
     grid.acknowledge(1, 300, 7);
