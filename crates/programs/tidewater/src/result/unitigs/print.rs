@@ -58,14 +58,6 @@ fn head(number: u64, words: usize) -> u64 {
     number << LENGTH_BITS | words as u64
 }
 
-/// The record of a key and some words.
-fn keyed<'a>(key: u64, words: &[u64], record: &'a mut Vec<u64>) -> &'a [u64] {
-    record.clear();
-    record.push(head(key, 1 + words.len()));
-    record.extend(words);
-    record
-}
-
 /// The strand on which a link leaves through this end, or enters through the other.
 fn strand(end: u64) -> &'static str {
     if end % 2 == 1 { "+" } else { "-" }
@@ -96,9 +88,9 @@ impl Assembly<'_> {
         self.pool.print("linking", linked_ends.take_each().map(Ok), to, || {
             let mut sorter = BatchSorter::default();
             move |queue, text: &mut Text| {
-                Ok(self.each_link(queue, &mut sorter, |from, linked| {
+                Ok(self.each_link(queue, &mut sorter, |from, into| {
                     // A link is found from both of its ends.
-                    for &into in linked.iter().filter(|&&into| from <= into) {
+                    if from <= into {
                         text.push("L\t").number(from / 2).push("\t").push(strand(from));
                         text.push("\t").number(into / 2).push("\t").push(strand(into ^ 1));
                         text.push("\t").number(self.geometry.k - 1).push("M\n");
@@ -119,12 +111,13 @@ impl Assembly<'_> {
                 let key_of = |record: &[u64]| record[0] >> LENGTH_BITS;
                 Ok(sorter.in_order(queue, key_of, |record| {
                     if key_of(record) % KEYS_PER_UNITIG != OWN_KEY {
-                        links.extend(record[1..].iter().map(|&into| [key_of(record) % 2, into]));
+                        links.push([key_of(record) % 2, record[1]]);
                         return Ok(());
                     }
                     let mut spare = [0];
                     let number = key_of(record) / KEYS_PER_UNITIG;
                     let unitig = Unitig::read(number, &record[1..], self.geometry.k, &mut spare);
+                    links.sort_unstable();
                     self.print_header(&unitig, &links, text);
                     links.clear();
                     self.print_bases(&unitig, &mut speller, text)?;
@@ -154,7 +147,10 @@ impl Assembly<'_> {
                     )?;
                     let key = KEYS_PER_UNITIG * number + OWN_KEY;
                     number += 1;
-                    by_number.push(key, keyed(key, record, &mut numbered))
+                    numbered.clear();
+                    numbered.push(head(key, 1 + record.len()));
+                    numbered.extend(record);
+                    by_number.push(key, &numbered)
                 })?;
                 Ok(linked_ends.flush().and_then(|()| by_number.flush()).map_err(Fault::from)?)
             }
@@ -162,11 +158,10 @@ impl Assembly<'_> {
         self.pool.run("linking", linked_ends.take_each().map(Ok), || {
             let mut by_number = by_number.outbox();
             let mut sorter = BatchSorter::default();
-            let mut record = Vec::new();
             move |queue| {
-                self.each_link(queue, &mut sorter, |from, linked| {
+                self.each_link(queue, &mut sorter, |from, into| {
                     let key = KEYS_PER_UNITIG * (from / 2) + from % 2;
-                    by_number.push(key, keyed(key, linked, &mut record))
+                    by_number.push(key, &[head(key, 2), into])
                 })?;
                 Ok(by_number.flush().map_err(Fault::from)?)
             }
@@ -189,15 +184,14 @@ impl Assembly<'_> {
         hash(canonical(junction, self.geometry.k - 1))
     }
 
-    /// Hands over each end, with those that it is linked to: what leaves it is, on the other strand, what leaves them.
+    /// Two ends are linked where what leaves one is, on the other strand, what leaves the other.
     fn each_link(
         &self,
         mut linked_ends: Queue,
         sorter: &mut BatchSorter,
-        mut each: impl FnMut(u64, &[u64]) -> io::Result<()>,
+        mut each: impl FnMut(u64, u64) -> io::Result<()>,
     ) -> Result<(), Fault> {
         let mut meeting = Vec::new();
-        let mut linked = Vec::new();
         while sorter.load(&mut linked_ends, |record| self.junction_key(record[1]))? {
             for arrivals in sorter.order.chunk_by(|a, b| a.0 == b.0) {
                 require(arrivals.len() <= ENDS_AT_JUNCTION_MAX, "a k-mer is stored many times")?;
@@ -207,10 +201,8 @@ impl Assembly<'_> {
                 meeting.sort_unstable_by_key(|&(end, _)| end);
                 for &(from, junction) in &meeting {
                     let mirror = reverse_complement(junction, self.geometry.k - 1);
-                    linked.clear();
-                    linked
-                        .extend(meeting.iter().filter(|&&(_, other)| other == mirror).map(|&(into, _)| into));
-                    each(from, &linked)?;
+                    let mut linked = meeting.iter().filter(|&&(_, other)| other == mirror);
+                    linked.try_for_each(|&(into, _)| each(from, into))?;
                 }
             }
         }
