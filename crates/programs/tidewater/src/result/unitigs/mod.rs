@@ -36,6 +36,8 @@ const BATCHES_PER_THREAD: usize = 48;
 /// All records of one key fit.
 const BATCH_WORDS_MIN: usize = 1 << 11;
 const BATCH_WORDS_MAX: usize = 1 << 19;
+/// A larger batch misses the cache so often that splitting it first is cheaper, if pages stay large (`journal/unitigs.md`).
+const CACHED_BATCH_WORDS_MAX: usize = 1 << 17;
 const PAGE_WORDS_MIN: usize = 1 << 9;
 /// A bin of this size is joined or sorted within a core's cache.
 const BIN_WORDS: usize = 1 << 14;
@@ -89,7 +91,8 @@ impl<'a> Assembly<'a> {
         let bins_max = (memory_words / BIN_SETS_IN_MEMORY / page_words).clamp(2, BINS_MAX);
         let disk = Disk::new(&machine.scratch, pool.threads, page_words)
             .map_err(|cause| Error::Scratch(machine.scratch.clone(), cause))?;
-        Ok(Self { geometry, pool, store: Store { disk, batch_words_max }, bins_max })
+        let store = Store { disk, batch_words_max: batch_words_max.min(CACHED_BATCH_WORDS_MAX) };
+        Ok(Self { geometry, pool, store, bins_max })
     }
 
     /// Bins for about so many words, whose keys are below `keys`.
