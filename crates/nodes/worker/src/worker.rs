@@ -74,6 +74,7 @@ impl Config {
 
     fn network(&self) -> assay_p2p::Config {
         let grid = self.invitation.coordinators.iter().flat_map(|coordinator| &coordinator.addresses);
+        let server = grid.clone().next();
         let grid: Vec<_> = grid.map(SocketAddr::ip).collect();
         let host: IpAddr = match (grid.iter().any(IpAddr::is_ipv4), grid.iter().all(IpAddr::is_loopback)) {
             (true, true) => Ipv4Addr::LOCALHOST.into(),
@@ -85,6 +86,9 @@ impl Config {
             assay_p2p::Config::at((!self.relay_only).then(|| self.bind.unwrap_or((host, 0).into())));
         network.up =
             RateLimiter::metered(self.upload.bytes_per_second(), network.wire.clone(), LinkDirection::Up);
+        if let Some(&server) = server {
+            network.packet_size = assay_p2p::PacketSize::towards(server, self.upload.bytes_per_second());
+        }
         if let Some(rate) = self.download.bytes_per_second() {
             let limited_bytes = (rate as f64 * LIMITED_WINDOW.as_secs_f64()) as u32;
             network.stream_window_bytes = limited_bytes.clamp(WINDOW_BYTES_MIN, network.stream_window_bytes);
