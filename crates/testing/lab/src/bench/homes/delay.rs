@@ -4,9 +4,6 @@
 //! The kernel forwards a packet in the thread that writes it, so the device has several queues, each with a thread.
 //! A thread wakes once a millisecond, and not for each packet. It has real-time priority where the system allows that,
 //! since a network does not wait for the PCs on it.
-//!
-//! Priority is not enough: a kernel that is not preemptible makes the thread wait for whatever it is doing on that core, even
-//! while other cores are idle. So each thread stays on a core of its own, and also serves any queue that has been neglected.
 
 use std::{
     collections::VecDeque,
@@ -14,7 +11,7 @@ use std::{
     io::{self, Read, Write},
     os::{fd::AsRawFd, unix::fs::OpenOptionsExt},
     sync::{
-        Arc, Mutex,
+        Arc,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread::{self, JoinHandle},
@@ -22,18 +19,13 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use nix::{
-    libc,
-    sched::{CpuSet, sched_setaffinity},
-    unistd::Pid,
-};
+use nix::libc;
 use thread_priority::{RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy, thread_native_id};
 
 use super::namespace::Namespace;
 
 pub const DEVICE: &str = "delay";
 const TICK: Duration = Duration::from_millis(1);
-const NEGLECTED_AFTER: Duration = Duration::from_millis(3);
 const PACKET_BYTES_MAX: usize = 1500;
 /// Written in one go. Writing takes far longer than reading, and a packet's time runs only from when it is read.
 const WRITES_AT_ONCE: usize = 32;
@@ -48,25 +40,22 @@ pub struct DelayLine {
 
 #[derive(Default)]
 struct Shared {
-    queues: Vec<Mutex<Queue>>,
     is_closed: AtomicBool,
     packets: AtomicU64,
     late_packets: AtomicU64,
 }
 
 impl DelayLine {
-    /// Makes the device in `namespace`, with a queue for each of these cores. It is still down.
-    pub fn open(namespace: &Namespace, delay: Duration, cores: &[usize]) -> Result<Self> {
-        let open_all = || Ok(cores.iter().map(|_| open_queue()).collect::<io::Result<Vec<_>>>()?);
-        let files = namespace.enter(open_all).context("a TUN device cannot be made")?;
-        let now = Instant::now();
-        let queue = |file| Queue { file, delay, held: VecDeque::new(), served: now, found_empty: now }.into();
-        let shared = Arc::new(Shared { queues: files.into_iter().map(queue).collect(), ..Shared::default() });
-        let start = |(own, &core): (usize, &usize)| {
+    /// Makes the device in `namespace`. It is still down.
+    pub fn open(namespace: &Namespace, delay: Duration, queues: usize) -> Result<Self> {
+        let open_all = || Ok((0..queues).map(|_| open_queue()).collect::<io::Result<Vec<_>>>()?);
+        let queues = namespace.enter(open_all).context("a TUN device cannot be made")?;
+        let shared = Arc::new(Shared::default());
+        let start = |queue| {
             let shared = shared.clone();
-            thread::Builder::new().name(DEVICE.into()).spawn(move || serve_queues(own, core, &shared))
+            thread::Builder::new().name(DEVICE.into()).spawn(move || hold_packets(queue, delay, &shared))
         };
-        let threads = cores.iter().enumerate().map(start).collect::<io::Result<_>>()?;
+        let threads = queues.into_iter().map(start).collect::<io::Result<_>>()?;
         Ok(Self { shared, threads })
     }
 
@@ -92,59 +81,38 @@ struct HeldPacket {
     bytes: Box<[u8]>,
 }
 
-struct Queue {
-    file: File,
-    delay: Duration,
-    held: VecDeque<HeldPacket>,
-    served: Instant,
-    found_empty: Instant,
-}
-
-fn serve_queues(own: usize, core: usize, shared: &Shared) {
-    let (policy, mut cores) =
-        (ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo), CpuSet::new());
-    let _late_packets_are_counted_anyway = (
-        thread_priority::set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, policy),
-        cores.set(core).and_then(|()| sched_setaffinity(Pid::from_raw(0), &cores)),
-    );
+fn hold_packets(mut queue: File, delay: Duration, shared: &Shared) {
+    let policy = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
+    let _late_packets_are_counted_anyway =
+        thread_priority::set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, policy);
+    let (mut held, mut buffer) = (VecDeque::new(), [0; PACKET_BYTES_MAX]);
+    let mut last_found_empty = Instant::now();
     while !shared.is_closed.load(Relaxed) {
-        for (at, queue) in shared.queues.iter().enumerate() {
-            if let Ok(mut queue) = queue.try_lock()
-                && (at == own || queue.served.elapsed() > NEGLECTED_AFTER)
-            {
-                while queue.serve(shared) && !shared.is_closed.load(Relaxed) {}
-            }
-        }
-        thread::sleep(TICK);
-    }
-}
-
-impl Queue {
-    /// Takes in what has come, and gives back some of what is due. Returns whether there is more to do.
-    fn serve(&mut self, shared: &Shared) -> bool {
-        let (now, mut buffer) = (Instant::now(), [0; PACKET_BYTES_MAX]);
-        self.served = now;
+        let now = Instant::now();
+        let mut is_idle = false;
         for _ in 0..READS_AT_ONCE {
-            let Ok(length) = self.file.read(&mut buffer) else {
-                self.found_empty = now;
+            let Ok(length) = queue.read(&mut buffer) else {
+                (is_idle, last_found_empty) = (true, now);
                 break;
             };
-            self.held.push_back(HeldPacket {
-                not_before: self.found_empty,
+            held.push_back(HeldPacket {
+                not_before: last_found_empty,
                 read: now,
                 bytes: buffer[..length].into(),
             });
         }
 
-        let is_due = |packet: &&HeldPacket| packet.read + self.delay <= now;
-        let (due, mut late) = (self.held.iter().take(WRITES_AT_ONCE).take_while(is_due).count(), 0);
-        for packet in self.held.drain(..due) {
-            late += u64::from(now - packet.not_before > self.delay + TOLERANCE);
-            let _lost_if_the_device_is_down = self.file.write(&packet.bytes);
+        let due = held.iter().take(WRITES_AT_ONCE).take_while(|packet| packet.read + delay <= now).count();
+        let mut late = 0;
+        for packet in held.drain(..due) {
+            late += u64::from(now - packet.not_before > delay + TOLERANCE);
+            let _lost_if_the_device_is_down = queue.write(&packet.bytes);
         }
         shared.packets.fetch_add(due as u64, Relaxed);
         shared.late_packets.fetch_add(late, Relaxed);
-        self.found_empty != now || due == WRITES_AT_ONCE
+        if is_idle && due < WRITES_AT_ONCE {
+            thread::sleep(TICK);
+        }
     }
 }
 

@@ -38,7 +38,8 @@ const BUFFER: Duration = Duration::from_millis(200);
 const HOPS: u8 = 8;
 /// Both ends of every cable have one hardware address and no ARP, whose packets a full line could drop.
 const PLUG: &str = "address 02:00:00:00:00:01 arp off";
-const CORES_PER_DELAY_QUEUE: usize = 4;
+/// While the input arrives, a packet takes its thread about 45 µs, and 150 homes need six cores for that.
+const CORES_PER_DELAY_QUEUE: usize = 2;
 
 pub struct Internet {
     backbone: Namespace,
@@ -96,8 +97,8 @@ impl Internet {
     pub fn new() -> Result<Self> {
         let (backbone, client) = (Namespace::new()?, Namespace::current()?);
         backbone.make_router()?;
-        let cores: Vec<_> = cores::allowed()?.into_iter().rev().step_by(CORES_PER_DELAY_QUEUE).collect();
-        let delay = DelayLine::open(&backbone, ONE_WAY, &cores)?;
+        let queues = cores::allowed()?.len().div_ceil(CORES_PER_DELAY_QUEUE);
+        let delay = DelayLine::open(&backbone, ONE_WAY, queues)?;
         let device = delay::DEVICE;
         backbone.ip(&format!(
             "link set lo up

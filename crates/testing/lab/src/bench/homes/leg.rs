@@ -35,6 +35,8 @@ const WATCH: Duration = Duration::from_millis(100);
 const BUSY: (f64, f64) = (0.9, 0.1);
 /// Or if it delayed this share of the packets for too long.
 const MISHANDLED_SHARE_MAX: f64 = 0.02;
+/// Over a shorter time, the timing of the lines would count as the start of the shuffle.
+const ROOFLINE_SECONDS: usize = 5;
 
 pub struct Leg<'a> {
     pub name: &'a str,
@@ -99,7 +101,8 @@ impl Leg<'_> {
         };
         let uplinks = timeline.mean(|second| second.uplinks).unwrap_or_else(|| grid.uplinks());
         let floor_seconds = payload.floor_seconds(uplinks, f64::INFINITY);
-        let sent = timeline.seconds().iter().map(|second| (second.seconds.min(seconds), second.sent_bytes));
+        let samples = timeline.seconds().iter().skip(ROOFLINE_SECONDS - 1).step_by(ROOFLINE_SECONDS);
+        let sent = samples.map(|second| (second.seconds.min(seconds), second.sent_bytes));
         let sent = sent.chain([(seconds, traffic.get("from_homes").bytes)]);
         let carried: Vec<_> =
             sent.map(|(time, bytes)| (time, Links { uplinks: bytes as f64, notaries: 0.0 })).collect();
