@@ -87,6 +87,13 @@ impl Minimizers {
         Mark(self.rows[junction % STRIPE_BASES][junction / STRIPE_BASES % STRIPES])
     }
 
+    /// How many junctions after this one are sure to have its minimizer. Call it after [`list_runs`](Self::list_runs).
+    #[inline(always)]
+    pub fn same_after(&self, junction: usize) -> usize {
+        let cuts = u64::from_le_bytes(array_at(&self.cuts, junction / 8)) >> (junction % 8);
+        select(self.mark(junction).is_tied(), 0, cuts.trailing_zeros() as usize)
+    }
+
     /// Lists the last junction of every run: of junctions in one read that have one minimizer, or that are all tied.
     #[inline(always)]
     pub fn list_runs<'a>(&mut self, lengths: &[usize], k: usize, ends: &'a mut RunEnds) -> &'a [u16] {

@@ -34,9 +34,15 @@ impl Ties {
             mark if !mark.is_tied() => Minimizer::At(mark.offset(junction as u16).into()),
             _ => self.settle(bases.word(junction, geometry.k - 1), geometry),
         };
-        let mut cut = |kmers, weight| cut_by_definition(kmers, weight, geometry, &mut minimizer_at, note);
+        let mut cut =
+            |kmers, weight| cut_by_definition(kmers, weight, geometry, minimizers, &mut minimizer_at, note);
         let (mut done, mut at) = (kmers.start, kmers.start);
         while at < kmers.end {
+            // A homopolymer's junctions are tied.
+            if !minimizers.mark(at).is_tied() {
+                at += minimizers.same_after(at) + 1;
+                continue;
+            }
             let repeats = bases.repeats(at..kmers.end, geometry.k);
             if repeats > 1 {
                 cut(done..at, 1);
@@ -65,6 +71,7 @@ fn cut_by_definition(
     kmers: Range<usize>,
     weight: u16,
     geometry: Geometry,
+    minimizers: &Minimizers,
     minimizer_at: &mut impl FnMut(usize) -> Minimizer,
     note: &mut dyn FnMut(KmerRun),
 ) {
@@ -74,7 +81,14 @@ fn cut_by_definition(
         }
     };
     let (mut start, mut entered, mut left) = (kmers.start, false, minimizer_at(kmers.start));
-    for kmer in kmers.clone() {
+    let mut kmer = kmers.start;
+    while kmer < kmers.end {
+        // Most of a read that has a tie has none, and there the scan has found where the minimizer changes.
+        if let same @ 1.. = minimizers.same_after(kmer) {
+            kmer = kmers.end.min(kmer + same);
+            left = minimizer_at(kmer);
+            continue;
+        }
         let right = minimizer_at(kmer + 1);
         match (left, right) {
             (Minimizer::At(left), Minimizer::At(right)) if left == right + 1 => {}
@@ -91,6 +105,7 @@ fn cut_by_definition(
             }
         }
         left = right;
+        kmer += 1;
     }
     if let Minimizer::At(offset) = left {
         emit(kmers.end + offset as usize, start..kmers.end, [entered, false]);
