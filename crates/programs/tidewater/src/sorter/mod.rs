@@ -4,7 +4,7 @@
 //! them. The output is the same either way, which is why no kernel's bytes depend on how much memory it has.
 
 mod partitions;
-mod radix;
+pub mod radix;
 mod run;
 
 use std::{

@@ -1,4 +1,4 @@
-//! Sorts 128-bit records whose high words are spread evenly, and any others more slowly.
+//! Sorts records of one word or two whose high words are spread evenly, and any others more slowly.
 //!
 //! If there are many, one pass scatters the records into partitions that fit the cache. Two more put a partition in
 //! order by its next bits, after which few neighbours are left to compare.
@@ -10,11 +10,29 @@ const PARTITION_RECORDS_MAX: usize = 16_384;
 const PARTITIONS_BITS_MAX: u32 = 11;
 const DIGIT_BITS: u32 = 10;
 
-pub fn sort(records: &mut Vec<u128>, spare: &mut Vec<u128>) {
+pub trait Record: Copy + Default + Ord {
+    fn high_word(self) -> u64;
+}
+
+impl Record for u64 {
+    #[inline(always)]
+    fn high_word(self) -> u64 {
+        self
+    }
+}
+
+impl Record for u128 {
+    #[inline(always)]
+    fn high_word(self) -> u64 {
+        (self >> 64) as u64
+    }
+}
+
+pub fn sort<R: Record>(records: &mut Vec<R>, spare: &mut Vec<R>) {
     if records.len() <= FEW {
         return records.sort_unstable();
     }
-    spare.resize(records.len(), 0);
+    spare.resize(records.len(), R::default());
     if crate::cpu::fastest(
         #[inline(always)]
         || sort_slice(records, spare),
@@ -25,7 +43,7 @@ pub fn sort(records: &mut Vec<u128>, spare: &mut Vec<u128>) {
 
 /// Returns whether the result is in `spare`.
 #[inline(always)]
-fn sort_slice(records: &mut [u128], spare: &mut [u128]) -> bool {
+fn sort_slice<R: Record>(records: &mut [R], spare: &mut [R]) -> bool {
     if records.len() <= PARTITION_RECORDS_MAX {
         sort_partition(records, spare);
         return false;
@@ -44,7 +62,7 @@ fn sort_slice(records: &mut [u128], spare: &mut [u128]) -> bool {
 }
 
 #[inline(always)]
-fn sort_partition(records: &mut [u128], spare: &mut [u128]) {
+fn sort_partition<R: Record>(records: &mut [R], spare: &mut [R]) {
     if records.len() <= FEW {
         return records.sort_unstable();
     }
@@ -63,7 +81,7 @@ fn sort_partition(records: &mut [u128], spare: &mut [u128]) {
     let mut at = 1;
     while at < records.len() {
         if records[at] < records[at - 1] {
-            let ties = |record: &&u128| prefix(**record) == prefix(records[at]);
+            let ties = |record: &&R| prefix(**record) == prefix(records[at]);
             let start = at - records[..at].iter().rev().take_while(ties).count();
             at += records[at..].iter().take_while(ties).count();
             records[start..at].sort_unstable();
@@ -74,8 +92,8 @@ fn sort_partition(records: &mut [u128], spare: &mut [u128]) {
 
 /// Maps the records, in order, to numbers of so many bits.
 #[inline(always)]
-fn scale(records: &[u128], bits: u32) -> impl Fn(u128) -> usize + Copy + use<> {
-    let high = |record: u128| (record >> 64) as u64;
+fn scale<R: Record>(records: &[R], bits: u32) -> impl Fn(R) -> usize + Copy + use<R> {
+    let high = R::high_word;
     let (mut least, mut most) = (u64::MAX, 0);
     for &record in records {
         (least, most) = (least.min(high(record)), most.max(high(record)));
@@ -86,7 +104,7 @@ fn scale(records: &[u128], bits: u32) -> impl Fn(u128) -> usize + Copy + use<> {
 
 /// A stable pass. It takes each partition's size in `partitions`, and leaves there where each partition ends.
 #[inline(always)]
-fn scatter(from: &[u128], to: &mut [u128], partitions: &mut [u32], partition: impl Fn(u128) -> usize) {
+fn scatter<R: Record>(from: &[R], to: &mut [R], partitions: &mut [u32], partition: impl Fn(R) -> usize) {
     let mut start = 0;
     for size in partitions.iter_mut() {
         start += std::mem::replace(size, start);

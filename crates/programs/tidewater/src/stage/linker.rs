@@ -14,6 +14,7 @@ use crate::{
     cpu,
     format::block::{KmerClass, SLICE_KMERS},
     kmer::{CountedKmers, Geometry, Kmer, Paths, SPREAD, Side, SuperKmer, append},
+    sorter::radix,
 };
 
 /// A stretch's number, from one, fits in this many bits. Zero stands for none.
@@ -84,13 +85,15 @@ pub struct Linker {
     /// For each stretch, its two junctions.
     ends: Vec<[u32; 2]>,
     starts: Vec<u64>,
+    spare: Vec<u64>,
     paths: Paths,
 }
 
 impl Linker {
     pub fn new(geometry: Geometry) -> Self {
-        let (junctions, ends, starts, paths) = Default::default();
-        Self { geometry, stretches: Stretches::new(), index: KeyIndex::new(), junctions, ends, starts, paths }
+        let (junctions, ends, starts, spare, paths) = Default::default();
+        let (stretches, index) = (Stretches::new(), KeyIndex::new());
+        Self { geometry, stretches, index, junctions, ends, starts, spare, paths }
     }
 
     /// The paths of one class of a slice.
@@ -163,7 +166,7 @@ impl Linker {
             found += usize::from((leaves != id) | (enters == 0));
         }
         self.starts.truncate(found);
-        self.starts.sort_unstable();
+        radix::sort(&mut self.starts, &mut self.spare);
     }
 
     #[inline(always)]
