@@ -171,3 +171,38 @@ impl Merge {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        /// Few keys and weights of every size, so that digits carry and totals overflow.
+        #[test]
+        fn each_key_comes_once_with_its_total_or_the_overflow_is_rejected(
+            records in vec((0..400u128, 1..u64::MAX, prop_oneof![9 => 50..64u32, 1 => 2..64u32]), 0..3000),
+            memory_bytes in prop_oneof![Just(0), Just(1 << 20)],
+        ) {
+            let scratch = Scratch::unlimited(std::env::temp_dir());
+            let mut sorter = Sorter::new(memory_bytes, &scratch);
+            let mut totals = BTreeMap::<u128, u128>::new();
+            sorter.expect(10_000, 0..400 << 90);
+            for (key, weight, shift) in records {
+                let (key, weight) = (key << 90, (weight >> shift).max(1));
+                sorter.push(key, weight).unwrap();
+                *totals.entry(key).or_default() += u128::from(weight);
+            }
+            let mut drained = Vec::new();
+            let outcome = sorter.drain(|key, weight| {
+                drained.push((key, u128::from(weight)));
+                Ok(())
+            });
+            prop_assert_eq!(outcome.is_ok(), totals.values().all(|&total| total <= u64::MAX.into()));
+            prop_assert!(outcome.is_err() || drained.into_iter().eq(totals));
+        }
+    }
+}

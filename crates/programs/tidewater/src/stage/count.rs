@@ -29,12 +29,11 @@ pub fn run(
 ) -> Result<(), Fault> {
     let super_kmers = bytes(parts) / PART_BYTES_PER_SUPER_KMER;
     let binned_bytes = bytes(parts) * BINNED_PER_PART_BYTE;
-    let sorter_bytes = workspace.memory_bytes / 8;
-    let mut sorter = Sorter::new(sorter_bytes, &workspace.scratch);
+    let mut sorter = Sorter::new(workspace.memory_bytes / 8, &workspace.scratch);
     let (mut writer, mut writer_end) = (SuperKmerWriter::new(job.geometry, 0, 0), 0);
     let mut unwritten = 0..BUCKETS;
     while !unwritten.is_empty() {
-        let memory_bytes = workspace.memory_bytes - sorter_bytes;
+        let memory_bytes = workspace.memory_bytes / 4 * 3;
         let mut bins = Bins::new(unwritten.clone(), binned_bytes, memory_bytes, &workspace.scratch);
         for part in parts {
             scan(

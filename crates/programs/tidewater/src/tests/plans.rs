@@ -214,6 +214,22 @@ fn a_mapper_that_scans_again_writes_the_same_pieces_with_no_more_scratch_space_t
 }
 
 #[test]
+fn a_mappers_pieces_depend_neither_on_its_memory_nor_on_its_disk_for_any_k() {
+    for (shape, k) in [(Shape::Natural, 31), (Shape::Hot, 21), (Shape::Natural, 15), (Shape::Hot, 11)] {
+        let params = Params::new(k, 2).unwrap();
+        let mut grid = TestJob::plan(&reads(shape, 1_500_000), params, [1, 7, 7], 100_000);
+        let mapper = TaskId::new(COUNT, 0);
+        let parts = grid.inputs(mapper);
+        let roomy = grid.attempt(mapper, &parts).unwrap();
+        for (memory_bytes, disk_bytes) in [(0, u64::MAX), (400_000, 700_000), (1_000_000, u64::MAX)] {
+            let scratch = limited_scratch(grid.scratch.path(), disk_bytes);
+            grid.workspace = Workspace { memory_bytes, scratch };
+            assert!(grid.attempt(mapper, &parts).unwrap() == roomy, "k = {k} in {memory_bytes} bytes");
+        }
+    }
+}
+
+#[test]
 fn a_reducer_that_sorts_in_passes_writes_the_same_table_with_no_scratch_space() {
     let (mut grid, table) = (
         TestJob::run(&reads(Shape::Genome, 6_000_000), Params::default(), [5, 1, 1]),
