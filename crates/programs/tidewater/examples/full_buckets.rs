@@ -1,9 +1,9 @@
 //! Runs a slice of a very large job on one thread, and prints what each stage and seal costs for each base.
 //!
-//!     cargo run --release --example full_buckets -- 9500000000000 64 [MEMORY_MIB]
+//!     cargo run --release --example full_buckets -- 9500000000000 64 [MEMORY_MIB [MAPPERS]]
 //!
 //! The arguments are the bases of the whole job (these are 20 TB of FASTQ), how many of its 2,097,152 buckets to
-//! run, and each task's memory. The slice has 2,000 mappers, and is one reducer with its graph tasks.
+//! run, each task's memory, and the mappers, by default 2,000. The slice is one reducer with its graph tasks.
 
 use std::{env, error::Error, thread, time::Instant};
 
@@ -18,16 +18,17 @@ const KMERS_PER_BASE: f64 = 0.8;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let args = env::args().skip(1).map(|arg| arg.parse()).collect::<Result<Vec<u64>, _>>()?;
-    let [job_bases, buckets, ref memory_mib @ ..] = args[..] else {
-        return Err("usage: full_buckets BASES BUCKETS [MEMORY_MIB]".into());
+    let [job_bases, buckets, ref optional @ ..] = args[..] else {
+        return Err("usage: full_buckets BASES BUCKETS [MEMORY_MIB [MAPPERS]]".into());
     };
+    let mappers = *optional.get(1).unwrap_or(&2000);
     let reducers = Some(BUCKETS / buckets as u32);
-    let widths = plan::Overrides { mappers: Some(2000), reducers, graph_tasks: reducers };
+    let widths = plan::Overrides { mappers: Some(mappers as u32), reducers, graph_tasks: reducers };
     let draft = plan::draft(Params::default(), job_bases, plan::FleetSize::default(), widths);
-    let pipeline = plan::finish(&draft.pipeline, widths, &[job_bases / 4 / 2000; 2000]);
+    let pipeline = plan::finish(&draft.pipeline, widths, &vec![job_bases / 4 / mappers; mappers as usize]);
     let program = load(&pipeline)?;
     let (seal, key) = (program.seal().ok_or("no seal")?, TallyKey::new([7; 16]));
-    let memory_bytes = (*memory_mib.first().unwrap_or(&512) as usize) << 20;
+    let memory_bytes = (*optional.first().unwrap_or(&512) as usize) << 20;
     let workspace = Workspace { memory_bytes, scratch: Scratch::unlimited(env::temp_dir()) };
 
     let mut inputs =
