@@ -62,8 +62,8 @@ struct Group {
 impl<'a> Bins<'a> {
     /// `expected_bytes` is a guess at what the records of all buckets take. No more than that is spilled.
     pub fn new(buckets: Range<u32>, expected_bytes: u64, memory_bytes: usize, scratch: &'a Scratch) -> Self {
-        // Blocks that are not yet full then waste an eighth at most.
-        let block_bytes = expected_bytes.min(memory_bytes as u64) as usize / BINS / 8;
+        // Blocks that are not yet full waste an eighth of the memory at most. Few of them mean few allocations.
+        let block_bytes = (expected_bytes / 2).min(memory_bytes as u64 / 8) as usize / BINS;
         let block_bytes = block_bytes.clamp(BLOCK_BYTES.start, BLOCK_BYTES.end);
         Self {
             buckets,
