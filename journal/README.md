@@ -130,6 +130,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [worker-settings](worker-settings.md), [worker-page](worker-page.md) | Pauses, limits and a data cap that cost the grid little; a local page that only its owner can use, and starting at login. |
 | [dashboard](dashboard.md) | A job's page that stays the same size however many tasks the job has. |
 | [public-page](public-page.md) | Signing up without e-mail, a leaderboard that accuses nobody, and floods. |
+| [unitigs](unitigs.md), [merges](merges.md) | Unitigs of a result of any size within a given memory, and adding results without their reads. |
 | [lookups](lookups.md) | Proving a count, or an absence, without downloading the result. Downloads that resume. |
 | [publishing](publishing.md) | A page for each published result, how its bytes reach strangers, and credit that goes by work. |
 | [acme](acme.md) | One public certificate for several coordinators. |
