@@ -64,6 +64,10 @@ impl JobData {
 
     /// How many times the size of its stage's tasks in the model this one is.
     pub fn scale(&self, task: TaskId) -> f64 {
+        if self.model.hot_share > 0.0 && matches!(task.stage, 1 | 2) {
+            let of_each = self.model.stages[usize::from(task.stage)].tasks / self.model.stages[1].tasks;
+            return self.heat(task.index / of_each);
+        }
         let split =
             self.splits.as_ref().filter(|_| task.stage == 0).and_then(|splits| splits.range(task.index));
         split.map_or(1.0, |split| {
@@ -71,8 +75,15 @@ impl JobData {
         })
     }
 
+    /// How many times an even share of the bytes a reducer has.
+    fn heat(&self, reducer: u32) -> f64 {
+        let hot = self.model.hot_share;
+        1.0 - hot + if reducer == 0 && hot > 0.0 { hot * f64::from(self.model.stages[1].tasks) } else { 0.0 }
+    }
+
     pub fn piece_bytes(&self, task: TaskId, piece: u32) -> u64 {
-        (self.model.piece_bytes(&self.pipeline, task, piece) as f64 * self.scale(task)) as u64
+        let heat = if task.stage == 0 { self.heat(piece) } else { 1.0 };
+        (self.model.piece_bytes(&self.pipeline, task, piece) as f64 * self.scale(task) * heat) as u64
     }
 
     pub fn output_bytes(&self, task: TaskId) -> u64 {

@@ -16,6 +16,7 @@ mod check;
 mod compute;
 mod connections;
 mod data;
+pub mod days;
 pub mod deadlocks;
 mod disk;
 mod door;

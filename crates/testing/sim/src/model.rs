@@ -116,6 +116,8 @@ pub struct JobModel {
     pub audits: AuditPolicy,
     /// Whether its seals are the submitter's own. Their tallies cannot tell how a mapper has spelled its items.
     pub has_user_seals: bool,
+    /// The share of a k-mer job's bytes that falls into one bucket, which is the first reducer's.
+    pub hot_share: f64,
 }
 
 /// One stage of a [`JobModel`]. Sizes and times are for the whole stage, and are shared evenly among its tasks.

@@ -500,5 +500,6 @@ fn job_at(costs: Costs, bases: f64, [mappers, reducers, graph_tasks]: [u32; 3], 
         stages,
         audits: AuditPolicy::Weighted,
         has_user_seals: false,
+        hot_share: 0.0,
     }
 }

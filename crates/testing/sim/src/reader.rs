@@ -90,11 +90,13 @@ impl Fetch {
             (None, _) => model.input_bytes / u64::from(model.parts),
             (_, AttemptKind::SpotCheck) => {
                 let pieces = spot_check_pieces(pipeline.pieces(of.task));
-                data.piece_bytes(of.task, 0) * u64::from(pieces)
+                data.piece_bytes(of.task, pipeline.pieces(of.task) - 1) * u64::from(pieces)
             }
             (_, AttemptKind::Persist) => model.extra_bytes(of.task),
             (_, kind) if !kind.runs_kernel() => data.output_bytes(of.task),
-            (Some(stage), _) => data.piece_bytes(TaskId::new(stage, self.first + input), 0),
+            (Some(stage), _) => {
+                data.piece_bytes(TaskId::new(stage, self.first + input), pipeline.reads(of.task).piece)
+            }
         };
         let bytes = bytes.max(unknown_piece(root, of, data).is_some().into());
         SimPiece { input, name: name_in(root, of, data), bytes: bytes * data.padding(root) }

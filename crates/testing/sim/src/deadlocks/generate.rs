@@ -99,7 +99,14 @@ fn kmer_job(rng: &mut StdRng) -> JobModel {
 /// A user's pipeline of one stage, whose eight tasks write the result.
 pub fn writing_pipeline(input_bytes: u64, result_bytes: u64) -> JobModel {
     let stages = vec![stage("write", 8, Edge::FanIn, Some(("out/{}", result_bytes)))];
-    JobModel { input_bytes, parts: 8, stages, audits: AuditPolicy::Weighted, has_user_seals: false }
+    JobModel {
+        input_bytes,
+        parts: 8,
+        stages,
+        audits: AuditPolicy::Weighted,
+        has_user_seals: false,
+        hot_share: 0.0,
+    }
 }
 
 /// A user's pipeline that stores a small log, computes, and then writes the result.
