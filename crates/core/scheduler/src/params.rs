@@ -217,15 +217,14 @@ pub const NOTARY_LINK_ASSUMED: f64 = 1e9 / 8.0;
 /// nothing. Each active job may have an attempt on a notary that is full, so it takes 32 submitters to reach a runner's
 /// limit of 8,192 attempts.
 pub const ACTIVE_JOBS_MAX: usize = 256;
-/// Each job has an equal share of the runners' slots, if its submitter has at most this many. More jobs than that have
-/// one share between them, so that submitting more of them takes nothing from others.
-pub const JOBS_WITH_OWN_SHARE_MAX: usize = 4;
-/// How many of one submitter's jobs are under way at once (`policy::batches`). For each of the workers' cores there is one
-/// job to compute, and one that is being fetched or checked.
-pub const JOBS_UNDER_WAY_PER_CORE: usize = 2;
-pub const JOBS_UNDER_WAY_MIN: usize = 16;
-/// As many for each of the notaries' cores may wait for their first proof, and at least this many.
-pub const JOBS_AWAITING_PROOF_MIN: usize = 5;
+/// A job does not wait for its submitter's earlier ones if one of those is this many times as large (`policy::turns`).
+pub const PASSING_FACTOR: f64 = 8.0;
+/// Jobs fill the cores once each has one attempt to compute, and one that is being fetched or checked. A small fleet takes more,
+/// since a tiny job mostly waits for messages.
+pub const BUSY_ATTEMPTS_PER_CORE: u64 = 2;
+pub const BUSY_ATTEMPTS_MIN: u64 = 16;
+/// As many jobs for each of the notaries' cores may wait for their first proof, and at least this many.
+pub const BUSY_UNPROVEN_JOBS_MIN: u64 = 5;
 
 /// What workers keep for an upload is deleted once it has had no new part for this long. An early job's outputs are made
 /// again if it resumes.
@@ -311,6 +310,6 @@ const _: () = {
     assert!(RATE_WINDOW_HEARTBEATS >= 4);
     assert!(CANDIDATES_MAX <= SCANNED_MAX);
     assert!(OVERCOMMIT_FOR_REPAIR <= OVERCOMMIT_FOR_LOCALITY);
-    assert!(JOBS_WITH_OWN_SHARE_MAX < JOBS_UNDER_WAY_MIN && JOBS_UNDER_WAY_MIN < ACTIVE_JOBS_MAX);
+    assert!(BUSY_ATTEMPTS_MIN < ACTIVE_JOBS_MAX as u64);
     assert!(LISTENING_MIN.as_millis() <= LISTENING_MAX.as_millis());
 };

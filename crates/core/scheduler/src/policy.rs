@@ -2,7 +2,6 @@
 
 pub(crate) mod admit;
 pub(crate) mod audits;
-pub(crate) mod batches;
 pub(crate) mod claims;
 pub(crate) mod estimate;
 pub(crate) mod eviction;
@@ -21,3 +20,4 @@ pub(crate) mod sybils;
 #[cfg(test)]
 mod tests;
 pub(crate) mod tiny;
+pub(crate) mod turns;

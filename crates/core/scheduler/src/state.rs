@@ -29,10 +29,10 @@ use assay_protocol::{AttemptId, Missing, Peer, ToRunner};
 
 pub use self::{admission::WaitReason, waits::Awaited};
 pub(crate) use self::{
-    admission::{Admission, JobClass, Place},
+    admission::{Admission, FleetLoad, JobClass, Lane, Place},
     attempt::{AttemptCost, AttemptState},
     demand::{Credibility, Demand, ReadProgress},
-    fleet::{FleetDisks, FleetState, RunnerRank},
+    fleet::{FleetCores, FleetDisks, FleetState, RunnerRank},
     job::{Apportionment, JobState, Queued, RunsOn, StageState, StageSummary, TaskState},
     meter::{RateMeter, RateSample},
     prefetch::{PrefetchLease, Prefetches},
@@ -64,7 +64,10 @@ pub(crate) struct State {
     pub fleet: FleetState,
     /// As of the last tick.
     pub disks: FleetDisks,
+    pub cores: FleetCores,
     pub submitters: Submitters,
+    /// Each submitter's, as of the last step.
+    pub lanes: Vec<Vec<Lane>>,
     /// The active jobs. Those that wait for their turn are only in `submitters`.
     pub jobs: BTreeMap<JobId, JobState>,
     /// The jobs, active or waiting, whose input was still being uploaded when last seen, and their numbers.
@@ -106,7 +109,9 @@ impl State {
             takeover: Takeover::new(ledger, &start.predecessors),
             fleet: FleetState::default(),
             disks: FleetDisks::default(),
+            cores: FleetCores::default(),
             submitters: Submitters::default(),
+            lanes: Vec::new(),
             jobs: BTreeMap::new(),
             early_jobs: BTreeMap::new(),
             attempts: BTreeMap::new(),

@@ -27,9 +27,7 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
         cut_off::tick(state, rng);
         early::tick(state, ledger);
         state.disks = state.fleet.disks();
-    }
-    admit_jobs(state, ledger);
-    if is_tick {
+        state.cores = state.fleet.cores();
         let elapsed = state.now - state.last_tick;
         state.active_jobs(ledger).into_iter().for_each(|job| backstop::tick(state, rng, job, elapsed));
         if let Some(jobs) = admit::awaited_in_vain(state, ledger) {
@@ -41,6 +39,7 @@ pub(crate) fn run(state: &mut State, rng: &mut impl Rng, ledger: &Ledger) {
         prefetch::tick(state, ledger);
     }
     reconsider::dirty_tasks(state, rng, ledger);
+    admit_jobs(state, ledger);
     attempts::place_queued(state, ledger);
     announce::changed_sources(state, ledger);
     announce::to_returned_attempts(state, ledger);
@@ -52,7 +51,9 @@ fn admit_jobs(state: &mut State, ledger: &Ledger) {
         state.job_mut(job.id).place.class = admit::class(state, job);
     }
     jobs.sort_by_cached_key(|job| state.place(job.id));
-    for (job, admission) in admit::admit(state, &jobs) {
+    let (admissions, lanes) = admit::admit(state, &jobs);
+    state.lanes = lanes;
+    for (job, admission) in admissions {
         state.job_mut(job).admission = admission;
     }
 }

@@ -1,15 +1,17 @@
 //! The one order of jobs, and which of them are given work.
 //!
-//! Jobs are admitted in order, while what they are expected to write fits on the workers' disks together. That only saves
-//! work. Where the expectation is wrong, [`eviction`](super::eviction) sees to it that the first job ends.
+//! Jobs are admitted in order, while it is their [turn](turns) and what they are expected to write fits on the workers' disks together.
+//! That only saves work. Where the expectation is wrong, [`eviction`](super::eviction) sees to it that the first job ends.
 
-use assay_dataflow::{JobId, Stage};
+use std::collections::BTreeMap;
+
+use assay_dataflow::JobId;
 use assay_ledger::{Job, Ledger, RoomWait};
 
-use super::{estimate, eviction};
+use super::{estimate, eviction, turns};
 use crate::{
     params::{SMALL_JOBS_DISK_ONE_IN, TINY_JOB_BYTES_MAX, TINY_JOB_FUEL_MAX},
-    state::{Admission, JobClass, SlotPool, State, WaitReason},
+    state::{Admission, JobClass, Lane, SlotPool, State, WaitReason},
 };
 
 /// Which part of the order a job is in.
@@ -52,26 +54,42 @@ pub(crate) fn awaited_in_vain(state: &State, ledger: &Ledger) -> Option<Vec<JobI
     awaited.map(|job| (!job.waits_for_room() && !can_run(job)).then_some(job.id)).collect()
 }
 
-/// Decides on each of the active `jobs`, which must be in order.
-pub(crate) fn admit(state: &State, jobs: &[&Job]) -> Vec<(JobId, Admission)> {
+/// Decides on each of the active `jobs`, which must be in order. Returns each submitter's lanes too.
+pub(crate) fn admit(state: &State, jobs: &[&Job]) -> (Vec<(JobId, Admission)>, Vec<Vec<Lane>>) {
     let mut free_bytes = state.disks.total_bytes;
-    let mut decide = |job: &Job| {
-        let need_bytes = need_bytes(state, job);
-        let share_bytes = need_bytes.min(share_bytes_max(state, job));
-        if is_tiny(state, job, need_bytes) {
-            Admission::Tiny
-        } else if is_shut_out(state, job, SlotPool::Notary) {
-            Admission::Waits(WaitReason::NotariesScratch)
-        } else if share_bytes > free_bytes || is_shut_out(state, job, SlotPool::Narrow) {
-            Admission::Waits(WaitReason::WorkersDisks)
-        } else {
-            if eviction::is_worth_waiting_for(state, job.id) {
-                free_bytes -= share_bytes;
+    let mut lanes = BTreeMap::<&str, Vec<Lane>>::new();
+    let mut admissions = Vec::new();
+    for job in jobs {
+        let lane = turns::join(state, job, lanes.entry(job.owner_name()).or_default());
+        let admission = match by_disks(state, job, free_bytes) {
+            (Admission::Waits(reason), _) => Admission::Waits(reason),
+            _ if lane.load.is_full() => Admission::Waits(WaitReason::Turn { first: lane.jobs[0] }),
+            (admission, bytes) => {
+                free_bytes -= bytes;
+                lane.load += turns::load(state, job);
+                admission
             }
-            Admission::Admitted
-        }
-    };
-    jobs.iter().map(|job| (job.id, decide(job))).collect()
+        };
+        admissions.push((job.id, admission));
+    }
+    (admissions, lanes.into_values().collect())
+}
+
+/// Whether a job fits in what earlier ones leave of the disks, and how much of that it keeps from later ones.
+fn by_disks(state: &State, job: &Job, free_bytes: u64) -> (Admission, u64) {
+    let need_bytes = need_bytes(state, job);
+    let share_bytes = need_bytes.min(share_bytes_max(state, job));
+    if is_tiny(state, job, need_bytes) {
+        (Admission::Tiny, 0)
+    } else if is_shut_out(state, job, SlotPool::Notary) {
+        (Admission::Waits(WaitReason::NotariesScratch), 0)
+    } else if share_bytes > free_bytes || is_shut_out(state, job, SlotPool::Narrow) {
+        (Admission::Waits(WaitReason::WorkersDisks), 0)
+    } else if eviction::is_worth_waiting_for(state, job.id) {
+        (Admission::Admitted, share_bytes)
+    } else {
+        (Admission::Admitted, 0)
+    }
 }
 
 /// However large a job is, it counts only for the workers that can run it, and leaves a part of their disks to small jobs.
@@ -82,14 +100,12 @@ fn share_bytes_max(state: &State, job: &Job) -> u64 {
 }
 
 fn is_tiny(state: &State, job: &Job, need_bytes: u64) -> bool {
-    let fuel_s =
-        |stage: &Stage| u64::from(stage.tasks) * stage.budget.map_or(0, |it| u64::from(it.kernel_seconds));
     // What a user's kernels write is unknown until one has finished, which none may ever do on a full disk.
     let soft = &state.jobs[&job.id];
     let is_in_doubt = soft.has_user_kernels && soft.was_evicted_by_notary;
     !job.is_open()
         && !is_in_doubt
-        && total(job.pipeline.stages.iter().map(fuel_s)) <= TINY_JOB_FUEL_MAX.as_secs()
+        && estimate::fuel_s(job) <= TINY_JOB_FUEL_MAX.as_secs()
         && need_bytes <= TINY_JOB_BYTES_MAX.min(state.disks.total_bytes / SMALL_JOBS_DISK_ONE_IN)
 }
 

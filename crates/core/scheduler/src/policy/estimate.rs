@@ -74,6 +74,12 @@ pub(crate) fn attached_bytes(job: &Job) -> u64 {
     job.pipeline.program.attachments.iter().fold(0, |sum, piece| piece.bytes.saturating_add(sum))
 }
 
+/// The seconds of one core that a job's kernels declare, in all.
+pub(crate) fn fuel_s(job: &Job) -> u64 {
+    let budgets = job.pipeline.stages.iter().filter_map(|stage| Some((stage.tasks, stage.budget?)));
+    budgets.map(|(tasks, it)| u64::from(tasks) * u64::from(it.kernel_seconds)).fold(0, u64::saturating_add)
+}
+
 /// What an attempt would take of its runner.
 pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) -> AttemptCost {
     // Bounded, so that the costs of a worker's attempts can be added up.

@@ -12,8 +12,8 @@ use assay_protocol::AttemptKind;
 use super::{estimate, eviction, inflow, reach, shares, shuffle, tiny};
 use crate::{
     params::{
-        CANDIDATES_MAX, JOBS_WITH_OWN_SHARE_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY,
-        OVERCOMMIT_FOR_REPAIR, RETIMED_IF_SLOWER_BY, SCANNED_MAX, SPECULATION_MARGIN,
+        CANDIDATES_MAX, NEGLIGIBLE_TRANSFER, OVERCOMMIT_FOR_LOCALITY, OVERCOMMIT_FOR_REPAIR,
+        RETIMED_IF_SLOWER_BY, SCANNED_MAX, SPECULATION_MARGIN,
     },
     state::{Apportionment, AttemptCost, JobState, Queued, RunnerState, SlotPool, State},
 };
@@ -28,6 +28,20 @@ pub(crate) enum Placement {
     Escalate,
     /// The task, and all behind it in its queue, must wait for capacity.
     Wait,
+}
+
+/// What a job can claim of a pool.
+#[derive(Clone, Copy)]
+pub(crate) struct Share<'a> {
+    /// The jobs of its lane, up to itself.
+    pub ahead: &'a [JobId],
+    /// The lane is due one part in this many.
+    pub one_in: usize,
+}
+
+impl Share<'_> {
+    /// It takes only what is free.
+    pub const NONE: Self = Self { ahead: &[], one_in: usize::MAX };
 }
 
 /// One task that is looking for a runner.
@@ -47,7 +61,7 @@ struct PlacementSearch<'a> {
 }
 
 /// Finds a runner for a queued task.
-pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -> Placement {
+pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued, share: Share) -> Placement {
     let Queued { task, kind, is_routine, .. } = queued;
     if is_routine && pool == SlotPool::Wide && shuffle::has_enough_reducers(state, job, task.stage) {
         return Placement::Wait;
@@ -64,7 +78,7 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -
         kind,
         pool,
         is_routine,
-        ignores_slots: is_crowded_out(state, job, pool),
+        ignores_slots: is_crowded_out(state, job, pool, share),
         cost: estimate::cost(state, job, task, kind),
         kept_for_mappers_bytes: shuffle::kept_for_mappers_bytes(state, job, task.stage),
         shares,
@@ -82,36 +96,31 @@ pub(crate) fn choose(state: &State, job: &Job, pool: SlotPool, queued: Queued) -
     }
 }
 
-/// Whether other jobs have filled a pool's slots, and left this one less than its share. Submitters have equal shares,
-/// which their jobs split evenly. What is shared is all of the notaries' slots, or one slot of each worker.
+/// Whether other jobs have filled a pool's slots, and left this one and those before it less than their lane's share. What is
+/// shared is all of the notaries' slots, or one slot of each worker.
 ///
 /// Such a job does not wait for a slot, since a user's code can keep one for hours. A runner shares its cores fairly among
-/// all the attempts that it is given. With `n` jobs this adds at most about `ln n` times what is shared, and one for each active job.
-fn is_crowded_out(state: &State, job: &Job, pool: SlotPool) -> bool {
+/// all the attempts that it is given. With `n` lanes this adds at most about `ln n` times what is shared.
+fn is_crowded_out(state: &State, job: &Job, pool: SlotPool, share: Share) -> bool {
     let runners = state.fleet.ranked(job.id, pool);
-    if runners.clone().take(CANDIDATES_MAX).any(|runner| runner.has_slot(pool, 1)) {
+    if share.ahead.is_empty() || runners.clone().take(CANDIDATES_MAX).any(|runner| runner.has_slot(pool, 1)) {
         return false;
     }
-    let (submitters, own_jobs) = (state.submitters.count(job), state.submitters.active_jobs(job));
-    let running = |job| state.jobs.get(&job).map_or(0, |soft| soft.running[pool as usize] as usize);
-    if pool == SlotPool::Notary {
-        let slots: u32 = runners.map(|notary| notary.slots(pool)).sum();
-        running(job.id) < (slots as usize).div_ceil(submitters * own_jobs)
-    } else if !state.jobs.iter().any(|(id, other)| {
-        let is_collecting = pool == SlotPool::Wide && *id != job.id && lacks_mappers(other);
-        (other.has_user_kernels || is_collecting) && other.running[pool as usize] > 0
-    }) {
-        // Built-in kernels soon give their slots back, unless they wait for mappers.
-        false
-    } else if own_jobs <= JOBS_WITH_OWN_SHARE_MAX {
-        running(job.id) < runners.len().div_ceil(submitters * own_jobs)
-    } else {
-        // One attempt for each of hundreds of jobs would bury a small fleet.
-        let can_finish = |id: &JobId| state.jobs.get(id).is_some_and(|soft| !lacks_mappers(soft));
-        let passes_waiting = pool == SlotPool::Wide && can_finish(&job.id);
-        let rivals = state.submitters.active(job).filter(|id| !passes_waiting || can_finish(id));
-        rivals.map(running).sum::<usize>() < runners.len().div_ceil(submitters)
-    }
+    let is_collecting =
+        |(id, other): (&JobId, &JobState)| pool == SlotPool::Wide && *id != job.id && lacks_mappers(other);
+    // Built-in kernels soon give their slots back, unless they wait for mappers.
+    let keeps_slots = |it: (&JobId, &JobState)| {
+        (it.1.has_user_kernels || is_collecting(it)) && it.1.running[pool as usize] > 0
+    };
+    let shared = match pool {
+        SlotPool::Notary => runners.map(|notary| notary.slots(pool) as usize).sum(),
+        _ if state.jobs.iter().any(keeps_slots) => runners.len(),
+        _ => return false,
+    };
+    let passes_collectors = !lacks_mappers(&state.jobs[&job.id]);
+    let ahead = share.ahead.iter().map(|id| (id, &state.jobs[id]));
+    let ahead = ahead.filter(|&it| !(passes_collectors && is_collecting(it)));
+    ahead.map(|(_, it)| it.running[pool as usize] as usize).sum::<usize>() < shared.div_ceil(share.one_in)
 }
 
 /// Whether a job's reducers wait for outputs that nobody holds. That may last for days: for the rest of an upload, for room on a

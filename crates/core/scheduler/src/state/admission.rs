@@ -1,5 +1,7 @@
 //! Each job's place in the one order of jobs, and whether it may be given work (`policy::admit`).
 
+use std::ops::AddAssign;
+
 use assay_dataflow::JobId;
 use assay_ledger::Job;
 use serde::{Deserialize, Serialize};
@@ -44,10 +46,50 @@ pub(crate) enum Admission {
 /// Why a job waits for earlier ones. It goes on when they end, or when there is more room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WaitReason {
+    /// They are its submitter's, and fill the fleet. It gets only repairs meanwhile.
+    Turn {
+        /// The one that has the turn.
+        first: JobId,
+    },
     /// They need the workers' disks.
     WorkersDisks,
     /// They need the notaries' scratch space.
     NotariesScratch,
+}
+
+/// Jobs of one submitter that run in turn (`policy::turns`).
+#[derive(Default)]
+pub(crate) struct Lane {
+    /// In order.
+    pub jobs: Vec<JobId>,
+    pub is_blocked: bool,
+    /// The size of the largest.
+    pub size_s: f64,
+    /// What those that are admitted keep busy together.
+    pub load: FleetLoad,
+}
+
+/// The shares of the fleet's resources that are kept busy.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct FleetLoad {
+    pub uplinks: f64,
+    pub cores: f64,
+    pub notaries: f64,
+}
+
+impl FleetLoad {
+    pub fn is_full(self) -> bool {
+        // Five fifths must add up to a whole.
+        self.uplinks.max(self.cores).max(self.notaries) > 0.999
+    }
+}
+
+impl AddAssign for FleetLoad {
+    fn add_assign(&mut self, other: Self) {
+        self.uplinks += other.uplinks;
+        self.cores += other.cores;
+        self.notaries += other.notaries;
+    }
 }
 
 impl Place {

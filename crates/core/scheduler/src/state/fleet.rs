@@ -49,6 +49,13 @@ pub(crate) struct FleetDisks {
     pub largest_bytes: u64,
 }
 
+/// The cores of the runners that take work, as far as they are believed.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct FleetCores {
+    pub workers: u64,
+    pub notaries: u64,
+}
+
 /// What is remembered of an account, for as long as this leader lasts.
 struct AccountState {
     workers: BTreeSet<NodeId>,
@@ -120,6 +127,13 @@ impl FleetState {
             disks.largest_bytes = disks.largest_bytes.max(worker.disk_bytes);
         }
         disks
+    }
+
+    /// It visits every runner.
+    pub fn cores(&self) -> FleetCores {
+        let of =
+            |pool| self.iter().filter(|it| it.serves(pool)).map(|it| u64::from(it.credible_cores())).sum();
+        FleetCores { workers: of(SlotPool::Narrow), notaries: of(SlotPool::Notary) }
     }
 
     /// How many workers have the job's program and take work.

@@ -78,25 +78,6 @@ impl Submitters {
     pub fn contains(&self, id: JobId) -> bool {
         self.jobs.places.contains_key(&id) || self.uploads.places.contains_key(&id)
     }
-
-    /// How many submitters this job shares the grid with, its own included. Only an upload counts other uploads.
-    pub fn count(&self, job: &Job) -> usize {
-        self.jobs.queues.len() + if job.is_open() { self.uploads.queues.len() } else { 0 }
-    }
-
-    /// The active jobs of this job's submitter, or their active uploads if it is one.
-    pub fn active(&self, job: &Job) -> impl Iterator<Item = JobId> {
-        self.queue(job).into_iter().flat_map(BTreeMap::values).take(ACTIVE_JOBS_MAX).copied()
-    }
-
-    /// How many of those there are.
-    pub fn active_jobs(&self, job: &Job) -> usize {
-        self.queue(job).map_or(0, BTreeMap::len).min(ACTIVE_JOBS_MAX)
-    }
-
-    fn queue(&self, job: &Job) -> Option<&BTreeMap<u64, JobId>> {
-        if job.is_open() { &self.uploads } else { &self.jobs }.queues.get(job.owner_name())
-    }
 }
 
 impl Queues {

@@ -1,9 +1,6 @@
 //! Starting attempts, and ending those that will give no outcome.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use assay_commitment::NodeId;
 use assay_dataflow::{JobId, TaskId};
@@ -13,74 +10,61 @@ use assay_protocol::{Assignment, AttemptId, AttemptKind, FetchCapability, ToRunn
 use super::{announce, probation};
 use crate::{
     Effect, ProposalId,
-    params::{JOBS_WITH_OWN_SHARE_MAX, TAKEOVER_ASSIGNMENTS_PER_SECOND, WORKER_FAILURES_MAX},
+    params::{TAKEOVER_ASSIGNMENTS_PER_SECOND, WORKER_FAILURES_MAX},
     policy::{
-        batches, claims, estimate,
+        claims, estimate,
         needs::{self, Readiness, TaskNeeds},
-        placement::{self, Placement},
+        placement::{self, Placement, Share},
         shares, shuffle, sources,
     },
-    state::{AttemptState, POOLS, Queued, SlotPool, State},
+    state::{Admission, AttemptState, Lane, POOLS, Queued, SlotPool, State, WaitReason},
 };
 
-/// The jobs that hold one share of a pool. Shares are ordered by these fields in turn, and the least is served next.
-#[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Share {
-    /// The attempts that all its jobs have under way.
-    running: u32,
-    /// Those of its jobs that have something queued, by their own attempts and then by age.
-    queued: BTreeSet<(u32, u64, JobId)>,
-}
-
-/// Divides each pool evenly: the next attempt goes to the share that has the fewest, and within it to the job that has the
-/// fewest, the older first.
+/// Divides each pool evenly among submitters, and a submitter's part among their lanes. In a lane the first job goes first.
 pub(super) fn place_queued(state: &mut State, ledger: &Ledger) {
-    let (admitted, mut waiting) =
-        state.active_jobs(ledger).into_iter().partition(|job| state.is_admitted(job.id));
-    let mut jobs = batches::admitted(state, admitted);
+    let submitters = std::mem::take(&mut state.lanes);
     for pool in POOLS {
-        if pool == SlotPool::Notary {
-            // Checking and storing what a waiting job has made only frees room.
-            jobs.append(&mut waiting);
-        }
-        let mut shares = shares(state, &jobs, pool);
-        while let Some(mut share) = shares.pop_first() {
-            let Some((before, number, id)) = share.queued.pop_first() else { continue };
-            let job = ledger.running_job(id).expect("it is one of the active jobs");
-            let is_paced = pool != SlotPool::Notary
-                && state.is_expecting_runners()
-                && state.takeover.assignments * 1000
-                    > TAKEOVER_ASSIGNMENTS_PER_SECOND * state.now.as_millis() as u64;
-            if !is_paced && place_first(state, job, pool) {
-                let running = state.jobs[&id].running[pool as usize];
-                share.running += running - before;
-                share.queued.insert((running, number, id));
+        let running = |state: &State, job: &JobId| state.jobs[job].running[pool as usize] as usize;
+        // Each entry has a lane's attempts times its weight, the place of its next job, and then the rest of its jobs.
+        let mut shares = BTreeSet::new();
+        for lanes in &submitters {
+            for Lane { jobs, .. } in lanes {
+                let all: usize = jobs.iter().map(|job| running(state, job)).sum();
+                shares.insert((all * lanes.len(), state.place(jobs[0]), lanes.len(), 0, jobs));
             }
-            shares.insert(share);
+        }
+        while let Some((weighed, place, weight, at, jobs)) = shares.pop_first() {
+            let Some(id) = jobs.get(at) else { continue };
+            let job = ledger.running_job(*id).expect("it is one of the active jobs");
+            let share = Share { ahead: &jobs[..=at], one_in: submitters.len() * weight };
+            let before = running(state, id);
+            let has_placed = place_first(state, job, pool, share);
+            let weighed = weighed + (running(state, id) - before) * weight;
+            shares.insert((weighed, place, weight, if has_placed { at } else { at + 1 }, jobs));
         }
     }
+    state.lanes = submitters;
 }
 
-/// Each job has a share of its own, unless its submitter has so many that they have one between them.
-fn shares(state: &State, jobs: &[&Job], pool: SlotPool) -> BTreeSet<Share> {
-    let mut shares = BTreeMap::<_, Share>::new();
-    for job in jobs {
-        let has_own_share = state.submitters.active_jobs(job) <= JOBS_WITH_OWN_SHARE_MAX;
-        let share =
-            shares.entry((job.owner_name(), job.is_open(), has_own_share.then_some(job.id))).or_default();
-        let soft = &state.jobs[&job.id];
-        let running = soft.running[pool as usize];
-        share.running += running;
-        share
-            .queued
-            .extend((!soft.queues[pool as usize].is_empty()).then_some((running, job.number, job.id)));
-    }
-    shares.into_values().collect()
+/// Whether the job may be given this attempt, if there is a runner for it.
+fn is_allowed(state: &State, job: &Job, pool: SlotPool, queued: Queued) -> bool {
+    let is_admitted = match state.jobs[&job.id].admission {
+        Admission::Admitted | Admission::Tiny => true,
+        Admission::Waits(WaitReason::Turn { .. }) => {
+            !queued.is_routine || queued.kind != AttemptKind::Produce
+        }
+        Admission::Waits(_) => false,
+    };
+    let is_paced = state.is_expecting_runners()
+        && state.takeover.assignments * 1000 > TAKEOVER_ASSIGNMENTS_PER_SECOND * state.now.as_millis() as u64;
+    // Checking and storing what a waiting job has made only frees room.
+    pool == SlotPool::Notary || is_admitted && !is_paced
 }
 
 /// Places the head of a queue. Returns false if there is none, or it has to wait for capacity.
-fn place_first(state: &mut State, job: &Job, pool: SlotPool) -> bool {
-    let Some(&queued) = state.jobs[&job.id].queues[pool as usize].first() else { return false };
+fn place_first(state: &mut State, job: &Job, pool: SlotPool, share: Share) -> bool {
+    let first = state.jobs[&job.id].queues[pool as usize].first().copied();
+    let Some(queued) = first.filter(|&it| is_allowed(state, job, pool, it)) else { return false };
     let Queued { task, kind, .. } = queued;
     if state.stage(job.id, task.stage).shares.is_none() && queued.is_routine && kind == AttemptKind::Produce {
         let is_apportioned = shares::is_apportioned(state, job, task.stage);
@@ -88,7 +72,7 @@ fn place_first(state: &mut State, job: &Job, pool: SlotPool) -> bool {
             is_apportioned.then(|| shares::apportion(state, job, task.stage));
     }
     let choice = match start(state, job, queued) {
-        Readiness::Now => Some(placement::choose(state, job, pool, queued)),
+        Readiness::Now => Some(placement::choose(state, job, pool, queued, share)),
         Readiness::Later => Some(Placement::Skip),
         Readiness::No => None,
     };
@@ -116,8 +100,13 @@ pub(super) fn place_twins(state: &mut State, job: &Job, stage: u8) {
     }
     for task in (0..job.pipeline.stage(stage).tasks).map(|index| TaskId::new(stage, index)) {
         if shuffle::wants_twin(state, job, task)
-            && let Placement::Assign(worker) =
-                placement::choose(state, job, SlotPool::Narrow, Queued::urgent(task, AttemptKind::Produce))
+            && let Placement::Assign(worker) = placement::choose(
+                state,
+                job,
+                SlotPool::Narrow,
+                Queued::urgent(task, AttemptKind::Produce),
+                Share::NONE,
+            )
         {
             state.task_mut(job.id, task).is_twinned = true;
             assign(state, job, task, AttemptKind::Produce, worker);

@@ -148,6 +148,11 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
 /// Meters each worker's service of this job alone, which is what decides whether it is too slow for the job.
 fn measure_backlogs(state: &mut State, job: &Job, sums: &BTreeMap<NodeId, HolderBytes>) {
     let (now, window) = (state.now, state.rate_window());
+    let busy = |(&worker, bytes): (&NodeId, &HolderBytes)| {
+        let rate = state.fleet.get(worker)?.uplink.rate;
+        Some((bytes.unsent / rate / window.as_secs_f64()).min(1.0))
+    };
+    state.throughput.traffic_mut(job.id).busy_uplinks = sums.iter().filter_map(busy).sum();
     let backlogs = &mut state.throughput.traffic_mut(job.id).backlogs;
     sums.keys().for_each(|&worker| _ = backlogs.entry(worker).or_default());
     backlogs.retain(|worker, backlog| {

@@ -15,6 +15,8 @@ pub(crate) struct JobTraffic {
     pub newly_flowed: Duration,
     /// The workers that have some of its bytes to send.
     pub backlogs: BTreeMap<NodeId, SendBacklog>,
+    /// How many uplinks those keep busy for the next window.
+    pub busy_uplinks: f64,
     pub sharing: UplinkSharing,
 }
 
@@ -25,6 +27,7 @@ impl JobTraffic {
             flowing_at: Duration::ZERO,
             newly_flowed: Duration::ZERO,
             backlogs: BTreeMap::new(),
+            busy_uplinks: 0.0,
             sharing: UplinkSharing::ALONE,
         }
     }

@@ -125,6 +125,9 @@ fn name_turn(jobs_to_wait_for: usize) -> Option<String> {
 
 fn name_shortage(job: &JobActivity) -> Option<&'static str> {
     match job.waits_for {
+        Some(WaitReason::Turn { .. }) => Some(
+            "Its submitter's earlier jobs fill the fleet. Jobs run in turn, and this one uses what they leave idle.",
+        ),
         Some(WaitReason::WorkersDisks) => Some(
             "The volunteers' disks cannot hold this job beside the earlier ones, which have the first claim to them. \
              It goes on when they end or more volunteers join.",

@@ -27,7 +27,8 @@ fn start_seals(fixture: &mut Fixture, tables: std::ops::Range<u32>) -> Vec<Attem
         let soft = fixture.state.job_mut(JOB);
         soft.enqueue(SlotPool::Notary, task, AttemptKind::Seal, true);
         let queued = soft.queues[SlotPool::Notary as usize].pop_first().unwrap();
-        let place = placement::choose(&fixture.state, &fixture.job, SlotPool::Notary, queued);
+        let place =
+            placement::choose(&fixture.state, &fixture.job, SlotPool::Notary, queued, placement::Share::NONE);
         (place == Placement::Assign(node(NOTARY))).then(|| fixture.begin(NOTARY, task, AttemptKind::Seal))
     };
     tables.map(|index| TaskId::new(1, index)).map_while(start).collect()

@@ -26,7 +26,7 @@ fn place_as(fixture: &mut Fixture, kind: AttemptKind, is_routine: bool) -> Place
     let soft = fixture.state.job_mut(JOB);
     soft.enqueue(SlotPool::Narrow, MAPPER, kind, is_routine);
     let queued = soft.queues[SlotPool::Narrow as usize].pop_first().unwrap();
-    placement::choose(&fixture.state, &fixture.job, SlotPool::Narrow, queued)
+    placement::choose(&fixture.state, &fixture.job, SlotPool::Narrow, queued, placement::Share::NONE)
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn a_task_queues_at_its_inputs_busy_holder_only_if_it_runs_sooner_than_the_input
         let soft = fixture.state.job_mut(JOB);
         soft.enqueue(SlotPool::Narrow, SHARD, AttemptKind::Produce, true);
         let queued = soft.queues[SlotPool::Narrow as usize].pop_first().unwrap();
-        placement::choose(&fixture.state, &fixture.job, SlotPool::Narrow, queued)
+        placement::choose(&fixture.state, &fixture.job, SlotPool::Narrow, queued, placement::Share::NONE)
     });
     assert_eq!(chosen, [0, 1].map(|worker| Placement::Assign(node(worker))));
 }
