@@ -15,7 +15,7 @@
 //!
 //! - `events` records what happened.
 //! - `step` carries out what the policies decide.
-//! - `policy` holds every decision, as functions that change nothing. Start with `policy::speculation`, the one rule for
+//! - `policy` holds every decision, as functions that change nothing. Start with `policy::redo`, the one rule for
 //!   slow and hostile workers, and `policy::placement`, which says who gets a task.
 //! - `throughput` measures links and transfers, and is the only module that can change those figures.
 //! - `state` holds the facts, and keeps its own indexes true.

@@ -13,12 +13,12 @@ const fn millis(millis: u64) -> Duration {
     Duration::from_millis(millis)
 }
 
-// Redoing work (`policy::speculation`).
+// Redoing work (`policy::redo`).
 
 /// Work is redone when waiting for it is expected to take this many times as long as a fresh attempt.
 pub const SPECULATION_MARGIN: f64 = 2.0;
 /// A stage's speculation budget is one in this many of its tasks. Each time that it has been spent, redoing work is
-/// counted as more wasteful (`speculation::waste_factor`).
+/// counted as more wasteful (`redo::waste_factor`).
 pub const SPECULATION_BUDGET_ONE_IN: u32 = 16;
 /// The least budget, in tasks, for small stages. It covers all the slots of a worker with one core.
 pub const SPECULATION_BUDGET_MIN: u32 = 4;
@@ -292,10 +292,8 @@ pub const LISTENING_LULL: Duration = millis(250);
 pub const TAKEOVER_ASSIGNMENTS_PER_SECOND: u64 = 2000;
 /// A new leader has to look at every task, which for 400,000 takes over a second. Work resumes after this many.
 pub const TAKEOVER_TASKS_PER_STEP: usize = 25_000;
-/// How often a worker is believed when it claims, in an inventory, to hold one output. Such a claim cancels the
-/// output's restoration, so without a limit a withholder could keep the output out of reach for ever by leaving and
-/// returning.
-pub const CLAIMS_MAX: usize = 3;
+/// How often in a row a worker is believed when it claims, in an inventory, to hold one output (`state::absence`).
+pub const CLAIMS_MAX: u8 = 3;
 /// The most ended jobs that a runner is told to forget in reply to one inventory. A hostile worker can invent 200,000
 /// of them. An honest one hears of the rest after its next inventory.
 pub const FORGETTINGS_MAX: usize = 64;
@@ -313,3 +311,9 @@ const _: () = {
     assert!(BUSY_ATTEMPTS_MIN < ACTIVE_JOBS_MAX as u64);
     assert!(LISTENING_MIN.as_millis() <= LISTENING_MAX.as_millis());
 };
+
+pub fn knob(name: &'static str, default: f64) -> f64 {
+    static ALL: std::sync::OnceLock<Vec<(String, f64)>> = std::sync::OnceLock::new();
+    let all = ALL.get_or_init(|| std::env::var("K").unwrap_or_default().split(',').filter_map(|it| it.split_once('=')).map(|(k, v)| (k.into(), v.parse().unwrap())).collect());
+    all.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}

@@ -10,12 +10,11 @@ pub(crate) mod needs;
 pub(crate) mod placement;
 pub(crate) mod prefetch;
 pub(crate) mod reach;
+pub(crate) mod redo;
 pub(crate) mod retry;
 pub(crate) mod shares;
 pub(crate) mod shuffle;
-pub(crate) mod silence;
 pub(crate) mod sources;
-pub(crate) mod speculation;
 pub(crate) mod sybils;
 #[cfg(test)]
 mod tests;

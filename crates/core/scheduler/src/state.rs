@@ -1,5 +1,6 @@
 //! All that the scheduler knows. Nothing in here decides anything.
 
+mod absence;
 mod admission;
 mod attempt;
 mod demand;
@@ -29,6 +30,7 @@ use assay_protocol::{AttemptId, Missing, Peer, ToRunner};
 
 pub use self::{admission::WaitReason, waits::Awaited};
 pub(crate) use self::{
+    absence::Absence,
     admission::{Admission, FleetLoad, JobClass, Lane, Place},
     attempt::{AttemptCost, AttemptState},
     demand::{Credibility, Demand, ReadProgress},

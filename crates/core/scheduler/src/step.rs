@@ -10,6 +10,7 @@ pub(crate) mod prefetch;
 pub(crate) mod presence;
 pub(crate) mod probation;
 mod reconsider;
+mod redo;
 mod tick;
 
 use assay_ledger::{Command, Ledger};

@@ -3,13 +3,14 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use assay_commitment::NodeId;
-use assay_ledger::{Ledger, Refusal};
+use assay_dataflow::TaskId;
+use assay_ledger::{Job, Ledger, Refusal};
 use assay_protocol::{AttemptKind, Build, FetchCapability, Holding, Inventory, ToRunner};
 use rand::{Rng, RngExt};
 
 use crate::{
     params::FORGETTINGS_MAX,
-    policy::{claims, retry},
+    policy::{claims, redo::outputs, retry},
     state::State,
     step::{attempts, early, prefetch},
 };
@@ -83,10 +84,7 @@ pub(super) fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, 
         };
         let claimant = holder.account.filter(|_| !state.task(id, task).holders.contains(&(runner, root)));
         if claimant.is_none() || claims::is_holding_plausible(state, job, task, holder, root) {
-            state.task_mut(id, task).claims.extend(claimant);
-            if claimant.is_some() && job.feeds_a_shuffle(task.stage) {
-                *state.stage_mut(id, task.stage).given.entry(runner).or_default() += 1;
-            }
+            claimant.into_iter().for_each(|_| note_claim(state, job, task, runner));
             believed.push((id, task, root, job.task(task).output.as_ref().map_or(0, |output| output.bytes)));
         }
     }
@@ -104,6 +102,18 @@ pub(super) fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, 
         .into_iter()
         .for_each(|(job, task, root, bytes)| state.add_holder(job, task, runner, root, bytes));
     ended.into_iter().for_each(|job| state.send(vec![runner], ToRunner::Forget(job)));
+}
+
+/// A worker is believed to hold an output that it was not known to hold.
+fn note_claim(state: &mut State, job: &Job, task: TaskId, worker: NodeId) {
+    let (now, unnoticed) = (state.now, outputs::unnoticed_time(state));
+    let patience = outputs::patience(state, job, task.stage);
+    let soft = state.task_mut(job.id, task);
+    soft.absence.end(now, patience, unnoticed);
+    soft.strangers_believed += u8::from(!claims::is_signer(job, task, worker));
+    if job.feeds_a_shuffle(task.stage) {
+        *state.stage_mut(job.id, task.stage).given.entry(worker).or_default() += 1;
+    }
 }
 
 fn take_attempts(

@@ -8,7 +8,7 @@ use assay_protocol::{AttemptError, AttemptId, AttemptKind, FailureKind};
 use crate::{
     Outage, ProposalId, backstop,
     params::STALE_ANSWERS_FORGIVEN,
-    policy::{claims, retry, speculation},
+    policy::{claims, redo, retry},
     state::{AttemptState, Excuse, SlotPool, State},
     step::{
         attempts,
@@ -95,7 +95,7 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
     if !attempt.kind.runs_kernel() || attempt.kind.is_background(&job.pipeline, attempt.task) || !is_typical {
         return;
     }
-    let since = attempt.fetched.or_else(|| speculation::unhindered_since(state, job, attempt));
+    let since = attempt.fetched.or_else(|| redo::attempts::unhindered_since(state, job, attempt));
     let (took, task) = (state.now - since.unwrap_or(attempt.started), attempt.task);
     let bytes = job
         .task(task)

@@ -12,7 +12,7 @@ use super::{inventory, outcomes};
 use crate::{
     Effect, ProposalId,
     policy::{claims, reach},
-    state::{AttemptState, SlotPool, State},
+    state::{Absence, AttemptState, SlotPool, State},
     step::{attempts, eviction, prefetch},
     throughput::timing,
 };
@@ -161,7 +161,10 @@ fn add_holder(state: &mut State, ledger: &Ledger, id: AttemptId, root: Root, byt
     let logged = || Some(ledger.running_job(job)?.task(task).output.as_ref()?.bytes);
     state.add_holder(job, task, runner, root, bytes.or_else(logged).unwrap_or(0));
     let (now, soft) = (state.now, state.task_mut(job, task));
-    (soft.wants_copy, soft.slow_for, soft.held_since) = (false, Duration::ZERO, now);
+    soft.wants_copy = false;
+    soft.slow_for = Duration::ZERO;
+    soft.absence = Absence::default();
+    soft.held_since = now;
 }
 
 fn propose_outcome(state: &mut State, id: AttemptId, command: Command) {

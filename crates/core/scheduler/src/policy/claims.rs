@@ -1,10 +1,11 @@
 //! How far a runner is believed: about what it holds, what it has read, and about what it has not been sent.
 
-use assay_commitment::{Hash, Root};
+use assay_commitment::{Hash, NodeId, Root};
 use assay_dataflow::TaskId;
 use assay_ledger::Job;
 use assay_protocol::{AttemptKind, spot_check_pieces};
 
+use super::redo;
 use crate::{
     params::CLAIMS_MAX,
     state::{AttemptState, Credibility, ReadProgress, RunnerState, State},
@@ -18,14 +19,18 @@ pub(crate) fn is_holding_plausible(
     worker: &RunnerState,
     root: Root,
 ) -> bool {
-    let (task, claims) = (job.task(id), &state.task(job.id, id).claims);
-    let has_claims_left = if task.signers.iter().any(|signer| signer.commitment.signer == worker.id()) {
-        claims.iter().filter(|&&claimant| Some(claimant) == worker.account).count() < CLAIMS_MAX
+    let task = job.task(id);
+    let has_claims_left = if is_signer(job, id, worker.id()) {
+        redo::outputs::may_return(state, job, id)
     } else {
         // Anybody who has read an output knows its root. A stranger's word is taken only as a last hope.
-        claims.len() < CLAIMS_MAX && state.holders(job, id).next().is_none()
+        state.task(job.id, id).strangers_believed < CLAIMS_MAX && state.holders(job, id).next().is_none()
     };
     has_claims_left && task.output.as_ref().is_some_and(|output| output.root == root)
+}
+
+pub(crate) fn is_signer(job: &Job, id: TaskId, worker: NodeId) -> bool {
+    job.task(id).signers.iter().any(|signer| signer.commitment.signer == worker)
 }
 
 /// Whether an answer is signed for other inputs than the task's, although none was replaced during its attempt. The ledger

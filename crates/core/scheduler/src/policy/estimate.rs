@@ -64,6 +64,11 @@ pub(crate) fn unstarted_share(state: &State, job: &Job, stage: u8) -> f64 {
     })
 }
 
+/// The share of an output that its readers, started or not, have yet to get.
+pub(crate) fn unsent_share(state: &State, job: &Job, id: TaskId) -> f64 {
+    state.stage(job.id, id.stage).demand.of(id.index).claimed() + unstarted_share(state, job, id.stage)
+}
+
 /// Whether most workers could send all that they hold or are making in less time than one of a stage's tasks takes.
 pub(crate) fn are_uplinks_to_spare(state: &State, job: &Job, stage: u8) -> bool {
     state.throughput.fleet().typical_load_s < typical_attempt_s(state, job, stage)

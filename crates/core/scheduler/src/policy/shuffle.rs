@@ -5,16 +5,16 @@
 //! shuffle ends.
 
 use assay_dataflow::TaskId;
-use assay_ledger::{AuditPolicy, Job};
+use assay_ledger::Job;
 use assay_protocol::{AttemptKind, DIAL_BYTES};
 
-use super::{estimate, shares};
+use super::estimate;
 use crate::{
     params::{
-        DOWNLINK_WIDTH, FRESH_ATTEMPT_MIN, REDUCER_WINDOW_MIN, RESCUED_ONE_IN, SHUFFLE_WORKERS_MIN,
+        DOWNLINK_WIDTH, REDUCER_WINDOW_MIN, RESCUED_ONE_IN, SHUFFLE_WORKERS_MIN,
         TINY_PIECE_BYTES,
     },
-    state::{AttemptState, SlotPool, State},
+    state::{SlotPool, State},
 };
 
 /// Whether the reducers that are running have enough left to fetch to keep the mappers' uplinks full.
@@ -89,7 +89,7 @@ pub(crate) fn is_among_the_last(state: &State, job: &Job, id: TaskId) -> bool {
 ///
 /// A worker would fetch its input over a home line, and then send its output up one. A notary fetches faster, and has
 /// nothing to send. It runs only a few tasks of a stage, and only as many at once as it would finish noticeably sooner.
-pub(super) fn last_resort_s(state: &State, job: &Job, stage: u8) -> Option<f64> {
+pub(crate) fn last_resort_s(state: &State, job: &Job, stage: u8) -> Option<f64> {
     job.pipeline.shuffled_from(stage)?;
     let (tasks, counts, soft) =
         (job.pipeline.stage(stage).tasks, job.counts(stage), state.stage(job.id, stage));
@@ -110,41 +110,4 @@ pub(super) fn last_resort_s(state: &State, job: &Job, stage: u8) -> Option<f64> 
 /// Whether a job's mappers come one by one, as their parts do, or did so for the most part.
 pub(crate) fn is_paced_by_upload(job: &Job) -> bool {
     job.is_open() || job.mapped_early.is_some_and(|early| 2 * early > job.pipeline.stage(0).tasks)
-}
-
-/// Whether each of a stage's mappers should be run twice. With one holder, a shuffle waits for every output that is
-/// lost and made again. So where workers leave, and most lines would be idle anyway, two workers hold each. A job
-/// with a fixed rate of audits has no more repeated than that.
-pub(crate) fn has_lines_for_twins(state: &State, job: &Job, stage: u8) -> bool {
-    // Towards the end of a shuffle most uplinks are idle too, but only because their bytes have been sent.
-    let counts = job.counts(stage);
-    let is_mostly_sent = counts.committed == job.pipeline.stage(stage).tasks
-        && 2.0 * state.throughput.stage(job.id, stage).unsent_bytes < counts.bytes as f64;
-    // Mappers that keep up with an upload take the input as fast as it comes, and the notaries have no room to send it twice.
-    if !job.feeds_a_shuffle(stage) || is_mostly_sent || is_paced_by_upload(job) || state.fleet.departures == 0
-    {
-        return false;
-    }
-    // If mappers spend their time waiting for their input, their cores are idle too, and a lost one is slow to replace.
-    let busy_s = shares::rounds(state, job, stage)
-        * estimate::compute_s(state, job, stage).max(FRESH_ATTEMPT_MIN.as_secs_f64());
-    let is_input_scarce = estimate::typical_attempt_s(state, job, stage) > 2.0 * busy_s;
-    estimate::are_uplinks_to_spare(state, job, stage)
-        && job.audits == AuditPolicy::Weighted
-        && !has_tiny_pieces(state, job, stage)
-        && (is_input_scarce || shares::is_apportioned(state, job, stage))
-}
-
-/// Whether a mapper's second run can start. It gets its input from the first.
-pub(crate) fn wants_twin(state: &State, job: &Job, id: TaskId) -> bool {
-    let soft = state.task(job.id, id);
-    !soft.is_twinned && soft.is_held
-}
-
-/// Whether an attempt is the slower of a mapper's two runs, and its copy would still be of use.
-pub(crate) fn is_useful_twin(state: &State, job: &Job, attempt: &AttemptState) -> bool {
-    let is_unread = |reducers| job.counts(reducers).current < job.pipeline.stage(reducers).tasks;
-    state.task(job.id, attempt.task).is_twinned
-        && attempt.is_making()
-        && job.pipeline.shuffled_to(attempt.task.stage).is_some_and(is_unread)
 }

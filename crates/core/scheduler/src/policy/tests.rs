@@ -13,8 +13,9 @@ mod needs;
 mod placement;
 mod prefetch;
 mod probation;
+mod redo;
 mod retry;
-mod speculation;
+
 mod sybils;
 mod takeover;
 

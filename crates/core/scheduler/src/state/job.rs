@@ -8,7 +8,7 @@ use assay_ledger::{AccountId, Job};
 use assay_protocol::{AttemptId, AttemptKind, Source};
 
 use super::{
-    Admission, AttemptState, Demand, POOLS, Place, Principal, SlotPool, Waits,
+    Absence, Admission, AttemptState, Demand, POOLS, Place, Principal, SlotPool, Waits,
     meter::RecentMedian,
     read_order::{ReadOrder, is_ordered_read},
 };
@@ -156,13 +156,13 @@ pub(crate) struct StageSummary {
 pub(crate) struct TaskState {
     /// Runners that say they hold an output of the task. Only those with the ledger's root count.
     pub holders: Vec<(NodeId, Root)>,
-    /// The account behind each holder that came of an inventory, and not of an attempt.
-    pub claims: Vec<AccountId>,
+    /// How often a worker that had not signed its output was believed to hold it.
+    pub strangers_believed: u8,
     pub attempts: Vec<AttemptId>,
     /// This leader has seen an attempt at it, so the next is not a first try.
     pub was_tried: bool,
-    /// It is a mapper, and has been given to a second worker so that it has two holders.
-    pub is_twinned: bool,
+    /// It has had its one twin, or has been taken from a worker that had too many (`policy::redo::idle_lines`).
+    pub is_redealt: bool,
     /// Who has failed at this task, and how often workers have. Enough failures send it to a notary.
     pub avoided: Vec<Principal>,
     pub failures: u8,
@@ -193,6 +193,7 @@ pub(crate) struct TaskState {
     /// For how long its holders have been too slow. Time in which they were fast enough is subtracted, so an
     /// occasional burst does not reset it.
     pub slow_for: Duration,
+    pub absence: Absence,
     /// Its holders have been too slow for long enough, so another worker is to make it again.
     pub wants_copy: bool,
     /// Its place in its stage's [`ReadOrder`], once a notary has had to read it.

@@ -15,7 +15,7 @@ use crate::{
         claims, estimate,
         needs::{self, Readiness, TaskNeeds},
         placement::{self, Placement, Share},
-        shares, shuffle, sources,
+        shares, sources,
     },
     state::{Admission, AttemptState, Lane, POOLS, Queued, SlotPool, State, WaitReason},
 };
@@ -91,27 +91,6 @@ fn place_first(state: &mut State, job: &Job, pool: SlotPool, share: Share) -> bo
     }
     state.job_mut(job.id).dequeue(pool, queued);
     true
-}
-
-/// Gives each of a stage's mappers to a second worker, if there are lines to spare. Nothing waits for those runs.
-pub(super) fn place_twins(state: &mut State, job: &Job, stage: u8) {
-    if !shuffle::has_lines_for_twins(state, job, stage) {
-        return;
-    }
-    for task in (0..job.pipeline.stage(stage).tasks).map(|index| TaskId::new(stage, index)) {
-        if shuffle::wants_twin(state, job, task)
-            && let Placement::Assign(worker) = placement::choose(
-                state,
-                job,
-                SlotPool::Narrow,
-                Queued::urgent(task, AttemptKind::Produce),
-                Share::NONE,
-            )
-        {
-            state.task_mut(job.id, task).is_twinned = true;
-            assign(state, job, task, AttemptKind::Produce, worker);
-        }
-    }
 }
 
 /// A queue is not kept up to date, so each entry is checked again when its turn comes.

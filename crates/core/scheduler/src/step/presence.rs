@@ -1,8 +1,8 @@
 //! A runner that may be gone, and one that is.
 //!
 //! An overloaded runner misses heartbeats too. If that cost it its work, the work would be done again elsewhere and add
-//! to the overload. So suspicion only stops new work. What the runner has is taken from it when its connection is closed,
-//! or when its lease ends. Meanwhile the rule for slowness applies (`policy::silence`), so it gains nothing by silence that it could
+//! to the overload. So suspicion only stops new work. Its attempts end when its connection is closed,
+//! or when its lease ends, and its outputs are waited for a little longer. Meanwhile the rule for slowness applies (`policy::redo`), so it gains nothing by silence that it could
 //! not by stalling. No runner's silence changes how long another is waited for.
 
 use std::time::Duration;
@@ -14,7 +14,7 @@ use assay_protocol::{AttemptId, ToRunner};
 
 use super::{attempts, prefetch};
 use crate::{
-    policy::silence,
+    policy::redo::outputs,
     state::{RunnerState, State},
 };
 
@@ -36,22 +36,10 @@ pub(crate) fn has_lease_ended(runner: &RunnerState, now: Duration) -> bool {
     runner.suspect_since.is_some_and(|since| now >= since + LEASE)
 }
 
-/// Has those of a suspect runner's outputs made again that have been waited for long enough.
-pub(crate) fn copy_overdue_outputs(state: &mut State, ledger: &Ledger, id: NodeId) {
-    for (job, task) in state.holdings_of(id) {
-        if state.running_job(ledger, job).is_some_and(|job| silence::is_copy_due(state, job, task)) {
-            state.fleet.penalize(id, state.now, Duration::ZERO);
-            state.stage_mut(job, task.stage).speculated += 1;
-            state.task_mut(job, task).wants_copy = true;
-            state.dirty.insert((job, task));
-        }
-    }
-}
-
 /// Forgets a runner, with all that it runs and holds.
 pub(crate) fn remove(state: &mut State, ledger: &Ledger, id: NodeId) {
     state.attempts_of(id).into_iter().for_each(|attempt| fail_even_if_reported(state, ledger, attempt));
-    forget_outputs(state, id);
+    forget_outputs(state, ledger, id);
     state.jobs.values_mut().flat_map(|job| &mut job.stages).for_each(|stage| _ = stage.given.remove(&id));
     state.fleet.remove(id);
 }
@@ -63,10 +51,21 @@ fn fail_even_if_reported(state: &mut State, ledger: &Ledger, attempt: AttemptId)
     attempts::fail(state, ledger, attempt);
 }
 
-fn forget_outputs(state: &mut State, id: NodeId) {
+fn forget_outputs(state: &mut State, ledger: &Ledger, id: NodeId) {
+    let Some(runner) = state.fleet.get(id) else { return };
+    let left_at = runner.suspect_since.unwrap_or(state.now);
+    let may_be_rebooting = !runner.leaving && ledger.members().admit(id).is_ok();
     for (job, task) in state.holdings_of(id) {
         state.fleet.penalize(id, state.now, Duration::ZERO);
         state.remove_holder(job, task, id);
+        let Some(job) = ledger.running_job(job).filter(|it| state.holders(it, task).next().is_none()) else {
+            continue;
+        };
+        state.task_mut(job.id, task).absence.begin(left_at);
+        if may_be_rebooting && !state.task(job.id, task).wants_copy && outputs::may_return(state, job, task) {
+            let patience = outputs::patience(state, job, task.stage).mul_f64(crate::params::knob("wait", 1.0));
+            state.task_mut(job.id, task).absence.awaited_until = left_at + patience;
+        }
     }
     state.throughput.forget_holder(id);
     prefetch::remove_worker(state, id);

@@ -16,6 +16,7 @@ use crate::{
         audits::{self, AuditStep},
         estimate,
         needs::{self, Readiness, TaskNeeds},
+        redo::idle_lines,
         shuffle, tiny,
     },
     state::{SlotPool, StageSummary, State, is_ordered_read},
@@ -50,7 +51,7 @@ fn reconsider(state: &mut State, rng: &mut impl Rng, ledger: &Ledger, job: &Job,
     for attempt in state.task(job.id, id).attempts.clone() {
         if backstop::is_rescuer(state, &state.attempts[&attempt]) {
             is_rescued = true;
-        } else if !shuffle::is_useful_twin(state, job, &state.attempts[&attempt])
+        } else if !idle_lines::is_useful_twin(state, job, &state.attempts[&attempt])
             && !needs.are_served_by(job, &state.attempts[&attempt])
         {
             state.end_attempt(attempt);

@@ -116,7 +116,8 @@ fn measure_stage(state: &mut State, job: &Job, stage: u8, sums: &mut BTreeMap<No
         let rates: f64 = holders.clone().map(|holder| holder.uplink.rate).sum();
         // A copy that is being made will take its share of what is owed.
         let task = state.task(job.id, id);
-        let with_copy = rates + if task.wants_copy { estimate::fresh_uplink(state) } else { 0.0 };
+        let has_twin = task.is_redealt && state.attempts_at(job.id, id).any(|it| it.is_making());
+        let with_copy = rates + if task.wants_copy || has_twin { estimate::fresh_uplink(state) } else { 0.0 };
         for holder in holders {
             let (sums, rate) = (sums.entry(holder.id()).or_default(), holder.uplink.rate);
             sums.claimed += claimed * bytes * rate / with_copy;

@@ -10,9 +10,9 @@ fn notaries_that_all_but_stand_still_for_a_minute_leave_nobody_on_probation() {
     let mut grid = grid(24);
     run(&mut grid, job(1e8, 48, 24));
     (0..3).for_each(|notary| grid.set_behaviour(notary, Behaviour::SendsSlowly(100.0)));
-    let jobs = [(); 12].map(|()| {
+    let jobs: [_; 12] = std::array::from_fn(|submitter| {
         grid.run_for(MINUTE / 12);
-        grid.submit(job(1e7, 4, 2))
+        grid.submit_as(&submitter.to_string(), job(1e7, 4, 2))
     });
     (0..3).for_each(|notary| grid.set_behaviour(notary, Behaviour::Honest));
     let late: u32 = grid.activity().jobs.values().map(|job| job.stages[0].speculated).sum();

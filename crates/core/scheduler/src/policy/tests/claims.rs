@@ -5,7 +5,7 @@ use assay_protocol::Missing;
 use super::*;
 use crate::{
     params::CLAIMS_MAX,
-    policy::{claims, estimate, sources},
+    policy::{claims, estimate, redo::outputs, sources},
 };
 
 /// How often in a row the worker is believed to hold the first mapper's output.
@@ -13,7 +13,14 @@ fn claims_believed(fixture: &mut Fixture, worker: u8, root: Root) -> usize {
     let is_believed = |_: &u32| {
         let Fixture { state, job, .. } = &*fixture;
         let is_believed = claims::is_holding_plausible(state, job, MAPPER, fixture.runner(worker), root);
-        fixture.state.task_mut(JOB, MAPPER).claims.extend(is_believed.then_some(AccountId(worker.into())));
+        if is_believed {
+            let patience = outputs::patience(state, job, 0);
+            let soft = fixture.state.task_mut(JOB, MAPPER);
+            soft.strangers_believed += u8::from(worker != 0);
+            if worker == 0 {
+                soft.absence.end(Duration::ZERO, patience, patience);
+            }
+        }
         is_believed
     };
     (0..100).take_while(is_believed).count()
@@ -30,7 +37,7 @@ fn a_claim_to_hold_an_output_is_believed_only_a_few_times_and_a_strangers_only_a
     // Strangers share one allowance, and cannot use up the signer's.
     assert_eq!(
         [1, 2, 0].map(|worker| claims_believed(&mut fixture, worker, root)),
-        [CLAIMS_MAX, 0, CLAIMS_MAX]
+        [CLAIMS_MAX, 0, CLAIMS_MAX].map(usize::from)
     );
 }
 

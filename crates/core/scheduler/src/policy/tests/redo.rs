@@ -4,7 +4,7 @@
 
 use super::*;
 use crate::{
-    policy::{estimate, speculation},
+    policy::{estimate, redo::{attempts, outputs}},
     state::RateSample,
     throughput::{SendBacklog, UplinkSharing},
 };
@@ -25,7 +25,7 @@ fn with_run_time(run_time_s: u64) -> Fixture {
 fn late_at(fixture: &mut Fixture, attempt: AttemptId) -> Option<u64> {
     (0..3600).find(|&second| {
         fixture.state.now = seconds(second);
-        speculation::lateness(&fixture.state, &fixture.job, &fixture.state.attempts[&attempt]).is_some()
+        attempts::lateness(&fixture.state, &fixture.job, &fixture.state.attempts[&attempt]).is_some()
     })
 }
 
@@ -116,7 +116,7 @@ fn flowing_bytes_pause_a_reducers_clock_until_later_reducers_overtake_it() {
         fixture.stage(REDUCER).finishers_started.push(None, seconds(finishers_started_s));
         (fixture.state.now, fixture.state.throughput.job_mut(JOB).newly_flowed) = (seconds(200), seconds(2));
         let Fixture { state, job, .. } = &fixture;
-        speculation::clock_start_after_pause(state, job, &state.attempts[&attempt]).as_secs()
+        attempts::clock_start_after_pause(state, job, &state.attempts[&attempt]).as_secs()
     };
     assert_eq!([9, 10, 11].map(clock_start_s), [12, 12, 10]);
 }
@@ -150,7 +150,7 @@ fn holder_is_slow_from(change: impl FnOnce(&mut Fixture)) -> Option<u32> {
         let backlog =
             SendBacklog { latest, owed_bytes: bytes, unsent_bytes: bytes, ..SendBacklog::default() };
         fixture.state.throughput.job_mut(JOB).backlogs.insert(node(0), backlog);
-        speculation::are_holders_slow(&fixture.state, &fixture.job, MAPPER)
+        outputs::are_holders_slow(&fixture.state, &fixture.job, MAPPER)
     })
 }
 
@@ -181,7 +181,7 @@ fn a_holder_is_not_slow_for_what_nobody_has_asked_of_it_yet() {
     let is_slow = [1.05e6, 1e7].map(|owed_bytes| {
         let backlog = SendBacklog { latest, owed_bytes, unsent_bytes: 1e9, ..SendBacklog::default() };
         fixture.state.throughput.job_mut(JOB).backlogs.insert(node(0), backlog);
-        speculation::are_holders_slow(&fixture.state, &fixture.job, MAPPER)
+        outputs::are_holders_slow(&fixture.state, &fixture.job, MAPPER)
     });
     assert_eq!(is_slow, [false, true]);
 }
@@ -212,7 +212,7 @@ fn a_slow_holder_is_given_as_long_as_a_copy_would_take_and_a_tenth_of_the_transf
         let mut fixture = with_run_time(10);
         changes.iter().for_each(|change| change(&mut fixture));
         let Fixture { state, job, .. } = &fixture;
-        (0..3600).find(|&waited| speculation::has_waited_enough(state, job, 0, seconds(waited))).unwrap()
+        (0..3600).find(|&waited| outputs::has_waited_enough(state, job, 0, seconds(waited))).unwrap()
     };
     assert_eq!(given_s(&[]), 10);
     assert_eq!(given_s(&[leave_transfers]), 10 + 10);

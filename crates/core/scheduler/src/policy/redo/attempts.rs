@@ -1,0 +1,115 @@
+//! When an attempt has run late, and gets a rival.
+
+use std::time::Duration;
+
+use assay_dataflow::TaskId;
+use assay_ledger::Job;
+use assay_protocol::AttemptKind;
+
+use super::{has_outlasted, is_worth_redoing};
+use crate::{
+    params::{FRESH_ATTEMPT_MIN, IDLE_CORE_PRICE, SPECULATION_BUDGET_ONE_IN, WORKER_FAILURES_MAX},
+    policy::{audits, estimate, shuffle},
+    state::{AttemptState, RunnerState, SlotPool, State},
+};
+
+/// If the attempt should get a rival, how long it has been waited for.
+pub(crate) fn lateness(state: &State, job: &Job, attempt: &AttemptState) -> Option<Duration> {
+    let is_awaited = !attempt.kind.is_background(&job.pipeline, attempt.task)
+        || attempt.kind == AttemptKind::Copy
+        || audits::is_outsized(job, attempt.task);
+    if attempt.is_late || attempt.is_reported || !is_awaited {
+        return None;
+    }
+    let silence = lateness_by_silence(state, job, attempt);
+    if silence.is_some() || attempt.pool == SlotPool::Notary {
+        return silence;
+    }
+    let waited = state.now.saturating_sub(unhindered_since(state, job, attempt)?);
+    let (stage, soft) = (attempt.task.stage, state.stage(job.id, attempt.task.stage));
+    if is_too_early_for_a_notary(state, job, attempt.task, waited) {
+        return None;
+    }
+    let repair = job.pipeline.producer_stage(stage).filter(|_| attempt.has_waited_for_repair);
+    let due_s = estimate::typical_attempt_s(state, job, stage)
+        + attempt.ahead_s
+        + repair.map_or(0.0, |producers| estimate::typical_attempt_s(state, job, producers));
+    // While first tries still wait for a worker there is no idle capacity, and a rival would only take a turn from them.
+    let fresh_s = due_s * (1.0 + f64::from(soft.queued) / f64::from(soft.making.max(1)));
+    // The rival of one of the last reducers is a notary's, which wastes the uplinks' bytes but no worker's time.
+    let by_notary_s =
+        shuffle::last_resort_s(state, job, stage).map_or(f64::INFINITY, |it| it.max(fresh_s / 2.0));
+    let waste_s = by_notary_s.min(fresh_s - idle_compute_s(state, job, stage));
+    is_worth_redoing(state, job, stage, waited.as_secs_f64() - due_s, waste_s, 0.0).then_some(waited)
+}
+
+/// If the attempt should get a rival because its runner is silent, how long that has been waited for.
+fn lateness_by_silence(state: &State, job: &Job, attempt: &AttemptState) -> Option<Duration> {
+    let since = state.fleet.get(attempt.runner)?.suspect_since?;
+    // A rival has to repeat only what this attempt had done.
+    let done_s = since.saturating_sub(attempt.started).as_secs_f64();
+    // While first tries still wait for a worker, it would have to wait too.
+    let stage = state.stage(job.id, attempt.task.stage);
+    let queue_factor = 1.0 + f64::from(stage.queued) / f64::from(stage.making.max(1));
+    let redo_s = queue_factor * done_s.min(estimate::typical_attempt_s(state, job, attempt.task.stage));
+    let redo_s = redo_s.min(shuffle::last_resort_s(state, job, attempt.task.stage).unwrap_or(f64::INFINITY));
+    has_outlasted(state, job, attempt.task.stage, since, redo_s).then(|| state.now - since)
+}
+
+/// Whether the task's next rival would be a notary, although all that is known of its stage is that its fuel may last longer
+/// than this. Notaries would otherwise run most of a small grid's long tasks.
+fn is_too_early_for_a_notary(state: &State, job: &Job, id: TaskId, waited: Duration) -> bool {
+    let is_within_fuel = job.pipeline.stage(id.stage).budget.is_some_and(|it| waited < it.kernel_time_max());
+    let workers = state.fleet.ranked(job.id, SlotPool::Narrow).len();
+    let has_other_worker = state.attempts_at(job.id, id).count() < workers
+        && state.task(job.id, id).failures < WORKER_FAILURES_MAX - 1;
+    is_within_fuel && state.stage(job.id, id.stage).run_time.get().is_none() && !has_other_worker
+}
+
+/// How much of a rival's time would be spent on a core that has nothing else to do, and so is not counted as waste.
+///
+/// Once all but a few of a stage's tasks are done, the job is waiting for those few, and most cores are idle. A rival is then
+/// one of MapReduce's backup tasks (Dean and Ghemawat 2004). The bytes that it fetches still count in full.
+fn idle_compute_s(state: &State, job: &Job, stage: u8) -> f64 {
+    let (tasks, soft) = (job.pipeline.stage(stage).tasks, state.stage(job.id, stage));
+    let unfinished = tasks - job.counts(stage).current;
+    if job.is_open() || unfinished > tasks / SPECULATION_BUDGET_ONE_IN || soft.queued > 0 {
+        return 0.0;
+    }
+    let run_time = soft.run_time.get().unwrap_or_default();
+    run_time.saturating_sub(FRESH_ATTEMPT_MIN).as_secs_f64() * (1.0 - IDLE_CORE_PRICE)
+}
+
+/// When an attempt's clock starts: the moment since which nothing but its own worker can have held it up. `None` for
+/// a reducer whose mappers have not all committed. Only others' reports move this moment, so a worker cannot stop its
+/// own clock.
+pub(crate) fn unhindered_since(state: &State, job: &Job, attempt: &AttemptState) -> Option<Duration> {
+    let soft = &state.jobs[&job.id];
+    let since = attempt.started.max(soft.notaries_out_at);
+    let Some(producers) = job.pipeline.producer_stage(attempt.task.stage) else { return Some(since) };
+    let produced = if attempt.pool == SlotPool::Wide { soft.stage(producers).all_committed? } else { since };
+    Some(since.max(produced).max(attempt.clock_start))
+}
+
+/// Where an attempt's clock starts after this tick. While the job's bytes flow, the attempt may be waiting its turn at a busy
+/// holder, so its clock is paused. It is not reset: in a job that mostly computes, each short burst of transfers would then
+/// give a staller its whole time again.
+pub(crate) fn clock_start_after_pause(state: &State, job: &Job, attempt: &AttemptState) -> Duration {
+    let pause =
+        if is_overtaken(state, attempt) { Duration::ZERO } else { state.throughput.job(job.id).newly_flowed };
+    unhindered_since(state, job, attempt).map_or(attempt.clock_start, |since| state.now.min(since + pause))
+}
+
+/// Whether most of the reducers that finished last had started after this one, now or at any earlier time. Holders serve the oldest reader first,
+/// so busy uplinks cannot then be why this one is slow. TCP's RACK detects lost packets in the same way.
+pub(crate) fn is_overtaken(state: &State, attempt: &AttemptState) -> bool {
+    let finishers = state.stage(attempt.job, attempt.task.stage).finishers_started.get();
+    attempt.is_overtaken
+        || attempt.pool == SlotPool::Wide && finishers.is_some_and(|started| attempt.started < started)
+}
+
+/// Whether one of the task's inputs has only silent holders, and so is as good as lost to it.
+pub(crate) fn has_silent_input(state: &State, job: &Job, id: TaskId) -> bool {
+    let is_silent = |holder: &RunnerState| holder.suspect_since.is_some();
+    job.pipeline.producers(id).any(|producer| state.holders(job, producer).all(is_silent))
+}

@@ -1,0 +1,180 @@
+//! Ordering the second runs that `policy::redo` decides on. Apart from the backstop, nothing else has work done twice.
+
+use std::time::Duration;
+
+use assay_commitment::NodeId;
+use assay_dataflow::TaskId;
+use assay_ledger::{Job, Ledger};
+use assay_protocol::{AttemptId, AttemptKind};
+
+use super::{attempts, probation};
+use crate::{
+    backstop,
+    policy::{
+        audits, estimate, needs,
+        placement::{self, Placement, Share},
+        reach,
+        redo::{attempts as lateness, idle_lines, outputs},
+        retry,
+    },
+    state::{AttemptState, Queued, ReadProgress, RunnerState, SlotPool, State},
+};
+
+pub(super) fn tick(state: &mut State, ledger: &Ledger) {
+    let silent = state.fleet.iter().filter(|runner| runner.suspect_since.is_some());
+    for runner in silent.map(RunnerState::id).collect::<Vec<_>>() {
+        copy_silent_outputs(state, ledger, runner);
+    }
+    for job in state.active_jobs(ledger) {
+        let stages = 0..job.stages.len() as u8;
+        if state.is_admitted(job.id) {
+            stages.clone().filter(|&it| job.feeds_a_shuffle(it)).for_each(|it| place_twins(state, job, it));
+        }
+        if retry::are_notaries_out(state, job.id) {
+            state.job_mut(job.id).notaries_out_at = state.now;
+        } else if !job.is_open() {
+            // Until an input is closed no holder keeps the job waiting, however far behind it is.
+            stages.for_each(|stage| copy_slow_outputs(state, job, stage));
+        }
+    }
+    // Oldest first, so that those get the rivals when the budget is short.
+    for id in state.attempts.keys().copied().collect::<Vec<_>>() {
+        if let Some(job) = state.attempts.get(&id).and_then(|attempt| ledger.running_job(attempt.job)) {
+            review_attempt(state, ledger, job, id);
+        }
+    }
+}
+
+fn place_twins(state: &mut State, job: &Job, stage: u8) {
+    let are_free = idle_lines::are_twins_free(state, job, stage);
+    if !are_free && state.stage(job.id, stage).demand.active().len() == 0 {
+        return;
+    }
+    for task in (0..job.pipeline.stage(stage).tasks).map(|index| TaskId::new(stage, index)) {
+        let soft = state.task(job.id, task);
+        if soft.is_redealt || !soft.is_held {
+            continue;
+        }
+        let relief_bytes = idle_lines::relief_bytes(state, job, task);
+        let queued = Queued::urgent(task, AttemptKind::Produce);
+        if (are_free || relief_bytes.is_some())
+            && let Placement::Assign(worker) = placement::choose(state, job, SlotPool::Narrow, queued, Share::NONE)
+        {
+            let holder = state.holders(job, task).next().map(RunnerState::id);
+            if let Some((holder, bytes)) = holder.zip(relief_bytes) {
+                state.fleet.update(holder, |holder| holder.uplink.add_unsent(-bytes));
+                state.throughput.take_idle_worker();
+            }
+            state.task_mut(job.id, task).is_redealt = true;
+            attempts::assign(state, job, task, AttemptKind::Produce, worker);
+        }
+    }
+}
+
+fn copy_silent_outputs(state: &mut State, ledger: &Ledger, runner: NodeId) {
+    for (job, task) in state.holdings_of(runner) {
+        if let Some(job) = state.running_job(ledger, job).filter(|it| outputs::are_holders_silent(state, it, task)) {
+            state.fleet.penalize(runner, state.now, Duration::ZERO);
+            state.stage_mut(job.id, task.stage).speculated += 1;
+            state.task_mut(job.id, task).wants_copy = true;
+            state.dirty.insert((job.id, task));
+        }
+    }
+}
+
+/// Asks for another copy of each awaited output whose holders have been too slow for too long.
+fn copy_slow_outputs(state: &mut State, job: &Job, stage: u8) {
+    for index in state.stage(job.id, stage).demand.active().collect::<Vec<_>>() {
+        let id = TaskId::new(stage, index);
+        if state
+            .stage(job.id, stage)
+            .demand
+            .of(index)
+            .is_yet_to_be_asked_for(audits::may_be_announced(job, id))
+        {
+            state.task_mut(job.id, id).unasked_at = state.now;
+        }
+        let is_candidate = state.task(job.id, id).is_held && !state.task(job.id, id).wants_copy;
+        let is_slow = is_candidate && outputs::are_holders_slow(state, job, id);
+        let (step, window) = (state.now - state.last_tick, state.rate_window());
+        let slow_for = &mut state.task_mut(job.id, id).slow_for;
+        // The first sign of slowness comes at the end of a whole window of it.
+        *slow_for = if is_slow { window.max(*slow_for + step) } else { slow_for.saturating_sub(step) };
+        let waited = *slow_for;
+        if is_slow && outputs::has_waited_enough(state, job, stage, waited) {
+            ask_for_copy(state, job, id, waited);
+        }
+    }
+}
+
+/// Marks an output to be made again elsewhere, and puts its holders on probation.
+fn ask_for_copy(state: &mut State, job: &Job, id: TaskId, waited: Duration) {
+    let share = state.stage(job.id, id.stage).demand.of(id.index).believed(audits::may_be_announced(job, id));
+    let bytes = job.task(id).output.as_ref().map_or(0, |output| output.bytes) as f64;
+    let unsent = estimate::unsent_share(state, job, id);
+    for holder in state.holders(job, id).map(RunnerState::id).collect::<Vec<_>>() {
+        state.avoid(job.id, id, holder);
+        state.fleet.penalize(holder, state.now, waited);
+        state.throughput.relieve(job.id, holder, share * bytes, unsent * bytes);
+        state.fleet.update(holder, |holder| holder.uplink.add_unsent(-unsent * bytes));
+    }
+    probation::excuse_readers(state, job, id);
+    // A notary that receives nothing may be the one that is cut off, so another tries, and measures the holders afresh.
+    let is_starved = |it: &&AttemptState| {
+        it.pool == SlotPool::Notary
+            && !it.kind.runs_kernel()
+            && it.reading.as_ref().is_some_and(ReadProgress::is_making_no_progress)
+    };
+    let runs = job.pipeline.consumers(id).flat_map(|reader| state.attempts_at(job.id, reader));
+    let runs = runs.filter(|it| reach::is_run_cut_off(state, job, it) && !backstop::is_rescuer(state, it));
+    let starved = state.attempts_at(job.id, id).filter(is_starved).chain(runs);
+    for (attempt, task, notary) in starved.map(|it| (it.id, it.task, it.runner)).collect::<Vec<_>>() {
+        state.avoid(job.id, task, notary);
+        state.end_attempt(attempt);
+    }
+    state.throughput.take_idle_worker();
+    let holder = state.holders(job, id).find_map(|it| it.account);
+    let accounts = state.fleet.eligible_accounts().len();
+    state.stage_mut(job.id, id.stage).count_speculation(holder, accounts);
+    state.task_mut(job.id, id).wants_copy = true;
+    state.dirty.insert((job.id, id));
+}
+
+/// Moves an attempt's clock, and gives the task a rival if the attempt has run late.
+fn review_attempt(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId) {
+    let attempt = &state.attempts[&id];
+    let AttemptState { task, kind, runner, .. } = *attempt;
+    if idle_lines::is_misplaced(state, job, attempt) {
+        state.end_attempt(id);
+        let soft = state.task_mut(job.id, task);
+        soft.is_redealt = true;
+        // It queues as a first try again.
+        soft.was_tried = !soft.attempts.is_empty();
+        return;
+    }
+    let has_waited_for_repair = attempt.has_waited_for_repair
+        || lateness::unhindered_since(state, job, attempt).is_some() && !needs::can_fetch(state, job, task, kind);
+    let is_overtaken = lateness::is_overtaken(state, attempt);
+    let clock_start = lateness::clock_start_after_pause(state, job, attempt);
+    state.attempts.entry(id).and_modify(|attempt| {
+        attempt.has_waited_for_repair = has_waited_for_repair;
+        attempt.is_overtaken = is_overtaken;
+        attempt.clock_start = clock_start;
+    });
+    let Some(waited) = lateness::lateness(state, job, &state.attempts[&id]) else { return };
+    if !has_waited_for_repair && lateness::has_silent_input(state, job, task) {
+        state.attempts.entry(id).and_modify(|attempt| attempt.has_waited_for_repair = true);
+        return;
+    }
+    let (account, accounts) = (state.attempts[&id].account, state.fleet.eligible_accounts().len());
+    state.stage_mut(job.id, task.stage).count_speculation(account, accounts);
+    if kind == AttemptKind::Audit {
+        // An auditor can have no rival, because only the ledger's draw may name one.
+        return attempts::end_late_or_given_up(state, ledger, id);
+    }
+    state.count_failure(job.id, task, runner);
+    probation::blame_lateness(state, job, id, waited);
+    let soft = state.task_mut(job.id, task);
+    soft.late_attempts = soft.late_attempts.saturating_add(1);
+    state.mark_late(id);
+}
