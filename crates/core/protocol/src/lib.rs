@@ -20,6 +20,7 @@ mod progress;
 mod project;
 mod reach;
 mod session;
+mod skew;
 pub mod stamp;
 mod storage;
 mod version;
@@ -47,6 +48,7 @@ pub use session::{
     Holding, Inventory, Join, KEY_OF_ANOTHER_ACCOUNT, Passed, Report, ToCoordinator, ToRunner, UPLINK_TIMING,
     UPLINK_TIMING_BYTES_MAX, Welcome,
 };
+pub use skew::LargePiece;
 pub use storage::{Copies, DISK_BLOCK_BYTES, Needed, StorageState, in_whole_blocks};
 pub use version::{
     Build, FORMATS, Incompatible, OLDEST_SUPPORTED_RELEASE, OLDEST_WRITTEN_FORMAT, PROTOCOLS, ProgramVersion,

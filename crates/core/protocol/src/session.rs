@@ -10,8 +10,8 @@ use assay_dataflow::{Capacity, JobId, Pipeline, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, Assignment, AttemptError, AttemptId, Build, FetchCapability, Finding, Incompatible, Peer,
-    Prefetch, Progress, Roster, Source,
+    Answer, Assignment, AttemptError, AttemptId, Build, FetchCapability, Finding, Incompatible, LargePiece,
+    Peer, Prefetch, Progress, Roster, Source,
 };
 
 /// A message from a runner on its session.
@@ -185,6 +185,13 @@ pub enum Report {
         attempt: AttemptId,
         /// The fuel that it used, as time on a desktop core.
         used: Duration,
+    },
+    /// A mapper's output is uneven, and its answer follows.
+    LargePieces {
+        /// The attempt that made it.
+        attempt: AttemptId,
+        /// At most [`LargePiece::REPORTED_MAX`].
+        pieces: Vec<LargePiece>,
     },
 }
 

@@ -21,7 +21,8 @@ impl LargePiece {
     pub fn among(sizes: impl ExactSizeIterator<Item = u64> + Clone) -> Vec<Self> {
         let mean = sizes.clone().fold(0, u64::saturating_add) / sizes.len().max(1) as u64;
         let piece = |(index, bytes): (u32, u64)| Self { index, times: (bytes / mean.max(1)) as u32 };
-        let mut large: Vec<_> = (0..).zip(sizes).map(piece).filter(|it| it.times >= Self::TIMES_MIN).collect();
+        let mut large: Vec<_> =
+            (0..).zip(sizes).map(piece).filter(|it| it.times >= Self::TIMES_MIN).collect();
         large.sort_by_key(|it| std::cmp::Reverse(it.times));
         large.truncate(Self::REPORTED_MAX);
         large

@@ -311,9 +311,3 @@ const _: () = {
     assert!(BUSY_ATTEMPTS_MIN < ACTIVE_JOBS_MAX as u64);
     assert!(LISTENING_MIN.as_millis() <= LISTENING_MAX.as_millis());
 };
-
-pub fn knob(name: &'static str, default: f64) -> f64 {
-    static ALL: std::sync::OnceLock<Vec<(String, f64)>> = std::sync::OnceLock::new();
-    let all = ALL.get_or_init(|| std::env::var("K").unwrap_or_default().split(',').filter_map(|it| it.split_once('=')).map(|(k, v)| (k.into(), v.parse().unwrap())).collect());
-    all.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
-}

@@ -13,6 +13,7 @@ mod probation;
 mod ranking;
 mod read_order;
 mod runner;
+mod skew;
 mod submitters;
 mod takeover;
 mod waits;
@@ -28,7 +29,6 @@ use assay_ledger::{Command, Job, Ledger, UnixTime};
 use assay_liveness::HEARTBEATS_MISSED_MAX;
 use assay_protocol::{AttemptId, Missing, Peer, ToRunner};
 
-pub use self::{admission::WaitReason, waits::Awaited};
 pub(crate) use self::{
     absence::Absence,
     admission::{Admission, FleetLoad, JobClass, Lane, Place},
@@ -36,7 +36,7 @@ pub(crate) use self::{
     demand::{Credibility, Demand, ReadProgress},
     fleet::{FleetCores, FleetDisks, FleetState, RunnerRank},
     job::{Apportionment, JobState, Queued, RunsOn, StageState, StageSummary, TaskState},
-    meter::{RateMeter, RateSample},
+    meter::{RateMeter, RateSample, RecentMedian},
     prefetch::{PrefetchLease, Prefetches},
     probation::{Blame, Excuse},
     read_order::is_ordered_read,
@@ -45,6 +45,7 @@ pub(crate) use self::{
     takeover::Takeover,
     waits::Waits,
 };
+pub use self::{admission::WaitReason, waits::Awaited};
 use crate::{
     Effect, ProposalId, TermStart,
     params::{NOTARY_FAILURES_MAX, RATE_WINDOW_HEARTBEATS},
@@ -67,6 +68,8 @@ pub(crate) struct State {
     /// As of the last tick.
     pub disks: FleetDisks,
     pub cores: FleetCores,
+    /// Of the accounts that have lately left with outputs, whether most have stayed away.
+    pub are_leavers_gone: RecentMedian<bool>,
     pub submitters: Submitters,
     /// Each submitter's, as of the last step.
     pub lanes: Vec<Vec<Lane>>,
@@ -112,6 +115,7 @@ impl State {
             fleet: FleetState::default(),
             disks: FleetDisks::default(),
             cores: FleetCores::default(),
+            are_leavers_gone: RecentMedian::default(),
             submitters: Submitters::default(),
             lanes: Vec::new(),
             jobs: BTreeMap::new(),

@@ -12,8 +12,8 @@ use std::{
 use assay_commitment::{Hash, Piece, PieceTable, Root, Signed};
 use assay_program::{Program, Scratch, Workspace};
 use assay_protocol::{
-    Answer, Assignment, AttemptKind, Commitment, FetchCapability, INLINE_PIECES_MAX, Report, TableAck,
-    TableLocation,
+    Answer, Assignment, AttemptKind, Commitment, FetchCapability, INLINE_PIECES_MAX, LargePiece, Report,
+    TableAck, TableLocation,
 };
 use futures::FutureExt;
 use tokio::sync::mpsc;
@@ -317,6 +317,13 @@ impl Attempt {
             return Ok(self.sign(manifest, Root::REJECTED, TableLocation::Omitted));
         };
         let table = output.table().await.inspect_err(|error| self.node.note_unreadable(output, error))?;
+        if let Some(reducers) = self.assignment.pipeline.shuffled_to(self.assignment.task.stage) {
+            let shuffled = table.0.iter().take(self.assignment.pipeline.stage(reducers).tasks as usize);
+            let pieces = LargePiece::among(shuffled.map(|piece| piece.bytes));
+            if !pieces.is_empty() {
+                self.node.report(Report::LargePieces { attempt: self.assignment.attempt, pieces });
+            }
+        }
         let table = if table.0.len() <= INLINE_PIECES_MAX as usize {
             TableLocation::Inline(PieceTable::clone(&table))
         } else if matches!(self.assignment.kind, AttemptKind::Produce | AttemptKind::Adjudicate) {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use assay_commitment::{Hash, PieceRef, Root};
 use assay_ledger::{Command, Outcome};
 use assay_protocol::{
-    Answer, Assignment, AttemptId, AttemptKind, Commitment, FailureKind, Finding, INLINE_PIECES_MAX, Report,
-    TableAck, TableLocation, manifest, spot_check_pieces,
+    Answer, Assignment, AttemptId, AttemptKind, Commitment, FailureKind, Finding, INLINE_PIECES_MAX,
+    LargePiece, Report, TableAck, TableLocation, manifest, spot_check_pieces,
 };
 use rand::seq::index;
 
@@ -70,6 +70,7 @@ impl Sim {
                 Report::GaveUp { attempt: id, error }
             }
             AttemptKind::Produce | AttemptKind::Audit | AttemptKind::Restore => {
+                self.report_large_pieces(who, &attempt.assignment);
                 Report::Answer(self.run(who, &attempt).into())
             }
             AttemptKind::Copy => Report::Copied { attempt: id, root: self.hold_fetched(who, &attempt) },
@@ -90,6 +91,15 @@ impl Sim {
         attempt.report = Some(report.clone());
         self.nodes[who].attempts.insert(id, attempt);
         self.report(who, report);
+    }
+
+    fn report_large_pieces(&mut self, who: NodeIndex, &Assignment { job, task, attempt, .. }: &Assignment) {
+        let data = &self.jobs[&job];
+        if task.stage == 0 && data.model.hot_share > 0.0 {
+            let pieces =
+                LargePiece::among((0..data.pipeline.pieces(task)).map(|it| data.piece_bytes(task, it)));
+            self.report(who, Report::LargePieces { attempt, pieces });
+        }
     }
 
     /// Stores what an attempt has to before it reports, and says whether there was room.

@@ -63,7 +63,6 @@ impl Day {
 
     /// Simulates it until every job has ended. Panics unless all are right.
     pub fn run(&self, seed: u64) -> DayReport {
-        let mut sampled = (0.0, crate::Totals::default()); //TMP
         let mut fleet = Fleet::new(self, seed);
         let mut jobs: Vec<JobId> = Vec::new();
         let mut ends = vec![None; self.jobs];
@@ -74,7 +73,6 @@ impl Day {
             }
             fleet.step();
             let now = fleet.grid.now();
-            if std::env::var_os("TL").is_some() && now.as_secs_f64() > sampled.0 + 8.0 { println!("{}", crate::TimelineRow::take(&fleet.grid, jobs[0], now.as_secs_f64(), 8.0, &sampled.1)); sampled = (now.as_secs_f64(), fleet.grid.totals().clone()); } //TMP
             assert!(now < DAY, "seed {seed}: a job is stuck");
             for (&job, end) in jobs.iter().zip(&mut ends).filter(|(_, end)| end.is_none()) {
                 *end = fleet.grid.job(job).ending.as_ref().map(|_| now.as_secs_f64());
@@ -177,14 +175,12 @@ pub enum Situation {
     HotBucket,
     /// Each PC lasts as long as a job: the time, over a calm day's.
     Churn,
-    /// The same on the lines of `homes`, where each PC lasts five times as long as the job.
-    HomesChurn,
 }
 
 impl Situation {
     /// Every situation.
-    pub const ALL: [Self; 7] =
-        [Self::Queue, Self::QueueWithChurn, Self::Crowd, Self::Reboots, Self::HotBucket, Self::Churn, Self::HomesChurn];
+    pub const ALL: [Self; 6] =
+        [Self::Queue, Self::QueueWithChurn, Self::Crowd, Self::Reboots, Self::HotBucket, Self::Churn];
 
     /// Simulates the day and its control, on a fleet with `scale` times the workers and the reads. Returns the figure too.
     pub fn run(self, scale: usize, seed: u64) -> (f64, DayReport, DayReport) {
@@ -204,10 +200,6 @@ impl Situation {
                 let mut hot = calm(16, 4e8);
                 hot.profile.job.hot_share = 0.5;
                 (hot, calm(16, 4e8))
-            }
-            Self::HomesChurn => {
-                let homes = Day::of(Profile::homes().calm());
-                (Day { lifetime: Some(seconds(750)), ..homes.clone() }, homes)
             }
             Self::Churn => (Day { lifetime: Some(seconds(200)), ..calm(16, 4e8) }, calm(16, 4e8)),
         };

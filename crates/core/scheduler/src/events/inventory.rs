@@ -108,6 +108,9 @@ pub(super) fn take_holdings(state: &mut State, ledger: &Ledger, runner: NodeId, 
 fn note_claim(state: &mut State, job: &Job, task: TaskId, worker: NodeId) {
     let (now, unnoticed) = (state.now, outputs::unnoticed_time(state));
     let patience = outputs::patience(state, job, task.stage);
+    if state.task(job.id, task).absence.is_away() {
+        state.are_leavers_gone.push(state.fleet.get(worker).and_then(|it| it.account), false);
+    }
     let soft = state.task_mut(job.id, task);
     soft.absence.end(now, patience, unnoticed);
     soft.strangers_believed += u8::from(!claims::is_signer(job, task, worker));

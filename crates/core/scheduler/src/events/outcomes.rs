@@ -7,8 +7,8 @@ use assay_protocol::{AttemptError, AttemptId, AttemptKind, FailureKind};
 
 use crate::{
     Outage, ProposalId, backstop,
-    params::STALE_ANSWERS_FORGIVEN,
-    policy::{claims, redo, retry},
+    params::{SAMPLES_TRUSTED, STALE_ANSWERS_FORGIVEN},
+    policy::{claims, estimate, redo, retry},
     state::{AttemptState, Excuse, SlotPool, State},
     step::{
         attempts,
@@ -103,7 +103,19 @@ fn learn_from(state: &mut State, job: &Job, id: AttemptId) {
         .as_ref()
         .filter(|_| attempt.kind == AttemptKind::Produce)
         .map(|output| output.bytes);
-    let (started, account, stage) = (attempt.started, attempt.account, state.stage_mut(job.id, task.stage));
+    let (started, account) = (attempt.started, attempt.account);
+    if let Some(reducers) = job.pipeline.shuffled_to(task.stage) {
+        let pieces = attempt.large_pieces.clone();
+        let quorum = SAMPLES_TRUSTED.min(state.fleet.eligible_accounts().len() / 2 + 1);
+        let skew = &mut state.stage_mut(job.id, reducers).skew;
+        skew.push(account, pieces, quorum);
+        let large: Vec<_> = skew.large().map(|index| (job.id, TaskId::new(reducers, index))).collect();
+        state.dirty.extend(large);
+    }
+    if estimate::size_factor(state, job, task) > 1 {
+        return;
+    }
+    let stage = state.stage_mut(job.id, task.stage);
     stage.finishers_started.push(account, started);
     stage.run_time.push(account, took);
     stage.shortest_time = Some(stage.shortest_time.map_or(took, |shortest| shortest.min(took)));

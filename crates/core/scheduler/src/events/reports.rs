@@ -28,6 +28,11 @@ pub(super) fn take(state: &mut State, ledger: &Ledger, runner: NodeId, report: R
                 attempt.fuel = Some(used);
             }
         }
+        Report::LargePieces { attempt, pieces } => {
+            if let Some(attempt) = state.attempts.get_mut(&attempt).filter(|it| it.runner == runner) {
+                attempt.large_pieces = pieces;
+            }
+        }
         Report::Finding { attempt, finding } => take_finding(state, ledger, runner, attempt, finding),
         Report::Copied { attempt: id, root } => {
             if let Some(&AttemptState { job, task, kind: AttemptKind::Copy, .. }) =

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use assay_dataflow::{ProofMethod, TaskId};
+use assay_dataflow::{Edge, ProofMethod, TaskId};
 use assay_ledger::Job;
 use assay_protocol::AttemptKind;
 
@@ -36,6 +36,16 @@ pub(crate) fn output_bytes(state: &State, job: &Job, stage: u8) -> u64 {
     }
 }
 
+/// How many times as large as the others of its stage a task is.
+pub(crate) fn size_factor(state: &State, job: &Job, id: TaskId) -> u64 {
+    let stage = job.pipeline.stage(id.stage);
+    match stage.edge {
+        Edge::AllToAll => state.stage(job.id, id.stage).skew.times(id.index).min(stage.tasks).into(),
+        Edge::FanOut => job.pipeline.producers(id).next().map_or(1, |from| size_factor(state, job, from)),
+        _ => 1,
+    }
+}
+
 /// The size of a task's output as far as it can be believed. A copy of a padded output would be no longer than this.
 pub(crate) fn credible_bytes(state: &State, job: &Job, id: TaskId) -> u64 {
     let (task, sizes) = (job.task(id), &state.stage(job.id, id.stage).output_bytes);
@@ -54,7 +64,7 @@ pub(crate) fn credible_bytes(state: &State, job: &Job, id: TaskId) -> u64 {
     } else {
         share_of_input
     };
-    claimed.min(usual.saturating_mul(CREDIBLE_SIZE_FACTOR))
+    claimed.min(usual.saturating_mul(CREDIBLE_SIZE_FACTOR * size_factor(state, job, id)))
 }
 
 /// The share of each of a stage's outputs that is for reducers which have yet to start.
@@ -88,8 +98,9 @@ pub(crate) fn fuel_s(job: &Job) -> u64 {
 /// What an attempt would take of its runner.
 pub(crate) fn cost(state: &State, job: &Job, task: TaskId, kind: AttemptKind) -> AttemptCost {
     // Bounded, so that the costs of a worker's attempts can be added up.
-    let [read, written] =
-        [input_bytes, output_bytes].map(|bytes| bytes(state, job, task.stage).min(u64::MAX >> 24));
+    let [read, written] = [input_bytes, output_bytes].map(|bytes| {
+        bytes(state, job, task.stage).saturating_mul(size_factor(state, job, task)).min(u64::MAX >> 24)
+    });
     // A kernel that sorts on disk may write its input once more. A mapper's output is there twice while its pieces are put in
     // order. The first guess of its size has room for that.
     let is_reordered =

@@ -39,6 +39,7 @@ impl TaskNeeds {
             soft.failures >= WORKER_FAILURES_MAX
                 || soft.runs_on == RunsOn::NotaryForWantOfRoom
                 || shuffle::is_among_the_last(state, job, id)
+                || shuffle::is_too_large_for_a_home(state, job, id)
         };
         let by_worker = |kind| if is_for_notary() { AttemptKind::Adjudicate } else { kind };
         // A false output may be the very reason why notaries fail to read it. So a notary runs the task itself, long

@@ -11,7 +11,7 @@ use assay_protocol::{AttemptKind, DIAL_BYTES};
 use super::estimate;
 use crate::{
     params::{
-        DOWNLINK_WIDTH, REDUCER_WINDOW_MIN, RESCUED_ONE_IN, SHUFFLE_WORKERS_MIN,
+        DOWNLINK_WIDTH, REDUCER_WINDOW_MIN, RESCUED_ONE_IN, SHUFFLE_WORKERS_MIN, SPECULATION_MARGIN,
         TINY_PIECE_BYTES,
     },
     state::{SlotPool, State},
@@ -83,6 +83,27 @@ pub(crate) fn is_among_the_last(state: &State, job: &Job, id: TaskId) -> bool {
         Some(attempt) => attempt.kind == AttemptKind::Adjudicate,
         None => last_resort_s(state, job, id.stage).is_some(),
     }
+}
+
+/// Whether a notary should run a task that is so much larger than the others that one home line would decide its job's time.
+pub(crate) fn is_too_large_for_a_home(state: &State, job: &Job, id: TaskId) -> bool {
+    let size = estimate::size_factor(state, job, id) as f64;
+    if size == 1.0 {
+        return false;
+    }
+    let fleet = state.throughput.fleet();
+    let [read, written] = [estimate::input_bytes, estimate::output_bytes]
+        .map(|bytes| bytes(state, job, id.stage) as f64 * size);
+    let compute_s = estimate::compute_s(state, job, id.stage) * size;
+    let on_worker_s = (read / DOWNLINK_WIDTH as f64 + written) / fleet.fast_rate + compute_s;
+    let notaries = state.fleet.ranked(job.id, SlotPool::Notary).len().max(1) as f64;
+    let on_notary_s = read * notaries / fleet.notary_rate + compute_s;
+    let mappers =
+        (0..id.stage).rfind(|&stage| job.feeds_a_shuffle(stage)).expect("only a shuffle makes a task large");
+    let shuffle_bytes =
+        estimate::output_bytes(state, job, mappers) as f64 * f64::from(job.expected_tasks(mappers));
+    let others_s = shuffle_bytes / fleet.total_rate;
+    on_worker_s > SPECULATION_MARGIN * on_notary_s && SPECULATION_MARGIN * on_worker_s > others_s
 }
 
 /// The seconds that a notary would take over one more of a stage's last reducers, if it should run one.

@@ -22,6 +22,10 @@ impl Absence {
         self.repaid_at.saturating_sub(self.left_at.unwrap_or(now))
     }
 
+    pub fn is_away(self) -> bool {
+        self.left_at.is_some()
+    }
+
     /// Its last holder has left.
     pub fn begin(&mut self, at: Duration) {
         self.left_at = Some(at);

@@ -11,6 +11,7 @@ use super::{
     Absence, Admission, AttemptState, Demand, POOLS, Place, Principal, SlotPool, Waits,
     meter::RecentMedian,
     read_order::{ReadOrder, is_ordered_read},
+    skew::Skew,
 };
 use crate::{Outage, forecast::Forecaster, params::SPECULATION_BUDGET_MIN};
 
@@ -111,6 +112,8 @@ pub(crate) struct StageState {
     /// When the attempts that finished last were started.
     pub finishers_started: RecentMedian<Duration>,
     pub output_bytes: RecentMedian<u64>,
+    /// If it reads across a shuffle, those of its tasks that are large.
+    pub skew: Skew,
     pub demand: Demand,
     pub read_order: ReadOrder,
     /// If it writes or reads a shuffle: how many of its outputs each worker has been given to make.

@@ -54,7 +54,11 @@ mod tests {
     fn a_minority_makes_no_reducer_large_and_none_larger() {
         let mut skew = Skew::default();
         let mut say = |account, times: &[u32]| {
-            skew.push(Some(AccountId(account)), times.iter().map(|&times| LargePiece { index: 7, times }).collect(), 3);
+            skew.push(
+                Some(AccountId(account)),
+                times.iter().map(|&times| LargePiece { index: 7, times }).collect(),
+                3,
+            );
             skew.times(7)
         };
         assert_eq!([say(0, &[900; 8]), say(1, &[900]), say(1, &[900]), say(2, &[]), say(3, &[])], [1; 5]);

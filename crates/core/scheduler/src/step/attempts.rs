@@ -173,6 +173,7 @@ pub(crate) fn begin(
         lacks_room: false,
         is_reported: false,
         fuel: None,
+        large_pieces: Vec::new(),
     };
     let soft = state.job_mut(job.id);
     if attempt.is_making() && (job.feeds_a_shuffle(task.stage) || attempt.pool == SlotPool::Wide) {

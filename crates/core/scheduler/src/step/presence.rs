@@ -54,7 +54,9 @@ fn fail_even_if_reported(state: &mut State, ledger: &Ledger, attempt: AttemptId)
 fn forget_outputs(state: &mut State, ledger: &Ledger, id: NodeId) {
     let Some(runner) = state.fleet.get(id) else { return };
     let left_at = runner.suspect_since.unwrap_or(state.now);
-    let may_be_rebooting = !runner.leaving && ledger.members().admit(id).is_ok();
+    let may_be_rebooting =
+        outputs::do_leavers_return(state) && !runner.leaving && ledger.members().admit(id).is_ok();
+    let account = runner.account;
     for (job, task) in state.holdings_of(id) {
         state.fleet.penalize(id, state.now, Duration::ZERO);
         state.remove_holder(job, task, id);
@@ -62,8 +64,9 @@ fn forget_outputs(state: &mut State, ledger: &Ledger, id: NodeId) {
             continue;
         };
         state.task_mut(job.id, task).absence.begin(left_at);
+        state.are_leavers_gone.push(account, true);
         if may_be_rebooting && !state.task(job.id, task).wants_copy && outputs::may_return(state, job, task) {
-            let patience = outputs::patience(state, job, task.stage).mul_f64(crate::params::knob("wait", 1.0));
+            let patience = outputs::patience(state, job, task.stage);
             state.task_mut(job.id, task).absence.awaited_until = left_at + patience;
         }
     }

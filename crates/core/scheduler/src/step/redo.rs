@@ -58,7 +58,8 @@ fn place_twins(state: &mut State, job: &Job, stage: u8) {
         let relief_bytes = idle_lines::relief_bytes(state, job, task);
         let queued = Queued::urgent(task, AttemptKind::Produce);
         if (are_free || relief_bytes.is_some())
-            && let Placement::Assign(worker) = placement::choose(state, job, SlotPool::Narrow, queued, Share::NONE)
+            && let Placement::Assign(worker) =
+                placement::choose(state, job, SlotPool::Narrow, queued, Share::NONE)
         {
             let holder = state.holders(job, task).next().map(RunnerState::id);
             if let Some((holder, bytes)) = holder.zip(relief_bytes) {
@@ -73,7 +74,9 @@ fn place_twins(state: &mut State, job: &Job, stage: u8) {
 
 fn copy_silent_outputs(state: &mut State, ledger: &Ledger, runner: NodeId) {
     for (job, task) in state.holdings_of(runner) {
-        if let Some(job) = state.running_job(ledger, job).filter(|it| outputs::are_holders_silent(state, it, task)) {
+        if let Some(job) =
+            state.running_job(ledger, job).filter(|it| outputs::are_holders_silent(state, it, task))
+        {
             state.fleet.penalize(runner, state.now, Duration::ZERO);
             state.stage_mut(job.id, task.stage).speculated += 1;
             state.task_mut(job.id, task).wants_copy = true;
@@ -153,7 +156,8 @@ fn review_attempt(state: &mut State, ledger: &Ledger, job: &Job, id: AttemptId) 
         return;
     }
     let has_waited_for_repair = attempt.has_waited_for_repair
-        || lateness::unhindered_since(state, job, attempt).is_some() && !needs::can_fetch(state, job, task, kind);
+        || lateness::unhindered_since(state, job, attempt).is_some()
+            && !needs::can_fetch(state, job, task, kind);
     let is_overtaken = lateness::is_overtaken(state, attempt);
     let clock_start = lateness::clock_start_after_pause(state, job, attempt);
     state.attempts.entry(id).and_modify(|attempt| {

@@ -6,8 +6,8 @@
 use assay_commitment::{BadSignature, NodeId};
 use assay_dataflow::PIECES_PER_TASK_MAX;
 use assay_protocol::{
-    ADDRESSES_MAX, Answer, FailureKind, Finding, INLINE_PIECES_MAX, INTRODUCERS_MAX, Inventory, Peer,
-    Progress, Report, Roster, TableLocation,
+    ADDRESSES_MAX, Answer, FailureKind, Finding, INLINE_PIECES_MAX, INTRODUCERS_MAX, Inventory, LargePiece,
+    Peer, Progress, Report, Roster, TableLocation,
 };
 
 /// More than any one machine has. It bounds the work that a worker can attract by overstating its cores.
@@ -89,6 +89,9 @@ pub(crate) fn validate_report(
         Report::Moved(peer) => validate_peer(runner, peer)?,
         Report::Draining | Report::DiskLimit(_) | Report::Offer(_) => {}
         Report::Fuel { .. } => {}
+        Report::LargePieces { pieces, .. } => {
+            at_most(LargePiece::REPORTED_MAX, pieces.len(), "large pieces")?
+        }
         Report::Called(_)
         | Report::Passed(_)
         | Report::NoRoom { .. }

@@ -233,7 +233,8 @@ fn full_notaries_drop_the_sealed_outputs_that_they_can_do_without() {
     (0..3).for_each(|notary| {
         grid.set_machine(notary, MachineModel { disk_bytes: 10_000_000, ..MachineModel::NOTARY })
     });
-    let jobs: [_; 8] = std::array::from_fn(|submitter| grid.submit_as(&submitter.to_string(), job(2e8, 8, 16)));
+    let jobs: [_; 8] =
+        std::array::from_fn(|submitter| grid.submit_as(&submitter.to_string(), job(2e8, 8, 16)));
     finish_all(&mut grid, &jobs);
     assert!(grid.totals().full_disks > 0);
 }

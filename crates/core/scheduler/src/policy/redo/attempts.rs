@@ -32,6 +32,7 @@ pub(crate) fn lateness(state: &State, job: &Job, attempt: &AttemptState) -> Opti
     }
     let repair = job.pipeline.producer_stage(stage).filter(|_| attempt.has_waited_for_repair);
     let due_s = estimate::typical_attempt_s(state, job, stage)
+        * estimate::size_factor(state, job, attempt.task) as f64
         + attempt.ahead_s
         + repair.map_or(0.0, |producers| estimate::typical_attempt_s(state, job, producers));
     // While first tries still wait for a worker there is no idle capacity, and a rival would only take a turn from them.

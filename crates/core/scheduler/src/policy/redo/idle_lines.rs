@@ -23,7 +23,10 @@ pub(crate) fn are_twins_free(state: &State, job: &Job, stage: u8) -> bool {
     let is_mostly_sent = counts.committed == job.pipeline.stage(stage).tasks
         && 2.0 * state.throughput.stage(job.id, stage).unsent_bytes < counts.bytes as f64;
     // Mappers that keep up with an upload take the input as fast as it comes, and the notaries have no room to send it twice.
-    if !job.feeds_a_shuffle(stage) || is_mostly_sent || shuffle::is_paced_by_upload(job) || state.fleet.departures == 0
+    if !job.feeds_a_shuffle(stage)
+        || is_mostly_sent
+        || shuffle::is_paced_by_upload(job)
+        || state.fleet.departures == 0
     {
         return false;
     }
@@ -52,28 +55,36 @@ pub(crate) fn relief_bytes(state: &State, job: &Job, id: TaskId) -> Option<f64> 
     let evenly_s = fleet.unsent_s * fleet.typical_rate / rate;
     // The job gains only if all such holders are relieved, which may take the whole input again.
     let input_s = job.input.bytes as f64 / fleet.notary_rate.max(1.0);
-    let bytes = estimate::unsent_share(state, job, id) * estimate::credible_bytes(state, job, id) as f64 / 2.0;
+    let bytes =
+        estimate::unsent_share(state, job, id) * estimate::credible_bytes(state, job, id) as f64 / 2.0;
     let fresh_s = estimate::quickest_attempt_s(state, job, id.stage) + bytes / rate;
     let backlog_s = holder.uplink.unsent_bytes() / holder.uplink.rate();
     let is_relief = bytes / rate > state.rate_window().as_secs_f64()
-        && backlog_s > crate::params::knob("tol", 1.0) * LAG_TOLERATED * fresh_s.max(evenly_s).max(input_s);
+        && backlog_s > LAG_TOLERATED * fresh_s.max(evenly_s).max(input_s);
     is_relief.then_some(bytes)
 }
 
-/// Whether a reducer that has fetched little should be taken from its worker, which has far more than its share of today's fleet.
+/// Whether a reducer that has fetched little should be taken from its worker, which has far more than its share of today's
+/// fleet, or too narrow a line for it.
 pub(crate) fn is_misplaced(state: &State, job: &Job, attempt: &AttemptState) -> bool {
-    let (Some(worker), Some(reading)) = (state.fleet.get(attempt.runner), &attempt.reading) else { return false };
+    let (Some(worker), Some(reading)) = (state.fleet.get(attempt.runner), &attempt.reading) else {
+        return false;
+    };
     let fleet = state.throughput.fleet();
     let tasks = f64::from(job.pipeline.stage(attempt.task.stage).tasks);
     let share = tasks * worker.uplink.rate().max(fleet.typical_rate) / fleet.total_rate;
-    let kept = (crate::params::knob("keep", 1.0) * LAG_TOLERATED * share.max(1.0)).ceil() as usize;
-    let is_ahead = |id: &&AttemptId| (state.attempts[id].job, state.attempts[id].pool) == (job.id, SlotPool::Wide);
+    let kept = (LAG_TOLERATED * share.max(1.0)).ceil() as usize;
+    let is_ahead =
+        |id: &&AttemptId| (state.attempts[id].job, state.attempts[id].pool) == (job.id, SlotPool::Wide);
+    let has_too_many = || {
+        worker.load(SlotPool::Wide) as usize > kept
+            && worker.attempts.range(..attempt.id).filter(is_ahead).count() >= kept
+            && worker.pending_bytes() / worker.uplink.rate() > state.rate_window().as_secs_f64()
+    };
     attempt.pool == SlotPool::Wide
         && attempt.is_making()
-        && worker.load(SlotPool::Wide) as usize > kept
         && !state.task(job.id, attempt.task).is_redealt
-        && worker.attempts.range(..attempt.id).filter(is_ahead).count() >= kept
-        && worker.pending_bytes() / worker.uplink.rate() > state.rate_window().as_secs_f64()
+        && (has_too_many() || shuffle::is_too_large_for_a_home(state, job, attempt.task))
         && 2 * reading.lacking().count() > job.pipeline.producers(attempt.task).count()
 }
 

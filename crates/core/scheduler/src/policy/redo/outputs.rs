@@ -29,7 +29,8 @@ pub(crate) fn are_holders_slow(state: &State, job: &Job, id: TaskId) -> bool {
     let soft = state.throughput.job(job.id);
     let fresh_rate = estimate::fresh_uplink(state) / soft.sharing.jobs;
     let send_s = wanted * estimate::credible_bytes(state, job, id) as f64 / fresh_rate;
-    let make_s = estimate::quickest_attempt_s(state, job, id.stage) * soft.sharing.jobs;
+    let size = estimate::size_factor(state, job, id) as f64;
+    let make_s = estimate::quickest_attempt_s(state, job, id.stage) * size * soft.sharing.jobs;
     let is_slow = |holder: &RunnerState| {
         let Some(backlog) = soft.backlogs.get(&holder.id()) else { return false };
         let task = state.task(job.id, id);
@@ -79,6 +80,11 @@ pub(crate) fn are_holders_silent(state: &State, job: &Job, id: TaskId) -> bool {
 /// For how long a holder can withhold an output before any measurement shows it.
 pub(crate) fn unnoticed_time(state: &State) -> Duration {
     2 * state.rate_window()
+}
+
+/// Whether a worker that leaves is likely to be rebooting. Where most leave for good, waiting for them would only delay the job.
+pub(crate) fn do_leavers_return(state: &State) -> bool {
+    state.are_leavers_gone.get() == Some(false)
 }
 
 /// For how long an output is waited for whose holder has hung up, and may be rebooting. By withholding it, the holder would

@@ -4,7 +4,10 @@
 
 use super::*;
 use crate::{
-    policy::{estimate, redo::{attempts, outputs}},
+    policy::{
+        estimate,
+        redo::{attempts, outputs},
+    },
     state::RateSample,
     throughput::{SendBacklog, UplinkSharing},
 };

@@ -1,0 +1,102 @@
+//! The ordinary days of a young project cost a job little, and the means against them give a hostile worker no hold on it.
+
+use std::time::Duration;
+
+use assay_protocol::{AttemptKind, LargePiece, Report};
+use assay_sim::{
+    Behaviour, Sim,
+    days::{Day, Situation},
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOUR: Duration = Duration::from_secs(3600);
+
+#[test]
+fn queued_jobs_end_in_turn_and_no_later_than_if_each_were_submitted_after_the_last() {
+    let (mean_wait, queued, in_turn) = Situation::Queue.run(1, 1);
+    assert!(mean_wait <= 1.05 && queued.last() <= in_turn.last(), "{queued:?} against {in_turn:?}");
+    assert!(queued.ends.is_sorted(), "{queued:?}");
+}
+
+#[test]
+fn queued_jobs_do_not_meet_each_others_churn() {
+    let (mean_wait, queued, in_turn) = Situation::QueueWithChurn.run(1, 1);
+    assert!(
+        mean_wait <= 1.05 && queued.regenerated <= 2 * in_turn.regenerated,
+        "{queued:?} against {in_turn:?}"
+    );
+}
+
+#[test]
+fn a_crowd_that_comes_after_the_mapping_is_used_and_costs_at_most_the_input_again() {
+    let (speed_up, crowd, calm) = Situation::Crowd.run(1, 1);
+    assert!(speed_up >= 3.0, "{crowd:?} against {calm:?}");
+    assert!(crowd.bytes_from_notaries as f64 <= 2.2 * calm.bytes_from_notaries as f64, "{crowd:?}");
+}
+
+#[test]
+fn pcs_that_reboot_keep_their_work() {
+    let (bytes_sent, rough, calm) = Situation::Reboots.run(1, 1);
+    assert!(bytes_sent <= 1.3, "{rough:?} against {calm:?}");
+}
+
+#[test]
+fn one_bucket_with_half_of_the_reads_does_not_decide_the_jobs_time() {
+    let (time, hot, even) = Situation::HotBucket.run(1, 1);
+    assert!(time <= 1.5, "{hot:?} against {even:?}");
+}
+
+/// Sixteen workers, of which the first `hostile` behave so.
+fn grid_with(day: &Day, hostile: usize, behaviour: Behaviour) -> (Sim, Vec<usize>) {
+    let mut grid = Sim::new(1, day.profile.timing);
+    (0..day.profile.notaries).for_each(|_| _ = grid.add_notary(day.profile.notary));
+    let add =
+        |at| grid.add_worker(day.profile.worker, if at < hostile { behaviour } else { Behaviour::Honest });
+    let workers: Vec<_> = (0..day.profile.workers).map(add).collect();
+    grid.step();
+    (grid, workers[..hostile].to_vec())
+}
+
+#[test]
+fn a_withholder_gains_little_by_rebooting_again_and_again() {
+    let day = Day::calm(16, 1e8);
+    let [steady, rebooting @ ..] =
+        [None, Some((1, 1)), Some((1, 6)), Some((3, 3)), Some((8, 8))].map(|times| {
+            let (mut grid, hostile) = grid_with(&day, 1, Behaviour::Withholds);
+            let job = grid.submit(day.profile.job.clone());
+            assert!(grid.run_until(HOUR, |grid| grid.job(job).counts(0).committed
+                == day.profile.job.stages[0].tasks));
+            while let Some((up, down)) = times.filter(|_| grid.now() < HOUR && grid.job(job).ending.is_none())
+            {
+                grid.kill(hostile[0], false);
+                grid.run_until(SECOND * down, |grid| grid.is_right(job));
+                grid.restart(hostile[0]);
+                grid.run_until(SECOND * up, |grid| grid.is_right(job));
+            }
+            assert!(grid.run_until(HOUR, |grid| grid.is_right(job)) && grid.totals().rescues == 0);
+            grid.now()
+        });
+    assert!(rebooting.iter().all(|&it| it < steady.mul_f64(1.5)), "{rebooting:?} against {steady:?}");
+}
+
+#[test]
+fn a_few_mappers_that_call_a_reducer_large_send_nothing_to_a_notary() {
+    let day = Day::calm(16, 1e8);
+    let (mut grid, hostile) = grid_with(&day, 4, Behaviour::Honest);
+    let job = grid.submit(day.profile.job.clone());
+    let mut told = 0;
+    while !grid.is_right(job) {
+        assert!(grid.now() < HOUR);
+        for &who in &hostile {
+            for capability in grid.inventory(who).running {
+                let pieces = vec![LargePiece { index: 20, times: u32::MAX }; LargePiece::REPORTED_MAX];
+                grid.send_report(who, Report::LargePieces { attempt: capability.body.attempt, pieces });
+                told += 1;
+            }
+        }
+        grid.step();
+    }
+    let by_notaries =
+        grid.assigned().iter().filter(|it| it.kind == AttemptKind::Adjudicate && it.task.stage < 3);
+    assert!(told > 0 && by_notaries.count() == 0);
+}
