@@ -25,8 +25,8 @@ const INDEXES_BYTES_MAX: u64 = 512 << 20;
 const INPUTS_BYTES_MAX: u64 = 8 << 30;
 /// Inputs up to this size stay in memory. Each is weighed as 32 times this, so together they take at most 256 MB.
 pub(crate) const SMALL_INPUT_BYTES_MAX: usize = 256 << 10;
-/// Each reducer's column touches every table: 2,000 x 2,000 pieces are 160 MB, and 4,000 x 4,000 are 640 MB.
-const TABLES_BYTES_MAX: u64 = 768 << 20;
+/// Each reducer's column touches every table: 4,000 x 4,000 pieces are 640 MB, and an early job's 10,000 x 4,000 are 1.6 GB.
+const TABLES_BYTES_MAX: u64 = 1536 << 20;
 /// What 2,000 tables imply for 400,000 graph tasks takes 7 MB.
 const TALLIES_BYTES_MAX: u64 = 128 << 20;
 

@@ -25,17 +25,21 @@ use crate::Params;
 /// sends a reducer all its pieces in one request, so that need cover only a piece's framing and its line in a table.
 const TASKS_PER_SLOT: RangeInclusive<u64> = 3..=6;
 const PIECE_BASES_COMFORTABLE: u64 = 16_000;
-/// The bases whose table and shards are as long as the 8 kB of a dial. Each reducer costs every holder a dial, and the job
-/// ends with one reducer's output going up one line. The two are least in sum when they are equal, so the best number of
-/// reducers is the square root of the bases over this, however fast the lines are.
+/// The job ends with one reducer's output going up one line, and each reducer costs every holder a request. The two are least in
+/// sum when the reducers are the square root of the bases over this, however fast the lines are.
+const REQUEST_BASES: u64 = 6_500;
+/// With this many reducers for each worker, tables are sealed all through the shuffle. See journal/small-reducers.md.
+const REDUCERS_PER_WORKER: u64 = 4;
+/// A worker with several cores gets more than that only if each is worth a dial of 8 kB.
 const DIAL_BASES: u64 = 80_000;
 /// Below about a million bases, a task costs more to schedule than to run.
 const TASK_BASES_MIN: u64 = 1_000_000;
 /// A small fleet still gets tasks that sort in memory: 64 million bases are about 160 MB of super-k-mers.
 const TASK_BASES_COMFORTABLE: u64 = 64_000_000;
-/// The most reducers, and the most mappers unless the shuffle needs more lines than that.
+/// The most tasks on either side of the shuffle that are made for the sake of memory, or on a guess of the size.
 const SHUFFLE_WIDTH_MAX: u64 = 2_000;
 /// There is a piece for each mapper and reducer. The tables of 16 million take 640 MB of each notary's memory.
+const REDUCERS_MAX: u64 = 4_000;
 const MAPPERS_MAX: u64 = 8_000;
 /// A shuffle is about this many times the tables and shards that notaries read. So with as many times the lines that fill
 /// their links, it keeps up with them. More mappers than that only give a job more holders to lose.
@@ -46,9 +50,9 @@ const GRAPH_TASKS_MAX: u64 = 1_600_000;
 /// Digests are a few kilobytes each, so the summary of 400,000 takes two levels.
 const SUMMARY_FAN_IN: u32 = 1_024;
 
-/// The reducers that a pipe's reads are tallied for. The job gets a divisor of this, so it should have many: it has 32,
-/// and from 2 to 960 each is at most 1.5 times the one before.
-const PIPE_REDUCERS: u32 = 1_920;
+/// The reducers that a pipe's reads are tallied for. The job gets a divisor of this, so it should have many: it has 36,
+/// and from 2 to 1,920 each is at most 1.5 times the one before.
+const PIPE_REDUCERS: u32 = 3_840;
 /// Volunteers may come while a pipe is read, so it is cut for at least this many mappers.
 const PIPE_MAPPERS_MIN: u32 = 16;
 
@@ -118,8 +122,9 @@ pub fn draft(params: Params, bases: u64, fleet: FleetSize, overrides: Overrides)
     let within_bounds = |tasks: u64, most| tasks.min(bases / TASK_BASES_MIN).clamp(1, most) as u32;
     let most_for_fleet = slots * TASKS_PER_SLOT.end();
 
-    let worth_a_dial = (bases / DIAL_BASES).isqrt();
-    let reducers = within_bounds(worth_a_dial.min(most_for_fleet).max(for_memory), SHUFFLE_WIDTH_MAX);
+    let for_lines = (bases / REQUEST_BASES).isqrt().min(workers * REDUCERS_PER_WORKER);
+    let for_cores = (bases / DIAL_BASES).isqrt().min(most_for_fleet);
+    let reducers = within_bounds(for_lines.max(for_cores).max(for_memory), REDUCERS_MAX);
     let reducers = overrides.reducers.unwrap_or(reducers);
 
     let affordable = bases / PIECE_BASES_COMFORTABLE / u64::from(reducers.max(1));
@@ -127,8 +132,8 @@ pub fn draft(params: Params, bases: u64, fleet: FleetSize, overrides: Overrides)
     // With 80 mappers on 25 equal workers, the shuffle waits for the five uplinks that have a fourth.
     let even = for_fleet.max(for_memory).next_multiple_of(workers.max(1));
     let most = most_for_fleet.min(u64::from(fleet.lines_per_link) * SHUFFLE_OVER_TABLES);
-    let mappers =
-        overrides.mappers.unwrap_or(within_bounds(even, most.clamp(SHUFFLE_WIDTH_MAX, MAPPERS_MAX)));
+    let most = most.max(SHUFFLE_WIDTH_MAX).max(reducers.into()).min(MAPPERS_MAX);
+    let mappers = overrides.mappers.unwrap_or(within_bounds(even, most));
     let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases, reducers));
     let pipeline = assemble(params.program(), Risk::default(), [mappers, reducers, graph_tasks], &[]);
     DraftPlan { part_bytes: cutting(&pipeline, bases, 0, 1).part_bytes, pipeline }
@@ -166,16 +171,17 @@ pub fn finish_for_pipes(
     let wanted = draft(params, bases_max(part_sizes), fleet, overrides).pipeline;
     let reducers = reducers_among(tallied, wanted.stage(SHUFFLE).tasks);
     // The parts grew for no more mappers than this, and more would be uneven.
-    let most_mappers = wanted.stage(COUNT).tasks.min(SHUFFLE_WIDTH_MAX as u32);
+    let most_mappers = wanted.stage(COUNT).tasks.min(REDUCERS_MAX as u32);
     let mappers = overrides.mappers.unwrap_or(most_mappers.min(part_sizes.len().max(1) as u32));
     let graph_tasks = overrides.graph_tasks.unwrap_or(graph_width(bases_max(part_sizes), reducers));
     assemble(tallied.program.clone(), tallied.risk, [mappers, reducers, graph_tasks], part_sizes)
 }
 
-/// The number of reducers that is next above `ideal`, among those that can use a draft's tallies.
+/// The number of reducers that is nearest to `ideal`, and at most a twentieth less, among those that can use a draft's tallies.
 fn reducers_among(tallied: &Pipeline, ideal: u32) -> u32 {
     let most = tallied.stage(SHUFFLE).tasks;
-    (ideal..most).find(|&reducers| most.is_multiple_of(reducers)).unwrap_or(most)
+    let usable = (ideal - ideal / 20..=most).filter(|&reducers| most.is_multiple_of(reducers));
+    usable.min_by_key(|reducers| reducers.abs_diff(ideal)).unwrap_or(most)
 }
 
 /// Orders parts of uneven sizes so that any run of them, such as a mapper reads, has its share of the large ones.

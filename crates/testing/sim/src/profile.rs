@@ -93,9 +93,9 @@ pub enum Liars {
 }
 
 impl Profile {
-    /// The target job, `scale` times over: 20 TB of FASTQ, 25,000 workers, 400,000 tasks and 4 million pieces.
+    /// The target job, `scale` times over: 20 TB of FASTQ, 25,000 workers, 400,000 tasks and 16 million pieces.
     pub fn tidewater(scale: u32) -> Self {
-        let (bases, width) = (20e12 / 2.1 * f64::from(scale), 2000 * scale.isqrt());
+        let (bases, width) = (20e12 / 2.1 * f64::from(scale), 4000);
         let millis = Duration::from_millis;
         Self {
             job: JobModel {
@@ -130,7 +130,7 @@ impl Profile {
 
     /// A tenth of the target job on a tenth of the fleet. Its tasks are as large, and it is simulated in seconds.
     pub fn tenth() -> Self {
-        let (full, width) = (Self::tidewater(1), Some(200));
+        let (full, width) = (Self::tidewater(1), Some(400));
         let bases = full.bases() / 10.0;
         let notary = MachineModel { cores: 8, ..full.notary.with_links_times(1.0 / 3.0) };
         Self { workers: 2500, notaries: 3, notary, liars: Liars::EachOnce(50), ..full }

@@ -9,7 +9,7 @@ use assay_dataflow::Pipeline;
 
 use super::{
     BASES_PER_BYTE, COUNT, FleetSize, OUTPUT_BYTES_PER_BASE_MAX, Overrides, PIECE_BASES_COMFORTABLE, SHUFFLE,
-    TASK_BASES_MIN, assemble, draft, reducers_among,
+    SHUFFLE_WIDTH_MAX, TASK_BASES_MIN, assemble, draft, reducers_among,
 };
 use crate::Params;
 
@@ -100,7 +100,8 @@ pub fn early(
         InputSize::Estimated(bases) => bases / u64::from(mappers),
         InputSize::Guessed { bases, saved_bytes } => {
             let believed = bases.min(saved_bytes.saturating_mul(BASES_PER_BYTE * GUESS_OVER_SAVED_MAX));
-            (believed / u64::from(mappers))
+            // Splits grow with the guess, so the job ends with several times as many mappers as these.
+            (believed / u64::from(mappers).min(SHUFFLE_WIDTH_MAX))
                 .max(PIECE_BASES_COMFORTABLE * u64::from(reducers))
                 .max(TASK_BASES_MIN)
         }

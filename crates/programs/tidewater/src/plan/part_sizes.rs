@@ -4,9 +4,7 @@
 use assay_dataflow::{PARTS_MAX, Pipeline};
 use assay_program::{CutOptions, Growth};
 
-use super::{
-    BASES_PER_BYTE, COUNT, PIPE_MAPPERS_MIN, SHUFFLE_WIDTH_MAX, TASK_BASES_COMFORTABLE, TASK_BASES_MIN,
-};
+use super::{BASES_PER_BYTE, COUNT, PIPE_MAPPERS_MIN, REDUCERS_MAX, TASK_BASES_COMFORTABLE, TASK_BASES_MIN};
 
 const PART_BYTES_MIN: u64 = 1 << 10;
 /// Files' parts are larger than this only if there would otherwise be too many.
@@ -46,7 +44,7 @@ pub fn cutting(draft: &Pipeline, bases: u64, pipes: usize, sources: usize) -> Cu
             one_in: parts_each(mappers, counted_sources).max(PIPE_MAPPERS_MIN.into()),
             bytes_max: comfortable,
         },
-        Growth { one_in: parts_each(SHUFFLE_WIDTH_MAX, sources), bytes_max: PART_BYTES_MAX },
+        Growth { one_in: parts_each(REDUCERS_MAX, sources), bytes_max: PART_BYTES_MAX },
     ];
     CutOptions { pipe_growth, ..CutOptions::new(part_bytes.max(PIPE_PART_BYTES_MIN)) }
 }

@@ -291,19 +291,16 @@ fn the_planner_fits_the_input_and_the_fleet() {
     };
     assert_eq!(widths(0, 0), [1, 1, 1, 1]);
     assert_eq!(widths(10_000, 25_000), [1, 1, 1, 1]);
-    assert_eq!(
-        widths(5_000_000_000, 150)[..2],
-        [873, 250],
-        "many mappers, but no more reducers than are worth a dial"
-    );
+    assert_eq!(widths(5_000_000_000, 150)[..2], [582, 600], "four reducers for each worker");
+    assert_eq!(widths(10_000_000_000, 400)[1], 1240, "but no more than are worth a request");
     assert_eq!(widths(5_000_000_000, 25)[..2], [146, 150], "never a part more than was planned for");
     let full_size = widths(plan::estimate_bases(20_000_000_000_000, b"@"), 25_000);
-    assert_eq!(full_size[..2], [2000, 2000]);
+    assert_eq!(full_size[..2], [4000, 4000]);
     assert!((390_000..=410_000).contains(&full_size.iter().sum::<u32>()));
 }
 
 #[test]
-fn there_are_more_than_two_thousand_mappers_only_if_the_shuffle_needs_their_lines() {
+fn there_are_more_than_four_thousand_mappers_only_if_the_shuffle_needs_their_lines() {
     let mappers = [(25_000, 500), (25_000, 5000), (800, 2000)].map(|(workers, lines_per_link)| {
         let fleet = FleetSize { workers, cores: workers, lines_per_link };
         plan::draft(Params::default(), 9_500_000_000_000, fleet, Overrides::default())
@@ -311,7 +308,7 @@ fn there_are_more_than_two_thousand_mappers_only_if_the_shuffle_needs_their_line
             .stage(COUNT)
             .tasks
     });
-    assert_eq!(mappers, [2000, 8000, 4800]);
+    assert_eq!(mappers, [4000, 8000, 4800]);
 }
 
 #[test]
