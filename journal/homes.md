@@ -60,3 +60,13 @@ With 12 homes none of this shows: that build took 2.5 times its floor, with a wi
 - **It drives a build from outside,** by `assay init` and the units' `ExecStart`. The lab's `Cluster` writes settings as this build knows them, so it could not have compared builds on either side of a change of transport.
 - **Starvation** stops and continues processes, as a cgroup's quota does, since a cgroup would outlive a killed benchmark. In a trial it held coordinators that had used 0.136 cores to 0.035.
 - **Not modelled:** IPv6, mapped ports, two PCs behind one router, and an owner who uses the line. All homes are 80 ms from everything. TCP uses the machine's congestion control, which here was BBR.
+
+## The late packets
+
+Every full-size run said that the machine was the limit, with its cores a third busy: 4 to 6% of the packets were held 20 ms too long.
+
+- **Wrong guess:** our kernel is not preemptible, so we thought that the real-time threads were waiting behind its other work. We pinned each to a core, and let it serve any queue that had been neglected for 3 ms
+  ("Let the emulated network's threads stand in for each other"). 3.6 to 4.7% were still late, so that was removed.
+- **Cause:** a count for each second showed that all of them fell in the first 14 s, while the input arrives. The threads waited for a core for 1% of their time, but a packet took them about 45 µs. The kernel routes it, translates it and runs its receiver's TCP in the thread
+  that writes it. Eight threads were simply full.
+- **Mend:** a thread for every two cores, which writes 32 packets between reads, and not 256.
