@@ -152,6 +152,7 @@ Each opens with a summary, whose **Status** says whether the decision still hold
 | [after-the-fixes](runs/after-the-fixes.md) | The torture and the liars after the fixes for 0.4.0, and what such runs did not find. |
 | [fuzzing](runs/fuzzing.md) | Coverage-guided fuzzing of the decoders of untrusted bytes: what it found, and which planted bug it missed. |
 | [mutation-testing](runs/mutation-testing.md) | Breaking the ledger and the scheduler on purpose, and what no test noticed. |
+| [ordinary-days](runs/ordinary-days.md) | Queued jobs, a crowd that comes late, PCs that reboot, and one hot bucket: what each rule gained. |
 | [terabytes](runs/terabytes.md) | A terabyte on 800 workers, with and without faults; how three runs with 400 workers collapsed, and what a wide shuffle costs. |
 | [separate-machines](runs/separate-machines.md) | 25, 50 and 100 machines with delay and loss, and twice the notaries. |
 | [attack-on-open-uploads](runs/attack-on-open-uploads.md) | An independent attack on the work that is done during an upload: what held, four mends, and what stays open. |

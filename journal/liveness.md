@@ -5,7 +5,7 @@
 - **Decision.** One failure detector. Four missed heartbeats make a peer *suspect*, which only stops new work. Work ends with a closed connection, or after a lease of 30 s.
   It is redone sooner only when the silence has lasted as long as the redoing would. One retry budget bounds extra requests to a tenth of the successes.
 - **Result.** With real processes, a napping worker costs 1.0 to 1.1 times the time. A PC that loses its power costs more than it did: about 5% of a simulated job, if all churn is of that kind.
-- **Status.** Current, in [`liveness`](../crates/core/liveness/src/lib.rs), [`step/presence`](../crates/core/scheduler/src/step/presence.rs) and [`policy/silence`](../crates/core/scheduler/src/policy/silence.rs).
+- **Status.** Current, in [`liveness`](../crates/core/liveness/src/lib.rs), [`step/presence`](../crates/core/scheduler/src/step/presence.rs) and [`policy/redo`](../crates/core/scheduler/src/policy/redo.rs).
   It replaces [the earlier rule](replaced/silent-workers.md).
 
 ## What made it simple

@@ -41,7 +41,7 @@ Our first guess, and the check's, was an unfair queue in the scheduler. But the 
 assigned at once. The batch queued *inside* the nodes. Only their cores are shared by submitter: their disks, connections and the leader's log serve in order of arrival. So the other job took about as long as one of the batch's own,
 which is 256 jobs divided by the grid's rate. The measurements above had missed this, since their batch was stuck behind five seals, and so did no work.
 
-A batch now begins a job only while it has fewer than two under way for each of the workers' cores ([`policy/batches`](../crates/core/scheduler/src/policy/batches.rs)). These are real processes of a development build:
+A batch now begins a job only while it has fewer than two under way for each of the workers' cores (since replaced by [jobs in turn](runs/ordinary-days.md#queued-jobs)). These are real processes of a development build:
 three coordinators, three notaries and 24 workers, all on **one core** of a busy machine. There were 2,000 jobs of 100 kbases, and another submitter's job of 500 kbases every 5 s. The leader, a notary and the next leader were restarted.
 
 | | The other's jobs: median, worst | The batch |

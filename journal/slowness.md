@@ -7,7 +7,7 @@
   Give each worker its next task when it has sent the output of its last.
 - **Result.** A job on 40 honest workers now regenerates 13 outputs where it did 566, and a terabyte 166 where it did 6,109. The `pilot` benchmark takes about half
   the time, but misses its aims of 1.4 and 1.65 times the floor. At full size, simulated, 2 to 6% of the outputs are still made twice.
-- **Status.** Current, in [`policy/speculation`](../crates/core/scheduler/src/policy/speculation.rs). It replaces the timeouts of [scheduler.md](scheduler.md) and the
+- **Status.** Current, in [`policy/redo`](../crates/core/scheduler/src/policy/redo.rs). It replaces the timeouts of [scheduler.md](scheduler.md) and the
   extra replicas of [tail.md](replaced/tail.md). [fetching.md](fetching.md) has the readers' and holders' side. This rule was later fooled twice more, so [a backstop](backstop.md) now bounds every wait.
 
 ## Background
