@@ -18,6 +18,20 @@ pub fn score(notary: NodeId, object: Hash) -> Hash {
     blake3::keyed_hash(notary.as_bytes(), &object.0).into()
 }
 
+/// Reorders notaries that are sorted by [`score`], so that the first two are at different sites, and the third is at one of those.
+/// An object then survives the loss of any site, and need cross between sites only once. Nothing moves if all notaries share one
+/// site, or each has its own.
+///
+/// Clients and workers need not know of sites: each of the two best scores is at a site that has a copy.
+pub fn spread_over_sites<T>(ranked: &mut [T], site: impl Fn(&T) -> usize) {
+    let Some(away) = ranked.iter().position(|it| site(it) != site(&ranked[0])) else { return };
+    ranked[1..=away].rotate_right(1);
+    let (two, rest) = ranked.split_at_mut(2);
+    if let Some(beside) = rest.iter().position(|it| two.iter().any(|owner| site(owner) == site(it))) {
+        rest[..=beside].rotate_right(1);
+    }
+}
+
 impl Roster {
     /// Every notary, in the order in which to ask for this input part. The first [`INPUT_COPIES_MIN`] hold it, and are
     /// equally good. The rest must first fetch it, unless they stood in for a holder that was down.

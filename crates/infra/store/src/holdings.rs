@@ -158,19 +158,21 @@ impl Store {
         let peers = self.peers.iter().filter(|peer| !peer.is_silent()).cloned().map(Location::Remote);
         let locations = peers.chain([Location::Local(self.volume.clone())]);
         let mut lists: FuturesUnordered<_> =
-            locations.map(|location| copies_at(location, job, scope)).collect();
-        let mut short: Vec<_> = files.iter().map(|&file| (file, 0)).collect();
+            locations.map(|at| future::join(future::ready(at.site()), copies_at(at, job, scope))).collect();
+        let mut short: Vec<_> = files.iter().map(|&file| (file, Vec::new())).collect();
         let (mut answered, mut failure) = (0, Error::Unavailable("too few notaries".into()));
         while !short.is_empty()
-            && let Some(list) = lists.next().await
+            && let Some((site, list)) = lists.next().await
         {
             let Ok(list) = list.map_err(|error| failure = error) else { continue };
             answered += 1;
-            for (file, copies) in &mut short {
-                *copies += usize::from(list.get(&kind.key(job, file.hash)) == Some(&file.bytes));
-            }
-            let quorum = self.quorum();
-            short.retain(|&(_, copies)| copies < quorum);
+            short.retain_mut(|(file, sites)| {
+                if list.get(&kind.key(job, file.hash)) != Some(&file.bytes) {
+                    return true;
+                }
+                sites.push(site);
+                !self.is_enough(sites)
+            });
         }
         if !short.is_empty() && answered < self.quorum() {
             return Err(failure);
@@ -179,8 +181,8 @@ impl Store {
             return Err(Error::Unavailable(OLD_SETTINGS.into()));
         }
         let mut shortfall = Shortfall::default();
-        for (file, copies) in short {
-            if copies == 0 { &mut shortfall.gone } else { &mut shortfall.too_few }.push(file);
+        for (file, sites) in short {
+            if sites.is_empty() { &mut shortfall.gone } else { &mut shortfall.too_few }.push(file);
         }
         Ok(shortfall)
     }

@@ -4,6 +4,7 @@
 //!
 //! - Objects never change, and every read is checked against the object's name.
 //! - A save returns once the object would survive a power cut and the loss of any one notary, or any two of five.
+//!   It survives the loss of a whole site too, if a second one could take a copy.
 //! - Each notary knows whether it holds its share, and what is lost for good: see [`ShareHealth`].
 //! - A notary whose disk hangs, or that is cut off from the others or from their bucket, says so within seconds: see [`Withdrawal`].
 //! - Nothing is deleted unless the ledger has said, of that job, that it is no longer [`Needed`], or every notary
@@ -46,6 +47,7 @@ mod quorum;
 mod repair;
 mod routes;
 mod self_check;
+mod sites;
 mod store;
 mod surplus;
 mod survey;

@@ -60,7 +60,9 @@ pub(crate) struct PeerStore {
     /// It is replaced when its connections are found dead.
     clients: watch::Sender<Client>,
     redialling: Mutex<()>,
-    link: Link,
+    pub site: usize,
+    /// What limits copies to and from it: our link, or within our own site, nothing.
+    pub link: Link,
     turns: Semaphore,
     pub presence: Presence,
     /// The bytes of objects that we have written to it.
@@ -72,13 +74,14 @@ pub(crate) struct PeerStore {
 }
 
 impl PeerStore {
-    pub fn new(peer: Peer, client: Client, link: Link) -> Self {
+    pub fn new(peer: Peer, client: Client, site: usize, link: Link) -> Self {
         let turns = Semaphore::new(REQUESTS_AT_ONCE);
         Self {
             sending: Sending::default(),
             peer,
             clients: watch::Sender::new(client),
             redialling: Mutex::default(),
+            site,
             link,
             turns,
             presence: Presence::new(),
@@ -122,6 +125,14 @@ impl PeerStore {
             answer = self.wait(client.send(&self.peer, request), &progress) => answer,
             never = self.vouch_for_reading(object.bytes, &progress, &is_taken) => match never {},
         };
+        answer.map(drop).map_err(|failure| Error::about(key, failure))
+    }
+
+    /// Has it fetch the object from `holder`, and returns once it is synced.
+    pub async fn copy_from(&self, key: Key, holder: NodeId) -> Result<(), Error> {
+        let body = Body::from(postcard::to_stdvec(&holder).expect("a key always encodes"));
+        let request = object_request(Method::POST, key, body);
+        let answer = self.wait(self.client().send(&self.peer, request), &Notify::new()).await;
         answer.map(drop).map_err(|failure| Error::about(key, failure))
     }
 

@@ -3,15 +3,15 @@
 //! [Rendezvous hashing](assay_protocol::placement) ranks the notaries for each name. The first few are the object's
 //! *owners*. When an owner is down, the next in rank is a *stand-in*, and takes its copy (a sloppy quorum).
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use assay_commitment::{Hash, NodeId};
 use assay_protocol::{
     Copies,
-    placement::{INPUT_COPIES_MIN, score},
+    placement::{INPUT_COPIES_MIN, score, spread_over_sites},
 };
 
-use crate::{Error, Key, Kind, Object, Store, peer::PeerStore, volume::Volume};
+use crate::{Error, Key, Kind, Object, Store, peer::PeerStore, sites::OWN_SITE, volume::Volume};
 
 /// How many notaries keep an object that is not input.
 const COPIES: usize = 3;
@@ -36,6 +36,10 @@ impl Location {
             Self::Local(_) => None,
             Self::Remote(peer) => Some(peer),
         }
+    }
+
+    pub fn site(&self) -> usize {
+        self.peer().map_or(OWN_SITE, |peer| peer.site)
     }
 
     pub fn is_silent(&self) -> bool {
@@ -83,15 +87,15 @@ impl Store {
     /// Every notary, owners first. Those that are draining, or have been written off, own nothing and come last.
     pub(crate) fn ranked(&self, name: Hash) -> Vec<Location> {
         let peers = self.peers.iter().cloned().map(Location::Remote);
-        let mut locations: Vec<_> = peers.chain([Location::Local(self.volume.clone())]).collect();
-        locations.sort_by_cached_key(|location| {
-            (
-                self.is_draining(location),
-                location.peer().is_some_and(|peer| peer.presence.is_written_off()),
-                score(self.id_of(location), name),
-            )
-        });
-        locations
+        let rank = |location: Location| {
+            let is_written_off = location.peer().is_some_and(|peer| peer.presence.is_written_off());
+            (((self.is_draining(&location), is_written_off), score(self.id_of(&location), name)), location)
+        };
+        let mut ranked: Vec<_> = peers.chain([Location::Local(self.volume.clone())]).map(rank).collect();
+        ranked.sort_unstable_by_key(|&(rank, _)| rank);
+        let in_service = ranked.partition_point(|((absence, _), _)| *absence == (false, false));
+        spread_over_sites(&mut ranked[..in_service], |(_, location)| location.site());
+        ranked.into_iter().map(|(_, location)| location).collect()
     }
 
     /// Like [`ranked`](Self::ranked), without the draining notaries, whose disks are about to be removed.
@@ -153,7 +157,7 @@ impl Store {
 
     /// How many notaries are not draining.
     fn staying(&self, draining: &[NodeId]) -> usize {
-        let all = self.peers.iter().map(|peer| peer.id()).chain([self.me]);
-        all.filter(|notary| !draining.contains(notary)).count()
+        let is_notary = |&&id: &&NodeId| id == self.me || self.peers.iter().any(|peer| peer.id() == id);
+        self.peers.len() + 1 - BTreeSet::from_iter(draining.iter().filter(is_notary)).len()
     }
 }

@@ -3,7 +3,7 @@
 //! One more notary is asked for each that fails or falls silent. One more is also asked when all are slow, but only within
 //! the [`RetryBudget`], since an overloaded store is slow everywhere. No request is cancelled for being slow.
 
-use std::{sync::Mutex, time::Duration, vec};
+use std::{sync::Mutex, time::Duration};
 
 use assay_liveness::RetryBudget;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
@@ -31,9 +31,10 @@ impl Hedges {
 
 /// One request to one location after another, until the caller has enough successes.
 pub(crate) struct QuorumRequest<'a, T, R> {
-    untried: vec::IntoIter<Location>,
+    untried: Vec<Location>,
+    keeps_to_sites: bool,
     request: R,
-    running: FuturesUnordered<BoxFuture<'static, Step<T>>>,
+    running: FuturesUnordered<BoxFuture<'static, (usize, Step<T>)>>,
     hedges: &'a Hedges,
     hedge_after: Duration,
     worst_failure: Option<Error>,
@@ -60,10 +61,28 @@ where
         request: R,
     ) -> Self {
         let hedge_after = HEDGE_AFTER + Duration::from_secs(bytes / HEDGE_BYTES_PER_SECOND);
-        let (untried, running) = (locations.into_iter(), FuturesUnordered::new());
-        let mut this = Self { untried, request, running, hedges, hedge_after, worst_failure: None };
+        let (untried, running) = (locations, FuturesUnordered::new());
+        let mut this = Self {
+            untried,
+            keeps_to_sites: false,
+            request,
+            running,
+            hedges,
+            hedge_after,
+            worst_failure: None,
+        };
         (0..at_once).for_each(|_| this.ask_another());
         this
+    }
+
+    /// Has a notary that fails or falls silent replaced by another of its site, while there is one that answers.
+    pub fn keeping_to_sites(self) -> Self {
+        Self { keeps_to_sites: true, ..self }
+    }
+
+    /// Asks no more notaries at this site, nor any that is silent.
+    pub fn avoid(&mut self, site: usize) {
+        self.untried.retain(|location| location.site() != site && !location.is_silent());
     }
 
     /// The next success, or the worst failure once nobody is left to ask.
@@ -73,13 +92,17 @@ where
         }
         loop {
             match timeout(self.hedge_after, self.running.next()).await {
-                Ok(Some(Step::Ended(Ok(success)))) => {
+                Ok(Some((_, Step::Ended(Ok(success))))) => {
                     self.hedges.budget.lock().unwrap().succeeded();
                     return Ok(success);
                 }
-                Ok(Some(Step::Ended(Err(error)))) => self.failed(error),
-                Ok(Some(Step::Silent(rest))) => {
-                    self.running.push(rest.map(Step::Ended).boxed());
+                Ok(Some((site, Step::Ended(Err(error))))) => {
+                    self.prefer(site);
+                    self.failed(error);
+                }
+                Ok(Some((site, Step::Silent(rest)))) => {
+                    self.running.push(rest.map(move |outcome| (site, Step::Ended(outcome))).boxed());
+                    self.prefer(site);
                     self.ask_another();
                 }
                 Ok(None) => {
@@ -101,7 +124,7 @@ where
 
     /// Lets the requests that are still running finish. No more are started.
     pub fn finish_running(self) -> BoxFuture<'static, ()> {
-        let finish = async |step| {
+        let finish = async |(_, step)| {
             if let Step::Silent(rest) = step {
                 rest.await.ok();
             }
@@ -111,20 +134,33 @@ where
 
     fn hedge(&mut self) {
         let Hedges { started, budget } = self.hedges;
-        if self.untried.len() > 0 && budget.lock().unwrap().try_spend(started.elapsed()) {
+        if !self.untried.is_empty() && budget.lock().unwrap().try_spend(started.elapsed()) {
             self.ask_another();
         }
     }
 
+    fn prefer(&mut self, site: usize) {
+        if self.keeps_to_sites
+            && let Some(at) = self.untried.iter().position(|it| it.site() == site && !it.is_silent())
+        {
+            self.untried[..=at].rotate_right(1);
+        }
+    }
+
     fn ask_another(&mut self) {
-        let Some(location) = self.untried.next() else { return };
+        if self.untried.is_empty() {
+            return;
+        }
+        let location = self.untried.remove(0);
+        let site = location.site();
         let mut request = (self.request)(location.clone()).boxed();
-        self.running.push(Box::pin(async move {
+        let step = async move {
             let Some(peer) = location.peer() else { return Step::Ended(request.await) };
             tokio::select! {
                 outcome = &mut request => Step::Ended(outcome),
                 () = peer.presence.until_silent() => Step::Silent(request),
             }
-        }));
+        };
+        self.running.push(step.map(move |step| (site, step)).boxed());
     }
 }

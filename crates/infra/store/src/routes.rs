@@ -3,6 +3,7 @@
 //! | Request | Answer |
 //! |---|---|
 //! | `PUT /store/objects/JOB/KIND/NAME` | Nothing, once the object is checked against its name, and synced. |
+//! | `POST` of the same | Likewise, but it is fetched from the notary that the body names. |
 //! | `GET` of the same | The object. A copy that fails its check breaks off before its last byte. |
 //! | `HEAD` of the same | Its length, once the copy has been read through and found good and durable. |
 //! | `POST /store/copies` | The good copies of each of some jobs, as a stream: see [`holdings`](mod@holdings). |
@@ -22,6 +23,7 @@ use std::{
     time::Duration,
 };
 
+use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_https::{Caller, Postcard, only_for};
 use axum::{
@@ -41,6 +43,7 @@ use crate::{
     body::{IncomingObject, length},
     health::ShareState,
     holdings::{self, HoldingsQuery},
+    peer::PeerStore,
 };
 
 pub(crate) const OBJECTS: &str = "/store/objects";
@@ -83,7 +86,7 @@ impl Store {
     /// The routes to serve to other nodes. They refuse every key but those of the other notaries.
     pub fn routes(self: &Arc<Self>) -> Router {
         let routes = Router::new()
-            .route(&format!("{OBJECTS}/{{*key}}"), get(read).put(write).head(confirm))
+            .route(&format!("{OBJECTS}/{{*key}}"), get(read).put(write).post(copy).head(confirm))
             .route(HOLDINGS, post(holdings))
             .route(JOBS, post(jobs))
             .route(SENDING, post(sending))
@@ -92,8 +95,12 @@ impl Store {
             .route_layer(from_fn_with_state(self.clone(), unless_disk_is_unusable))
             .with_state(self.clone());
         let store = self.clone();
-        only_for(move |caller| store.peers.iter().any(|peer| peer.id() == caller), routes)
-            .merge(self.bucket_routes())
+        only_for(move |caller| store.peer(caller).is_ok(), routes).merge(self.bucket_routes())
+    }
+
+    fn peer(&self, id: NodeId) -> Result<&Arc<PeerStore>, Error> {
+        let peer = self.peers.iter().find(|peer| peer.id() == id);
+        peer.ok_or_else(|| Error::Unavailable(OLD_SETTINGS.into()))
     }
 
     async fn until_disk_is_unusable(self: Arc<Self>) -> Withdrawal {
@@ -110,9 +117,15 @@ async fn unless_disk_is_unusable(State(store): State<Arc<Store>>, request: Reque
     }
 }
 
-async fn write(State(store): State<Arc<Store>>, key: Key, request: Request) -> Result<(), Error> {
+async fn write(
+    State(store): State<Arc<Store>>,
+    caller: Caller,
+    key: Key,
+    request: Request,
+) -> Result<(), Error> {
     let bytes = length(request.headers())?;
-    let body = Body::from_stream(store.link.down.pace(request.into_body().into_data_stream()));
+    let body =
+        Body::from_stream(store.peer(caller.id)?.link.down.pace(request.into_body().into_data_stream()));
     let incoming = IncomingObject::new(bytes, body);
     let outcome = store.volume.put(key, incoming.object(key)).await;
     // Answering in mid-body would reset the connection, and the writer would never learn that our disk is full.
@@ -120,8 +133,17 @@ async fn write(State(store): State<Arc<Store>>, key: Key, request: Request) -> R
     outcome
 }
 
+async fn copy(
+    State(store): State<Arc<Store>>,
+    key: Key,
+    Postcard(from): Postcard<NodeId>,
+) -> Result<(), Error> {
+    store.volume.put(key, store.peer(from)?.get(key).await?).await
+}
+
 async fn read(
     State(store): State<Arc<Store>>,
+    caller: Caller,
     key: Key,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, Error> {
@@ -132,7 +154,8 @@ async fn read(
         }
         other => other,
     })?;
-    let chunks = store.link.up.pace(object.chunks).take_until(store.clone().until_disk_is_unusable());
+    let chunks =
+        store.peer(caller.id)?.link.up.pace(object.chunks).take_until(store.clone().until_disk_is_unusable());
     let counted =
         chunks.inspect_ok(move |chunk| _ = store.served_bytes.fetch_add(chunk.len() as u64, Relaxed));
     Ok(([(CONTENT_LENGTH, object.bytes)], Body::from_stream(counted)))
@@ -161,8 +184,7 @@ async fn jobs(State(store): State<Arc<Store>>, _: Postcard<()>) -> Result<Postca
 }
 
 async fn sending(State(store): State<Arc<Store>>, caller: Caller, _: Postcard<()>) -> Postcard<Vec<Key>> {
-    let peer = store.peers.iter().find(|peer| peer.id() == caller.id);
-    Postcard(peer.map(|peer| peer.sending.keys()).unwrap_or_default())
+    Postcard(store.peer(caller.id).map(|peer| peer.sending.keys()).unwrap_or_default())
 }
 
 async fn finalized(
@@ -174,7 +196,7 @@ async fn finalized(
 
 async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Pong> {
     let Postcard(Ping { is_behind, has_started }) = ping;
-    if let Some(peer) = store.peers.iter().find(|peer| peer.id() == caller.id) {
+    if let Ok(peer) = store.peer(caller.id) {
         peer.presence.pinged_us();
         if has_started {
             peer.presence.has_restarted();

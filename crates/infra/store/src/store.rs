@@ -19,9 +19,9 @@ use assay_dataflow::JobId;
 use assay_https::{Client, ClientOptions};
 use assay_limits::DiskReserve;
 use assay_limits::Link;
-use assay_protocol::Peer;
+use assay_protocol::{Peer, placement::spread_over_sites};
 use bytes::Bytes;
-use futures::{StreamExt, future, stream};
+use futures::{StreamExt, TryFutureExt, future, stream};
 use object_store::ObjectStoreExt;
 use tokio::{
     sync::{Notify, Semaphore, watch},
@@ -39,6 +39,7 @@ use crate::{
     placement::Location,
     quorum::{Hedges, QuorumRequest},
     self_check::DiskProbe,
+    sites::{Crossings, OWN_SITE},
     trailing::TrailingCopies,
     volume::Volume,
 };
@@ -78,7 +79,7 @@ pub struct Store {
     pub(crate) trailing: TrailingCopies,
     /// Objects of our share that a read did not find here, and got from another notary.
     pub(crate) read_misses: Mutex<BTreeSet<Key>>,
-    /// Copies to and from other notaries keep within it. It has no limit until the notary sets one, for all its traffic.
+    /// Copies to and from other sites keep within it. It has no limit until the notary sets one, for all its traffic.
     pub link: Link,
     confirmations: Semaphore,
     hedges: Hedges,
@@ -91,9 +92,9 @@ impl Store {
             Client::new(key, ClientOptions { read_buffer_bytes: READ_BUFFER_BYTES, ..Default::default() });
         let others = notaries.iter().filter(|notary| notary.id != key.id());
         let link = Link::default();
-        let peers =
-            others.map(|notary| Arc::new(PeerStore::new(notary.clone(), client.clone(), link.clone())));
-        let peers = peers.collect();
+        let peer =
+            |(notary, site): (&Peer, _)| PeerStore::new(notary.clone(), client.clone(), site, link.clone());
+        let peers = others.zip(OWN_SITE + 1..).map(peer).map(Arc::new).collect();
         Ok(Self { link, ..Self::new(key.id(), Volume::on_disk(dir)?, peers) })
     }
 
@@ -226,11 +227,14 @@ impl Store {
         // A silent notary is tried last, but it is tried: it may be back already, and one that seemed alive may have
         // died.
         let (answering, quorum) = (locations.iter().filter(|it| !it.is_silent()).count(), self.quorum());
+        spread_over_sites(&mut locations[..answering], Location::site);
+        let crossings = Crossings::default();
         let write = |location: Location| {
-            let (copy, object) = (UnfinishedCopy::on(location.clone()), Object::from_piece(piece));
+            let copy = UnfinishedCopy::on(location.clone());
+            let put = crossings.put(location.clone(), key, Object::from_piece(piece));
             let (restarts, missed) = (location.restarts(), Arc::downgrade(&missed));
             async move {
-                if let Err(error) = location.put(key, object).await {
+                if let Err(error) = put.await {
                     missed.upgrade().inspect(|missed| missed.lock().unwrap().push(copy));
                     return Err(error);
                 }
@@ -241,10 +245,22 @@ impl Store {
         let at_once = answering.clamp(quorum, self.copies(key.kind));
         let slowdown = self.link.up.bytes_per_second().map_or(1, |rate| (FULL_SPEED_LINK / rate).max(1));
         let bytes = piece.name().bytes.saturating_mul(slowdown);
-        let mut copies = QuorumRequest::start(locations, at_once, bytes, &self.hedges, write);
-        let mut synced = Vec::new();
-        while synced.len() < quorum {
-            synced.push(copies.next().await?);
+        let mut copies =
+            QuorumRequest::start(locations, at_once, bytes, &self.hedges, write).keeping_to_sites();
+        let (mut synced, mut sites) = (Vec::new(), Vec::new());
+        while !self.is_enough(&sites) {
+            if sites.len() >= quorum {
+                copies.avoid(sites[0]);
+            }
+            match copies.next().await {
+                Ok((location, restarts)) => {
+                    sites.push(location.site());
+                    synced.push((location, restarts));
+                }
+                // No other site has taken a copy. Its owner there has been told that it missed the write.
+                Err(_) if sites.len() >= quorum => break,
+                Err(error) => return Err(error),
+            }
         }
         if synced.iter().any(|(location, restarts)| location.restarts() != *restarts) {
             return Ok(false);
@@ -266,18 +282,19 @@ impl Store {
 
     async fn has_quorum(&self, key: Key, bytes: u64) -> bool {
         let confirm = |location: Location| async move {
-            let Some(peer) = location.peer() else { return location.confirm(key, bytes).await };
+            let confirming = location.confirm(key, bytes).map_ok(|()| location.site());
+            let Some(peer) = location.peer() else { return confirming.await };
             tokio::select! {
-                confirmed = location.confirm(key, bytes) => confirmed,
+                confirmed = confirming => confirmed,
                 () = peer.presence.until_silent() => Err(Error::Unavailable("a notary is silent".into())),
             }
         };
         let locations = self.readable(key, ReadScope::SkipSilent);
         let mut copies = QuorumRequest::start(locations, self.quorum(), 0, &self.hedges, confirm);
-        for _ in 0..self.quorum() {
-            if copies.next().await.is_err() {
-                return false;
-            }
+        let mut sites = Vec::new();
+        while !self.is_enough(&sites) {
+            let Ok(site) = copies.next().await else { return false };
+            sites.push(site);
         }
         true
     }
@@ -386,9 +403,12 @@ impl Store {
         }
     }
 
-    /// The order in which to ask for an object: our own volume first, unless its copy is known to be corrupt.
+    /// The order in which to ask for an object: our own volume first, unless its copy is known to be corrupt, and
+    /// then an owner at our own site.
     fn readable(&self, key: Key, scope: ReadScope) -> Vec<Location> {
         let mut locations = self.ranked(key.name);
+        let owners = self.copies(key.kind).min(locations.len());
+        locations[..owners].sort_by_key(|owner| owner.site() != OWN_SITE);
         locations.retain(|location| scope == ReadScope::Everywhere || !location.is_silent());
         locations.sort_by_key(|location| match location {
             Location::Local(volume) if volume.is_corrupt(key) => 2,

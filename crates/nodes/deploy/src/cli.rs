@@ -37,7 +37,7 @@ pub enum Command {
     ReplaceHost(ReplaceHost),
     /// Add hosts to a running grid, each with a coordinator and a notary
     AddHost {
-        /// Each as NAME, IP or NAME=IP
+        /// Each as NAME, IP or NAME=IP, and then @SITE if it shares one
         #[arg(required = true, value_name = "HOST")]
         hosts: Vec<Host>,
         /// Give them no coordinator
@@ -90,9 +90,13 @@ pub struct Dir {
 /// The arguments of `assay init`.
 #[derive(clap::Args)]
 pub struct Init {
-    /// Public machines, each as NAME, IP or NAME=IP. With three, any one may fail, and with five, any two
+    /// Public machines, each as NAME, IP or NAME=IP. With three, any one may fail, and with five, any two.
+    /// Add @SITE to those that share a network and its link to the internet
     #[arg(required = true, value_name = "HOST")]
     hosts: Vec<Host>,
+    /// What a site's link carries each way, in Mbit/s
+    #[arg(long, value_name = "SITE=MBIT", value_parser = site_link)]
+    site_link: Vec<(String, f64)>,
     /// The folder to write. Keep it safe: it holds every secret of the grid
     #[arg(long, default_value = "grid")]
     dir: PathBuf,
@@ -104,12 +108,17 @@ pub struct Init {
     worker_port: u16,
 }
 
+fn site_link(text: &str) -> Result<(String, f64), &'static str> {
+    let link = text.split_once('=').and_then(|(site, mbit)| Some((site.to_owned(), mbit.parse().ok()?)));
+    link.ok_or("expected SITE=MBIT, as in paris=10000")
+}
+
 /// The arguments of `assay replace-host`.
 #[derive(clap::Args)]
 pub struct ReplaceHost {
     /// The dead host, by the name of its folder
     old: String,
-    /// The new host, as NAME, IP or NAME=IP
+    /// The new host, as NAME, IP or NAME=IP, and then @SITE if it shares one
     new: Host,
     /// The folder that `assay init` wrote
     #[arg(long, default_value = "grid")]
@@ -286,7 +295,12 @@ async fn remove_drained(dir: &Dir) -> anyhow::Result<()> {
 
 impl Init {
     fn run(self) -> anyhow::Result<()> {
-        let grid = OperatorFolder(self.dir.clone()).initialize(&self.hosts, self.port, self.worker_port)?;
+        let grid = OperatorFolder(self.dir.clone()).initialize(
+            &self.hosts,
+            self.port,
+            self.worker_port,
+            &self.site_link,
+        )?;
         let (dir, first, notary, last) = (self.dir.display(), self.port, self.port + 1, self.port + 3);
         advise!("Created the grid {}.", grid.grid_key.id());
         advise!("Keep {dir} safe and private: it holds every secret.\n");

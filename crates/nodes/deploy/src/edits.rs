@@ -59,10 +59,9 @@ fn check(before: &Grid, after: &Grid, forget_store: bool) -> Result<()> {
         check_data_stays(before, after)?;
     }
     ensure!(matches!(after.input_copies, None | Some(2 | 3)), "input_copies must be 2 or 3, or left out");
-    ensure!(
-        after.notary_link_mbit.is_none_or(|mbit| mbit > 0.0),
-        "notary_link_mbit must be above 0, or left out"
-    );
+    if (after.notary_link_mbit, &after.site_link_mbit) != (before.notary_link_mbit, &before.site_link_mbit) {
+        after.check_links()?;
+    }
     ensure!(
         after.worker_port == before.worker_port,
         "worker_port has changed. Invitations name it, so every volunteer would be locked out"

@@ -58,7 +58,13 @@ struct ClientFile<'a> {
 impl OperatorFolder {
     /// Creates a grid. The coordinators get `port`, and the notaries the next.
     /// Workers reach the coordinators at `worker_port`.
-    pub fn initialize(&self, hosts: &[Host], port: u16, worker_port: u16) -> Result<Grid> {
+    pub fn initialize(
+        &self,
+        hosts: &[Host],
+        port: u16,
+        worker_port: u16,
+        site_links: &[(String, f64)],
+    ) -> Result<Grid> {
         ensure!(
             [1, 3, 5].contains(&hosts.len()),
             "name 1, 3 or 5 hosts: an even number survives no more failures"
@@ -84,8 +90,10 @@ impl OperatorFolder {
         let grid = Grid {
             worker_port: Some(worker_port),
             permanent_address: Some(format!("{}:{worker_port}", hosts[0].in_url())),
+            site_link_mbit: site_links.iter().cloned().collect(),
             ..Grid::new(nodes("coordinator", port), nodes("notary", port + 1))
         };
+        grid.check_links()?;
         ensure_distinct(&grid)?;
 
         let authority = new_authority(&draft)?;
@@ -310,7 +318,7 @@ fn node(role: &str, name: String, host: &Host, port: u16) -> Node {
     let config = Path::new(CONFIG_DIR);
     let tls = Some(Tls { certificate: config.join("tls.crt"), key: config.join("tls.key") });
     let plain = Node::new(name, SocketAddr::new(host.ip, port), Path::new(DATA_DIR).join(role));
-    Node { host: host.in_url(), tls, ..plain }
+    Node { host: host.in_url(), tls, site: host.site.clone().filter(|_| role == "notary"), ..plain }
 }
 
 pub fn folder_of(node: &Node) -> &str {
@@ -353,9 +361,11 @@ mod tests {
     fn a_replaced_host_is_locked_out_and_the_rest_of_the_grid_stays() {
         let dir = tempfile::tempdir().unwrap();
         let folder = OperatorFolder(dir.path().to_owned());
-        let before =
-            folder.initialize(&hosts("a.test=192.0.2.1 192.0.2.2 2001:db8::3"), 7400, 443).unwrap().roster();
-        assert!(folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400, 443).is_err());
+        let before = folder
+            .initialize(&hosts("a.test=192.0.2.1 192.0.2.2 2001:db8::3"), 7400, 443, &[])
+            .unwrap()
+            .roster();
+        assert!(folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400, 443, &[]).is_err());
         assert!(folder.replace("a.test", &hosts("192.0.2.2")[0]).is_err());
 
         folder.replace("192.0.2.2", &hosts("d.test=192.0.2.4")[0]).unwrap();
@@ -376,7 +386,7 @@ mod tests {
     fn an_added_host_gets_a_certificate_and_the_others_keep_theirs() {
         let dir = tempfile::tempdir().unwrap();
         let folder = OperatorFolder(dir.path().to_owned());
-        let mut grid = folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400, 443).unwrap();
+        let mut grid = folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400, 443, &[]).unwrap();
         let edit = |grid: &Grid| {
             folder
                 .write("grid.toml", &toml::to_string(grid).unwrap())
@@ -407,7 +417,7 @@ mod tests {
     fn edits_that_would_lock_volunteers_out_are_refused() {
         let dir = tempfile::tempdir().unwrap();
         let folder = OperatorFolder(dir.path().to_owned());
-        let grid = folder.initialize(&hosts("a.test=192.0.2.1 192.0.2.2 192.0.2.3"), 7400, 443).unwrap();
+        let grid = folder.initialize(&hosts("a.test=192.0.2.1 192.0.2.2 192.0.2.3"), 7400, 443, &[]).unwrap();
         let edit = |change: fn(&mut Grid)| {
             let mut grid = grid.clone();
             change(&mut grid);
@@ -435,6 +445,7 @@ mod tests {
         refuses("revision_ids", |grid| grid.revision_ids.push(1));
         refuses("input_copies", |grid| grid.input_copies = Some(1));
         refuses("notary_link_mbit", |grid| grid.notary_link_mbit = Some(0.0));
+        refuses("no notary", |grid| _ = grid.site_link_mbit.insert("typo".into(), 1.0));
         refuses("coordinator-1", |grid| grid.coordinators[1].key = other_key());
         refuses("coordinator-0", |grid| grid.coordinators.swap(0, 2));
         refuses("worker_port", |grid| grid.worker_port = Some(8443));
@@ -450,7 +461,7 @@ mod tests {
     fn every_node_is_told_how_often_the_store_has_moved() {
         let dir = tempfile::tempdir().unwrap();
         let folder = OperatorFolder(dir.path().to_owned());
-        folder.initialize(&hosts("192.0.2.1"), 7400, 443).unwrap();
+        folder.initialize(&hosts("192.0.2.1"), 7400, 443, &[]).unwrap();
         folder
             .write("grid.toml", &(folder.read("grid.toml").unwrap() + "\n[store]\nname = \"b\"\n"))
             .unwrap();
@@ -465,7 +476,7 @@ mod tests {
     fn a_root_token_that_is_replaced_by_hand_is_retired_and_cannot_come_back() {
         let dir = tempfile::tempdir().unwrap();
         let folder = OperatorFolder(dir.path().to_owned());
-        let first = folder.initialize(&hosts("192.0.2.1"), 7400, 443).unwrap().root_token;
+        let first = folder.initialize(&hosts("192.0.2.1"), 7400, 443, &[]).unwrap().root_token;
         let replace = |old: &str, new: &str| {
             folder.write("grid.toml", &folder.read("grid.toml")?.replace(old, new))?;
             folder.reconfigure(false).map(|grid| grid.retired_root_tokens)
@@ -479,7 +490,7 @@ mod tests {
     fn a_replacement_keeps_the_folders_of_the_data() {
         let dir = tempfile::tempdir().unwrap();
         let folder = OperatorFolder(dir.path().to_owned());
-        folder.initialize(&hosts("192.0.2.1"), 7400, 443).unwrap();
+        folder.initialize(&hosts("192.0.2.1"), 7400, 443, &[]).unwrap();
         folder.write("grid.toml", &folder.read("grid.toml").unwrap().replace(DATA_DIR, "/large")).unwrap();
         folder.reconfigure(true).unwrap();
         let grid = folder.replace("192.0.2.1", &hosts("192.0.2.1")[0]).unwrap();
@@ -491,7 +502,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let folder = OperatorFolder(dir.path().to_owned());
         let five = hosts("192.0.2.1 192.0.2.2 192.0.2.3 192.0.2.4 192.0.2.5");
-        assert_eq!(folder.initialize(&five, 7400, 443).unwrap().warning_about_copies(), None);
+        assert_eq!(folder.initialize(&five, 7400, 443, &[]).unwrap().warning_about_copies(), None);
         folder
             .write(
                 "grid.toml",
@@ -504,10 +515,24 @@ mod tests {
     }
 
     #[test]
+    fn the_notaries_of_a_site_know_each_other_and_share_its_link() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = OperatorFolder(dir.path().to_owned());
+        let three = hosts("a.test=192.0.2.1@north 192.0.2.2@north 192.0.2.3");
+        let grid = folder.initialize(&three, 7400, 443, &[("north".into(), 900.0)]).unwrap();
+        let config = |host| assay_notary::Config::read(&dir.path().join(host).join("notary.toml")).unwrap();
+        assert_eq!(["a.test", "192.0.2.3"].map(|host| config(host).link_mbit), [Some(450.0), None]);
+        assert_eq!(config("192.0.2.3").sites, [[0, 1].map(|at| grid.notaries[at].key.id())]);
+        folder.add(&hosts("192.0.2.4@north"), true).unwrap();
+        assert_eq!(["a.test", "192.0.2.4"].map(|host| config(host).link_mbit), [Some(300.0); 2]);
+    }
+
+    #[test]
     fn a_bad_configuration_is_refused_with_its_line_and_no_secret() {
         let dir = tempfile::tempdir().unwrap();
         let folder = OperatorFolder(dir.path().to_owned());
-        let token = folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400, 443).unwrap().root_token;
+        let token =
+            folder.initialize(&hosts("192.0.2.1 192.0.2.2 192.0.2.3"), 7400, 443, &[]).unwrap().root_token;
         let name = "192.0.2.1/coordinator.toml";
         folder.write(name, &folder.read(name).unwrap().replace("root_token", "root_toke")).unwrap();
         let Err(why) = assay_coordinator::Config::read(&dir.path().join(name)) else {

@@ -1,11 +1,13 @@
 //! A whole grid's trusted nodes with all their secrets, from which each node's configuration follows.
 
 use std::{
+    collections::BTreeMap,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     path::PathBuf,
 };
 
-use assay_commitment::{Hash, SecretKey};
+use anyhow::ensure;
+use assay_commitment::{Hash, NodeId, SecretKey};
 use assay_https::Tls;
 use assay_protocol::{Member, Peer, Roster, RosterChanges};
 use assay_store::Bucket;
@@ -42,7 +44,7 @@ pub struct Grid {
     pub member_ids_used: Option<usize>,
     /// How many notaries keep each part of the input: 2 or 3. By default 3 from five notaries.
     pub input_copies: Option<usize>,
-    /// How much each notary may send to workers, and take from them. The scheduler plans with it.
+    /// What each notary may send and receive, in Mbit/s, unless its site has a link. The scheduler plans with it.
     ///
     /// It is unset by default, since only the operator knows the link. Set it where the volunteers' uplinks together are
     /// faster: reads are then fitted to the link, which saved 6% of a job's time (`journal/inflow.md`).
@@ -55,6 +57,9 @@ pub struct Grid {
     pub coordinators: Vec<Node>,
     /// The notaries, in the order in which they were added.
     pub notaries: Vec<Node>,
+    /// What the link of each site carries each way, in Mbit/s. Its notaries get even shares.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub site_link_mbit: BTreeMap<String, f64>,
     /// Gives the public page a domain name, and a certificate that browsers trust.
     pub website: Option<assay_coordinator::WebsiteConfig>,
     /// Keeps the store in this bucket, and not on the notaries' disks.
@@ -88,6 +93,8 @@ pub struct Node {
     pub tls: Option<Tls>,
     /// A coordinator's number in the ledger's log. Until the grid gains or loses one, that is its place in the list.
     pub member_id: Option<usize>,
+    /// Notaries that name the same site share a network, and its link to the internet. Without one, a notary is a site by itself.
+    pub site: Option<String>,
 }
 
 impl Grid {
@@ -111,6 +118,7 @@ impl Grid {
             notary_link_mbit: None,
             coordinators,
             notaries,
+            site_link_mbit: BTreeMap::new(),
             website: None,
             store: None,
             imports: Vec::new(),
@@ -132,6 +140,37 @@ impl Grid {
             "With input_copies = 2, jobs survive the failure of any one host. While two are down, most running jobs \
              wait for one of them, and if both disks are lost, those jobs must be submitted again.",
         )
+    }
+
+    /// Fails if a link is no rate, or is that of a site which no notary names.
+    pub(crate) fn check_links(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.notary_link_mbit.is_none_or(|mbit| mbit > 0.0),
+            "notary_link_mbit must be above 0, or left out"
+        );
+        for (site, &mbit) in &self.site_link_mbit {
+            ensure!(mbit > 0.0, "the link of the site {site} must be above 0, or left out");
+            ensure!(
+                self.sites().contains_key(site),
+                "the site {site} has a link, and no notary: name it with its hosts"
+            );
+        }
+        Ok(())
+    }
+
+    /// The notaries of each site that has a name.
+    pub(crate) fn sites(&self) -> BTreeMap<&String, Vec<NodeId>> {
+        let mut sites = BTreeMap::<_, Vec<_>>::new();
+        for node in &self.notaries {
+            node.site.iter().for_each(|site| sites.entry(site).or_default().push(node.key.id()));
+        }
+        sites
+    }
+
+    fn share_of_link(&self, node: &Node) -> Option<f64> {
+        let sharing = self.notaries.iter().filter(|other| other.site == node.site).count();
+        let link = node.site.as_ref().and_then(|site| self.site_link_mbit.get(site));
+        link.map(|mbit| mbit / sharing as f64).or(self.notary_link_mbit)
     }
 
     /// The public description of the grid, which every node is given.
@@ -179,7 +218,8 @@ impl Grid {
             metrics_token: Some(assay_api::metrics_token(&self.root_token)),
             store: self.store.clone(),
             input_copies: self.input_copies,
-            link_mbit: self.notary_link_mbit,
+            link_mbit: self.share_of_link(node),
+            sites: self.sites().into_values().collect(),
             imports: self.imports.clone(),
             archives: self.archives.clone(),
             revision_ids: self.revision_ids.clone(),
@@ -205,6 +245,7 @@ impl Node {
             dir,
             tls: None,
             member_id: None,
+            site: None,
         }
     }
 

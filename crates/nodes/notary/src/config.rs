@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow, ensure};
-use assay_commitment::{Hash, SecretKey};
+use assay_commitment::{Hash, NodeId, SecretKey};
 use assay_https::Tls;
 use assay_protocol::Roster;
 use assay_store::Bucket;
@@ -35,8 +35,11 @@ pub struct Config {
     pub bind: SocketAddr,
     /// The TCP address for clients and other notaries. The roster must lead to it.
     pub http: SocketAddr,
-    /// Caps job data to and from workers, clients, imports' sources and other notaries together, in Mbit/s each way.
+    /// Caps job data to and from workers, clients, imports' sources and other sites together, in Mbit/s each way.
     pub link_mbit: Option<f64>,
+    /// The notaries of each site. Any other is a site by itself. All notaries should agree.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<Vec<NodeId>>,
     /// How many seals and kernels run at once, and how many uploaded parts are tallied at once. By default, the machine's
     /// cores.
     pub cores: Option<u32>,
@@ -95,6 +98,7 @@ impl Config {
             bind,
             http,
             link_mbit,
+            sites: Vec::new(),
             cores,
             tls,
             store,

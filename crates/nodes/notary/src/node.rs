@@ -258,6 +258,6 @@ async fn open_store(config: &Config) -> anyhow::Result<Store> {
     let dir = config.dir.join("store");
     Store::on_disks(&dir, &config.key, &notaries)
         .map(|store| store.without(&config.roster.changes.draining).with_input_copies(config.input_copies))
-        .map(|store| store.at_revision(config.roster.changes.revision))
+        .map(|store| store.at_sites(&config.sites).at_revision(config.roster.changes.revision))
         .with_context(|| format!("cannot keep the store in {}", dir.display()))
 }

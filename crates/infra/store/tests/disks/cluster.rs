@@ -37,6 +37,7 @@ pub struct Cluster {
     nodes: Vec<Option<Arc<Store>>>,
     maintenance: BTreeMap<usize, JoinHandle<()>>,
     input_copies: Option<usize>,
+    sites: Vec<Vec<NodeId>>,
     pub world: Arc<World>,
 }
 
@@ -197,15 +198,33 @@ impl Cluster {
         let peers: Vec<_> = (0..notaries).map(|at| world.clone().serve(at.into())).collect();
         let (dir, ids, nodes) =
             (TempDir::new().unwrap(), peers.iter().map(|peer| peer.id).collect(), vec![None; peers.len()]);
-        let mut cluster = Self { dir, ids, peers, nodes, maintenance: BTreeMap::new(), input_copies, world };
+        let mut cluster = Self {
+            dir,
+            ids,
+            peers,
+            nodes,
+            maintenance: BTreeMap::new(),
+            input_copies,
+            sites: Vec::new(),
+            world,
+        };
         cluster.ledger_says(Some(Needed::Everything));
+        (0..notaries).for_each(|at| cluster.start(at.into()));
+        cluster
+    }
+
+    /// The notaries are dealt to the sites in turn.
+    pub fn at_sites(notaries: u8, sites: usize) -> Self {
+        let mut cluster = Self::of(notaries);
+        cluster.sites =
+            (0..sites).map(|site| cluster.ids[site..].iter().step_by(sites).copied().collect()).collect();
         (0..notaries).for_each(|at| cluster.start(at.into()));
         cluster
     }
 
     pub fn start(&mut self, at: usize) {
         let store = Store::on_disks(&self.dir(at), &key(at), &self.peers).unwrap();
-        self.nodes[at] = Some(Arc::new(store.with_input_copies(self.input_copies)));
+        self.nodes[at] = Some(Arc::new(store.with_input_copies(self.input_copies).at_sites(&self.sites)));
         self.thaw(at);
     }
 

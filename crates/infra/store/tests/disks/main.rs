@@ -9,6 +9,7 @@ mod full;
 mod health;
 mod input;
 mod routes;
+mod sites;
 mod surplus;
 
 use std::fs;

@@ -230,13 +230,14 @@ impl Setup {
         }
     }
 
-    /// This fleet, with further `flags` of `lab up`. Those win where they name a link.
+    /// This fleet, with further `flags` of `lab up`. Those win where they name a link, or more sites than one.
     pub fn spec(self, seed: u64, flags: &str) -> Result<Spec> {
         let spec: Spec = format!("--workers {} --seed {seed} {flags}", self.workers).parse()?;
         Ok(Spec {
             link: spec.link.or(Some(self.link)),
             link_spread: spec.link_spread.or(Some(self.link_spread)),
             notary_link: spec.notary_link.or(self.notary_mbit),
+            sites: spec.sites.or(Some(1)),
             ..spec
         })
     }

@@ -44,7 +44,11 @@ pub(super) fn provision(
 ) -> Result<Manifest> {
     fs::DirBuilder::new().recursive(true).mode(0o700).create(lab.join("config"))?;
     fs::write(Collusion::of(lab).log(), "")?;
-    super::changes::save(lab, grid)?;
+    let mut grid = grid.clone();
+    for (notary, site) in grid.notaries.iter_mut().zip((0..spec.sites.unwrap_or(0)).cycle()) {
+        notary.site = Some(format!("site-{site}"));
+    }
+    super::changes::save(lab, &grid)?;
     let is_here = |node: &&assay_deploy::Node| trusted.contains(&node.name);
     let mut nodes = Vec::new();
     for host in grid.coordinators.iter().filter(is_here) {

@@ -65,6 +65,9 @@ pub struct Spec {
     /// The link of all notaries together, in Mbit/s each way
     #[arg(long, value_name = "MBIT", value_parser = |text: &str| positive(text).ok_or("expected Mbit/s"))]
     pub notary_link: Option<f64>,
+    /// Deal the notaries to this many sites. Copies within a site use none of that link [default: one for each]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    pub sites: Option<u8>,
     /// How many cores each notary uses [default: all]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     pub notary_cores: Option<u32>,
