@@ -37,6 +37,12 @@ struct Options {
     cores: Option<u32>,
     #[arg(long)]
     notaries: Option<usize>,
+    /// Deals the notaries to this many sites
+    #[arg(long, default_value_t = 1)]
+    sites: usize,
+    /// The cores that read and pack the input
+    #[arg(long)]
+    upload_cores: Option<u32>,
     #[arg(long)]
     bases: Option<f64>,
     #[arg(long)]
@@ -164,6 +170,8 @@ impl Options {
         }
         profile.worker.cores = self.cores.unwrap_or(profile.worker.cores);
         profile.notaries = self.notaries.unwrap_or(profile.notaries);
+        profile.sites = self.sites;
+        profile.upload_cores = self.upload_cores.unwrap_or(profile.upload_cores);
         profile = match self.leg {
             Leg::Unchecked => profile.unchecked(),
             Leg::Calm => profile.calm(),

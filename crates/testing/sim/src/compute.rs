@@ -58,6 +58,11 @@ impl Sim {
         if !is_saved {
             return self.give_up(who, id, FailureKind::Unavailable);
         }
+        if matches!(assignment.kind, AttemptKind::Seal | AttemptKind::Persist)
+            && assignment.pipeline.must_store(assignment.task.stage)
+        {
+            self.copy_files(who, &assignment);
+        }
         let mut attempt = self.nodes[who].attempts.remove(&id).expect("it was just there");
         let finding = |finding| Report::Finding { attempt: id, finding };
         let report = match attempt.assignment.kind {

@@ -43,6 +43,8 @@ pub struct Sim {
     pub(crate) adversary: Adversary,
     pub(crate) stored: BTreeSet<Root>,
     pub(crate) store: Option<SimStore>,
+    /// How many sites the notaries are at.
+    pub(crate) sites: usize,
     pub(crate) network: SimNetwork,
     pub(crate) passing: SimPassing,
     /// The seals that break under a job's first key although nobody lied, as if a notary's memory had failed.
@@ -98,6 +100,10 @@ pub struct Totals {
     pub bytes_to_notaries: u64,
     /// The part of it that they passed on to workers who could not dial its holders.
     pub bytes_forwarded: u64,
+    /// Copies that notaries sent to other sites.
+    pub bytes_between_sites: u64,
+    /// Those of them that were of results.
+    pub result_bytes_between_sites: u64,
     /// Attempts that were given up because a disk was full.
     pub full_disks: u64,
     /// The most that any worker had to keep on its disk.
@@ -137,6 +143,7 @@ impl Sim {
             stored: BTreeSet::new(),
             store: None,
             passing: SimPassing::default(),
+            sites: 1,
             network: SimNetwork::default(),
             faulty_tallies: BTreeSet::new(),
             seals_crash_on_lies: false,

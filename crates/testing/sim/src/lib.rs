@@ -36,6 +36,7 @@ pub mod roofline;
 mod run;
 pub mod search;
 mod session;
+mod sites;
 mod store;
 pub mod strategy;
 mod through;

@@ -203,7 +203,7 @@ impl Sim {
         transfer.priority.is_repeat =
             pieces.iter().any(|it| from.uplink.history.is_repeat(attempt.0, it.input));
         (transfer.left, transfer.pieces) = (pieces.iter().map(|piece| piece.bytes).sum(), pieces);
-        // Notaries share a data centre, whose network is taken to be free.
+        // The few outputs that notaries read from each other are outside their limits.
         if transfer.left == 0 || from.is_notary && to.is_notary {
             transfer.in_flight = transfer.left;
             return self.on_arrived(id);

@@ -10,7 +10,7 @@ use assay_tidewater::{
 };
 
 pub use crate::run::RunReport;
-use crate::{Behaviour, JobModel, MachineModel, Spread, StageModel, Timing, WireOverhead, lines};
+use crate::{Behaviour, JobModel, MachineModel, Spread, StageModel, Timing, WireOverhead, lines, roofline};
 
 /// A packed base takes two bits.
 const INPUT_BYTES_PER_BASE: f64 = 0.25;
@@ -46,7 +46,9 @@ pub struct Profile {
     pub nats: Option<[u32; 2]>,
     /// How many notaries there are.
     pub notaries: usize,
-    /// Each notary's machine.
+    /// How many sites they are dealt to.
+    pub sites: usize,
+    /// Each notary's machine, with its share of its site's link.
     pub notary: MachineModel,
     /// The share of the workers that is replaced in an hour, disks and all.
     pub churn_per_hour: f64,
@@ -128,6 +130,16 @@ impl Profile {
         }
     }
 
+    /// The same with this many sites, each with the notaries, the link and the uploading machines that it has now.
+    pub fn at_sites(self, sites: usize) -> Self {
+        Self {
+            sites,
+            notaries: self.notaries * sites,
+            upload_cores: self.upload_cores * sites as u32,
+            ..self
+        }
+    }
+
     /// A tenth of the target job on a tenth of the fleet. Its tasks are as large, and it is simulated in seconds.
     pub fn tenth() -> Self {
         let (full, width) = (Self::tidewater(1), Some(400));
@@ -160,6 +172,7 @@ impl Profile {
             nats: None,
             hostile_machine: None,
             notaries: 3,
+            sites: 1,
             notary: MachineModel {
                 cores: 4,
                 down_mbit: 200.0 / 3.0,
@@ -218,6 +231,7 @@ impl Profile {
                 up_mbit: 50.0 / 3.0,
                 ..MachineModel::NOTARY
             },
+            is_upload_capped: true,
             ..Self::home(1, 1, 215.0)
         }
         .planned(4e9, Overrides::default())
@@ -358,14 +372,19 @@ impl Profile {
             + result as f64 / notaries.min(uplinks)
     }
 
-    /// How long the client takes to read the input and send it, and the notaries to take it in.
+    /// How long the client takes to read the input and send it, and the notaries to take it in at each site that keeps it.
     pub fn upload_seconds(&self) -> f64 {
         let seconds = |ns: f64, cores: u32| self.bases() * ns * 1e-9 / f64::from(cores);
         let reading = seconds(CLIENT_NS_PER_BASE, self.upload_cores)
             .max(seconds(NOTARY_NS_PER_BASE, self.notaries as u32 * self.notary.cores));
-        let on_the_wire = self.job.input_bytes as f64 * (1.0 + crate::roofline::SERVER_OVERHEAD);
+        let on_the_wire =
+            self.job.input_bytes as f64 * self.times_taken_in() * (1.0 + roofline::SERVER_OVERHEAD);
         let sending = on_the_wire / (self.notaries as f64 * self.notary.down_bytes_per_s());
         reading.max(self.upload_seconds_min).max(if self.is_upload_capped { sending } else { 0.0 })
+    }
+
+    pub(crate) fn times_taken_in(&self) -> f64 {
+        roofline::times_taken_in(self.notaries, self.sites)
     }
 
     /// How many pieces cross the shuffle.

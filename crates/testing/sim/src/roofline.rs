@@ -12,10 +12,15 @@ pub const SERVER_OVERHEAD: f64 = 0.05;
 /// A link is taken to be full when it carries this share of what it may.
 const FULL: f64 = 0.85;
 
+/// How often a stored byte must come in over the notaries' links before it counts as saved: once at each site that keeps it.
+pub fn times_taken_in(notaries: usize, sites: usize) -> f64 {
+    sites.min(notaries).min(if notaries >= 5 && sites >= notaries { 3 } else { 2 }) as f64
+}
+
 /// One copy of what a job must move, in bytes of payload.
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
-    /// The input, and those of its copies that cross the notaries' link.
+    /// The input, and those copies of it and of the result that must cross the notaries' link.
     pub upload: f64,
     /// What workers send to workers.
     pub shuffle: f64,

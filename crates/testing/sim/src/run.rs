@@ -76,6 +76,8 @@ pub struct RunReport {
     pub bytes_from_notaries: u64,
     /// Payload that workers sent to notaries.
     pub bytes_to_notaries: u64,
+    /// Copies that notaries sent to other sites.
+    pub bytes_between_sites: u64,
     /// How many times over the notaries sent the job's input.
     pub input_sent_times: f64,
     /// How many times over the workers sent it to each other.
@@ -233,6 +235,7 @@ impl Profile {
             operator_sent_times: totals.bytes_from_notaries as f64 / self.job.input_bytes as f64,
             bytes_from_notaries: totals.bytes_from_notaries,
             bytes_to_notaries: totals.bytes_to_notaries,
+            bytes_between_sites: totals.bytes_between_sites,
             input_sent_times: totals.input_bytes_from_notaries as f64 / self.job.input_bytes as f64,
             input_shared_times: totals.input_bytes_between_workers as f64 / self.job.input_bytes as f64,
             full_disks: totals.full_disks,
@@ -266,6 +269,7 @@ impl<'a> Running<'a> {
             active_liar: None,
         };
         (0..profile.notaries).for_each(|_| _ = run.grid.add_notary(profile.notary));
+        run.grid.sites = profile.sites;
         run.plan_line_faults();
         let mut behaviours = profile.liars.behaviours(&mut run.rng);
         behaviours.resize(profile.workers, Behaviour::Honest);
@@ -315,6 +319,7 @@ impl<'a> Running<'a> {
                     sampled = (seconds, self.grid.totals().clone());
                 }
             }
+            self.grid.copy_part(self.grid.part_name(job, saved));
         }
         self.grid.acknowledge(job);
         job
@@ -330,21 +335,28 @@ impl<'a> Running<'a> {
 
     fn carried_now(&self, uploaded: f64) -> Links {
         let totals = self.grid.totals();
-        let from_workers = (totals.bytes_to_notaries + totals.timing_bytes) as f64 * self.grid.wire_factor();
+        let from_workers =
+            (totals.bytes_to_notaries + totals.timing_bytes + totals.result_bytes_between_sites) as f64
+                * self.grid.wire_factor();
         let from_client = uploaded * self.capped_upload_bytes() * (1.0 + SERVER_OVERHEAD);
         Links { uplinks: totals.wire_bytes_from_workers, notaries: from_client + from_workers }
     }
 
     fn capped_upload_bytes(&self) -> f64 {
-        if self.profile.is_upload_capped { self.profile.job.input_bytes as f64 } else { 0.0 }
+        if self.profile.is_upload_capped {
+            self.profile.job.input_bytes as f64 * self.profile.times_taken_in()
+        } else {
+            0.0
+        }
     }
 
     /// Call it when the job has ended.
     fn roofline(&mut self) -> Roofline {
         let Profile { job, workers, notaries, notary, timing, .. } = self.profile;
         let extras = job.stages.iter().filter_map(|stage| stage.extra.as_ref());
+        let result = job.stages[2].extra.as_ref().map_or(0, |(_, bytes)| *bytes);
         let demand = Demand {
-            upload: self.capped_upload_bytes(),
+            upload: self.capped_upload_bytes() + result as f64 * (self.profile.times_taken_in() - 1.0),
             shuffle: job.stages[0].forward_bytes as f64,
             sealed: extras.map(|(_, bytes)| *bytes as f64).sum::<f64>() + job.stages[1].forward_bytes as f64,
             workers: (*workers).min(job.stages[0].tasks as usize),

@@ -10,7 +10,7 @@ use assay_dataflow::JobId;
 use assay_ledger::{Command, RoomWait, StoreMeasure};
 use assay_protocol::{
     Copies, Needed, Report,
-    placement::{INPUT_COPIES_MIN, score},
+    placement::{INPUT_COPIES_MIN, score, spread_over_sites},
 };
 
 use crate::{NodeIndex, Sim};
@@ -95,13 +95,14 @@ impl Sim {
     }
 
     /// Every notary, the object's owners first.
-    fn notaries_for(&self, name: Hash) -> Vec<NodeIndex> {
+    pub(crate) fn notaries_for(&self, name: Hash) -> Vec<NodeIndex> {
         let mut ranked = self.notaries.clone();
         ranked.sort_by_key(|&notary| score(self.nodes[notary].id, name));
+        spread_over_sites(&mut ranked, |&notary| self.site_of(notary));
         ranked
     }
 
-    fn copies(&self, kind: ObjectKind) -> usize {
+    pub(crate) fn copies(&self, kind: ObjectKind) -> usize {
         if kind == ObjectKind::Input && self.notaries.len() < 5 { INPUT_COPIES_MIN } else { COPIES }
     }
 

@@ -217,7 +217,7 @@ fn a_holder_that_starves_an_auditor_of_its_parts_causes_no_new_draw() {
 fn wide_fleet() -> Profile {
     let profile = Profile::miniature().calm();
     let job = JobModel { parts: 160, ..tidewater_job(2e9, 20, 20, 20) };
-    Profile { job, workers: 200, link_spread: 0.0, is_upload_capped: true, ..profile }
+    Profile { job, workers: 200, link_spread: 0.0, ..profile }
 }
 
 #[test]

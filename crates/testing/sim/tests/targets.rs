@@ -87,6 +87,15 @@ fn where_the_notaries_link_is_scarce_they_send_the_input_about_once() {
 }
 
 #[test]
+fn two_sites_send_each_other_the_input_and_the_result_once_and_one_site_sends_nothing() {
+    let one = Profile::miniature().calm().planned(4e8, Default::default());
+    let stored = one.job.input_bytes + one.job.stages[2].extra.as_ref().map_or(0, |(_, bytes)| *bytes);
+    let runs = run_all([(one.clone(), 1), (one.at_sites(2), 1)]);
+    assert_eq!(runs[0].bytes_between_sites, 0);
+    assert!(runs[1].bytes_between_sites.abs_diff(stored) < stored / 100, "{:?}", runs[1]);
+}
+
+#[test]
 fn disks_of_twice_what_a_job_needs_send_no_task_to_a_notary() {
     let mut profile = Profile::saturated();
     let outputs =

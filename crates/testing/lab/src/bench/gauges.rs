@@ -100,7 +100,8 @@ impl Gauges {
         let now = ["to_workers", "from_workers"].map(|name| counters.get(name).copied().unwrap_or_default());
         let before = std::mem::replace(&mut self.notary_bytes, now);
         let uplinks = self.carried.last().map_or(0.0, |(_, links)| links.uplinks) + sent as f64;
-        let notaries = now[1] + counters.get("input").copied().unwrap_or_default();
+        let [input, result] = ["input", "result"].map(|name| counters.get(name).copied().unwrap_or_default());
+        let notaries = now[1] + (input + result) * cluster.spec().times_taken_in() - result;
         self.carried.push((self.began.elapsed().as_secs_f64(), Links { uplinks, notaries }));
         let notary_link = cluster.spec().notary_link.map_or(f64::INFINITY, bytes_per_second);
         let [notary_out_used, notary_in_used] =

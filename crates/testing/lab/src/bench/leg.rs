@@ -94,11 +94,17 @@ impl Payload {
     }
 
     /// For a grid whose only lines are its own rate limits. The notaries' limit counts payload alone, and so does `carried` there.
-    pub fn roofline_under_limits(self, workers: usize, limits: Links, carried: &[(f64, Links)]) -> Roofline {
+    pub fn roofline_under_limits(self, spec: &Spec, limits: Links, carried: &[(f64, Links)]) -> Roofline {
         let on_the_wire =
             |links: Links| Links { notaries: links.notaries * (1.0 + SERVER_OVERHEAD), ..links };
         let carried: Vec<_> = carried.iter().map(|&(time, links)| (time, on_the_wire(links))).collect();
-        Roofline::of(self.demand(workers), on_the_wire(limits), WireOverhead::MEASURED, &carried)
+        let upload = (self.input + self.result) * spec.times_taken_in() - self.result;
+        Roofline::of(
+            Demand { upload, ..self.demand(spec.workers) },
+            on_the_wire(limits),
+            WireOverhead::MEASURED,
+            &carried,
+        )
     }
 
     /// One copy of all that workers must send.
@@ -176,7 +182,7 @@ impl Leg<'_> {
         };
         let limits = Links { uplinks, notaries: notary_link };
         Ok(LegOutcome {
-            roofline: payload.roofline_under_limits(self.spec.workers, limits, &carried),
+            roofline: payload.roofline_under_limits(&self.spec, limits, &carried),
             timed,
             is_correct,
             floor_seconds: payload.floor_seconds(uplinks, notary_link),

@@ -13,10 +13,13 @@ pub struct Options {
     /// A shuffle of another width
     #[arg(long)]
     mappers: Option<u32>,
+    /// This many sites, each with the notaries and the link of the one
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    sites: u8,
 }
 
 pub fn tidewater(scale: u32, seed: u64, options: &Options) -> Value {
-    let mut profile = Profile::tidewater(scale);
+    let mut profile = Profile::tidewater(scale).at_sites(options.sites.into());
     if options.in_turn {
         profile.liars = Liars::InTurn(profile.workers / 50);
     }
@@ -49,6 +52,7 @@ pub fn tidewater(scale: u32, seed: u64, options: &Options) -> Value {
             "input": profile.job.input_bytes,
             "to_workers": sealed.bytes_from_notaries,
             "from_workers": sealed.bytes_to_notaries,
+            "between_sites": sealed.bytes_between_sites,
             "forwarded": sealed.bytes_forwarded,
         },
         "redone_share": sealed.redone_for_churn + sealed.redone_for_lies,

@@ -115,6 +115,11 @@ impl Spec {
         Ok(roles)
     }
 
+    /// How often a stored byte comes in over the notaries' links.
+    pub fn times_taken_in(&self) -> f64 {
+        assay_sim::roofline::times_taken_in(self.notaries.into(), self.sites.unwrap_or(self.notaries).into())
+    }
+
     /// Whether the worker with this number uses no UDP.
     pub fn is_relayed(&self, worker: u64) -> bool {
         self.relay_only || 100.0 * lines::draw(self.seed, "relayed", worker) <= f64::from(self.relayed)
