@@ -184,7 +184,7 @@ pub enum Reply {
     RevokedTokens(Vec<Hash>),
     /// The newest roster. The ledger does not know its signing key to be retired.
     Roster {
-        /// The roster itself.
+        /// Without its notaries: each of them asks often, and only for the keys.
         roster: Box<crate::Roster>,
         /// How often the store has been moved to another place.
         store_moves: u32,

@@ -53,6 +53,7 @@ mod surplus;
 mod survey;
 mod trailing;
 mod volume;
+mod watch;
 mod whole_listings;
 
 pub use assay_protocol::Needed;

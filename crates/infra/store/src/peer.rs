@@ -35,7 +35,7 @@ use crate::{
     arriving::{self, Sending},
     body::{IncomingObject, length},
     holdings::{self, Holdings, HoldingsQuery},
-    presence::{Presence, SUSPECT_AFTER},
+    presence::{PING_EVERY, Presence, SUSPECT_AFTER},
     routes::{
         FINALIZED, HOLDINGS, JOBS, OBJECTS, PING, Ping, Pong, REVISION, SENDING, WRITTEN_OFF, revision,
     },
@@ -247,13 +247,28 @@ impl PeerStore {
             let _turn = self.turns.acquire().await;
             request.await.inspect(|_| self.presence.heard())
         });
+        let mut doubting = pin!(self.keep_doubting());
         loop {
             tokio::select! {
                 biased;
-                answer = &mut answer => return answer,
+                answer = &mut answer => {
+                    if !is_answer(&answer) {
+                        self.presence.doubt();
+                    }
+                    return answer;
+                }
+                never = &mut doubting => match never {},
                 () = progress.notified() => {}
                 waited = self.until_stalled(is_last_resort) => return Err(assay_https::Error::Timeout(waited)),
             }
+        }
+    }
+
+    /// Has it pinged for as long as a request lasts, unless that is answered at once.
+    async fn keep_doubting(&self) -> Infallible {
+        loop {
+            sleep(PING_EVERY).await;
+            self.presence.doubt();
         }
     }
 

@@ -3,6 +3,9 @@
 //! A notary is *silent* while it refuses pings, as a dead process or one with a hung disk does, and while the
 //! [`FailureDetector`] suspects it. Silence only sends new work to others. After ten minutes of it the notary is
 //! *written off*, and the others copy its share.
+//!
+//! A notary is pinged only while there is a reason: it is [watched](crate::watch), it is slow to answer a request, it has something
+//! to be told, or it has not answered or returned the last ping. So the pings follow the work and the faults, and not the grid's size.
 
 use std::{
     sync::{
@@ -19,17 +22,20 @@ use tokio::{
 };
 
 use crate::{
+    Store,
     health::ShareState,
     peer::PeerStore,
-    routes::{Ping, Pong},
+    routes::{Ping, PingKind, Pong},
     volume::Volume,
 };
 
-const PING_EVERY: Duration = Duration::from_millis(750);
+pub(crate) const PING_EVERY: Duration = Duration::from_millis(750);
 /// How long the detector takes to suspect a notary.
 pub(crate) const SUSPECT_AFTER: Duration = PING_EVERY.checked_mul(HEARTBEATS_MISSED_MAX).unwrap();
 /// A notary that answers this many of our pings, and sends none, cannot connect to us. A pause or a full link holds up both.
 pub(crate) const ONE_WAY_AFTER_PINGS: u32 = 2 * HEARTBEATS_MISSED_MAX;
+/// A ping names at most this many silent notaries.
+const SILENT_NAMED_MAX: usize = 32;
 /// It is longer than a reboot, since copying a notary's share takes hours.
 const WRITE_OFF_AFTER: Duration = Duration::from_secs(600);
 
@@ -53,6 +59,12 @@ pub(crate) struct Presence {
     /// How many writes of ours it has missed, and not been told of yet.
     missed_writes: AtomicU64,
     restarts: AtomicU64,
+    /// Whether there is news that calls for one more ping.
+    is_in_doubt: AtomicBool,
+    /// Whether it waits for a ping of ours, to know that we can connect to it.
+    is_owed_a_ping: AtomicBool,
+    /// Ends a rest from pinging.
+    has_reason: Notify,
     /// Brings the next ping forward.
     ping_now: Notify,
 }
@@ -74,6 +86,9 @@ impl Presence {
             // This process may have crashed before it could report a missed write, so one is assumed.
             missed_writes: AtomicU64::new(1),
             restarts: AtomicU64::new(0),
+            is_in_doubt: AtomicBool::new(false),
+            is_owed_a_ping: AtomicBool::new(false),
+            has_reason: Notify::new(),
             ping_now: Notify::new(),
         }
     }
@@ -89,6 +104,30 @@ impl Presence {
         self.pings_unreturned.store(0, Relaxed);
     }
 
+    /// Has it pinged at least once more.
+    pub fn doubt(&self) {
+        self.is_in_doubt.store(true, Relaxed);
+        self.has_reason.notify_one();
+    }
+
+    pub fn owe_a_ping(&self) {
+        self.is_owed_a_ping.store(true, Relaxed);
+        self.has_reason.notify_one();
+    }
+
+    /// What the next ping is for, if there is any reason for one.
+    fn take_reason(&self) -> Option<PingKind> {
+        let is_owed = self.is_owed_a_ping.swap(false, Relaxed);
+        if self.is_in_doubt.swap(false, Relaxed)
+            || self.is_silent()
+            || self.is_behind()
+            || self.pings_unreturned.load(Relaxed) > 0
+        {
+            return Some(PingKind::Call);
+        }
+        is_owed.then_some(PingKind::Return)
+    }
+
     pub fn answered_our_ping(&self) {
         self.pings_unreturned.fetch_add(1, Relaxed);
         self.heard();
@@ -99,7 +138,7 @@ impl Presence {
         self.pings_unreturned.load(Relaxed) >= ONE_WAY_AFTER_PINGS && !self.is_suspect()
     }
 
-    /// Whether it can connect to us. That we can connect to it says nothing of that.
+    /// Whether it can connect to us, which is known only while we are pinging it. That we can connect to it says nothing of that.
     pub fn reaches_us(&self) -> bool {
         self.pinged_us_at.lock().unwrap().elapsed() < SUSPECT_AFTER
     }
@@ -138,6 +177,7 @@ impl Presence {
 
     pub fn missed_a_write(&self) {
         self.missed_writes.fetch_add(1, Relaxed);
+        self.has_reason.notify_one();
     }
 
     /// Whether it may lack something, and does not know that yet.
@@ -161,39 +201,71 @@ impl Presence {
     }
 }
 
-impl PeerStore {
-    /// Pings for ever, so that no reader or writer has to find out by waiting that this notary is down.
-    pub async fn watch(&self, volume: &Volume) {
-        tokio::join!(self.keep_pinging(volume), self.keep_checking(volume));
-    }
-
-    async fn keep_pinging(&self, volume: &Volume) {
-        let (presence, mut has_started) = (&self.presence, true);
+impl Store {
+    /// Pings `peer` whenever there is a reason, so that few readers or writers have to find out by waiting that it is down.
+    pub(crate) async fn ping_as_needed(&self, peer: &PeerStore) {
+        let (presence, mut has_started) = (&peer.presence, true);
         loop {
-            let (missed, next) = (presence.missed_writes.load(Relaxed), sleep(PING_EVERY));
-            // A ping whose packets were lost may wait long for TCP to send them again, so a new one takes its place.
-            let answer = timeout(SUSPECT_AFTER, self.ping(Ping { is_behind: missed > 0, has_started })).await;
-            presence.refuses_pings.store(matches!(answer, Ok(Err(_))), Relaxed);
-            let pong = answer.ok().and_then(Result::ok);
-            *presence.disk_delay.lock().unwrap() = pong.as_ref().map(|pong| pong.disk_delay);
-            if let Some(Pong { share, is_undialled, .. }) = pong {
-                presence.is_undialled.store(is_undialled, Relaxed);
-                let before = std::mem::replace(&mut *presence.share.lock().unwrap(), share);
-                if share == ShareState::Full && before != share {
-                    volume.repair_trigger.look_again();
+            let Some(first) = presence.take_reason() else {
+                presence.has_reason.notified().await;
+                continue;
+            };
+            // The time in which it was not pinged is no silence.
+            presence.detector.lock().unwrap().heard(presence.started.elapsed());
+            let pinging = async {
+                let mut reason = Some(first);
+                while let Some(kind) = reason {
+                    let next = sleep(PING_EVERY);
+                    has_started &= !self.ping(peer, kind, has_started).await;
+                    tokio::select! {
+                        () = next => {}
+                        () = presence.ping_now.notified() => {}
+                    }
+                    reason = presence.take_reason();
                 }
-                has_started = false;
-                presence.answered_our_ping();
-                presence.missed_writes.fetch_sub(missed, Relaxed);
-            }
-            self.reconsider(volume);
+            };
             tokio::select! {
-                () = next => {}
-                () = presence.ping_now.notified() => {}
+                () = pinging => {}
+                () = peer.keep_checking(&self.volume) => {}
             }
+            *presence.disk_delay.lock().unwrap() = None;
         }
     }
 
+    /// Returns whether it was answered.
+    async fn ping(&self, peer: &PeerStore, kind: PingKind, has_started: bool) -> bool {
+        let (presence, sent_at) = (&peer.presence, Instant::now());
+        let missed = presence.missed_writes.load(Relaxed);
+        let silent = self.peers.iter().filter(|it| it.is_silent() && !peer.is_silent());
+        let silent = silent.take(SILENT_NAMED_MAX).map(|it| it.id()).collect();
+        // A ping whose packets were lost may wait long for TCP to send them again, so a new one takes its place.
+        let answer =
+            timeout(SUSPECT_AFTER, peer.ping(Ping { is_behind: missed > 0, has_started, kind, silent }))
+                .await;
+        presence.refuses_pings.store(matches!(answer, Ok(Err(_))), Relaxed);
+        let pong = answer.ok().and_then(Result::ok);
+        *presence.disk_delay.lock().unwrap() = pong.as_ref().map(|pong| pong.disk_delay);
+        if let Some(Pong { share, is_undialled, .. }) = pong {
+            presence.is_undialled.store(is_undialled, Relaxed);
+            let before = std::mem::replace(&mut *presence.share.lock().unwrap(), share);
+            if share == ShareState::Full && before != share {
+                self.volume.repair_trigger.look_again();
+            }
+            if kind == PingKind::Call && *presence.pinged_us_at.lock().unwrap() < sent_at {
+                presence.answered_our_ping();
+            } else {
+                presence.heard();
+            }
+            presence.missed_writes.fetch_sub(missed, Relaxed);
+        } else {
+            presence.doubt();
+        }
+        peer.reconsider(&self.volume);
+        pong.is_some()
+    }
+}
+
+impl PeerStore {
     async fn keep_checking(&self, volume: &Volume) {
         let (presence, mut was_written_off) = (&self.presence, false);
         loop {

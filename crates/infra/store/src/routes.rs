@@ -70,6 +70,16 @@ pub(crate) struct Ping {
     pub is_behind: bool,
     /// The receiver has not answered a ping since the sender started.
     pub has_started: bool,
+    pub kind: PingKind,
+    /// Notaries that do not answer the sender. The receiver sees for itself.
+    pub silent: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum PingKind {
+    /// The receiver is to ping the sender in return, which shows that it can connect to it.
+    Call,
+    Return,
 }
 
 /// The answer to a ping.
@@ -195,13 +205,17 @@ async fn finalized(
 }
 
 async fn ping(State(store): State<Arc<Store>>, caller: Caller, ping: Postcard<Ping>) -> Postcard<Pong> {
-    let Postcard(Ping { is_behind, has_started }) = ping;
+    let Postcard(Ping { is_behind, has_started, kind, silent }) = ping;
     if let Ok(peer) = store.peer(caller.id) {
         peer.presence.pinged_us();
+        if kind == PingKind::Call {
+            peer.presence.owe_a_ping();
+        }
         if has_started {
             peer.presence.has_restarted();
         }
     }
+    silent.into_iter().flat_map(|id| store.peer(id)).for_each(|peer| peer.presence.doubt());
     if is_behind {
         store.volume.repair_trigger.report();
     }

@@ -228,21 +228,14 @@ impl Store {
     /// Tells the store which notaries the coordinators have online, and so which of the silent ones are at work elsewhere.
     /// Both sides must come to the same conclusion, so they take the leader's word for who is `draining`.
     pub fn note_online(&self, online: &[NodeId], draining: &[NodeId]) {
-        let ids = |are_suspect| {
-            self.peers
-                .iter()
-                .filter(move |peer| peer.presence.is_suspect() == are_suspect)
-                .map(|peer| peer.id())
-        };
+        let (missed, heard): (Vec<_>, Vec<_>) =
+            self.peers.iter().partition(|peer| peer.presence.is_suspect());
         // Those that have given way already are no help, or we would stay at work alone among them.
-        let has_given_way = |id: &NodeId| {
-            self.peers.iter().any(|it| it.id() == *id && it.presence.is_undialled.load(Relaxed))
-        };
-        let ours: Vec<_> = ids(false).filter(|id| !has_given_way(id)).chain([self.me]).collect();
+        let ours = heard.iter().filter(|peer| !peer.presence.is_undialled.load(Relaxed));
+        let ours = ours.map(|peer| peer.id()).chain([self.me]).collect();
         // One whose pings still come is behind a firewall. Clients may not reach it either, so it is the one to give way.
-        let is_split_off =
-            |id: &NodeId| self.peers.iter().any(|it| it.id() == *id && !it.presence.reaches_us());
-        let theirs: Vec<_> = ids(true).filter(|id| online.contains(id) && is_split_off(id)).collect();
+        let theirs = missed.iter().filter(|peer| online.contains(&peer.id()) && !peer.presence.reaches_us());
+        let theirs = theirs.map(|peer| peer.id()).collect();
         let shut_out = self.peers.iter().filter(|peer| peer.presence.is_one_way()).map(|peer| peer.id());
         let shut_out = shut_out.filter(|id| online.contains(id) && !draining.contains(id));
         let quorum = self.quorum_without(draining);
@@ -349,7 +342,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::on_disks(dir.path(), &keys[0], &peers).unwrap();
         let (ours, theirs): (Vec<_>, Vec<_>) = store.peers.iter().partition(|it| ids[..4].contains(&it.id()));
-        let watching = futures::future::join_all(theirs.iter().map(|peer| peer.watch(&store.volume)));
+        let watching = futures::future::join_all(theirs.iter().map(|peer| store.ping_as_needed(peer)));
         tokio::time::timeout(Duration::from_secs(10), watching).await.unwrap_err();
         for (have_given_way, verdict) in [(false, None), (true, Some(Withdrawal::Outnumbered))] {
             ours.iter().for_each(|peer| peer.presence.is_undialled.store(have_given_way, Relaxed));
@@ -381,7 +374,7 @@ mod tests {
             let store = Store::on_disks(dir.path(), &keys[side.start], &peers).unwrap();
             let store = store.without(&ids[side.start + 1..side.start + 2]);
             let across = store.peers.iter().filter(|peer| !ids[side.clone()].contains(&peer.id()));
-            let watching = futures::future::join_all(across.map(|peer| peer.watch(&store.volume)));
+            let watching = futures::future::join_all(across.map(|peer| store.ping_as_needed(peer)));
             tokio::time::timeout(Duration::from_secs(10), watching).await.unwrap_err();
             assert!(store.may_be_split());
             store.note_online(&ids, &ids[1..2]);

@@ -21,7 +21,7 @@ use assay_limits::DiskReserve;
 use assay_limits::Link;
 use assay_protocol::{Peer, placement::spread_over_sites};
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, future, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use object_store::ObjectStoreExt;
 use tokio::{
     sync::{Notify, Semaphore, watch},
@@ -48,6 +48,8 @@ use crate::{
 const READ_BUFFER_BYTES: usize = 64 << 10;
 /// How long to look for something that the caller can do without.
 const FIND_TIMEOUT: Duration = Duration::from_secs(5);
+/// The owners, and two that may have stood in for them.
+const LIKELY_HOLDERS: usize = 5;
 /// Each reads a whole object on a quorum of disks. More at once would only make each of them slow.
 const CONFIRMATIONS_AT_ONCE: usize = 4;
 /// On a link that is limited to fewer bytes a second, a write is given more time in proportion before another notary is asked too.
@@ -164,9 +166,8 @@ impl Store {
 
     /// Watches the other notaries, restores copies and collects garbage. It never returns.
     pub async fn maintain(&self, ledger: &dyn LedgerQueries) {
-        let watching = future::join_all(self.peers.iter().map(|peer| peer.watch(&self.volume)));
         tokio::join!(
-            watching,
+            self.keep_watching(),
             self.keep_probing_bucket(),
             self.keep_repairing(ledger),
             self.keep_scrubbing(),
@@ -271,16 +272,18 @@ impl Store {
 
     /// Whether enough good copies exist to count as saved. In doubt it says no, and the caller saves again.
     pub async fn is_saved(&self, job: JobId, kind: Kind, name: PieceRef) -> bool {
-        timeout(FIND_TIMEOUT, self.has_quorum(kind.key(job, name.hash), name.bytes)).await.unwrap_or(false)
+        timeout(FIND_TIMEOUT, self.has_quorum(kind.key(job, name.hash), name.bytes, ReadScope::Likely))
+            .await
+            .unwrap_or(false)
     }
 
     /// Like [`is_saved`](Self::is_saved), for a caller that has no bytes to save again. It takes as long as the disks need.
     pub async fn confirm(&self, job: JobId, kind: Kind, name: PieceRef) -> bool {
         let _turn = self.confirmations.acquire().await;
-        self.has_quorum(kind.key(job, name.hash), name.bytes).await
+        self.has_quorum(kind.key(job, name.hash), name.bytes, ReadScope::SkipSilent).await
     }
 
-    async fn has_quorum(&self, key: Key, bytes: u64) -> bool {
+    async fn has_quorum(&self, key: Key, bytes: u64, scope: ReadScope) -> bool {
         let confirm = |location: Location| async move {
             let confirming = location.confirm(key, bytes).map_ok(|()| location.site());
             let Some(peer) = location.peer() else { return confirming.await };
@@ -289,7 +292,7 @@ impl Store {
                 () = peer.presence.until_silent() => Err(Error::Unavailable("a notary is silent".into())),
             }
         };
-        let locations = self.readable(key, ReadScope::SkipSilent);
+        let locations = self.readable(key, scope);
         let mut copies = QuorumRequest::start(locations, self.quorum(), 0, &self.hedges, confirm);
         let mut sites = Vec::new();
         while !self.is_enough(&sites) {
@@ -328,9 +331,9 @@ impl Store {
             .await
     }
 
-    /// Like [`load`](Self::load), for what the caller can do without: it waits for no silent notary.
+    /// Like [`load`](Self::load), for what the caller can do without: it asks only those that are likely to have it.
     pub async fn find(&self, key: Key) -> Option<Bytes> {
-        timeout(FIND_TIMEOUT, self.gather(key, ReadScope::SkipSilent)).await.ok()?.ok()
+        timeout(FIND_TIMEOUT, self.gather(key, ReadScope::Likely)).await.ok()?.ok()
     }
 
     /// The path of this notary's own copy, for a caller that reads it directly. There may be no file there, since
@@ -410,6 +413,9 @@ impl Store {
         let owners = self.copies(key.kind).min(locations.len());
         locations[..owners].sort_by_key(|owner| owner.site() != OWN_SITE);
         locations.retain(|location| scope == ReadScope::Everywhere || !location.is_silent());
+        if scope == ReadScope::Likely {
+            locations.truncate(LIKELY_HOLDERS);
+        }
         locations.sort_by_key(|location| match location {
             Location::Local(volume) if volume.is_corrupt(key) => 2,
             Location::Local(_) => 0,
@@ -423,6 +429,8 @@ impl Store {
 /// Which notaries a read may ask.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum ReadScope {
+    /// Only the first few that answer are asked. Each part of an upload is looked for in vain, and must not cost every notary a request.
+    Likely,
     /// Silent notaries are left out, so a failure does not show that the object is missing.
     SkipSilent,
     /// Every notary is asked, the silent ones last.

@@ -6,7 +6,9 @@ use assay_commitment::NodeId;
 use assay_dataflow::JobId;
 use assay_https::{Caller, Postcard, only_for};
 use assay_ledger::{Command, Ledger, Outcome};
-use assay_protocol::{Ask, Credit, EarlyMapper, Finding, OpenBackup, Reply, Standing, coordinator_path};
+use assay_protocol::{
+    Ask, Credit, EarlyMapper, Finding, OpenBackup, Reply, Roster, Standing, coordinator_path,
+};
 use assay_raft::{MemberHealth, Unavailable};
 use assay_website::Ranking;
 use axum::{
@@ -195,7 +197,7 @@ async fn answer(
         }
         (Requester::Notary(_), Ask::Roster) => match crate::rotation::current_roster(shared) {
             Ok(roster) => Reply::Roster {
-                roster: roster.into(),
+                roster: Roster { notaries: Vec::new(), ..roster }.into(),
                 store_moves: replica.peek(|ledger| ledger.retired().store_moves),
             },
             Err(problem) => Reply::Unavailable(problem.message),

@@ -71,9 +71,8 @@ impl NotaryAlerts {
     /// Records that `notary` misses `other`, and returns whether that has lately said the same of it.
     pub fn note_missed(&self, notary: NodeId, other: NodeId) -> bool {
         let mut missed = self.missed.lock().unwrap();
-        missed.retain(|_, told| told.elapsed() < ALERT_LIFETIME);
         missed.insert((notary, other), Instant::now());
-        missed.contains_key(&(other, notary))
+        missed.get(&(other, notary)).is_some_and(|told| told.elapsed() < ALERT_LIFETIME)
     }
 
     pub fn why_not_ready(&self, notary: NodeId) -> Option<String> {

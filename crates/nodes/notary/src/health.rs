@@ -127,7 +127,7 @@ impl Notary {
         let mut lately_across = LatelyOnline::default();
         loop {
             sleep(LOOK_FOR_SPLIT_EVERY).await;
-            let across = lately_across.with(self.notaries_that_miss_us_too().await);
+            let across = lately_across.with(self.notaries_that_miss_us_too(&lately).await);
             if !self.store.may_be_split() {
                 lately = LatelyOnline::default();
                 self.store.note_online(&[], &[]);
@@ -145,13 +145,15 @@ impl Notary {
         }
     }
 
-    /// Tells the coordinators whom this notary misses, and returns those that have said the same of it.
-    async fn notaries_that_miss_us_too(&self) -> Vec<NodeId> {
+    /// Tells the coordinators whom this notary misses, and returns those that have said the same of it. Those that are
+    /// known to be offline are left out, or each dead notary would cost the coordinators a request a second from every other.
+    async fn notaries_that_miss_us_too(&self, lately: &LatelyOnline) -> Vec<NodeId> {
         let if_mutual = async |other| {
             let replies = self.asker.ask_each(&Ask::Misses(other)).await;
             replies.contains(&Some(Reply::Misses { is_mutual: true })).then_some(other)
         };
-        join_all(self.store.missed().into_iter().map(if_mutual)).await.into_iter().flatten().collect()
+        let missed = self.store.missed().into_iter().filter(|other| lately.may_have(other));
+        join_all(missed.map(if_mutual)).await.into_iter().flatten().collect()
     }
 
     /// Waits until this notary's work would be better left to the others, and returns why.
@@ -195,6 +197,10 @@ impl Notary {
 struct LatelyOnline(VecDeque<Vec<NodeId>>);
 
 impl LatelyOnline {
+    fn may_have(&self, notary: &NodeId) -> bool {
+        self.0.is_empty() || self.0.iter().any(|online| online.contains(notary))
+    }
+
     /// Adds an answer, and returns who is in any of those that are kept.
     fn with(&mut self, online: Vec<NodeId>) -> Vec<NodeId> {
         self.0.push_front(online);

@@ -60,6 +60,10 @@ pub struct World {
     pub connections: Mutex<BTreeSet<SocketAddr>>,
     /// Those over which nothing is answered any more.
     pub dropped_connections: Mutex<BTreeSet<SocketAddr>>,
+    /// Who has pinged whom.
+    pub pings: Mutex<BTreeSet<(NodeId, usize)>>,
+    /// Who cannot connect to whom.
+    pub blocked: Mutex<BTreeSet<(NodeId, usize)>>,
     /// The requests that have reached frozen nodes. Their bodies are not read.
     pub held_requests: Mutex<Vec<(usize, HeldRequest)>>,
 }
@@ -115,7 +119,11 @@ impl World {
     async fn route(self: Arc<Self>, at: usize, caller: Caller, request: Request) -> Response {
         self.requests.fetch_add(1, Relaxed);
         self.connections.lock().unwrap().insert(caller.address);
-        if self.dropped_connections.lock().unwrap().contains(&caller.address) {
+        if request.uri().path() == "/store/ping" {
+            self.pings.lock().unwrap().insert((caller.id, at));
+        }
+        let is_blocked = self.blocked.lock().unwrap().contains(&(caller.id, at));
+        if is_blocked || self.dropped_connections.lock().unwrap().contains(&caller.address) {
             return std::future::pending().await;
         }
         let link = self.links.lock().unwrap().get(&at).cloned();

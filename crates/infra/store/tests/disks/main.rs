@@ -8,6 +8,7 @@ mod cluster;
 mod full;
 mod health;
 mod input;
+mod many;
 mod routes;
 mod sites;
 mod surplus;

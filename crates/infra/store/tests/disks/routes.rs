@@ -27,7 +27,7 @@ async fn no_key_but_another_notarys_opens_any_route() {
         ("GET", &path, &[]),
         ("HEAD", &path, &[]),
         ("POST", "/store/copies", &[1, 7, 0]),
-        ("POST", "/store/ping", &[1, 1]),
+        ("POST", "/store/ping", &[1, 1, 0, 0]),
     ];
     for (from, status, holders) in
         [(9, StatusCode::FORBIDDEN, 0), (1, StatusCode::OK, 1), (9, StatusCode::FORBIDDEN, 1)]
@@ -85,7 +85,7 @@ proptest! {
                 assert_eq!(status == StatusCode::OK, body == truth, "{method}: {status}");
             }
             assert_eq!(send(&cluster, 1, "PUT", &path, &truth).await, StatusCode::OK);
-            for (route, query) in [("copies", vec![1, 7, 0]), ("ping", vec![1, 1]), ("finalized", vec![7])] {
+            for (route, query) in [("copies", vec![1, 7, 0]), ("ping", vec![1, 1, 0, 0]), ("finalized", vec![7])] {
                 let (path, body) = (format!("/store/{route}"), damaged(query.clone(), flaw));
                 let status = send(&cluster, 1, "POST", &path, &body).await;
                 assert!(status == StatusCode::OK || body != query && status.is_client_error(), "{route}: {status}");
