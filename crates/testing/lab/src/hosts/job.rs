@@ -103,7 +103,8 @@ pub fn run(assay: &Assay, args: &Args) -> Result<()> {
     let notaries = spec.notary_link.map_or(f64::INFINITY, bytes_per_second);
     let floor_seconds = payload.floor_seconds(uplinks, notaries);
     // The hosts' timeline has what the links carried.
-    let roofline = payload.roofline_under_limits(spec, assay_sim::roofline::Links { uplinks, notaries }, &[]);
+    let roofline =
+        payload.roofline_under_limits(&spec, assay_sim::roofline::Links { uplinks, notaries }, &[]);
     let mut figures = timed.figures();
     // Only the client's own time is known here. The timeline has the nodes'.
     figures["cpu_seconds"] = json!({"client": timed.cpu.client});
