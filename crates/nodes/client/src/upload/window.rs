@@ -15,6 +15,9 @@ const NOTARIES_COUNTED_MAX: usize = 8;
 /// A part that is saved within this time is quick. It is below the 5 s after which a notary spills a part to a
 /// scratch file.
 const QUICK: Duration = Duration::from_secs(4);
+/// Small parts may be many for as long as they are saved within this time. With few, some notaries' links stand idle while parts
+/// queue at the others.
+const STEADY: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Default)]
 struct PartsAndBytes {
@@ -25,7 +28,7 @@ struct PartsAndBytes {
 #[derive(Default)]
 struct WindowState {
     in_flight: PartsAndBytes,
-    was_last_quick: bool,
+    last_took: Option<Duration>,
 }
 
 #[derive(Clone)]
@@ -48,9 +51,9 @@ impl UploadWindow {
 
     /// Waits for room. Only one caller may wait at a time.
     pub async fn admit(self, bytes: usize) -> InFlight {
-        let has_room = |&WindowState { in_flight, was_last_quick }: &WindowState| {
-            let times = if was_last_quick { self.notaries } else { 1 };
-            in_flight.parts < NARROW.parts * times && in_flight.bytes < NARROW.bytes * times
+        let has_room = |&WindowState { in_flight, last_took }: &WindowState| {
+            let times = |limit| if last_took.is_some_and(|took| took < limit) { self.notaries } else { 1 };
+            in_flight.parts < NARROW.parts * times(STEADY) && in_flight.bytes < NARROW.bytes * times(QUICK)
         };
         self.state.subscribe().wait_for(has_room).await.expect("we hold a sender");
         self.state.send_modify(|WindowState { in_flight, .. }| {
@@ -62,9 +65,9 @@ impl UploadWindow {
 
 impl Drop for InFlight {
     fn drop(&mut self) {
-        self.state.send_modify(|WindowState { in_flight, was_last_quick }| {
+        self.state.send_modify(|WindowState { in_flight, last_took }| {
             *in_flight = PartsAndBytes { parts: in_flight.parts - 1, bytes: in_flight.bytes - self.bytes };
-            *was_last_quick = self.began.elapsed() < QUICK;
+            *last_took = Some(self.began.elapsed());
         });
     }
 }
@@ -82,12 +85,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_window_is_wide_only_while_parts_are_saved_quickly() {
-        for (part_bytes, narrow) in [(1 << 20, 16), (64 << 20, 4)] {
+        for (part_bytes, narrow, too_slow) in [(1 << 20, 16, STEADY), (64 << 20, 4, QUICK)] {
             let (window, parts) = (UploadWindow::new(3), &mut Vec::new());
             assert_eq!(fill(&window, parts, part_bytes), narrow);
             parts.pop();
             assert_eq!(fill(&window, parts, part_bytes), 3 * narrow);
-            tokio::time::sleep(QUICK).await;
+            tokio::time::sleep(too_slow).await;
             parts.clear();
             assert_eq!(fill(&window, parts, part_bytes), narrow);
         }
