@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering::Relaxed,
     time::Duration,
 };
 
@@ -20,6 +21,8 @@ use crate::{Error, Key, Kind, Store, volume::Objects};
 /// Periodic collection covers deleted results, jobs whose end was not announced, and writes that landed after the
 /// end.
 const COLLECT_EVERY: Duration = Duration::from_secs(15);
+/// The ledger's answer about a running job names all its parts, in megabytes. So in a larger grid each notary asks less often.
+const ASKERS_A_ROUND: usize = 16;
 
 /// The questions that the store puts to the ledger.
 pub trait LedgerQueries: Send + Sync {
@@ -83,7 +86,14 @@ impl Store {
         }
         // A dead coordinator makes this question slow, so it is put once a round at most.
         let is_contested = OnceCell::new();
+        let is_turn =
+            self.collections.fetch_add(1, Relaxed).is_multiple_of(1 + self.peers.len() / ASKERS_A_ROUND);
         for job in here {
+            if !is_turn && listed.get(&job) == Some(&Needed::Everything) {
+                self.volume.forget_collection(job);
+                outcome = outcome.and(self.remind_ledger(job, ledger).await);
+                continue;
+            }
             let is_unchanged = self.volume.collected_for.lock().unwrap().contains_key(&job);
             if !self.volume.is_collected(job) || !is_unchanged || given_up.contains(&job) {
                 outcome = outcome.and(self.collect_job(job, ledger, &is_contested).await);

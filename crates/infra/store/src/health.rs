@@ -5,7 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
 };
 
 use assay_dataflow::JobId;
@@ -85,6 +85,8 @@ pub(crate) struct RepairState {
 pub(crate) struct RepairTrigger {
     reports: AtomicU64,
     wake: Notify,
+    /// Whether no round is under way, and the last one heard from all and left nothing missing or lost.
+    pub is_at_rest: AtomicBool,
 }
 
 impl RepairTrigger {

@@ -3,7 +3,12 @@
 //! One result can have 400,000 files, and a busy disk takes an hour to list them. So the answer is a stream of small
 //! frames, some of which only say that the work goes on, and only a gap between two of them is a failure.
 
-use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+    time::Duration,
+};
 
 use assay_commitment::PieceRef;
 use assay_dataflow::JobId;
@@ -12,13 +17,14 @@ use assay_liveness::LEASE;
 use axum::body::Body;
 use futures::{
     Stream, StreamExt, future,
-    stream::{self, FuturesUnordered},
+    stream::{self, BoxStream, FuturesUnordered},
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::{
     Error, Key, Kind, Store,
+    horizon::Horizon,
     placement::Location,
     presence::Presence,
     routes::OLD_SETTINGS,
@@ -44,8 +50,8 @@ pub(crate) struct HoldingsQuery {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum ListScope {
-    /// Objects of every kind.
-    Everything,
+    /// Objects of every kind, as far as the asker's horizon.
+    Within(Horizon),
     /// Only result files, each of which is read back first.
     Results,
     /// Only the input. The packed parts are read afresh, since their index says nothing of what is on the disk now.
@@ -61,16 +67,31 @@ pub(crate) enum HoldingsFrame {
 }
 
 impl Volume {
-    pub fn holdings(self: Arc<Self>, query: HoldingsQuery) -> impl Stream<Item = Result<Objects, Error>> {
+    fn holdings(self: Arc<Self>, query: HoldingsQuery) -> impl Stream<Item = Result<Objects, Error>> {
         let list = move |job| self.clone().holdings_of(job, query.scope);
         stream::iter(query.jobs).map(list).buffered(JOBS_LISTED_AT_ONCE)
     }
 
+    /// What is here of each of these jobs, for this notary's own use.
+    pub fn own_holdings(self: &Arc<Self>, jobs: &[JobId]) -> BoxStream<'static, Result<Objects, Error>> {
+        let volume = self.clone();
+        let list = move |job| {
+            let volume = volume.clone();
+            async move { volume.all_good_copies(job).await }
+        };
+        stream::iter(jobs.to_vec()).map(list).buffered(JOBS_LISTED_AT_ONCE).boxed()
+    }
+
+    async fn all_good_copies(self: &Arc<Self>, job: JobId) -> Result<Objects, Error> {
+        let kinds = future::try_join_all(Kind::ALL.map(|kind| self.good_copies(job, kind))).await?;
+        Ok(kinds.into_iter().flatten().collect())
+    }
+
     async fn holdings_of(self: Arc<Self>, job: JobId, scope: ListScope) -> Result<Objects, Error> {
         match scope {
-            ListScope::Everything => {
-                let kinds = future::try_join_all(Kind::ALL.map(|kind| self.good_copies(job, kind))).await?;
-                Ok(kinds.into_iter().flatten().collect())
+            ListScope::Within(horizon) => {
+                let all = self.shared_lists.get(job, self.all_good_copies(job)).await?;
+                Ok(all.iter().filter(|(key, _)| horizon.has(key.name)).map(|(&key, &it)| (key, it)).collect())
             }
             ListScope::Results => {
                 self.read_pack_again(job, Kind::Result).await?;
@@ -159,20 +180,23 @@ impl Store {
         let locations = peers.chain([Location::Local(self.volume.clone())]);
         let mut lists: FuturesUnordered<_> =
             locations.map(|at| future::join(future::ready(at.site()), copies_at(at, job, scope))).collect();
-        let mut short: Vec<_> = files.iter().map(|&file| (file, Vec::new())).collect();
+        let mut short: BTreeMap<_, _> = files.iter().map(|&file| (file, Vec::new())).collect();
         let (mut answered, mut failure) = (0, Error::Unavailable("too few notaries".into()));
         while !short.is_empty()
             && let Some((site, list)) = lists.next().await
         {
             let Ok(list) = list.map_err(|error| failure = error) else { continue };
             answered += 1;
-            short.retain_mut(|(file, sites)| {
-                if list.get(&kind.key(job, file.hash)) != Some(&file.bytes) {
-                    return true;
+            for (key, bytes) in list.into_iter().filter(|(key, _)| (key.job, key.kind) == (job, kind)) {
+                let file = PieceRef { hash: key.name, bytes };
+                if let Some(sites) = short.get_mut(&file) {
+                    sites.push(site);
+                    if self.is_enough(sites) {
+                        short.remove(&file);
+                    }
                 }
-                sites.push(site);
-                !self.is_enough(sites)
-            });
+            }
+            tokio::task::yield_now().await;
         }
         if !short.is_empty() && answered < self.quorum() {
             return Err(failure);

@@ -174,6 +174,7 @@ impl PeerStore {
         let response = self.wait(self.client().send(&self.peer, request), &Notify::new()).await?;
         self.is_ahead.store(revision(response.headers()) > self.own_revision.load(Relaxed), Relaxed);
         let written_off = response.headers().get(WRITTEN_OFF).and_then(|keys| keys.to_str().ok());
+        let written_off = written_off.filter(|keys| !keys.is_empty());
         let is_named =
             |other: &&Arc<Self>| written_off.is_some_and(|keys| keys.contains(&other.id().to_string()));
         others.iter().filter(is_named).for_each(|other| other.presence.written_off_by_another());

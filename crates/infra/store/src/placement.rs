@@ -104,13 +104,38 @@ impl Store {
     }
 
     pub(crate) fn owns(&self, key: Key) -> bool {
-        self.writable(key.name).iter().take(self.copies(key.kind)).any(|location| location.peer().is_none())
+        self.stands_in(key, &BTreeSet::new())
     }
 
     /// Whether a save would put a copy here, if the notaries in `passed_over` took none.
-    pub(crate) fn stands_in(&self, key: Key, passed_over: &[NodeId]) -> bool {
+    pub(crate) fn stands_in(&self, key: Key, passed_over: &BTreeSet<NodeId>) -> bool {
+        if self.is_plainly_outranked(key.name, passed_over) {
+            return false;
+        }
         let taking = self.writable(key.name).into_iter().filter(|it| !passed_over.contains(&self.id_of(it)));
         taking.take(self.copies(key.kind)).any(|location| location.peer().is_none())
+    }
+
+    /// Whether enough others come before this notary, whatever the rest score. In a large grid that is so for most names, and a few
+    /// hashes show it.
+    fn is_plainly_outranked(&self, name: Hash, passed_over: &BTreeSet<NodeId>) -> bool {
+        let own = score(self.me, name);
+        // Spreading over sites keeps the order within each. It brings forward one that is alone only if all before it share a site.
+        let is_alone = self.peers.iter().all(|peer| peer.site != OWN_SITE);
+        let is_better = |peer: &&Arc<PeerStore>| {
+            (is_alone || peer.site == OWN_SITE)
+                && score(peer.id(), name) < own
+                && !passed_over.contains(&peer.id())
+                && !peer.presence.is_written_off()
+                && !self.draining.contains(&peer.id())
+        };
+        let mut better = self.peers.iter().filter(is_better).map(|peer| peer.site);
+        let Some(first) = better.next() else { return false };
+        let (mut count, mut is_spread) = (1, false);
+        better.any(|site| {
+            (count, is_spread) = (count + 1, is_spread || site != first);
+            count >= COPIES && (is_spread || !is_alone)
+        })
     }
 
     fn id_of(&self, location: &Location) -> NodeId {

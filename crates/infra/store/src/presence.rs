@@ -286,6 +286,7 @@ impl PeerStore {
         if is_silent == presence.is_silent() {
             return;
         }
+        let was_written_off = presence.is_written_off();
         presence.silent_since.send_replace(is_silent.then(Instant::now));
         if is_silent {
             // Copies that were on their way to it may hang for long after it is back.
@@ -297,7 +298,10 @@ impl PeerStore {
             tracing::warn!(notary = %self.id(), "a notary is silent");
         } else {
             tracing::info!(notary = %self.id(), "a notary is back");
-            volume.repair_trigger.look_again();
+            // It tells us of any write of its own that we have missed. So unless a survey went without it, a new one would find nothing.
+            if was_written_off || !volume.repair_trigger.is_at_rest.load(Relaxed) {
+                volume.repair_trigger.look_again();
+            }
         }
     }
 }

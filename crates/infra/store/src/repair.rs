@@ -3,7 +3,7 @@
 //! Each notary pulls what it should hold and lacks. So one mechanism covers an empty disk, an old disk, a corrupt
 //! file and a missed write. It copies only what the ledger says is still needed, or a backup may need.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use assay_dataflow::JobId;
 use assay_liveness::backoff;
@@ -69,6 +69,7 @@ impl Store {
     async fn survey_and_record(&self, ledger: &dyn LedgerQueries) -> Survey {
         let all_answer = || self.peers.iter().all(|peer| !peer.is_silent());
         let (reports, all_answered) = (self.volume.repair_trigger.reports(), all_answer());
+        self.volume.repair_trigger.is_at_rest.store(false, Relaxed);
         let mut survey = self.survey(ledger).await;
         let arriving = self.await_arriving(&mut survey.missing).await;
         let repair_state = &mut *self.repair_state.lock().unwrap();
@@ -131,6 +132,9 @@ impl Store {
         let outcome = failure.map_or(copied, Err);
         repair_state.health.obstacle = outcome.clone().err();
         repair_state.has_caught_up |= outcome.is_ok();
+        let is_at_rest =
+            outcome.is_ok() && repair_state.health.is_confirmed && repair_state.health.lost.is_empty();
+        self.volume.repair_trigger.is_at_rest.store(is_at_rest, Relaxed);
         outcome
     }
 

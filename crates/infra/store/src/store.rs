@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex,
-        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -68,6 +68,8 @@ pub struct Store {
     pub(crate) revision: u64,
     pub(crate) takers: Takers,
     pub(crate) collection_wanted: Notify,
+    /// How many rounds of garbage collection have begun.
+    pub(crate) collections: AtomicUsize,
     pub(crate) repair_state: Mutex<RepairState>,
     pub(crate) disk: DiskProbe,
     pub(crate) bucket: BucketProbe,
@@ -148,6 +150,7 @@ impl Store {
             revision: 0,
             takers: Takers::default(),
             collection_wanted: Notify::new(),
+            collections: AtomicUsize::new(0),
             repair_state: Mutex::default(),
             disk: DiskProbe::default(),
             bucket: BucketProbe::default(),

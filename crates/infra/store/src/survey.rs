@@ -3,7 +3,7 @@
 //! The ledger names every job that has something to keep, the parts of each closed input, and the listing of each
 //! result. So the survey notices an object's absence even if no notary has a trace of it, which is how a loss is
 //! detected. Objects that the ledger does not name (piece tables, tallies, an unfinished upload) are found by
-//! listing the other notaries' volumes.
+//! listing the other notaries' volumes. All of this goes only as far as the notary's [horizon](crate::horizon).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,11 +15,13 @@ use std::{
 use assay_commitment::{NodeId, PieceRef};
 use assay_dataflow::JobId;
 use futures::{StreamExt, future::join_all};
+use tokio::task::coop::consume_budget;
 
 use crate::{
     Error, Key, Kind, LedgerQueries, Needed, Store,
     health::ShareState,
     holdings::{HoldingsQuery, ListScope},
+    horizon::Horizon,
     peer::PeerStore,
     volume::Objects,
 };
@@ -115,9 +117,9 @@ impl Store {
             }
             let jobs = survey.unless_failed(peer.jobs().await).unwrap_or_default();
             for jobs in jobs.chunks(JOBS_AT_ONCE) {
-                let query = HoldingsQuery { jobs: jobs.into(), scope: ListScope::Everything };
+                let query = HoldingsQuery { jobs: jobs.into(), scope: ListScope::Within(self.horizon()) };
                 let Some(theirs) = survey.unless_failed(peer.holdings(&query, &[]).await) else { break };
-                let ours: Vec<_> = self.volume.clone().holdings(query).collect().await;
+                let ours: Vec<_> = self.volume.own_holdings(jobs).collect().await;
                 // A job that cannot be listed has no use to a backup. If the ledger needs it, the survey has failed already.
                 for (theirs, ours) in theirs.into_iter().zip(ours).filter_map(|(a, b)| a.ok().zip(b.ok())) {
                     let lacking = theirs.into_iter().filter(|(key, _)| !ours.contains_key(key));
@@ -161,8 +163,9 @@ impl Store {
         jobs: Vec<(JobId, Needed)>,
         ledger: &dyn LedgerQueries,
     ) -> Vec<(JobId, Needed, u64)> {
-        let (mut questions, mut lost) = (Vec::new(), Vec::new());
-        let required = join_all(jobs.iter().map(|&(job, needed)| self.required(job, needed, ledger))).await;
+        let (mut questions, mut lost, horizon) = (Vec::new(), Vec::new(), self.horizon());
+        let required = jobs.iter().map(|&(job, needed)| self.required(job, needed, horizon, ledger));
+        let required = join_all(required).await;
         for ((job, needed), required) in jobs.into_iter().zip(required) {
             match required {
                 Ok(Some(required)) => questions.push(OpenQuestion { job, needed, required }),
@@ -176,7 +179,7 @@ impl Store {
             return lost;
         }
         let jobs = questions.iter().map(|question| question.job).collect();
-        let query = HoldingsQuery { jobs, scope: ListScope::Everything };
+        let query = HoldingsQuery { jobs, scope: ListScope::Within(horizon) };
         let (silent, answering): (Vec<_>, Vec<_>) = self.peers.iter().partition(|peer| peer.is_silent());
         let answers = tokio::select! {
             answers = join_all(answering.iter().map(|peer| peer.holdings(&query, &self.peers))) => answers,
@@ -190,7 +193,7 @@ impl Store {
         let is_outdated = answering.iter().any(|peer| peer.is_ahead());
         let passed_over = self.passed_over();
         // Our own volume is listed last, so that an object which is being saved just now seldom looks missing.
-        let ours: Vec<_> = self.volume.clone().holdings(query).collect().await;
+        let ours: Vec<_> = self.volume.own_holdings(&query.jobs).collect().await;
         for (OpenQuestion { job, needed, mut required }, ours) in questions.into_iter().zip(ours) {
             let lists: Vec<_> =
                 theirs.iter_mut().filter_map(|jobs| survey.unless_failed(jobs.next()?)).collect();
@@ -202,15 +205,21 @@ impl Store {
                 Ok(ours)
             };
             let Some(ours) = survey.unless_failed(ours.await) else { continue };
-            if needed == Needed::Everything {
-                for (&key, &bytes) in lists.iter().flatten() {
+            let (mut lost_objects, has_heard_all) = (0, lists.len() == self.peers.len() && !is_outdated);
+            let mut copies = BTreeMap::<_, usize>::new();
+            for (key, bytes) in lists.into_iter().flatten().filter(|(key, _)| !ours.contains_key(key)) {
+                *copies.entry((key, bytes)).or_default() += 1;
+                if needed == Needed::Everything {
                     required.entry(key).or_insert(bytes);
                 }
+                consume_budget().await;
+            }
+            if needed == Needed::Everything {
                 survey.may_have_missed_objects |= silent.iter().any(|peer| !peer.presence.is_written_off());
             }
-            let (mut lost_objects, has_heard_all) = (0, lists.len() == self.peers.len() && !is_outdated);
             for (key, bytes) in required.into_iter().filter(|(key, _)| !ours.contains_key(key)) {
-                let copies = lists.iter().filter(|list| list.get(&key) == Some(&bytes)).count();
+                consume_budget().await;
+                let copies = copies.get(&(key, bytes)).copied().unwrap_or(0);
                 let is_owed = (1..self.quorum()).contains(&copies) && self.stands_in(key, &passed_over);
                 if copies == 0 && has_heard_all {
                     lost_objects += 1;
@@ -234,7 +243,7 @@ impl Store {
         ledger: &dyn LedgerQueries,
     ) -> Infallible {
         tokio::time::sleep(LISTS_LATE_AFTER).await;
-        let mut holdings = self.volume.clone().holdings(query.clone()).boxed();
+        let mut holdings = self.volume.own_holdings(&query.jobs);
         for question in questions {
             let Some(Ok(ours)) = holdings.next().await else { continue };
             let mut missing = question.required.clone();
@@ -259,6 +268,7 @@ impl Store {
         &self,
         job: JobId,
         needed: Needed,
+        horizon: Horizon,
         ledger: &dyn LedgerQueries,
     ) -> Result<Option<Objects>, Error> {
         match needed {
@@ -275,10 +285,12 @@ impl Store {
                         files => objects.extend(files?),
                     }
                 }
+                objects.retain(|key, _| horizon.has(key.name));
                 Ok(Some(objects))
             }
             Needed::Result { listing } => {
-                let files = self.result_files(job, listing).await?;
+                let mut files = self.result_files(job, listing).await?;
+                files.retain(|key, _| horizon.has(key.name));
                 let mut ours = self.volume.good_copies(job, Kind::Result).await?;
                 self.drop_wrong_lengths(&mut ours, &files).await?;
                 let passed_over = self.passed_over();
@@ -296,7 +308,7 @@ impl Store {
     /// It may have lost, with its disk, copies that it held for others, and nothing records those. So until it has first
     /// caught up, these are all that are not known to have their shares. After that it stands in only for those that are
     /// full, and not while another may be rebooting, whose whole share would seem short.
-    fn passed_over(&self) -> Vec<NodeId> {
+    fn passed_over(&self) -> BTreeSet<NodeId> {
         let has_caught_up = self.repair_state.lock().unwrap().has_caught_up;
         let is_any_away = self.peers.iter().any(|peer| peer.is_silent() && !peer.presence.is_written_off());
         let is_passed_over = |peer: &&Arc<PeerStore>| match has_caught_up {

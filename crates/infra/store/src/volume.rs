@@ -28,6 +28,7 @@ use crate::{
     object::CHUNK_BYTES,
     pack::{PACKED_BYTES_MAX, Pack},
     packs::{PackOpener, Packs},
+    shared_lists::SharedLists,
 };
 
 /// Larger objects go to a bucket in parts of this size, or in 10,000 parts, which is as many as S3 takes.
@@ -65,6 +66,7 @@ pub(crate) struct Volume {
     /// What each of them needed then. That shrinks when its result or its kept input is deleted.
     pub collected_for: Mutex<BTreeMap<JobId, Needed>>,
     pub given_up: GivenUp,
+    pub shared_lists: SharedLists,
     /// Prefixes whose own directory entries are known to be on disk.
     synced: Mutex<BTreeSet<(JobId, Kind)>>,
     pub repair_trigger: Arc<RepairTrigger>,
@@ -116,6 +118,7 @@ impl Volume {
             collected,
             collected_for: Mutex::default(),
             given_up: GivenUp::default(),
+            shared_lists: SharedLists::default(),
             synced,
             repair_trigger,
             replaced: Notify::new(),

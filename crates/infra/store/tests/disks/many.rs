@@ -2,7 +2,7 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use assay_store::Kind;
+use assay_store::{Kind, inventory};
 
 use crate::cluster::{Cluster, JOB, piece, until};
 
@@ -67,4 +67,32 @@ async fn looking_for_a_part_that_has_yet_to_be_sent_costs_few_requests() {
     assert!(cluster.world.requests.load(Relaxed) <= 5);
     cluster.node(1).save(JOB, Kind::Input, &part).await.unwrap();
     assert!(cluster.node(0).is_saved(JOB, Kind::Input, part.name()).await);
+}
+
+/// Each of a hundred sees under half of the store.
+#[tokio::test(flavor = "multi_thread")]
+async fn one_that_surveys_only_as_far_as_its_horizon_gets_its_whole_share_back_and_finds_a_loss() {
+    let mut cluster = Cluster::of(100);
+    let parts: Vec<_> = (0..200).map(|seed| piece(seed, 100)).collect();
+    for part in &parts {
+        cluster.node(1).save(JOB, Kind::Input, part).await.unwrap();
+    }
+    // The ledger names half of them.
+    *cluster.world.input.lock().unwrap() = parts[..100].iter().map(|part| part.name()).collect();
+    let share = inventory(&cluster.dir(0));
+    cluster.destroy(0);
+    cluster.start(0);
+    cluster.node(0).repair(&*cluster.world).await.unwrap();
+    assert!(share.len() > 1 && inventory(&cluster.dir(0)) == share);
+    assert!(cluster.node(0).health().lost.is_empty());
+
+    let lost = *share.first().unwrap();
+    *cluster.world.input.lock().unwrap() =
+        parts.iter().map(|part| part.name()).filter(|name| name.hash == lost.name).collect();
+    for holder in cluster.holders(lost) {
+        cluster.destroy(holder);
+        cluster.start(holder);
+    }
+    cluster.node(0).repair(&*cluster.world).await.unwrap();
+    assert_eq!(cluster.node(0).health().lost, [(JOB, 1)].into());
 }

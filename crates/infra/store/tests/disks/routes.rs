@@ -17,6 +17,11 @@ async fn send(cluster: &Cluster, from: usize, method: &str, path: &str, body: &[
     }
 }
 
+/// It asks for all of job 7, as far as the widest horizon.
+fn holdings_query() -> Vec<u8> {
+    [&[1, 7, 0], &key(1).id().as_bytes()[..], &[0xff, 0xff, 0xff, 0xff, 0x0f]].concat()
+}
+
 #[tokio::test]
 async fn no_key_but_another_notarys_opens_any_route() {
     let (cluster, piece) = (Cluster::of(2), piece(1, 100));
@@ -26,7 +31,7 @@ async fn no_key_but_another_notarys_opens_any_route() {
         ("PUT", &path, &bytes),
         ("GET", &path, &[]),
         ("HEAD", &path, &[]),
-        ("POST", "/store/copies", &[1, 7, 0]),
+        ("POST", "/store/copies", &holdings_query()),
         ("POST", "/store/ping", &[1, 1, 0, 0]),
     ];
     for (from, status, holders) in
@@ -85,7 +90,7 @@ proptest! {
                 assert_eq!(status == StatusCode::OK, body == truth, "{method}: {status}");
             }
             assert_eq!(send(&cluster, 1, "PUT", &path, &truth).await, StatusCode::OK);
-            for (route, query) in [("copies", vec![1, 7, 0]), ("ping", vec![1, 1, 0, 0]), ("finalized", vec![7])] {
+            for (route, query) in [("copies", holdings_query()), ("ping", vec![1, 1, 0, 0]), ("finalized", vec![7])] {
                 let (path, body) = (format!("/store/{route}"), damaged(query.clone(), flaw));
                 let status = send(&cluster, 1, "POST", &path, &body).await;
                 assert!(status == StatusCode::OK || body != query && status.is_client_error(), "{route}: {status}");
