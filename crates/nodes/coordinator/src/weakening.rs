@@ -17,6 +17,8 @@ pub struct Weakening {
     pub audit_rate: Option<f64>,
     /// Fail a job once notaries have failed this often at one task, in a way that waiting cannot mend.
     pub failures_max: Option<u8>,
+    /// Be full with this many sessions, so that one machine can overfill a grid.
+    pub sessions_max: Option<u32>,
 }
 
 /// How strictly a grid in the lab checks its workers.

@@ -37,6 +37,9 @@ impl Capacity {
     pub fn new(shared: &Shared) -> Self {
         let files_max = open_files_max();
         let sessions_max = SESSIONS_MAX.min(files_max - FILES_RESERVED.min(files_max / 2));
+        #[cfg(feature = "lab")]
+        let sessions_max =
+            shared.config.lab.sessions_max.map_or(sessions_max, |it| sessions_max.min(it.into()));
         shared.metrics.sessions_max.set(sessions_max as i64);
         Self { sessions_max: sessions_max as usize, has_said_full: AtomicBool::new(false) }
     }

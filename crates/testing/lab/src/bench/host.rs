@@ -5,6 +5,7 @@
 use std::{
     collections::BTreeMap,
     io::{self, PipeWriter, Write},
+    net::Ipv4Addr,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -34,10 +35,12 @@ use crate::{
 
 /// A worker keeps two descriptors, and opens files besides. These stay far under a limit of 20,000.
 pub(super) const WORKERS_PER_HOST: usize = 250;
+/// Half of the ports that Linux hands out by default.
+const WORKERS_PER_ADDRESS: usize = 14_000;
 /// The hosts are one process among many on this machine, and each of their threads costs wake-ups.
 const THREADS_PER_HOST: &str = "4";
 /// All at once they get in too, but so many dials time out that it takes longer.
-const ARRIVALS_AT_ONCE: usize = 500;
+pub(super) const ARRIVALS_AT_ONCE: usize = 500;
 
 #[derive(Serialize, Deserialize)]
 enum HostCommand {
@@ -55,13 +58,30 @@ enum HostCommand {
 pub(super) struct Swarm {
     hosts: Vec<PipeWriter>,
     honest: Vec<usize>,
-    started: usize,
+    next_number: usize,
     random: StdRng,
 }
 
 impl Swarm {
-    /// Returns when all have joined.
+    /// Returns when all have joined. They are numbered after the cluster's own workers.
     pub fn start(cluster: &mut Cluster, liars: &[Option<Liar>], attempts_at_once: u32) -> Result<Self> {
+        let first = cluster.nodes(Role::Worker).count();
+        let mut swarm = Self::with_room_for(cluster, liars.len(), first, attempts_at_once)?;
+        for arrivals in liars.chunks(ARRIVALS_AT_ONCE) {
+            swarm.add(cluster, arrivals)?;
+            cluster.await_workers(swarm.next_number.saturating_sub(ARRIVALS_AT_ONCE))?;
+        }
+        cluster.await_workers(swarm.next_number)?;
+        Ok(swarm)
+    }
+
+    /// Starts the hosts of so many workers, which will be numbered from `first` on.
+    pub fn with_room_for(
+        cluster: &mut Cluster,
+        workers: usize,
+        first: usize,
+        attempts_at_once: u32,
+    ) -> Result<Self> {
         let mut host = |number: usize| -> Result<_> {
             let (commands, sender) = io::pipe()?;
             let mut command = cluster.assay().command(["lab", "host"]);
@@ -73,22 +93,17 @@ impl Swarm {
             cluster.spawn(&format!("host-{number}"), Role::Worker, &mut command)?;
             Ok(sender)
         };
-        let hosts = (0..liars.len().div_ceil(WORKERS_PER_HOST)).map(&mut host).collect::<Result<_>>()?;
+        let numbers = (first.div_ceil(WORKERS_PER_HOST)..).take(workers.div_ceil(WORKERS_PER_HOST));
+        let hosts = numbers.map(&mut host).collect::<Result<_>>()?;
         let random = StdRng::seed_from_u64(cluster.spec().seed);
-        let mut swarm = Self { hosts, honest: Vec::new(), started: 0, random };
-        for arrivals in liars.chunks(ARRIVALS_AT_ONCE) {
-            swarm.add(cluster, arrivals)?;
-            cluster.await_workers(swarm.started.saturating_sub(ARRIVALS_AT_ONCE))?;
-        }
-        cluster.await_workers(liars.len())?;
-        Ok(swarm)
+        Ok(Self { hosts, honest: Vec::new(), next_number: first, random })
     }
 
     pub fn add(&mut self, cluster: &Cluster, liars: &[Option<Liar>]) -> Result<()> {
-        let numbers = self.started..self.started + liars.len();
+        let numbers = self.next_number..self.next_number + liars.len();
         let accounts = numbers.clone().map(|number| format!("worker-{number}"));
         let invitations = block_on(cluster.client().invite(accounts, None))?;
-        self.started = numbers.end;
+        self.next_number = numbers.end;
         for ((number, liar), issued) in numbers.zip(liars).zip(invitations) {
             self.honest.extend(liar.is_none().then_some(number));
             self.send(
@@ -140,7 +155,7 @@ pub async fn run(lab: &Path, attempts_at_once: usize, catalog: Arc<dyn Catalog>)
                     hold: attempt_hold(lab),
                     meter: meter.clone(),
                 }));
-                config.key = Some(key);
+                (config.key, config.bind) = (Some(key), Some((address_of(number), 0).into()));
                 workers.insert(number, Worker::start(config, catalog.clone()).await?);
             }
             HostCommand::Drop { number } => {
@@ -150,6 +165,11 @@ pub async fn run(lab: &Path, attempts_at_once: usize, catalog: Arc<dyn Catalog>)
         }
     }
     Ok(())
+}
+
+/// Each worker takes a UDP port, and one address has too few for a large swarm.
+fn address_of(number: usize) -> Ipv4Addr {
+    Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + (number / WORKERS_PER_ADDRESS) as u32)
 }
 
 /// The hooks of one worker of a host. They limit how many attempts all the host's workers have under way at once.

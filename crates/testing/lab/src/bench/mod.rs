@@ -15,6 +15,7 @@ mod idle;
 mod leg;
 mod local;
 mod simulated;
+mod surge;
 mod swarm;
 mod timed;
 mod timeline;
@@ -66,8 +67,10 @@ enum BenchProfile {
     Dispatch(dispatch::Options),
     /// 25,000 real workers, 400,000 tasks and 4 million pieces
     Swarm(swarm::Options),
-    /// What 15,000 workers with no work cost one coordinator, and what each moves in a month
+    /// What 15,000 workers with no work cost one coordinator, what each moves in a month, and a tiny job among them
     Idle(idle::Options),
+    /// Jobs on a full grid of 3,000 workers, before and after 30,000 more try to join
+    Surge(surge::Options),
     /// Simulated: 20 TB on 25,000 home PCs, with the real ledger and scheduler
     Tidewater(simulated::Options),
     /// Simulated: four times that
@@ -87,7 +90,8 @@ pub fn run(assay: &Assay, Args { profile, seed, json, binary }: Args) -> Result<
         BenchProfile::Crowd(options) => crowd::run(assay, seed, &options),
         BenchProfile::Dispatch(options) => dispatch::run(assay, seed, &options),
         BenchProfile::Swarm(options) => swarm::run(assay, seed, &options),
-        BenchProfile::Idle(options) => idle::run(assay, &options),
+        BenchProfile::Idle(options) => idle::run(assay, seed, &options),
+        BenchProfile::Surge(options) => surge::run(assay, seed, &options),
         BenchProfile::Tidewater(options) => Ok(simulated::tidewater(1, seed, &options)),
         BenchProfile::Tidewater4x(options) => Ok(simulated::tidewater(4, seed, &options)),
     }?;

@@ -16,10 +16,14 @@ pub struct Options {
     /// This many sites, each with the notaries and the link of the one
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     sites: u8,
+    /// A tenth of the 20 TB on a tenth of the PCs, which takes seconds
+    #[arg(long)]
+    tenth: bool,
 }
 
 pub fn tidewater(scale: u32, seed: u64, options: &Options) -> Value {
-    let mut profile = Profile::tidewater(scale).at_sites(options.sites.into());
+    let profile = if options.tenth { Profile::tenth() } else { Profile::tidewater(scale) };
+    let mut profile = profile.at_sites(options.sites.into());
     if options.in_turn {
         profile.liars = Liars::InTurn(profile.workers / 50);
     }

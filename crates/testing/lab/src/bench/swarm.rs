@@ -24,6 +24,8 @@ use crate::{Assay, Churn, ChurnRate, Cluster, Metrics, Role, Spec, traffic::Work
 
 /// 25,000 workers get a shuffle of 2,000 by 2,000, and 400,000 tasks.
 const SHUFFLE_WIDTH_PER_WORKER: f64 = 0.08;
+/// That of the simulated job of four times the size, on 100,000 workers.
+const SHUFFLE_WIDTH_MAX: f64 = 4000.0;
 const TASKS_PER_WORKER: usize = 16;
 /// About six runs of k-mers in each piece, so that hardly any is empty and spared its fetch.
 const BASES_PER_PIECE: u64 = 80;
@@ -37,7 +39,7 @@ const FAILOVER_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The job's widths and its reads are scaled along. Two coordinators must have an open file for each, and 4,096 more
+    /// The job's widths and its reads are scaled along. The coordinators need an open file for each, and 4,096 more apiece
     #[arg(long, default_value_t = 25_000, value_parser = clap::value_parser!(u32).range(50..))]
     workers: u32,
     #[arg(long, default_value_t = 3)]
@@ -86,16 +88,24 @@ struct SwarmOutcome {
     collection_s: Option<[f64; 2]>,
 }
 
+/// The full-size job's shape, for so many workers.
+pub(super) fn job_for(assay: &Assay, workers: u32, given: &Widths, seed: u64) -> Result<(Widths, Workload)> {
+    let width = (f64::from(workers) * SHUFFLE_WIDTH_PER_WORKER).round().min(SHUFFLE_WIDTH_MAX) as u32;
+    let widths = Widths {
+        mappers: given.mappers.or(Some(width)),
+        reducers: given.reducers.or(Some(width)),
+        graph_tasks: given.graph_tasks.or(Some(workers * TASKS_PER_WORKER as u32 - 2 * width)),
+    };
+    let bases = (pieces(&widths) * BASES_PER_PIECE).max(BASES_MIN);
+    Ok((widths, Workload::make(assay, &bases.to_string(), "genome", seed)?))
+}
+
+fn pieces(widths: &Widths) -> u64 {
+    [widths.mappers, widths.reducers].into_iter().flatten().map(u64::from).product()
+}
+
 pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
-    let width = (f64::from(options.workers) * SHUFFLE_WIDTH_PER_WORKER).round() as u32;
-    let (mappers, reducers) =
-        (options.widths.mappers.unwrap_or(width), options.widths.reducers.unwrap_or(width));
-    let graph_tasks =
-        options.widths.graph_tasks.unwrap_or(options.workers * TASKS_PER_WORKER as u32 - 2 * width);
-    let widths = Widths { mappers: Some(mappers), reducers: Some(reducers), graph_tasks: Some(graph_tasks) };
-    let pieces = u64::from(mappers) * u64::from(reducers);
-    let workload =
-        Workload::make(assay, &(pieces * BASES_PER_PIECE).max(BASES_MIN).to_string(), "genome", seed)?;
+    let (widths, workload) = job_for(assay, options.workers, &options.widths, seed)?;
     let bench = SwarmBench { assay, options, widths, workload, seed };
 
     let leg = |leg, t| options.legs.contains(&leg).then(|| bench.leg(leg, t)).transpose();
@@ -112,7 +122,7 @@ pub fn run(assay: &Assay, seed: u64, options: &Options) -> Result<Value> {
         "simulated": false,
         "workers": options.workers,
         "tasks": main.timed.status.progress.tasks,
-        "pieces": pieces,
+        "pieces": pieces(&bench.widths),
         "turns": options.attempts_at_once,
         "seconds": main.timed.seconds,
         "coordinator_rss_mb": all().map(|leg| leg.coordinator_rss_mb).fold(0.0, f64::max),
@@ -208,7 +218,7 @@ fn is_in_mid_shuffle(status: &JobStatus) -> bool {
 }
 
 /// The thread gives the time from the kill until a new leader's first assignment reaches a runner's session.
-fn kill_leader(cluster: &mut Cluster) -> Result<thread::JoinHandle<Result<Duration>>> {
+pub(super) fn kill_leader(cluster: &mut Cluster) -> Result<thread::JoinHandle<Result<Duration>>> {
     let leader = cluster.leader()?;
     let survivors = cluster.roster().coordinators.iter().filter(|member| member.name != leader);
     let survivors: Vec<_> = survivors.map(|member| member.url.clone()).collect();

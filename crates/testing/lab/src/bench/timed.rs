@@ -102,6 +102,16 @@ impl Timed {
         )
     }
 
+    /// The same, with nothing printed.
+    pub fn quietly(
+        cluster: &mut Cluster,
+        reads: &Path,
+        widths: &Widths,
+        on_poll: impl FnMut(&mut Cluster, Option<&JobStatus>) -> Result<()>,
+    ) -> Result<Self> {
+        Self::of(cluster, &JobToTime { label: None, files: &[reads.into()], widths, source: None }, on_poll)
+    }
+
     /// Runs the job until it is finalized or has failed. `on_poll` is called often, with the job's status from its
     /// acknowledgement on.
     pub fn of(

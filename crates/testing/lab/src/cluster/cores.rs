@@ -78,7 +78,8 @@ pub(crate) fn allowed() -> Result<Vec<usize>> {
     Ok((0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).collect())
 }
 
-fn allow(cores: &[usize]) -> Result<()> {
+/// Moves this thread, and all that it starts from now on, to these cores.
+pub(crate) fn allow(cores: &[usize]) -> Result<()> {
     let mut set = CpuSet::new();
     cores.iter().try_for_each(|&core| set.set(core))?;
     Ok(sched_setaffinity(THIS_THREAD, &set)?)

@@ -57,6 +57,7 @@ pub(super) fn provision(
             assurance: spec.assurance,
             audit_rate: spec.audit_rate,
             failures_max: spec.failures_max,
+            sessions_max: spec.sessions_max,
         };
         nodes.push(install(assay, lab, Role::Coordinator, host, &config)?);
         // By the binary that will read the folder, which need not be this one.

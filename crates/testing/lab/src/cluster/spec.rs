@@ -83,6 +83,9 @@ pub struct Spec {
     /// Fail a job after this many failures of one task that waiting cannot mend, instead of 26
     #[arg(long, value_name = "N")]
     pub failures_max: Option<u8>,
+    /// Each coordinator is full with this many sessions
+    #[arg(long, value_name = "N")]
+    pub sessions_max: Option<u32>,
     /// Workers open no UDP socket, so a notary forwards all that they send each other
     #[arg(long)]
     pub relay_only: bool,
